@@ -1,0 +1,26 @@
+# Adds each subdirectory of `parent` that has a CMakeLists.txt.
+function(kaskade_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file ${list_files})
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Builds the .cc files of the current directory as the static library kaskade_<name>, linked to the other arguments.
+# Files named *_test.cc become the test program <name>_test, which also links to the targets after TEST_DEPENDS.
+function(kaskade_add_module name)
+  cmake_parse_arguments(MODULE "" "" "TEST_DEPENDS" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  set(test_sources ${sources})
+  list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  add_library(kaskade_${name} STATIC ${sources})
+  target_include_directories(kaskade_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(kaskade_${name} PUBLIC ${MODULE_UNPARSED_ARGUMENTS})
+  if(KASKADE_BUILD_TESTS AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE kaskade_${name} ${MODULE_TEST_DEPENDS} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+endfunction()

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "kaskade/bytes.h"
+#include "kaskade/object.h"
+#include "kaskade/status.h"
+
+namespace kaskade {
+
+// Runs exactly once, on the client's thread, and never inside the call that received it. It must not block.
+template <typename T>
+using Callback = std::function<void(T)>;
+
+enum class ReadPolicy : uint8_t {
+  kPair,     // Ask two voters at once. A dead primary costs one hedge delay.
+  kPrimary,  // Ask the primary, which confirms its term with another voter.
+};
+
+struct ClientOptions {
+  // Limit for a request, retries included. For a streamed transfer, limit for each step.
+  std::chrono::milliseconds timeout = std::chrono::seconds(60);
+  ReadPolicy read_policy = ReadPolicy::kPair;
+  // Connect to every node at start instead of on first use. For long-running, busy clients.
+  bool connect_eagerly = false;
+};
+
+struct PutOptions {
+  Metadata metadata;
+  Condition condition;
+};
+
+// Clipped to the object's size; an offset at or past the end yields no bytes.
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t length = std::numeric_limits<uint64_t>::max();
+};
+
+struct Object {
+  ObjectInfo info;
+  Bytes data;  // The requested range.
+};
+
+struct ListOptions {
+  std::string prefix;
+  std::string start_after;  // Exclusive lower bound.
+  uint32_t limit = 1000;    // 1 to 10,000.
+};
+
+struct ListPage {
+  std::vector<ObjectInfo> objects;  // In bytewise key order.
+  bool truncated = false;           // More keys may follow the last of `objects`.
+};
+
+// A put of unknown size with bounded memory. Make one call at a time. Destruction before Finish abandons the put.
+class Upload {
+ public:
+  virtual ~Upload() = default;
+  // Appends `data`. `done` runs when the upload has room for more.
+  virtual void Write(Bytes data, Callback<Status> done) = 0;
+  // Makes the object visible, atomically.
+  virtual void Finish(PutOptions options, Callback<Result<Version>> done) = 0;
+};
+
+// A get of one version with bounded memory. Make one call at a time.
+class Download {
+ public:
+  virtual ~Download() = default;
+  virtual const ObjectInfo& GetInfo() const = 0;
+  // Yields the next verified bytes of the range, and empty bytes at its end.
+  virtual void Read(Callback<Result<Bytes>> done) = 0;
+};
+
+// An asynchronous connection to a cluster, with one thread of its own. Thread-safe; calls from its own thread are the
+// cheapest. Each key is linearizable, and a write that is retried through a failover is applied once.
+class Client {
+ public:
+  // Reads the TOML file at `config_path`, and blocks until it has the cluster map.
+  static Result<std::unique_ptr<Client>> Open(const std::string& config_path, const ClientOptions& options = {});
+
+  // Completes pending requests with kCancelled or kOutcomeUnknown. Must not run on the client's thread.
+  virtual ~Client() = default;
+
+  virtual void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) = 0;
+  virtual void Get(std::string key, ByteRange range, Callback<Result<Object>> done) = 0;
+  virtual void Head(std::string key, Callback<Result<ObjectInfo>> done) = 0;
+  // Fails with kNotFound if `key` does not exist.
+  virtual void Delete(std::string key, Condition condition, Callback<Result<Version>> done) = 0;
+  // Each key is read linearizably, but a page is not a snapshot. Fails rather than omit a group.
+  virtual void List(ListOptions options, Callback<Result<ListPage>> done) = 0;
+
+  virtual std::shared_ptr<Upload> StartUpload(std::string key) = 0;
+  virtual void StartDownload(std::string key, ByteRange range, Callback<Result<std::shared_ptr<Download>>> done) = 0;
+
+  // Runs `task` on the client's thread at `time` or soon after. Tasks pending at destruction are dropped.
+  virtual void Schedule(std::chrono::steady_clock::time_point time, std::function<void()> task) = 0;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace kaskade {
+
+// Returns the CRC32C (Castagnoli) of the bytes that `prefix_crc` covers, followed by `data`.
+uint32_t ComputeCrc32c(std::string_view data, uint32_t prefix_crc = 0);
+
+// Returns the 64-bit XXH3 of `key`. Placement depends on it, so it is part of the stored format.
+uint64_t HashKey(std::string_view key);
+
+}  // namespace kaskade

@@ -1,0 +1,195 @@
+#pragma once
+
+// The binary encoding of all wire and disk structures (docs/formats.md). A struct is its fields in declaration order,
+// so a change to the fields of an encoded struct changes the format.
+
+#include <boost/pfr/core.hpp>
+#include <concepts>
+#include <cstdint>
+#include <cstring>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "kaskade/bytes.h"
+
+namespace kaskade {
+
+template <typename T>
+concept EncodedAsSequence = requires(T& sequence) { sequence.emplace_back(); };
+
+// Appends encoded values to a string.
+class Encoder {
+ public:
+  // A Bytes value that belongs at `offset` of the output and was not copied there.
+  struct Reference {
+    size_t offset = 0;
+    Bytes bytes;
+  };
+
+  static constexpr size_t kMinReferenceSize = size_t{16} * 1024;
+
+  // If `references` is not null, it receives Bytes values of kMinReferenceSize or more, for a gathering write.
+  explicit Encoder(std::string& output, std::vector<Reference>* references = nullptr)
+      : output_(output), references_(references) {}
+
+  template <std::unsigned_integral T>
+  void Write(T value) {
+    uint64_t rest = value;
+    for (; rest >= 0x80; rest >>= 7) output_.push_back(static_cast<char>(rest | 0x80));
+    output_.push_back(static_cast<char>(rest));
+  }
+
+  template <typename T>
+    requires std::is_enum_v<T>
+  void Write(T value) {
+    Write(static_cast<std::underlying_type_t<T>>(value));
+  }
+
+  void Write(const std::string& value) {
+    Write(value.size());
+    output_.append(value);
+  }
+
+  void Write(const Bytes& value) {
+    Write(value.size());
+    if (references_ != nullptr && value.size() >= kMinReferenceSize) {
+      references_->push_back({output_.size(), value});
+    } else {
+      output_.append(value.view());
+    }
+  }
+
+  template <typename T>
+  void Write(const std::optional<T>& value) {
+    Write(value.has_value());
+    if (value) Write(*value);
+  }
+
+  template <EncodedAsSequence T>
+  void Write(const T& values) {
+    Write(values.size());
+    for (const auto& value : values) Write(value);
+  }
+
+  template <typename T>
+    requires std::is_aggregate_v<T>
+  void Write(const T& value) {
+    boost::pfr::for_each_field(value, [this](const auto& field) { this->Write(field); });
+  }
+
+ private:
+  std::string& output_;
+  std::vector<Reference>* references_;
+};
+
+// Reads values from untrusted bytes. After malformed input ok() is false and the values read are unspecified. Enum
+// values are not range-checked.
+class Decoder {
+ public:
+  // If `owner` is not null it must contain `input`; large Bytes values then share its memory instead of being copied.
+  explicit Decoder(std::string_view input, const Bytes* owner = nullptr) : input_(input), owner_(owner) {}
+
+  bool ok() const { return ok_; }
+  std::string_view remaining() const { return input_; }
+
+  template <std::unsigned_integral T>
+  void Read(T& value) {
+    uint64_t result = 0;
+    for (size_t length = 0; length < input_.size() && length < 10; ++length) {
+      const auto byte = static_cast<uint8_t>(input_[length]);
+      result |= static_cast<uint64_t>(byte & 0x7F) << (7 * length);
+      if (byte >= 0x80) continue;
+      if (result > std::numeric_limits<T>::max()) break;
+      input_.remove_prefix(length + 1);
+      value = static_cast<T>(result);
+      return;
+    }
+    Fail();
+  }
+
+  template <typename T>
+    requires std::is_enum_v<T>
+  void Read(T& value) {
+    std::underlying_type_t<T> number = 0;
+    Read(number);
+    value = static_cast<T>(number);
+  }
+
+  void Read(std::string& value) { value = ReadView(); }
+
+  void Read(Bytes& value) {
+    const std::string_view view = ReadView();
+    const bool share = owner_ != nullptr && view.size() >= Encoder::kMinReferenceSize;
+    value = share ? owner_->Slice(view.data() - owner_->data(), view.size()) : Bytes::Copy(view);
+  }
+
+  template <typename T>
+  void Read(std::optional<T>& value) {
+    bool present = false;
+    Read(present);
+    value.reset();
+    if (present) Read(value.emplace());
+  }
+
+  template <EncodedAsSequence T>
+  void Read(T& values) {
+    size_t count = 0;
+    Read(count);
+    values.clear();
+    if (count > input_.size() || count > values.max_size()) return Fail();
+    for (size_t index = 0; index < count && ok_; ++index) Read(values.emplace_back());
+  }
+
+  template <typename T>
+    requires std::is_aggregate_v<T>
+  void Read(T& value) {
+    boost::pfr::for_each_field(value, [this](auto& field) { this->Read(field); });
+  }
+
+  // Reads a length-prefixed string without copying it.
+  std::string_view ReadView() {
+    size_t size = 0;
+    Read(size);
+    if (size > input_.size()) {
+      Fail();
+      return {};
+    }
+    const std::string_view view = input_.substr(0, size);
+    input_.remove_prefix(size);
+    return view;
+  }
+
+ private:
+  void Fail() {
+    ok_ = false;
+    input_ = {};
+  }
+
+  std::string_view input_;
+  const Bytes* owner_;
+  bool ok_ = true;
+};
+
+template <typename T>
+std::string Encode(const T& value) {
+  std::string output;
+  Encoder(output).Write(value);
+  return output;
+}
+
+// Returns nothing if `input` is malformed or has trailing bytes.
+template <typename T>
+std::optional<T> Decode(std::string_view input) {
+  std::optional<T> value(std::in_place);
+  Decoder decoder(input);
+  decoder.Read(*value);
+  if (!decoder.ok() || !decoder.remaining().empty()) value.reset();
+  return value;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,52 @@
+#include "base/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "base/checksum.h"
+#include "base/records.h"
+
+namespace kaskade {
+namespace {
+
+LogEntry MakeEntry(size_t payload_size) {
+  return {
+      .record = {.position = {7, 300}, .kind = EntryKind::kPut, .key = std::string("k\0y", 3), .size = payload_size},
+      .request = {~uint64_t{0}, 2},
+      .payload = Bytes::FromString(std::string(payload_size, 'x'))};
+}
+
+TEST(CodecTest, RoundTripsNestedStructs) {
+  const LogEntry entry = MakeEntry(100);
+  const LogEntry decoded = Decode<LogEntry>(Encode(entry)).value_or(LogEntry{});
+  EXPECT_EQ(decoded.record, entry.record);
+  EXPECT_EQ(decoded.request, entry.request);
+  EXPECT_EQ(decoded.payload, entry.payload);
+}
+
+TEST(CodecTest, RejectsEveryTruncationAndTrailingBytes) {
+  const std::string encoded = Encode(MakeEntry(100));
+  for (size_t size = 0; size < encoded.size(); ++size) EXPECT_FALSE(Decode<LogEntry>(encoded.substr(0, size))) << size;
+  EXPECT_FALSE(Decode<LogEntry>(encoded + "x"));
+}
+
+TEST(CodecTest, RejectsOverflowAndOversizedCounts) {
+  EXPECT_FALSE(Decode<uint32_t>(Encode(uint64_t{1} << 32)));
+  EXPECT_FALSE(Decode<std::vector<uint64_t>>(Encode(uint64_t{1} << 60)));
+}
+
+TEST(CodecTest, ReferencesLargeBytesInsteadOfCopying) {
+  const LogEntry entry = MakeEntry(Encoder::kMinReferenceSize);
+  std::string output;
+  std::vector<Encoder::Reference> references;
+  Encoder(output, &references).Write(entry);
+  ASSERT_EQ(references.size(), 1);
+  EXPECT_EQ(output.insert(references[0].offset, references[0].bytes.view()), Encode(entry));
+}
+
+TEST(ChecksumTest, MatchesCheckValueAndExtends) {
+  EXPECT_EQ(ComputeCrc32c("123456789"), 0xE3069283);
+  EXPECT_EQ(ComputeCrc32c("6789", ComputeCrc32c("12345")), 0xE3069283);
+}
+
+}  // namespace
+}  // namespace kaskade

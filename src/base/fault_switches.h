@@ -1,0 +1,24 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "kaskade/status.h"
+
+namespace kaskade {
+
+// Faults that the test bed switches in a running process, through a small shared file. A process maps that file only if
+// it was started with --fault-file. All zeros means no fault.
+struct FaultSwitches {
+  std::atomic<uint32_t> sync_delay_us;  // If not 0, replaces the configured sync delay.
+  std::atomic<bool> drop_incoming;
+  std::atomic<bool> drop_outgoing;
+  std::atomic<bool> disk_full;  // The disk has no free space beyond what the store frees from now on.
+};
+
+// Maps `path`, creating it with zeros if it does not exist.
+Result<std::shared_ptr<FaultSwitches>> MapFaultSwitches(const std::filesystem::path& path);
+
+}  // namespace kaskade

@@ -1,0 +1,85 @@
+#pragma once
+
+// What a group replicates and stores. These structs are part of both the wire and the disk format.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "kaskade/bytes.h"
+#include "kaskade/status.h"
+
+namespace kaskade {
+
+enum class EntryKind : uint8_t {
+  kNoop,     // Starts a term, or is the barrier of a voter change.
+  kPut,      // Replaces the whole object.
+  kDelete,   // Leaves a tombstone.
+  kRefusal,  // Records that a request had no effect. Releases the blob staged under the request's ID, if any.
+};
+
+// One version of a key, without its payload. With kind kPut or kDelete it is also a record of the compacted log.
+struct ObjectRecord {
+  LogPosition position;
+  EntryKind kind = EntryKind::kNoop;
+  std::string key;
+  uint64_t size = 0;
+  uint32_t crc32c = 0;  // Of the whole payload, computed by the writing client.
+  uint64_t modified_unix_us = 0;
+  std::string metadata;           // Encoded by the client; opaque to nodes.
+  std::optional<RequestId> blob;  // Set if the payload was staged as a blob instead of travelling in the log.
+
+  bool ChangesKey() const { return kind == EntryKind::kPut || kind == EntryKind::kDelete; }
+  bool HasInlinePayload() const { return kind == EntryKind::kPut && !blob; }
+  bool operator==(const ObjectRecord&) const = default;
+};
+
+struct LogEntry {
+  ObjectRecord record;
+  RequestId request;                    // Zero for kNoop.
+  uint64_t issued_unix_us = 0;          // The client's timestamp of the request (rule D).
+  StatusCode result = StatusCode::kOk;  // Not kOk for kRefusal.
+  // Set only if `record.HasInlinePayload()`. Only a committed entry may lack its inline payload.
+  std::optional<Bytes> payload;
+
+  LogIndex index() const { return record.position.index; }
+  Epoch term() const { return record.position.term; }
+};
+
+// The outcome of a committed request, retained so that a retry is not applied again.
+struct RequestResult {
+  LogPosition position;
+  RequestId request;
+  uint64_t issued_unix_us = 0;
+  StatusCode result = StatusCode::kOk;
+
+  bool operator==(const RequestResult&) const = default;
+};
+
+// A group's applied state, apart from its records.
+struct GroupSnapshot {
+  LogPosition applied;         // The records reflect every entry through this position, and maybe later committed ones.
+  LogIndex purge_horizon = 0;  // Tombstones at or below this index may be gone.
+  Epoch lineage = 0;           // The GroupRow::lineage that this history belongs to.
+  // Every applied request issued after `result_horizon_unix_us` is in `results`, which is in index order.
+  uint64_t result_horizon_unix_us = 0;
+  std::vector<RequestResult> results;
+
+  bool operator==(const GroupSnapshot&) const = default;
+};
+
+// Bytes of an object with their checksum.
+struct Chunk {
+  Bytes data;
+  uint32_t crc32c = 0;
+};
+
+enum class SpaceState : uint8_t {
+  kNormal,
+  kFull,       // Admit no new payloads. Writes in flight, deletes and garbage collection use the reserve.
+  kExhausted,  // The reserve is low: store no payload at all. Metadata and deletes still fit.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,8 @@
+find_package(CLI11 REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(kaskade ${sources})
+target_compile_definitions(kaskade PRIVATE KASKADE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(kaskade PRIVATE
+  CLI11::CLI11
+  kaskade_base
+)

@@ -1,0 +1,7 @@
+#include "cli/command.h"
+
+int main(int argc, char** argv) {
+  kaskade::CommandLine command_line;
+
+  return command_line.Run(argc, argv);
+}

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "wire/message.h"
+
+namespace kaskade {
+
+// What the data service needs from the rest of its node.
+class ControlPlane {
+ public:
+  virtual ~ControlPlane() = default;
+
+  // Reports that a request to `node` is overdue, so that the failure detector probes it. May be called often.
+  virtual void SuspectNode(NodeId node) = 0;
+
+  // Sends `message` to the monitors. It may be lost.
+  virtual void SendToMonitors(Message message) = 0;
+};
+
+}  // namespace kaskade

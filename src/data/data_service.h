@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "data/control_plane.h"
+#include "group/options.h"
+#include "map/cluster_map.h"
+#include "store/store.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// The data path of a node: its groups, their client requests and recovery. Does no I/O; not thread-safe.
+//
+// It handles the messages in client_messages.h and group_messages.h, except SuspicionHint, MapRequest and MapUpdate.
+// It answers InspectRequest through Inspect.
+class DataService : public Actor {
+ public:
+  // Loads the groups of `store`. All references must outlive the result. The caller keeps `map` and the addresses in
+  // `network` current. Requires (rule B): the node's boot is committed in epoch `incarnation` as `self`, and
+  // `map.epoch >= incarnation`.
+  static std::unique_ptr<DataService> Create(const GroupOptions& options, Member self, Epoch incarnation,
+                                             const Clock& clock, const ClusterMap& map, Store& store, Network& network,
+                                             ControlPlane& control_plane);
+
+  // Call after each delta or snapshot is applied to the map.
+  virtual void HandleMapDelta(const MapDelta& delta) = 0;
+
+  // Returns the health of the groups that this node leads, in group order.
+  virtual std::vector<GroupHealth> CollectHealth() const = 0;
+
+  // Returns the nodes that share a group with this one, to which it keeps connections open.
+  virtual const std::vector<NodeId>& GetPeers() const = 0;
+
+  virtual InspectReply Inspect(const InspectRequest& request) = 0;
+};
+
+}  // namespace kaskade

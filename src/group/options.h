@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace kaskade {
+
+// Limits and timers of the data path. Safety holds for any positive values; the simulator uses tiny ones.
+struct GroupOptions {
+  size_t max_retained_bytes = size_t{2} << 20;  // Committed entries that a group keeps in memory for lagging members.
+  size_t max_uncommitted_bytes = size_t{8} << 20;  // Beyond this a primary refuses writes as overloaded.
+  size_t max_message_bytes = size_t{256} << 10;    // Entries in one append or report; one entry always fits.
+  size_t max_waiting_requests = 4096;              // Requests that a group keeps while it cannot answer them.
+  size_t catch_up_page_records = 1024;
+  size_t max_results = 16384;  // Retained request results of one group.
+  Duration result_retention = 120s;
+  LogIndex tombstone_retention =
+      65536;                    // Entries for which a tombstone is kept, so that past holders catch up cheaply.
+  Duration blob_expiry = 300s;  // After this time a complete blob that no write used is released.
+
+  Duration commit_notice_delay = 100ms;  // An idle primary tells its members the commit index after this time.
+  Duration suspicion_delay = 40ms;       // A member whose reply is overdue by this time is probed.
+  Duration resend_interval = 200ms;
+  Duration request_hold_time = 1s;  // How long a request may wait for peering, a failover or a quorum.
+  Duration voter_change_timeout = 5s;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,44 @@
+#include "map/cluster_map.h"
+
+#include "base/checksum.h"
+
+namespace kaskade {
+
+const NodeRecord& ClusterMap::GetNode(NodeId node) const {
+  static const NodeRecord kUnused;
+  return node < nodes.size() ? nodes[node] : kUnused;
+}
+
+GroupId ClusterMap::GetGroupOfKey(std::string_view key) const {
+  return static_cast<GroupId>(((HashKey(key) >> 32) * groups.size()) >> 32);
+}
+
+bool ClusterMap::ApplyDelta(const MapDelta& delta) {
+  const bool is_snapshot = delta.base_epoch == 0;
+  if (delta.epoch <= epoch || (!is_snapshot && delta.base_epoch != epoch)) return false;
+  if (is_snapshot) {
+    nodes.assign(delta.nodes.size(), {});
+    groups.assign(delta.rows.size(), {});
+  }
+  epoch = delta.epoch;
+  if (delta.settings) settings = *delta.settings;
+  for (const NodeChange& change : delta.nodes) {
+    if (change.node >= nodes.size()) nodes.resize(size_t{change.node} + 1);
+    nodes[change.node] = change.record;
+  }
+  groups.reserve(delta.rows.size());
+  for (const RowChange& change : delta.rows) {
+    if (change.group >= groups.size()) groups.resize(size_t{change.group} + 1);
+    groups[change.group] = change.row;
+  }
+  return true;
+}
+
+MapDelta ClusterMap::MakeSnapshot() const {
+  MapDelta snapshot{.epoch = epoch, .settings = settings};
+  for (NodeId node = 0; node < nodes.size(); ++node) snapshot.nodes.push_back({node, nodes[node]});
+  for (GroupId group = 0; group < groups.size(); ++group) snapshot.rows.push_back({group, groups[group]});
+  return snapshot;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/records.h"
+#include "base/types.h"
+
+namespace kaskade {
+
+inline constexpr size_t kReplicaCount = 3;
+
+using VoterSet = boost::container::static_vector<Member, kReplicaCount>;
+using TargetSet = boost::container::static_vector<NodeId, kReplicaCount>;
+
+template <typename Range, typename Value>
+bool Contains(const Range& range, const Value& value) {
+  return std::find(range.begin(), range.end(), value) != range.end();
+}
+
+struct NodeRecord {
+  std::string address;  // "host:port", for TCP and UDP. Empty if this ID is unused.
+  std::string rack;
+  uint32_t weight = 0;
+  uint32_t generation = 0;  // Of its store; starts at 1.
+  Epoch incarnation = 0;    // The epoch of its latest boot.
+  bool up = false;
+  bool in = false;       // Placement may choose it as a target.
+  bool evicted = false;  // It has been down for so long that primaries drop it from their voters.
+  bool slow = false;     // Its disk is slow; it gets no primaries.
+  bool full = false;     // Its disk is full.
+
+  bool operator==(const NodeRecord&) const = default;
+};
+
+struct GroupRow {
+  Epoch version = 0;                 // The epoch of the row's latest change.
+  Epoch term = 0;                    // The epoch in which `primary` was appointed.
+  Member primary;                    // One of `voters`. It leads only if its incarnation is at most `term`.
+  VoterSet voters;                   // 2 or 3, in succession order.
+  TargetSet targets;                 // Where the group should be. A target that is up and is not a voter is a learner.
+  std::vector<Member> past_members;  // Former voters that keep their data, since voters may still lack payloads.
+  // Rule X: the epoch in which an operator last restarted the history from the copy on `lineage_source`, or 0.
+  Epoch lineage = 0;
+  Member lineage_source;
+
+  bool operator==(const GroupRow&) const = default;
+};
+
+// The steps of classic peering, as bits of ClusterSettings::serial_steps.
+enum SerialStep : uint8_t {
+  kPeerOnEveryChange = 1 << 0,  // The monitor starts a new term whenever any voter fails or rejoins.
+  kSyncMap = 1 << 1,            // A member syncs before it takes part in a new term.
+  kQueryInfo = 1 << 2,          // The primary asks for reports instead of receiving them unasked.
+  kFetchLog = 1 << 3,           // Reports carry no log tail; the primary fetches it if it is behind.
+  kQueryMissing = 1 << 4,       // The primary asks members whose log differs from the adopted one for their state.
+  kRecordAtMonitor = 1 << 5,    // The primary waits for the monitor to record the term.
+  kActivate = 1 << 6,           // Requests wait until the term's first entry is committed.
+  kAllSerialSteps = (1 << 7) - 1,
+};
+
+struct ClusterSettings {
+  // Off by default: each step only adds stall. Turn steps on to measure the serial baseline (journal/peering.md).
+  uint8_t serial_steps = 0;
+  uint32_t inline_limit = 128 * 1024;  // Larger payloads are staged as blobs (rule L).
+  uint64_t recovery_bytes_per_s = 0;   // Limit for what one node pulls; 0 leaves the rate to the node's pacing.
+  bool maintenance = false;            // No data moves because of down nodes.
+
+  bool operator==(const ClusterSettings&) const = default;
+};
+
+struct NodeChange {
+  NodeId node = 0;
+  NodeRecord record;
+};
+
+struct RowChange {
+  GroupId group = 0;
+  GroupRow row;
+};
+
+// Turns the map of `base_epoch` into that of `epoch`. With `base_epoch` 0 it is a snapshot and replaces any older map.
+struct MapDelta {
+  Epoch base_epoch = 0;
+  Epoch epoch = 0;
+  uint64_t commit_unix_us = 0;  // When the commit of `epoch` returned, by the monitor's clock; 0 if unknown.
+  std::optional<ClusterSettings> settings;
+  std::vector<NodeChange> nodes;
+  std::vector<RowChange> rows;
+};
+
+struct ClusterMap {
+  Epoch epoch = 0;
+  ClusterSettings settings;
+  std::vector<NodeRecord> nodes;
+  std::vector<GroupRow> groups;  // Empty until the monitor has placed the groups.
+
+  // Returns an unused record for an unknown `node`.
+  const NodeRecord& GetNode(NodeId node) const;
+  Member GetMember(NodeId node) const { return {node, GetNode(node).generation}; }
+  // Whether `member` is the current store of a node that is up.
+  bool IsLive(Member member) const {
+    const NodeRecord& record = GetNode(member.node);
+    return record.up && record.generation == member.generation;
+  }
+
+  // Group g owns the g-th of `groups.size()` equal ranges of HashKey. Requires: `groups` is not empty.
+  GroupId GetGroupOfKey(std::string_view key) const;
+
+  // Applies `delta` and returns true, unless it is not newer or does not follow `epoch`.
+  bool ApplyDelta(const MapDelta& delta);
+  MapDelta MakeSnapshot() const;
+
+  bool operator==(const ClusterMap&) const = default;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/fault_switches.h"
+#include "config/config.h"
+#include "net/event_loop.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+struct TransportOptions {
+  PeerId self;                 // The ID is ignored for clients and admins.
+  std::string listen_address;  // "host:port" for TCP and UDP; empty for clients and admins.
+  std::shared_ptr<FaultSwitches> fault_switches;
+};
+
+// The Network of a real process: authenticated TCP connections and datagrams on an EventLoop.
+class Transport : public Network {
+ public:
+  // Reads the keys that `options.self.role` needs, and starts to listen. `loop` must outlive the result.
+  static Result<std::unique_ptr<Transport>> Create(EventLoop& loop, const Config& config,
+                                                   const TransportOptions& options);
+
+  // Starts to deliver events to `actor`, and adds a poller that calls `actor.Poll` and then flushes the connections.
+  virtual void Attach(Actor& actor) = 0;
+};
+
+}  // namespace kaskade

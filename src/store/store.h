@@ -1,0 +1,153 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/records.h"
+
+namespace kaskade {
+
+struct StoreIdentity {
+  uint64_t store_id = 0;    // Random. Renewed when damage may have cost the store a synced mutation.
+  uint64_t boot_count = 0;  // Raised durably by each open.
+};
+
+// A key's applied record.
+struct StoredObject {
+  ObjectRecord record;
+  bool missing = false;   // A put whose payload this store lacks.
+  uint64_t location = 0;  // Private to the store. Valid until control returns to the driver.
+};
+
+struct StoredGroup {
+  GroupId group = 0;
+  GroupSnapshot snapshot;
+  std::vector<LogEntry> tail;  // The entries after `snapshot.applied`, with their payloads.
+};
+
+struct StoreStatistics {
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+  Duration pending_sync_time{};  // How long the oldest requested sync has been waiting.
+  Duration last_sync_time{};     // How long the latest completed sync took.
+};
+
+// A node's durable state: for each group a log tail, the newest record of each key, payloads and request results.
+//
+// All calls and callbacks run on the node's thread. A callback runs exactly once, possibly inside the call, unless the
+// store is destroyed first. Mutations take effect for all later calls at once. After a crash the store holds a prefix
+// of the mutations, each whole, that includes all those covered by GetDurableSequence. The first mutation that names a
+// group creates it. A failure that the store cannot hide, such as a failed sync or a damaged index, ends the process.
+class Store {
+ public:
+  using ReadCallback = std::function<void(Result<Chunk>)>;
+
+  virtual ~Store() = default;
+
+  // Boot. Everything that is recovered is durable.
+
+  virtual StoreIdentity GetIdentity() const = 0;
+  // Chooses a new store ID, durably before it returns. The data stays.
+  virtual void RenewStoreId() = 0;
+  // Returns the groups found at open. Call it once.
+  virtual std::vector<StoredGroup> TakeRecoveredGroups() = 0;
+
+  // Mutations.
+
+  // Appends `entry` to the tail, after dropping the entries at or after its index.
+  // Requires: applied index < `entry.index()` <= last index + 1.
+  virtual void AppendEntry(GroupId group, const LogEntry& entry) = 0;
+
+  // Moves the first entry of the tail, which must be `entry`, into the applied state: advances `applied`, adds a result
+  // if the entry has a request ID, and replaces the key's record unless that has a higher or equal index. A put is
+  // missing if it lacks its inline payload or if its blob is not complete here. A refusal deletes the blob staged under
+  // its request ID, unless a record uses it; so does a put that replaces no record.
+  virtual void ApplyEntry(GroupId group, const LogEntry& entry) = 0;
+
+  // Sets the record of `record.key`, which was committed elsewhere. Does nothing if the key's record has the same
+  // position, or a higher index unless `replace_newer`. A put becomes missing unless its blob is complete here or its
+  // size is 0.
+  virtual void InstallRecord(GroupId group, const ObjectRecord& record, bool replace_newer) = 0;
+
+  // Removes the key's record without leaving a tombstone.
+  virtual void EraseRecord(GroupId group, std::string_view key) = 0;
+
+  // Replaces the group's snapshot and drops its whole tail. The records stay.
+  virtual void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) = 0;
+
+  // Drops the results at or below `through_index`, and sets the snapshot's result horizon.
+  virtual void TrimResults(GroupId group, LogIndex through_index, uint64_t result_horizon_unix_us) = 0;
+
+  // Raises the snapshot's purge horizon. The store drops the tombstones at or below it when it chooses to, but keeps
+  // those installed after the horizon was lowered again by InstallSnapshot.
+  virtual void PurgeTombstones(GroupId group, LogIndex purge_horizon) = 0;
+
+  // Clears the missing flag of `key` if its record is at `position`. `payload` is the verified inline payload; for a
+  // blob it is empty, and the call does nothing unless the blob is complete.
+  virtual void RepairPayload(GroupId group, std::string_view key, LogPosition position, const Bytes& payload) = 0;
+
+  // Deletes everything that the store holds for `group`, staged blobs included.
+  virtual void DeleteGroup(GroupId group) = 0;
+
+  // Durability. Mutations cause no sync by themselves.
+
+  // Has all mutations so far made durable soon, and returns the sequence that covers them.
+  virtual Sequence RequestSync() = 0;
+  // The driver polls the node whenever this advances.
+  virtual Sequence GetDurableSequence() const = 0;
+  // Whether the disk is so far behind that the node must accept no payloads for now.
+  virtual bool IsBacklogged() const = 0;
+  virtual SpaceState GetSpaceState() const = 0;
+  virtual StoreStatistics GetStatistics() const = 0;
+
+  // Records. These calls are always correct, but may wait for the disk unless the key is cached.
+
+  virtual bool IsCached(GroupId group, std::string_view key) const = 0;
+  // Loads the key's record, or its absence, into the cache in the background.
+  virtual void Prefetch(GroupId group, std::string_view key, std::function<void()> done) = 0;
+  // Returns the key's put or tombstone.
+  virtual std::optional<StoredObject> Lookup(GroupId group, std::string_view key) = 0;
+
+  // Each scan returns fewer than `limit` records only if no more match.
+  // Puts and tombstones with an index above `after_index`, in index order.
+  virtual std::vector<ObjectRecord> ScanByIndex(GroupId group, LogIndex after_index, size_t limit) = 0;
+  // Puts whose key starts with `prefix` and is above `start_after`, in key order.
+  virtual std::vector<ObjectRecord> ScanByKey(GroupId group, std::string_view prefix, std::string_view start_after,
+                                              size_t limit) = 0;
+  // Missing puts with an index above `after_index`, in index order.
+  virtual std::vector<ObjectRecord> ScanMissing(GroupId group, LogIndex after_index, size_t limit) = 0;
+  virtual uint64_t GetMissingCount(GroupId group) const = 0;
+
+  // Payloads. Ranges are clipped to the size, and bytes are verified. A payload that fails its checksum, here or in the
+  // background scrub, yields kCorrupted and becomes missing.
+
+  // Succeeds even if the record is replaced before the callback. Requires: `object` is a put that is not missing.
+  virtual void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
+                           ReadCallback done) = 0;
+  // Reads a complete blob, or yields kNotFound. The blob of a replaced record stays readable for some seconds, and
+  // longer while it is being read, unless space is short.
+  virtual void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) = 0;
+
+  // Blobs. A complete blob is durable, and stays until a refusal or the replacement of its record is durably applied.
+  // The store may delete an incomplete blob at a restart, or when it has been idle for minutes.
+
+  // Adds those bytes of the verified `chunk` that lie past the staged size, and calls `done` when they are written.
+  // Two senders may stage the same blob at once. Requires: `offset <= GetStagedSize(group, blob)`.
+  virtual void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
+                          std::function<void(Status)> done) = 0;
+  // Counts the chunks of all earlier calls, written or not.
+  virtual uint64_t GetStagedSize(GroupId group, RequestId blob) const = 0;
+  // Makes the blob complete. Yields kCorrupted, and deletes an incomplete blob, if `size` or `crc32c` do not match.
+  virtual void CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c,
+                            std::function<void(Status)> done) = 0;
+  virtual bool HasCompleteBlob(GroupId group, RequestId blob) const = 0;
+  // Returns the complete blobs that no applied record uses or has used.
+  virtual std::vector<RequestId> ListUnusedBlobs(GroupId group) const = 0;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,57 @@
+#pragma once
+
+// Messages about nodes: boot, status and graceful stop (rules B and O).
+
+#include <string>
+#include <vector>
+
+#include "wire/monitor_messages.h"
+
+namespace kaskade {
+
+// Sent to every monitor, and repeated until the node has a BootReply.
+struct BootRequest {
+  NodeId node = 0;
+  std::string address;
+  std::string rack;
+  uint32_t weight = 0;
+  uint64_t store_id = 0;    // Random; another value than the monitor knows raises the generation.
+  uint64_t boot_count = 0;  // Of the store, raised durably before this request.
+  uint64_t boot_nonce = 0;  // Random for each process; tells a repeated request from a rolled-back `boot_count`.
+  Sequence durable_sequence = 0;
+};
+
+struct BootReply {
+  enum class Outcome : uint8_t {
+    kRegistered,  // Committed in epoch `incarnation`. The node serves once its map is that new.
+    kRolledBack,  // The store is older than one seen before. The node must renew its store ID and ask again.
+    kRefused,     // See `reason`; the node exits.
+  };
+
+  Outcome outcome = Outcome::kRegistered;
+  uint64_t boot_nonce = 0;
+  Epoch incarnation = 0;
+  std::string reason;
+};
+
+// Makes a monitor push a MapUpdate for all epochs after `known_epoch`, now and as they are committed, until the
+// connection closes. A subscriber that sees a gap subscribes again.
+struct MapSubscription {
+  Epoch known_epoch = 0;
+};
+
+// Sent to every monitor when it changes, and every few seconds. From a node that is marked down, it asks to be marked
+// up.
+struct NodeStatus {
+  Epoch incarnation = 0;
+  Epoch map_epoch = 0;
+  Sequence durable_sequence = 0;
+  bool slow = false;
+  bool stopping = false;  // Asks to be marked down, with its primaries moved, before it exits.
+  SpaceState space = SpaceState::kNormal;
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+  std::vector<GroupHealth> groups;  // All that it leads.
+};
+
+}  // namespace kaskade

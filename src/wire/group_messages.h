@@ -1,0 +1,135 @@
+#pragma once
+
+// Messages between the members of a group (docs/protocol.md).
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/records.h"
+#include "map/cluster_map.h"
+#include "wire/client_messages.h"
+
+namespace kaskade {
+
+struct GroupHeader {
+  GroupId group = 0;
+  Epoch term = 0;  // Of the sender's row. The receiver ignores the body unless its own term is equal.
+  Epoch row_version = 0;
+  Member sender;
+  Epoch sender_incarnation = 0;
+  Epoch receiver_incarnation = 0;  // Rule B: any other incarnation ignores the message.
+  std::optional<GroupRow> row;     // The sender's row, if the receiver may lack it.
+};
+
+// Tells the sender of a message of an older term about the newer row.
+struct RowNotice {
+  GroupHeader header;
+};
+
+// Rule W. Without entries it carries the commit index, or asks for a confirmation of the term.
+struct Append {
+  GroupHeader header;
+  LogPosition previous;
+  std::vector<LogEntry> entries;
+  LogIndex commit_index = 0;
+  LogIndex base_index = 0;       // The primary can resend only entries after this index.
+  LogIndex retention_index = 0;  // All live members hold the entries through this index.
+  LogIndex purge_horizon = 0;
+  VoterSet pending_voters;    // Rule V: the mark of a change of `header.row_version`, or empty.
+  uint64_t confirmation = 0;  // A counter that the reply repeats.
+  bool reply_now = false;     // Reply at once, and not only when the entries become durable.
+};
+
+struct AppendReply {
+  enum class State : uint8_t { kMatched, kMismatched, kCatchingUp };
+
+  GroupHeader header;
+  State state = State::kMatched;
+  LogIndex durable_index = 0;  // The member's log matches the primary's and is durable through this index.
+  LogPosition last;
+  LogIndex rejected_index = 0;  // With kMismatched, `previous.index` of the rejected append.
+  LogIndex commit_index = 0;
+  LogIndex durable_commit_index = 0;  // A commit index that survives a restart.
+  Epoch marked_row_version = 0;       // The row version whose pending mark the member holds, or 0.
+  uint64_t confirmation = 0;
+  uint64_t missing_count = 0;
+  SpaceState space = SpaceState::kNormal;
+};
+
+// Rule P. A voter's state at the start of a term, which it sends to the new primary unasked.
+struct Report {
+  GroupHeader header;
+  LogPosition last;  // Counts entries that are not yet durable.
+  LogIndex commit_index = 0;
+  LogPosition acknowledged;  // The newest index that it acknowledged, and the term to which it did.
+  bool restarted = false;    // Rule O: it has not caught up with any primary since its boot.
+  LogPosition tail_previous;
+  std::vector<LogEntry> tail;  // Follows `tail_previous`; may end before `last` if it answers a ReportRequest.
+  uint32_t round = 0;          // Of the ReportRequest, or 0.
+};
+
+struct ReportRequest {
+  GroupHeader header;
+  std::optional<LogIndex> tail_after;  // Start the tail after this index, or as near to it as the log allows.
+  uint32_t round = 0;
+};
+
+// Rule C. Asks for a page of the compacted log.
+struct CatchUpRequest {
+  GroupHeader header;
+  uint64_t tag = 0;
+  LogIndex cursor = 0;            // The end of the previous page.
+  LogIndex previous_applied = 0;  // The source's applied index at the previous page.
+};
+
+struct CatchUpReply {
+  GroupHeader header;
+  uint64_t tag = 0;
+  LogIndex after_index = 0;           // `records` is every record after this index, through the last one's.
+  std::vector<ObjectRecord> records;  // In index order.
+  bool is_last = false;               // No record follows.
+  GroupSnapshot snapshot;             // Of the source; with results on the last page only.
+};
+
+// Rule L. Asks a voter to reply once it holds the blob durably, and to copy it from `holders` if it does not.
+struct BlobRequest {
+  GroupHeader header;
+  RequestId blob;
+  BlobDigest digest;
+  TargetSet holders;
+  uint64_t nonce = 0;
+  LogIndex result_index = 0;  // The primary may have forgotten refusals through this index.
+};
+
+struct BlobReply {
+  GroupHeader header;
+  RequestId blob;
+  uint64_t nonce = 0;
+  bool held = false;  // False if no holder could supply it.
+};
+
+// Asks the primary to commit a refusal for a blob that no write has used.
+struct BlobExpiry {
+  GroupHeader header;
+  RequestId blob;
+};
+
+struct ObjectReference {
+  std::string key;
+  LogPosition position;
+};
+
+// Asks any node for inline payloads in the sender's missing set.
+struct RecoveryRequest {
+  uint64_t tag = 0;
+  GroupId group = 0;
+  std::vector<ObjectReference> objects;
+};
+
+struct RecoveryReply {
+  uint64_t tag = 0;
+  std::vector<std::optional<Bytes>> payloads;  // In request order; unset where the node lacks that version.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <variant>
+
+#include "wire/admin_messages.h"
+#include "wire/client_messages.h"
+#include "wire/control_messages.h"
+#include "wire/group_messages.h"
+#include "wire/liveness_messages.h"
+#include "wire/monitor_messages.h"
+
+namespace kaskade {
+
+// The index of an alternative is its type number on the wire, so new types go at the end.
+using Message = std::variant<
+    // client_messages.h
+    ReadRequest, ReadReply, PayloadRequest, PayloadReply, StageRequest, StageReply, WriteRequest, WriteReply,
+    ListRequest, ListReply, SuspicionHint, MapRequest, MapUpdate,
+    // group_messages.h
+    RowNotice, Append, AppendReply, Report, ReportRequest, CatchUpRequest, CatchUpReply, BlobRequest, BlobReply,
+    BlobExpiry, RecoveryRequest, RecoveryReply,
+    // monitor_messages.h
+    RowChangeBatch, InspectRequest, InspectReply,
+    // admin_messages.h
+    AdminRequest, AdminReply,
+    // control_messages.h
+    BootRequest, BootReply, MapSubscription, NodeStatus,
+    // liveness_messages.h
+    Heartbeat>;
+
+// Combines lambdas into one visitor for std::visit.
+template <typename... Handlers>
+struct Overloaded : Handlers... {
+  using Handlers::operator()...;
+};
+template <typename... Handlers>
+Overloaded(Handlers...) -> Overloaded<Handlers...>;
+
+}  // namespace kaskade

@@ -1,0 +1,77 @@
+#pragma once
+
+// Messages that nodes send to monitors about groups, and what a node tells an operator.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "map/cluster_map.h"
+
+namespace kaskade {
+
+// A primary's compare-and-swap on its row (rule V). There is no reply: the outcome is a newer row version. The monitor
+// ignores a request whose `row_version` is not current, and otherwise raises the version, even if it refuses or nothing
+// else changes. It never changes the term because of a request.
+struct RowChangeRequest {
+  GroupId group = 0;
+  Epoch row_version = 0;
+  VoterSet voters;                  // Empty keeps the voters. Removed voters move to `past_members`.
+  bool clear_past_members = false;  // All targets are voters, and none lacks a payload.
+};
+
+struct RowChangeBatch {
+  std::vector<RowChangeRequest> requests;
+};
+
+enum class GroupState : uint8_t {
+  kPeering,   // The primary waits for reports, or for the commit of its first entry.
+  kDegraded,  // It serves, but is not clean.
+  kClean,     // The voters are the 3 targets, all live and current, without missing payloads or past members.
+};
+
+// A primary's view of its group under the row `row_version`.
+struct GroupHealth {
+  GroupId group = 0;
+  Epoch row_version = 0;
+  GroupState state = GroupState::kPeering;
+  uint64_t missing_count = 0;  // Payloads that live members lack, summed.
+  TargetSet current_voters;    // Live voters that follow the log closely, and so can become primary at once.
+  TargetSet complete_members;  // Those of `current_voters` that lack no payload.
+
+  bool operator==(const GroupHealth&) const = default;
+};
+
+struct Counter {
+  std::string name;
+  uint64_t value = 0;
+};
+
+// One member's state of a group.
+struct GroupInspection {
+  GroupId group = 0;
+  Member member;
+  Epoch row_version = 0;
+  Epoch lineage = 0;
+  LogPosition last;
+  LogIndex commit_index = 0;
+  uint64_t missing_count = 0;
+  std::vector<std::string> missing_keys;  // The first few.
+  std::string description;                // Its role, and on whom it waits.
+};
+
+// Needs the admin key.
+struct InspectRequest {
+  uint64_t tag = 0;
+  std::vector<GroupId> groups;
+};
+
+struct InspectReply {
+  uint64_t tag = 0;
+  // The node's totals since boot; among them "recovery_bytes", the size of the catch-up and recovery messages that it
+  // sent or received as the recovering side, and "recovered_payload_bytes".
+  std::vector<Counter> counters;
+  std::vector<GroupInspection> groups;  // Those of the requested groups that the node stores.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,71 @@
+#pragma once
+
+// The boundary between the state machines, which do no I/O, and their drivers: the event loop and the simulator.
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "wire/message.h"
+
+namespace kaskade {
+
+// What a peer has authenticated as. The driver delivers only the message types that a role may send.
+enum class Role : uint8_t { kNode, kMonitor, kClient, kAdmin };
+
+struct PeerId {
+  Role role = Role::kNode;
+  uint64_t id = 0;  // A node ID, a monitor's index, or for clients and admins a number that the driver assigns.
+
+  auto operator<=>(const PeerId&) const = default;
+};
+
+inline PeerId MakeNodePeer(NodeId node) { return {Role::kNode, node}; }
+inline PeerId MakeMonitorPeer(uint32_t index) { return {Role::kMonitor, index}; }
+
+struct Datagram {
+  PeerId sender;
+  Message message;
+};
+
+// No call blocks or calls back into the Actor.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Sets the "host:port" of a node. The driver knows the monitors' addresses.
+  virtual void SetAddress(PeerId peer, const std::string& address) = 0;
+
+  // Opens a connection ahead of its first use, unless one is open or opening.
+  virtual void Connect(PeerId peer) = 0;
+
+  // Queues `message`, connecting first if necessary. Messages usually arrive in order, but may be lost or reordered.
+  // Bulk messages travel on a separate connection, so that they never delay others.
+  virtual void Send(PeerId peer, Message message) = 0;
+
+  // Whether so much is queued for `peer` that senders of payloads should pause.
+  virtual bool IsCongested(PeerId peer) const = 0;
+
+  virtual void SendDatagram(PeerId peer, const Message& message) = 0;
+  // Returns the datagrams that arrived since the last call. Their arrival does not wake the Actor.
+  virtual std::vector<Datagram> ReceiveDatagrams() = 0;
+};
+
+// A node, monitor or client. Its driver updates the Clock, delivers a batch of events, calls Poll, and then flushes.
+class Actor {
+ public:
+  virtual ~Actor() = default;
+
+  virtual void HandleMessage(PeerId sender, Message&& message) = 0;
+
+  // A connection to `peer` was reset or could not be opened; messages may have been lost. `cause` is kPermissionDenied
+  // if authentication failed.
+  virtual void HandleDisconnect(PeerId peer, const Status& cause) = 0;
+
+  // Does the work that is due, and returns when to call it again at the latest.
+  virtual TimePoint Poll() = 0;
+};
+
+}  // namespace kaskade
