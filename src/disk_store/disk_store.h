@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/clock.h"
+#include "base/fault_switches.h"
+#include "store/store.h"
+
+namespace kaskade {
+
+class FileSystem;
+
+// Why a store cannot continue.
+enum class StoreFailure : uint8_t {
+  kIoError,  // A write or sync failed. The process must exit.
+  kDamaged,  // The index is damaged. That is recorded on disk: the next Open repairs the store and renews its ID.
+};
+
+struct DiskStoreOptions {
+  // Holds everything durable; created if absent. It may be copied while the process is paused or dead.
+  std::filesystem::path directory;
+  std::string cluster_id;  // With `node_id`, recorded by the first Open and required to match by later ones.
+  NodeId node_id = 0;
+
+  uint64_t capacity_bytes = 0;                        // 0 means that only the file system limits the store.
+  uint64_t record_cache_bytes = uint64_t{256} << 20;  // An upper bound; the cache grows only with use.
+
+  // Called on any thread; must not return. If it is empty, the store logs `message` and exits with status 1.
+  std::function<void(StoreFailure failure, const std::string& message)> on_failure;
+
+  // Fault injection.
+  Duration sync_delay{};                          // Added to every sync.
+  std::shared_ptr<FaultSwitches> fault_switches;  // May be null. If set, SimulatePowerLoss works on this store.
+
+  // Tuning. Tests lower these values to reach rare paths.
+  uint64_t segment_bytes = 0;                       // 0 derives the journal segment size from the capacity.
+  uint64_t checkpoint_bytes = uint64_t{256} << 20;  // Bounds the journal bytes that a restart replays.
+  uint64_t checkpoint_records = 100'000;            // Bounds the changed records that only memory and the journal hold.
+  uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
+  Duration scrub_interval = 24h;  // From the end of one scrub pass, or from Open, to the next pass.
+  Duration blob_retention = 10s;  // How long the blob of a replaced record stays readable.
+  Duration incomplete_blob_timeout = 10min;
+  std::shared_ptr<FileSystem> file_system;  // Null means the operating system's.
+};
+
+// The Store on a local file system (docs/formats.md). The destructor is the clean close: it makes all mutations
+// durable, stops the store's threads and drops pending callbacks. Tasks that it posted earlier may still be run.
+class DiskStore : public Store {
+ public:
+  // Runs a task on the node's thread, later. Called on any thread, until the destructor returns. The store posts a task
+  // whenever the durable sequence advances, so a driver that polls the node after each batch of events needs no more.
+  using PostFunction = std::function<void(std::function<void()>)>;
+
+  // Recovers or creates the store. Fails if the directory is in use, belongs to another cluster or node, or has a newer
+  // format. Damage is no error: the store keeps a consistent older state, or nothing, and has a new store ID.
+  static Result<std::unique_ptr<DiskStore>> Open(DiskStoreOptions options, PostFunction post);
+
+  // Writes the mutations since the last call as one batch, and starts a requested sync and due background work. The
+  // driver calls it after each batch of events, after polling the node. Returns when it must be called again at the
+  // latest.
+  virtual TimePoint Flush(TimePoint now) = 0;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,2 @@
+add_library(kaskade_store INTERFACE)
+target_link_libraries(kaskade_store INTERFACE kaskade_base)
