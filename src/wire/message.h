@@ -26,7 +26,7 @@ using Message = std::variant<
     // control_messages.h
     BootRequest, BootReply, MapSubscription, NodeStatus,
     // liveness_messages.h
-    Heartbeat>;
+    Heartbeat, Probe, ProbeReply, FailureReport>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "liveness/options.h"
+#include "map/cluster_map.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// A monitor's side of failure detection: weighs the reports of nodes against its own probes. Every monitor runs one,
+// leader or not, so that a standby has the verdicts when it takes over. Does no I/O; not thread-safe.
+class FailureArbiter {
+ public:
+  // All references must outlive the result. The caller keeps `map`, the newest committed one, and the node addresses
+  // in `network` current.
+  static std::unique_ptr<FailureArbiter> Create(const LivenessOptions& options, const Clock& clock,
+                                                const ClusterMap& map, Network& network);
+  virtual ~FailureArbiter() = default;
+
+  // Handles `message` and returns true if it is one of liveness_messages.h.
+  virtual bool HandleMessage(PeerId sender, const Message& message) = 0;
+  virtual void HandleDisconnect(PeerId peer) = 0;
+  // Call after the map has changed in any way.
+  virtual void HandleMapChange() = 0;
+
+  // Call in every Poll of the monitor, before GetFailedNodes. It is the only reader of the network's datagrams.
+  // Returns when to call it again at the latest.
+  virtual TimePoint Poll() = 0;
+
+  // Returns, in order, the nodes that the map shows as up and whose incarnation in that map has failed. A node stays
+  // here until the map changes or the evidence is gone.
+  virtual const std::vector<NodeId>& GetFailedNodes() const = 0;
+
+  // Whether a node that the map shows as down may be marked up in the same incarnation: it answers this monitor's
+  // probes and reaches its peers. The arbiter probes such nodes by itself; ask again on each NodeStatus, which a down
+  // node repeats often. A boot needs no permission.
+  virtual bool MayMarkUp(NodeId node) const = 0;
+
+  // Rule O. Returns the highest durable sequence seen of the store generation that the map names for `node`, or 0.
+  virtual Sequence GetDurableSequence(NodeId node) const = 0;
+};
+
+}  // namespace kaskade
