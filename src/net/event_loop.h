@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 
@@ -7,6 +8,15 @@
 #include "kaskade/status.h"
 
 namespace kaskade {
+
+// Receives the readiness events of a file descriptor.
+class DescriptorHandler {
+ public:
+  virtual ~DescriptorHandler() = default;
+
+  // `events` is a set of epoll flags.
+  virtual void HandleEvents(uint32_t events) = 0;
+};
 
 // Runs sockets, timers and tasks on one thread. Only Post and Stop are thread-safe.
 class EventLoop {
@@ -26,6 +36,11 @@ class EventLoop {
 
   // Runs `handler` on the loop's thread when `signal` arrives. Call it before any other thread starts.
   virtual void WatchSignal(int signal, std::function<void()> handler) = 0;
+
+  // Reports the epoll `events` of `descriptor` to `handler`, which may destroy itself in HandleEvents. Call
+  // UnwatchDescriptor before `descriptor` is closed or `handler` is destroyed.
+  virtual Status WatchDescriptor(int descriptor, uint32_t events, DescriptorHandler& handler) = 0;
+  virtual void UnwatchDescriptor(int descriptor, const DescriptorHandler& handler) = 0;
 
   // Returns after Stop.
   virtual void Run() = 0;

@@ -1,0 +1,1 @@
+kaskade_add_module(net kaskade_wire kaskade_config OpenSSL::Crypto)
