@@ -19,13 +19,18 @@ struct BootRequest {
   uint64_t boot_count = 0;  // Of the store, raised durably before this request.
   uint64_t boot_nonce = 0;  // Random for each process; tells a repeated request from a rolled-back `boot_count`.
   Sequence durable_sequence = 0;
+  Epoch confirmed_incarnation = 0;  // From the latest BootReply with kConfirm, or 0.
 };
 
+// A node ignores a reply with another `boot_nonce`, and every reply after the first with kRegistered.
 struct BootReply {
   enum class Outcome : uint8_t {
     kRegistered,  // Committed in epoch `incarnation`. The node serves once its map is that new.
     kRolledBack,  // The store is older than one seen before. The node must renew its store ID and ask again.
     kRefused,     // See `reason`; the node exits.
+    // The boot would raise the generation. The node asks again with `confirmed_incarnation` set to `incarnation`, which
+    // proves that the request is not a delayed one of an earlier process.
+    kConfirm,
   };
 
   Outcome outcome = Outcome::kRegistered;
@@ -52,6 +57,23 @@ struct NodeStatus {
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
   std::vector<GroupHealth> groups;  // All that it leads.
+};
+
+// Asks a node to send its NodeStatus now.
+struct StatusRequest {
+  Epoch map_epoch = 0;  // Of the monitor.
+};
+
+// Sent by each monitor to the others, several times within the leader timeout.
+struct MonitorBeacon {
+  Epoch epoch = 0;
+  bool can_lead = false;  // It has loaded the map, and its store answers.
+};
+
+// Passes a committed epoch to the other monitors.
+struct EpochNotice {
+  std::string record;  // As stored.
+  uint64_t commit_unix_us = 0;
 };
 
 }  // namespace kaskade

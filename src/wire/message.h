@@ -24,7 +24,7 @@ using Message = std::variant<
     // admin_messages.h
     AdminRequest, AdminReply,
     // control_messages.h
-    BootRequest, BootReply, MapSubscription, NodeStatus,
+    BootRequest, BootReply, MapSubscription, NodeStatus, StatusRequest, MonitorBeacon, EpochNotice,
     // liveness_messages.h
     Heartbeat, Probe, ProbeReply, FailureReport>;
 

@@ -45,6 +45,11 @@ class Network {
   // Bulk messages travel on a separate connection, so that they never delay others.
   virtual void Send(PeerId peer, Message message) = 0;
 
+  // Sends `message` to each of `peers`, in that order. A driver may override it to encode the message only once.
+  virtual void Multicast(const std::vector<PeerId>& peers, const Message& message) {
+    for (const PeerId peer : peers) Send(peer, message);
+  }
+
   // Whether so much is queued for `peer` that senders of payloads should pause.
   virtual bool IsCongested(PeerId peer) const = 0;
 

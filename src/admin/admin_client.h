@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "base/clock.h"
+#include "config/config.h"
+#include "kaskade/status.h"
+#include "map/cluster_map.h"
+#include "wire/monitor_messages.h"
+
+namespace kaskade {
+
+// The leading monitor's summary of the cluster.
+struct ClusterHealth {
+  uint32_t leader_index = 0;
+  Epoch epoch = 0;
+  size_t node_count = 0;
+  size_t up_node_count = 0;
+  size_t group_count = 0;  // 0 until the groups are placed.
+  size_t serving_group_count = 0;
+  size_t clean_group_count = 0;
+  uint64_t missing_count = 0;     // Payloads that live members lack.
+  size_t handoff_count = 0;       // Groups that are not led by their preferred primary.
+  Duration oldest_status_age{0};  // Of the newest NodeStatus of each node that is up.
+
+  bool IsServing() const { return group_count > 0 && serving_group_count == group_count; }
+  bool IsClean() const { return group_count > 0 && clean_group_count == group_count; }
+};
+
+// A connection to the monitors and nodes with the admin key. It runs its own thread. All methods block and are
+// thread-safe; they retry until `timeout` and then fail with kUnavailable.
+class AdminClient {
+ public:
+  // Runs on the client's thread for each delta or snapshot, in epoch order, after `delta` is applied to `map`. It must
+  // not call the client.
+  using DeltaCallback = std::function<void(const ClusterMap& map, const MapDelta& delta)>;
+
+  // Subscribes to the map at all monitors. Succeeds even if no monitor runs yet.
+  static Result<std::unique_ptr<AdminClient>> Create(const Config& config, DeltaCallback on_delta = {});
+  virtual ~AdminClient() = default;
+
+  // Returns a copy of the map once its epoch is at least `min_epoch`.
+  virtual Result<ClusterMap> WaitForMap(Epoch min_epoch, Duration timeout) = 0;
+
+  // Sends an AdminRequest ({"command": NAME, ...}) to the leading monitor and returns its result.
+  virtual Result<nlohmann::json> CallMonitor(const nlohmann::json& request, Duration timeout) = 0;
+
+  // Sends an InspectRequest for the given groups to each node at once. Nodes that do not answer are left out.
+  virtual std::map<NodeId, InspectReply> InspectNodes(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
+                                                      Duration timeout) = 0;
+
+  // Returns what the leading monitor knows now. It lags the nodes by a message, and a failure by its detection.
+  Result<ClusterHealth> GetHealth(Duration timeout);
+
+  // These wait for the state according to reports that every node that is up has sent after the call began.
+  Status WaitUntilServing(Duration timeout);
+  Status WaitUntilClean(Duration timeout);
+};
+
+}  // namespace kaskade

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "map/cluster_map.h"
+#include "monitor/epoch_store.h"
+#include "monitor/options.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// Counts of groups by what their primaries have reported under the current map.
+struct GroupCounts {
+  size_t total = 0;
+  size_t serving = 0;  // Includes the clean ones.
+  size_t clean = 0;
+};
+
+// Computes, commits and publishes the cluster map. Does no I/O; not thread-safe. Any number of monitors may act as the
+// leader at once, since each epoch is a compare-and-swap.
+class Monitor : public Actor {
+ public:
+  // All references must outlive the result, and `store` must run no callback after the result is destroyed.
+  static std::unique_ptr<Monitor> Create(const MonitorOptions& options, const Clock& clock, Network& network,
+                                         EpochStore& store);
+
+  // The newest committed map that this monitor knows.
+  virtual const ClusterMap& GetMap() const = 0;
+  virtual bool IsLeader() const = 0;
+  virtual GroupCounts CountGroups() const = 0;
+};
+
+}  // namespace kaskade
