@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/clock.h"
+#include "kaskade/client.h"
+
+namespace kaskade {
+
+// A delay that follows the measured latency, within bounds.
+struct AdaptiveDelayOptions {
+  Duration initial;
+  Duration min;
+  Duration max;
+};
+
+// Limits and timers of the client. Safety holds for any positive values; the simulator uses tiny ones.
+struct ClientCoreOptions {
+  ClientOptions client;
+  uint32_t monitor_count = 3;
+
+  Duration timer_resolution = 500us;  // Timers fire at most this late.
+  AdaptiveDelayOptions read_hedge_delay = {.initial = 10ms, .min = 3ms, .max = 15ms};
+  AdaptiveDelayOptions write_hedge_delay = {.initial = 40ms, .min = 15ms, .max = 1s};
+  Duration min_backoff = 2ms;  // Before a refused attempt is repeated; doubles each time.
+  Duration max_backoff = 250ms;
+  Duration resend_interval = 400ms;  // Before an unanswered attempt is repeated; doubles up to 8 times this value.
+  Duration refusal_timeout = 4s;  // How long a write is retried while it is refused for lack of space or of its blob.
+
+  uint32_t hedge_percent = 10;  // Hedges that requests earn, apart from those caused by failed nodes.
+  uint32_t hedge_burst = 200;
+  Duration probe_interval = 100ms;  // Between pings to a suspect node, and between hints about it.
+
+  Duration map_refresh_interval = 100ms;  // While a request is older than this, the client polls for a newer map.
+  uint32_t hot_group_window = 1024;       // The number of reads over which each group's share is measured.
+
+  uint32_t chunk_size = 512 * 1024;  // At most kMaxChunkSize.
+  uint32_t window_chunks = 8;        // Chunks that one transfer keeps in flight.
+  Duration lag_timeout = 150ms;      // A transfer leaves a node that makes no progress for this long, if it has others.
+
+  Duration list_request_interval = 50us;  // Rate limit for the ListRequests of all listings together.
+  uint32_t list_request_burst = 2048;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/instrumentation.h"
+#include "wire/client_messages.h"
+
+namespace kaskade {
+
+// Whether `reply` lets `member` take part in a pair read: no voter change is pending that would remove it.
+inline bool IsAllowedByPendingVoters(const ReadReply& reply, Member member) {
+  return KASKADE_PLANTED_BUG("client_ignores_pending_voters") || reply.pending_voters.empty() ||
+         Contains(reply.pending_voters, member);
+}
+
+// Rule R. Returns the reply whose record answers the read, or null if this pair proves nothing. Both replies must be
+// to kPair or kConfirm requests sent after the read began. `row` is any row of the group; only replies given under
+// its version count.
+inline const ReadReply* DecidePairRead(const GroupRow& row, const ReadReply& first, const ReadReply& second) {
+  if (first.member.node == second.member.node) return nullptr;
+  for (const ReadReply* reply : {&first, &second}) {
+    if (reply->header.code != ReplyCode::kOk || !Contains(row.voters, reply->member)) return nullptr;
+    if (reply->header.row_version != row.version && !KASKADE_PLANTED_BUG("client_ignores_row_versions")) return nullptr;
+    if (!IsAllowedByPendingVoters(first, reply->member) || !IsAllowedByPendingVoters(second, reply->member)) {
+      return nullptr;
+    }
+  }
+  for (const ReadReply* reply : {&first, &second}) {
+    if (reply->from_primary && reply->record.ChangesKey()) return reply;
+  }
+  // A reply to kConfirm carries no entry.
+  if (!first.record.ChangesKey() || !second.record.ChangesKey()) return nullptr;
+
+  const ReadReply& newer = second.record.position.index > first.record.position.index ? second : first;
+  if (newer.committed || KASKADE_PLANTED_BUG("client_returns_unproven_entry")) return &newer;
+  if (first.record.position != second.record.position) return nullptr;
+  return second.committed || (first.acknowledged && second.acknowledged) ? &second : nullptr;
+}
+
+}  // namespace kaskade
