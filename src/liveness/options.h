@@ -14,16 +14,25 @@ struct LivenessOptions {
   Duration observer_timeout = 500ms;            // An observer probes a node whose heartbeats stop for this time.
   Duration monitor_heartbeat_timeout = 2500ms;  // So does a monitor.
 
-  Duration report_delay = 15ms;      // A node reports a peer that leaves a probe unanswered for this time.
-  Duration probe_interval = 50ms;    // The least time between probes of one peer.
-  Duration report_interval = 200ms;  // An unchanged report is repeated after this time, and expires after 3 times it.
+  Duration probe_interval = 50ms;  // The least time between probes of one peer.
+  // Suspicions from the data path trigger at most `probe_burst` probes at once, and then one per `probe_refill_time`.
+  int probe_burst = 48;
+  Duration probe_refill_time = 20ms;
+  Duration report_delay = 15ms;        // A node reports a peer that leaves a probe unanswered for this time.
+  Duration report_interval = 200ms;    // Unanswered probes and unchanged reports are repeated after this time.
+  Duration evidence_lifetime = 700ms;  // A report, or a down node's answer, counts for this time.
 
+  Duration arbiter_idle_interval = 20ms;  // How often a monitor reads heartbeats.
+  Duration arbiter_busy_interval = 4ms;   // How often it checks timeouts while it suspects a node.
   Duration probe_timeout = 70ms;       // A monitor marks a reported node down if its own probe is unanswered this long.
-  Duration partition_timeout = 250ms;  // Or if reports from two racks last this long, although its probe is answered.
-  Duration boot_timeout = 5s;          // Replaces both until the first heartbeat of an incarnation.
-  Duration max_rejoin_delay = 300s;    // Bounds the backoff after repeated `partition_timeout` verdicts.
+  Duration partition_timeout = 500ms;  // Or if reports from two racks last this long, although its probe is answered.
+  Duration boot_timeout = 5s;          // Added to both until the first heartbeat of an incarnation.
+  // After a `partition_timeout` verdict a node stays down for a time that doubles with each repetition.
+  Duration min_rejoin_delay = 1s;
+  Duration max_rejoin_delay = 300s;
 
-  // Timeouts grow by `lag_factor` times the recent scheduling lag, which halves every `lag_half_life`.
+  // Timeouts grow by `lag_factor` times the recent scheduling lag, which halves every `lag_half_life`. A lag above
+  // `max_lag` is a suspension of the process, and says nothing about load.
   int lag_factor = 4;
   Duration lag_half_life = 2s;
   Duration max_lag = 2s;

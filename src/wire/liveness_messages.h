@@ -11,6 +11,7 @@ namespace kaskade {
 // A datagram from a node to its observers and to the monitors.
 struct Heartbeat {
   Epoch incarnation = 0;
+  Epoch map_epoch = 0;
   Sequence durable_sequence = 0;
   uint32_t lag_us = 0;  // How late the sender's event loop has recently run.
 };
@@ -18,6 +19,7 @@ struct Heartbeat {
 // From a node or a monitor to a node. It travels on a connection, since a datagram would not wake the receiver.
 struct Probe {
   uint64_t nonce = 0;
+  Epoch map_epoch = 0;  // Tells a node that it has missed an update.
 };
 
 struct ProbeReply {

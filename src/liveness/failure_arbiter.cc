@@ -1,0 +1,395 @@
+#include "liveness/failure_arbiter.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+#include <string_view>
+#include <utility>
+
+#include "base/instrumentation.h"
+#include "liveness/lag_meter.h"
+#include "liveness/probe_state.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxWitnesses = 6;        // Kept for one suspect, each in another failure domain.
+constexpr size_t kMaxControlProbes = 3;    // Witnesses of one suspect that the monitor probes.
+constexpr size_t kRecruitedWitnesses = 2;  // Nodes asked at a time to probe a suspect that nobody has reported.
+constexpr size_t kMaxRecruitAttempts = 16;
+
+// A node that reports a suspect. All times in this file are the LagMeter's running time.
+struct Witness {
+  NodeId node = 0;
+  TimePoint first_time;
+  TimePoint last_time;
+  bool disconnected = false;
+};
+
+// The evidence about one incarnation since it was last marked up or down.
+struct Evidence {
+  Epoch incarnation = 0;
+  bool up = false;
+  TimePoint heartbeat_time;
+  ProbeState probe;
+  uint32_t disconnect_count = 0;  // Since the last answered probe; the second one is a refused connection.
+  std::vector<Witness> witnesses;
+  TimePoint next_recruit_time;
+  std::optional<TimePoint> rejoin_request_time;
+  bool partitioned = false;  // The latest verdict was kPartitioned.
+};
+
+struct NodeState {
+  Evidence evidence;
+  uint32_t domain = 0;  // Witnesses in one domain count once: the rack, or with fewer than 3 racks the node.
+  uint32_t generation = 0;
+  Sequence durable_sequence = 0;
+  Epoch heard_incarnation = 0;
+  Duration lag{};
+  std::vector<NodeId> suspects;  // Those of which it may be a witness.
+  Duration rejoin_delay{};
+  TimePoint rejoin_time;
+};
+
+enum class Verdict : uint8_t { kNone, kCrashed, kSilent, kPartitioned };
+
+class FailureArbiterImpl final : public FailureArbiter {
+ public:
+  FailureArbiterImpl(const LivenessOptions& options, const Clock& clock, const ClusterMap& map, Network& network)
+      : options_(options),
+        map_(map),
+        network_(network),
+        lag_meter_(options, clock),
+        round_trip_time_(options.lag_half_life) {
+    HandleMapChange();
+  }
+
+  bool HandleMessage(PeerId sender, const Message& message) override {
+    const bool known = sender.role == Role::kNode && sender.id < nodes_.size();
+    const auto node = static_cast<NodeId>(sender.id);
+    if (const auto* report = std::get_if<FailureReport>(&message)) {
+      if (known) HandleReport(node, *report);
+    } else if (const auto* reply = std::get_if<ProbeReply>(&message)) {
+      if (known) HandleProbeReply(node, *reply);
+    } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
+      if (known) HandleHeartbeat(node, *heartbeat);
+    } else {
+      return std::holds_alternative<Probe>(message);
+    }
+    return true;
+  }
+
+  void HandleDisconnect(PeerId peer) override {
+    if (peer.role != Role::kNode || peer.id >= nodes_.size()) return;
+    const auto node = static_cast<NodeId>(peer.id);
+    Evidence& evidence = nodes_[node].evidence;
+    evidence.rejoin_request_time.reset();
+    if (!evidence.up) return;
+    if (++evidence.disconnect_count == 1) SendProbe(node);
+    AddSuspect(node);
+  }
+
+  void HandleMapChange() override {
+    nodes_.resize(map_.nodes.size());
+    std::map<std::string_view, uint32_t> rack_indexes;
+    used_count_ = 0;
+    up_count_ = 0;
+    for (NodeId node = 0; node < nodes_.size(); ++node) {
+      const NodeRecord& record = map_.nodes[node];
+      UpdateNode(node, record);
+      if (record.address.empty()) continue;
+      nodes_[node].domain = rack_indexes.try_emplace(record.rack, rack_indexes.size()).first->second;
+      ++used_count_;
+      up_count_ += record.up ? 1 : 0;
+    }
+    if (rack_indexes.size() < 3) {
+      for (NodeId node = 0; node < nodes_.size(); ++node) nodes_[node].domain = node;
+    }
+    std::erase_if(suspects_, [this](NodeId node) { return node >= nodes_.size() || !nodes_[node].evidence.up; });
+    std::erase_if(failed_nodes_, [this](NodeId node) { return !suspects_.contains(node); });
+    next_verdict_time_ = {};
+  }
+
+  TimePoint Poll() override {
+    lag_meter_.BeginPoll();
+    const TimePoint now = GetTime();
+    if (now >= next_read_time_) {
+      for (const Datagram& datagram : network_.ReceiveDatagrams()) HandleMessage(datagram.sender, datagram.message);
+      next_read_time_ = now + options_.arbiter_idle_interval;
+    }
+    if (now >= next_sweep_time_) {
+      SweepNodes();
+      next_sweep_time_ = now + options_.probe_interval;
+    }
+    if (now >= next_verdict_time_) {
+      JudgeSuspects();
+      next_verdict_time_ = suspects_.empty() ? kNever : now + options_.arbiter_busy_interval;
+    }
+    const TimePoint deadline = lag_meter_.ToClockTime(std::min(next_read_time_, next_verdict_time_));
+    lag_meter_.EndPoll(deadline);
+    return deadline;
+  }
+
+  const std::vector<NodeId>& GetFailedNodes() const override { return failed_nodes_; }
+
+  bool MayMarkUp(NodeId node) const override {
+    if (node >= nodes_.size()) return false;
+    const NodeState& state = nodes_[node];
+    const std::optional<TimePoint>& request_time = state.evidence.rejoin_request_time;
+    return request_time && GetTime() - *request_time <= options_.evidence_lifetime && GetTime() >= state.rejoin_time;
+  }
+
+  Sequence GetDurableSequence(NodeId node) const override {
+    return node < nodes_.size() ? nodes_[node].durable_sequence : 0;
+  }
+
+ private:
+  TimePoint GetTime() const { return lag_meter_.GetRunningTime(); }
+
+  void UpdateNode(NodeId node, const NodeRecord& record) {
+    NodeState& state = nodes_[node];
+    if (std::exchange(state.generation, record.generation) != record.generation) state.durable_sequence = 0;
+    if (state.evidence.incarnation == record.incarnation && state.evidence.up == record.up) return;
+    const TimePoint now = GetTime();
+    if (state.evidence.partitioned && !record.up) {
+      if (now > state.rejoin_time + options_.max_rejoin_delay) state.rejoin_delay = {};
+      state.rejoin_delay = std::clamp(2 * state.rejoin_delay, options_.min_rejoin_delay, options_.max_rejoin_delay);
+      state.rejoin_time = now + state.rejoin_delay;
+    }
+    state.evidence = {.incarnation = record.incarnation, .up = record.up, .heartbeat_time = now};
+    WithdrawReports(node, {});
+    suspects_.erase(node);
+  }
+
+  // Returns false if `heartbeat` is not from the incarnation in the map.
+  bool RecordHeartbeat(NodeId node, const Heartbeat& heartbeat) {
+    NodeState& state = nodes_[node];
+    if (heartbeat.incarnation != state.evidence.incarnation) return false;
+    // A node that lacks the map of its boot still has the most work to do, and keeps `boot_timeout`.
+    if (heartbeat.map_epoch >= heartbeat.incarnation) state.heard_incarnation = heartbeat.incarnation;
+    state.durable_sequence = std::max(state.durable_sequence, heartbeat.durable_sequence);
+    state.lag = std::chrono::microseconds(heartbeat.lag_us);
+    state.evidence.heartbeat_time = GetTime();
+    return true;
+  }
+
+  void HandleHeartbeat(NodeId node, const Heartbeat& heartbeat) {
+    if (RecordHeartbeat(node, heartbeat) && !nodes_[node].evidence.up) SendProbe(node);
+  }
+
+  void HandleProbeReply(NodeId node, const ProbeReply& reply) {
+    if (!RecordHeartbeat(node, reply.heartbeat)) return;
+    Evidence& evidence = nodes_[node].evidence;
+    const std::optional<Duration> round_trip_time = evidence.probe.HandleReply(reply, GetTime());
+    if (!round_trip_time) return;
+    if (!evidence.up) {
+      evidence.rejoin_request_time = reply.may_rejoin ? std::optional(GetTime()) : std::nullopt;
+      return;
+    }
+    evidence.disconnect_count = 0;
+    round_trip_time_.Record(std::min(*round_trip_time, options_.max_lag), GetTime());
+    if (Contains(failed_nodes_, node)) next_verdict_time_ = {};
+  }
+
+  void HandleReport(NodeId reporter, const FailureReport& report) {
+    WithdrawReports(reporter, report);
+    for (const Suspicion& suspicion : report.suspicions) {
+      if (suspicion.node >= nodes_.size() || suspicion.node == reporter) continue;
+      NodeState& state = nodes_[suspicion.node];
+      if (suspicion.incarnation != state.evidence.incarnation) continue;
+      state.durable_sequence = std::max(state.durable_sequence, suspicion.durable_sequence);
+      if (!state.evidence.up || !AddWitness(state.evidence, reporter, suspicion.disconnected)) continue;
+      nodes_[reporter].suspects.push_back(suspicion.node);
+      AddSuspect(suspicion.node);
+    }
+  }
+
+  // Removes `reporter` as a witness of the nodes that are not in `report`.
+  void WithdrawReports(NodeId reporter, const FailureReport& report) {
+    for (const NodeId suspect : std::exchange(nodes_[reporter].suspects, {})) {
+      if (suspect >= nodes_.size()) continue;
+      if (std::ranges::find(report.suspicions, suspect, &Suspicion::node) != report.suspicions.end()) continue;
+      std::erase_if(nodes_[suspect].evidence.witnesses,
+                    [reporter](const Witness& witness) { return witness.node == reporter; });
+    }
+  }
+
+  bool AddWitness(Evidence& evidence, NodeId reporter, bool disconnected) {
+    const TimePoint now = GetTime();
+    const Witness added = {reporter, now, now, disconnected};
+    for (Witness& witness : evidence.witnesses) {
+      if (witness.node == reporter) {
+        witness.last_time = now;
+        witness.disconnected = disconnected;
+        return true;
+      }
+      if (nodes_[witness.node].domain != nodes_[reporter].domain) continue;
+      if (!IsUnresponsive(witness.node) && (witness.disconnected || !disconnected)) return false;
+      witness = added;
+      return true;
+    }
+    if (evidence.witnesses.size() == kMaxWitnesses) return false;
+    evidence.witnesses.push_back(added);
+    return true;
+  }
+
+  void AddSuspect(NodeId node) {
+    const bool added = suspects_.insert(node).second;
+    if (added || nodes_[node].evidence.disconnect_count > 0) next_verdict_time_ = {};
+  }
+
+  bool IsUnresponsive(NodeId node) const {
+    return nodes_[node].evidence.probe.GetSilence(GetTime()) >= options_.report_delay;
+  }
+
+  void SendProbe(NodeId node) {
+    network_.Send(MakeNodePeer(node), nodes_[node].evidence.probe.MakeProbe(GetTime(), map_.epoch));
+  }
+
+  void SendProbeIfDue(NodeId node, Duration interval) {
+    if (GetTime() >= nodes_[node].evidence.probe.GetNextSendTime(interval, options_.report_interval)) SendProbe(node);
+  }
+
+  bool LacksHeartbeats(const Evidence& evidence) const {
+    return GetTime() - evidence.heartbeat_time >= options_.monitor_heartbeat_timeout;
+  }
+
+  // Finds the nodes that only this monitor misses, and estimates the lag of the cluster.
+  void SweepNodes() {
+    std::vector<Duration> lags;
+    for (NodeId node = 0; node < nodes_.size(); ++node) {
+      const Evidence& evidence = nodes_[node].evidence;
+      if (!evidence.up) continue;
+      if (LacksHeartbeats(evidence) || IsUnresponsive(node)) AddSuspect(node);
+      lags.push_back(nodes_[node].lag);
+    }
+    if (lags.empty()) return;
+    // The 90th percentile, and never the maximum of several: one lagging node stretches only its own timeout.
+    const auto percentile = lags.begin() + static_cast<ptrdiff_t>((lags.size() - 1) * 9 / 10);
+    std::ranges::nth_element(lags, percentile);
+    cluster_lag_ = *percentile;
+  }
+
+  void JudgeSuspects() {
+    const TimePoint now = GetTime();
+    const Duration lag = std::max({lag_meter_.GetRecentLag(), round_trip_time_.GetValue(now), cluster_lag_});
+    failed_nodes_.clear();
+    std::erase_if(suspects_, [&](NodeId node) {
+      Evidence& evidence = nodes_[node].evidence;
+      std::erase_if(evidence.witnesses, [&](const Witness& witness) {
+        return witness.node >= nodes_.size() || now - witness.last_time > options_.evidence_lifetime + lag;
+      });
+      return evidence.witnesses.empty() && !evidence.probe.IsOutstanding() && !LacksHeartbeats(evidence);
+    });
+    for (const NodeId node : suspects_) {
+      GatherEvidence(node);
+      const Verdict verdict = JudgeNode(node, lag);
+      if (verdict == Verdict::kNone) continue;
+      nodes_[node].evidence.partitioned = verdict == Verdict::kPartitioned;
+      failed_nodes_.push_back(node);
+    }
+  }
+
+  // Probes the suspect, and its witnesses as a control: their answers show that neither side is cut off.
+  void GatherEvidence(NodeId node) {
+    SendProbeIfDue(node, options_.probe_interval);
+    Evidence& evidence = nodes_[node].evidence;
+    size_t control_count = 0;
+    for (const Witness& witness : evidence.witnesses) {
+      SendProbeIfDue(witness.node, options_.probe_timeout / 4);
+      if (!IsUnresponsive(witness.node) && ++control_count == kMaxControlProbes) break;
+    }
+    const bool missed = IsUnresponsive(node) || evidence.disconnect_count > 1;
+    if (control_count == 0 && missed && GetTime() >= evidence.next_recruit_time) {
+      evidence.next_recruit_time = GetTime() + options_.report_interval;
+      RecruitWitnesses(node);
+    }
+  }
+
+  void RecruitWitnesses(NodeId suspect) {
+    size_t recruited_count = 0;
+    for (size_t attempt = 0; attempt < std::min(kMaxRecruitAttempts, nodes_.size()); ++attempt) {
+      recruit_cursor_ = (recruit_cursor_ + 1) % nodes_.size();
+      if (!nodes_[recruit_cursor_].evidence.up || recruit_cursor_ == suspect || IsUnresponsive(recruit_cursor_)) {
+        continue;
+      }
+      KASKADE_COVER("liveness.witness_recruited");
+      network_.Send(MakeNodePeer(recruit_cursor_), SuspicionHint{suspect});
+      if (++recruited_count == kRecruitedWitnesses) return;
+    }
+  }
+
+  Verdict JudgeNode(NodeId node, Duration shared_lag) const {
+    const NodeState& state = nodes_[node];
+    const Evidence& evidence = state.evidence;
+    Duration stretch = options_.lag_factor * std::max(shared_lag, state.lag);
+    if (state.heard_incarnation != evidence.incarnation) stretch += options_.boot_timeout;
+    if (HasCrashed(evidence)) {
+      KASKADE_COVER("liveness.verdict_crashed");
+      return Verdict::kCrashed;
+    }
+    if (IsSilent(evidence, options_.probe_timeout + stretch)) {
+      KASKADE_COVER("liveness.verdict_silent");
+      return Verdict::kSilent;
+    }
+    return IsPartitioned(evidence, options_.partition_timeout + stretch) ? Verdict::kPartitioned : Verdict::kNone;
+  }
+
+  bool HasCrashed(const Evidence& evidence) const {
+    if (evidence.disconnect_count == 0) return false;
+    const auto witness_count = std::ranges::count_if(evidence.witnesses, &Witness::disconnected);
+    if (evidence.disconnect_count == 1) return witness_count >= 2;
+    return witness_count >= 1 || (up_count_ == suspects_.size() && LacksHeartbeats(evidence));
+  }
+
+  bool IsSilent(const Evidence& evidence, Duration timeout) const {
+    const TimePoint now = GetTime();
+    const Duration silence = evidence.probe.GetSilence(now);
+    // The control probe must be recent, or it could have passed just before this monitor was cut off.
+    return silence >= timeout && std::ranges::any_of(evidence.witnesses, [&](const Witness& witness) {
+             const TimePoint since = std::max(witness.first_time, now - timeout / 2);
+             return nodes_[witness.node].evidence.probe.HasAnsweredProbeSentAfter(since);
+           });
+  }
+
+  // Whether peers in two domains cannot reach a node that this monitor may still reach. If the accusations are mutual,
+  // the side with more accusers loses.
+  bool IsPartitioned(const Evidence& evidence, Duration timeout) const {
+    if (3 * up_count_ <= 2 * used_count_) return false;
+    const TimePoint now = GetTime();
+    return std::ranges::count_if(evidence.witnesses, [&](const Witness& witness) {
+             const Evidence& about_witness = nodes_[witness.node].evidence;
+             return witness.last_time - witness.first_time >= timeout && about_witness.up &&
+                    about_witness.probe.HasAnsweredProbeSentAfter(now - timeout / 2) &&
+                    about_witness.witnesses.size() < evidence.witnesses.size();
+           }) >= 2;
+  }
+
+  const LivenessOptions options_;
+  const ClusterMap& map_;
+  Network& network_;
+  LagMeter lag_meter_;
+
+  std::vector<NodeState> nodes_;
+  size_t used_count_ = 0;
+  size_t up_count_ = 0;
+  std::set<NodeId> suspects_;
+  std::vector<NodeId> failed_nodes_;
+  DecayingMaximum round_trip_time_;
+  Duration cluster_lag_{};
+  NodeId recruit_cursor_ = 0;
+
+  TimePoint next_read_time_;
+  TimePoint next_sweep_time_;
+  TimePoint next_verdict_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<FailureArbiter> FailureArbiter::Create(const LivenessOptions& options, const Clock& clock,
+                                                       const ClusterMap& map, Network& network) {
+  return std::make_unique<FailureArbiterImpl>(options, clock, map, network);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,206 @@
+#include "liveness/failure_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/instrumentation.h"
+#include "liveness/observers.h"
+
+namespace kaskade {
+
+FailureDetector::FailureDetector(const LivenessOptions& options, Identity identity, const LagMeter& lag_meter,
+                                 const ClusterMap& map, Network& network,
+                                 std::function<Sequence()> get_durable_sequence)
+    : options_(options),
+      identity_(identity),
+      lag_meter_(lag_meter),
+      map_(map),
+      network_(network),
+      get_durable_sequence_(std::move(get_durable_sequence)),
+      round_trip_time_(options.lag_half_life),
+      next_tick_time_(lag_meter.GetRunningTime()) {}
+
+void FailureDetector::SuspectNode(NodeId node) {
+  Peer* peer = FindOrAddPeer(node);
+  if (peer == nullptr || peer->probe.IsOutstanding() || !IsProbeDue(*peer)) return;
+  const TimePoint now = lag_meter_.GetRunningTime();
+  if (probe_budget_time_ >= now + options_.probe_burst * options_.probe_refill_time) return;
+  probe_budget_time_ = std::max(probe_budget_time_, now) + options_.probe_refill_time;
+  SendProbe(node, *peer);
+}
+
+void FailureDetector::HandleProbe(PeerId sender, const Probe& probe) {
+  newest_epoch_ = std::max(newest_epoch_, probe.map_epoch);
+  network_.Send(sender, ProbeReply{.nonce = probe.nonce, .heartbeat = MakeHeartbeat(), .may_rejoin = MayRejoin()});
+}
+
+void FailureDetector::HandleProbeReply(NodeId sender, const ProbeReply& reply) {
+  newest_epoch_ = std::max(newest_epoch_, reply.heartbeat.map_epoch);
+  Peer* peer = FindOrAddPeer(sender);
+  if (peer == nullptr || reply.heartbeat.incarnation < peer->incarnation) return;
+  const TimePoint now = lag_meter_.GetRunningTime();
+  const std::optional<Duration> round_trip_time = peer->probe.HandleReply(reply, now);
+  if (!round_trip_time) return;
+  if (*round_trip_time <= options_.max_lag) round_trip_time_.Record(*round_trip_time, now);
+  peer->disconnected = false;
+  // A live peer whose heartbeats stopped has chosen other observers.
+  if (peer->heartbeat_time && now - *peer->heartbeat_time >= options_.observer_timeout) peer->heartbeat_time.reset();
+  if (std::exchange(peer->reported, false)) {
+    KASKADE_COVER("liveness.report_retracted");
+    report_changed_ = true;
+    next_check_time_ = now;
+  }
+}
+
+void FailureDetector::HandleDisconnect(NodeId node) {
+  // Only observers react, so that a crash causes a constant number of reports.
+  const auto found = peers_.find(node);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  if (peer.disconnected || (!peer.heartbeat_time && !peer.probe.IsOutstanding())) return;
+  ReadHeartbeats();  // The report carries the last sequence that the peer sent.
+  peer.disconnected = true;
+  peer.reported = true;
+  SendProbe(node, peer);
+  report_changed_ = true;
+  next_check_time_ = lag_meter_.GetRunningTime();
+  if (peer.heartbeat_time) report_time_ = {};
+}
+
+void FailureDetector::HandleNodeChanges() {
+  observers_stale_ = true;
+  std::erase_if(peers_, [this](const auto& entry) {
+    const NodeRecord& record = map_.GetNode(entry.first);
+    return !record.up || record.incarnation != entry.second.incarnation;
+  });
+}
+
+TimePoint FailureDetector::Poll() {
+  const TimePoint now = lag_meter_.GetRunningTime();
+  if (now >= next_tick_time_) {
+    RunTick();
+    next_tick_time_ = now + options_.heartbeat_interval;
+  }
+  if (now >= next_check_time_) next_check_time_ = CheckProbes();
+  return lag_meter_.ToClockTime(std::min(next_tick_time_, next_check_time_));
+}
+
+FailureDetector::Peer* FailureDetector::FindOrAddPeer(NodeId node) {
+  const NodeRecord& record = map_.GetNode(node);
+  if (!record.up || node == identity_.node) return nullptr;
+  return &peers_.try_emplace(node, Peer{.incarnation = record.incarnation}).first->second;
+}
+
+bool FailureDetector::IsMarkedDown() const {
+  return map_.epoch >= identity_.incarnation && !map_.GetNode(identity_.node).up;
+}
+
+bool FailureDetector::MayRejoin() const {
+  if (!IsMarkedDown() || observers_stale_) return false;
+  const TimePoint since = lag_meter_.GetRunningTime() - Stretch(2 * options_.heartbeat_interval);
+  const size_t reached_count = std::ranges::count_if(observers_, [&](NodeId observer) {
+    const auto found = peers_.find(observer);
+    return found != peers_.end() && found->second.probe.HasAnsweredProbeSentAfter(since);
+  });
+  return 2 * reached_count >= observers_.size();
+}
+
+Duration FailureDetector::Stretch(Duration timeout) const {
+  return timeout + std::max(lag_meter_.GetRecentLag(), round_trip_time_.GetValue(lag_meter_.GetRunningTime()));
+}
+
+Heartbeat FailureDetector::MakeHeartbeat() const {
+  return {.incarnation = identity_.incarnation,
+          .map_epoch = map_.epoch,
+          .durable_sequence = get_durable_sequence_(),
+          .lag_us = static_cast<uint32_t>(ToMicroseconds(lag_meter_.GetRecentLag()))};
+}
+
+bool FailureDetector::IsProbeDue(const Peer& peer) const {
+  return lag_meter_.GetRunningTime() >= peer.probe.GetNextSendTime(options_.probe_interval, options_.report_interval);
+}
+
+void FailureDetector::SendProbe(NodeId node, Peer& peer) {
+  const TimePoint now = lag_meter_.GetRunningTime();
+  network_.Send(MakeNodePeer(node), peer.probe.MakeProbe(now, map_.epoch));
+  next_check_time_ = std::min(next_check_time_, now + options_.report_delay);
+}
+
+void FailureDetector::RunTick() {
+  if (std::exchange(observers_stale_, false)) {
+    observers_ = ChooseObservers(map_, identity_.node, options_.observer_count);
+  }
+  SendHeartbeats();
+  ReadHeartbeats();
+  const TimePoint now = lag_meter_.GetRunningTime();
+  for (auto& [node, peer] : peers_) {
+    const bool overdue = peer.heartbeat_time && now - *peer.heartbeat_time >= options_.observer_timeout;
+    if (overdue && !peer.probe.IsOutstanding()) SendProbe(node, peer);
+  }
+  if (!IsMarkedDown()) return;
+  for (const NodeId observer : observers_) {
+    if (Peer* peer = FindOrAddPeer(observer)) SendProbe(observer, *peer);
+  }
+}
+
+void FailureDetector::SendHeartbeats() {
+  const TimePoint now = lag_meter_.GetRunningTime();
+  const Heartbeat heartbeat = MakeHeartbeat();
+  for (const NodeId observer : observers_) network_.SendDatagram(MakeNodePeer(observer), heartbeat);
+  if (heartbeat.durable_sequence == announced_sequence_ && now < next_monitor_heartbeat_time_ && !IsMarkedDown()) {
+    return;
+  }
+  for (uint32_t index = 0; index < identity_.monitor_count; ++index) {
+    network_.SendDatagram(MakeMonitorPeer(index), heartbeat);
+  }
+  announced_sequence_ = heartbeat.durable_sequence;
+  next_monitor_heartbeat_time_ = now + options_.idle_heartbeat_interval;
+}
+
+void FailureDetector::ReadHeartbeats() {
+  for (const Datagram& datagram : network_.ReceiveDatagrams()) {
+    const auto* heartbeat = std::get_if<Heartbeat>(&datagram.message);
+    if (heartbeat == nullptr || datagram.sender.role != Role::kNode) continue;
+    newest_epoch_ = std::max(newest_epoch_, heartbeat->map_epoch);
+    Peer* peer = FindOrAddPeer(static_cast<NodeId>(datagram.sender.id));
+    if (peer == nullptr || heartbeat->incarnation != peer->incarnation) continue;
+    // The connection is what tells an observer about a crash.
+    if (!peer->heartbeat_time) network_.Connect(datagram.sender);
+    peer->heartbeat_time = lag_meter_.GetRunningTime();
+    peer->durable_sequence = std::max(peer->durable_sequence, heartbeat->durable_sequence);
+  }
+}
+
+TimePoint FailureDetector::CheckProbes() {
+  const TimePoint now = lag_meter_.GetRunningTime();
+  const Duration report_delay = Stretch(options_.report_delay);
+  TimePoint next_time = kNever;
+  bool any_reported = false;
+  for (auto& [node, peer] : peers_) {
+    if (!peer.probe.IsOutstanding()) continue;
+    if (IsProbeDue(peer)) SendProbe(node, peer);
+    const Duration silence = peer.probe.GetSilence(now);
+    if (!peer.reported && silence >= report_delay) {
+      peer.reported = true;
+      report_changed_ = true;
+    }
+    any_reported |= peer.reported;
+    if (!peer.reported) next_time = std::min(next_time, now + report_delay - silence);
+  }
+  if (!any_reported && !report_changed_) return next_time;
+  // Changes are batched, so that a rack failure or an overload causes few messages.
+  if (now >= report_time_ + (report_changed_ ? report_delay : options_.report_interval)) SendReport();
+  return std::min(next_time, report_time_ + (report_changed_ ? report_delay : options_.report_interval));
+}
+
+void FailureDetector::SendReport() {
+  FailureReport report;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.reported) report.suspicions.push_back({node, peer.incarnation, peer.durable_sequence, peer.disconnected});
+  }
+  for (uint32_t index = 0; index < identity_.monitor_count; ++index) network_.Send(MakeMonitorPeer(index), report);
+  report_time_ = lag_meter_.GetRunningTime();
+  report_changed_ = false;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/clock.h"
+#include "liveness/options.h"
+
+namespace kaskade {
+
+// The maximum of some durations, each of which halves every `half_life` after it was recorded.
+class DecayingMaximum {
+ public:
+  explicit DecayingMaximum(Duration half_life) : half_life_(half_life) {}
+
+  void Record(Duration sample, TimePoint now) {
+    if (sample <= GetValue(now)) return;
+    peak_ = sample;
+    peak_time_ = now;
+  }
+
+  Duration GetValue(TimePoint now) const {
+    const double half_lives = std::chrono::duration<double>(now - peak_time_) / half_life_;
+    return std::chrono::duration_cast<Duration>(peak_ * std::exp2(-half_lives));
+  }
+
+ private:
+  Duration half_life_;
+  Duration peak_{};
+  TimePoint peak_time_;
+};
+
+// Measures how late an actor is polled, and keeps a running time that stands still while it is late. Timeouts count
+// running time, so a starved or suspended process does not blame its peers for its own delay.
+class LagMeter {
+ public:
+  LagMeter(const LivenessOptions& options, const Clock& clock)
+      : clock_(clock), max_lag_(options.max_lag), lag_(options.lag_half_life) {}
+
+  // Call at the start of each Poll.
+  void BeginPoll() {
+    if (clock_.now <= deadline_) return;
+    const Duration lag = clock_.now - deadline_;
+    if (lag <= max_lag_) lag_.Record(lag, clock_.now);
+    total_lag_ += lag;
+    deadline_ = clock_.now;
+  }
+
+  // Call with the result of each Poll.
+  void EndPoll(TimePoint deadline) { deadline_ = std::max(deadline, clock_.now); }
+
+  TimePoint GetRunningTime() const { return std::min(clock_.now, deadline_) - total_lag_; }
+  TimePoint ToClockTime(TimePoint running_time) const { return running_time + total_lag_; }
+  Duration GetRecentLag() const { return lag_.GetValue(clock_.now); }
+
+ private:
+  const Clock& clock_;
+  const Duration max_lag_;
+  DecayingMaximum lag_;
+  TimePoint deadline_ = kNever;
+  Duration total_lag_{};
+};
+
+}  // namespace kaskade
