@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "kaskade/status.h"
+
+namespace kaskade {
+
+enum class FaultAction : uint8_t {
+  kKill,
+  kStop,
+  kRestart,
+  kPause,
+  kResume,
+  kPowerLoss,
+  kIsolate,
+  kHeal,
+  kWipe,
+  kSnapshot,
+  kRollback,
+  kSlowDisk,
+  kCorrupt,
+  kFillDisk,
+};
+
+struct FaultTarget {
+  enum class Kind : uint8_t { kNode, kRack, kMonitor, kMonitorLeader, kAll };
+
+  Kind kind = Kind::kAll;
+  uint32_t index = 0;  // For kNode, kRack and kMonitor.
+
+  bool operator==(const FaultTarget&) const = default;
+};
+
+// A fault as a command line or a workload file states it. docs/testbed.md describes the actions.
+struct Fault {
+  FaultAction action = FaultAction::kKill;
+  FaultTarget target;
+  bool drop_incoming = true;  // For kIsolate.
+  bool drop_outgoing = true;
+  uint32_t sync_delay_us = 1'000'000;  // For kSlowDisk; 0 restores the cluster's delay.
+  uint64_t seed = 0;                   // For kCorrupt and kPowerLoss.
+};
+
+// `direction` is empty, or for "isolate" either "in" or "out". An error names the valid values.
+Result<Fault> ParseFault(std::string_view action, std::string_view target, std::string_view direction);
+
+std::string_view GetActionName(FaultAction action);
+std::string FormatTarget(const FaultTarget& target);
+// Returns the names of all actions, separated by commas.
+std::string ListActionNames();
+
+// Whether `action` concerns a node's data, and so does not apply to monitors.
+bool IsStoreAction(FaultAction action);
+// Whether `action` ends an earlier fault.
+bool IsRecoveryAction(FaultAction action);
+
+// Converts a delay that a user gave under `name`, and checks its range.
+Result<uint32_t> ConvertDelayToMicroseconds(std::string_view name, double delay_ms);
+
+}  // namespace kaskade

@@ -1,0 +1,118 @@
+#include "testbed/lifecycle.h"
+
+#include <arpa/inet.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/fault_switches.h"
+#include "base/status.h"
+#include "disk_store/fault_injection.h"
+
+namespace kaskade {
+namespace {
+
+namespace fs = std::filesystem;
+
+Status ProbePort(const ClusterLayout& layout, Component component) {
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(layout.GetPort(component))};
+  ::inet_pton(AF_INET, layout.host.c_str(), &address.sin_addr);
+  const FileDescriptor connection(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return MakeErrnoError("{} does not listen on {}", component.GetName(), layout.GetAddress(component));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<Process> FindProcesses(const ClusterLayout& layout, std::span<const Component> components) {
+  std::vector<Process> processes;
+  for (const Component component : components) {
+    if (std::optional<Process> process = layout.FindProcess(component)) processes.push_back(std::move(*process));
+  }
+  return processes;
+}
+
+Status FinishPowerLoss(const ClusterLayout& layout, std::span<const Component> components) {
+  std::vector<Component> unpowered(components.begin(), components.end());
+  std::erase_if(unpowered, [&](Component component) { return !fs::exists(layout.GetPowerLossFile(component)); });
+  TerminateProcesses(FindProcesses(layout, unpowered), SIGKILL, kStopTimeout);
+  for (const Component component : unpowered) {
+    if (component.kind == Component::Kind::kNode && fs::exists(layout.GetDataDirectory(component))) {
+      uint64_t seed = 0;
+      std::ifstream(layout.GetPowerLossFile(component)) >> seed;
+      KASKADE_RETURN_IF_ERROR(SimulatePowerLoss(layout.GetDataDirectory(component), seed));
+    }
+    fs::remove(layout.GetPowerLossFile(component));
+  }
+  return {};
+}
+
+Status ClearFaultSwitches(const ClusterLayout& layout, Component component) {
+  const auto switches = MapFaultSwitches(layout.GetFaultFile(component));
+  if (!switches.ok()) return switches.status();
+  (*switches)->sync_delay_us = 0;
+  (*switches)->drop_incoming = false;
+  (*switches)->drop_outgoing = false;
+  (*switches)->disk_full = false;
+  return {};
+}
+
+Status StartComponents(const ClusterLayout& layout, std::span<const Component> components,
+                       std::vector<StartedProcess>& started) {
+  KASKADE_RETURN_IF_ERROR(FinishPowerLoss(layout, components));
+  for (const Component component : components) {
+    fs::create_directories(layout.GetDirectory(component));
+    KASKADE_RETURN_IF_ERROR(ClearFaultSwitches(layout, component));
+    if (const std::optional<Process> running = layout.FindProcess(component)) {
+      running->SendSignal(SIGCONT);
+      continue;
+    }
+    Result<Process> process = Process::Spawn(layout.BuildArguments(component), layout.GetDirectory(component));
+    if (!process.ok()) return process.status();
+    started.push_back({component, std::move(*process)});
+  }
+  return {};
+}
+
+Status WaitWhileRunning(const ClusterLayout& layout, std::span<const StartedProcess> started, Duration timeout,
+                        const std::function<Status()>& poll) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    const Status status = poll();
+    for (const auto& [component, process] : started) {
+      if (!process.HasExited()) continue;
+      const fs::path directory = layout.GetDirectory(component);
+      return MakeError(StatusCode::kIoError, "{} exited; {}/log ends with:\n{}", component.GetName(),
+                       directory.string(), ReadLogTail(directory));
+    }
+    if (status.ok()) return {};
+    if (std::chrono::steady_clock::now() > deadline) {
+      return status.AddContext(fmt::format("timeout after {} s", timeout / 1s));
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+Status WaitUntilListening(const ClusterLayout& layout, std::span<const StartedProcess> started) {
+  size_t listening_count = 0;
+  return WaitWhileRunning(layout, started, 120s, [&]() -> Status {
+    for (; listening_count < started.size(); ++listening_count) {
+      KASKADE_RETURN_IF_ERROR(ProbePort(layout, started[listening_count].component));
+    }
+    return {};
+  });
+}
+
+Status CatchFileErrors(const std::function<Status()>& function) {
+  try {
+    return function();
+  } catch (const fs::filesystem_error& error) {
+    return {StatusCode::kIoError, error.what()};
+  }
+}
+
+}  // namespace kaskade

@@ -1,0 +1,158 @@
+"""Drives the `kaskade` program and its local clusters.
+
+KASKADE_BINARY names the program (default: the release build). KASKADE_TEST_DIRECTORY names the parent directory of the
+clusters (default: /dev/shm).
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from typing import Any, Callable, ClassVar, Iterator, Optional, TypeVar
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("KASKADE_BINARY", REPOSITORY / "build/release/bin/kaskade"))
+TIMEOUT_S = 120
+DEFAULT_LOAD = {
+    "ops_per_s": 300,
+    "preload_objects": 200,
+    "seed": 1,
+    "mix": {"get": 0.5, "head": 0.05, "create": 0.1, "overwrite": 0.3, "delete": 0.05},
+    "sizes": [{"bytes": 2000, "weight": 0.98}, {"bytes": 300_000, "weight": 0.02}],
+    "popularity": {"zipf": 0.99, "recent_fraction": 0.2},
+}
+
+T = TypeVar("T")
+Completed = subprocess.CompletedProcess[bytes]
+
+
+def run_kaskade(*arguments: object, stdin: bytes = b"", check: bool = True, timeout_s: float = TIMEOUT_S) -> Completed:
+    """Runs the program and captures its output as bytes. With `check`, asserts that it succeeds."""
+    command = [str(BINARY), *map(str, arguments)]
+    result = subprocess.run(command, input=stdin, capture_output=True, timeout=timeout_s)
+    output = (result.stdout[-4000:] + result.stderr).decode(errors="replace")
+    assert not check or result.returncode == 0, f"{' '.join(command)} exited with {result.returncode}:\n{output}"
+    return result
+
+
+def format_options(options: dict[str, object]) -> list[str]:
+    """Turns {"sync_delay_ms": 8, "s3": True} into ["--sync-delay-ms=8", "--s3"]."""
+    flags = {"--" + name.replace("_", "-"): value for name, value in options.items() if value is not False}
+    return [flag if value is True else f"{flag}={value}" for flag, value in flags.items()]
+
+
+def wait_until(get_value: Callable[[], Optional[T]], description: str, timeout_s: float = TIMEOUT_S) -> T:
+    """Returns the first true value of `get_value`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, f"timeout after {timeout_s} s: {description}"
+        time.sleep(0.05)
+    return value
+
+
+def assert_no_errors(report: dict[str, Any]) -> None:
+    assert (report["violations"], report["failed_requests"]) == (0, 0), report["errors"]
+
+
+class Cluster:
+    """A local cluster in a temporary directory. Leaving its context kills it and removes the directory."""
+
+    open_clusters: ClassVar[list["Cluster"]] = []
+
+    def __init__(self) -> None:
+        parent = Path(os.environ.get("KASKADE_TEST_DIRECTORY", "/dev/shm"))
+        parent.mkdir(parents=True, exist_ok=True)
+        self.directory = Path(tempfile.mkdtemp(prefix="kaskade-", dir=parent))
+        self.config_path = self.directory / "kaskade.toml"
+
+    def __enter__(self) -> "Cluster":
+        Cluster.open_clusters.append(self)
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        Cluster.open_clusters.remove(self)
+        if (self.directory / "cluster.json").exists():
+            self.stop(kill=True)
+        shutil.rmtree(self.directory)
+
+    def start(self, **options: object) -> None:
+        run_kaskade("cluster", "start", self.directory, *format_options(options), timeout_s=2 * TIMEOUT_S)
+
+    def stop(self, **options: object) -> None:
+        run_kaskade("cluster", "stop", self.directory, *format_options(options))
+
+    def apply_fault(self, action: str, target: str, **options: object) -> None:
+        run_kaskade("cluster", "fault", self.directory, action, target, *format_options(options))
+
+    def run(self, *arguments: object, stdin: bytes = b"", check: bool = True) -> Completed:
+        """Runs `kaskade -c CONFIG ARGUMENTS`."""
+        return run_kaskade("-c", self.config_path, *arguments, stdin=stdin, check=check)
+
+    def run_json(self, *arguments: object) -> Any:
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def put_object(self, key: str, data: bytes) -> None:
+        self.run("put", key, "-", stdin=data)
+
+    def get_object(self, key: str) -> bytes:
+        return self.run("get", key, "-").stdout
+
+    def wait_until_clean(self) -> None:
+        self.run("wait-clean", "--timeout-s", TIMEOUT_S - 10)
+
+    def get_pid(self, name: str) -> int:
+        """`name` is that of the process's directory, such as "node-3" or "monitor-0"."""
+        return int((self.directory / name / "pid").read_text())
+
+    def get_host(self) -> str:
+        """Returns the cluster's own loopback address. Its ports from 10000 to 18999 are free for a test."""
+        return str(json.loads((self.directory / "cluster.json").read_text())["host"])
+
+    def read_s3_environment(self) -> dict[str, str]:
+        lines = (self.directory / "s3.env").read_text().splitlines()
+        return dict(line.split("=", 1) for line in lines) | {"AWS_EC2_METADATA_DISABLED": "true"}
+
+    def read_log_tails(self, line_count: int = 12) -> str:
+        tails = []
+        for path in sorted(self.directory.glob("*/log")):
+            tails += [f"--- {path.parent.name}", *path.read_text(errors="replace").splitlines()[-line_count:]]
+        return "\n".join(tails)
+
+    def run_bench(self, workload: dict[str, Any], *arguments: object) -> dict[str, Any]:
+        """Runs `workload` on a cluster that the benchmark starts in this directory, and returns its report."""
+        workload_path, report_path = self.directory / "workload.json", self.directory / "report.json"
+        workload_path.write_text(json.dumps(workload))
+        timeout_s = workload["load"]["duration_s"] + 3 * TIMEOUT_S
+        arguments += ("--directory", self.directory, "--json", report_path)
+        run_kaskade("bench", workload_path, *arguments, timeout_s=timeout_s)
+        return dict(json.loads(report_path.read_text()))
+
+    @contextlib.contextmanager
+    def run_verified_load(self, **load: object) -> Iterator[dict[str, Any]]:
+        """Keeps load on the cluster during the `with` block, and then asserts 0 violations and 0 failed requests.
+
+        `load` overrides fields of DEFAULT_LOAD. The yielded dictionary receives the report when the block ends.
+        """
+        directory = Path(tempfile.mkdtemp(prefix="load-", dir=self.directory))
+        workload_path, report_path, log_path = directory / "workload.json", directory / "report.json", directory / "log"
+        workload_path.write_text(json.dumps({"load": {"duration_s": 3600, **DEFAULT_LOAD, **load}}))
+        command = [BINARY, "-c", self.config_path, "bench", workload_path, "--json", report_path, "--clients=1"]
+        with log_path.open("wb") as log:
+            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        try:
+            wait_until(lambda: process.poll() is not None or "load started" in log_path.read_text(), "load start")
+            assert process.poll() is None, log_path.read_text()
+            report: dict[str, Any] = {}
+            yield report
+            process.send_signal(signal.SIGINT)  # Ends the load early; the final read and the check still run.
+            assert process.wait(2 * TIMEOUT_S) == 0, log_path.read_text()
+            report.update(json.loads(report_path.read_text()))
+            assert_no_errors(report)
+        finally:
+            process.kill()
+            process.wait()

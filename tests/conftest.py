@@ -1,0 +1,52 @@
+"""Fixtures for the tests that drive real clusters. Tests may run in parallel: each cluster has its own address."""
+
+import contextlib
+
+import pytest
+
+from cluster.harness import Cluster
+
+
+def create_cluster_factory():
+    with contextlib.ExitStack() as stack:
+
+        def start(**options):
+            new_cluster = stack.enter_context(Cluster())
+            new_cluster.start(**{"nodes": 6, "racks": 3, "groups": 24, **options})
+            return new_cluster
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster():
+    """Yields a function that starts a cluster with the given options of `cluster start`, such as nodes=4, s3=True."""
+    yield from create_cluster_factory()
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster():
+    """Like start_cluster, for clusters that the tests of one file share."""
+    yield from create_cluster_factory()
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A running cluster of 6 nodes, 3 racks and 24 groups."""
+    return start_cluster()
+
+
+@pytest.fixture
+def unstarted_cluster():
+    """An empty directory for a cluster, cleaned up like that of a running one."""
+    with Cluster() as new_cluster:
+        yield new_cluster
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Adds the end of each process's log to the report of a failed test."""
+    report = (yield).get_result()
+    if report.failed:
+        for open_cluster in Cluster.open_clusters:
+            report.sections.append((f"logs of {open_cluster.directory}", open_cluster.read_log_tails()))
