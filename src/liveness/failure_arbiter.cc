@@ -126,9 +126,7 @@ class FailureArbiterImpl final : public FailureArbiter {
       JudgeSuspects();
       next_verdict_time_ = suspects_.empty() ? kNever : now + options_.arbiter_busy_interval;
     }
-    const TimePoint deadline = lag_meter_.ToClockTime(std::min(next_read_time_, next_verdict_time_));
-    lag_meter_.EndPoll(deadline);
-    return deadline;
+    return lag_meter_.EndPoll(std::min(next_read_time_, next_verdict_time_));
   }
 
   const std::vector<NodeId>& GetFailedNodes() const override { return failed_nodes_; }
@@ -285,9 +283,8 @@ class FailureArbiterImpl final : public FailureArbiter {
     for (const NodeId node : suspects_) {
       GatherEvidence(node);
       const Verdict verdict = JudgeNode(node, lag);
-      if (verdict == Verdict::kNone) continue;
       nodes_[node].evidence.partitioned = verdict == Verdict::kPartitioned;
-      failed_nodes_.push_back(node);
+      if (verdict != Verdict::kNone) failed_nodes_.push_back(node);
     }
   }
 

@@ -8,17 +8,17 @@
 
 namespace kaskade {
 
-FailureDetector::FailureDetector(const LivenessOptions& options, Identity identity, const LagMeter& lag_meter,
+FailureDetector::FailureDetector(const LivenessOptions& options, Identity identity, const Clock& clock,
                                  const ClusterMap& map, Network& network,
                                  std::function<Sequence()> get_durable_sequence)
     : options_(options),
-      identity_(identity),
-      lag_meter_(lag_meter),
+      identity_(std::move(identity)),
+      lag_meter_(options, clock),
       map_(map),
       network_(network),
       get_durable_sequence_(std::move(get_durable_sequence)),
       round_trip_time_(options.lag_half_life),
-      next_tick_time_(lag_meter.GetRunningTime()) {}
+      next_tick_time_(clock.now) {}
 
 void FailureDetector::SuspectNode(NodeId node) {
   Peer* peer = FindOrAddPeer(node);
@@ -76,13 +76,14 @@ void FailureDetector::HandleNodeChanges() {
 }
 
 TimePoint FailureDetector::Poll() {
+  lag_meter_.BeginPoll();
   const TimePoint now = lag_meter_.GetRunningTime();
   if (now >= next_tick_time_) {
     RunTick();
     next_tick_time_ = now + options_.heartbeat_interval;
   }
   if (now >= next_check_time_) next_check_time_ = CheckProbes();
-  return lag_meter_.ToClockTime(std::min(next_tick_time_, next_check_time_));
+  return lag_meter_.EndPoll(std::min(next_tick_time_, next_check_time_));
 }
 
 FailureDetector::Peer* FailureDetector::FindOrAddPeer(NodeId node) {
@@ -150,9 +151,7 @@ void FailureDetector::SendHeartbeats() {
   if (heartbeat.durable_sequence == announced_sequence_ && now < next_monitor_heartbeat_time_ && !IsMarkedDown()) {
     return;
   }
-  for (uint32_t index = 0; index < identity_.monitor_count; ++index) {
-    network_.SendDatagram(MakeMonitorPeer(index), heartbeat);
-  }
+  for (const PeerId monitor : identity_.monitors) network_.SendDatagram(monitor, heartbeat);
   announced_sequence_ = heartbeat.durable_sequence;
   next_monitor_heartbeat_time_ = now + options_.idle_heartbeat_interval;
 }
@@ -198,7 +197,7 @@ void FailureDetector::SendReport() {
   for (const auto& [node, peer] : peers_) {
     if (peer.reported) report.suspicions.push_back({node, peer.incarnation, peer.durable_sequence, peer.disconnected});
   }
-  for (uint32_t index = 0; index < identity_.monitor_count; ++index) network_.Send(MakeMonitorPeer(index), report);
+  network_.Multicast(identity_.monitors, report);
   report_time_ = lag_meter_.GetRunningTime();
   report_changed_ = false;
 }

@@ -20,12 +20,11 @@ class FailureDetector {
   struct Identity {
     NodeId node = 0;
     Epoch incarnation = 0;
-    uint32_t monitor_count = 0;
+    std::vector<PeerId> monitors;
   };
 
-  // All references must outlive the detector. The caller keeps `lag_meter`, `map` and the addresses in `network`
-  // current.
-  FailureDetector(const LivenessOptions& options, Identity identity, const LagMeter& lag_meter, const ClusterMap& map,
+  // All references must outlive the detector. The caller keeps `map` and the addresses in `network` current.
+  FailureDetector(const LivenessOptions& options, Identity identity, const Clock& clock, const ClusterMap& map,
                   Network& network, std::function<Sequence()> get_durable_sequence);
 
   // Probes `node`, unless it was just probed or the probe budget is spent. Cheap enough to call for every request.
@@ -42,6 +41,7 @@ class FailureDetector {
 
   // Returns the newest epoch that a peer or monitor is known to have.
   Epoch GetNewestEpoch() const { return newest_epoch_; }
+  Duration GetRecentLag() const { return lag_meter_.GetRecentLag(); }
 
  private:
   // A node that is up in the map. All times here are the LagMeter's running time.
@@ -71,7 +71,7 @@ class FailureDetector {
 
   const LivenessOptions options_;
   const Identity identity_;
-  const LagMeter& lag_meter_;
+  LagMeter lag_meter_;
   const ClusterMap& map_;
   Network& network_;
   const std::function<Sequence()> get_durable_sequence_;

@@ -46,11 +46,13 @@ class LagMeter {
     deadline_ = clock_.now;
   }
 
-  // Call with the result of each Poll.
-  void EndPoll(TimePoint deadline) { deadline_ = std::max(deadline, clock_.now); }
+  // Call at the end of each Poll with the running time of the next one. Returns that as a time of the clock.
+  TimePoint EndPoll(TimePoint running_time) {
+    deadline_ = std::max(running_time + total_lag_, clock_.now);
+    return deadline_;
+  }
 
   TimePoint GetRunningTime() const { return std::min(clock_.now, deadline_) - total_lag_; }
-  TimePoint ToClockTime(TimePoint running_time) const { return running_time + total_lag_; }
   Duration GetRecentLag() const { return lag_.GetValue(clock_.now); }
 
  private:

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "map/cluster_map.h"
+#include "node/options.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// Keeps a node's map and the addresses of its Network current, and the recent deltas for clients.
+//
+// It subscribes to every monitor, so that the loss of one delays no epoch, but asks only one at a time for epochs that
+// it is known to lack, since the answer may be a snapshot.
+class MapFollower {
+ public:
+  // Calls `handle_delta` after each delta that it applies.
+  MapFollower(const NodeOptions& options, const Clock& clock, Network& network,
+              std::function<void(const MapDelta&)> handle_delta);
+
+  // Asks the monitor `monitor_index` for a map of at least `epoch`. Before this call the follower sends nothing.
+  void Start(uint32_t monitor_index, Epoch epoch);
+
+  // Records that `epoch` exists. The follower asks for it unless it arrives soon.
+  void ExpectEpoch(Epoch epoch);
+
+  void HandleUpdate(PeerId sender, MapUpdate&& update);
+  void HandleMonitorDisconnect(uint32_t monitor_index);
+  TimePoint Poll();
+
+  const ClusterMap& GetMap() const { return map_; }
+  // Returns the answer to a MapRequest.
+  MapUpdate MakeUpdate(Epoch known_epoch) const;
+
+ private:
+  void Subscribe(uint32_t monitor_index);
+  void RetainDelta(MapDelta&& delta);
+  void RestartFetchTimer();
+
+  const NodeOptions& options_;
+  const Clock& clock_;
+  Network& network_;
+  const std::function<void(const MapDelta&)> handle_delta_;
+
+  ClusterMap map_;
+  std::deque<MapDelta> recent_deltas_;  // Consecutive, and ending at `map_.epoch`.
+  size_t retained_size_ = 0;
+
+  bool started_ = false;
+  std::vector<TimePoint> next_subscription_times_;  // By monitor.
+  Epoch expected_epoch_ = 0;
+  uint32_t fetch_monitor_ = 0;
+  Duration fetch_timeout_{};
+  TimePoint fetch_deadline_ = kNever;  // Set while the map is older than `expected_epoch_`.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,272 @@
+#include "node/node.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/instrumentation.h"
+#include "base/status.h"
+#include "liveness/failure_detector.h"
+#include "node/map_follower.h"
+#include "node/slow_disk_detector.h"
+
+namespace kaskade {
+namespace {
+
+// Returns the reply of a node that does not serve yet, or nothing if `request` needs none.
+std::optional<Message> MakeRefusal(const Message& request) {
+  const auto make_header = [](uint64_t tag) { return ReplyHeader{.tag = tag, .code = ReplyCode::kNotServing}; };
+  using Refusal = std::optional<Message>;
+  return std::visit(
+      Overloaded{
+          [&](const ReadRequest& read) -> Refusal { return ReadReply{make_header(read.header.tag)}; },
+          [&](const PayloadRequest& read) -> Refusal { return PayloadReply{make_header(read.header.tag)}; },
+          [&](const StageRequest& stage) -> Refusal { return StageReply{make_header(stage.header.tag)}; },
+          [&](const WriteRequest& write) -> Refusal { return WriteReply{make_header(write.header.tag)}; },
+          [&](const ListRequest& list) -> Refusal { return ListReply{make_header(list.tag)}; },
+          [](const InspectRequest& inspect) -> Refusal { return InspectReply{.tag = inspect.tag}; },
+          [](const auto&) -> Refusal { return std::nullopt; },
+      },
+      request);
+}
+
+// Whether the monitors must learn of the difference at once.
+bool DiffersInHealth(const NodeStatus& left, const NodeStatus& right) {
+  return std::tie(left.slow, left.stopping, left.space, left.groups) !=
+         std::tie(right.slow, right.stopping, right.space, right.groups);
+}
+
+class NodeImpl final : public Node, private ControlPlane {
+ public:
+  NodeImpl(NodeOptions options, const Clock& clock, Store& store, Network& network)
+      : options_(std::move(options)),
+        clock_(clock),
+        store_(store),
+        network_(network),
+        map_follower_(options_, clock, network, [this](const MapDelta& delta) { HandleMapDelta(delta); }),
+        slow_disk_detector_(options_),
+        boot_nonce_(options_.seed) {
+    for (uint32_t index = 0; index < options_.monitor_count; ++index) monitors_.push_back(MakeMonitorPeer(index));
+  }
+
+  void HandleMessage(PeerId sender, Message&& message) override {
+    if (exit_status_) return;
+    if (sender.role == Role::kMonitor) disconnected_monitors_.erase(sender);
+    if (HandleControlMessage(sender, message)) return;
+    if (data_service_) {
+      data_service_->HandleMessage(sender, std::move(message));
+    } else if (std::optional<Message> refusal = MakeRefusal(message)) {
+      KASKADE_COVER("node.request_before_boot");
+      network_.Send(sender, std::move(*refusal));
+    }
+  }
+
+  void HandleDisconnect(PeerId peer, const Status& cause) override {
+    if (exit_status_) return;
+    if (peer.role == Role::kMonitor) {
+      HandleMonitorDisconnect(peer, cause);
+      return;
+    }
+    if (peer.role == Role::kNode && detector_) detector_->HandleDisconnect(static_cast<NodeId>(peer.id));
+    if (data_service_) data_service_->HandleDisconnect(peer, cause);
+  }
+
+  TimePoint Poll() override {
+    if (exit_status_) return kNever;
+    if (!detector_) return PollBoot();
+    TimePoint deadline = data_service_ ? data_service_->Poll() : kNever;
+    deadline = std::min(deadline, detector_->Poll());
+    map_follower_.ExpectEpoch(detector_->GetNewestEpoch());
+    deadline = std::min(deadline, map_follower_.Poll());
+    // The status has no timer of its own: the heartbeats wake an idle node often enough.
+    if (data_service_ && clock_.now >= next_status_check_time_) CheckStatus();
+    return stop_deadline_ ? std::min(deadline, PollStop()) : deadline;
+  }
+
+  void RequestStop() override {
+    if (stop_deadline_ || exit_status_) return;
+    if (!data_service_) {
+      exit_status_ = Status();
+      return;
+    }
+    stop_deadline_ = clock_.now + options_.stop_timeout;
+    next_status_check_time_ = {};
+  }
+
+  const std::optional<Status>& GetExitStatus() const override { return exit_status_; }
+  const ClusterMap& GetMap() const override { return map_follower_.GetMap(); }
+  DataService* GetDataService() override { return data_service_.get(); }
+
+ private:
+  void SuspectNode(NodeId node) override { detector_->SuspectNode(node); }
+  void SendToMonitors(Message message) override { network_.Multicast(monitors_, message); }
+
+  // Returns false if `message` is for the data service.
+  bool HandleControlMessage(PeerId sender, Message& message) {
+    const bool from_monitor = sender.role == Role::kMonitor && sender.id < monitors_.size();
+    if (const auto* probe = std::get_if<Probe>(&message)) {
+      if (detector_) detector_->HandleProbe(sender, *probe);
+    } else if (const auto* reply = std::get_if<ProbeReply>(&message)) {
+      if (detector_ && sender.role == Role::kNode) detector_->HandleProbeReply(static_cast<NodeId>(sender.id), *reply);
+    } else if (const auto* hint = std::get_if<SuspicionHint>(&message)) {
+      if (detector_) detector_->SuspectNode(hint->node);
+    } else if (const auto* request = std::get_if<MapRequest>(&message)) {
+      network_.Send(sender, map_follower_.MakeUpdate(request->known_epoch));
+    } else if (auto* update = std::get_if<MapUpdate>(&message)) {
+      if (detector_ && from_monitor) map_follower_.HandleUpdate(sender, std::move(*update));
+    } else if (const auto* boot = std::get_if<BootReply>(&message)) {
+      if (!detector_ && from_monitor && boot->boot_nonce == boot_nonce_) HandleBootReply(sender, *boot);
+    } else if (const auto* status = std::get_if<StatusRequest>(&message)) {
+      map_follower_.ExpectEpoch(status->map_epoch);
+      if (data_service_) network_.Send(sender, MakeStatus());
+    } else if (const auto* inspect = std::get_if<InspectRequest>(&message); inspect != nullptr && data_service_) {
+      network_.Send(sender, data_service_->Inspect(*inspect));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void HandleMonitorDisconnect(PeerId monitor, const Status& cause) {
+    if (monitor.id >= monitors_.size()) return;
+    disconnected_monitors_.insert(monitor);
+    map_follower_.HandleMonitorDisconnect(static_cast<uint32_t>(monitor.id));
+    if (detector_ || cause.code() != StatusCode::kPermissionDenied) return;
+    denying_monitors_.insert(monitor);
+    if (2 * denying_monitors_.size() > monitors_.size()) exit_status_ = cause.AddContext("the monitors reject this node");
+  }
+
+  TimePoint PollBoot() {
+    if (clock_.now < next_boot_request_time_) return next_boot_request_time_;
+    const StoreIdentity identity = store_.GetIdentity();
+    SendToMonitors(BootRequest{.node = options_.id,
+                               .address = options_.address,
+                               .rack = options_.rack,
+                               .weight = options_.weight,
+                               .store_id = identity.store_id,
+                               .boot_count = identity.boot_count,
+                               .boot_nonce = boot_nonce_,
+                               .durable_sequence = store_.GetDurableSequence(),
+                               .confirmed_incarnation = confirmed_incarnation_});
+    next_boot_request_time_ = clock_.now + options_.monitor_retry_interval;
+    return next_boot_request_time_;
+  }
+
+  void HandleBootReply(PeerId monitor, const BootReply& reply) {
+    switch (reply.outcome) {
+      case BootReply::Outcome::kRegistered:
+        incarnation_ = reply.incarnation;
+        detector_.emplace(options_.liveness, FailureDetector::Identity{options_.id, incarnation_, monitors_}, clock_,
+                          GetMap(), network_, [this] { return store_.GetDurableSequence(); });
+        map_follower_.Start(static_cast<uint32_t>(monitor.id), incarnation_);
+        return;
+      case BootReply::Outcome::kRolledBack:
+        KASKADE_COVER("node.boot_rolled_back");
+        store_.RenewStoreId();
+        ++boot_nonce_;  // Replies to the requests with the old store ID no longer match.
+        next_boot_request_time_ = {};
+        return;
+      case BootReply::Outcome::kConfirm:
+        if (std::exchange(confirmed_incarnation_, reply.incarnation) != reply.incarnation) next_boot_request_time_ = {};
+        return;
+      case BootReply::Outcome::kRefused:
+        exit_status_ = MakeError(StatusCode::kInvalidArgument, "the monitors refuse node {}: {}", options_.id, reply.reason);
+        return;
+    }
+  }
+
+  void HandleMapDelta(const MapDelta& delta) {
+    const ClusterMap& map = GetMap();
+    if (!delta.nodes.empty()) detector_->HandleNodeChanges();
+    if (exit_status_ || map.epoch < incarnation_) return;
+    const NodeRecord& record = map.GetNode(options_.id);
+    if (record.incarnation != incarnation_ || record.address.empty() ||
+        (data_service_ && record.generation != generation_)) {
+      exit_status_ = MakeError(StatusCode::kUnavailable,
+                               "node {} booted in epoch {}, but by epoch {} another process has taken its ID, or an "
+                               "operator has removed it or declared its store lost",
+                               options_.id, incarnation_, map.epoch);
+      return;
+    }
+    if (data_service_) {
+      data_service_->HandleMapDelta(delta);
+      return;
+    }
+    generation_ = record.generation;
+    data_service_ = DataService::Create(options_.group, map.GetMember(options_.id), incarnation_, clock_, map, store_,
+                                        network_, *this);
+  }
+
+  NodeStatus MakeStatus() const {
+    const StoreStatistics statistics = store_.GetStatistics();
+    return {.incarnation = incarnation_,
+            .map_epoch = GetMap().epoch,
+            .durable_sequence = store_.GetDurableSequence(),
+            .slow = slow_disk_detector_.IsSlow(clock_.now),
+            .stopping = stop_deadline_.has_value(),
+            .space = store_.GetSpaceState(),
+            .used_bytes = statistics.used_bytes,
+            .available_bytes = statistics.available_bytes,
+            .groups = data_service_->CollectHealth()};
+  }
+
+  void CheckStatus() {
+    next_status_check_time_ = clock_.now + options_.status_check_interval;
+    slow_disk_detector_.AddSample(store_.GetStatistics(), store_.GetDurableSequence(), detector_->GetRecentLag(),
+                                  clock_.now);
+    NodeStatus status = MakeStatus();
+    // It asks to be marked up, or to be marked down.
+    const bool awaits_mark = GetMap().GetNode(options_.id).up == status.stopping;
+    const Duration interval = awaits_mark ? options_.monitor_retry_interval : options_.status_interval;
+    if (sent_status_ && !DiffersInHealth(status, *sent_status_) && clock_.now < status_time_ + interval) return;
+    SendToMonitors(status);
+    sent_status_ = std::move(status);
+    status_time_ = clock_.now;
+  }
+
+  TimePoint PollStop() {
+    if (!GetMap().GetNode(options_.id).up) {
+      stop_deadline_ = std::min(*stop_deadline_, clock_.now + options_.stop_redirect_time);
+    }
+    const bool has_monitor = disconnected_monitors_.size() < monitors_.size();
+    if (has_monitor && clock_.now < *stop_deadline_) return *stop_deadline_;
+    SendToMonitors(MakeStatus());  // Rule O: the last durable sequence.
+    exit_status_ = Status();
+    return kNever;
+  }
+
+  const NodeOptions options_;
+  const Clock& clock_;
+  Store& store_;
+  Network& network_;
+  std::vector<PeerId> monitors_;
+  std::set<PeerId> disconnected_monitors_;  // Those not heard from since a disconnect.
+  MapFollower map_follower_;
+  SlowDiskDetector slow_disk_detector_;
+
+  uint64_t boot_nonce_;
+  Epoch confirmed_incarnation_ = 0;
+  TimePoint next_boot_request_time_;
+  std::set<PeerId> denying_monitors_;
+
+  Epoch incarnation_ = 0;
+  uint32_t generation_ = 0;
+  std::optional<FailureDetector> detector_;    // Set once the boot is committed.
+  std::unique_ptr<DataService> data_service_;  // Set once the map has reached `incarnation_` (rule B).
+
+  std::optional<NodeStatus> sent_status_;
+  TimePoint status_time_;
+  TimePoint next_status_check_time_;
+  std::optional<TimePoint> stop_deadline_;
+  std::optional<Status> exit_status_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> Node::Create(const NodeOptions& options, const Clock& clock, Store& store, Network& network) {
+  return std::make_unique<NodeImpl>(options, clock, store, network);
+}
+
+}  // namespace kaskade
