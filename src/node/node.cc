@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <algorithm>
+#include <random>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -135,7 +136,8 @@ class NodeImpl final : public Node, private ControlPlane {
     map_follower_.HandleMonitorDisconnect(static_cast<uint32_t>(monitor.id));
     if (detector_ || cause.code() != StatusCode::kPermissionDenied) return;
     denying_monitors_.insert(monitor);
-    if (2 * denying_monitors_.size() > monitors_.size()) exit_status_ = cause.AddContext("the monitors reject this node");
+    if (2 * denying_monitors_.size() > monitors_.size())
+      exit_status_ = cause.AddContext("the monitors reject this node");
   }
 
   TimePoint PollBoot() {
@@ -165,14 +167,16 @@ class NodeImpl final : public Node, private ControlPlane {
       case BootReply::Outcome::kRolledBack:
         KASKADE_COVER("node.boot_rolled_back");
         store_.RenewStoreId();
-        ++boot_nonce_;  // Replies to the requests with the old store ID no longer match.
+        // Replies to the requests with the old store ID must no longer match.
+        boot_nonce_ = std::mt19937_64(boot_nonce_)();
         next_boot_request_time_ = {};
         return;
       case BootReply::Outcome::kConfirm:
         if (std::exchange(confirmed_incarnation_, reply.incarnation) != reply.incarnation) next_boot_request_time_ = {};
         return;
       case BootReply::Outcome::kRefused:
-        exit_status_ = MakeError(StatusCode::kInvalidArgument, "the monitors refuse node {}: {}", options_.id, reply.reason);
+        exit_status_ =
+            MakeError(StatusCode::kInvalidArgument, "the monitors refuse node {}: {}", options_.id, reply.reason);
         return;
     }
   }

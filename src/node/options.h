@@ -21,9 +21,9 @@ struct NodeOptions {
   LivenessOptions liveness;
 
   Duration monitor_retry_interval = 250ms;  // Repeats boot requests, subscriptions, and requests to go up or down.
-  Duration status_check_interval = 100ms;  // The least time between checks for a change of its status.
+  Duration status_check_interval = 100ms;   // The least time between checks for a change of its status.
   Duration status_interval = 5s;            // An unchanged status is repeated after this time.
-  Duration snapshot_timeout = 2s;  // It asks another monitor if the first map with groups takes this long.
+  Duration snapshot_timeout = 2s;           // It asks another monitor if the first map with groups takes this long.
   size_t max_retained_delta_rows = 8192;    // Bounds the deltas that it keeps for clients.
 
   // The disk is slow once a sync takes `slow_sync_time` and `slow_sync_factor` times as long as usual, and until no

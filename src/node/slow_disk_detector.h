@@ -19,10 +19,12 @@ class SlowDiskDetector {
     durable_sequence_ = durable_sequence;
     const Duration sync_time = std::max(statistics.pending_sync_time, synced ? statistics.last_sync_time : Duration{});
     const Duration limit = std::max(options_.slow_sync_time, options_.slow_sync_factor * usual_sync_time_);
-    if (sync_time >= limit + options_.liveness.lag_factor * scheduling_lag) slow_until_ = now + options_.slow_disk_hold_time;
+    if (sync_time >= limit + options_.liveness.lag_factor * scheduling_lag)
+      slow_until_ = now + options_.slow_disk_hold_time;
     if (!synced) return;
     // The bound keeps a disk that has been slow for long from counting as usual.
-    usual_sync_time_ += (std::min(statistics.last_sync_time, options_.slow_sync_time) - usual_sync_time_) / kAveragedSamples;
+    usual_sync_time_ +=
+        (std::min(statistics.last_sync_time, options_.slow_sync_time) - usual_sync_time_) / kAveragedSamples;
   }
 
   bool IsSlow(TimePoint now) const { return now < slow_until_; }

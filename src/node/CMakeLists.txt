@@ -1,0 +1,1 @@
+kaskade_add_module(node kaskade_data kaskade_liveness kaskade_store)
