@@ -1,0 +1,1 @@
+kaskade_add_module(history kaskade_base)
