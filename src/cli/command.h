@@ -32,4 +32,6 @@ class CommandLine {
   std::function<Status()> selected_action_;
 };
 
+void AddCheckCommands(CommandLine& command_line);
+
 }  // namespace kaskade

@@ -2,6 +2,7 @@
 
 int main(int argc, char** argv) {
   kaskade::CommandLine command_line;
+  kaskade::AddCheckCommands(command_line);
 
   return command_line.Run(argc, argv);
 }

@@ -16,6 +16,26 @@ using Partition = std::vector<std::pair<uint32_t, uint32_t>>;
 
 constexpr size_t kOperationsPerPartition = 16384;
 
+std::optional<Violation> CheckKey(std::span<const Operation* const> operations) {
+  const Result<history::KeyHistory> reduced = history::ReduceKeyHistory(operations);
+  return reduced.ok() ? history::SearchWriteOrder(*reduced) : Violation{.description = reduced.status().message()};
+}
+
+// Checks a relaxation without deletes and preconditions, which the search always decides.
+std::optional<Violation> CheckPutsAndReads(std::span<const Operation* const> operations) {
+  std::vector<Operation> relaxed;
+  relaxed.reserve(operations.size());
+  std::vector<const Operation*> pointers;
+  for (const Operation* operation : operations) {
+    const bool is_kept =
+        operation->outcome == Operation::Outcome::kOk || operation->outcome == Operation::Outcome::kUnknown;
+    if (!is_kept || operation->type == Operation::Type::kDelete) continue;
+    pointers.push_back(&relaxed.emplace_back(*operation));
+    relaxed.back().precondition = Operation::Precondition::kNone;
+  }
+  return CheckKey(pointers);
+}
+
 void CheckPartition(std::span<const Operation> operations, Partition& partition, CheckReport& report) {
   if (!std::ranges::is_sorted(partition)) std::ranges::sort(partition);
   std::vector<const Operation*> key_operations;
@@ -23,9 +43,10 @@ void CheckPartition(std::span<const Operation> operations, Partition& partition,
     const uint32_t key = next->first;
     key_operations.clear();
     for (; next != partition.end() && next->first == key; ++next) key_operations.push_back(&operations[next->second]);
-    const Result<history::KeyHistory> reduced = history::ReduceKeyHistory(key_operations);
-    std::optional<Violation> violation =
-        reduced.ok() ? history::SearchWriteOrder(*reduced) : Violation{.description = reduced.status().message()};
+    std::optional<Violation> violation = CheckKey(key_operations);
+    if (violation && violation->undecided) {
+      if (std::optional<Violation> certain = CheckPutsAndReads(key_operations)) violation = std::move(certain);
+    }
     ++report.key_count;
     if (!violation) continue;
     violation->key = key;

@@ -21,8 +21,11 @@ namespace {
 
 using Precondition = Operation::Precondition;
 
-constexpr uint64_t kBaseStepLimit = 4'000'000;
-constexpr uint64_t kStepLimitPerWrite = 32;
+// The move that places the due chain just before the latest unconditional write. Any other move is a WriteIndex.
+constexpr WriteIndex kHideDueChain = kNoWrite - 1;
+
+constexpr uint64_t kBaseStepLimit = 1'000'000;
+constexpr uint64_t kStepLimitPerWrite = 16;
 
 // Writes in deadline order, with a tree of minimum start times to skip those that have not started.
 class WriteQueue {
@@ -69,13 +72,13 @@ using WriteSet = boost::container::small_vector<WriteIndex, 4>;  // Sorted.
 
 // The state after a prefix of the write order.
 struct Configuration {
-  WriteIndex value = kNoWrite;         // The put whose value the key has.
-  uint32_t cursor = 0;                 // The first chain, in deadline order, that must still be executed.
-  Time hiding_time = kBeforeStart;     // Of the latest unconditional write.
-  Deadline absence_deadline;           // By when the key must be absent again.
-  Deadline next;                       // By when the next write must take effect.
-  bool is_forced_by_mismatch = false;  // An observation that any put would satisfy ends at `next`.
-  WriteSet executed;                   // Chains whose deadline has not passed.
+  WriteIndex value = kNoWrite;      // The put whose value the key has.
+  uint32_t cursor = 0;              // The first chain, in deadline order, that must still be executed.
+  Time hiding_time = kBeforeStart;  // Of the latest unconditional write.
+  Deadline absence_deadline;        // By when the key must be absent again.
+  Deadline mismatch_deadline;       // By when the key must have a value other than `value`.
+  Deadline next;                    // By when the next write must take effect.
+  WriteSet executed;                // Chains whose deadline has not passed.
 };
 
 class OrderSearch {
@@ -99,7 +102,8 @@ class OrderSearch {
 
   std::optional<Violation> Run() {
     Configuration initial;
-    SetNextDeadline(initial, history_.presences.GetDeadlineAfter(kBeforeStart));
+    initial.mismatch_deadline = history_.presences.GetDeadlineAfter(kBeforeStart);
+    SetNextDeadline(initial);
     if (initial.next.time == kInfinity) return std::nullopt;
     stack_.push_back({std::move(initial)});
     for (uint64_t step_count = 0; !stack_.empty(); ++step_count) {
@@ -114,7 +118,7 @@ class OrderSearch {
       }
       Configuration configuration = Execute(stack_.back().configuration, move);
       if (configuration.next.time == kInfinity) return std::nullopt;
-      if (configuration.value != kNoWrite && writes_[configuration.value].GetHoldTime() > configuration.next.time) {
+      if (GetHoldTime(configuration) > configuration.next.time) {
         RecordObstacle(configuration);
       } else if (!IsKnownFailure(configuration)) {
         stack_.push_back({std::move(configuration)});
@@ -126,7 +130,7 @@ class OrderSearch {
  private:
   struct Frame {
     Configuration configuration;
-    enum class Stage : uint8_t { kNew, kTriedDueWrite, kListedMoves } stage = Stage::kNew;
+    enum class Stage : uint8_t { kNew, kTriedDueMove, kListedMoves } stage = Stage::kNew;
     std::vector<WriteIndex> moves;  // Untried, best last.
   };
 
@@ -140,54 +144,65 @@ class OrderSearch {
            writes_[head.chain_tail].IsPut();
   }
 
-  void SetNextDeadline(Configuration& configuration, const Deadline& mismatch) const {
-    configuration.next = mismatch;
+  Time GetHoldTime(const Configuration& configuration) const {
+    return configuration.value == kNoWrite ? kBeforeStart : writes_[configuration.value].GetHoldTime();
+  }
+
+  WriteIndex GetSuccessor(const Configuration& configuration) const {
+    return configuration.value == kNoWrite ? kNoWrite : writes_[configuration.value].successor;
+  }
+
+  void SetNextDeadline(Configuration& configuration) const {
+    configuration.next = configuration.mismatch_deadline;
     configuration.next.Tighten(configuration.absence_deadline);
-    if (configuration.value != kNoWrite && writes_[configuration.value].successor != kNoWrite) {
-      configuration.next.Tighten(writes_[writes_[configuration.value].successor].deadline);
+    if (const WriteIndex successor = GetSuccessor(configuration); successor != kNoWrite) {
+      configuration.next.Tighten(writes_[successor].deadline);
     }
     for (; configuration.cursor < chains_.size(); ++configuration.cursor) {
       const WriteIndex index = chains_[configuration.cursor];
-      if (!writes_[index].IsRequired()) break;
-      if (CanHide(writes_[index], configuration.hiding_time)) continue;
+      const Write& write = writes_[index];
+      if (!write.IsRequired()) break;
+      if (CanHide(write, configuration.hiding_time) && write.deadline.time < GetHoldTime(configuration)) continue;
       if (std::ranges::binary_search(configuration.executed, index)) continue;
-      configuration.next.Tighten(writes_[index].deadline);
+      configuration.next.Tighten(write.deadline);
       break;
     }
-    configuration.is_forced_by_mismatch = mismatch.time == configuration.next.time;
-    const auto expired = std::ranges::remove_if(
-        configuration.executed, [&](WriteIndex index) { return writes_[index].deadline.time < configuration.next.time; });
+    const auto expired = std::ranges::remove_if(configuration.executed, [&](WriteIndex index) {
+      return writes_[index].deadline.time < configuration.next.time;
+    });
     configuration.executed.erase(expired.begin(), expired.end());
   }
 
-  Configuration Execute(Configuration configuration, WriteIndex index) const {
+  Configuration Execute(Configuration configuration, WriteIndex move) const {
+    const WriteIndex index = move == kHideDueChain ? chains_[configuration.cursor] : move;
     const Write& write = writes_[index];
     const Time time = configuration.next.time;
     if (write.chain_tail != kNoWrite) {
       configuration.executed.insert(std::ranges::lower_bound(configuration.executed, index), index);
     }
-    if (write.operation->precondition == Precondition::kNone) configuration.hiding_time = time;
-    if (!write.IsPut()) {
-      configuration.absence_deadline = {};
-    } else if (configuration.value == kNoWrite) {
-      configuration.absence_deadline = history_.absences.GetDeadlineAfter(time);
+    if (move != kHideDueChain) {
+      if (write.operation->precondition == Precondition::kNone) configuration.hiding_time = time;
+      if (!write.IsPut()) {
+        configuration.absence_deadline = {};
+      } else if (configuration.value == kNoWrite) {
+        configuration.absence_deadline = history_.absences.GetDeadlineAfter(time);
+      }
+      configuration.value = write.IsPut() ? index : kNoWrite;
+      configuration.mismatch_deadline = (write.IsPut() ? write.mismatches : history_.presences).GetDeadlineAfter(time);
     }
-    configuration.value = write.IsPut() ? index : kNoWrite;
-    SetNextDeadline(configuration, (write.IsPut() ? write.mismatches : history_.presences).GetDeadlineAfter(time));
+    SetNextDeadline(configuration);
     return configuration;
   }
 
-  // Returns the write whose own deadline has come, if the key's state allows it.
-  WriteIndex FindDueWrite(const Configuration& configuration) const {
-    const bool is_present = configuration.value != kNoWrite;
-    if (is_present && writes_[configuration.value].successor != kNoWrite) {
-      const WriteIndex successor = writes_[configuration.value].successor;
-      return writes_[successor].start <= configuration.next.time ? successor : kNoWrite;
-    }
+  // Returns the move for the chain whose own deadline has come, if the key's state allows it.
+  WriteIndex FindDueMove(const Configuration& configuration) const {
     if (configuration.cursor == chains_.size()) return kNoWrite;
     const WriteIndex index = chains_[configuration.cursor];
     const Write& write = writes_[index];
     if (write.deadline.time != configuration.next.time) return kNoWrite;
+    if (CanHide(write, configuration.hiding_time)) return kHideDueChain;
+    if (GetSuccessor(configuration) != kNoWrite) return kNoWrite;
+    const bool is_present = configuration.value != kNoWrite;
     if (is_present ? write.operation->precondition == Precondition::kAbsent : !write.IsPut()) return kNoWrite;
     return index;
   }
@@ -197,9 +212,14 @@ class OrderSearch {
     const Time time = configuration.next.time;
     const bool is_present = configuration.value != kNoWrite;
     std::vector<WriteIndex> moves;
-    if (is_present && writes_[configuration.value].successor != kNoWrite) return moves;
+    if (const WriteIndex successor = GetSuccessor(configuration); successor != kNoWrite) {
+      if (writes_[successor].start <= time) moves.push_back(successor);
+      return moves;
+    }
 
-    const auto is_executed = [&](WriteIndex index) { return std::ranges::binary_search(configuration.executed, index); };
+    const auto is_executed = [&](WriteIndex index) {
+      return std::ranges::binary_search(configuration.executed, index);
+    };
     // Adds the first interchangeable write of `queue`, and with `add_others` each one that is not interchangeable.
     const auto add_moves = [&](WriteQueue& queue, bool add_others) {
       bool has_first = false;
@@ -210,9 +230,12 @@ class OrderSearch {
         return add_others || !has_first;
       });
     };
-    const bool needs_put = !is_present || configuration.is_forced_by_mismatch;
+    const WriteIndex due_move = FindDueMove(configuration);
+    const Time mismatch_time = configuration.mismatch_deadline.time;
+    const bool needs_put =
+        !is_present || mismatch_time == time || (mismatch_time != kInfinity && due_move == kHideDueChain);
     if (!is_present) add_moves(creations_, true);
-    if (needs_put) add_moves(plain_puts_, configuration.is_forced_by_mismatch);
+    if (needs_put) add_moves(plain_puts_, mismatch_time == time);
     if (is_present) add_moves(deletes_, false);
     linked_puts_.VisitAvailable(writes_, time, [&](WriteIndex index) {
       const Write& head = writes_[index];
@@ -225,16 +248,16 @@ class OrderSearch {
         if (writes_[index].start <= time) moves.push_back(index);
       }
     }
-    std::erase(moves, FindDueWrite(configuration));
+    std::erase(moves, due_move);
     return moves;
   }
 
   WriteIndex TakeNextMove(Frame& frame) {
     if (frame.stage == Frame::Stage::kNew) {
-      frame.stage = Frame::Stage::kTriedDueWrite;
-      if (const WriteIndex due = FindDueWrite(frame.configuration); due != kNoWrite) return due;
+      frame.stage = Frame::Stage::kTriedDueMove;
+      if (const WriteIndex due = FindDueMove(frame.configuration); due != kNoWrite) return due;
     }
-    if (frame.stage == Frame::Stage::kTriedDueWrite) {
+    if (frame.stage == Frame::Stage::kTriedDueMove) {
       frame.stage = Frame::Stage::kListedMoves;
       frame.moves = ListMoves(frame.configuration);
       std::ranges::reverse(frame.moves);
@@ -250,7 +273,7 @@ class OrderSearch {
 
   std::pair<FailureKey, WriteSet> SplitConfiguration(const Configuration& configuration) const {
     FailureKey key{{configuration.value, configuration.hiding_time, configuration.absence_deadline.time,
-                    configuration.next.time, configuration.is_forced_by_mismatch},
+                    configuration.mismatch_deadline.time, configuration.next.time},
                    {}};
     WriteSet optional_writes;
     for (const WriteIndex index : configuration.executed) {
