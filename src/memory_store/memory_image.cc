@@ -1,0 +1,76 @@
+#include "memory_store/memory_image.h"
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace kaskade {
+
+void MemoryGroup::AppendEntry(const LogEntry& entry) {
+  KASKADE_CHECK(entry.index() > snapshot.applied.index);
+  KASKADE_CHECK(entry.index() <= snapshot.applied.index + tail.size() + 1);
+  tail.resize(entry.index() - snapshot.applied.index - 1);
+  tail.push_back(entry);
+}
+
+void MemoryGroup::ApplyEntry(const LogEntry& entry, bool missing, uint64_t location) {
+  KASKADE_CHECK(!tail.empty() && tail.front().record == entry.record);
+  const ObjectRecord& record = entry.record;
+  snapshot.applied = record.position;
+  if (entry.request != RequestId()) {
+    snapshot.results.push_back({record.position, entry.request, entry.issued_unix_us, entry.result});
+  }
+  if (record.kind == EntryKind::kRefusal) DeleteBlobIfUnused(entry.request);
+  if (record.ChangesKey()) {
+    const MemoryObject* current = FindObject(record.key);
+    if (current == nullptr || current->stored.record.position.index < entry.index()) {
+      SetObject({{record, missing, location}, {tail.front().payload.value_or(Bytes())}});
+    } else if (record.blob) {
+      DeleteBlobIfUnused(*record.blob);
+    }
+  }
+  tail.pop_front();
+}
+
+void MemoryGroup::SetObject(MemoryObject object) {
+  MemoryObject& current = objects[object.stored.record.key];
+  const std::optional<RequestId> replaced_blob = current.stored.record.blob;
+  current = std::move(object);
+  if (replaced_blob) DeleteBlobIfUnused(*replaced_blob);
+}
+
+void MemoryGroup::EraseObject(std::string_view key) {
+  const auto found = objects.find(key);
+  if (found == objects.end()) return;
+  const std::optional<RequestId> blob = found->second.stored.record.blob;
+  objects.erase(found);
+  if (blob) DeleteBlobIfUnused(*blob);
+}
+
+void MemoryGroup::DeleteBlobIfUnused(RequestId blob) {
+  if (blobs.contains(blob) && FindBlobUser(blob) == nullptr) blobs.erase(blob);
+}
+
+const MemoryObject* MemoryGroup::FindObject(std::string_view key) const {
+  const auto found = objects.find(key);
+  return found == objects.end() ? nullptr : &found->second;
+}
+
+MemoryObject* MemoryGroup::FindObject(std::string_view key) {
+  const auto found = objects.find(key);
+  return found == objects.end() ? nullptr : &found->second;
+}
+
+const MemoryObject* MemoryGroup::FindBlobUser(RequestId blob) const {
+  for (const auto& [key, object] : objects) {
+    if (object.stored.record.blob == blob) return &object;
+  }
+  return nullptr;
+}
+
+const MemoryGroup* MemoryImage::FindGroup(GroupId group) const {
+  const auto found = groups.find(group);
+  return found == groups.end() ? nullptr : &found->second;
+}
+
+}  // namespace kaskade
