@@ -281,16 +281,16 @@ class FailureArbiterImpl final : public FailureArbiter {
       return evidence.witnesses.empty() && !evidence.probe.IsOutstanding() && !LacksHeartbeats(evidence);
     });
     for (const NodeId node : suspects_) {
-      GatherEvidence(node);
       const Verdict verdict = JudgeNode(node, lag);
+      SendProbeIfDue(node, options_.probe_interval);
+      if (verdict != Verdict::kCrashed) ProbeWitnesses(node);
       nodes_[node].evidence.partitioned = verdict == Verdict::kPartitioned;
       if (verdict != Verdict::kNone) failed_nodes_.push_back(node);
     }
   }
 
-  // Probes the suspect, and its witnesses as a control: their answers show that neither side is cut off.
-  void GatherEvidence(NodeId node) {
-    SendProbeIfDue(node, options_.probe_interval);
+  // The answers to these control probes show that neither the witnesses of `node` nor this monitor are cut off.
+  void ProbeWitnesses(NodeId node) {
     Evidence& evidence = nodes_[node].evidence;
     size_t control_count = 0;
     for (const Witness& witness : evidence.witnesses) {

@@ -30,8 +30,8 @@ class DecayingMaximum {
   TimePoint peak_time_;
 };
 
-// Measures how late an actor is polled, and keeps a running time that stands still while it is late. Timeouts count
-// running time, so a starved or suspended process does not blame its peers for its own delay.
+// Measures how late an actor is polled, and keeps a running time that stands still while it is later than it recently
+// was. Timeouts count running time, so a process that is suddenly starved or suspended does not blame its peers.
 class LagMeter {
  public:
   LagMeter(const LivenessOptions& options, const Clock& clock)
@@ -41,26 +41,30 @@ class LagMeter {
   void BeginPoll() {
     if (clock_.now <= deadline_) return;
     const Duration lag = clock_.now - deadline_;
+    excluded_time_ += std::max(lag - expected_lag_, Duration{});
     if (lag <= max_lag_) lag_.Record(lag, clock_.now);
-    total_lag_ += lag;
-    deadline_ = clock_.now;
+    expected_lag_ = GetRecentLag();
+    deadline_ = kNever;
   }
 
   // Call at the end of each Poll with the running time of the next one. Returns that as a time of the clock.
   TimePoint EndPoll(TimePoint running_time) {
-    deadline_ = std::max(running_time + total_lag_, clock_.now);
+    deadline_ = std::max(running_time + excluded_time_, clock_.now);
     return deadline_;
   }
 
-  TimePoint GetRunningTime() const { return std::min(clock_.now, deadline_) - total_lag_; }
+  TimePoint GetRunningTime() const {
+    return std::min(clock_.now - expected_lag_, deadline_) + expected_lag_ - excluded_time_;
+  }
   Duration GetRecentLag() const { return lag_.GetValue(clock_.now); }
 
  private:
   const Clock& clock_;
   const Duration max_lag_;
   DecayingMaximum lag_;
+  Duration expected_lag_{};
   TimePoint deadline_ = kNever;
-  Duration total_lag_{};
+  Duration excluded_time_{};
 };
 
 }  // namespace kaskade

@@ -1,0 +1,226 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "liveness/observers.h"
+#include "liveness/test_cluster.h"
+
+namespace kaskade {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr NodeId kVictim = 1;
+constexpr PeerId kVictimPeer = {Role::kNode, kVictim};
+constexpr PeerId kMonitor = LivenessTestCluster::kMonitor;
+
+struct Shape {
+  NodeId node_count = 0;
+  uint32_t rack_count = 0;
+};
+
+// All durations in these tests are simulated time.
+class LivenessTest : public testing::TestWithParam<Shape> {
+ protected:
+  // Stands for traffic: some nodes keep receiving hints about `suspect`.
+  void SendHintsAbout(NodeId suspect) {
+    cluster_.before_step = [this, suspect] {
+      for (NodeId node = 0; node < std::min<NodeId>(GetParam().node_count, 8); ++node) cluster_.SendHint(node, suspect);
+    };
+  }
+
+  void Heal() {
+    cluster_.is_reachable = [](PeerId, PeerId) { return true; };
+  }
+
+  // Checks that the victim, and no other node, stays down until the network heals.
+  void ExpectOneOutage() {
+    cluster_.RunFor(20s);
+    EXPECT_FALSE(cluster_.map.nodes[kVictim].up);
+    Heal();
+    EXPECT_LE(cluster_.RunUntilMarked(kVictim, true), 1500ms);
+    cluster_.RunFor(5s);
+    EXPECT_THAT(cluster_.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
+  }
+
+  LivenessTestCluster cluster_{GetParam().node_count, GetParam().rack_count};
+};
+
+TEST_P(LivenessTest, IdleClusterSendsOnlyDatagrams) {
+  cluster_.message_count = 0;
+  cluster_.RunFor(10s);
+  EXPECT_EQ(cluster_.message_count, 0);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
+}
+
+TEST_P(LivenessTest, CrashNeedsNoTimeout) {
+  cluster_.Crash(kVictim);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 3ms);
+  cluster_.RunFor(5s);
+  EXPECT_THAT(cluster_.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
+}
+
+TEST_P(LivenessTest, CrashOfAllNodesIsDetectedWithoutWitnesses) {
+  for (NodeId node = 0; node < GetParam().node_count; ++node) cluster_.Crash(node);
+  cluster_.RunFor(4s);
+  EXPECT_EQ(cluster_.down_mark_counts.size(), GetParam().node_count);
+}
+
+TEST_P(LivenessTest, ObserversDetectPausedIdleNode) {
+  cluster_.GetNode(kVictim).suspended_until = cluster_.clock.now + 10s;
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1s);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, true), 11s);
+  cluster_.RunFor(5s);
+  EXPECT_THAT(cluster_.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
+}
+
+TEST_P(LivenessTest, TrafficShortensDetectionOfPausedNode) {
+  cluster_.GetNode(kVictim).suspended_until = kNever;
+  SendHintsAbout(kVictim);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 110ms);
+}
+
+TEST_P(LivenessTest, HintsAboutHealthyNodeAreNotBelieved) {
+  SendHintsAbout(kVictim);
+  cluster_.RunFor(10s);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
+}
+
+TEST_P(LivenessTest, NodeThatCannotReceiveIsMarkedDownInsteadOfThoseItAccuses) {
+  cluster_.is_reachable = [](PeerId, PeerId to) { return to != kVictimPeer; };
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1500ms);
+  ExpectOneOutage();
+}
+
+TEST_P(LivenessTest, NodeThatCannotSendIsMarkedDownOnce) {
+  cluster_.is_reachable = [](PeerId from, PeerId) { return from != kVictimPeer; };
+  SendHintsAbout(kVictim);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 110ms);
+  ExpectOneOutage();
+}
+
+TEST_P(LivenessTest, NodeThatReachesOnlyTheMonitorIsMarkedDownOnce) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) { return to != kVictimPeer || from == kMonitor; };
+  SendHintsAbout(kVictim);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1s);
+  ExpectOneOutage();
+}
+
+TEST_P(LivenessTest, NodeThatOnlyTheMonitorCannotReachStaysUp) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) { return std::set{from, to} != std::set{kMonitor, kVictimPeer}; };
+  cluster_.RunFor(20s);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
+}
+
+TEST_P(LivenessTest, OneAccuserCannotMarkHealthyNodesDown) {
+  FailureReport report;
+  for (NodeId node = 0; node < GetParam().node_count; ++node) report.suspicions.push_back({node, 1, 0, true});
+  cluster_.before_step = [&] { cluster_.GetNode(kVictim).Send(kMonitor, report); };
+  cluster_.RunFor(5s);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
+}
+
+TEST_P(LivenessTest, IsolatedMonitorAccusesNobody) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) { return from != kMonitor && to != kMonitor; };
+  cluster_.RunFor(10s);
+  Heal();
+  cluster_.RunFor(5s);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
+}
+
+TEST_P(LivenessTest, SuspendedMonitorAccusesNobody) {
+  cluster_.GetNode(kVictim).suspended_until = cluster_.clock.now + 60ms;
+  SendHintsAbout(kVictim);
+  cluster_.RunFor(40ms);
+  cluster_.GetProcess(kMonitor).suspended_until = cluster_.clock.now + 10s;
+  cluster_.RunFor(15s);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
+}
+
+TEST_P(LivenessTest, TimeoutsStretchUnderOverloadAndStillDetectFailure) {
+  // Every process is repeatedly descheduled, for up to four times the probe timeout.
+  std::mt19937 random(1);
+  const TimePoint start = cluster_.clock.now;
+  cluster_.before_step = [&] {
+    const TimePoint now = cluster_.clock.now;
+    const Duration max_delay = std::min<Duration>((now - start) / 4, 4 * cluster_.options.probe_timeout);
+    for (NodeId node = 0; node <= GetParam().node_count; ++node) {
+      auto& process = cluster_.GetProcess(node < GetParam().node_count ? MakeNodePeer(node) : kMonitor);
+      if (now > process.suspended_until) process.suspended_until = now + max_delay * (random() % 100) / 100;
+    }
+    cluster_.SendHint(random() % GetParam().node_count, random() % GetParam().node_count);
+  };
+  cluster_.RunFor(60s);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
+  cluster_.GetNode(kVictim).suspended_until = kNever;
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 20s);
+}
+
+TEST_P(LivenessTest, ObserversPassOnSequenceThatMonitorMissed) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) { return from != kVictimPeer || to != kMonitor; };
+  cluster_.GetNode(kVictim).durable_sequence = 42;
+  cluster_.RunFor(cluster_.options.heartbeat_interval + 1ms);
+  EXPECT_EQ(cluster_.arbiter->GetDurableSequence(kVictim), 0);
+  cluster_.Crash(kVictim);
+  cluster_.RunFor(5ms);
+  EXPECT_EQ(cluster_.arbiter->GetDurableSequence(kVictim), 42);
+
+  cluster_.map.nodes[kVictim].incarnation = 5;
+  cluster_.PublishMap();
+  EXPECT_EQ(cluster_.arbiter->GetDurableSequence(kVictim), 42);
+  ++cluster_.map.nodes[kVictim].generation;
+  cluster_.PublishMap();
+  EXPECT_EQ(cluster_.arbiter->GetDurableSequence(kVictim), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, LivenessTest, testing::Values(Shape{3, 1}, Shape{3, 3}, Shape{6, 2}, Shape{60, 6}),
+                         [](const auto& shape) {
+                           return fmt::format("Nodes{}Racks{}", shape.param.node_count, shape.param.rack_count);
+                         });
+
+TEST(RackFailureTest, CrashedRackIsOneEpoch) {
+  LivenessTestCluster cluster(1200, 30);
+  for (NodeId node = 0; node < 1200; node += 30) cluster.Crash(node);
+  cluster.message_count = 0;
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.down_mark_counts.size(), 40);
+  EXPECT_EQ(cluster.map.epoch, 2);
+  EXPECT_LE(cluster.message_count, 40 * 10);
+}
+
+TEST(RackFailureTest, SmallerSideOfPartitionIsMarkedDown) {
+  LivenessTestCluster cluster(80, 8);
+  const auto is_inside = [](PeerId peer) { return peer.id % 8 < 2; };
+  cluster.is_reachable = [&](PeerId from, PeerId to) {
+    return from == kMonitor || to == kMonitor || is_inside(from) == is_inside(to);
+  };
+  std::mt19937 random(1);
+  cluster.before_step = [&] {
+    for (int hint = 0; hint < 4; ++hint) cluster.SendHint(random() % 80, random() % 80);
+  };
+  cluster.RunFor(20s);
+  for (NodeId node = 0; node < 80; ++node) EXPECT_NE(cluster.map.nodes[node].up, is_inside(MakeNodePeer(node))) << node;
+}
+
+TEST(ObserversTest, AreInDistinctOtherRacksAndEvenlySpread) {
+  ClusterMap map;
+  for (NodeId node = 0; node < 1200; ++node) map.nodes.push_back({.rack = std::to_string(node % 30), .up = node != 7});
+  std::vector<int> subject_counts(1200);
+  for (NodeId node = 0; node < 1200; ++node) {
+    std::set<NodeId> racks = {node % 30};
+    for (const NodeId observer : ChooseObservers(map, node, 3)) {
+      racks.insert(observer % 30);
+      ++subject_counts[observer];
+    }
+    EXPECT_EQ(racks.size(), 4);
+  }
+  EXPECT_EQ(subject_counts[7], 0);
+  EXPECT_LE(std::ranges::max(subject_counts), 15);
+}
+
+}  // namespace
+}  // namespace kaskade
