@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "liveness/options.h"
 #include "map/cluster_map.h"
 
 namespace kaskade {
@@ -16,6 +17,7 @@ struct MonitorOptions {
   uint32_t initial_node_count = 0;
   ClusterSettings initial_settings;
   uint64_t seed = 0;
+  LivenessOptions liveness;
 
   // Leadership.
   Duration beacon_interval = 30ms;
@@ -23,6 +25,7 @@ struct MonitorOptions {
   // A standby also takes over if the leader ignores a boot or a failure for this time.
   Duration stalled_leader_timeout = 1500ms;
   Duration store_retry_interval = 50ms;
+  Duration store_read_interval = 1s;  // Finds epochs whose notice was lost, and a store that was replaced.
 
   // Epochs. A failover starts its commit at once; other changes wait for these intervals since the last epoch.
   Duration boot_epoch_interval = 50ms;
@@ -35,20 +38,22 @@ struct MonitorOptions {
   // Start. Boots are collected into one epoch until all nodes have asked, or none has for `cold_start_quiet_time`.
   Duration cold_start_quiet_time = 2s;
   Duration cold_start_timeout = 20s;
-  Duration boot_grace = 10s;             // A booted node has this long to load the map and send its first status.
+  Duration boot_request_expiry = 5s;  // A BootRequest that is not repeated is forgotten after this time.
   Duration duplicate_node_timeout = 5s;  // A boot is refused if the node stays up at another address for this time.
   Duration standby_publish_delay = 1s;   // A standby sends deltas to a node that has lacked them for this time.
+  // Nodes whose groups did not change get an epoch this much later, so that they do not compete with the failover.
+  Duration unaffected_publish_delay = 20ms;
 
   // Failure policy.
   Duration eviction_delay = 30s;
   Duration retarget_delay = 15min;
   uint32_t max_down_percent = 10;  // With more nodes down than this and than one, no data moves because of them.
-  Duration probation = 15s;        // Before a returned node gets primaries back; doubles with each flap.
+  Duration probation = 25s;        // Before a returned node gets primaries back; doubles with each flap.
   Duration max_probation = 30min;
   Duration flap_memory = 10min;     // After this time up, a node's flaps are forgotten.
   Duration flag_clear_delay = 10s;  // `slow` and `full` are cleared after this time without the condition.
   size_t handoffs_per_node = 4;     // Primaries that one node takes over in one background epoch.
-  size_t retargets_per_epoch = 2000;
+  size_t retargets_per_epoch = 500;
   Duration status_expiry = 15s;  // An older NodeStatus says nothing about its groups.
 };
 

@@ -1,0 +1,105 @@
+#include "monitor/boot_registry.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/instrumentation.h"
+#include "base/log.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxNameSize = 255;
+
+Status ValidateRequest(const BootRequest& request) {
+  if (request.node >= kMaxNodeCount) {
+    return MakeError(StatusCode::kInvalidArgument, "node ID {} is not below {}", request.node, kMaxNodeCount);
+  }
+  for (const auto& [name, value] : {std::pair("address", &request.address), std::pair("rack", &request.rack)}) {
+    if (value->empty() || value->size() > kMaxNameSize) {
+      return MakeError(StatusCode::kInvalidArgument, "the {} must have 1 to {} bytes", name, kMaxNameSize);
+    }
+  }
+  if (request.weight == 0) return MakeError(StatusCode::kInvalidArgument, "the weight must be positive");
+  if (request.store_id == 0) return MakeError(StatusCode::kInvalidArgument, "the store ID must not be 0");
+  return {};
+}
+
+}  // namespace
+
+BootRegistry::BootRegistry(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+                           const SequenceTable& sequences, Network& network)
+    : options_(options), clock_(clock), state_(state), sequences_(sequences), network_(network) {}
+
+void BootRegistry::HandleRequest(BootRequest&& request) {
+  if (const Status status = ValidateRequest(request); !status.ok()) {
+    return network_.Send(MakeNodePeer(request.node),
+                         BootReply{BootReply::Outcome::kRefused, request.boot_nonce, 0, status.message()});
+  }
+  const auto [entry, is_new] = waiting_.try_emplace(request.node);
+  WaitingBoot& boot = entry->second;
+  if (is_new || boot.request.boot_nonce != request.boot_nonce) boot.first_time = clock_.now;
+  boot.last_time = clock_.now;
+  boot.request = std::move(request);
+}
+
+std::vector<BootRequest> BootRegistry::JudgeRequests(bool is_leader) {
+  std::vector<BootRequest> admissible;
+  for (auto entry = waiting_.begin(); entry != waiting_.end();) {
+    const auto& [node, boot] = *entry;
+    std::optional<BootReply> reply = JudgeRequest(boot);
+    const bool is_finished = reply || clock_.now > boot.last_time + options_.boot_request_expiry;
+    // Only the leader condemns a store or a process. The other replies are harmless from any monitor.
+    if (reply && (is_leader || reply->outcome == BootReply::Outcome::kRegistered ||
+                  reply->outcome == BootReply::Outcome::kConfirm)) {
+      if (!reply->reason.empty()) spdlog::warn("boot of node {}: {}", node, reply->reason);
+      reply->boot_nonce = boot.request.boot_nonce;
+      network_.Send(MakeNodePeer(node), std::move(*reply));
+    }
+    if (!is_finished && !IsUpElsewhere(boot.request)) admissible.push_back(boot.request);
+    entry = is_finished ? waiting_.erase(entry) : std::next(entry);
+  }
+  return admissible;
+}
+
+std::optional<BootReply> BootRegistry::JudgeRequest(const WaitingBoot& boot) const {
+  using enum BootReply::Outcome;
+  const BootRequest& request = boot.request;
+  const NodeRecord& record = state_.map.GetNode(request.node);
+  const NodeLedger& ledger = state_.GetLedger(request.node);
+  const bool is_same_store = request.store_id == ledger.store_id;
+  if (is_same_store && request.boot_count == ledger.boot_count && request.boot_nonce == ledger.boot_nonce) {
+    return BootReply{.outcome = kRegistered, .incarnation = record.incarnation};
+  }
+  if (IsUpElsewhere(request)) {
+    if (clock_.now < boot.first_time + options_.duplicate_node_timeout) return std::nullopt;
+    return BootReply{.outcome = kRefused,
+                     .reason = fmt::format("node {} is running at {}", request.node, EscapeText(record.address))};
+  }
+  if (!is_same_store) {
+    if (request.confirmed_incarnation == record.incarnation || record.incarnation == 0) return std::nullopt;
+    return BootReply{.outcome = kConfirm, .incarnation = record.incarnation};
+  }
+  const Sequence seen_sequence = sequences_.GetSequence(request.node);
+  const bool is_older = request.boot_count <= ledger.boot_count || request.durable_sequence < seen_sequence;
+  if (!is_older || KASKADE_PLANTED_BUG("monitor: ignore a rollback")) return std::nullopt;
+  KASKADE_COVER("monitor: rollback detected");
+  return BootReply{.outcome = kRolledBack,
+                   .reason = fmt::format("its store is at boot {} and sequence {}, but boot {} and sequence {} were seen",
+                                         request.boot_count, request.durable_sequence, ledger.boot_count, seen_sequence)};
+}
+
+// A process that has bound the recorded address proves that the previous one is gone.
+bool BootRegistry::IsUpElsewhere(const BootRequest& request) const {
+  const NodeRecord& record = state_.map.GetNode(request.node);
+  return record.up && record.address != request.address;
+}
+
+std::pair<TimePoint, TimePoint> BootRegistry::GetArrivalRange() const {
+  const auto [oldest, newest] =
+      std::ranges::minmax_element(waiting_, {}, [](const auto& entry) { return entry.second.first_time; });
+  return {oldest->second.first_time, newest->second.first_time};
+}
+
+}  // namespace kaskade

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "monitor/options.h"
+#include "monitor/sequence_table.h"
+#include "monitor/state.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+inline constexpr NodeId kMaxNodeCount = 65536;
+
+// Judges BootRequests by rules B and O, and keeps those that wait for an epoch.
+class BootRegistry {
+ public:
+  BootRegistry(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+               const SequenceTable& sequences, Network& network);
+
+  void HandleRequest(BootRequest&& request);
+
+  // Judges the waiting requests against the current state. Replies to and forgets those that need no epoch, and returns
+  // the others that may be registered now, in node order. Requires: the state and the sequences are loaded.
+  std::vector<BootRequest> JudgeRequests(bool is_leader);
+
+  bool HasRequests() const { return !waiting_.empty(); }
+  bool HasRequest(NodeId node) const { return waiting_.contains(node); }
+  // When the oldest and the newest of the waiting processes first asked. Requires: HasRequests.
+  std::pair<TimePoint, TimePoint> GetArrivalRange() const;
+
+ private:
+  struct WaitingBoot {
+    BootRequest request;
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
+  // Returns the reply, or nothing if the request must wait or be registered.
+  std::optional<BootReply> JudgeRequest(const WaitingBoot& boot) const;
+  bool IsUpElsewhere(const BootRequest& request) const;
+
+  const MonitorOptions& options_;
+  const Clock& clock_;
+  const MonitorState& state_;
+  const SequenceTable& sequences_;
+  Network& network_;
+  std::map<NodeId, WaitingBoot> waiting_;
+};
+
+}  // namespace kaskade

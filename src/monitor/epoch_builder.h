@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "monitor/state.h"
+
+namespace kaskade {
+
+// The changes of the next epoch, on top of a committed state that must not change meanwhile. References to nodes and
+// ledgers are valid until AddNode; references to rows stay valid, but miss later edits unless they came from EditRow.
+class EpochBuilder {
+ public:
+  explicit EpochBuilder(const MonitorState& base);
+
+  Epoch GetEpoch() const { return base_.map.epoch + 1; }
+  const MonitorState& GetBase() const { return base_; }
+  ClusterSettings& GetSettings() { return next_.settings; }
+
+  const std::vector<NodeRecord>& GetNodes() const { return next_.nodes; }
+  const NodeRecord& GetNode(NodeId node) const { return next_.GetNode(node); }
+  Member GetMember(NodeId node) const { return next_.GetMember(node); }
+  bool IsLive(Member member) const { return next_.IsLive(member); }
+  // Whether `member` is the current store of its node, up or not.
+  bool IsCurrent(Member member) const { return GetMember(member.node) == member; }
+  size_t CountLiveVoters(const GroupRow& row) const;
+  const NodeLedger& GetLedger(NodeId node) const { return ledgers_.at(node); }
+
+  // Extends the node table so that it has `node`.
+  void AddNode(NodeId node);
+  NodeRecord& EditNode(NodeId node) { return next_.nodes.at(node); }
+  NodeLedger& EditLedger(NodeId node) { return ledgers_.at(node); }
+
+  size_t GetGroupCount() const { return edited_rows_.size(); }
+  bool IsRowEdited(GroupId group) const { return edited_rows_[group] != nullptr; }
+  const GroupRow& GetRow(GroupId group) const {
+    return IsRowEdited(group) ? *edited_rows_[group] : base_.map.groups[group];
+  }
+  // Raises the row's version. A `group` equal to GetGroupCount adds a row.
+  GroupRow& EditRow(GroupId group);
+  void StartTerm(GroupId group, Member primary);
+
+  bool HasChanges() const;
+  EpochRecord MakeRecord() const;
+
+ private:
+  const MonitorState& base_;
+  ClusterMap next_;  // Without groups.
+  std::vector<NodeLedger> ledgers_;
+  std::deque<GroupRow> row_storage_;
+  std::vector<GroupRow*> edited_rows_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,131 @@
+#include "monitor/epoch_log.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/instrumentation.h"
+#include "base/log.h"
+#include "base/status.h"
+
+namespace kaskade {
+
+EpochLog::EpochLog(const MonitorOptions& options, const Clock& clock, Network& network, EpochStore& store,
+                   Listener listener)
+    : options_(options),
+      clock_(clock),
+      network_(network),
+      store_(store),
+      listener_(std::move(listener)),
+      next_read_time_(clock.now) {}
+
+bool EpochLog::CanCommit() const {
+  return is_loaded_ && !is_store_behind_ && !is_committing_ && !is_outcome_unknown_ &&
+         claimed_epoch_ <= state_.map.epoch;
+}
+
+void EpochLog::Commit(EpochRecord record, EpochStore::DoneCallback done) {
+  KASKADE_CHECK(!is_committing_);
+  is_committing_ = true;
+  record.leader_index = options_.index;
+  StoredEpoch stored{record.delta.epoch, Encode(record)};
+  EpochNotice notice{stored.value};
+  const Epoch expected_head = is_store_behind_ ? store_head_ : state_.map.epoch;
+  store_.Append(expected_head, std::move(stored),
+                [this, record = std::move(record), notice = std::move(notice),
+                 done = std::move(done)](const Status& status) mutable {
+                  is_committing_ = false;
+                  if (status.ok()) {
+                    store_status_ = status;
+                    is_store_behind_ = false;
+                    record.delta.commit_unix_us = notice.commit_unix_us = clock_.unix_us;
+                    for (uint32_t index = 0; index < options_.monitor_count; ++index) {
+                      if (index != options_.index) network_.Send(MakeMonitorPeer(index), notice);
+                    }
+                    ApplyRecord(record);
+                    CompactStore();
+                  } else {
+                    KASKADE_COVER("monitor: commit failed");
+                    spdlog::warn("epoch {} was not committed: {}", record.delta.epoch, status.message());
+                    is_outcome_unknown_ = true;
+                    RequestRead();
+                  }
+                  done(status);
+                });
+}
+
+void EpochLog::HandleNotice(const EpochNotice& notice) {
+  Result<EpochRecord> record = DecodeEpochRecord(notice.record);
+  if (!record.ok()) return RequestRead();
+  record->delta.commit_unix_us = notice.commit_unix_us;
+  HandleEpochClaim(record->delta.epoch);
+  ApplyRecord(*record);
+}
+
+void EpochLog::ApplyRecord(const EpochRecord& record) {
+  if (state_.ApplyRecord(record)) listener_(record);
+}
+
+TimePoint EpochLog::Poll() {
+  if (claimed_epoch_ > state_.map.epoch && claimed_epoch_ > checked_claim_ && !is_reading_) {
+    checked_claim_ = claimed_epoch_;
+    RequestRead();
+  }
+  if (is_reading_ || is_committing_) return kNever;
+  if (clock_.now < next_read_time_) return next_read_time_;
+  is_reading_ = true;
+  next_read_time_ = clock_.now + options_.store_read_interval;
+  store_.Read(state_.map.epoch, [this, newest_epoch = GetNewestEpoch(),
+                                 resolves_commit = is_outcome_unknown_](const Result<EpochRange>& range) {
+    is_reading_ = false;
+    HandleRead(newest_epoch, range);
+    if (resolves_commit && store_status_.ok()) is_outcome_unknown_ = false;
+  });
+  return kNever;
+}
+
+void EpochLog::HandleRead(Epoch newest_epoch_at_start, const Result<EpochRange>& range) {
+  const Status status = range.ok() ? ApplyStoredRecords(*range) : range.status();
+  if (status.code() != store_status_.code()) {
+    spdlog::info("map store: {}", status.ok() ? "available" : status.message());
+  }
+  store_status_ = status;
+  if (!status.ok()) {
+    next_read_time_ = clock_.now + options_.store_retry_interval;
+    return;
+  }
+  is_loaded_ = true;
+  store_head_ = range->head;
+  const bool is_behind = range->head < newest_epoch_at_start;
+  if (is_behind && !is_store_behind_) {
+    spdlog::error("the map store ends at epoch {}, but epoch {} was committed; run `kaskade rebuild-map`", range->head,
+                  newest_epoch_at_start);
+  }
+  is_store_behind_ = is_behind;
+}
+
+Status EpochLog::ApplyStoredRecords(const EpochRange& range) {
+  for (const StoredEpoch& stored : range.records) {
+    const Result<EpochRecord> record = DecodeEpochRecord(stored.value);
+    KASKADE_RETURN_IF_ERROR(record.status());
+    if (record->delta.base_epoch == 0) compacted_epoch_ = record->delta.epoch;
+    ApplyRecord(*record);
+  }
+  if (state_.map.epoch < range.head) {
+    return MakeError(StatusCode::kCorrupted, "the stored epochs have a gap between {} and {}", state_.map.epoch,
+                     range.head);
+  }
+  return {};
+}
+
+void EpochLog::CompactStore() {
+  if (is_compacting_ || state_.map.epoch < compacted_epoch_ + options_.retained_epoch_count) return;
+  is_compacting_ = true;
+  const Epoch epoch = state_.map.epoch;
+  store_.Compact({epoch, Encode(state_.MakeSnapshot())}, [this, epoch](const Status& status) {
+    is_compacting_ = false;
+    if (status.ok()) compacted_epoch_ = epoch;
+  });
+}
+
+}  // namespace kaskade

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "monitor/epoch_store.h"
+#include "monitor/options.h"
+#include "monitor/state.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// Keeps a monitor's copy of the state equal to the committed epochs in the store, and commits new ones.
+class EpochLog {
+ public:
+  // Runs after each committed record is applied, whichever monitor committed it.
+  using Listener = std::function<void(const EpochRecord& record)>;
+
+  EpochLog(const MonitorOptions& options, const Clock& clock, Network& network, EpochStore& store, Listener listener);
+
+  const MonitorState& GetState() const { return state_; }
+  // Whether the store has been read at least once.
+  bool IsLoaded() const { return is_loaded_; }
+  // Whether the latest store call succeeded.
+  bool IsStoreAvailable() const { return store_status_.ok(); }
+  const Status& GetStoreStatus() const { return store_status_; }
+  // Whether the store lacks an epoch that was once committed: it was lost, or restored from an old snapshot.
+  bool IsStoreBehind() const { return is_store_behind_; }
+  // The newest epoch that this monitor has, or has heard of.
+  Epoch GetNewestEpoch() const { return std::max(claimed_epoch_, state_.map.epoch); }
+  bool IsCommitting() const { return is_committing_; }
+  // Whether the state is believed to be the head of the store, and no commit is in flight.
+  bool CanCommit() const;
+
+  // Appends `record`, applies it and passes it to the other monitors. Then calls `done`, with an error if the record
+  // was not committed or the outcome is unknown. Requires: CanCommit, or IsStoreBehind, not IsCommitting, and `record`
+  // is a snapshot that is newer than every epoch ever committed.
+  void Commit(EpochRecord record, EpochStore::DoneCallback done);
+
+  void HandleNotice(const EpochNotice& notice);
+  // Notes that a node or a monitor knows `epoch` as committed.
+  void HandleEpochClaim(Epoch epoch) { claimed_epoch_ = std::max(claimed_epoch_, epoch); }
+  // Applies a record from outside the store, such as a backup, if it is newer.
+  void ApplyRecord(const EpochRecord& record);
+  // Reads the store as soon as possible.
+  void RequestRead() { next_read_time_ = clock_.now; }
+
+  // Returns when to call it again at the latest.
+  TimePoint Poll();
+
+ private:
+  void HandleRead(Epoch newest_epoch_at_start, const Result<EpochRange>& range);
+  Status ApplyStoredRecords(const EpochRange& range);
+  void CompactStore();
+
+  const MonitorOptions& options_;
+  const Clock& clock_;
+  Network& network_;
+  EpochStore& store_;
+  const Listener listener_;
+
+  MonitorState state_;
+  Status store_status_;
+  Epoch store_head_ = 0;  // As last read.
+  Epoch claimed_epoch_ = 0;
+  Epoch checked_claim_ = 0;  // The claim for which a read was last scheduled.
+  Epoch compacted_epoch_ = 0;
+  TimePoint next_read_time_;
+  bool is_loaded_ = false;
+  bool is_store_behind_ = false;
+  bool is_outcome_unknown_ = false;  // A commit failed, and no read that began after it has finished.
+  bool is_reading_ = false;
+  bool is_committing_ = false;
+  bool is_compacting_ = false;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,48 @@
+#include "monitor/leadership.h"
+
+namespace kaskade {
+
+Leadership::Leadership(const MonitorOptions& options, const Clock& clock, Network& network)
+    : options_(options),
+      clock_(clock),
+      network_(network),
+      peers_(options.monitor_count, Peer{clock.now + options.leader_timeout}),
+      next_beacon_time_(clock.now) {
+  peers_[options.index] = {kNever, false};
+}
+
+void Leadership::HandleBeacon(uint64_t index, const MonitorBeacon& beacon) {
+  if (index >= peers_.size() || index == options_.index) return;
+  peers_[index] = {clock_.now + options_.leader_timeout, beacon.can_lead};
+}
+
+void Leadership::HandleDisconnect(uint64_t index) {
+  if (index < peers_.size() && index != options_.index) peers_[index].expiry = clock_.now;
+}
+
+TimePoint Leadership::SendBeacon(const MonitorBeacon& own) {
+  peers_[options_.index].can_lead = own.can_lead;
+  if (clock_.now < next_beacon_time_) return next_beacon_time_;
+  next_beacon_time_ = clock_.now + options_.beacon_interval;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const PeerId peer = MakeMonitorPeer(index);
+    if (index != options_.index && !network_.IsCongested(peer)) network_.Send(peer, own);
+  }
+  return next_beacon_time_;
+}
+
+bool Leadership::ShouldLead(uint32_t last_committer) const {
+  if (CanLead(last_committer)) return last_committer == options_.index;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (CanLead(index)) return index == options_.index;
+  }
+  // No monitor can commit. The first one still publishes and answers operators.
+  for (uint32_t index = 0; index < options_.index; ++index) {
+    if (IsAlive(index)) return false;
+  }
+  return true;
+}
+
+bool Leadership::IsAlive(uint32_t index) const { return index < peers_.size() && clock_.now < peers_[index].expiry; }
+
+}  // namespace kaskade

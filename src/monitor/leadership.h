@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "monitor/options.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// Decides from beacons which monitor should lead: the one that committed the newest epoch while it can, and otherwise
+// the first that can. It only avoids duplicate work, since two leaders are safe.
+class Leadership {
+ public:
+  Leadership(const MonitorOptions& options, const Clock& clock, Network& network);
+
+  void HandleBeacon(uint64_t index, const MonitorBeacon& beacon);
+  void HandleDisconnect(uint64_t index);
+
+  // Sends `own` if it is due. Returns when to call it again.
+  TimePoint SendBeacon(const MonitorBeacon& own);
+
+  // Whether this monitor should lead, given that monitor `last_committer` committed the newest epoch.
+  bool ShouldLead(uint32_t last_committer) const;
+  // Whether monitor `index` has sent a beacon within the leader timeout.
+  bool IsAlive(uint32_t index) const;
+
+ private:
+  struct Peer {
+    TimePoint expiry;
+    bool can_lead = true;
+  };
+
+  bool CanLead(uint32_t index) const { return IsAlive(index) && peers_[index].can_lead; }
+
+  const MonitorOptions& options_;
+  const Clock& clock_;
+  Network& network_;
+  std::vector<Peer> peers_;  // Has this monitor too.
+  TimePoint next_beacon_time_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,179 @@
+#include "monitor/map_publisher.h"
+
+#include <algorithm>
+
+namespace kaskade {
+namespace {
+
+// Bounds on the work of one Poll, so that a failover never waits long behind it.
+constexpr size_t kMaxPeersPerPoll = 128;
+constexpr size_t kMaxRowsPerPoll = 200000;
+constexpr size_t kLargeUpdateRows = 4096;
+
+size_t CountRows(const MapDelta& delta) { return delta.rows.size() + delta.nodes.size(); }
+
+}  // namespace
+
+MapPublisher::MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, Network& network)
+    : options_(options), clock_(clock), map_(map), network_(network) {}
+
+void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
+  Subscriber& subscriber = subscribers_[peer];
+  subscriber.is_one_shot = false;
+  if (known_epoch == subscriber.large_update_base && clock_.now < subscriber.large_update_expiry) return;
+  subscriber.sent_epoch = known_epoch;
+  if (known_epoch >= map_.epoch) return;
+  if (is_leader_ || peer.role != Role::kNode || CountUpdateRows(known_epoch) < kLargeUpdateRows) {
+    Schedule(peer, subscriber, clock_.now);
+  } else if (map_.GetNode(peer.id).up) {
+    Schedule(peer, subscriber, clock_.now + options_.standby_publish_delay);
+  }
+}
+
+void MapPublisher::HandleRequest(PeerId peer, Epoch known_epoch) {
+  if (known_epoch >= map_.epoch) return network_.Send(peer, MapUpdate{});
+  Subscriber& subscriber = subscribers_.try_emplace(peer, Subscriber{.is_one_shot = true}).first->second;
+  subscriber.sent_epoch = known_epoch;
+  Schedule(peer, subscriber, clock_.now);
+}
+
+void MapPublisher::HandleNodeEpoch(NodeId node, Epoch known_epoch) {
+  const PeerId peer = MakeNodePeer(node);
+  Subscriber& subscriber = subscribers_[peer];
+  subscriber.sent_epoch = std::max(subscriber.sent_epoch, known_epoch);
+  if (known_epoch < GetSettledEpoch()) HandleSubscription(peer, known_epoch);
+  if (subscriber.sent_epoch < map_.epoch) Schedule(peer, subscriber, clock_.now + options_.standby_publish_delay);
+}
+
+void MapPublisher::HandleDelta(const MapDelta& delta) {
+  snapshot_.reset();
+  RetainDelta(delta);
+  std::vector<bool> is_affected(map_.nodes.size());
+  for (const NodeChange& change : delta.nodes) is_affected[change.node] = true;
+  for (const RowChange& change : delta.rows) {
+    for (const Member voter : change.row.voters) is_affected[voter.node] = true;
+    for (const NodeId target : change.row.targets) is_affected[target] = true;
+  }
+  for (auto& [peer, subscriber] : subscribers_) {
+    if (peer.role != Role::kNode) {
+      Schedule(peer, subscriber, clock_.now);
+    } else if (is_leader_) {
+      const bool is_urgent = peer.id < is_affected.size() && is_affected[peer.id];
+      Schedule(peer, subscriber, is_urgent ? clock_.now : clock_.now + options_.unaffected_publish_delay);
+    } else if (subscriber.sent_epoch == delta.base_epoch) {
+      subscriber.sent_epoch = delta.epoch;  // The leader sends it.
+    } else if (map_.GetNode(peer.id).up) {
+      Schedule(peer, subscriber, clock_.now + options_.standby_publish_delay);
+    }
+  }
+}
+
+void MapPublisher::SetLeader(bool is_leader) {
+  if (is_leader == is_leader_) return;
+  is_leader_ = is_leader;
+  if (!is_leader) return;
+  // The previous leader may have failed while it published.
+  const Epoch settled_epoch = GetSettledEpoch();
+  for (auto& [peer, subscriber] : subscribers_) {
+    if (peer.role != Role::kNode) continue;
+    subscriber.sent_epoch = std::min(subscriber.sent_epoch, settled_epoch);
+    if (subscriber.sent_epoch < map_.epoch) Schedule(peer, subscriber, clock_.now + options_.unaffected_publish_delay);
+  }
+}
+
+TimePoint MapPublisher::Poll() {
+  std::map<Epoch, std::vector<PeerId>> peers_by_epoch;
+  size_t peer_count = 0;
+  size_t row_count = 0;
+  while (!queue_.empty() && queue_.begin()->first <= clock_.now && peer_count < kMaxPeersPerPoll &&
+         row_count < kMaxRowsPerPoll) {
+    const auto [due_time, peer] = queue_.extract(queue_.begin()).value();
+    const auto found = subscribers_.find(peer);
+    if (found == subscribers_.end() || found->second.due_time != due_time) continue;
+    Subscriber& subscriber = found->second;
+    subscriber.due_time = kNever;
+    if (subscriber.sent_epoch >= map_.epoch) continue;
+    if (network_.IsCongested(peer)) {
+      Schedule(peer, subscriber, clock_.now + options_.beacon_interval);
+      continue;
+    }
+    const size_t update_rows = CountUpdateRows(subscriber.sent_epoch);
+    if (update_rows >= kLargeUpdateRows) {
+      subscriber.large_update_base = subscriber.sent_epoch;
+      subscriber.large_update_expiry = clock_.now + options_.standby_publish_delay;
+    }
+    ++peer_count;
+    row_count += update_rows;
+    peers_by_epoch[subscriber.sent_epoch].push_back(peer);
+    subscriber.sent_epoch = map_.epoch;
+    if (subscriber.is_one_shot) subscribers_.erase(found);
+  }
+  for (const auto& [known_epoch, peers] : peers_by_epoch) SendUpdate(known_epoch, peers);
+  return queue_.empty() ? kNever : std::max(queue_.begin()->first, clock_.now);
+}
+
+void MapPublisher::Schedule(PeerId peer, Subscriber& subscriber, TimePoint time) {
+  if (time >= subscriber.due_time) return;
+  subscriber.due_time = time;
+  queue_.emplace(time, peer);
+}
+
+void MapPublisher::RetainDelta(const MapDelta& delta) {
+  if (delta.base_epoch == 0) {
+    deltas_.clear();
+    retained_row_count_ = 0;
+  }
+  deltas_.push_back({clock_.now, delta});
+  retained_row_count_ += CountRows(delta);
+  while (deltas_.size() > 1 &&
+         (deltas_.size() > options_.retained_epoch_count || retained_row_count_ > options_.retained_row_count)) {
+    retained_row_count_ -= CountRows(deltas_.front().delta);
+    deltas_.pop_front();
+  }
+}
+
+Epoch MapPublisher::GetSettledEpoch() const {
+  Epoch epoch = map_.epoch;
+  for (auto retained = deltas_.rbegin(); retained != deltas_.rend(); ++retained) {
+    if (retained->time + options_.standby_publish_delay <= clock_.now || retained->delta.base_epoch == 0) break;
+    epoch = retained->delta.base_epoch;
+  }
+  return epoch;
+}
+
+std::optional<MapPublisher::DeltaIterator> MapPublisher::FindFirstDelta(Epoch known_epoch) const {
+  const size_t snapshot_rows = map_.groups.size() + map_.nodes.size();
+  size_t row_count = 0;
+  for (auto retained = deltas_.end(); known_epoch != 0 && retained != deltas_.begin();) {
+    --retained;
+    row_count += CountRows(retained->delta);
+    if (row_count > std::max(snapshot_rows, kLargeUpdateRows)) break;
+    if (retained->delta.base_epoch == known_epoch) return retained;
+  }
+  return std::nullopt;
+}
+
+size_t MapPublisher::CountUpdateRows(Epoch known_epoch) const {
+  const std::optional<DeltaIterator> first = FindFirstDelta(known_epoch);
+  if (!first) return map_.groups.size() + map_.nodes.size();
+  size_t row_count = 0;
+  for (auto retained = *first; retained != deltas_.end(); ++retained) row_count += CountRows(retained->delta);
+  return row_count;
+}
+
+void MapPublisher::SendUpdate(Epoch known_epoch, const std::vector<PeerId>& peers) {
+  if (const std::optional<DeltaIterator> first = FindFirstDelta(known_epoch)) {
+    MapUpdate update;
+    for (auto retained = *first; retained != deltas_.end(); ++retained) update.deltas.push_back(retained->delta);
+    return network_.Multicast(peers, std::move(update));
+  }
+  if (!snapshot_) {
+    MapUpdate update;
+    update.deltas.push_back(map_.MakeSnapshot());
+    update.deltas[0].commit_unix_us = deltas_.back().delta.commit_unix_us;
+    snapshot_ = std::move(update);
+  }
+  network_.Multicast(peers, *snapshot_);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "monitor/options.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// Sends committed epochs to subscribers, a bounded amount in each Poll. Nodes subscribe at every monitor; the leader
+// pushes to them, and a standby only fills in what a node has lacked for a while.
+class MapPublisher {
+ public:
+  MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, Network& network);
+
+  void HandleSubscription(PeerId peer, Epoch known_epoch);
+  void HandleRequest(PeerId peer, Epoch known_epoch);
+  // Notes the epoch that `node` reported in its status.
+  void HandleNodeEpoch(NodeId node, Epoch known_epoch);
+  void HandleDisconnect(PeerId peer) { subscribers_.erase(peer); }
+  // Call after `delta` is applied to the map.
+  void HandleDelta(const MapDelta& delta);
+  void SetLeader(bool is_leader);
+
+  // Returns when to call it again at the latest.
+  TimePoint Poll();
+
+ private:
+  struct Subscriber {
+    Epoch sent_epoch = 0;  // What it has, or will have once the messages in flight arrive.
+    TimePoint due_time = kNever;
+    Epoch large_update_base = 0;
+    TimePoint large_update_expiry;  // Until then a large update from `large_update_base` is presumably in flight.
+    bool is_one_shot = false;       // It sent a MapRequest and no subscription.
+  };
+
+  struct RetainedDelta {
+    TimePoint time;
+    MapDelta delta;
+  };
+
+  using DeltaIterator = std::deque<RetainedDelta>::const_iterator;
+
+  void Schedule(PeerId peer, Subscriber& subscriber, TimePoint time);
+  void RetainDelta(const MapDelta& delta);
+  // Returns the epoch that was current `standby_publish_delay` ago.
+  Epoch GetSettledEpoch() const;
+  // Returns the first delta of the update from `known_epoch`, or nothing if that update is a snapshot.
+  std::optional<DeltaIterator> FindFirstDelta(Epoch known_epoch) const;
+  size_t CountUpdateRows(Epoch known_epoch) const;
+  void SendUpdate(Epoch known_epoch, const std::vector<PeerId>& peers);
+
+  const MonitorOptions& options_;
+  const Clock& clock_;
+  const ClusterMap& map_;
+  Network& network_;
+  bool is_leader_ = false;
+  std::map<PeerId, Subscriber> subscribers_;
+  // Ordered by due time. An entry whose time is not its subscriber's `due_time` is void.
+  std::set<std::pair<TimePoint, PeerId>> queue_;
+  std::deque<RetainedDelta> deltas_;
+  size_t retained_row_count_ = 0;
+  std::optional<Message> snapshot_;  // Of the current epoch.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,160 @@
+#include "monitor/node_policy.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+namespace {
+
+constexpr uint32_t kLoadPercentAfterFull = 80;
+
+void MarkUp(EpochBuilder& builder, NodeId node) {
+  NodeRecord& record = builder.EditNode(node);
+  record.up = true;
+  record.evicted = false;
+  if (std::exchange(builder.EditLedger(node).out_while_down, false)) record.in = true;
+}
+
+}  // namespace
+
+bool IsMassFailure(const MonitorOptions& options, size_t count, size_t total) {
+  return count > 1 && count * 100 > total * options.max_down_percent;
+}
+
+NodePolicy::NodePolicy(const MonitorOptions& options, const Clock& clock, const ReportTable& reports,
+                       const FailureArbiter& arbiter)
+    : options_(options), clock_(clock), reports_(reports), arbiter_(arbiter) {}
+
+void NodePolicy::CountFlap(EpochBuilder& builder, NodeId node) const {
+  const bool was_stable = clock_.now >= reports_.GetObservation(node).recovered_time + options_.flap_memory &&
+                          !reports_.IsOnProbation(node);
+  builder.EditLedger(node).flap_count = was_stable ? 1 : builder.GetBase().GetLedger(node).flap_count + 1;
+}
+
+void NodePolicy::ApplyFailures(EpochBuilder& builder) const {
+  const auto mark_down = [&](NodeId node) {
+    builder.EditNode(node).up = false;
+    CountFlap(builder, node);
+  };
+  for (const NodeId node : arbiter_.GetFailedNodes()) mark_down(node);
+  const std::vector<NodeRecord>& nodes = builder.GetNodes();
+  const auto up_count = std::ranges::count_if(nodes, [](const NodeRecord& record) { return record.up; });
+  auto slow_count = std::ranges::count_if(nodes, [](const NodeRecord& record) { return record.up && record.slow; });
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    const NodeStatus* status = reports_.FindStatus(node);
+    NodeRecord& record = builder.EditNode(node);
+    if (status == nullptr || !record.up) continue;
+    if (status->stopping) {
+      mark_down(node);
+      continue;
+    }
+    // If over a third of the disks are slow, the cause is load, and moving primaries would add to it.
+    if (status->slow && !record.slow && slow_count * 3 < up_count) {
+      record.slow = true;
+      ++slow_count;
+      CountFlap(builder, node);
+    }
+    if (status->space != SpaceState::kNormal && !record.full) {
+      record.full = true;
+      uint32_t& load_percent = builder.EditLedger(node).load_percent;
+      load_percent = std::max<uint32_t>(1, load_percent * kLoadPercentAfterFull / 100);
+    }
+  }
+}
+
+void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest>& requests, bool is_cold_start) const {
+  for (const BootRequest& request : requests) {
+    builder.AddNode(request.node);
+    if (builder.GetBase().map.GetNode(request.node).up) CountFlap(builder, request.node);
+    NodeRecord& record = builder.EditNode(request.node);
+    NodeLedger& ledger = builder.EditLedger(request.node);
+    if (record.generation == 0 || (ledger.store_id != 0 && ledger.store_id != request.store_id)) {
+      ++record.generation;
+      ledger.load_percent = 100;
+      record.slow = record.full = false;
+    }
+    // After the first placement, a new node waits for `kaskade add`, so that a whole rack is filled in one step.
+    if (builder.GetGroupCount() == 0) record.in = true;
+    record.address = request.address;
+    record.rack = request.rack;
+    record.weight = request.weight;
+    record.incarnation = builder.GetEpoch();
+    ledger.store_id = request.store_id;
+    ledger.boot_count = request.boot_count;
+    ledger.boot_nonce = request.boot_nonce;
+    if (is_cold_start) ledger.flap_count = 0;
+    MarkUp(builder, request.node);
+  }
+}
+
+void NodePolicy::ApplyReturns(EpochBuilder& builder) const {
+  const std::vector<NodeRecord>& base_nodes = builder.GetBase().map.nodes;
+  for (NodeId node = 0; node < base_nodes.size(); ++node) {
+    const NodeStatus* status = reports_.FindStatus(node);
+    if (base_nodes[node].up || status == nullptr || status->stopping) continue;
+    if (status->map_epoch < reports_.GetObservation(node).changed_epoch || !arbiter_.MayMarkUp(node)) continue;
+    KASKADE_COVER("monitor: node marked up again");
+    MarkUp(builder, node);
+  }
+}
+
+void NodePolicy::ApplyTimers(EpochBuilder& builder) const {
+  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
+    const NodeStatus* status = reports_.FindStatus(node);
+    if (status == nullptr) continue;
+    const NodeObservation& observation = reports_.GetObservation(node);
+    NodeRecord& record = builder.EditNode(node);
+    if (!status->slow && clock_.now >= observation.slow_time + options_.flag_clear_delay) record.slow = false;
+    if (status->space == SpaceState::kNormal && clock_.now >= observation.full_time + options_.flag_clear_delay) {
+      record.full = false;
+    }
+  }
+  if (!IsStarting()) ApplyDownTimers(builder);
+}
+
+void NodePolicy::ApplyDownTimers(EpochBuilder& builder) const {
+  struct RackCounts {
+    size_t node_count = 0;
+    size_t up_count = 0;
+  };
+  std::map<std::string, RackCounts> racks;
+  size_t in_count = 0;
+  std::vector<NodeId> down_nodes;
+  size_t down_in_count = 0;
+  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
+    const NodeRecord& record = builder.GetNode(node);
+    if (record.address.empty()) continue;
+    if (!record.up && !builder.GetBase().map.GetNode(node).up) down_nodes.push_back(node);
+    if (!record.in) continue;
+    ++in_count;
+    down_in_count += record.up ? 0 : 1;
+    ++racks[record.rack].node_count;
+    racks[record.rack].up_count += record.up ? 1 : 0;
+  }
+  const bool may_move_data = !builder.GetSettings().maintenance && in_count > kReplicaCount &&
+                             !IsMassFailure(options_, down_in_count, in_count);
+  for (const NodeId node : down_nodes) {
+    NodeRecord& record = builder.EditNode(node);
+    const Duration down_time = clock_.now - std::max(reports_.GetObservation(node).changed_time, majority_time_);
+    if (down_time >= options_.eviction_delay) record.evicted = true;
+    const RackCounts& rack = racks[record.rack];
+    const bool is_rack_down = rack.node_count > 1 && rack.up_count == 0;
+    if (record.in && may_move_data && !is_rack_down && down_time >= options_.retarget_delay) {
+      KASKADE_COVER("monitor: down node marked out");
+      record.in = false;
+      builder.EditLedger(node).out_while_down = true;
+    }
+  }
+}
+
+void NodePolicy::HandleMapChange(const ClusterMap& map) {
+  const auto in_count = std::ranges::count_if(map.nodes, [](const NodeRecord& record) { return record.in; });
+  const auto up_count = std::ranges::count_if(map.nodes, [](const NodeRecord& record) { return record.in && record.up; });
+  const bool is_mostly_down = up_count * 2 < in_count || up_count < 2;
+  if (is_mostly_down_ && !is_mostly_down) majority_time_ = clock_.now;
+  is_mostly_down_ = is_mostly_down;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,114 @@
+#include "monitor/report_table.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace kaskade {
+
+ReportTable::ReportTable(const MonitorOptions& options, const Clock& clock, const MonitorState& state)
+    : options_(options), clock_(clock), state_(state) {}
+
+void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
+  NodeObservation& observation = EditObservation(node);
+  const NodeStatus& previous = observation.status;
+  if (std::tie(status.incarnation, status.map_epoch) < std::tie(previous.incarnation, previous.map_epoch)) return;
+  if (status.incarnation == previous.incarnation && previous.stopping) status.stopping = true;
+  for (const GroupHealth& health : status.groups) {
+    if (health.group >= groups_.size() || health.row_version < groups_[health.group].health.row_version) continue;
+    groups_[health.group] = {health, node, status.map_epoch, clock_.now};
+  }
+  // A condition lasts until the status that ends it.
+  if (status.slow || previous.slow) observation.slow_time = clock_.now;
+  if (status.space != SpaceState::kNormal || previous.space != SpaceState::kNormal) observation.full_time = clock_.now;
+  status.groups = std::vector<GroupHealth>();
+  observation.status = std::move(status);
+  observation.status_time = clock_.now;
+}
+
+void ReportTable::HandleDelta(const MapDelta& delta) {
+  groups_.resize(state_.map.groups.size());
+  for (const auto& [node, record] : delta.nodes) {
+    NodeObservation& observation = EditObservation(node);
+    const NodeRecord& old = observation.record;
+    if (record.up != old.up || record.incarnation != old.incarnation || record.generation != old.generation) {
+      observation.changed_epoch = delta.epoch;
+      observation.changed_time = observation.recovered_time = clock_.now;
+    }
+    // A snapshot may hide a failure and a return.
+    if (delta.base_epoch == 0) observation.changed_epoch = delta.epoch;
+    if (record.slow != old.slow) observation.recovered_time = observation.slow_time = clock_.now;
+    if (record.full != old.full) observation.full_time = clock_.now;
+    observation.record = record;
+  }
+}
+
+const NodeObservation& ReportTable::GetObservation(NodeId node) const {
+  static const NodeObservation kEmpty;
+  return node < nodes_.size() ? nodes_[node] : kEmpty;
+}
+
+NodeObservation& ReportTable::EditObservation(NodeId node) {
+  if (node >= nodes_.size()) nodes_.resize(size_t{node} + 1);
+  return nodes_[node];
+}
+
+const NodeStatus* ReportTable::FindStatus(NodeId node) const {
+  const NodeObservation& observation = GetObservation(node);
+  const bool is_current = observation.status.incarnation != 0 &&
+                          observation.status.incarnation == state_.map.GetNode(node).incarnation &&
+                          clock_.now < observation.status_time + options_.status_expiry;
+  return is_current ? &observation.status : nullptr;
+}
+
+bool ReportTable::IsOnProbation(NodeId node) const {
+  constexpr uint32_t kMaxDoublings = 16;
+  const uint32_t flap_count = state_.GetLedger(node).flap_count;
+  if (flap_count == 0) return false;
+  const Duration probation = options_.probation * (1 << std::min(flap_count - 1, kMaxDoublings));
+  return clock_.now < GetObservation(node).recovered_time + std::min(probation, options_.max_probation);
+}
+
+const GroupHealth* ReportTable::FindHealth(GroupId group) const {
+  if (group >= groups_.size()) return nullptr;
+  const GroupReport& report = groups_[group];
+  const GroupRow& row = state_.map.groups[group];
+  const bool is_current = report.reporter == row.primary.node && report.health.row_version >= row.term &&
+                          report.health.row_version <= row.version && clock_.now < report.time + options_.status_expiry;
+  return is_current ? &report.health : nullptr;
+}
+
+bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const {
+  const GroupHealth* health = FindHealth(group);
+  return health != nullptr && Contains(health->*list, node) &&
+         GetObservation(node).changed_epoch <= groups_[group].map_epoch;
+}
+
+GroupState ReportTable::GetGroupState(GroupId group) const {
+  const ClusterMap& map = state_.map;
+  const GroupRow& row = map.groups[group];
+  const GroupHealth* health = FindHealth(group);
+  if (health == nullptr || health->state == GroupState::kPeering || !map.IsLive(row.primary)) {
+    return GroupState::kPeering;
+  }
+  if (std::ranges::count_if(row.voters, [&](Member voter) { return map.IsLive(voter); }) < 2) {
+    return GroupState::kPeering;
+  }
+  const bool is_clean = health->state == GroupState::kClean && health->row_version == row.version &&
+                        row.past_members.empty() && std::ranges::all_of(row.targets, [&](NodeId target) {
+                          return map.GetNode(target).up && Contains(row.voters, map.GetMember(target)) &&
+                                 GetObservation(target).changed_epoch <= groups_[group].map_epoch;
+                        });
+  return is_clean ? GroupState::kClean : GroupState::kDegraded;
+}
+
+GroupCounts ReportTable::CountGroups() const {
+  GroupCounts counts{.total = state_.map.groups.size()};
+  for (GroupId group = 0; group < counts.total; ++group) {
+    const GroupState state = GetGroupState(group);
+    counts.serving += state != GroupState::kPeering ? 1 : 0;
+    counts.clean += state == GroupState::kClean ? 1 : 0;
+  }
+  return counts;
+}
+
+}  // namespace kaskade

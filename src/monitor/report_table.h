@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "monitor/monitor.h"
+#include "monitor/options.h"
+#include "monitor/state.h"
+
+namespace kaskade {
+
+// What one monitor has observed of a node. All times are by the monitor's clock, and restart with the monitor.
+struct NodeObservation {
+  NodeStatus status;  // The newest, without its groups.
+  TimePoint status_time;
+  TimePoint slow_time;  // When it last reported that condition.
+  TimePoint full_time;
+
+  NodeRecord record;      // As of the last map change.
+  Epoch changed_epoch = 0;  // When `up`, the incarnation or the generation last changed.
+  TimePoint changed_time;
+  TimePoint recovered_time;  // Like `changed_time`, but a change of `slow` counts too.
+};
+
+// The newest reports of nodes about themselves and their groups, judged against the current map.
+class ReportTable {
+ public:
+  ReportTable(const MonitorOptions& options, const Clock& clock, const MonitorState& state);
+
+  void HandleStatus(NodeId node, NodeStatus&& status);
+  // Call after `delta` is applied to the map.
+  void HandleDelta(const MapDelta& delta);
+
+  const NodeObservation& GetObservation(NodeId node) const;
+  // Returns null unless the node's incarnation in the map has sent a status recently.
+  const NodeStatus* FindStatus(NodeId node) const;
+  // Whether `node` has failed or been slow so recently that it gets no primaries back yet.
+  bool IsOnProbation(NodeId node) const;
+
+  // Returns null unless the primary has recently reported on `group` in its current term.
+  const GroupHealth* FindHealth(GroupId group) const;
+  // Whether the primary reported `node` in `list`, one of the lists in GroupHealth, after its last failure or return.
+  bool IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const;
+  // Returns kPeering for a group that is not known to serve. A stale report never yields kClean.
+  GroupState GetGroupState(GroupId group) const;
+  GroupCounts CountGroups() const;
+
+ private:
+  struct GroupReport {
+    GroupHealth health;
+    NodeId reporter = kNoNode;
+    Epoch map_epoch = 0;
+    TimePoint time;
+  };
+
+  NodeObservation& EditObservation(NodeId node);
+
+  const MonitorOptions& options_;
+  const Clock& clock_;
+  const MonitorState& state_;
+  std::vector<NodeObservation> nodes_;
+  std::vector<GroupReport> groups_;
+};
+
+}  // namespace kaskade

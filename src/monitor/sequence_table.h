@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "liveness/failure_arbiter.h"
+#include "monitor/epoch_store.h"
+#include "monitor/options.h"
+
+namespace kaskade {
+
+// Rule O: the highest durable sequence that any monitor has seen of each store. It is saved outside the epochs.
+class SequenceTable {
+ public:
+  SequenceTable(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, const FailureArbiter& arbiter,
+                EpochStore& store);
+
+  // Whether the saved sequences have been read. No boot may be judged before that.
+  bool IsLoaded() const { return is_loaded_; }
+  // Returns the highest sequence seen of the generation that the map names for `node`.
+  Sequence GetSequence(NodeId node) const;
+  void HandleStatus(NodeId node, const NodeStatus& status);
+
+  // Requires: the map has been loaded. Returns when to call it again at the latest.
+  TimePoint Poll();
+
+ private:
+  struct Entry {
+    uint32_t generation = 0;
+    Epoch incarnation = 0;  // The sequence was reached in this incarnation or before it.
+    Sequence sequence = 0;
+  };
+
+  void MergeEntry(NodeId node, const Entry& entry);
+
+  const MonitorOptions& options_;
+  const Clock& clock_;
+  const ClusterMap& map_;
+  const FailureArbiter& arbiter_;
+  EpochStore& store_;
+  std::vector<Entry> entries_;
+  std::string saved_value_;
+  TimePoint next_exchange_time_;
+  bool is_loaded_ = false;
+};
+
+}  // namespace kaskade

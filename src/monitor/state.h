@@ -1,0 +1,58 @@
+#pragma once
+
+// What the monitors store: the cluster map, and beside it what only they need to know about each node.
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "kaskade/status.h"
+#include "map/cluster_map.h"
+
+namespace kaskade {
+
+inline constexpr uint32_t kEpochFormat = 1;
+inline constexpr uint32_t kNoMonitor = UINT32_MAX;
+
+struct NodeLedger {
+  // Rule O: from the BootRequest of the current incarnation. `store_id` 0 means that the current generation has had no
+  // store yet.
+  uint64_t store_id = 0;
+  uint64_t boot_count = 0;
+  uint64_t boot_nonce = 0;
+  uint32_t flap_count = 0;       // Recent failures; lengthens the probation.
+  uint32_t load_percent = 100;   // Scales the weight; lowered each time that the disk fills.
+  bool out_while_down = false;   // The monitor, not an operator, cleared `in`; it sets it again when the node returns.
+
+  bool operator==(const NodeLedger&) const = default;
+};
+
+struct LedgerChange {
+  NodeId node = 0;
+  NodeLedger ledger;
+};
+
+// One epoch, or with `delta.base_epoch` 0 the whole state.
+struct EpochRecord {
+  uint32_t format = kEpochFormat;
+  uint32_t leader_index = kNoMonitor;  // The monitor that committed it.
+  MapDelta delta;
+  std::vector<LedgerChange> ledgers;
+};
+
+// Fails with kCorrupted for malformed input or an unknown format.
+Result<EpochRecord> DecodeEpochRecord(std::string_view input);
+
+struct MonitorState {
+  ClusterMap map;
+  std::vector<NodeLedger> ledgers;  // One for each of `map.nodes`.
+  uint32_t leader_index = kNoMonitor;
+
+  // Returns an empty ledger for an unknown `node`.
+  const NodeLedger& GetLedger(NodeId node) const;
+  // Applies `record` and returns true, unless it is not newer or does not follow `map.epoch`.
+  bool ApplyRecord(const EpochRecord& record);
+  EpochRecord MakeSnapshot() const;
+};
+
+}  // namespace kaskade

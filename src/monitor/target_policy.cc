@@ -1,0 +1,102 @@
+#include "monitor/target_policy.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/instrumentation.h"
+#include "monitor/node_policy.h"
+
+namespace kaskade {
+namespace {
+
+std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const MonitorOptions& options) {
+  const std::vector<NodeRecord>& records = builder.GetNodes();
+  const size_t in_count = std::ranges::count_if(records, [](const NodeRecord& record) { return record.in; });
+  const size_t full_count =
+      std::ranges::count_if(records, [](const NodeRecord& record) { return record.in && record.full; });
+  // When many disks are full, moving their groups would only fill the others.
+  const bool empties_full_nodes = !IsMassFailure(options, full_count, in_count);
+  std::vector<PlacementNode> nodes(records.size());
+  for (NodeId node = 0; node < records.size(); ++node) {
+    const NodeRecord& record = records[node];
+    const NodeLedger& ledger = builder.GetLedger(node);
+    if (record.in || ledger.out_while_down) nodes[node].rack = record.rack;
+    if (!record.in || (record.full && empties_full_nodes)) continue;
+    nodes[node].weight = static_cast<double>(record.weight) * ledger.load_percent;
+    nodes[node].may_receive = record.up && !record.full && !record.slow;
+  }
+  return nodes;
+}
+
+// Whether all targets of `row` are live voters.
+bool IsSettled(const EpochBuilder& builder, const GroupRow& row) {
+  return std::ranges::all_of(row.targets, [&](NodeId target) {
+    return builder.GetNode(target).up && Contains(row.voters, builder.GetMember(target));
+  });
+}
+
+bool HasLoneVoter(const EpochBuilder& builder, const GroupRow& row) {
+  return row.voters.size() == 2 && builder.CountLiveVoters(row) == 1 &&
+         std::ranges::none_of(row.targets,
+                              [&](NodeId target) { return target != row.primary.node && builder.GetNode(target).up; });
+}
+
+}  // namespace
+
+void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options) {
+  if (builder.GetGroupCount() > 0) return;
+  std::vector<PlacementNode> nodes;
+  for (const NodeRecord& record : builder.GetNodes()) {
+    nodes.push_back(record.in ? PlacementNode{record.rack, static_cast<double>(record.weight), true} : PlacementNode{});
+  }
+  const size_t node_count = std::ranges::count_if(nodes, &PlacementNode::may_receive);
+  if (node_count < std::max<size_t>(options.initial_node_count, kReplicaCount)) return;
+  for (const TargetSet& targets : PlaceGroups(nodes, options.group_count, options.seed)) {
+    const auto group = static_cast<GroupId>(builder.GetGroupCount());
+    GroupRow& row = builder.EditRow(group);
+    row.targets = targets;
+    for (const NodeId target : targets) row.voters.push_back(builder.GetMember(target));
+    builder.StartTerm(group, row.voters[0]);
+  }
+}
+
+bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options) {
+  std::vector<PlacementGroup> groups;
+  groups.reserve(builder.GetGroupCount());
+  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+    const GroupRow& row = builder.GetRow(group);
+    groups.push_back({row.targets, IsSettled(builder, row)});
+  }
+  const std::vector<GroupId> changed = RebalanceGroups(DescribeNodes(builder, options), groups,
+                                                       options.retargets_per_epoch, options.seed + builder.GetEpoch());
+  for (const GroupId group : changed) builder.EditRow(group).targets = groups[group].targets;
+  return !changed.empty();
+}
+
+void RetargetLoneVoters(EpochBuilder& builder) {
+  const std::vector<NodeRecord>& nodes = builder.GetNodes();
+  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+    const GroupRow& row = builder.GetRow(group);
+    if (!HasLoneVoter(builder, row)) continue;
+    // Replace the target that left the voters first, since it has the least data.
+    const auto replaced = std::ranges::min_element(row.targets, {}, [&](NodeId target) {
+      return std::tuple(target == row.primary.node, Contains(row.voters, builder.GetMember(target)));
+    });
+    const size_t slot = replaced - row.targets.begin();
+    const auto count_rack_conflicts = [&](NodeId node) {
+      return std::ranges::count_if(
+          row.targets, [&](NodeId target) { return target != *replaced && nodes[target].rack == nodes[node].rack; });
+    };
+    NodeId best = kNoNode;
+    for (size_t step = 0; step < nodes.size() && (best == kNoNode || count_rack_conflicts(best) > 0); ++step) {
+      const auto node = static_cast<NodeId>((group + step) % nodes.size());
+      if (!nodes[node].up || !nodes[node].in || nodes[node].full || node == row.primary.node) continue;
+      if (best == kNoNode || count_rack_conflicts(node) < count_rack_conflicts(best)) best = node;
+    }
+    if (best == kNoNode) continue;
+    KASKADE_COVER("monitor: lone voter retargeted");
+    builder.EditRow(group).targets[slot] = best;
+  }
+}
+
+}  // namespace kaskade

@@ -1,0 +1,22 @@
+#pragma once
+
+// Chooses the targets of groups.
+
+#include <vector>
+
+#include "map/placement.h"
+#include "monitor/epoch_builder.h"
+#include "monitor/options.h"
+
+namespace kaskade {
+
+// Creates the groups, if there are none and enough nodes have booted.
+void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options);
+
+// Moves some targets toward the placement that the nodes' weights and flags ask for. Returns whether it moved any.
+bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options);
+
+// Gives a live target to each group that can peer but has no second live member, and so cannot serve.
+void RetargetLoneVoters(EpochBuilder& builder);
+
+}  // namespace kaskade

@@ -1,0 +1,95 @@
+#include "monitor/voter_changes.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const VoterSet& voters) {
+  return voters.size() >= 2 && Contains(voters, row.primary) && std::ranges::all_of(voters, [&](Member voter) {
+           const bool may_be_added = builder.IsCurrent(voter) && Contains(row.targets, voter.node);
+           return std::ranges::count(voters, voter) == 1 && (Contains(row.voters, voter) || may_be_added);
+         });
+}
+
+// Keeps one past member for each node, so that the list is bounded however often a node is wiped.
+void AddPastMember(GroupRow& row, Member member) {
+  std::erase_if(row.past_members, [&](Member past) { return past.node == member.node; });
+  row.past_members.push_back(member);
+}
+
+void SetVoters(GroupRow& row, const VoterSet& voters) {
+  for (const Member voter : row.voters) {
+    if (!Contains(voters, voter)) AddPastMember(row, voter);
+  }
+  row.voters = voters;
+  for (const Member voter : voters) {
+    std::erase_if(row.past_members,
+                  [&](Member past) { return past.node == voter.node && past.generation <= voter.generation; });
+  }
+}
+
+}  // namespace
+
+void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) {
+  if (request.group >= map_.groups.size()) return;
+  const GroupRow& row = map_.groups[request.group];
+  if (request.row_version == row.version && row.primary.node == sender) requests_[request.group] = request;
+}
+
+void RowChangeQueue::HandleDelta(const MapDelta& delta) {
+  for (const RowChange& change : delta.rows) {
+    const auto request = requests_.find(change.group);
+    if (request != requests_.end() && request->second.row_version != change.row.version) requests_.erase(request);
+  }
+}
+
+void RowChangeQueue::ApplyRequests(EpochBuilder& builder) const {
+  for (const auto& [group, request] : requests_) {
+    if (builder.IsRowEdited(group)) continue;
+    GroupRow& row = builder.EditRow(group);
+    if (!request.voters.empty() && request.voters != row.voters) {
+      if (IsValidVoterSet(builder, row, request.voters)) SetVoters(row, request.voters);
+    } else if (request.clear_past_members && std::ranges::all_of(row.targets, [&](NodeId target) {
+                 return Contains(row.voters, builder.GetMember(target));
+               })) {
+      row.past_members.clear();
+    }
+  }
+}
+
+Status RestartLineage(EpochBuilder& builder, GroupId group, const std::vector<NodeId>& survivors) {
+  const GroupRow& old_row = builder.GetRow(group);
+  if (!survivors.empty() && !builder.GetNode(survivors[0]).up) {
+    return MakeError(StatusCode::kConditionFailed, "node {}, the best survivor of group {}, is down", survivors[0], group);
+  }
+  std::vector<NodeId> candidates = survivors;
+  candidates.insert(candidates.end(), old_row.targets.begin(), old_row.targets.end());
+  const size_t node_count = builder.GetNodes().size();
+  for (size_t step = 0; step < node_count; ++step) {
+    const auto node = static_cast<NodeId>((group + step) % node_count);
+    if (builder.GetNode(node).in) candidates.push_back(node);
+  }
+  VoterSet voters;
+  for (const NodeId node : candidates) {
+    const Member member = builder.GetMember(node);
+    if (voters.size() < 2 && builder.IsLive(member) && !Contains(voters, member)) voters.push_back(member);
+  }
+  if (voters.size() < 2) {
+    return MakeError(StatusCode::kConditionFailed, "group {} needs 2 nodes that are up; add or start one", group);
+  }
+  GroupRow& row = builder.EditRow(group);
+  std::erase_if(row.past_members, [&](Member past) { return !builder.IsCurrent(past); });
+  row.voters.clear();
+  for (const NodeId survivor : survivors) AddPastMember(row, builder.GetMember(survivor));
+  SetVoters(row, voters);
+  row.lineage = builder.GetEpoch();
+  row.lineage_source = voters[0];
+  builder.StartTerm(group, voters[0]);
+  return {};
+}
+
+}  // namespace kaskade

@@ -1,0 +1,37 @@
+#pragma once
+
+// The two ways in which the voters of a group change: rules V and X.
+
+#include <map>
+#include <vector>
+
+#include "kaskade/status.h"
+#include "monitor/epoch_builder.h"
+#include "wire/monitor_messages.h"
+
+namespace kaskade {
+
+// Rule V: the requests of primaries that wait for an epoch, at most one for each group.
+class RowChangeQueue {
+ public:
+  explicit RowChangeQueue(const ClusterMap& map) : map_(map) {}
+
+  // Keeps `request` if it names the current row version and `sender` is that row's primary.
+  void AddRequest(NodeId sender, const RowChangeRequest& request);
+  // Call after `delta` is applied to the map.
+  void HandleDelta(const MapDelta& delta);
+  bool IsEmpty() const { return requests_.empty(); }
+
+  // Raises the version of each requested row, and makes the change if it is valid. Skips rows that `builder` has edited.
+  void ApplyRequests(EpochBuilder& builder) const;
+
+ private:
+  const ClusterMap& map_;
+  std::map<GroupId, RowChangeRequest> requests_;
+};
+
+// Rule X: restarts the history of `group` from the copy on the first of `survivors`, which must be up. The others are
+// the remaining nodes that store the group, best first. With no survivor the group restarts empty.
+Status RestartLineage(EpochBuilder& builder, GroupId group, const std::vector<NodeId>& survivors);
+
+}  // namespace kaskade
