@@ -83,7 +83,8 @@ struct Configuration {
 
 class OrderSearch {
  public:
-  explicit OrderSearch(const KeyHistory& history) : history_(history), writes_(history.writes) {
+  explicit OrderSearch(const KeyHistory& history)
+      : history_(history), writes_(history.writes), has_links_(!std::ranges::all_of(writes_, IsPlain)) {
     for (WriteIndex index = 0; index < writes_.size(); ++index) {
       if (writes_[index].chain_tail != kNoWrite) chains_.push_back(index);
     }
@@ -232,8 +233,8 @@ class OrderSearch {
     };
     const WriteIndex due_move = FindDueMove(configuration);
     const Time mismatch_time = configuration.mismatch_deadline.time;
-    const bool needs_put =
-        !is_present || mismatch_time == time || (mismatch_time != kInfinity && due_move == kHideDueChain);
+    // A hidden put can still run for real before it expires: to end a value, or to hide a chain that is ready by now.
+    const bool needs_put = !is_present || mismatch_time == time || (has_links_ && due_move == kHideDueChain);
     if (!is_present) add_moves(creations_, true);
     if (needs_put) add_moves(plain_puts_, mismatch_time == time);
     if (is_present) add_moves(deletes_, false);
@@ -320,6 +321,7 @@ class OrderSearch {
 
   const KeyHistory& history_;
   const std::vector<Write>& writes_;
+  const bool has_links_;
   std::vector<WriteIndex> chains_;  // Their first writes, in deadline order.
   WriteQueue plain_puts_;
   WriteQueue linked_puts_;
