@@ -16,7 +16,9 @@ struct TransportOptions {
   std::shared_ptr<FaultSwitches> fault_switches;
 };
 
-// The Network of a real process: authenticated TCP connections and datagrams on an EventLoop.
+// The Network of a real process: authenticated TCP connections and datagrams on an EventLoop. Use it on the loop's
+// thread only. The cause of a disconnection is kIoError for a reset or refusal, kUnavailable for a timeout or a
+// replaced connection, kPermissionDenied for failed authentication, and kCorrupted or kInvalidArgument for a bad frame.
 class Transport : public Network {
  public:
   // Reads the keys that `options.self.role` needs, and starts to listen. `loop` must outlive the result.
@@ -24,6 +26,7 @@ class Transport : public Network {
                                                    const TransportOptions& options);
 
   // Starts to deliver events to `actor`, and adds a poller that calls `actor.Poll` and then flushes the connections.
+  // Messages are delivered before any poller runs. Pollers that are added later must not send.
   virtual void Attach(Actor& actor) = 0;
 };
 

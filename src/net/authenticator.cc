@@ -1,0 +1,256 @@
+#include "net/authenticator.h"
+
+#include <openssl/core_names.h>
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <sys/random.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/status.h"
+#include "wire/message_codec.h"
+
+namespace kaskade {
+namespace {
+
+constexpr std::string_view kMagic = "KASKADE";
+constexpr uint32_t kMinVersion = 1;
+constexpr uint32_t kMaxVersion = 1;
+constexpr uint64_t kFeatures = 0;
+constexpr size_t kMacSize = 32;
+constexpr size_t kNonceSize = 16;
+
+// Later versions may append fields to Hello and Challenge, and must keep these.
+struct Hello {
+  std::string magic;
+  uint32_t min_version = 0;
+  uint32_t max_version = 0;
+  uint64_t features = 0;
+  std::string cluster_id;
+  PeerId initiator;
+  PeerId acceptor;
+  Channel channel = Channel::kControl;
+  uint64_t instance = 0;
+  std::string nonce;
+};
+
+struct Challenge {
+  StatusCode code = StatusCode::kOk;  // If not kOk, only `reason` is meaningful, and the MAC is zeros.
+  std::string reason;
+  uint32_t version = 0;
+  uint64_t features = 0;
+  uint64_t instance = 0;
+  bool already_connected = false;
+  std::string nonce;
+};
+
+struct DatagramHeader {
+  uint32_t version = 0;
+  PeerId sender;
+  PeerId receiver;
+};
+
+// A frame or packet that ends with a MAC. Both parts are empty if it is too short for one.
+struct SignedBytes {
+  explicit SignedBytes(std::string_view bytes) {
+    if (bytes.size() < kMacSize) return;
+    content = bytes.substr(0, bytes.size() - kMacSize);
+    mac = bytes.substr(content.size());
+  }
+
+  std::string_view content;
+  std::string_view mac;
+};
+
+void FillRandom(void* destination, size_t size) { KASKADE_CHECK(::getentropy(destination, size) == 0); }
+
+std::string GenerateNonce() {
+  std::string nonce(kNonceSize, '\0');
+  FillRandom(nonce.data(), nonce.size());
+  return nonce;
+}
+
+const char* GetKeyName(Role role) {
+  if (IsServerRole(role)) return "cluster";
+  return role == Role::kClient ? "client" : "admin";
+}
+
+Status MakeWrongKeyError(Role role) {
+  return MakeError(StatusCode::kPermissionDenied, "authentication failed: the two sides have different {} keys",
+                   GetKeyName(role));
+}
+
+}  // namespace
+
+void Authenticator::ContextDeleter::operator()(EVP_MAC_CTX* context) const { EVP_MAC_CTX_free(context); }
+
+Result<Authenticator> Authenticator::Create(const Config& config, PeerId self) {
+  Authenticator result;
+  result.cluster_id_ = config.cluster_id;
+  FillRandom(&result.instance_, sizeof(result.instance_));
+  const bool is_server = IsServerRole(self.role);
+  result.self_ = {self.role, is_server ? self.id : result.instance_};
+  if (is_server) KASKADE_RETURN_IF_ERROR(result.LoadRoleKey(self.role, "cluster_key_file", config.cluster_key_file));
+  if (self.role == Role::kClient || (is_server && !config.client_key_file.empty())) {
+    KASKADE_RETURN_IF_ERROR(result.LoadRoleKey(Role::kClient, "client_key_file", config.client_key_file));
+  }
+  if (self.role == Role::kAdmin || (is_server && !config.admin_key_file.empty())) {
+    KASKADE_RETURN_IF_ERROR(result.LoadRoleKey(Role::kAdmin, "admin_key_file", config.admin_key_file));
+  }
+  return result;
+}
+
+std::string Authenticator::MakeHello(Handshake& handshake) {
+  handshake.transcript = Encode(Hello{std::string(kMagic), kMinVersion, kMaxVersion, kFeatures, cluster_id_, self_,
+                                      handshake.peer, handshake.channel, instance_, GenerateNonce()});
+  handshake.transcript += ComputeMac(self_.role, {"H", handshake.transcript});
+  return handshake.transcript;
+}
+
+Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) {
+  const SignedBytes bytes(frame);
+  Hello hello;
+  Decoder decoder(bytes.content);
+  decoder.Read(hello);
+  const Role role = hello.initiator.role;
+  if (!decoder.ok() || hello.magic != kMagic || role > Role::kAdmin || hello.channel > Channel::kBulk) {
+    return MakeError(StatusCode::kCorrupted, "the first frame is not a Kaskade handshake");
+  }
+  if (hello.min_version > kMaxVersion || hello.max_version < kMinVersion) {
+    return MakeError(StatusCode::kPermissionDenied,
+                     "no common wire version: the initiator supports {} to {}, and the acceptor {} to {}",
+                     hello.min_version, hello.max_version, kMinVersion, kMaxVersion);
+  }
+  if (hello.cluster_id != cluster_id_) {
+    return MakeError(StatusCode::kPermissionDenied, "the acceptor belongs to another cluster than cluster_id '{}'",
+                     EscapeText(hello.cluster_id.substr(0, 128)));
+  }
+  if (!GetContext(role)) {
+    return MakeError(StatusCode::kPermissionDenied, "the acceptor has no setting '{}_key_file'", GetKeyName(role));
+  }
+  if (!VerifyMac(bytes.mac, role, {"H", bytes.content})) return MakeWrongKeyError(role);
+  if (hello.acceptor != self_) {
+    return MakeError(StatusCode::kUnavailable, "the address belongs to {}, not to {}", DescribePeer(self_),
+                     DescribePeer(hello.acceptor));
+  }
+  handshake = {.peer = hello.initiator,
+               .channel = hello.channel,
+               .peer_instance = hello.instance,
+               .version = std::min(hello.max_version, kMaxVersion),
+               .features = hello.features & kFeatures,
+               .transcript = std::string(frame)};
+  return {};
+}
+
+std::string Authenticator::MakeChallenge(Handshake& handshake) {
+  const std::string challenge = Encode(Challenge{.version = handshake.version,
+                                                 .features = handshake.features,
+                                                 .instance = instance_,
+                                                 .already_connected = handshake.already_connected,
+                                                 .nonce = GenerateNonce()});
+  handshake.transcript += challenge;
+  return challenge + ComputeMac(handshake.peer.role, {"C", handshake.transcript});
+}
+
+Status Authenticator::VerifyChallenge(std::string_view frame, Handshake& handshake) {
+  const SignedBytes bytes(frame);
+  Challenge challenge;
+  Decoder decoder(bytes.content);
+  decoder.Read(challenge);
+  if (!decoder.ok()) return MakeError(StatusCode::kCorrupted, "the reply is not a Kaskade handshake");
+  if (challenge.code != StatusCode::kOk) {
+    const bool is_denied = challenge.code == StatusCode::kPermissionDenied;
+    return {is_denied ? StatusCode::kPermissionDenied : StatusCode::kUnavailable, EscapeText(challenge.reason)};
+  }
+  handshake.transcript += bytes.content;
+  if (!VerifyMac(bytes.mac, self_.role, {"C", handshake.transcript})) return MakeWrongKeyError(self_.role);
+  if (challenge.version < kMinVersion || challenge.version > kMaxVersion) {
+    return MakeError(StatusCode::kPermissionDenied, "the acceptor chose unsupported wire version {}",
+                     challenge.version);
+  }
+  handshake.peer_instance = challenge.instance;
+  handshake.version = challenge.version;
+  handshake.features = challenge.features & kFeatures;
+  handshake.already_connected = challenge.already_connected;
+  return {};
+}
+
+std::string Authenticator::MakeProof(const Handshake& handshake) {
+  return ComputeMac(self_.role, {"P", handshake.transcript});
+}
+
+Status Authenticator::VerifyProof(std::string_view frame, const Handshake& handshake) {
+  const Role role = handshake.peer.role;
+  return VerifyMac(frame, role, {"P", handshake.transcript}) ? Status() : MakeWrongKeyError(role);
+}
+
+std::string Authenticator::MakeRefusal(const Status& cause) {
+  return Encode(Challenge{.code = cause.code(), .reason = cause.message()}) + std::string(kMacSize, '\0');
+}
+
+std::string Authenticator::SealDatagram(PeerId receiver, const Message& message) {
+  std::string packet;
+  Encoder encoder(packet);
+  encoder.Write(DatagramHeader{kMinVersion, self_, receiver});
+  EncodeMessage(message, encoder);
+  packet += ComputeMac(self_.role, {"D", Encode(cluster_id_), packet});
+  return packet;
+}
+
+Result<Datagram> Authenticator::OpenDatagram(std::string_view packet) {
+  const SignedBytes bytes(packet);
+  if (!VerifyMac(bytes.mac, self_.role, {"D", Encode(cluster_id_), bytes.content})) {
+    return MakeError(StatusCode::kPermissionDenied, "datagram is from another cluster, or has another cluster key");
+  }
+  DatagramHeader header;
+  Decoder decoder(bytes.content);
+  decoder.Read(header);
+  if (!decoder.ok() || header.version > kMaxVersion || !IsServerRole(header.sender.role) || header.receiver != self_) {
+    return MakeError(StatusCode::kCorrupted, "datagram of wire version {} from {} is addressed to {}", header.version,
+                     DescribePeer(header.sender), DescribePeer(header.receiver));
+  }
+  Result<Message> message = DecodePermittedMessage(decoder.remaining(), nullptr, header.sender.role, self_.role);
+  KASKADE_RETURN_IF_ERROR(message.status());
+  return Datagram{header.sender, std::move(*message)};
+}
+
+Status Authenticator::LoadRoleKey(Role role, const char* setting, const std::filesystem::path& path) {
+  if (path.empty()) return MakeError(StatusCode::kInvalidArgument, "the configuration lacks setting '{}'", setting);
+  const Result<SecretKey> key = LoadKey(path);
+  KASKADE_RETURN_IF_ERROR(key.status().AddContext(setting));
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
+  MacContext context(hmac ? EVP_MAC_CTX_new(hmac.get()) : nullptr);
+  std::string digest = "SHA256";
+  const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
+                              OSSL_PARAM_construct_end()};
+  if (!context || EVP_MAC_init(context.get(), key->data(), key->size(), parameters.data()) != 1) {
+    return MakeError(StatusCode::kIoError, "OpenSSL does not provide HMAC-SHA256");
+  }
+  GetContext(role) = std::move(context);
+  return {};
+}
+
+Authenticator::MacContext& Authenticator::GetContext(Role role) {
+  if (IsServerRole(role)) return contexts_[0];
+  return contexts_[role == Role::kClient ? 1 : 2];
+}
+
+std::string Authenticator::ComputeMac(Role role, std::initializer_list<std::string_view> parts) {
+  EVP_MAC_CTX* context = GetContext(role).get();
+  KASKADE_CHECK(context != nullptr && EVP_MAC_init(context, nullptr, 0, nullptr) == 1);
+  for (const std::string_view part : parts) {
+    KASKADE_CHECK(EVP_MAC_update(context, reinterpret_cast<const unsigned char*>(part.data()), part.size()) == 1);
+  }
+  std::string mac(kMacSize, '\0');
+  size_t size = 0;
+  KASKADE_CHECK(EVP_MAC_final(context, reinterpret_cast<unsigned char*>(mac.data()), &size, mac.size()) == 1);
+  return mac;
+}
+
+bool Authenticator::VerifyMac(std::string_view mac, Role role, std::initializer_list<std::string_view> parts) {
+  return mac.size() == kMacSize && CRYPTO_memcmp(mac.data(), ComputeMac(role, parts).data(), kMacSize) == 0;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,76 @@
+#pragma once
+
+// Authentication of connections and datagrams (docs/wire.md). No I/O after Create.
+
+#include <openssl/types.h>
+
+#include <array>
+#include <cstdint>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "config/config.h"
+#include "net/message_rules.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+inline constexpr size_t kMaxHandshakeFrameSize = 1024;
+
+// The state of one connection's three-frame handshake, and its outcome.
+struct Handshake {
+  PeerId peer;
+  Channel channel = Channel::kControl;
+  uint64_t peer_instance = 0;  // Random for each process.
+  uint32_t version = 0;
+  uint64_t features = 0;           // Those that both sides support.
+  bool already_connected = false;  // The acceptor has another connection to the initiator on this channel.
+  std::string transcript;
+};
+
+// Holds the identity and keys of a process. Not thread-safe.
+class Authenticator {
+ public:
+  // Reads the keys that `self.role` needs. A client or admin gets a random ID.
+  static Result<Authenticator> Create(const Config& config, PeerId self);
+
+  PeerId GetSelf() const { return self_; }
+
+  // The steps of a handshake in order, alternating between initiator and acceptor. MakeHello needs `peer` and
+  // `channel`, and MakeChallenge needs `already_connected`. A wrong key or another cluster gives kPermissionDenied.
+  std::string MakeHello(Handshake& handshake);
+  Status VerifyHello(std::string_view frame, Handshake& handshake);
+  std::string MakeChallenge(Handshake& handshake);
+  Status VerifyChallenge(std::string_view frame, Handshake& handshake);
+  std::string MakeProof(const Handshake& handshake);
+  Status VerifyProof(std::string_view frame, const Handshake& handshake);
+
+  // Returns the frame that replaces the challenge, and makes VerifyChallenge fail with `cause`.
+  static std::string MakeRefusal(const Status& cause);
+
+  // Requires: this process is a node or a monitor.
+  std::string SealDatagram(PeerId receiver, const Message& message);
+  Result<Datagram> OpenDatagram(std::string_view packet);
+
+ private:
+  struct ContextDeleter {
+    void operator()(EVP_MAC_CTX* context) const;
+  };
+  using MacContext = std::unique_ptr<EVP_MAC_CTX, ContextDeleter>;
+
+  Status LoadRoleKey(Role role, const char* setting, const std::filesystem::path& path);
+  MacContext& GetContext(Role role);
+  // Returns the HMAC-SHA256 of `parts` under the key of `role`.
+  std::string ComputeMac(Role role, std::initializer_list<std::string_view> parts);
+  bool VerifyMac(std::string_view mac, Role role, std::initializer_list<std::string_view> parts);
+
+  std::string cluster_id_;
+  PeerId self_;
+  uint64_t instance_ = 0;
+  std::array<MacContext, 3> contexts_;  // For the cluster, client and admin keys.
+};
+
+}  // namespace kaskade

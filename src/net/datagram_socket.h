@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "net/injection.h"
+#include "net/socket.h"
+
+namespace kaskade {
+
+// A UDP socket that sends and receives in batches. It is not watched by the event loop, so arrivals wake nobody.
+class DatagramSocket {
+ public:
+  static constexpr size_t kMaxPacketSize = 1400;
+
+  // `socket` must have timestamps if `injection` has a delay.
+  DatagramSocket(FileDescriptor socket, NetworkInjection injection)
+      : socket_(std::move(socket)), injection_(std::move(injection)) {}
+
+  // Requires: `packet.size() <= kMaxPacketSize`.
+  void QueuePacket(const SocketAddress& destination, std::string packet);
+  // Sends the queued packets, and drops those that the kernel refuses.
+  void FlushPackets();
+
+  // Returns the packets that arrived since the last call.
+  std::vector<std::string> ReceivePackets(TimePoint now);
+
+ private:
+  struct OutgoingPacket {
+    SocketAddress destination;
+    std::string bytes;
+  };
+  struct IncomingPacket {
+    TimePoint due_time;
+    std::string bytes;
+  };
+
+  // Returns whether more packets may be waiting.
+  bool ReadBatch();
+
+  FileDescriptor socket_;
+  NetworkInjection injection_;
+  std::vector<OutgoingPacket> outgoing_;
+  std::deque<IncomingPacket> incoming_;
+};
+
+}  // namespace kaskade

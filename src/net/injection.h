@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include "base/clock.h"
+#include "base/fault_switches.h"
+
+namespace kaskade {
+
+// The network faults that a test injects into this process. The default injects none.
+struct NetworkInjection {
+  // While traffic is held back, the switches are read again at this interval.
+  static constexpr Duration kSwitchCheckInterval = 5ms;
+
+  Duration delay{};  // Applied by the receiver, from the time at which the data reached the kernel.
+  std::shared_ptr<FaultSwitches> switches;
+
+  bool HasDelay() const { return delay > Duration::zero(); }
+  bool DropsIncoming() const { return switches && switches->drop_incoming.load(std::memory_order_relaxed); }
+  bool DropsOutgoing() const { return switches && switches->drop_outgoing.load(std::memory_order_relaxed); }
+};
+
+}  // namespace kaskade

@@ -1,0 +1,122 @@
+#include "net/message_rules.h"
+
+#include <array>
+#include <boost/core/demangle.hpp>
+#include <boost/mp11/algorithm.hpp>
+
+#include "base/status.h"
+#include "wire/message_codec.h"
+
+namespace kaskade {
+namespace {
+
+using boost::mp11::mp_contains;
+using boost::mp11::mp_list;
+
+constexpr size_t kTypeCount = std::variant_size_v<Message>;
+
+// A set of (sender, receiver) pairs.
+using Routes = uint32_t;
+
+constexpr Routes MakeRoute(Role sender, Role receiver) {
+  return 1U << ((4 * static_cast<unsigned>(sender)) + static_cast<unsigned>(receiver));
+}
+
+constexpr Routes kNodeToNode = MakeRoute(Role::kNode, Role::kNode);
+constexpr Routes kNodeToMonitor = MakeRoute(Role::kNode, Role::kMonitor);
+constexpr Routes kMonitorToNode = MakeRoute(Role::kMonitor, Role::kNode);
+constexpr Routes kMonitorToMonitor = MakeRoute(Role::kMonitor, Role::kMonitor);
+constexpr Routes kAdminToNode = MakeRoute(Role::kAdmin, Role::kNode);
+constexpr Routes kNodeToAdmin = MakeRoute(Role::kNode, Role::kAdmin);
+constexpr Routes kAdminToMonitor = MakeRoute(Role::kAdmin, Role::kMonitor);
+constexpr Routes kMonitorToAdmin = MakeRoute(Role::kMonitor, Role::kAdmin);
+// An admin may do all that a client may.
+constexpr Routes kClientToNode = MakeRoute(Role::kClient, Role::kNode) | kAdminToNode;
+constexpr Routes kNodeToClient = MakeRoute(Role::kNode, Role::kClient) | kNodeToAdmin;
+constexpr Routes kClientToMonitor = MakeRoute(Role::kClient, Role::kMonitor) | kAdminToMonitor;
+constexpr Routes kMonitorToClient = MakeRoute(Role::kMonitor, Role::kClient) | kMonitorToAdmin;
+constexpr Routes kServerToServer = kNodeToNode | kNodeToMonitor | kMonitorToNode | kMonitorToMonitor;
+
+template <typename T, typename... Types>
+constexpr bool kIsOneOf = mp_contains<mp_list<Types...>, T>::value;
+
+template <typename T>
+constexpr Routes GetRoutes() {
+  if (kIsOneOf<T, ReadRequest, StageRequest, WriteRequest, ListRequest>) return kClientToNode;
+  if (kIsOneOf<T, ReadReply, StageReply, WriteReply, ListReply>) return kNodeToClient;
+  if (kIsOneOf<T, PayloadRequest>) return kClientToNode | kNodeToNode;
+  if (kIsOneOf<T, PayloadReply>) return kNodeToClient | kNodeToNode;
+  if (kIsOneOf<T, SuspicionHint>) return kClientToNode | kNodeToNode | kMonitorToNode;
+  if (kIsOneOf<T, MapRequest>) return kClientToNode | kClientToMonitor | kServerToServer;
+  if (kIsOneOf<T, MapUpdate>) return kNodeToClient | kMonitorToClient | kServerToServer;
+  if (kIsOneOf<T, MapSubscription>) return kClientToMonitor | kNodeToMonitor | kMonitorToMonitor;
+  if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, ReportRequest, CatchUpRequest, CatchUpReply, BlobRequest,
+               BlobReply, BlobExpiry, RecoveryRequest, RecoveryReply>) {
+    return kNodeToNode;
+  }
+  if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport>) return kNodeToMonitor;
+  if (kIsOneOf<T, BootReply, StatusRequest>) return kMonitorToNode;
+  if (kIsOneOf<T, MonitorBeacon, EpochNotice>) return kMonitorToMonitor;
+  if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;
+  if (kIsOneOf<T, InspectReply>) return kNodeToAdmin | kNodeToMonitor;
+  if (kIsOneOf<T, AdminRequest>) return kAdminToMonitor;
+  if (kIsOneOf<T, AdminReply>) return kMonitorToAdmin;
+  if (kIsOneOf<T, Heartbeat, Probe, ProbeReply>) return kServerToServer;
+  return 0;
+}
+
+struct MessageRule {
+  Routes routes = 0;
+  Channel channel = Channel::kControl;
+};
+
+template <typename T>
+constexpr MessageRule MakeRule() {
+  static_assert(GetRoutes<T>() != 0, "add the message type to GetRoutes");
+  constexpr bool kIsBulk = kIsOneOf<T, StageRequest, StageReply, PayloadRequest, PayloadReply, CatchUpRequest,
+                                    CatchUpReply, RecoveryRequest, RecoveryReply>;
+  return {GetRoutes<T>(), kIsBulk ? Channel::kBulk : Channel::kControl};
+}
+
+template <typename... Types>
+constexpr std::array<MessageRule, kTypeCount> MakeRules(const std::variant<Types...>* /*tag*/) {
+  return {MakeRule<Types>()...};
+}
+
+constexpr std::array<MessageRule, kTypeCount> kRules = MakeRules(static_cast<const Message*>(nullptr));
+
+std::string GetTypeName(size_t type) {
+  return boost::mp11::mp_with_index<kTypeCount>(type, [](auto index) {
+    return boost::core::demangle(typeid(std::variant_alternative_t<index.value, Message>).name());
+  });
+}
+
+const char* GetRoleName(Role role) {
+  constexpr std::array kNames{"node", "monitor", "client", "admin"};
+  return role <= Role::kAdmin ? kNames[static_cast<size_t>(role)] : "unknown role";
+}
+
+}  // namespace
+
+Channel GetChannel(const Message& message) { return kRules[message.index()].channel; }
+
+size_t GetMaxMessageSize(Role sender) { return sender == Role::kClient ? size_t{4} << 20 : size_t{64} << 20; }
+
+Result<Message> DecodePermittedMessage(std::string_view input, const Bytes* owner, Role sender, Role receiver) {
+  size_t type = kTypeCount;
+  Decoder(input).Read(type);
+  if (type >= kTypeCount) return MakeError(StatusCode::kCorrupted, "unknown message type {}", type);
+  if ((kRules[type].routes & MakeRoute(sender, receiver)) == 0) {
+    return MakeError(StatusCode::kInvalidArgument, "role {} may not send {} to role {}", GetRoleName(sender),
+                     GetTypeName(type), GetRoleName(receiver));
+  }
+  std::optional<Message> message = DecodeMessage(input, owner);
+  if (!message) return MakeError(StatusCode::kCorrupted, "malformed {} of {} bytes", GetTypeName(type), input.size());
+  return std::move(*message);
+}
+
+std::string DescribePeer(PeerId peer) {
+  return IsServerRole(peer.role) ? fmt::format("{} {}", GetRoleName(peer.role), peer.id) : GetRoleName(peer.role);
+}
+
+}  // namespace kaskade

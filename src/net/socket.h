@@ -1,0 +1,52 @@
+#pragma once
+
+// Non-blocking sockets.
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/clock.h"
+#include "base/file_descriptor.h"
+#include "kaskade/status.h"
+
+namespace kaskade {
+
+union SocketAddress {
+  sockaddr generic;
+  sockaddr_in ipv4;
+  sockaddr_in6 ipv6;
+
+  socklen_t GetSize() const { return generic.sa_family == AF_INET ? sizeof(ipv4) : sizeof(ipv6); }
+};
+
+// Returns nothing unless `address` is "host:port" with a numeric host.
+std::optional<SocketAddress> ParseNumericAddress(const std::string& address);
+
+// Resolves "host:port", preferring IPv4. Blocks while it looks up a name.
+Result<SocketAddress> ResolveAddress(const std::string& address);
+
+// Returns the "host:port" of the other end of `socket`.
+std::string DescribeRemoteAddress(int socket);
+
+// TCP sockets, accepted ones included, send without delay, and fail if their peer stops responding. With `timestamps`,
+// the kernel records when data arrives; see GetArrivalTime.
+Result<FileDescriptor> ListenTcp(const std::string& address, bool timestamps);
+Result<FileDescriptor> ConnectTcp(const SocketAddress& address, bool timestamps);
+Result<FileDescriptor> BindUdp(const std::string& address, bool timestamps);
+
+// The ancillary data of a recvmsg call on a socket with timestamps.
+struct alignas(cmsghdr) TimestampBuffer {
+  std::array<char, CMSG_SPACE(sizeof(timespec))> bytes;
+};
+
+// Returns when the data of `header` arrived, or the current time if the kernel did not record it.
+TimePoint GetArrivalTime(const msghdr& header);
+
+// Raises the soft limit of open files to the hard limit.
+void RaiseDescriptorLimit();
+
+}  // namespace kaskade
