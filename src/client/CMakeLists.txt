@@ -1,0 +1,1 @@
+kaskade_add_module(client_core kaskade_wire)

@@ -1,0 +1,180 @@
+#include "client/client_context.h"
+
+#include <algorithm>
+#include <type_traits>
+
+#include "base/check.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+Status MakeCancellation() { return {StatusCode::kCancelled, "the client was closed"}; }
+
+}  // namespace
+
+uint64_t Operation::CreateTag() { return (++context_.last_tag_serial_ << ClientContext::kSlotBits) | slot_; }
+
+bool Operation::IsDue(TimePoint time) {
+  if (time <= context_.clock.now) return true;
+  wake_time_ = std::min(wake_time_, time);
+  return false;
+}
+
+void Operation::RefreshMapIfStuck(TimePoint progress_time) {
+  const Duration interval = context_.options.map_refresh_interval;
+  if (!IsDue(progress_time + interval)) return;
+  context_.map_cache.RequestRefresh();
+  IsDue(context_.clock.now + interval);
+}
+
+void Operation::Stop() { context_.StopOperation(*this); }
+
+ClientContext::ClientContext(const Clock& driver_clock, Network& driver_network, const ClientCoreOptions& core_options,
+                             uint64_t seed)
+    : clock(driver_clock),
+      network(driver_network),
+      options(core_options),
+      random(seed),
+      health(clock, network, options, map),
+      map_cache(clock, network, options, map, health, random),
+      read_hedge_delay(options.read_hedge_delay),
+      write_hedge_delay(options.write_hedge_delay),
+      list_limiter(options.list_request_interval, options.list_request_burst),
+      client_id_(std::max<uint64_t>(random.DrawBits(), 1)),
+      timers_(options.timer_resolution, clock.now) {
+  KASKADE_CHECK(options.chunk_size > 0 && options.chunk_size <= kMaxChunkSize && options.window_chunks > 0);
+}
+
+void ClientContext::StartOperation(std::shared_ptr<Operation> operation) {
+  if (free_slots_.empty()) {
+    KASKADE_CHECK(slots_.size() < (size_t{1} << kSlotBits));
+    free_slots_.push_back(static_cast<uint32_t>(slots_.size()));
+    slots_.emplace_back();
+  }
+  Operation& started = *operation;
+  started.slot_ = free_slots_.back();
+  free_slots_.pop_back();
+  slots_[started.slot_] = std::move(operation);
+  if (cancelled_) return;  // Poll fails it.
+  health.RecordRequest();
+  AdvanceOperation(started);
+}
+
+void ClientContext::StopOperation(Operation& operation) {
+  if (!operation.IsRunning()) return;
+  operation.unlink();
+  stopped_operations_.push_back(std::move(slots_[operation.slot_]));
+  free_slots_.push_back(std::exchange(operation.slot_, Operation::kNoSlot));
+}
+
+void ClientContext::AdvanceOperation(Operation& operation) {
+  if (!operation.IsRunning() || cancelled_) return;
+  operation.wake_time_ = kNever;
+  if (map_cache.HasMap()) operation.Advance();
+  if (!operation.IsRunning()) return;
+  const TimePoint time = std::min(operation.wake_time_, operation.deadline_);
+  if (!operation.is_linked() || time != operation.expiry_time) timers_.SetTimer(operation, time);
+}
+
+void ClientContext::ExpireOrAdvance(Operation& operation) {
+  if (clock.now < operation.deadline_) return AdvanceOperation(operation);
+  if (!map_cache.HasMap()) return operation.Fail(map_cache.GetBootstrapStatus());
+  operation.Fail(MakeError(StatusCode::kUnavailable, "timeout after {} ms", options.client.timeout.count()));
+}
+
+template <typename Visit>
+void ClientContext::VisitOperations(Visit visit) {
+  // NOLINTNEXTLINE(modernize-loop-convert): `visit` may grow `slots_`.
+  for (size_t slot = 0; slot < slots_.size(); ++slot) {
+    if (Operation* operation = slots_[slot].get()) visit(*operation);
+  }
+}
+
+template <typename Reply>
+void ClientContext::DispatchReply(NodeId sender, Reply&& reply) {
+  map_cache.LearnEpoch(sender, reply.header.map_epoch);
+  const uint64_t slot = reply.header.tag & ((uint64_t{1} << kSlotBits) - 1);
+  if (slot >= slots_.size() || !slots_[slot] || cancelled_) return;
+  Operation& operation = *slots_[slot];
+  operation.HandleReply(std::forward<Reply>(reply));
+  AdvanceOperation(operation);
+}
+
+void ClientContext::HandleMessage(PeerId sender, Message&& message) {
+  if (auto* update = std::get_if<MapUpdate>(&message)) map_cache.HandleUpdate(sender, std::move(*update));
+  if (sender.role != Role::kNode) return;
+  const auto node = static_cast<NodeId>(sender.id);
+  health.RecordMessage(node);
+  std::visit(
+      [&]<typename Reply>(Reply& reply) {
+        if constexpr (requires(Operation& operation) { operation.HandleReply(std::move(reply)); }) {
+          DispatchReply(node, std::move(reply));
+        }
+      },
+      message);
+  stopped_operations_.clear();
+}
+
+void ClientContext::HandleDisconnect(PeerId peer, const Status& cause) {
+  map_cache.HandleDisconnect(peer, cause);
+  if (peer.role != Role::kNode) return;
+  const auto node = static_cast<NodeId>(peer.id);
+  health.RecordDisconnect(node);
+  VisitOperations([&](Operation& operation) {
+    if (operation.HandleDisconnect(node)) AdvanceOperation(operation);
+  });
+}
+
+TimePoint ClientContext::Poll() {
+  if (cancelled_) {
+    CancelAll();
+    return kNever;
+  }
+  if (map_cache.TakeChanged()) {
+    const Status bootstrap_status = map_cache.GetBootstrapStatus();
+    VisitOperations([&](Operation& operation) {
+      if (bootstrap_status.code() == StatusCode::kPermissionDenied) return operation.Fail(bootstrap_status);
+      AdvanceOperation(operation);
+    });
+  }
+  timers_.FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<Operation&>(timer)); });
+  for (const auto& task : std::exchange(deferred_tasks_, {})) task();
+  stopped_operations_.clear();
+  const TimePoint next_time = std::min(map_cache.Poll(), timers_.GetNextTime());
+  return deferred_tasks_.empty() ? next_time : clock.now;
+}
+
+void ClientContext::CancelAll() {
+  cancelled_ = true;
+  while (free_slots_.size() < slots_.size() || !deferred_tasks_.empty()) {
+    VisitOperations([](Operation& operation) { operation.Fail(MakeCancellation()); });
+    for (const auto& task : std::exchange(deferred_tasks_, {})) task();
+    stopped_operations_.clear();
+  }
+}
+
+TimePoint ClientContext::ComputeRetryTime(uint32_t failure_count) {
+  const Duration backoff = options.min_backoff * (1 << std::min(failure_count, 16U));
+  return clock.now + random.AddJitter(std::min(backoff, options.max_backoff));
+}
+
+TimePoint ClientContext::ComputeResendTime(uint32_t resend_count) {
+  if (resend_count == 0) return clock.now + options.resend_interval;
+  return clock.now + random.AddJitter(options.resend_interval * (1 << std::min(resend_count, 3U)));
+}
+
+bool ClientContext::RecordRead(GroupId group) {
+  read_counters_.resize(map.groups.size());
+  const auto window = static_cast<uint32_t>(read_count_++ / options.hot_group_window);
+  ReadCounter& counter = read_counters_[group];
+  if (counter.window != window) {
+    counter = {.window = window, .previous_count = counter.window + 1 == window ? counter.count : uint16_t{0}};
+  }
+  ++counter.count;
+  // Hot means half of an average node's share of all reads, and enough reads to tell that from chance.
+  const size_t count = std::max(counter.count, counter.previous_count);
+  return count * 2 * map.nodes.size() > options.hot_group_window && count * 128 > options.hot_group_window;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,186 @@
+#include "client/download_operation.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "base/status.h"
+#include "client/object_codec.h"
+
+namespace kaskade {
+
+DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range)
+    : Operation(context, kNever),
+      key_(std::move(outcome.key)),
+      group_(outcome.group),
+      record_(std::move(outcome.record)),
+      next_offset_(range.offset),
+      end_offset_(range.offset + range.length),
+      is_whole_object_(range.length == record_.size),
+      source_(outcome.source),
+      progress_time_(context.clock.now) {
+  if (!outcome.data || outcome.data->empty()) return;
+  const ByteRange first_range{.offset = next_offset_, .length = outcome.data->size()};
+  pieces_.push_back({.range = first_range, .data = std::move(outcome.data)});
+  next_offset_ += first_range.length;
+}
+
+void DownloadOperation::Read(Callback<Result<Bytes>> done) {
+  if (done_) {
+    return context_.DeferCallback(std::move(done), Status(StatusCode::kInvalidArgument, "Read during another Read"));
+  }
+  WaitForData(std::move(done));
+  consumes_ = true;
+}
+
+void DownloadOperation::WaitForData(Callback<Result<Bytes>> done) {
+  if (!error_.ok()) return context_.DeferCallback(std::move(done), error_);
+  done_ = std::move(done);
+  consumes_ = false;
+  deadline_ = context_.ComputeDeadline();
+}
+
+void DownloadOperation::Abandon() {
+  abandoned_ = true;
+  if (!done_) Stop();
+}
+
+void DownloadOperation::Fail(const Status& cause) {
+  Stop();
+  error_ = cause.AddContext(fmt::format("download from group {}", group_));
+  pieces_.clear();
+  if (done_) context_.DeferCallback(std::exchange(done_, nullptr), error_);
+}
+
+void DownloadOperation::Advance() {
+  DeliverData();
+  if (abandoned_ && !done_) Stop();
+  if (!IsRunning()) return;
+  const bool was_idle = std::ranges::all_of(pieces_, [](const Piece& piece) { return piece.data.has_value(); });
+  if (was_idle) progress_time_ = context_.clock.now;
+  while (pieces_.size() < context_.options.window_chunks && next_offset_ < end_offset_) {
+    const uint64_t length = std::min<uint64_t>(context_.options.chunk_size, end_offset_ - next_offset_);
+    pieces_.push_back({.range = {.offset = next_offset_, .length = length}});
+    next_offset_ += length;
+  }
+  if (std::ranges::all_of(pieces_, [](const Piece& piece) { return piece.data.has_value(); })) return;
+  SendRequests();
+  RefreshMapIfStuck(progress_time_);
+}
+
+void DownloadOperation::DeliverData() {
+  if (!done_ || (pieces_.empty() ? next_offset_ < end_offset_ : !pieces_.front().data)) return;
+  Bytes data;
+  if (consumes_ && !pieces_.empty()) {
+    data = *std::move(pieces_.front().data);
+    pieces_.pop_front();
+    // A payload of one piece was compared with the record's checksum on arrival.
+    if (is_whole_object_ && data.size() != record_.size) {
+      delivered_crc32c_ = ComputeCrc32c(data.view(), delivered_crc32c_);
+      if (pieces_.empty() && next_offset_ == end_offset_ && delivered_crc32c_ != record_.crc32c) {
+        return Fail({StatusCode::kCorrupted, "the object does not match its checksum"});
+      }
+    }
+  }
+  deadline_ = kNever;
+  context_.DeferCallback(std::exchange(done_, nullptr), std::move(data));
+}
+
+void DownloadOperation::SendRequests() {
+  // A small payload is as urgent as a read. Every unsuccessful round doubles the timeout, so a slow network works too.
+  const Duration base_timeout = record_.blob ? context_.options.lag_timeout : 2 * context_.read_hedge_delay.GetDelay();
+  const Duration timeout = base_timeout * (1 << std::min(round_count_, 8U));
+  const auto is_in_flight = [](const Piece& piece) { return piece.tag != 0 && !piece.data; };
+  if (std::ranges::any_of(pieces_, is_in_flight) && IsDue(source_time_ + timeout)) {
+    context_.health.RecordOverdue(source_, source_time_, GetRow());
+    LeaveSource();
+  }
+  if (source_ == kNoNode && !ChooseSource()) return;
+  if (std::ranges::none_of(pieces_, is_in_flight)) source_time_ = context_.clock.now;
+  IsDue(source_time_ + timeout);
+  for (Piece& piece : pieces_) {
+    if (piece.data || piece.tag != 0) continue;
+    piece.tag = CreateTag();
+    context_.network.Send(MakeNodePeer(source_),
+                          PayloadRequest{.header = {.tag = piece.tag, .group = group_, .row_version = GetRow().version},
+                                         .key = key_,
+                                         .position = record_.position,
+                                         .blob = record_.blob,
+                                         .offset = piece.range.offset,
+                                         .length = static_cast<uint32_t>(piece.range.length)});
+  }
+}
+
+void DownloadOperation::LeaveSource() {
+  KASKADE_COVER("client_download_changes_source");
+  tried_nodes_.push_back(std::exchange(source_, kNoNode));
+  for (Piece& piece : pieces_) {
+    if (piece.first_tag == 0) piece.first_tag = piece.tag;
+    piece.tag = 0;
+  }
+}
+
+bool DownloadOperation::ChooseSource() {
+  if (!IsDue(next_round_time_)) return false;
+  const GroupRow& row = GetRow();
+  std::vector<Member> holders(row.voters.begin(), row.voters.end());
+  holders.insert(holders.end(), row.past_members.begin(), row.past_members.end());
+  for (const NodeId target : row.targets) holders.push_back(context_.map.GetMember(target));
+  std::erase_if(holders, [&](const Member& holder) {
+    return Contains(tried_nodes_, holder.node) || context_.map.GetNode(holder.node).address.empty() ||
+           !context_.map.GetNode(holder.node).up;
+  });
+  const auto healthy =
+      std::ranges::find_if(holders, [&](const Member& holder) { return !context_.health.IsSuspect(holder.node); });
+  // If no healthy node has the payload, it was probably replaced.
+  if (healthy == holders.end()) CheckVersion();
+  if (!holders.empty()) {
+    source_ = (healthy != holders.end() ? *healthy : holders.front()).node;
+    return true;
+  }
+  tried_nodes_.clear();
+  next_round_time_ = context_.ComputeRetryTime(++round_count_);
+  IsDue(next_round_time_);
+  return false;
+}
+
+void DownloadOperation::CheckVersion() {
+  if (std::exchange(is_checking_version_, true)) return;
+  StartRead(context_, context_.ComputeDeadline(), key_, {.length = 0},
+            [self = shared_from_this()](Result<ReadOutcome>&& outcome) {
+              self->is_checking_version_ = false;
+              const bool is_replaced = outcome.ok() ? outcome->record.position != self->record_.position
+                                                    : outcome.code() == StatusCode::kNotFound;
+              // Bytes that arrived meanwhile show that some node still has the version.
+              if (!is_replaced || !self->IsRunning() || (self->tried_nodes_.empty() && self->round_count_ == 0)) return;
+              KASKADE_COVER("client_download_finds_object_replaced");
+              self->Fail({StatusCode::kObjectChanged, "the object was replaced, and the old version is gone"});
+            });
+}
+
+void DownloadOperation::HandleReply(PayloadReply&& reply) {
+  const uint64_t tag = reply.header.tag;
+  const auto piece =
+      std::ranges::find_if(pieces_, [&](const Piece& other) { return other.tag == tag || other.first_tag == tag; });
+  if (tag == 0 || piece == pieces_.end() || piece->data) return;
+  if (reply.header.row) context_.map_cache.LearnRow(group_, std::move(*reply.header.row));
+  if (reply.header.code != ReplyCode::kOk || !IsChunkValid(reply.chunk, record_, piece->range)) {
+    if (tag == piece->tag) LeaveSource();
+    return;
+  }
+  piece->data = std::move(reply.chunk.data);
+  progress_time_ = context_.clock.now;
+  if (tag != piece->tag) return;
+  source_time_ = context_.clock.now;
+  tried_nodes_.clear();
+  round_count_ = 0;
+}
+
+bool DownloadOperation::HandleDisconnect(NodeId node) {
+  if (node != source_) return false;
+  LeaveSource();
+  return true;
+}
+
+}  // namespace kaskade

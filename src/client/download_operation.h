@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/read_operation.h"
+
+namespace kaskade {
+
+// Fetches a range of one committed version, with a window of chunks in flight to one holder. If that holder fails, is
+// overdue or lacks the payload, the unanswered chunks go to the next.
+class DownloadOperation final : public Operation, public std::enable_shared_from_this<DownloadOperation> {
+ public:
+  // `range` must be clipped. `outcome.data`, if set, is the start of it.
+  DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range);
+
+  // As `Download::Read`. The caller must then advance the operation.
+  void Read(Callback<Result<Bytes>> done);
+  // Like Read, but leaves the bytes for the next Read.
+  void WaitForData(Callback<Result<Bytes>> done);
+  // Stops the download unless a call is pending.
+  void Abandon();
+
+  void HandleReply(PayloadReply&& reply) override;
+  bool HandleDisconnect(NodeId node) override;
+  void Advance() override;
+  void Fail(const Status& cause) override;
+
+ private:
+  struct Piece {
+    ByteRange range;
+    uint64_t first_tag = 0;  // The request to an earlier source, whose late reply is as good as any.
+    uint64_t tag = 0;        // The request to `source_`, if any.
+    std::optional<Bytes> data;
+  };
+
+  const GroupRow& GetRow() const { return context_.map.groups[group_]; }
+  void DeliverData();
+  void LeaveSource();
+  bool ChooseSource();
+  void CheckVersion();
+  void SendRequests();
+
+  std::string key_;
+  GroupId group_;
+  ObjectRecord record_;
+  uint64_t next_offset_;  // Of the first byte after `pieces_`.
+  uint64_t end_offset_;
+  bool is_whole_object_;
+  uint32_t delivered_crc32c_ = 0;
+  std::deque<Piece> pieces_;
+
+  NodeId source_;
+  std::vector<NodeId> tried_nodes_;  // In this round.
+  uint32_t round_count_ = 0;         // Rounds over all holders since the last progress.
+  TimePoint next_round_time_ = TimePoint::min();
+  TimePoint progress_time_;
+  TimePoint source_time_;  // Since when `source_` owes its next reply.
+  bool is_checking_version_ = false;
+
+  Callback<Result<Bytes>> done_;
+  bool consumes_ = false;
+  bool abandoned_ = false;
+  Status error_;
+};
+
+}  // namespace kaskade

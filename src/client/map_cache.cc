@@ -1,0 +1,112 @@
+#include "client/map_cache.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+constexpr uint32_t kRefreshesPerMonitorRequest = 4;
+// A snapshot may be large, so a monitor gets this many refresh intervals to send it.
+constexpr int kSnapshotTimeoutFactor = 20;
+
+}  // namespace
+
+MapCache::MapCache(const Clock& clock, Network& network, const ClientCoreOptions& options, ClusterMap& map,
+                   const NodeHealth& health, ClientRandom& random)
+    : clock_(clock),
+      network_(network),
+      options_(options),
+      map_(map),
+      health_(health),
+      random_(random),
+      monitors_(options.monitor_count) {}
+
+Status MapCache::GetBootstrapStatus() const {
+  if (HasMap()) return {};
+  const size_t rejection_count = std::ranges::count_if(monitors_, &MonitorState::rejected);
+  return MakeError(2 * rejection_count > monitors_.size() ? StatusCode::kPermissionDenied : StatusCode::kUnavailable,
+                   "cannot get the cluster map from the monitors: {}", bootstrap_cause_);
+}
+
+void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
+  for (MapDelta& delta : update.deltas) ApplyDelta(delta);
+  if (sender == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
+  if (!HasMap() && sender.role == Role::kMonitor && sender.id < monitors_.size()) {
+    monitors_[sender.id] = {.next_request_time = clock_.now + options_.map_refresh_interval};
+    bootstrap_cause_ = "the groups are not placed yet";
+  }
+}
+
+void MapCache::ApplyDelta(MapDelta& delta) {
+  for (RowChange& change : delta.rows) {
+    if (change.group < map_.groups.size() && map_.groups[change.group].version > change.row.version) {
+      change.row = map_.groups[change.group];
+    }
+  }
+  if (!map_.ApplyDelta(delta)) return;
+  changed_ = true;
+  for (const NodeChange& change : delta.nodes) {
+    if (change.record.address.empty()) continue;
+    network_.SetAddress(MakeNodePeer(change.node), change.record.address);
+    if (options_.client.connect_eagerly && change.record.up) network_.Connect(MakeNodePeer(change.node));
+  }
+}
+
+void MapCache::HandleDisconnect(PeerId peer, const Status& cause) {
+  if (peer == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
+  if (HasMap() || peer.role != Role::kMonitor || peer.id >= monitors_.size()) return;
+  const bool rejected = cause.code() == StatusCode::kPermissionDenied;
+  monitors_[peer.id] = {.next_request_time = clock_.now + options_.map_refresh_interval, .rejected = rejected};
+  if (rejected || std::ranges::none_of(monitors_, &MonitorState::rejected)) bootstrap_cause_ = cause.message();
+  changed_ = true;
+}
+
+void MapCache::LearnRow(GroupId group, GroupRow&& row) {
+  if (group >= map_.groups.size() || row.version <= map_.groups[group].version) return;
+  KASKADE_COVER("client_learns_row_from_reply");
+  map_.groups[group] = std::move(row);
+  changed_ = true;
+}
+
+void MapCache::LearnEpoch(NodeId node, Epoch epoch) {
+  if (epoch <= map_.epoch || (fetch_node_ != kNoNode && clock_.now < fetch_expiry_time_)) return;
+  fetch_node_ = node;
+  fetch_expiry_time_ = clock_.now + options_.map_refresh_interval;
+  network_.Send(MakeNodePeer(node), MapRequest{.known_epoch = map_.epoch});
+}
+
+void MapCache::RequestRefresh() {
+  if (clock_.now < next_refresh_time_ || !HasMap()) return;
+  next_refresh_time_ = clock_.now + options_.map_refresh_interval;
+  const MapRequest request{.known_epoch = map_.epoch};
+  bool asked_node = false;
+  const size_t first = random_.DrawIndex(map_.nodes.size());
+  for (size_t step = 0; step < map_.nodes.size() && !asked_node; ++step) {
+    const auto node = static_cast<NodeId>((first + step) % map_.nodes.size());
+    asked_node = map_.nodes[node].up && !health_.IsSuspect(node);
+    if (asked_node) network_.Send(MakeNodePeer(node), request);
+  }
+  if (!asked_node || ++refresh_count_ % kRefreshesPerMonitorRequest == 0) {
+    KASKADE_COVER("client_refreshes_map_from_monitor");
+    network_.Send(MakeMonitorPeer(random_.DrawIndex(monitors_.size())), request);
+  }
+}
+
+TimePoint MapCache::Poll() {
+  if (HasMap()) return kNever;
+  TimePoint next_time = kNever;
+  for (uint32_t index = 0; index < monitors_.size(); ++index) {
+    TimePoint& request_time = monitors_[index].next_request_time;
+    if (clock_.now >= request_time) {
+      network_.Send(MakeMonitorPeer(index), MapRequest{.known_epoch = map_.epoch});
+      request_time = clock_.now + kSnapshotTimeoutFactor * options_.map_refresh_interval;
+    }
+    next_time = std::min(next_time, request_time);
+  }
+  return next_time;
+}
+
+}  // namespace kaskade

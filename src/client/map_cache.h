@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "client/core_options.h"
+#include "client/node_health.h"
+#include "client/random.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// Keeps the client's copy of the cluster map current. The first map comes from a monitor, later deltas from nodes. A
+// row that a reply carried may be newer than the map's epoch.
+class MapCache {
+ public:
+  // Writes to `map`, which must start empty.
+  MapCache(const Clock& clock, Network& network, const ClientCoreOptions& options, ClusterMap& map,
+           const NodeHealth& health, ClientRandom& random);
+
+  bool HasMap() const { return !map_.groups.empty(); }
+
+  // Before the first map: kPermissionDenied once a majority of the monitors has rejected the client, otherwise
+  // kUnavailable with the latest cause.
+  Status GetBootstrapStatus() const;
+
+  // Whether requests to `member` of `row` make sense. Node records older than `row` say nothing against it.
+  bool IsReachable(Member member, const GroupRow& row) const {
+    return map_.IsLive(member) || (row.version > map_.epoch && !map_.GetNode(member.node).address.empty());
+  }
+
+  void HandleUpdate(PeerId sender, MapUpdate&& update);
+  void HandleDisconnect(PeerId peer, const Status& cause);
+  // Keeps `row` if it is newer than the one held.
+  void LearnRow(GroupId group, GroupRow&& row);
+  // Records that `node` has the map of `epoch`, and fetches it if it is newer.
+  void LearnEpoch(NodeId node, Epoch epoch);
+
+  // For stuck requests: asks some node, and every few times a monitor, for a newer map. Rate-limited.
+  void RequestRefresh();
+
+  // Returns whether anything changed since the last call.
+  bool TakeChanged() { return std::exchange(changed_, false); }
+
+  // Asks the monitors until there is a map. Returns when to call it again.
+  TimePoint Poll();
+
+ private:
+  struct MonitorState {
+    TimePoint next_request_time = TimePoint::min();
+    bool rejected = false;
+  };
+
+  void ApplyDelta(MapDelta& delta);
+
+  const Clock& clock_;
+  Network& network_;
+  const ClientCoreOptions& options_;
+  ClusterMap& map_;
+  const NodeHealth& health_;
+  ClientRandom& random_;
+
+  std::vector<MonitorState> monitors_;
+  std::string bootstrap_cause_ = "no monitor answered";
+  NodeId fetch_node_ = kNoNode;  // The node that was last asked for a delta, until it answers.
+  TimePoint fetch_expiry_time_ = TimePoint::min();
+  TimePoint next_refresh_time_ = TimePoint::min();
+  uint32_t refresh_count_ = 0;
+  bool changed_ = false;
+};
+
+}  // namespace kaskade

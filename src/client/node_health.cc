@@ -1,0 +1,63 @@
+#include "client/node_health.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+
+bool NodeHealth::CheckSuspect(NodeId node, const GroupRow& row) {
+  if (!IsSuspect(node)) return false;
+  NodeState& state = nodes_[node];
+  if (clock_.now < state.next_probe_time || !map_.GetNode(node).up) return true;
+  state.next_probe_time = clock_.now + options_.probe_interval;
+  network_.Send(MakeNodePeer(node), MapRequest{.known_epoch = map_.epoch});
+  if (!AreSuspectsFew()) return true;
+  for (const Member& voter : row.voters) {
+    if (!map_.IsLive(voter) || IsSuspect(voter.node)) continue;
+    KASKADE_COVER("client_sends_suspicion_hint");
+    network_.Send(MakeNodePeer(voter.node), SuspicionHint{.node = node});
+  }
+  return true;
+}
+
+void NodeHealth::RecordMessage(NodeId node) {
+  NodeState* state = FindState(node);
+  if (state == nullptr) return;
+  state->last_message_time = clock_.now;
+  SetSuspect(*state, false);
+}
+
+void NodeHealth::RecordDisconnect(NodeId node) {
+  if (NodeState* state = FindState(node)) SetSuspect(*state, true);
+}
+
+void NodeHealth::RecordOverdue(NodeId node, TimePoint send_time, const GroupRow& row) {
+  NodeState* state = FindState(node);
+  if (state == nullptr || state->last_message_time > send_time) return;
+  SetSuspect(*state, true);
+  CheckSuspect(node, row);
+}
+
+bool NodeHealth::TryHedge(NodeId node) {
+  if (IsSuspect(node) && AreSuspectsFew()) return true;
+  if (hedge_credit_ < kHedgeCost) return false;
+  hedge_credit_ -= kHedgeCost;
+  return true;
+}
+
+// With three racks, the least that placement needs, one rack is a third of the nodes.
+bool NodeHealth::AreSuspectsFew() const { return suspect_count_ <= (map_.nodes.size() + 2) / 3; }
+
+NodeHealth::NodeState* NodeHealth::FindState(NodeId node) {
+  if (node >= nodes_.size()) nodes_.resize(std::max(nodes_.size(), map_.nodes.size()));
+  return node < nodes_.size() ? &nodes_[node] : nullptr;
+}
+
+void NodeHealth::SetSuspect(NodeState& state, bool suspect) {
+  if (state.suspect == suspect) return;
+  state.suspect = suspect;
+  suspect_count_ = suspect ? suspect_count_ + 1 : suspect_count_ - 1;
+}
+
+}  // namespace kaskade

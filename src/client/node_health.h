@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "client/core_options.h"
+#include "map/cluster_map.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// The circuit breaker for each node, and the budget for hedged requests.
+//
+// A node is suspect from a disconnect, or from an overdue request during which it sent nothing, until its next
+// message. Suspicion only changes whom the client asks first; it never affects an answer.
+class NodeHealth {
+ public:
+  NodeHealth(const Clock& clock, Network& network, const ClientCoreOptions& options, const ClusterMap& map)
+      : clock_(clock), network_(network), options_(options), map_(map), hedge_credit_(GetMaxCredit()) {}
+
+  bool IsSuspect(NodeId node) const { return suspect_count_ != 0 && node < nodes_.size() && nodes_[node].suspect; }
+
+  // Returns IsSuspect(node). For a suspect node it also pings it and hints at it to the other voters of `row`, at
+  // most once per probe interval, so that the breaker closes without risking a request.
+  bool CheckSuspect(NodeId node, const GroupRow& row);
+
+  void RecordMessage(NodeId node);
+  void RecordDisconnect(NodeId node);
+  // Records that a request sent to `node` at `send_time` is overdue.
+  void RecordOverdue(NodeId node, TimePoint send_time, const GroupRow& row);
+
+  // Each new request earns a fraction of a hedge.
+  void RecordRequest() { hedge_credit_ = std::min(hedge_credit_ + options_.hedge_percent, GetMaxCredit()); }
+
+  // Returns whether a request that waits for `node` may be hedged. That is free if `node` is one of few suspects, so a
+  // rack loss spends no budget, while an overload, which delays all nodes, does.
+  bool TryHedge(NodeId node);
+
+ private:
+  struct NodeState {
+    TimePoint last_message_time = TimePoint::min();
+    TimePoint next_probe_time = TimePoint::min();
+    bool suspect = false;
+  };
+
+  static constexpr uint64_t kHedgeCost = 100;
+
+  uint64_t GetMaxCredit() const { return options_.hedge_burst * kHedgeCost; }
+  bool AreSuspectsFew() const;
+  // Returns null for a node that the map does not know.
+  NodeState* FindState(NodeId node);
+  void SetSuspect(NodeState& state, bool suspect);
+
+  const Clock& clock_;
+  Network& network_;
+  const ClientCoreOptions& options_;
+  const ClusterMap& map_;
+  std::vector<NodeState> nodes_;
+  size_t suspect_count_ = 0;
+  uint64_t hedge_credit_;
+};
+
+}  // namespace kaskade

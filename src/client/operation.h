@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+
+#include "client/timer_wheel.h"
+#include "wire/client_messages.h"
+
+namespace kaskade {
+
+class ClientContext;
+
+// One request in progress. Operations are level-triggered: an event only updates their state, and Advance then sends
+// whatever that state calls for. So no order of events needs code of its own.
+class Operation : public Timer {
+ public:
+  Operation(ClientContext& context, TimePoint deadline) : context_(context), deadline_(deadline) {}
+  Operation(const Operation&) = delete;
+  Operation& operator=(const Operation&) = delete;
+  virtual ~Operation() = default;
+
+  bool IsRunning() const { return slot_ != kNoSlot; }
+
+  // A reply may belong to an earlier operation in the same slot, so its tag must be compared.
+  virtual void HandleReply(ReadReply&& /*reply*/) {}
+  virtual void HandleReply(PayloadReply&& /*reply*/) {}
+  virtual void HandleReply(StageReply&& /*reply*/) {}
+  virtual void HandleReply(WriteReply&& /*reply*/) {}
+  virtual void HandleReply(ListReply&& /*reply*/) {}
+  // Returns whether the operation was waiting for `node`.
+  virtual bool HandleDisconnect(NodeId node) = 0;
+
+  // Runs after each event and each map change, once there is a map. The first call must not complete the operation.
+  virtual void Advance() = 0;
+
+  // Completes the operation with `cause`: its deadline passed, or the client is closing. Must call Stop.
+  virtual void Fail(const Status& cause) = 0;
+
+ protected:
+  // Returns a tag that routes a reply to this operation and differs from all earlier tags. It is never 0.
+  uint64_t CreateTag();
+
+  // Returns whether `time` has come, and otherwise has Advance called at that time. For use inside Advance.
+  bool IsDue(TimePoint time);
+
+  // Looks for a newer map if the operation has made no progress for a while since `progress_time`.
+  void RefreshMapIfStuck(TimePoint progress_time);
+
+  // Ends the delivery of events. The object lives on until the current event is handled.
+  void Stop();
+
+  ClientContext& context_;
+  TimePoint deadline_;
+
+ private:
+  friend class ClientContext;
+
+  static constexpr uint32_t kNoSlot = UINT32_MAX;
+
+  uint32_t slot_ = kNoSlot;
+  TimePoint wake_time_ = kNever;
+};
+
+}  // namespace kaskade

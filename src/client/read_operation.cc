@@ -1,0 +1,225 @@
+#include "client/read_operation.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "base/status.h"
+#include "client/object_codec.h"
+#include "client/pair_read.h"
+
+namespace kaskade {
+
+ReadOperation::ReadOperation(ClientContext& context, TimePoint deadline, std::string key, ByteRange range)
+    : Operation(context, deadline), key_(std::move(key)), range_(range) {}
+
+void ReadOperation::Advance() {
+  if (row_version_ == 0) {
+    group_ = context_.map.GetGroupOfKey(key_);
+    start_time_ = context_.clock.now;
+    UpdateVoters();
+    SendFirstRequests();
+  } else if (row_version_ != GetRow().version) {
+    UpdateVoters();
+    escalated_ = true;
+  }
+  escalated_ = escalated_ || ShouldEscalate();
+  if (escalated_) SendEscalatedRequests();
+  RefreshMapIfStuck(start_time_);
+}
+
+void ReadOperation::UpdateVoters() {
+  const GroupRow& row = GetRow();
+  row_version_ = row.version;
+  voters_.erase(std::remove_if(voters_.begin(), voters_.end(),
+                               [&](const Voter& voter) { return !Contains(row.voters, voter.member); }),
+                voters_.end());
+  for (Voter& voter : voters_) {
+    if (voter.reply && voter.reply->header.row_version != row.version) voter.reply.reset();
+    if (voter.tag == 0) voter.next_send_time = TimePoint::min();
+    voter.request_count = std::min(voter.request_count, 1U);
+  }
+  for (const Member& member : row.voters) {
+    if (std::ranges::find(voters_, member, &Voter::member) == voters_.end()) voters_.emplace_back().member = member;
+  }
+}
+
+bool ReadOperation::IsHealthy(const Voter& voter) {
+  return context_.map_cache.IsReachable(voter.member, GetRow()) &&
+         !context_.health.CheckSuspect(voter.member.node, GetRow());
+}
+
+void ReadOperation::SendFirstRequests() {
+  boost::container::static_vector<Voter*, kReplicaCount> healthy;
+  if (context_.options.client.read_policy == ReadPolicy::kPair) {
+    for (Voter& voter : voters_) {
+      if (IsHealthy(voter)) healthy.push_back(&voter);
+    }
+  }
+  if (healthy.size() < 2) {
+    escalated_ = true;
+    return;
+  }
+  const Member primary = GetRow().primary;
+  size_t first = std::ranges::find(healthy, primary, &Voter::member) - healthy.begin();
+  if (context_.RecordRead(group_) || first == healthy.size()) first = context_.random.DrawIndex(healthy.size());
+  const size_t second = (first + 1 + context_.random.DrawIndex(healthy.size() - 1)) % healthy.size();
+  SendRequest(*healthy[first], ReadPath::kPair, true);
+  SendRequest(*healthy[second], healthy[first]->member == primary ? ReadPath::kConfirm : ReadPath::kPair, false);
+  hedge_time_ = context_.clock.now + context_.read_hedge_delay.GetDelay();
+}
+
+bool ReadOperation::ShouldEscalate() {
+  if (std::ranges::all_of(voters_, [](const Voter& voter) { return voter.tag == 0; })) return true;
+  if (!IsDue(hedge_time_)) return false;
+  NodeId overdue_node = kNoNode;
+  for (const Voter& voter : voters_) {
+    if (voter.tag == 0) continue;
+    overdue_node = voter.member.node;
+    context_.health.RecordOverdue(overdue_node, voter.send_time, GetRow());
+  }
+  const Duration age = context_.clock.now - start_time_;
+  if (age >= context_.options.resend_interval || context_.health.TryHedge(overdue_node)) {
+    KASKADE_COVER("client_hedges_read");
+    return true;
+  }
+  hedge_time_ = context_.clock.now + std::max(age, context_.options.min_backoff);
+  return IsDue(hedge_time_);
+}
+
+void ReadOperation::SendEscalatedRequests() {
+  const GroupRow& row = GetRow();
+  const auto has_current_reply = [&](const Voter& voter) {
+    return voter.reply && voter.reply->header.row_version == row.version;
+  };
+  const bool has_primary_reply = std::ranges::any_of(
+      voters_, [&](const Voter& voter) { return has_current_reply(voter) && voter.reply->from_primary; });
+  const bool is_replica_pending = std::ranges::any_of(voters_, [&](const Voter& voter) {
+    return voter.member != row.primary && (voter.tag != 0 || voter.request_count == 0) && IsHealthy(voter);
+  });
+  bool needs_payload = std::ranges::none_of(voters_, [&](const Voter& voter) {
+    return voter.asked_for_payload && voter.member != row.primary && IsHealthy(voter);
+  });
+  for (Voter& voter : voters_) {
+    const bool is_primary = voter.member == row.primary;
+    if (!context_.map_cache.IsReachable(voter.member, row)) continue;
+    if (context_.options.client.read_policy == ReadPolicy::kPrimary) {
+      if (is_primary && IsDue(voter.next_send_time)) SendRequest(voter, ReadPath::kPrimary, true);
+    } else if (is_primary) {
+      // A primary read succeeds in cases where no pair can, such as a voter change beside a dead voter.
+      const bool reads_alone = has_primary_reply || voter.path == ReadPath::kPrimary;
+      if (reads_alone && is_replica_pending && !IsDue(voter.send_time + context_.options.resend_interval)) continue;
+      if (!IsDue(voter.next_send_time)) continue;
+      if (reads_alone) KASKADE_COVER("client_falls_back_to_primary_read");
+      SendRequest(voter, reads_alone ? ReadPath::kPrimary : ReadPath::kPair, true);
+    } else if (has_primary_reply) {
+      if (IsDue(voter.next_send_time)) SendRequest(voter, ReadPath::kConfirm, false);
+    } else if ((voter.path == ReadPath::kConfirm && (voter.tag != 0 || voter.reply)) || IsDue(voter.next_send_time)) {
+      const bool with_payload = voter.asked_for_payload || (needs_payload && IsHealthy(voter));
+      needs_payload = needs_payload && !with_payload;
+      SendRequest(voter, ReadPath::kPair, with_payload);
+    }
+  }
+}
+
+void ReadOperation::SendRequest(Voter& voter, ReadPath path, bool with_payload) {
+  // A repeated request keeps its tag, so that a slow reply to the earlier one still counts.
+  const bool is_resend = voter.tag != 0 && voter.path == path && voter.asked_for_payload == with_payload;
+  if (!is_resend) {
+    voter.tag = CreateTag();
+    voter.send_time = context_.clock.now;
+  }
+  voter.path = path;
+  voter.asked_for_payload = with_payload;
+  voter.request_row_version = row_version_;
+  voter.next_send_time = context_.ComputeResendTime(is_resend ? voter.request_count : 0);
+  ++voter.request_count;
+  IsDue(voter.next_send_time);
+  context_.network.Send(MakeNodePeer(voter.member.node),
+                        ReadRequest{.header = {.tag = voter.tag, .group = group_, .row_version = row_version_},
+                                    .path = path,
+                                    .key = key_,
+                                    .offset = with_payload ? range_.offset : 0,
+                                    .length = with_payload ? static_cast<uint32_t>(range_.length) : 0});
+}
+
+void ReadOperation::HandleReply(ReadReply&& reply) {
+  const auto voter = std::ranges::find(voters_, reply.header.tag, &Voter::tag);
+  if (reply.header.tag == 0 || voter == voters_.end()) return;
+  voter->tag = 0;
+  if (reply.header.row) context_.map_cache.LearnRow(group_, std::move(*reply.header.row));
+  if (reply.header.code == ReplyCode::kOk) {
+    if (voter->request_count == 1) context_.read_hedge_delay.AddSample(context_.clock.now - voter->send_time);
+    voter->reply = std::move(reply);
+    TryDecide(*voter);
+    if (!IsRunning()) return;
+  } else if (reply.header.code == ReplyCode::kInvalid) {
+    return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused the read as invalid", voter->member.node));
+  } else {
+    voter->reply.reset();
+    escalated_ = true;
+  }
+  // The first reply of a normal pair read leads here too, and must not pay for a random backoff.
+  const bool is_row_newer = voter->request_row_version != GetRow().version;
+  voter->next_send_time = is_row_newer ? TimePoint::min()
+                          : escalated_ ? context_.ComputeRetryTime(voter->request_count - 1)
+                                       : context_.clock.now + context_.options.min_backoff;
+}
+
+void ReadOperation::TryDecide(Voter& replied) {
+  if (replied.path == ReadPath::kPrimary) return Finish(*replied.reply);
+  for (Voter& other : voters_) {
+    if (&other == &replied || !other.reply) continue;
+    if (const ReadReply* winner = DecidePairRead(GetRow(), *replied.reply, *other.reply)) {
+      return Finish(winner == &*replied.reply ? *replied.reply : *other.reply);
+    }
+    KASKADE_COVER("client_pair_is_undecided");
+  }
+}
+
+bool ReadOperation::HandleDisconnect(NodeId node) {
+  for (Voter& voter : voters_) {
+    if (voter.member.node != node || voter.tag == 0) continue;
+    voter.tag = 0;
+    voter.reply.reset();
+    voter.next_send_time = context_.ComputeRetryTime(voter.request_count);
+    escalated_ = true;
+    return true;
+  }
+  return false;
+}
+
+std::optional<Bytes> ReadOperation::TakeData(ReadReply& reply, const ObjectRecord& record) const {
+  if (!reply.chunk || reply.record.position != record.position) return std::nullopt;
+  const ByteRange range = ClipRange(range_, record.size);
+  // A primary that had to wait sends the start of the payload unasked; that is of use if it is the whole payload.
+  if (reply.chunk->data.size() == record.size) {
+    if (!IsChunkValid(*reply.chunk, record, {.length = record.size})) return std::nullopt;
+    if (range.length == record.size) return std::move(reply.chunk->data);
+    return reply.chunk->data.Slice(range.offset, range.length);
+  }
+  const auto voter = std::ranges::find(voters_, reply.member, &Voter::member);
+  const bool is_requested_range = voter != voters_.end() && voter->asked_for_payload && voter->tag == 0;
+  if (!is_requested_range || !IsChunkValid(*reply.chunk, record, range)) return std::nullopt;
+  return std::move(reply.chunk->data);
+}
+
+void ReadOperation::Finish(ReadReply& winner) {
+  Stop();
+  if (winner.record.kind != EntryKind::kPut) return Complete(Status(StatusCode::kNotFound, "no such key"));
+  ReadOutcome outcome{.key = std::move(key_), .group = group_, .source = winner.member.node};
+  if (ClipRange(range_, winner.record.size).length == 0) outcome.data.emplace();
+  for (Voter& voter : voters_) {
+    if (outcome.data || !voter.reply) continue;
+    outcome.data = TakeData(*voter.reply, winner.record);
+    if (outcome.data) outcome.source = voter.member.node;
+  }
+  outcome.record = std::move(winner.record);
+  Complete(std::move(outcome));
+}
+
+void ReadOperation::Fail(const Status& cause) {
+  Stop();
+  Complete(row_version_ == 0 ? cause : cause.AddContext(fmt::format("read in group {}", group_)));
+}
+
+}  // namespace kaskade

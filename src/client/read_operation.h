@@ -1,0 +1,89 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "client/client_context.h"
+
+namespace kaskade {
+
+// The newest committed put of a key.
+struct ReadOutcome {
+  std::string key;
+  GroupId group = 0;
+  ObjectRecord record;
+  std::optional<Bytes> data;  // The requested range, verified. Unset if no reply carried it.
+  NodeId source = kNoNode;    // A voter that reported `record`.
+};
+
+// Rule R: finds the newest committed version of a key, by a pair read or a primary read.
+//
+// It first asks two voters. If one of them is overdue or fails, or if their replies prove nothing, the read is
+// escalated: it keeps asking all voters until some pair of replies decides it.
+class ReadOperation : public Operation {
+ public:
+  // Requires: `key` is valid, and `range.length` is at most kMaxChunkSize.
+  ReadOperation(ClientContext& context, TimePoint deadline, std::string key, ByteRange range);
+
+  void HandleReply(ReadReply&& reply) override;
+  bool HandleDisconnect(NodeId node) override;
+  void Advance() override;
+  void Fail(const Status& cause) override;
+
+ protected:
+  // Runs once. An absent key yields kNotFound.
+  virtual void Complete(Result<ReadOutcome>&& outcome) = 0;
+
+ private:
+  struct Voter {
+    Member member;
+    uint64_t tag = 0;  // Of the latest request, while it is unanswered.
+    ReadPath path = ReadPath::kPair;
+    bool asked_for_payload = false;
+    uint32_t request_count = 0;
+    Epoch request_row_version = 0;
+    TimePoint send_time;
+    TimePoint next_send_time = TimePoint::min();
+    std::optional<ReadReply> reply;  // The latest with code kOk.
+  };
+
+  const GroupRow& GetRow() const { return context_.map.groups[group_]; }
+  void UpdateVoters();
+  bool IsHealthy(const Voter& voter);
+  void SendFirstRequests();
+  bool ShouldEscalate();
+  void SendEscalatedRequests();
+  void SendRequest(Voter& voter, ReadPath path, bool with_payload);
+  void TryDecide(Voter& replied);
+  std::optional<Bytes> TakeData(ReadReply& reply, const ObjectRecord& record) const;
+  void Finish(ReadReply& winner);
+
+  std::string key_;
+  ByteRange range_;
+  GroupId group_ = 0;
+  Epoch row_version_ = 0;  // Of the row that `voters_` reflects; 0 before the first Advance.
+  TimePoint start_time_;
+  TimePoint hedge_time_ = kNever;
+  bool escalated_ = false;
+  boost::container::static_vector<Voter, kReplicaCount> voters_;
+};
+
+// Starts a ReadOperation that calls `done(Result<ReadOutcome>&&)`. `done` is stored without an allocation of its own.
+template <typename Done>
+void StartRead(ClientContext& context, TimePoint deadline, std::string key, ByteRange range, Done done) {
+  class Read final : public ReadOperation {
+   public:
+    Read(ClientContext& context, TimePoint deadline, std::string&& key, ByteRange range, Done&& done)
+        : ReadOperation(context, deadline, std::move(key), range), done_(std::move(done)) {}
+
+   private:
+    void Complete(Result<ReadOutcome>&& outcome) override { done_(std::move(outcome)); }
+    Done done_;
+  };
+  context.StartOperation(std::make_shared<Read>(context, deadline, std::move(key), range, std::move(done)));
+}
+
+}  // namespace kaskade

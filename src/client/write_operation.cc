@@ -1,0 +1,213 @@
+#include "client/write_operation.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/instrumentation.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+// The last voter gets the write this many hedge delays after the first successor.
+constexpr int kSecondHedgeFactor = 3;
+// Nodes hold a write for up to a second, so its reply is expected within this many resend intervals.
+constexpr int kHoldTimeoutFactor = 4;
+
+}  // namespace
+
+WriteOperation::WriteOperation(ClientContext& context, TimePoint deadline, WriteRequest&& request,
+                               Callback<Result<Version>>&& done)
+    : Operation(context, deadline), request_(std::move(request)), done_(std::move(done)) {}
+
+void WriteOperation::Advance() {
+  if (term_ == 0) {
+    request_.header.group = context_.map.GetGroupOfKey(request_.key);
+    request_.issued_unix_us = context_.clock.unix_us + context_.clock_offset_us;
+    start_time_ = context_.clock.now;
+  }
+  if (stale_deadline_ != kNever && !ResolveStaleTimestamp()) return;
+  if (IsDue(refusal_deadline_)) {
+    // An attempt in flight is awaited, since its reply decides between "not applied" and an unknown outcome.
+    const TimePoint reply_deadline = refusal_deadline_ + kHoldTimeoutFactor * context_.options.resend_interval;
+    if (unanswered_attempts_.empty() || IsDue(reply_deadline)) Fail(*refusal_);
+    return;
+  }
+  const GroupRow& row = GetRow();
+  if (term_ != row.term) StartTerm();
+  if (context_.map_cache.IsReachable(row.primary, row)) SendAttemptIfDue(row.primary.node, false);
+  UpdateHedgeCount();
+  size_t remaining_count = hedge_count_;
+  for (const Member& voter : row.voters) {
+    if (remaining_count == 0) break;
+    if (voter == row.primary || !context_.map_cache.IsReachable(voter, row)) continue;
+    SendAttemptIfDue(voter.node, true);
+    if (!context_.health.IsSuspect(voter.node)) --remaining_count;
+  }
+  RefreshMapIfStuck(start_time_);
+}
+
+void WriteOperation::StartTerm() {
+  term_ = GetRow().term;
+  hedge_count_ = 0;
+  hedge_time_ = context_.clock.now + context_.write_hedge_delay.GetDelay();
+  for (Target& target : targets_) {
+    // A new primary runs the write that it holds. Every other attempt is as good as answered.
+    if (target.tag != 0 && target.held && target.node == GetRow().primary.node) continue;
+    target = {.node = target.node};
+  }
+}
+
+// Returns whether the write goes on.
+bool WriteOperation::ResolveStaleTimestamp() {
+  if (!MayHaveEffect()) {
+    KASKADE_COVER("client_refreshes_stale_timestamp");
+    request_.issued_unix_us = context_.clock.unix_us + context_.clock_offset_us;
+    stale_deadline_ = kNever;
+    return true;
+  }
+  if (unanswered_attempts_.empty() || IsDue(stale_deadline_)) {
+    KASKADE_COVER("client_outlives_duplicate_window");
+    Fail({StatusCode::kUnavailable, "the write is too old for the group to detect a duplicate"});
+  }
+  return false;
+}
+
+void WriteOperation::UpdateHedgeCount() {
+  const GroupRow& row = GetRow();
+  const NodeId primary = row.primary.node;
+  const Duration delay = context_.write_hedge_delay.GetDelay();
+  const bool has_failed =
+      context_.health.CheckSuspect(primary, row) || !context_.map_cache.IsReachable(row.primary, row);
+  if (hedge_count_ == kReplicaCount - 1 || !((has_failed && hedge_count_ == 0) || IsDue(hedge_time_))) return;
+  const Target& target = GetTarget(primary);
+  const bool is_overdue = target.tag != 0 && context_.clock.now >= hedge_time_;
+  if (is_overdue) context_.health.RecordOverdue(primary, target.send_time, row);
+  const bool is_old = context_.clock.now - start_time_ >= context_.options.resend_interval;
+  if ((is_overdue || has_failed) && (is_old || context_.health.TryHedge(primary))) {
+    KASKADE_COVER("client_hedges_write");
+    ++hedge_count_;
+    hedge_time_ = context_.clock.now + kSecondHedgeFactor * delay;
+  } else if (context_.clock.now >= hedge_time_) {
+    hedge_time_ = context_.clock.now + delay;
+  }
+  IsDue(hedge_time_);
+}
+
+WriteOperation::Target& WriteOperation::GetTarget(NodeId node) {
+  const auto target = std::ranges::find(targets_, node, &Target::node);
+  return target != targets_.end() ? *target : targets_.emplace_back(Target{.node = node});
+}
+
+void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
+  Target& target = GetTarget(node);
+  if (!IsDue(target.next_send_time)) return;
+  if (target.attempt_count > 0 && context_.network.IsCongested(MakeNodePeer(node))) {
+    target.next_send_time = context_.ComputeRetryTime(target.attempt_count++);
+    IsDue(target.next_send_time);
+    return;
+  }
+  if (KASKADE_PLANTED_BUG("client_retries_with_new_request_id") && MayHaveEffect() && request_.payload) {
+    request_.request = context_.CreateRequestId();
+  }
+  target.next_send_time = context_.ComputeResendTime(target.tag != 0 ? target.attempt_count : 0);
+  if (hold) target.next_send_time += (kHoldTimeoutFactor - 1) * context_.options.resend_interval;
+  IsDue(target.next_send_time);
+  target.tag = CreateTag();
+  target.held = hold;
+  target.term = term_;
+  target.send_time = context_.clock.now;
+  ++target.attempt_count;
+  unanswered_attempts_.push_back({.tag = target.tag, .node = node});
+
+  const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline_ - context_.clock.now);
+  request_.header.tag = target.tag;
+  request_.header.row_version = GetRow().version;
+  request_.hold = hold;
+  request_.timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX));
+  context_.network.Send(MakeNodePeer(node), request_);
+}
+
+void WriteOperation::HandleReply(WriteReply&& reply) {
+  const auto attempt = std::ranges::find(unanswered_attempts_, reply.header.tag, &Attempt::tag);
+  if (attempt == unanswered_attempts_.end()) return;
+  Target& target = GetTarget(attempt->node);
+  unanswered_attempts_.erase(attempt);
+  if (reply.header.row) context_.map_cache.LearnRow(request_.header.group, std::move(*reply.header.row));
+  const bool is_latest = target.tag == reply.header.tag;
+  if (reply.header.code == ReplyCode::kOk) {
+    if (is_latest && !target.held) context_.write_hedge_delay.AddSample(context_.clock.now - target.send_time);
+    return Finish(reply);
+  }
+  if (is_latest) {
+    target.tag = 0;
+    target.next_send_time =
+        target.term != GetRow().term ? TimePoint::min() : context_.ComputeRetryTime(target.attempt_count - 1);
+  }
+  HandleRefusal(reply, target.node);
+}
+
+void WriteOperation::HandleRefusal(const WriteReply& reply, NodeId node) {
+  const TimePoint now = context_.clock.now;
+  Duration retry_period = context_.options.refusal_timeout;
+  switch (reply.header.code) {
+    case ReplyCode::kNotServing:
+    case ReplyCode::kOverloaded:
+      return;
+    case ReplyCode::kStaleRequest:
+      context_.clock_offset_us = reply.suggested_unix_us - context_.clock.unix_us;
+      stale_deadline_ = std::min(stale_deadline_, now + kHoldTimeoutFactor * context_.options.resend_interval);
+      return;
+    case ReplyCode::kNoSpace:
+      refusal_ = MakeError(StatusCode::kNoSpace, "too few voters have disk space");
+      break;
+    case ReplyCode::kPayloadMissing:
+      refusal_ = MakeError(StatusCode::kUnavailable, "no voter holds the uploaded payload");
+      break;
+    case ReplyCode::kBadChecksum:
+      refusal_ = MakeError(StatusCode::kCorrupted, "the payload failed its checksum at node {}", node);
+      break;
+    case ReplyCode::kInvalid:
+      refusal_ = MakeError(StatusCode::kInvalidArgument, "node {} refused the write as invalid", node);
+      retry_period = {};
+      break;
+    default:  // kInterrupted, or a code whose meaning this client does not know.
+      KASKADE_COVER("client_write_is_interrupted");
+      interrupted_ = true;
+      return;
+  }
+  refusal_deadline_ = std::min(refusal_deadline_, now + retry_period);
+}
+
+bool WriteOperation::HandleDisconnect(NodeId node) {
+  const auto target = std::ranges::find(targets_, node, &Target::node);
+  if (target == targets_.end() || target->tag == 0) return false;
+  target->tag = 0;
+  target->next_send_time = context_.ComputeRetryTime(target->attempt_count);
+  return true;
+}
+
+void WriteOperation::Finish(const WriteReply& reply) {
+  Stop();
+  switch (reply.result) {
+    case StatusCode::kOk:
+      return done_(reply.position);
+    case StatusCode::kNotFound:
+      return done_(Status(reply.result, "no such key"));
+    case StatusCode::kCancelled:
+      return done_(Status(reply.result, "the uploaded payload expired before the write; not applied"));
+    default:
+      return done_(Status(reply.result, DescribeStatusCode(reply.result)));
+  }
+}
+
+void WriteOperation::Fail(const Status& cause) {
+  Stop();
+  if (term_ == 0) return done_(cause);
+  const bool is_unknown = MayHaveEffect();
+  const Status& reason = refusal_ && cause.code() == StatusCode::kUnavailable ? *refusal_ : cause;
+  done_(MakeError(is_unknown ? StatusCode::kOutcomeUnknown : reason.code(), "write in group {}: {}; {}",
+                  request_.header.group, reason.message(), is_unknown ? "it may have been applied" : "not applied"));
+}
+
+}  // namespace kaskade

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <optional>
+
+#include "client/client_context.h"
+
+namespace kaskade {
+
+// Rules W and D: gets one put or delete committed, exactly once.
+//
+// The write goes to the primary. If that is overdue or disconnected, the write also goes to the other voters in
+// succession order, which hold it and run it if they become the primary. A failure is reported as "not applied" only
+// if every attempt was answered as having no effect.
+class WriteOperation final : public Operation {
+ public:
+  // The operation sets the header, timestamp, hold flag and timeout of `request`.
+  WriteOperation(ClientContext& context, TimePoint deadline, WriteRequest&& request, Callback<Result<Version>>&& done);
+
+  void HandleReply(WriteReply&& reply) override;
+  bool HandleDisconnect(NodeId node) override;
+  void Advance() override;
+  void Fail(const Status& cause) override;
+
+ private:
+  // The state of the exchange with one node.
+  struct Target {
+    NodeId node = kNoNode;
+    uint64_t tag = 0;  // Of the latest attempt, while a reply to it can be expected.
+    bool held = false;
+    Epoch term = 0;  // Of the client's row at the latest attempt.
+    uint32_t attempt_count = 0;
+    TimePoint send_time;
+    TimePoint next_send_time = TimePoint::min();
+  };
+
+  struct Attempt {
+    uint64_t tag = 0;
+    NodeId node = kNoNode;
+  };
+
+  const GroupRow& GetRow() const { return context_.map.groups[request_.header.group]; }
+  bool MayHaveEffect() const { return interrupted_ || !unanswered_attempts_.empty(); }
+  Target& GetTarget(NodeId node);
+  void StartTerm();
+  bool ResolveStaleTimestamp();
+  void UpdateHedgeCount();
+  void SendAttemptIfDue(NodeId node, bool hold);
+  void HandleRefusal(const WriteReply& reply, NodeId node);
+  void Finish(const WriteReply& reply);
+
+  WriteRequest request_;
+  Callback<Result<Version>> done_;
+  TimePoint start_time_;
+  Epoch term_ = 0;  // The newest seen; 0 before the first Advance.
+  TimePoint hedge_time_ = kNever;
+  size_t hedge_count_ = 0;  // How many voters after the primary get the write in this term.
+  boost::container::small_vector<Target, kReplicaCount> targets_;
+  boost::container::small_vector<Attempt, kReplicaCount> unanswered_attempts_;
+  bool interrupted_ = false;
+  TimePoint refusal_deadline_ = kNever;  // Set by the first refusal that retries may not cure.
+  std::optional<Status> refusal_;
+  TimePoint stale_deadline_ = kNever;  // Set while a kStaleRequest waits for the replies to other attempts.
+};
+
+}  // namespace kaskade
