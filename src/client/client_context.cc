@@ -46,6 +46,14 @@ ClientContext::ClientContext(const Clock& driver_clock, Network& driver_network,
   KASKADE_CHECK(options.chunk_size > 0 && options.chunk_size <= kMaxChunkSize && options.window_chunks > 0);
 }
 
+ClientContext::~ClientContext() {
+  for (const std::shared_ptr<Operation>& operation : slots_) {
+    if (!operation) continue;
+    operation->unlink();
+    operation->DropCallbacks();
+  }
+}
+
 void ClientContext::StartOperation(std::shared_ptr<Operation> operation) {
   if (free_slots_.empty()) {
     KASKADE_CHECK(slots_.size() < (size_t{1} << kSlotBits));
@@ -66,6 +74,14 @@ void ClientContext::StopOperation(Operation& operation) {
   operation.unlink();
   stopped_operations_.push_back(std::move(slots_[operation.slot_]));
   free_slots_.push_back(std::exchange(operation.slot_, Operation::kNoSlot));
+}
+
+void ClientContext::DestroyStoppedOperations() {
+  // A destructor may release the handle of a transfer, which stops another operation.
+  while (!stopped_operations_.empty()) {
+    const std::shared_ptr<Operation> operation = std::move(stopped_operations_.back());
+    stopped_operations_.pop_back();
+  }
 }
 
 void ClientContext::AdvanceOperation(Operation& operation) {
@@ -113,7 +129,7 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
         }
       },
       message);
-  stopped_operations_.clear();
+  DestroyStoppedOperations();
 }
 
 void ClientContext::HandleDisconnect(PeerId peer, const Status& cause) {
@@ -140,7 +156,7 @@ TimePoint ClientContext::Poll() {
   }
   timers_.FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<Operation&>(timer)); });
   for (const auto& task : std::exchange(deferred_tasks_, {})) task();
-  stopped_operations_.clear();
+  DestroyStoppedOperations();
   const TimePoint next_time = std::min(map_cache.Poll(), timers_.GetNextTime());
   return deferred_tasks_.empty() ? next_time : clock.now;
 }
@@ -150,7 +166,7 @@ void ClientContext::CancelAll() {
   while (free_slots_.size() < slots_.size() || !deferred_tasks_.empty()) {
     VisitOperations([](Operation& operation) { operation.Fail(MakeCancellation()); });
     for (const auto& task : std::exchange(deferred_tasks_, {})) task();
-    stopped_operations_.clear();
+    DestroyStoppedOperations();
   }
 }
 

@@ -21,6 +21,7 @@ class ClientContext {
  public:
   ClientContext(const Clock& driver_clock, Network& driver_network, const ClientCoreOptions& core_options,
                 uint64_t seed);
+  ~ClientContext();
 
   // Runs `operation` until it stops.
   void StartOperation(std::shared_ptr<Operation> operation);
@@ -76,6 +77,7 @@ class ClientContext {
   void DispatchReply(NodeId sender, Reply&& reply);
   void ExpireOrAdvance(Operation& operation);
   void StopOperation(Operation& operation);
+  void DestroyStoppedOperations();
   // Calls `visit` for each running operation; `visit` may start and stop operations.
   template <typename Visit>
   void VisitOperations(Visit visit);

@@ -27,6 +27,7 @@ class DownloadOperation final : public Operation, public std::enable_shared_from
   bool HandleDisconnect(NodeId node) override;
   void Advance() override;
   void Fail(const Status& cause) override;
+  void DropCallbacks() override { done_ = nullptr; }
 
  private:
   struct Piece {

@@ -37,6 +37,9 @@ class Operation : public Timer {
   // Completes the operation with `cause`: its deadline passed, or the client is closing. Must call Stop.
   virtual void Fail(const Status& cause) = 0;
 
+  // Breaks the reference cycle of a callback that owns the operation's handle.
+  virtual void DropCallbacks() {}
+
  protected:
   // Returns a tag that routes a reply to this operation and differs from all earlier tags. It is never 0.
   uint64_t CreateTag();

@@ -36,6 +36,8 @@ class UploadOperation final : public Operation {
   bool HandleDisconnect(NodeId node) override;
   void Advance() override;
   void Fail(const Status& cause) override;
+  void DropCallbacks() override {
+write_done_ = nullptr; finish_done_ = nullptr; }
 
  private:
   struct Holder {
