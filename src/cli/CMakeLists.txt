@@ -5,5 +5,6 @@ target_compile_definitions(kaskade PRIVATE KASKADE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(kaskade PRIVATE
   CLI11::CLI11
   kaskade_base
+  kaskade_client
   kaskade_history
 )

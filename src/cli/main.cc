@@ -1,7 +1,9 @@
 #include "cli/command.h"
+#include "cli/object_commands.h"
 
 int main(int argc, char** argv) {
   kaskade::CommandLine command_line;
+  kaskade::AddObjectCommands(command_line);
   kaskade::AddCheckCommands(command_line);
 
   return command_line.Run(argc, argv);

@@ -37,7 +37,9 @@ class UploadOperation final : public Operation {
   void Advance() override;
   void Fail(const Status& cause) override;
   void DropCallbacks() override {
-write_done_ = nullptr; finish_done_ = nullptr; }
+    write_done_ = nullptr;
+    finish_done_ = nullptr;
+  }
 
  private:
   struct Holder {

@@ -1,0 +1,64 @@
+#include "cli/object_format.h"
+
+#include <fmt/chrono.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+bool ParseNumber(std::string_view text, uint64_t& number) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end();
+}
+
+}  // namespace
+
+std::string FormatVersion(Version version) { return fmt::format("{}.{}", version.term, version.index); }
+
+Result<Version> ParseVersion(const std::string& text) {
+  const size_t dot = text.find('.');
+  Version version;
+  if (dot == std::string::npos || !ParseNumber(text.substr(0, dot), version.term) ||
+      !ParseNumber(text.substr(dot + 1), version.index)) {
+    return MakeError(StatusCode::kInvalidArgument, "version '{}' is not TERM.INDEX, as `head` prints it",
+                     EscapeText(text));
+  }
+  return version;
+}
+
+std::string FormatUnixTime(uint64_t unix_us) {
+  return fmt::format("{:%FT%T}Z", fmt::gmtime(static_cast<std::time_t>(unix_us / 1000000)));
+}
+
+std::string FormatObjectText(const ObjectInfo& info) {
+  std::string text =
+      fmt::format("key: {}\nsize: {}\nversion: {}\ncrc32c: {:08x}\nmodified: {}\n", EscapeText(info.key), info.size,
+                  FormatVersion(info.version), info.crc32c, FormatUnixTime(info.modified_unix_us));
+  for (const auto& [name, value] : info.metadata) {
+    text += fmt::format("metadata: {}={}\n", EscapeText(name), EscapeText(value));
+  }
+  return text;
+}
+
+std::string FormatObjectJson(const ObjectInfo& info) {
+  using Json = nlohmann::ordered_json;
+  const auto dump = [](const Json& json, Json::error_handler_t handler) { return json.dump(-1, ' ', true, handler); };
+  Json json = {{"key", info.key},
+               {"size", info.size},
+               {"version", FormatVersion(info.version)},
+               {"crc32c", fmt::format("{:08x}", info.crc32c)},
+               {"modified_unix_us", info.modified_unix_us},
+               {"metadata", info.metadata}};
+  if (dump(json["key"], Json::error_handler_t::replace) != dump(json["key"], Json::error_handler_t::ignore)) {
+    json["key_hex"] = boost::algorithm::hex_lower(info.key);
+  }
+  return dump(json, Json::error_handler_t::replace);
+}
+
+}  // namespace kaskade
