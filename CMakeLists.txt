@@ -42,6 +42,7 @@ endif()
 
 include(cmake/modules.cmake)
 kaskade_add_subdirectories(src)
+add_custom_target(product DEPENDS kaskade kaskade_shared)
 if(KASKADE_BUILD_TESTS)
   kaskade_add_subdirectories(tests)
 endif()
