@@ -216,18 +216,25 @@ class ClientCoreImpl final : public ClientCore {
               });
   }
 
-  void GetRemainder(TimePoint deadline, ReadOutcome&& outcome, ByteRange range, Callback<Result<Object>> done) {
-    std::string key = outcome.key;
+  // If intact chunks add up to a wrong checksum, each voter in turn is asked for the whole payload.
+  void GetRemainder(TimePoint deadline, ReadOutcome&& outcome, ByteRange range, Callback<Result<Object>> done,
+                    size_t retry_count = 0) {
     const uint64_t size = ClipRange(range, outcome.record.size).length;
-    Result<std::shared_ptr<DownloadHandle>> download = OpenDownload(std::move(outcome), range);
+    Result<std::shared_ptr<DownloadHandle>> download = OpenDownload(ReadOutcome(outcome), range);
     if (!download.ok()) return done(download.status());
+    outcome.data.reset();
     char* memory = nullptr;
     Bytes buffer = Bytes::Allocate(size, &memory);
     CollectDownload(*download, std::move(buffer), memory,
-                    [=, this, key = std::move(key), done = std::move(done)](Result<Object> object) mutable {
+                    [=, this, outcome = std::move(outcome), done = std::move(done)](Result<Object> object) mutable {
+                      const VoterSet& voters = context_->map.groups[outcome.group].voters;
+                      if (object.code() == StatusCode::kCorrupted && retry_count < voters.size()) {
+                        outcome.source = voters[voters.size() - 1 - retry_count].node;
+                        return GetRemainder(deadline, std::move(outcome), range, std::move(done), retry_count + 1);
+                      }
                       if (object.code() != StatusCode::kObjectChanged) return done(std::move(object));
                       KASKADE_COVER("client_restarts_get");
-                      GetUntil(deadline, std::move(key), range, std::move(done));
+                      GetUntil(deadline, std::move(outcome.key), range, std::move(done));
                     });
   }
 

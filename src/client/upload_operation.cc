@@ -90,7 +90,12 @@ void UploadOperation::Advance() {
       KASKADE_COVER("client_upload_loses_all_holders");
       return Fail({StatusCode::kUnavailable, "every node that held the staged bytes failed"});
     }
-    if (IsDue(no_space_deadline_)) return Fail({StatusCode::kNoSpace, "too few voters have disk space"});
+    const auto is_full = [&](const Holder& holder) {
+      return holder.is_full && IsDue(holder.progress_time + context_.options.refusal_timeout);
+    };
+    if (std::ranges::count_if(holders_, is_full) * 2 > std::ssize(holders_)) {
+      return Fail({StatusCode::kNoSpace, "too few voters have disk space"});
+    }
     MoveWindow();
     for (Holder& holder : holders_) SendChunks(holder);
   }
@@ -232,6 +237,7 @@ void UploadOperation::HandleReply(StageReply&& reply) {
   if (tag == 0 || holder == holders_.end() || holder->complete) return;
   if (reply.header.row) context_.map_cache.LearnRow(group_, std::move(*reply.header.row));
   const uint64_t staged_size = std::min(reply.staged_size, chunked_size_);
+  holder->is_full = reply.header.code == ReplyCode::kNoSpace;
   if (reply.header.code == ReplyCode::kOk) {
     holder->complete = tag == holder->final_tag;
     if (!holder->complete && staged_size <= holder->staged_size) return;
@@ -239,7 +245,7 @@ void UploadOperation::HandleReply(StageReply&& reply) {
     holder->failure_count = 0;
     holder->progress_time = progress_time_ = context_.clock.now;
     holder->resend_time = context_.ComputeResendTime(1);
-    no_space_deadline_ = kNever;
+
     if (deadline_ != kNever) deadline_ = context_.ComputeDeadline();
     return;
   }
@@ -247,9 +253,7 @@ void UploadOperation::HandleReply(StageReply&& reply) {
     return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused a chunk as invalid", holder->member.node));
   }
   if (reply.header.code == ReplyCode::kPayloadMissing) holder->staged_size = staged_size;
-  if (reply.header.code == ReplyCode::kNoSpace) {
-    no_space_deadline_ = std::min(no_space_deadline_, context_.clock.now + context_.options.refusal_timeout);
-  }
+
   Rewind(*holder);
 }
 

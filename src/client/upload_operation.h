@@ -49,6 +49,7 @@ class UploadOperation final : public Operation {
     uint64_t sent_size = 0;
     uint64_t staged_size = 0;
     bool complete = false;
+    bool is_full = false;        // Its latest reply was kNoSpace.
     uint32_t failure_count = 0;  // Since its last progress.
     TimePoint progress_time;     // Of its last progress, or since when it has had chunks to acknowledge.
     TimePoint next_send_time = TimePoint::min();
@@ -82,7 +83,6 @@ class UploadOperation final : public Operation {
   uint64_t chunked_size_ = 0;
   boost::container::static_vector<Holder, kReplicaCount> holders_;
   TimePoint progress_time_;
-  TimePoint no_space_deadline_ = kNever;
 };
 
 }  // namespace kaskade

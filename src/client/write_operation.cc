@@ -49,6 +49,8 @@ void WriteOperation::Advance() {
 
 void WriteOperation::StartTerm() {
   term_ = GetRow().term;
+  refusal_.reset();
+  refusal_deadline_ = kNever;
   hedge_count_ = 0;
   hedge_time_ = context_.clock.now + context_.write_hedge_delay.GetDelay();
   for (Target& target : targets_) {

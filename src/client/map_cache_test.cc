@@ -1,0 +1,66 @@
+#include "client/client_fixture.h"
+
+namespace kaskade {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+using MapCacheTest = ClientFixture;
+
+TEST_F(MapCacheTest, AsksAllMonitorsAndHoldsRequestsUntilTheMapArrives) {
+  CreateClient();
+  std::optional<Result<Version>> result;
+  client_->Put("key", Bytes::Copy("value"), {}, StoreIn(result));
+  EXPECT_THAT(GetNodes(TakeRequests<MapRequest>(Role::kMonitor)), ElementsAre(0, 1, 2));
+  EXPECT_THAT(network_.messages, IsEmpty());
+  client_->HandleMessage(MakeMonitorPeer(2), MapUpdate{.deltas = {map_.MakeSnapshot()}});
+  EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(0));
+}
+
+TEST_F(MapCacheTest, RejectionByMostMonitorsFailsAtOnce) {
+  CreateClient();
+  std::optional<Status> status;
+  client_->WaitForMap(10s, StoreIn(status));
+  for (const uint32_t monitor : {0, 1}) {
+    EXPECT_FALSE(status);
+    client_->HandleDisconnect(MakeMonitorPeer(monitor), {StatusCode::kPermissionDenied, "wrong key"});
+    Poll();
+  }
+  EXPECT_EQ(status.value().code(), StatusCode::kPermissionDenied);
+  EXPECT_THAT(status->message(), HasSubstr("wrong key"));
+}
+
+TEST_F(MapCacheTest, TimeoutNamesTheCause) {
+  CreateClient();
+  std::optional<Status> status;
+  client_->WaitForMap(1s, StoreIn(status));
+  client_->HandleDisconnect(MakeMonitorPeer(0), {StatusCode::kIoError, "connection refused"});
+  AdvanceTime(2s);
+  EXPECT_EQ(status.value().code(), StatusCode::kUnavailable);
+  EXPECT_THAT(status->message(), HasSubstr("connection refused"));
+}
+
+TEST_F(MapCacheTest, FetchesDeltaFromOneNodeThatHasIt) {
+  for (const NodeId node : {3, 4}) Deliver(node, ReadReply{.header = {.map_epoch = kEpoch + 1}});
+  EXPECT_THAT(GetNodes(TakeRequests<MapRequest>()), ElementsAre(3));
+  Disconnect(3);
+  Deliver(4, ReadReply{.header = {.map_epoch = kEpoch + 1}});
+  EXPECT_THAT(GetNodes(TakeRequests<MapRequest>()), ElementsAre(4));
+}
+
+TEST_F(MapCacheTest, StuckRequestAsksNodesAndThenMonitors) {
+  client_->Head("key", [](const Result<ObjectInfo>&) {});
+  AdvanceTime(50ms);
+  network_.messages.clear();
+  AdvanceTime(options_.map_refresh_interval);
+  EXPECT_THAT(TakeRequests<MapRequest>(), Not(IsEmpty()));
+  EXPECT_THAT(TakeRequests<MapRequest>(Role::kMonitor), IsEmpty());
+  AdvanceTime(5 * options_.map_refresh_interval);
+  EXPECT_THAT(TakeRequests<MapRequest>(Role::kMonitor), Not(IsEmpty()));
+}
+
+}  // namespace
+}  // namespace kaskade

@@ -1,0 +1,212 @@
+#include <array>
+
+#include "client/client_fixture.h"
+
+namespace kaskade {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class ReadTest : public ClientFixture {
+ protected:
+  std::vector<SentRequest<ReadRequest>> StartGet(ByteRange range = {}) {
+    result_.reset();
+    client_->Get("key", range, StoreIn(result_));
+    return TakeRequests<ReadRequest>();
+  }
+
+  std::string GetPayload() const { return result_ && result_->ok() ? std::string((*result_)->data.view()) : "(none)"; }
+
+  std::optional<Result<Object>> result_;
+  ObjectRecord record_ = MakeRecord(5, "value");
+};
+
+TEST_F(ReadTest, AsksPrimaryAndOneConfirmer) {
+  const auto sent = StartGet();
+  ASSERT_THAT(sent, SizeIs(2));
+  EXPECT_EQ(sent[0].node, 0);
+  EXPECT_EQ(sent[0].request.path, ReadPath::kPair);
+  EXPECT_EQ(sent[1].request.path, ReadPath::kConfirm);
+  EXPECT_EQ(sent[1].request.length, 0);
+  Deliver(0, MakeReadReply(sent[0], record_, "value"));
+  EXPECT_FALSE(result_);
+  Deliver(sent[1].node, MakeReadReply(sent[1]));
+  EXPECT_EQ(GetPayload(), "value");
+  AdvanceTime(2s);
+  EXPECT_THAT(network_.messages, IsEmpty());
+}
+
+TEST_F(ReadTest, ReportsTombstoneAsNotFound) {
+  client_->Get("key", {}, StoreIn(result_));
+  AnswerReads({.kind = EntryKind::kDelete});
+  EXPECT_EQ(result_.value().code(), StatusCode::kNotFound);
+}
+
+TEST_F(ReadTest, SilentPrimaryCostsOneHedgeDelayAndIsThenAvoided) {
+  const auto first = StartGet();
+  Deliver(first[1].node, MakeReadReply(first[1]));
+  AdvanceTime(options_.read_hedge_delay.max);
+  const auto hedges = TakeRequests<ReadRequest>();
+  ASSERT_THAT(GetNodes(hedges), ElementsAre(1, 2));
+  EXPECT_NE(hedges[0].request.length == 0, hedges[1].request.length == 0);
+  for (const auto& sent : hedges) {
+    Deliver(sent.node, sent.request.length > 0 ? MakeReadReply(sent, record_, "value") : MakeReadReply(sent, record_));
+  }
+  EXPECT_EQ(GetPayload(), "value");
+  EXPECT_THAT(GetNodes(TakeRequests<SuspicionHint>()), ElementsAre(1, 2));
+  EXPECT_THAT(GetNodes(TakeRequests<MapRequest>()), ElementsAre(0));
+
+  EXPECT_THAT(GetNodes(StartGet()), ElementsAre(1, 2));
+  EXPECT_THAT(TakeRequests<SuspicionHint>(), IsEmpty());
+  Deliver(0, MapUpdate{});
+  EXPECT_EQ(StartGet().at(0).node, 0);
+}
+
+TEST_F(ReadTest, DisconnectHedgesAtOnce) {
+  StartGet();
+  Disconnect(0);
+  EXPECT_THAT(GetNodes(TakeRequests<ReadRequest>()), ElementsAre(1, 2));
+}
+
+TEST_F(ReadTest, DeadConfirmerIsReplacedByThirdVoter) {
+  const auto first = StartGet();
+  Deliver(0, MakeReadReply(first[0], record_, "value"));
+  Disconnect(first[1].node);
+  const auto hedges = TakeRequests<ReadRequest>();
+  ASSERT_THAT(GetNodes(hedges), ElementsAre(3 - first[1].node));
+  Deliver(hedges[0].node, MakeReadReply(hedges[0]));
+  EXPECT_EQ(GetPayload(), "value");
+}
+
+TEST_F(ReadTest, UnprovenEntryIsReadAgainShortly) {
+  Disconnect(0);
+  for (const auto& sent : StartGet()) {
+    ReadReply reply = MakeReadReply(sent, record_, "value");
+    reply.committed = false;
+    Deliver(sent.node, reply);
+  }
+  EXPECT_FALSE(result_);
+  AdvanceTime(4ms);
+  const auto again = TakeRequests<ReadRequest>();
+  ASSERT_THAT(GetNodes(again), ElementsAre(0, 1, 2));
+  Deliver(1, MakeReadReply(again[1], record_, "value"));
+  EXPECT_EQ(GetPayload(), "value");
+}
+
+TEST_F(ReadTest, DeposedPrimaryIsNotBelieved) {
+  const auto first = StartGet();
+  Deliver(0, MakeReadReply(first[0], MakeRecord(4, "stale"), "stale"));
+  const GroupRow row = MakeRow(kEpoch + 1, 1);
+  ReadReply confirmation = MakeReadReply(first[1]);
+  confirmation.header = MakeHeader(first[1].request.header.tag, ReplyCode::kOk, row);
+  Deliver(first[1].node, confirmation);
+  EXPECT_FALSE(result_);
+  for (const auto& sent : TakeRequests<ReadRequest>()) {
+    EXPECT_EQ(sent.request.header.row_version, row.version);
+    ReadReply reply = MakeReadReply(sent, record_, "value");
+    reply.header.row_version = row.version;
+    reply.from_primary = sent.node == 1;
+    if (sent.node != 0) Deliver(sent.node, reply);
+  }
+  EXPECT_EQ(GetPayload(), "value");
+}
+
+TEST_F(ReadTest, FallsBackToPrimaryReadIfNoPairIsAllowed) {
+  Disconnect(2);
+  for (const auto& sent : StartGet()) {
+    ReadReply reply = MakeReadReply(sent, record_, "value");
+    reply.pending_voters = {MakeMember(0), MakeMember(2), MakeMember(3)};
+    Deliver(sent.node, reply);
+  }
+  AdvanceTime(4ms);
+  const auto again = TakeRequests<ReadRequest>();
+  ASSERT_EQ(again.at(0).request.path, ReadPath::kPrimary);
+  Deliver(0, MakeReadReply(again[0], record_, "value"));
+  EXPECT_EQ(GetPayload(), "value");
+}
+
+TEST_F(ReadTest, PrimaryPolicyAsksOnlyThePrimary) {
+  options_.client.read_policy = ReadPolicy::kPrimary;
+  StartClient();
+  const auto sent = StartGet();
+  ASSERT_THAT(GetNodes(sent), ElementsAre(0));
+  Deliver(0, MakeReadReply(sent[0], record_, "value"));
+  EXPECT_EQ(GetPayload(), "value");
+}
+
+TEST_F(ReadTest, PayloadThatDiffersFromTheRecordIsFetchedElsewhere) {
+  client_->Get("key", {}, StoreIn(result_));
+  AnswerReads(record_, "va1ue");
+  for (const std::string_view payload : {"va1ue", "value"}) {
+    EXPECT_FALSE(result_);
+    const auto sent = TakeRequests<PayloadRequest>().at(0);
+    EXPECT_EQ(sent.node, payload == "value" ? 1 : 0);
+    Deliver(sent.node, PayloadReply{MakeHeader(sent.request.header.tag), MakeChunk(payload)});
+  }
+  EXPECT_EQ(GetPayload(), "value");
+}
+
+TEST_F(ReadTest, RestartsIfTheVersionIsGone) {
+  client_->Get("key", {}, StoreIn(result_));
+  AnswerReads(record_);
+  for (int index = 0; index < 3; ++index) {
+    const auto sent = TakeRequests<PayloadRequest>().at(0);
+    Deliver(sent.node, PayloadReply{MakeHeader(sent.request.header.tag, ReplyCode::kPayloadMissing)});
+  }
+  AnswerReads(MakeRecord(6, "newer"));
+  AnswerReads(MakeRecord(6, "newer"), "newer");
+  EXPECT_EQ(GetPayload(), "newer");
+}
+
+TEST_F(ReadTest, ClipsRanges) {
+  client_->Get("key", {.offset = 3, .length = 10}, StoreIn(result_));
+  AnswerReads(record_, "ue");
+  EXPECT_EQ(GetPayload(), "ue");
+  result_.reset();
+  client_->Get("key", {.offset = UINT64_MAX}, StoreIn(result_));
+  AnswerReads(record_);
+  EXPECT_EQ(GetPayload(), "");
+}
+
+TEST_F(ReadTest, HotGroupIsServedByAllVoters) {
+  std::array<int, 3> payload_counts{};
+  for (int index = 0; index < 3000; ++index) {
+    for (const auto& sent : StartGet()) {
+      payload_counts.at(sent.node) += sent.request.length > 0 ? 1 : 0;
+      Deliver(sent.node, MakeReadReply(sent, record_, "value"));
+    }
+    ASSERT_EQ(GetPayload(), "value");
+  }
+  EXPECT_THAT(payload_counts, testing::Each(testing::Gt(850)));
+}
+
+TEST_F(ReadTest, FailedNodeSpendsNoHedgeBudgetButOverloadDoes) {
+  constexpr size_t kReadCount = 1000;
+  options_.hot_group_window = 1 << 20;
+  for (const bool is_overload : {false, true}) {
+    StartClient();
+    for (size_t index = 0; index < kReadCount; ++index) client_->Head("key", [](const Result<ObjectInfo>&) {});
+    const auto first = TakeRequests<ReadRequest>();
+    AdvanceTime(1ms);
+    for (const auto& sent : first) {
+      if (!is_overload && sent.node != 0) Deliver(sent.node, MakeReadReply(sent));
+    }
+    AdvanceTime(50ms);
+    const size_t hedge_count = TakeRequests<ReadRequest>().size() / 2;
+    EXPECT_TRUE(is_overload ? hedge_count <= options_.hedge_burst + 5 : hedge_count == kReadCount) << hedge_count;
+  }
+}
+
+TEST_F(ReadTest, TimesOutWithBoundedRetries) {
+  StartGet();
+  AdvanceTime(options_.client.timeout - 1ms);
+  EXPECT_FALSE(result_);
+  AdvanceTime(2ms);
+  EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
+  EXPECT_LT(TakeRequests<ReadRequest>().size(), 100);
+}
+
+}  // namespace
+}  // namespace kaskade

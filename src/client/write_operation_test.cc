@@ -1,0 +1,168 @@
+#include "client/client_fixture.h"
+
+namespace kaskade {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class WriteTest : public ClientFixture {
+ protected:
+  SentRequest<WriteRequest> StartPut() {
+    result_.reset();
+    client_->Put("key", Bytes::Copy("value"), {}, StoreIn(result_));
+    return TakeRequests<WriteRequest>().at(0);
+  }
+
+  void Reply(const SentRequest<WriteRequest>& sent, ReplyCode code, std::optional<GroupRow> row = {}) {
+    Deliver(sent.node, WriteReply{.header = MakeHeader(sent.request.header.tag, code, std::move(row)),
+                                  .position = {kEpoch, 5},
+                                  .suggested_unix_us = 5'000'000'000});
+  }
+
+  // Refuses every attempt with `code` until the write completes, and returns how long that took.
+  Duration RefuseUntilDone(ReplyCode code) {
+    const TimePoint start_time = clock_.now;
+    while (!result_) {
+      AdvanceTime(1ms);
+      for (const auto& sent : TakeRequests<WriteRequest>()) Reply(sent, code);
+    }
+    return clock_.now - start_time;
+  }
+
+  std::optional<Result<Version>> result_;
+};
+
+TEST_F(WriteTest, GoesToThePrimaryOnly) {
+  const auto sent = StartPut();
+  EXPECT_EQ(sent.node, 0);
+  EXPECT_FALSE(sent.request.hold);
+  EXPECT_EQ(sent.request.digest, (BlobDigest{5, ComputeCrc32c("value")}));
+  AdvanceTime(20ms);
+  Reply(sent, ReplyCode::kOk);
+  EXPECT_EQ(*result_.value(), (Version{kEpoch, 5}));
+  EXPECT_THAT(network_.messages, IsEmpty());
+}
+
+TEST_F(WriteTest, OverdueWriteIsHeldBySuccessorsInOrder) {
+  const auto first = StartPut();
+  AdvanceTime(options_.write_hedge_delay.initial + 1ms);
+  const auto second = TakeRequests<WriteRequest>();
+  ASSERT_THAT(GetNodes(second), ElementsAre(1));
+  EXPECT_TRUE(second[0].request.hold);
+  EXPECT_EQ(second[0].request.request, first.request.request);
+  EXPECT_EQ(second[0].request.issued_unix_us, first.request.issued_unix_us);
+  AdvanceTime(3 * options_.write_hedge_delay.initial + 1ms);
+  const auto third = TakeRequests<WriteRequest>();
+  ASSERT_THAT(GetNodes(third), ElementsAre(2));
+
+  // The new primary already holds the write, so it gets no second copy.
+  Reply(third[0], ReplyCode::kNotServing, MakeRow(kEpoch + 1, 1));
+  EXPECT_THAT(TakeRequests<WriteRequest>(), IsEmpty());
+  Reply(second[0], ReplyCode::kOk);
+  EXPECT_TRUE(result_.value().ok());
+}
+
+TEST_F(WriteTest, DisconnectHedgesAtOnce) {
+  StartPut();
+  Disconnect(0);
+  EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(1));
+}
+
+TEST_F(WriteTest, HedgeDelayFollowsLatency) {
+  for (int index = 0; index < 100; ++index) {
+    const auto sent = StartPut();
+    AdvanceTime(100ms);
+    const size_t hedge_count = TakeRequests<WriteRequest>().size();
+    EXPECT_TRUE(index < 20 || hedge_count == 0) << index;
+    Reply(sent, ReplyCode::kOk);
+  }
+}
+
+TEST_F(WriteTest, FollowsNewerRowWithoutBackoff) {
+  Reply(StartPut(), ReplyCode::kInterrupted, MakeRow(kEpoch + 1, 2));
+  EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(2));
+}
+
+TEST_F(WriteTest, FollowsMapDelta) {
+  StartPut();
+  Deliver(4, MapUpdate{{{.base_epoch = kEpoch, .epoch = kEpoch + 1, .rows = {{0, MakeRow(kEpoch + 1, 2)}}}}});
+  EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(2));
+}
+
+TEST_F(WriteTest, OlderDeltaDoesNotReplaceNewerRow) {
+  Reply(StartPut(), ReplyCode::kOk, MakeRow(kEpoch + 2, 2));
+  Deliver(4, MapUpdate{{{.base_epoch = kEpoch, .epoch = kEpoch + 1, .rows = {{0, MakeRow(kEpoch + 1, 1)}}}}});
+  EXPECT_EQ(StartPut().node, 2);
+}
+
+TEST_F(WriteTest, RefusedWriteIsNotApplied) {
+  Reply(StartPut(), ReplyCode::kNoSpace);
+  const Duration elapsed = RefuseUntilDone(ReplyCode::kNoSpace);
+  EXPECT_EQ(result_.value().code(), StatusCode::kNoSpace);
+  EXPECT_GE(elapsed, options_.refusal_timeout);
+  EXPECT_LT(elapsed, 2 * options_.refusal_timeout);
+
+  Reply(StartPut(), ReplyCode::kOverloaded);
+  RefuseUntilDone(ReplyCode::kOverloaded);
+  EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
+}
+
+TEST_F(WriteTest, InterruptedAttemptMakesOutcomeUnknown) {
+  Reply(StartPut(), ReplyCode::kInterrupted);
+  RefuseUntilDone(ReplyCode::kNoSpace);
+  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
+}
+
+TEST_F(WriteTest, LostAttemptMakesOutcomeUnknown) {
+  StartPut();
+  Disconnect(0);
+  RefuseUntilDone(ReplyCode::kNotServing);
+  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
+}
+
+TEST_F(WriteTest, LearnsClockOffsetFromStaleRequest) {
+  Reply(StartPut(), ReplyCode::kStaleRequest);
+  AdvanceTime(4ms);
+  const auto retry = TakeRequests<WriteRequest>().at(0);
+  EXPECT_EQ(retry.request.issued_unix_us, 5'000'000'000);
+  Reply(retry, ReplyCode::kOk);
+  EXPECT_EQ(StartPut().request.issued_unix_us, 5'000'004'000);
+}
+
+TEST_F(WriteTest, NeverRenewsTimestampAfterPossibleEffect) {
+  StartPut();
+  Disconnect(0);
+  Reply(TakeRequests<WriteRequest>().at(0), ReplyCode::kStaleRequest);
+  AdvanceTime(5s);
+  EXPECT_THAT(TakeRequests<WriteRequest>(), IsEmpty());
+  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
+}
+
+TEST_F(WriteTest, CancellationOfSentWriteLeavesOutcomeUnknown) {
+  StartPut();
+  client_->CancelAll();
+  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
+  result_.reset();
+  client_->Delete("key", {}, StoreIn(result_));
+  EXPECT_THAT(TakeRequests<WriteRequest>(), IsEmpty());
+  EXPECT_EQ(result_.value().code(), StatusCode::kCancelled);
+}
+
+TEST_F(WriteTest, RefusesInputPastLimitsOutsideTheCall) {
+  const PutOptions large_metadata{.metadata = {{"name", std::string(kMaxMetadataSize - 7, 'v')}}};
+  for (const auto& [key, options] : std::vector<std::pair<std::string, PutOptions>>{
+           {"", {}}, {std::string(kMaxKeySize + 1, 'k'), {}}, {"key", large_metadata}}) {
+    for (const size_t size : {1, 100}) {
+      result_.reset();
+      client_->Put(key, Bytes::FromString(std::string(size, 'x')), options, StoreIn(result_));
+      EXPECT_FALSE(result_);
+      Poll();
+      EXPECT_EQ(result_.value().code(), StatusCode::kInvalidArgument);
+    }
+  }
+  EXPECT_THAT(network_.messages, IsEmpty());
+}
+
+}  // namespace
+}  // namespace kaskade
