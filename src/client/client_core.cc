@@ -123,11 +123,12 @@ class ClientCoreImpl final : public ClientCore {
 
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override {
     const TimePoint deadline = context_->ComputeDeadline();
-    if (!context_->map_cache.HasMap() || data.size() > context_->map.settings.inline_limit) {
-      return PutAsUpload(deadline, std::move(key), std::move(data), std::move(options), std::move(done));
-    }
+
     Result<WriteRequest> request = MakePutRequest(std::move(key), options);
     if (!request.ok()) return context_->DeferCallback(std::move(done), request.status());
+    if (!context_->map_cache.HasMap() || data.size() > context_->map.settings.inline_limit) {
+      return PutAsUpload(deadline, std::move(request->key), std::move(data), std::move(options), std::move(done));
+    }
     StartInlinePut(*context_, deadline, *std::move(request), std::move(data), std::move(done));
   }
 
