@@ -10,26 +10,10 @@
 #include "config/config.h"
 #include "kaskade/status.h"
 #include "map/cluster_map.h"
+#include "wire/admin_messages.h"
 #include "wire/monitor_messages.h"
 
 namespace kaskade {
-
-// The leading monitor's summary of the cluster.
-struct ClusterHealth {
-  uint32_t leader_index = 0;
-  Epoch epoch = 0;
-  size_t node_count = 0;
-  size_t up_node_count = 0;
-  size_t group_count = 0;  // 0 until the groups are placed.
-  size_t serving_group_count = 0;
-  size_t clean_group_count = 0;
-  uint64_t missing_count = 0;     // Payloads that live members lack.
-  size_t handoff_count = 0;       // Groups that are not led by their preferred primary.
-  Duration oldest_status_age{0};  // Of the newest NodeStatus of each node that is up.
-
-  bool IsServing() const { return group_count > 0 && serving_group_count == group_count; }
-  bool IsClean() const { return group_count > 0 && clean_group_count == group_count; }
-};
 
 // A connection to the monitors and nodes with the admin key. It runs its own thread. All methods block and are
 // thread-safe; they retry until `timeout` and then fail with kUnavailable.
@@ -59,6 +43,8 @@ class AdminClient {
   // These wait for the state according to reports that every node that is up has sent after the call began.
   Status WaitUntilServing(Duration timeout);
   Status WaitUntilClean(Duration timeout);
+  // Returns the health once it meets `predicate`. The error of a timeout describes the last health.
+  Result<ClusterHealth> WaitForHealth(const std::function<bool(const ClusterHealth&)>& predicate, Duration timeout);
 };
 
 }  // namespace kaskade

@@ -4,9 +4,24 @@
 
 namespace kaskade {
 
+std::vector<NodeId> ListMemberNodes(const GroupRow& row) {
+  std::vector<NodeId> nodes;
+  const auto add_node = [&](NodeId node) {
+    if (!Contains(nodes, node)) nodes.push_back(node);
+  };
+  for (const Member voter : row.voters) add_node(voter.node);
+  for (const NodeId target : row.targets) add_node(target);
+  for (const Member member : row.past_members) add_node(member.node);
+  return nodes;
+}
+
 const NodeRecord& ClusterMap::GetNode(NodeId node) const {
   static const NodeRecord kUnused;
   return node < nodes.size() ? nodes[node] : kUnused;
+}
+
+bool ClusterMap::CanEverPeer(const GroupRow& row) const {
+  return std::ranges::count_if(row.voters, [&](Member voter) { return GetMember(voter.node) != voter; }) <= 1;
 }
 
 GroupId ClusterMap::GetGroupOfKey(std::string_view key) const {

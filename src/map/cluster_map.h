@@ -52,6 +52,9 @@ struct GroupRow {
   bool operator==(const GroupRow&) const = default;
 };
 
+// Returns the nodes of the voters, targets and past members of `row`, each once and in that order.
+std::vector<NodeId> ListMemberNodes(const GroupRow& row);
+
 // The steps of classic peering, as bits of ClusterSettings::serial_steps.
 enum SerialStep : uint8_t {
   kPeerOnEveryChange = 1 << 0,  // The monitor starts a new term whenever any voter fails or rejoins.
@@ -108,6 +111,9 @@ struct ClusterMap {
     const NodeRecord& record = GetNode(member.node);
     return record.up && record.generation == member.generation;
   }
+
+  // Whether the stores of a blocking set of `row`'s voters still exist, up or not. If not, only rule X restarts it.
+  bool CanEverPeer(const GroupRow& row) const;
 
   // Group g owns the g-th of `groups.size()` equal ranges of HashKey. Requires: `groups` is not empty.
   GroupId GetGroupOfKey(std::string_view key) const;

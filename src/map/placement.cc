@@ -82,8 +82,8 @@ class Balancer {
       if (GetExcess(*destination) >= 0) return;
       bool moved = false;
       for (auto source = sources.begin(); source != sources.end() && !moved; ++source) {
-        std::iter_swap(source, std::ranges::max_element(source, sources.end(), {},
-                                                        [&](NodeId node) { return GetExcess(node); }));
+        std::iter_swap(
+            source, std::ranges::max_element(source, sources.end(), {}, [&](NodeId node) { return GetExcess(node); }));
         if (GetExcess(*source) <= 0 || GetExcess(*source) - GetExcess(*destination) <= 1 + kEpsilon) break;
         if (!IsUnbalanced(*source) && !IsUnbalanced(*destination)) break;
         moved = MoveAnyReplica(groups_by_node[*source], *source, *destination, allow_repeated_moves);

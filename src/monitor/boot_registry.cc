@@ -40,6 +40,7 @@ void BootRegistry::HandleRequest(BootRequest&& request) {
   const auto [entry, is_new] = waiting_.try_emplace(request.node);
   WaitingBoot& boot = entry->second;
   if (is_new || boot.request.boot_nonce != request.boot_nonce) boot.first_time = clock_.now;
+  if (boot.first_time == clock_.now || boot.request.confirmed_incarnation != request.confirmed_incarnation) ++version_;
   boot.last_time = clock_.now;
   boot.request = std::move(request);
 }
@@ -85,9 +86,10 @@ std::optional<BootReply> BootRegistry::JudgeRequest(const WaitingBoot& boot) con
   const bool is_older = request.boot_count <= ledger.boot_count || request.durable_sequence < seen_sequence;
   if (!is_older || KASKADE_PLANTED_BUG("monitor: ignore a rollback")) return std::nullopt;
   KASKADE_COVER("monitor: rollback detected");
-  return BootReply{.outcome = kRolledBack,
-                   .reason = fmt::format("its store is at boot {} and sequence {}, but boot {} and sequence {} were seen",
-                                         request.boot_count, request.durable_sequence, ledger.boot_count, seen_sequence)};
+  return BootReply{
+      .outcome = kRolledBack,
+      .reason = fmt::format("its store is at boot {} and sequence {}, but boot {} and sequence {} were seen",
+                            request.boot_count, request.durable_sequence, ledger.boot_count, seen_sequence)};
 }
 
 // A process that has bound the recorded address proves that the previous one is gone.

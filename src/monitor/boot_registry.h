@@ -24,9 +24,11 @@ class BootRegistry {
   // the others that may be registered now, in node order. Requires: the state and the sequences are loaded.
   std::vector<BootRequest> JudgeRequests(bool is_leader);
 
-  bool HasRequests() const { return !waiting_.empty(); }
+  // Changes whenever a request with new content arrives.
+  uint64_t GetVersion() const { return version_; }
+  size_t CountRequests() const { return waiting_.size(); }
   bool HasRequest(NodeId node) const { return waiting_.contains(node); }
-  // When the oldest and the newest of the waiting processes first asked. Requires: HasRequests.
+  // When the oldest and the newest of the waiting processes first asked. Requires: one is waiting.
   std::pair<TimePoint, TimePoint> GetArrivalRange() const;
 
  private:
@@ -46,6 +48,7 @@ class BootRegistry {
   const SequenceTable& sequences_;
   Network& network_;
   std::map<NodeId, WaitingBoot> waiting_;
+  uint64_t version_ = 0;
 };
 
 }  // namespace kaskade

@@ -98,6 +98,7 @@ void EpochLog::HandleRead(Epoch newest_epoch_at_start, const Result<EpochRange>&
   store_head_ = range->head;
   const bool is_behind = range->head < newest_epoch_at_start;
   if (is_behind && !is_store_behind_) {
+    store_loss_time_ = clock_.now;
     spdlog::error("the map store ends at epoch {}, but epoch {} was committed; run `kaskade rebuild-map`", range->head,
                   newest_epoch_at_start);
   }

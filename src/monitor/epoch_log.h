@@ -26,6 +26,8 @@ class EpochLog {
   const Status& GetStoreStatus() const { return store_status_; }
   // Whether the store lacks an epoch that was once committed: it was lost, or restored from an old snapshot.
   bool IsStoreBehind() const { return is_store_behind_; }
+  // When IsStoreBehind last became true.
+  TimePoint GetStoreLossTime() const { return store_loss_time_; }
   // The newest epoch that this monitor has, or has heard of.
   Epoch GetNewestEpoch() const { return std::max(claimed_epoch_, state_.map.epoch); }
   bool IsCommitting() const { return is_committing_; }
@@ -40,8 +42,6 @@ class EpochLog {
   void HandleNotice(const EpochNotice& notice);
   // Notes that a node or a monitor knows `epoch` as committed.
   void HandleEpochClaim(Epoch epoch) { claimed_epoch_ = std::max(claimed_epoch_, epoch); }
-  // Applies a record from outside the store, such as a backup, if it is newer.
-  void ApplyRecord(const EpochRecord& record);
   // Reads the store as soon as possible.
   void RequestRead() { next_read_time_ = clock_.now; }
 
@@ -49,6 +49,7 @@ class EpochLog {
   TimePoint Poll();
 
  private:
+  void ApplyRecord(const EpochRecord& record);
   void HandleRead(Epoch newest_epoch_at_start, const Result<EpochRange>& range);
   Status ApplyStoredRecords(const EpochRange& range);
   void CompactStore();
@@ -66,6 +67,7 @@ class EpochLog {
   Epoch checked_claim_ = 0;  // The claim for which a read was last scheduled.
   Epoch compacted_epoch_ = 0;
   TimePoint next_read_time_;
+  TimePoint store_loss_time_;
   bool is_loaded_ = false;
   bool is_store_behind_ = false;
   bool is_outcome_unknown_ = false;  // A commit failed, and no read that began after it has finished.

@@ -22,12 +22,7 @@ void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
   subscriber.is_one_shot = false;
   if (known_epoch == subscriber.large_update_base && clock_.now < subscriber.large_update_expiry) return;
   subscriber.sent_epoch = known_epoch;
-  if (known_epoch >= map_.epoch) return;
-  if (is_leader_ || peer.role != Role::kNode || CountUpdateRows(known_epoch) < kLargeUpdateRows) {
-    Schedule(peer, subscriber, clock_.now);
-  } else if (map_.GetNode(peer.id).up) {
-    Schedule(peer, subscriber, clock_.now + options_.standby_publish_delay);
-  }
+  if (known_epoch < map_.epoch) Schedule(peer, subscriber, clock_.now);
 }
 
 void MapPublisher::HandleRequest(PeerId peer, Epoch known_epoch) {
@@ -35,14 +30,6 @@ void MapPublisher::HandleRequest(PeerId peer, Epoch known_epoch) {
   Subscriber& subscriber = subscribers_.try_emplace(peer, Subscriber{.is_one_shot = true}).first->second;
   subscriber.sent_epoch = known_epoch;
   Schedule(peer, subscriber, clock_.now);
-}
-
-void MapPublisher::HandleNodeEpoch(NodeId node, Epoch known_epoch) {
-  const PeerId peer = MakeNodePeer(node);
-  Subscriber& subscriber = subscribers_[peer];
-  subscriber.sent_epoch = std::max(subscriber.sent_epoch, known_epoch);
-  if (known_epoch < GetSettledEpoch()) HandleSubscription(peer, known_epoch);
-  if (subscriber.sent_epoch < map_.epoch) Schedule(peer, subscriber, clock_.now + options_.standby_publish_delay);
 }
 
 void MapPublisher::HandleDelta(const MapDelta& delta) {
@@ -62,7 +49,7 @@ void MapPublisher::HandleDelta(const MapDelta& delta) {
       Schedule(peer, subscriber, is_urgent ? clock_.now : clock_.now + options_.unaffected_publish_delay);
     } else if (subscriber.sent_epoch == delta.base_epoch) {
       subscriber.sent_epoch = delta.epoch;  // The leader sends it.
-    } else if (map_.GetNode(peer.id).up) {
+    } else {
       Schedule(peer, subscriber, clock_.now + options_.standby_publish_delay);
     }
   }

@@ -12,15 +12,13 @@
 namespace kaskade {
 
 // Sends committed epochs to subscribers, a bounded amount in each Poll. Nodes subscribe at every monitor; the leader
-// pushes to them, and a standby only fills in what a node has lacked for a while.
+// pushes to them, and a standby only answers a subscription that shows the node to be behind.
 class MapPublisher {
  public:
   MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, Network& network);
 
   void HandleSubscription(PeerId peer, Epoch known_epoch);
   void HandleRequest(PeerId peer, Epoch known_epoch);
-  // Notes the epoch that `node` reported in its status.
-  void HandleNodeEpoch(NodeId node, Epoch known_epoch);
   void HandleDisconnect(PeerId peer) { subscribers_.erase(peer); }
   // Call after `delta` is applied to the map.
   void HandleDelta(const MapDelta& delta);

@@ -5,6 +5,7 @@
 #include "map/cluster_map.h"
 #include "monitor/epoch_store.h"
 #include "monitor/options.h"
+#include "monitor/state.h"
 #include "wire/network.h"
 
 namespace kaskade {
@@ -14,6 +15,7 @@ struct GroupCounts {
   size_t total = 0;
   size_t serving = 0;  // Includes the clean ones.
   size_t clean = 0;
+  uint64_t missing_objects = 0;
 };
 
 // Computes, commits and publishes the cluster map. Does no I/O; not thread-safe. Any number of monitors may act as the
@@ -28,6 +30,13 @@ class Monitor : public Actor {
   virtual const ClusterMap& GetMap() const = 0;
   virtual bool IsLeader() const = 0;
   virtual GroupCounts CountGroups() const = 0;
+  // Returns what the admin command "health" returns.
+  virtual ClusterHealth GetHealth() = 0;
+  virtual const MonitorState& GetState() const = 0;
+
+  // Hands over a snapshot that was saved outside the store. Call it before the first Poll. The monitor uses it only if
+  // the store turns out to end before it.
+  virtual void SetBackup(EpochRecord snapshot) = 0;
 };
 
 }  // namespace kaskade

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/instrumentation.h"
 
@@ -75,8 +76,7 @@ void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest
       ledger.load_percent = 100;
       record.slow = record.full = false;
     }
-    // After the first placement, a new node waits for `kaskade add`, so that a whole rack is filled in one step.
-    if (builder.GetGroupCount() == 0) record.in = true;
+    if (record.address.empty()) (builder.GetGroupCount() == 0 ? record.in : ledger.is_joining) = true;
     record.address = request.address;
     record.rack = request.rack;
     record.weight = request.weight;
@@ -111,7 +111,22 @@ void NodePolicy::ApplyTimers(EpochBuilder& builder) const {
       record.full = false;
     }
   }
+  if (!builder.GetSettings().maintenance) AdmitJoiningNodes(builder);
   if (!IsStarting()) ApplyDownTimers(builder);
+}
+
+void NodePolicy::AdmitJoiningNodes(EpochBuilder& builder) const {
+  std::vector<NodeId> joining_nodes;
+  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
+    if (!builder.GetLedger(node).is_joining || !builder.GetNode(node).up) continue;
+    if (!builder.GetBase().map.GetNode(node).up) return;
+    if (clock_.now < reports_.GetObservation(node).changed_time + options_.join_delay) return;
+    joining_nodes.push_back(node);
+  }
+  for (const NodeId node : joining_nodes) {
+    builder.EditLedger(node).is_joining = false;
+    builder.EditNode(node).in = true;
+  }
 }
 
 void NodePolicy::ApplyDownTimers(EpochBuilder& builder) const {
@@ -151,7 +166,8 @@ void NodePolicy::ApplyDownTimers(EpochBuilder& builder) const {
 
 void NodePolicy::HandleMapChange(const ClusterMap& map) {
   const auto in_count = std::ranges::count_if(map.nodes, [](const NodeRecord& record) { return record.in; });
-  const auto up_count = std::ranges::count_if(map.nodes, [](const NodeRecord& record) { return record.in && record.up; });
+  const auto up_count =
+      std::ranges::count_if(map.nodes, [](const NodeRecord& record) { return record.in && record.up; });
   const bool is_mostly_down = up_count * 2 < in_count || up_count < 2;
   if (is_mostly_down_ && !is_mostly_down) majority_time_ = clock_.now;
   is_mostly_down_ = is_mostly_down;

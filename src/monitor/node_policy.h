@@ -30,6 +30,7 @@ class NodePolicy {
 
  private:
   void CountFlap(EpochBuilder& builder, NodeId node) const;
+  void AdmitJoiningNodes(EpochBuilder& builder) const;
   void ApplyDownTimers(EpochBuilder& builder) const;
 
   const MonitorOptions& options_;

@@ -38,7 +38,7 @@ struct MonitorOptions {
   // Start. Boots are collected into one epoch until all nodes have asked, or none has for `cold_start_quiet_time`.
   Duration cold_start_quiet_time = 2s;
   Duration cold_start_timeout = 20s;
-  Duration boot_request_expiry = 5s;  // A BootRequest that is not repeated is forgotten after this time.
+  Duration boot_request_expiry = 5s;     // A BootRequest that is not repeated is forgotten after this time.
   Duration duplicate_node_timeout = 5s;  // A boot is refused if the node stays up at another address for this time.
   Duration standby_publish_delay = 1s;   // A standby sends deltas to a node that has lacked them for this time.
   // Nodes whose groups did not change get an epoch this much later, so that they do not compete with the failover.
@@ -46,6 +46,7 @@ struct MonitorOptions {
 
   // Failure policy.
   Duration eviction_delay = 30s;
+  Duration join_delay = 10s;  // New nodes that boot within this time of each other get their groups in one step.
   Duration retarget_delay = 15min;
   uint32_t max_down_percent = 10;  // With more nodes down than this and than one, no data moves because of them.
   Duration probation = 25s;        // Before a returned node gets primaries back; doubles with each flap.

@@ -60,6 +60,10 @@ const NodeStatus* ReportTable::FindStatus(NodeId node) const {
   return is_current ? &observation.status : nullptr;
 }
 
+Duration ReportTable::GetStatusAge(NodeId node) const {
+  return FindStatus(node) == nullptr ? Duration::max() : clock_.now - nodes_[node].status_time;
+}
+
 bool ReportTable::IsOnProbation(NodeId node) const {
   constexpr uint32_t kMaxDoublings = 16;
   const uint32_t flap_count = state_.GetLedger(node).flap_count;
@@ -107,6 +111,7 @@ GroupCounts ReportTable::CountGroups() const {
     const GroupState state = GetGroupState(group);
     counts.serving += state != GroupState::kPeering ? 1 : 0;
     counts.clean += state == GroupState::kClean ? 1 : 0;
+    if (state == GroupState::kDegraded) counts.missing_objects += groups_[group].health.missing_count;
   }
   return counts;
 }

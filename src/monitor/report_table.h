@@ -16,7 +16,7 @@ struct NodeObservation {
   TimePoint slow_time;  // When it last reported that condition.
   TimePoint full_time;
 
-  NodeRecord record;      // As of the last map change.
+  NodeRecord record;        // As of the last map change.
   Epoch changed_epoch = 0;  // When `up`, the incarnation or the generation last changed.
   TimePoint changed_time;
   TimePoint recovered_time;  // Like `changed_time`, but a change of `slow` counts too.
@@ -31,6 +31,9 @@ class ReportTable {
   // Call after `delta` is applied to the map.
   void HandleDelta(const MapDelta& delta);
 
+  size_t GetNodeCount() const { return nodes_.size(); }
+  // Returns Duration::max() if FindStatus returns null.
+  Duration GetStatusAge(NodeId node) const;
   const NodeObservation& GetObservation(NodeId node) const;
   // Returns null unless the node's incarnation in the map has sent a status recently.
   const NodeStatus* FindStatus(NodeId node) const;

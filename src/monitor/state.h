@@ -20,9 +20,10 @@ struct NodeLedger {
   uint64_t store_id = 0;
   uint64_t boot_count = 0;
   uint64_t boot_nonce = 0;
-  uint32_t flap_count = 0;       // Recent failures; lengthens the probation.
-  uint32_t load_percent = 100;   // Scales the weight; lowered each time that the disk fills.
-  bool out_while_down = false;   // The monitor, not an operator, cleared `in`; it sets it again when the node returns.
+  uint32_t flap_count = 0;      // Recent failures; lengthens the probation.
+  uint32_t load_percent = 100;  // Scales the weight; lowered each time that the disk fills.
+  bool out_while_down = false;  // The monitor, not an operator, cleared `in`; it sets it again when the node returns.
+  bool is_joining = false;      // It is new, and becomes `in` once no other new node has booted for a while.
 
   bool operator==(const NodeLedger&) const = default;
 };

@@ -64,7 +64,8 @@ void RowChangeQueue::ApplyRequests(EpochBuilder& builder) const {
 Status RestartLineage(EpochBuilder& builder, GroupId group, const std::vector<NodeId>& survivors) {
   const GroupRow& old_row = builder.GetRow(group);
   if (!survivors.empty() && !builder.GetNode(survivors[0]).up) {
-    return MakeError(StatusCode::kConditionFailed, "node {}, the best survivor of group {}, is down", survivors[0], group);
+    return MakeError(StatusCode::kConditionFailed, "node {}, the best survivor of group {}, is down", survivors[0],
+                     group);
   }
   std::vector<NodeId> candidates = survivors;
   candidates.insert(candidates.end(), old_row.targets.begin(), old_row.targets.end());

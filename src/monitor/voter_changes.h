@@ -22,7 +22,8 @@ class RowChangeQueue {
   void HandleDelta(const MapDelta& delta);
   bool IsEmpty() const { return requests_.empty(); }
 
-  // Raises the version of each requested row, and makes the change if it is valid. Skips rows that `builder` has edited.
+  // Raises the version of each requested row, and makes the change if it is valid. Skips rows that `builder` has
+  // edited.
   void ApplyRequests(EpochBuilder& builder) const;
 
  private:

@@ -20,6 +20,7 @@ struct BootRequest {
   uint64_t boot_nonce = 0;  // Random for each process; tells a repeated request from a rolled-back `boot_count`.
   Sequence durable_sequence = 0;
   Epoch confirmed_incarnation = 0;  // From the latest BootReply with kConfirm, or 0.
+  Epoch newest_term = 0;            // The highest in the store's logs. It shows a monitor that its map is too old.
 };
 
 // A node ignores a reply with another `boot_nonce`, and every reply after the first with kRegistered.
@@ -57,6 +58,8 @@ struct NodeStatus {
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
   std::vector<GroupHealth> groups;  // All that it leads.
+  uint64_t store_id = 0;            // As in its BootRequest; for monitors that have lost their map.
+  uint64_t boot_count = 0;
 };
 
 // Asks a node to send its NodeStatus now.

@@ -1,0 +1,1 @@
+kaskade_add_module(monitor kaskade_liveness nlohmann_json::nlohmann_json)

@@ -1,0 +1,78 @@
+#include "monitor/admin_changes.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "monitor/admin_queries.h"
+#include "monitor/voter_changes.h"
+
+namespace kaskade {
+namespace {
+
+// Ends the generation and the incarnation of `node`. A process that still runs as the node exits on seeing that.
+void RetireStore(EpochBuilder& builder, NodeId node) {
+  NodeRecord& record = builder.EditNode(node);
+  ++record.generation;
+  record.incarnation = builder.GetEpoch();
+  record.slow = record.full = false;
+  NodeLedger& ledger = builder.EditLedger(node);
+  ledger = {.out_while_down = ledger.out_while_down, .is_joining = ledger.is_joining};
+}
+
+}  // namespace
+
+Status ChangeMembership(EpochBuilder& builder, const std::vector<NodeId>& added, const std::vector<NodeId>& drained) {
+  const auto set_in = [&](NodeId node, bool in) {
+    builder.EditNode(node).in = in;
+    NodeLedger& ledger = builder.EditLedger(node);
+    ledger.out_while_down = ledger.is_joining = false;
+    ledger.load_percent = 100;
+  };
+  for (const NodeId node : added) set_in(node, true);
+  for (const NodeId node : drained) {
+    if (Contains(added, node)) return MakeError(StatusCode::kInvalidArgument, "node {} would replace itself", node);
+    set_in(node, false);
+  }
+  const size_t in_count = std::ranges::count_if(builder.GetNodes(), &NodeRecord::in);
+  if (!drained.empty() && in_count < kReplicaCount) {
+    return MakeError(StatusCode::kConditionFailed, "only {} nodes would remain for {} copies", in_count, kReplicaCount);
+  }
+  return {};
+}
+
+Status RemoveNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes) {
+  KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(builder.GetBase().map, nodes));
+  for (const NodeId node : nodes) {
+    if (builder.GetNode(node).address.empty()) continue;
+    if (builder.GetNode(node).up) return MakeError(StatusCode::kConditionFailed, "node {} is up; stop it first", node);
+    RetireStore(builder, node);
+    NodeRecord& record = builder.EditNode(node);
+    record = {.generation = record.generation, .incarnation = record.incarnation};
+    builder.EditLedger(node) = {};
+  }
+  return {};
+}
+
+Status DeclareLost(EpochBuilder& builder, const std::vector<Member>& lost,
+                   const std::map<GroupId, LineagePlan>& plans) {
+  for (const Member member : lost) {
+    if (!builder.IsCurrent(member)) continue;
+    if (builder.IsLive(member)) return MakeError(StatusCode::kConditionFailed, "node {} is up", member.node);
+    RetireStore(builder, member.node);
+    NodeRecord& record = builder.EditNode(member.node);
+    record.evicted = true;
+    builder.EditLedger(member.node).out_while_down |= std::exchange(record.in, false);
+  }
+  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+    const GroupRow& row = builder.GetRow(group);
+    if (builder.CanEverPeer(row)) continue;
+    const auto plan = plans.find(group);
+    if (plan == plans.end() || plan->second.row_version != row.version) {
+      return MakeError(StatusCode::kConditionFailed, "group {} has changed since it was inspected; try again", group);
+    }
+    KASKADE_RETURN_IF_ERROR(RestartLineage(builder, group, plan->second.survivors));
+  }
+  return {};
+}
+
+}  // namespace kaskade

@@ -1,0 +1,29 @@
+#pragma once
+
+// The operator's commands that change the map (docs/operations.md). Each may be repeated without harm. After an error
+// the builder must be discarded. All require that the nodes exist.
+
+#include <map>
+#include <vector>
+
+#include "kaskade/status.h"
+#include "monitor/epoch_builder.h"
+
+namespace kaskade {
+
+// Makes `added` candidates for placement and `drained` no longer so, in one step.
+Status ChangeMembership(EpochBuilder& builder, const std::vector<NodeId>& added, const std::vector<NodeId>& drained);
+
+// Frees the IDs of nodes that are down and that no group uses.
+Status RemoveNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes);
+
+// What the operator saw of a group when confirming its restart.
+struct LineagePlan {
+  Epoch row_version = 0;
+  std::vector<NodeId> survivors;  // Best first.
+};
+
+// Rule X: gives up the stores `lost`, and restarts the groups that can then never peer. `plans` must have them all.
+Status DeclareLost(EpochBuilder& builder, const std::vector<Member>& lost, const std::map<GroupId, LineagePlan>& plans);
+
+}  // namespace kaskade

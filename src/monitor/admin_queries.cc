@@ -1,0 +1,201 @@
+#include "monitor/admin_queries.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/status.h"
+#include "wire/admin_json.h"
+
+namespace kaskade {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxListedGroups = 10;
+
+std::string FormatFirstGroups(std::vector<GroupId> groups) {
+  const bool is_truncated = groups.size() > kMaxListedGroups;
+  groups.resize(std::min(groups.size(), kMaxListedGroups));
+  return fmt::format("{}{}", fmt::join(groups, ", "), is_truncated ? ", ..." : "");
+}
+
+const char* GetStateName(GroupState state) {
+  if (state == GroupState::kPeering) return "unavailable";
+  return state == GroupState::kClean ? "clean" : "degraded";
+}
+
+json DescribeNodes(const ClusterView& view) {
+  const ClusterMap& map = view.GetMap();
+  std::vector<size_t> target_counts(map.nodes.size());
+  std::vector<size_t> primary_counts(map.nodes.size());
+  for (const GroupRow& row : map.groups) {
+    ++primary_counts[row.primary.node];
+    for (const NodeId target : row.targets) ++target_counts[target];
+  }
+  json nodes = json::array();
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    const NodeRecord& record = map.nodes[node];
+    if (record.address.empty()) continue;
+    const NodeLedger& ledger = view.log.GetState().GetLedger(node);
+    const NodeObservation& observation = view.reports.GetObservation(node);
+    const bool is_on_probation = view.reports.IsOnProbation(node);
+    nodes.push_back({{"id", node},
+                     {"address", record.address},
+                     {"rack", record.rack},
+                     {"weight", record.weight},
+                     {"generation", record.generation},
+                     {"incarnation", record.incarnation},
+                     {"up", record.up},
+                     {"in", record.in},
+                     {"joining", ledger.is_joining},
+                     {"evicted", record.evicted},
+                     {"slow", record.slow},
+                     {"full", record.full},
+                     {"on_probation", record.up && is_on_probation},
+                     {"flapping", ledger.flap_count > 1 && is_on_probation},
+                     {"flap_count", ledger.flap_count},
+                     {"load_percent", ledger.load_percent},
+                     {"state_age_s", ToMicroseconds(view.clock.now - observation.changed_time) / 1000000},
+                     {"target_count", target_counts[node]},
+                     {"primary_count", primary_counts[node]},
+                     {"used_bytes", observation.status.used_bytes},
+                     {"available_bytes", observation.status.available_bytes}});
+  }
+  return nodes;
+}
+
+std::string ExplainUnavailability(const ClusterView& view, GroupId group, const std::vector<NodeId>& absent_voters) {
+  const ClusterMap& map = view.GetMap();
+  const GroupRow& row = map.groups[group];
+  const size_t live_count = row.voters.size() - absent_voters.size();
+  const std::string absent = fmt::format("{}", fmt::join(absent_voters, " or "));
+  if (!map.CanEverPeer(row)) {
+    return "the stores of too many voters were replaced or rolled back; only `kaskade declare-lost` can restart it";
+  }
+  if (live_count + 1 < row.voters.size()) {
+    return fmt::format(
+        "peering needs {} of its {} voters, and {} can answer; it waits for node {} (if they are destroyed, see "
+        "`kaskade declare-lost`)",
+        row.voters.size() - 1, row.voters.size(), live_count, absent);
+  }
+  if (live_count < 2) return fmt::format("it has one live voter, and waits for node {} or for a learner", absent);
+  if (view.reports.FindHealth(group) == nullptr) {
+    return fmt::format("its primary, node {}, has not reported on term {}", row.primary.node, row.term);
+  }
+  return fmt::format("its primary, node {}, is peering", row.primary.node);
+}
+
+std::string ExplainDegradation(const ClusterView& view, GroupId group) {
+  const ClusterMap& map = view.GetMap();
+  const GroupRow& row = map.groups[group];
+  for (const NodeId target : row.targets) {
+    if (!map.GetNode(target).up) return fmt::format("it serves, but its target, node {}, is down", target);
+  }
+  for (const NodeId target : row.targets) {
+    if (Contains(row.voters, map.GetMember(target))) continue;
+    return fmt::format("it serves, while node {} catches up to become a voter", target);
+  }
+  const uint64_t missing_count = view.reports.FindHealth(group)->missing_count;
+  if (missing_count > 0) return fmt::format("it serves, while its members recover {} objects", missing_count);
+  return "it serves, and waits for its primary to confirm that all voters are complete";
+}
+
+}  // namespace
+
+ClusterHealth SummarizeHealth(const ClusterView& view) {
+  const ClusterMap& map = view.GetMap();
+  const GroupCounts counts = view.reports.CountGroups();
+  ClusterHealth health{.leader_index = view.options.index,
+                       .epoch = map.epoch,
+                       .group_count = counts.total,
+                       .serving_group_count = counts.serving,
+                       .clean_group_count = counts.clean,
+                       .missing_count = counts.missing_objects,
+                       .is_balanced = view.planner.IsBalanced()};
+  health.handoff_count =
+      std::ranges::count_if(map.groups, [](const GroupRow& row) { return row.primary.node != row.targets[0]; });
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    health.node_count += map.nodes[node].address.empty() ? 0 : 1;
+    if (!map.nodes[node].up) continue;
+    ++health.up_node_count;
+    health.oldest_status_age_us =
+        std::max(health.oldest_status_age_us, ToMicroseconds(view.reports.GetStatusAge(node)));
+  }
+  return health;
+}
+
+json DescribeCluster(const ClusterView& view) {
+  const ClusterMap& map = view.GetMap();
+  const ClusterHealth health = SummarizeHealth(view);
+  json result = health;
+  result["serving"] = health.IsServing();
+  result["clean"] = health.IsClean();
+  result["degraded_group_count"] = health.serving_group_count - health.clean_group_count;
+  result["unavailable_group_count"] = health.group_count - health.serving_group_count;
+  result["initial_node_count"] = view.options.initial_node_count;
+  result["maintenance"] = map.settings.maintenance;
+  result["recovery_bytes_per_s"] = map.settings.recovery_bytes_per_s;
+  result["map_store"] = view.log.IsStoreBehind() ? "behind" : view.log.IsStoreAvailable() ? "ok" : "unavailable";
+  json& monitors = result["monitors"] = json::array();
+  for (uint32_t index = 0; index < view.options.monitor_count; ++index) {
+    monitors.push_back({{"index", index}, {"up", view.leadership.IsAlive(index)}});
+  }
+  json& unavailable = result["first_unavailable_groups"] = json::array();
+  for (GroupId group = 0; group < map.groups.size() && unavailable.size() < kMaxListedGroups; ++group) {
+    if (view.reports.GetGroupState(group) == GroupState::kPeering) unavailable.push_back(group);
+  }
+  result["nodes"] = DescribeNodes(view);
+  return result;
+}
+
+json ExplainGroup(const ClusterView& view, GroupId group) {
+  const ClusterMap& map = view.GetMap();
+  const GroupRow& row = map.groups[group];
+  std::vector<NodeId> absent_voters;
+  for (const Member voter : row.voters) {
+    if (!map.IsLive(voter)) absent_voters.push_back(voter.node);
+  }
+  const GroupState state = view.reports.GetGroupState(group);
+  std::string reason = "it serves, and all 3 targets hold every object";
+  if (state == GroupState::kPeering) reason = ExplainUnavailability(view, group, absent_voters);
+  if (state == GroupState::kDegraded) reason = ExplainDegradation(view, group);
+  return {{"epoch", map.epoch}, {"state", GetStateName(state)}, {"reason", reason}, {"absent_voters", absent_voters}};
+}
+
+Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  const ClusterMap& map = view.GetMap();
+  const std::set<NodeId> stopped(nodes.begin(), nodes.end());
+  std::vector<GroupId> blocking_groups;
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    const GroupRow& row = map.groups[group];
+    const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
+    if (std::ranges::none_of(row.voters, is_stopped) && std::ranges::none_of(row.past_members, is_stopped)) continue;
+    const auto remaining_count = std::ranges::count_if(row.voters, [&](Member voter) {
+      return map.IsLive(voter) && !is_stopped(voter) &&
+             view.reports.IsListed(group, &GroupHealth::complete_members, voter.node);
+    });
+    if (remaining_count < 2) blocking_groups.push_back(group);
+  }
+  if (blocking_groups.empty()) return {};
+  return MakeError(StatusCode::kConditionFailed, "{} groups would keep fewer than 2 complete live voters: {}",
+                   blocking_groups.size(), FormatFirstGroups(blocking_groups));
+}
+
+Status CheckSafeToDestroy(const ClusterMap& map, const std::vector<NodeId>& nodes) {
+  const std::set<NodeId> destroyed(nodes.begin(), nodes.end());
+  std::vector<GroupId> blocking_groups;
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    const std::vector<NodeId> members = ListMemberNodes(map.groups[group]);
+    if (std::ranges::any_of(members, [&](NodeId node) { return destroyed.contains(node); })) {
+      blocking_groups.push_back(group);
+    }
+  }
+  if (blocking_groups.empty()) return {};
+  return MakeError(StatusCode::kConditionFailed,
+                   "{} groups still use these nodes; drain them and wait until the cluster is clean: {}",
+                   blocking_groups.size(), FormatFirstGroups(blocking_groups));
+}
+
+}  // namespace kaskade

@@ -1,0 +1,37 @@
+#pragma once
+
+// The operator's commands that change nothing (docs/operations.md).
+
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "monitor/epoch_log.h"
+#include "monitor/epoch_planner.h"
+#include "monitor/leadership.h"
+#include "monitor/report_table.h"
+
+namespace kaskade {
+
+// What a monitor knows.
+struct ClusterView {
+  const MonitorOptions& options;
+  const Clock& clock;
+  const EpochLog& log;
+  const ReportTable& reports;
+  const Leadership& leadership;
+  EpochPlanner& planner;
+
+  const ClusterMap& GetMap() const { return log.GetState().map; }
+};
+
+ClusterHealth SummarizeHealth(const ClusterView& view);
+nlohmann::json DescribeCluster(const ClusterView& view);
+// Requires: `group` exists.
+nlohmann::json ExplainGroup(const ClusterView& view, GroupId group);
+
+// Fails with kConditionFailed unless each group of `nodes` keeps 2 live voters that hold all its objects without them.
+Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes);
+// Fails with kConditionFailed while any group has one of `nodes` as a voter, a target or a past member.
+Status CheckSafeToDestroy(const ClusterMap& map, const std::vector<NodeId>& nodes);
+
+}  // namespace kaskade

@@ -1,0 +1,164 @@
+#include "monitor/admin_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+#include "base/status.h"
+#include "monitor/admin_changes.h"
+#include "wire/admin_json.h"
+
+namespace kaskade {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxQueuedChanges = 64;
+constexpr size_t kMaxRequestDepth = 8;
+
+std::vector<NodeId> GetNodeList(const json& request, const char* field) {
+  return request.value(field, std::vector<NodeId>());
+}
+
+}  // namespace
+
+AdminService::AdminService(const ClusterView& view, MapRebuilder& rebuilder, Network& network)
+    : view_(view), rebuilder_(rebuilder), network_(network) {}
+
+void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader) {
+  if (!is_leader) return;
+  const Caller caller{sender, request.tag};
+  if (!view_.log.IsLoaded()) {
+    return Reply(caller, MakeError(StatusCode::kUnavailable, "monitor {} has not loaded the map from etcd: {}",
+                                   view_.options.index, view_.log.GetStoreStatus().message()));
+  }
+  try {
+    const auto limit_depth = [](int depth, json::parse_event_t, json&) { return depth < int{kMaxRequestDepth}; };
+    RunCommand(caller, json::parse(request.json, limit_depth));
+  } catch (const json::exception& error) {
+    Reply(caller, MakeError(StatusCode::kInvalidArgument, "malformed admin request: {}", error.what()));
+  }
+}
+
+void AdminService::RunCommand(Caller caller, const json& request) {
+  const std::string command = request.at("command");
+  if (const Status status = ValidateNodes(request); !status.ok()) return Reply(caller, status);
+  if (command == "health") {
+    if (request.contains("max_status_age_us")) {
+      RequestStatuses(std::chrono::microseconds(request.at("max_status_age_us").get<uint32_t>()));
+    }
+    return Reply(caller, json(SummarizeHealth(view_)));
+  }
+  if (command == "status") return Reply(caller, DescribeCluster(view_));
+  if (command == "ok-to-stop") return Reply(caller, CheckOkToStop(view_, request.at("nodes")));
+  if (command == "safe-to-destroy") return Reply(caller, CheckSafeToDestroy(view_.GetMap(), request.at("nodes")));
+  if (command == "explain") {
+    const uint64_t group = request.at("group");
+    const size_t group_count = view_.GetMap().groups.size();
+    if (group < group_count) return Reply(caller, ExplainGroup(view_, static_cast<GroupId>(group)));
+    return Reply(caller,
+                 MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
+  }
+  if (command == "rebuild-map") {
+    RequestStatuses(view_.clock.now - view_.log.GetStoreLossTime());
+    return rebuilder_.Rebuild(request.value("force", false),
+                              [this, caller](const Status& status) { Reply(caller, status); });
+  }
+  Change change = ParseChange(command, request);
+  if (!change) return Reply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
+  // A queued change would take effect long after the operator was told that it had failed.
+  if (view_.log.IsStoreBehind() || !view_.log.IsStoreAvailable() || view_.GetMap().epoch == 0) {
+    return Reply(caller, MakeError(StatusCode::kUnavailable, "the map cannot change now; see `kaskade status`"));
+  }
+  const bool is_queued = std::ranges::any_of(
+      changes_, [&](const auto& queued) { return queued.first.peer == caller.peer && queued.first.tag == caller.tag; });
+  if (is_queued || changes_.size() == kMaxQueuedChanges) return;
+  spdlog::info("admin command {}", command);
+  changes_.emplace_back(caller, std::move(change));
+}
+
+AdminService::Change AdminService::ParseChange(const std::string& command, const json& request) const {
+  if (command == "change-membership") {
+    return [added = GetNodeList(request, "added"), drained = GetNodeList(request, "drained")](EpochBuilder& builder) {
+      for (const std::vector<NodeId>* nodes : {&added, &drained}) {
+        for (const NodeId node : *nodes) {
+          if (builder.GetNode(node).address.empty())
+            return MakeError(StatusCode::kNotFound, "node {} was removed", node);
+        }
+      }
+      return ChangeMembership(builder, added, drained);
+    };
+  }
+  if (command == "remove") {
+    return [nodes = GetNodeList(request, "nodes")](EpochBuilder& builder) { return RemoveNodes(builder, nodes); };
+  }
+  if (command == "maintenance") {
+    return [enabled = request.at("enabled").get<bool>()](EpochBuilder& builder) {
+      builder.GetSettings().maintenance = enabled;
+      return Status();
+    };
+  }
+  if (command == "throttle") {
+    return [rate = request.at("bytes_per_s").get<uint64_t>()](EpochBuilder& builder) {
+      builder.GetSettings().recovery_bytes_per_s = rate;
+      return Status();
+    };
+  }
+  if (command != "declare-lost") return {};
+  const std::vector<NodeId> nodes = GetNodeList(request, "nodes");
+  std::vector<Member> lost;
+  for (size_t index = 0; index < nodes.size(); ++index)
+    lost.push_back({nodes[index], request.at("generations").at(index)});
+  std::map<GroupId, LineagePlan> plans;
+  for (const json& plan : request.at("groups"))
+    plans[plan.at("group")] = {plan.at("row_version"), plan.at("survivors")};
+  return [lost, plans](EpochBuilder& builder) { return DeclareLost(builder, lost, plans); };
+}
+
+Status AdminService::ValidateNodes(const json& request) const {
+  const auto validate_list = [&](const json& object, const char* field) {
+    for (const uint64_t node : object.value(field, std::vector<uint64_t>())) {
+      if (node >= view_.GetMap().nodes.size()) return MakeError(StatusCode::kNotFound, "node {} does not exist", node);
+    }
+    return Status();
+  };
+  for (const char* field : {"nodes", "added", "drained"}) KASKADE_RETURN_IF_ERROR(validate_list(request, field));
+  for (const json& plan : request.value("groups", json::array())) {
+    KASKADE_RETURN_IF_ERROR(validate_list(plan, "survivors"));
+  }
+  return {};
+}
+
+EpochStore::DoneCallback AdminService::ApplyNextChange(EpochBuilder& builder) {
+  const auto [caller, change] = std::move(changes_.front());
+  changes_.pop_front();
+  if (const Status status = change(builder); !status.ok() || !builder.HasChanges()) {
+    Reply(caller, status);
+    return {};
+  }
+  return [this, caller = caller](const Status& status) {
+    Reply(caller, status.ok() ? status : Status(StatusCode::kUnavailable, status.message()));
+  };
+}
+
+void AdminService::RequestStatuses(Duration max_age) {
+  if (view_.clock.now < next_status_request_time_) return;
+  next_status_request_time_ = view_.clock.now + view_.options.policy_interval;
+  const ClusterMap& map = view_.GetMap();
+  std::vector<PeerId> peers;
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    if (map.nodes[node].up && view_.reports.GetStatusAge(node) > max_age) peers.push_back(MakeNodePeer(node));
+  }
+  network_.Multicast(peers, StatusRequest{map.epoch});
+}
+
+void AdminService::Reply(Caller caller, const Status& status) {
+  if (status.ok()) return Reply(caller, json{{"epoch", view_.GetMap().epoch}});
+  network_.Send(caller.peer, AdminReply{caller.tag, status.code(), status.message()});
+}
+
+void AdminService::Reply(Caller caller, const json& result) {
+  network_.Send(caller.peer, AdminReply{caller.tag, StatusCode::kOk, FormatJson(result)});
+}
+
+}  // namespace kaskade

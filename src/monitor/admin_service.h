@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "monitor/admin_queries.h"
+#include "monitor/map_rebuilder.h"
+
+namespace kaskade {
+
+// Parses AdminRequests, answers queries, and queues changes until the monitor has an epoch for them.
+class AdminService {
+ public:
+  AdminService(const ClusterView& view, MapRebuilder& rebuilder, Network& network);
+
+  const ClusterView& GetView() const { return view_; }
+
+  // A standby ignores all requests.
+  void HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader);
+
+  bool HasChange() const { return !changes_.empty(); }
+  // Makes the oldest queued change in `builder`, and returns what to call with the outcome of its commit. Returns an
+  // empty function, and replies itself, if there is nothing to commit.
+  EpochStore::DoneCallback ApplyNextChange(EpochBuilder& builder);
+  // Their senders repeat them.
+  void DropChanges() { changes_.clear(); }
+
+ private:
+  struct Caller {
+    PeerId peer;
+    uint64_t tag = 0;
+  };
+  using Change = std::function<Status(EpochBuilder&)>;
+
+  // Throws nlohmann::json::exception if a field is missing or has the wrong type.
+  void RunCommand(Caller caller, const nlohmann::json& request);
+  Change ParseChange(const std::string& command, const nlohmann::json& request) const;
+  Status ValidateNodes(const nlohmann::json& request) const;
+  void RequestStatuses(Duration max_age);
+  void Reply(Caller caller, const Status& status);
+  void Reply(Caller caller, const nlohmann::json& result);
+
+  const ClusterView view_;
+  MapRebuilder& rebuilder_;
+  Network& network_;
+  std::deque<std::pair<Caller, Change>> changes_;
+  TimePoint next_status_request_time_;
+};
+
+}  // namespace kaskade

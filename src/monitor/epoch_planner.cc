@@ -1,0 +1,160 @@
+#include "monitor/epoch_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "monitor/primary_policy.h"
+#include "monitor/target_policy.h"
+
+namespace kaskade {
+
+EpochPlanner::EpochPlanner(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+                           const ReportTable& reports, const FailureArbiter& arbiter, BootRegistry& boots)
+    : options_(options),
+      clock_(clock),
+      state_(state),
+      reports_(reports),
+      arbiter_(arbiter),
+      boots_(boots),
+      node_policy_(options, clock, reports, arbiter),
+      row_changes_(state.map) {}
+
+void EpochPlanner::Start() { start_time_ = clock_.now; }
+
+void EpochPlanner::HandleStatus(NodeId node) {
+  const NodeStatus* status = reports_.FindStatus(node);
+  const NodeRecord& record = state_.map.GetNode(node);
+  if (status == nullptr) return;
+  if (!record.up) {
+    has_return_request_ |= !status->stopping;
+  } else if (status->stopping || (status->slow && !record.slow) ||
+             (status->space != SpaceState::kNormal && !record.full)) {
+    has_urgent_status_ = true;
+  }
+}
+
+void EpochPlanner::HandleRowChangeRequest(NodeId sender, const RowChangeRequest& request) {
+  row_changes_.AddRequest(sender, request);
+}
+
+void EpochPlanner::HandleDelta(const MapDelta& delta) {
+  node_policy_.HandleMapChange(state_.map);
+  row_changes_.HandleDelta(delta);
+  admitted_boots_.clear();
+  next_judgement_time_ = clock_.now;
+  next_background_time_ = clock_.now + options_.background_epoch_interval;
+}
+
+bool EpochPlanner::IsWarm() {
+  if (is_warm_) return true;
+  size_t up_count = 0;
+  size_t reported_count = 0;
+  for (NodeId node = 0; node < state_.map.nodes.size(); ++node) {
+    up_count += state_.map.nodes[node].up ? 1 : 0;
+    reported_count += state_.map.nodes[node].up && reports_.FindStatus(node) != nullptr ? 1 : 0;
+  }
+  is_warm_ = reported_count * 2 > up_count || HaveAllNodesAsked() ||
+             clock_.now >= start_time_ + options_.cold_start_quiet_time;
+  return is_warm_;
+}
+
+bool EpochPlanner::HaveAllNodesAsked() const {
+  const std::vector<NodeRecord>& nodes = state_.map.nodes;
+  size_t known_count = boots_.CountRequests();
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (boots_.HasRequest(node) || nodes[node].address.empty()) continue;
+    if (!state_.map.groups.empty()) return false;
+    ++known_count;
+  }
+  return known_count >= options_.initial_node_count || !state_.map.groups.empty();
+}
+
+// Whether no group can be serving, so that a boot gains nothing by being committed ahead of the others.
+bool EpochPlanner::IsColdStart() const {
+  if (state_.map.groups.empty()) return true;
+  for (NodeId node = 0; node < state_.map.nodes.size(); ++node) {
+    if (!state_.map.nodes[node].up || boots_.HasRequest(node) || Contains(arbiter_.GetFailedNodes(), node)) continue;
+    const NodeObservation& observation = reports_.GetObservation(node);
+    const bool is_loading =
+        observation.changed_time > start_time_ && clock_.now < observation.changed_time + options_.status_expiry;
+    if (is_loading || reports_.FindStatus(node) != nullptr) return false;
+  }
+  return true;
+}
+
+void EpochPlanner::JudgeBoots(bool is_leader) {
+  const bool has_news = std::exchange(judged_boot_version_, boots_.GetVersion()) != boots_.GetVersion();
+  if (!has_news && clock_.now < next_judgement_time_) return;
+  next_judgement_time_ = clock_.now + options_.boot_epoch_interval;
+  admitted_boots_ = boots_.JudgeRequests(is_leader);
+  is_cold_start_ = !admitted_boots_.empty() && IsColdStart();
+  is_collecting_boots_ = false;
+  if (!is_cold_start_ || (HaveAllNodesAsked() && admitted_boots_.size() == boots_.CountRequests())) return;
+  const auto [oldest, newest] = boots_.GetArrivalRange();
+  is_collecting_boots_ =
+      clock_.now < newest + options_.cold_start_quiet_time && clock_.now < oldest + options_.cold_start_timeout;
+}
+
+bool EpochPlanner::HasRequestedWork() const {
+  return !is_collecting_boots_ &&
+         (!admitted_boots_.empty() || !arbiter_.GetFailedNodes().empty() || !row_changes_.IsEmpty());
+}
+
+std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
+  if (is_collecting_boots_) return std::nullopt;
+  const bool is_urgent = std::exchange(has_urgent_status_, false) || !arbiter_.GetFailedNodes().empty();
+  const bool is_boot_due = (!admitted_boots_.empty() || has_return_request_) && clock_.now >= next_boot_epoch_time_;
+  // The serial baseline waits for these requests on its critical path, and must not be charged for the rate limit.
+  const bool is_request_urgent = !row_changes_.IsEmpty() && (state_.map.settings.serial_steps & kRecordAtMonitor) != 0;
+  const bool is_background_due =
+      clock_.now >= next_background_time_ && (!row_changes_.IsEmpty() || clock_.now >= next_policy_time_);
+  if (!is_urgent && !is_boot_due && !is_request_urgent && !is_background_due) return std::nullopt;
+
+  std::optional<EpochBuilder> builder(std::in_place, state_);
+  if (state_.map.epoch == 0) builder->GetSettings() = options_.initial_settings;
+  node_policy_.ApplyFailures(*builder);
+  const bool has_failure = state_.map.epoch != 0 && builder->HasChanges();
+  if (is_boot_due) {
+    has_return_request_ = false;
+    next_boot_epoch_time_ = clock_.now + options_.boot_epoch_interval;
+    node_policy_.ApplyReturns(*builder);
+    node_policy_.ApplyBoots(*builder, admitted_boots_, is_cold_start_);
+    PlaceInitialGroups(*builder, options_);
+  }
+  const bool runs_background = is_background_due && !has_failure;
+  const bool runs_policy = runs_background && clock_.now >= next_policy_time_;
+  if (runs_policy) node_policy_.ApplyTimers(*builder);
+  AppointPrimaries(*builder, reports_);
+  if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder);
+  if (runs_policy) PlanBackgroundChanges(*builder);
+  if (!builder->HasChanges() || builder->GetNodes().empty()) builder.reset();
+  return builder;
+}
+
+void EpochPlanner::FinishEpoch(EpochBuilder& builder) { AppointPrimaries(builder, reports_); }
+
+void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
+  next_policy_time_ = clock_.now + options_.policy_interval;
+  HandOffPrimaries(builder, reports_, options_);
+  if (!node_policy_.IsStarting() && !builder.GetSettings().maintenance) RetargetLoneVoters(builder);
+  Rebalance(builder);
+}
+
+void EpochPlanner::Rebalance(EpochBuilder& builder) {
+  const bool is_unchanged = !builder.HasChanges();
+  if (builder.GetGroupCount() == 0 || (is_unchanged && balanced_epoch_ == state_.map.epoch)) return;
+  if (!RebalanceTargets(builder, options_) && is_unchanged) balanced_epoch_ = state_.map.epoch;
+}
+
+bool EpochPlanner::IsBalanced() {
+  for (NodeId node = 0; node < state_.ledgers.size(); ++node) {
+    if (state_.ledgers[node].is_joining && state_.map.nodes[node].up && !state_.map.settings.maintenance) return false;
+  }
+  if (balanced_epoch_ != state_.map.epoch) {
+    EpochBuilder trial(state_);
+    Rebalance(trial);
+  }
+  return balanced_epoch_ == state_.map.epoch;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "monitor/boot_registry.h"
+#include "monitor/epoch_builder.h"
+#include "monitor/node_policy.h"
+#include "monitor/voter_changes.h"
+
+namespace kaskade {
+
+// Decides when the next epoch is due and what goes into it. An epoch with a failure holds nothing else that is slow to
+// compute or large to send.
+class EpochPlanner {
+ public:
+  EpochPlanner(const MonitorOptions& options, const Clock& clock, const MonitorState& state, const ReportTable& reports,
+               const FailureArbiter& arbiter, BootRegistry& boots);
+
+  // Call once the state is loaded.
+  void Start();
+  // Call after `reports` has the status.
+  void HandleStatus(NodeId node);
+  void HandleRowChangeRequest(NodeId sender, const RowChangeRequest& request);
+  // Call after `delta` is applied to the state.
+  void HandleDelta(const MapDelta& delta);
+
+  // Whether the nodes have had time to show their state, and any newer epoch, to a monitor that has just started.
+  bool IsWarm();
+  // Answers the boots that need no epoch, and selects those for the next one.
+  void JudgeBoots(bool is_leader);
+  // Whether something waits that any leader that hears the nodes would commit promptly.
+  bool HasRequestedWork() const;
+  // Whether no change of targets is planned.
+  bool IsBalanced();
+
+  // Returns the next epoch if one is due and changes anything.
+  std::optional<EpochBuilder> PlanEpoch();
+  // Completes an epoch that an operator's command has begun.
+  void FinishEpoch(EpochBuilder& builder);
+
+ private:
+  bool IsColdStart() const;
+  bool HaveAllNodesAsked() const;
+  void PlanBackgroundChanges(EpochBuilder& builder);
+  void Rebalance(EpochBuilder& builder);
+
+  const MonitorOptions& options_;
+  const Clock& clock_;
+  const MonitorState& state_;
+  const ReportTable& reports_;
+  const FailureArbiter& arbiter_;
+  BootRegistry& boots_;
+  NodePolicy node_policy_;
+  RowChangeQueue row_changes_;
+
+  std::vector<BootRequest> admitted_boots_;
+  uint64_t judged_boot_version_ = 0;
+  bool is_cold_start_ = false;
+  bool is_collecting_boots_ = false;
+  bool is_warm_ = false;
+  bool has_urgent_status_ = false;  // A node may have asked to be marked down, slow or full.
+  bool has_return_request_ = false;
+  std::optional<Epoch> balanced_epoch_;  // The latest in which the balancer found nothing to do.
+  TimePoint start_time_;
+  TimePoint next_judgement_time_;
+  TimePoint next_boot_epoch_time_;
+  TimePoint next_background_time_;
+  TimePoint next_policy_time_;
+};
+
+}  // namespace kaskade

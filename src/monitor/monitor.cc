@@ -1,0 +1,202 @@
+#include "monitor/monitor.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/instrumentation.h"
+#include "base/log.h"
+#include "liveness/failure_arbiter.h"
+#include "monitor/admin_service.h"
+#include "monitor/boot_registry.h"
+#include "monitor/epoch_log.h"
+#include "monitor/epoch_planner.h"
+#include "monitor/leadership.h"
+#include "monitor/map_publisher.h"
+#include "monitor/map_rebuilder.h"
+#include "monitor/report_table.h"
+#include "monitor/sequence_table.h"
+
+namespace kaskade {
+namespace {
+
+// Logs the nodes that `record` marks up or down.
+void LogRecord(const EpochRecord& record) {
+  constexpr size_t kMaxLoggedNodes = 50;
+  std::string nodes;
+  for (size_t index = 0; index < std::min(record.delta.nodes.size(), kMaxLoggedNodes); ++index) {
+    const auto& [node, changed] = record.delta.nodes[index];
+    nodes += fmt::format("; node {} {}{}{}{}{}", node, changed.up ? "up" : "down", changed.in ? "" : " out",
+                         changed.evicted ? " evicted" : "", changed.slow ? " slow" : "", changed.full ? " full" : "");
+  }
+  spdlog::info("epoch {} by monitor {}: {} rows, {} nodes{}", record.delta.epoch, record.leader_index,
+               record.delta.rows.size(), record.delta.nodes.size(), nodes);
+}
+
+class MonitorImpl final : public Monitor {
+ public:
+  MonitorImpl(const MonitorOptions& options, const Clock& clock, Network& network, EpochStore& store)
+      : options_(options),
+        clock_(clock),
+        network_(network),
+        log_(options_, clock, network, store, [this](const EpochRecord& record) { HandleRecord(record); }),
+        arbiter_(FailureArbiter::Create(options_.liveness, clock, GetMap(), network)),
+        leadership_(options_, clock, network),
+        publisher_(options_, clock, GetMap(), network),
+        reports_(options_, clock, GetState()),
+        sequences_(options_, clock, GetMap(), *arbiter_, store),
+        boots_(options_, clock, GetState(), sequences_, network),
+        planner_(options_, clock, GetState(), reports_, *arbiter_, boots_),
+        rebuilder_(clock, log_, reports_, network),
+        admin_({options_, clock, log_, reports_, leadership_, planner_}, rebuilder_, network) {}
+
+  void HandleMessage(PeerId sender, Message&& message) override {
+    if (arbiter_->HandleMessage(sender, message)) return;
+    if (const auto* request = std::get_if<MapRequest>(&message)) {
+      if (log_.IsLoaded()) publisher_.HandleRequest(sender, request->known_epoch);
+    } else if (const auto* subscription = std::get_if<MapSubscription>(&message)) {
+      if (sender.role == Role::kNode) log_.HandleEpochClaim(subscription->known_epoch);
+      publisher_.HandleSubscription(sender, subscription->known_epoch);
+    } else if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
+      HandleNodeMessage(static_cast<NodeId>(sender.id), std::move(message));
+    } else if (sender.role == Role::kMonitor) {
+      HandleMonitorMessage(sender.id, message);
+    } else if (const auto* command = std::get_if<AdminRequest>(&message); command && sender.role == Role::kAdmin) {
+      admin_.HandleRequest(sender, *command, is_leader_);
+    }
+  }
+
+  void HandleDisconnect(PeerId peer, const Status& /*cause*/) override {
+    arbiter_->HandleDisconnect(peer);
+    publisher_.HandleDisconnect(peer);
+    if (peer.role == Role::kMonitor) leadership_.HandleDisconnect(peer.id);
+  }
+
+  TimePoint Poll() override {
+    TimePoint deadline = std::min(log_.Poll(), arbiter_->Poll());
+    if (log_.IsLoaded()) {
+      if (!is_started_) Start();
+      deadline = std::min(deadline, sequences_.Poll());
+    }
+    const bool is_ready = is_started_ && sequences_.IsLoaded() && planner_.IsWarm();
+    // The beacon interval is also the tick of all policy timers.
+    deadline = std::min(deadline, leadership_.SendBeacon({GetMap().epoch, is_ready && log_.IsStoreAvailable()}));
+    if (is_ready) planner_.JudgeBoots(is_leader_ && log_.CanCommit());
+    UpdateLeadership(is_ready);
+    if (is_leader_ && is_ready && log_.CanCommit()) CommitNextEpoch();
+    return std::min(deadline, publisher_.Poll());
+  }
+
+  const ClusterMap& GetMap() const override { return GetState().map; }
+  const MonitorState& GetState() const override { return log_.GetState(); }
+  bool IsLeader() const override { return is_leader_; }
+  GroupCounts CountGroups() const override { return reports_.CountGroups(); }
+  ClusterHealth GetHealth() override { return SummarizeHealth(admin_.GetView()); }
+
+  void SetBackup(EpochRecord snapshot) override {
+    log_.HandleEpochClaim(snapshot.delta.epoch);
+    rebuilder_.SetBackup(std::move(snapshot));
+  }
+
+ private:
+  void HandleNodeMessage(NodeId node, Message&& message) {
+    if (auto* status = std::get_if<NodeStatus>(&message)) {
+      log_.HandleEpochClaim(status->map_epoch);
+      sequences_.HandleStatus(node, *status);
+      reports_.HandleStatus(node, std::move(*status));
+      planner_.HandleStatus(node);
+    } else if (auto* boot = std::get_if<BootRequest>(&message); boot != nullptr && boot->node == node) {
+      log_.HandleEpochClaim(boot->newest_term);
+      boots_.HandleRequest(std::move(*boot));
+    } else if (const auto* batch = std::get_if<RowChangeBatch>(&message)) {
+      for (const RowChangeRequest& request : batch->requests) planner_.HandleRowChangeRequest(node, request);
+    } else if (const auto* update = std::get_if<MapUpdate>(&message)) {
+      rebuilder_.HandleUpdate(*update);
+    }
+  }
+
+  void HandleMonitorMessage(uint64_t index, const Message& message) {
+    if (const auto* beacon = std::get_if<MonitorBeacon>(&message)) {
+      leadership_.HandleBeacon(index, *beacon);
+      log_.HandleEpochClaim(beacon->epoch);
+    } else if (const auto* notice = std::get_if<EpochNotice>(&message); notice != nullptr && log_.IsLoaded()) {
+      log_.HandleNotice(*notice);
+    }
+  }
+
+  void HandleRecord(const EpochRecord& record) {
+    for (const auto& [node, changed] : record.delta.nodes) {
+      if (!changed.address.empty()) network_.SetAddress(MakeNodePeer(node), changed.address);
+    }
+    arbiter_->HandleMapChange();
+    reports_.HandleDelta(record.delta);
+    planner_.HandleDelta(record.delta);
+    publisher_.HandleDelta(record.delta);
+    stalled_since_.reset();
+    if (log_.IsLoaded()) LogRecord(record);
+  }
+
+  void Start() {
+    is_started_ = true;
+    spdlog::info("loaded the map at epoch {}", GetMap().epoch);
+    planner_.Start();
+    for (NodeId node = 0; node < GetMap().nodes.size(); ++node) {
+      if (GetMap().nodes[node].up) network_.Send(MakeNodePeer(node), StatusRequest{GetMap().epoch});
+    }
+  }
+
+  void UpdateLeadership(bool is_ready) {
+    if (!is_ready || !planner_.HasRequestedWork()) {
+      stalled_since_.reset();
+    } else if (!stalled_since_) {
+      stalled_since_ = clock_.now;
+    }
+    // The leader sends beacons but does not act: it may be cut off from the nodes.
+    const bool is_stalled = stalled_since_ && clock_.now >= *stalled_since_ + options_.stalled_leader_timeout;
+    const bool should_lead = is_stalled || leadership_.ShouldLead(GetState().leader_index);
+    if (should_lead == is_leader_) return;
+    spdlog::info(should_lead ? "leading" : "standing by");
+    is_leader_ = should_lead;
+    publisher_.SetLeader(is_leader_);
+    if (!is_leader_) admin_.DropChanges();
+  }
+
+  void CommitNextEpoch() {
+    std::optional<EpochBuilder> builder = planner_.PlanEpoch();
+    EpochStore::DoneCallback done = [](const Status&) {};
+    if (!builder && admin_.HasChange()) {
+      builder.emplace(GetState());
+      done = admin_.ApplyNextChange(*builder);
+      if (!done) return;
+      planner_.FinishEpoch(*builder);
+    }
+    if (builder) log_.Commit(builder->MakeRecord(), std::move(done));
+  }
+
+  const MonitorOptions options_;
+  const Clock& clock_;
+  Network& network_;
+  EpochLog log_;
+  const std::unique_ptr<FailureArbiter> arbiter_;
+  Leadership leadership_;
+  MapPublisher publisher_;
+  ReportTable reports_;
+  SequenceTable sequences_;
+  BootRegistry boots_;
+  EpochPlanner planner_;
+  MapRebuilder rebuilder_;
+  AdminService admin_;
+
+  bool is_started_ = false;
+  bool is_leader_ = false;
+  std::optional<TimePoint> stalled_since_;  // Since when requested work has waited without any new epoch.
+};
+
+}  // namespace
+
+std::unique_ptr<Monitor> Monitor::Create(const MonitorOptions& options, const Clock& clock, Network& network,
+                                         EpochStore& store) {
+  return std::make_unique<MonitorImpl>(options, clock, network, store);
+}
+
+}  // namespace kaskade

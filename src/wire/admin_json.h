@@ -1,0 +1,18 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "wire/admin_messages.h"
+
+namespace kaskade {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterHealth, leader_index, epoch, node_count, up_node_count, group_count,
+                                   serving_group_count, clean_group_count, missing_count, handoff_count, is_balanced,
+                                   oldest_status_age_us)
+
+// Never throws: invalid UTF-8 becomes U+FFFD. All other text that is not ASCII is escaped.
+inline std::string FormatJson(const nlohmann::json& value, int indent = -1) {
+  return value.dump(indent, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace kaskade
