@@ -21,6 +21,7 @@ class FailureArbiter {
 
   // Handles `message` and returns true if it is one of liveness_messages.h.
   virtual bool HandleMessage(PeerId sender, const Message& message) = 0;
+  // Call only for a reset or a refusal (kIoError): other causes are no evidence of a crash.
   virtual void HandleDisconnect(PeerId peer) = 0;
   // Call after the map has changed in any way.
   virtual void HandleMapChange() = 0;

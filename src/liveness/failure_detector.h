@@ -32,6 +32,7 @@ class FailureDetector {
 
   void HandleProbe(PeerId sender, const Probe& probe);
   void HandleProbeReply(NodeId sender, const ProbeReply& reply);
+  // Call when a connection to `node` was reset or refused.
   void HandleDisconnect(NodeId node);
   // Call after node records have changed in the map.
   void HandleNodeChanges();

@@ -70,7 +70,9 @@ class NodeImpl final : public Node, private ControlPlane {
       HandleMonitorDisconnect(peer, cause);
       return;
     }
-    if (peer.role == Role::kNode && detector_) detector_->HandleDisconnect(static_cast<NodeId>(peer.id));
+    if (peer.role == Role::kNode && detector_ && cause.code() == StatusCode::kIoError) {
+      detector_->HandleDisconnect(static_cast<NodeId>(peer.id));
+    }
     if (data_service_) data_service_->HandleDisconnect(peer, cause);
   }
 

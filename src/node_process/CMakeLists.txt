@@ -1,0 +1,1 @@
+kaskade_add_module(node_process kaskade_node kaskade_disk_store kaskade_metrics kaskade_net)

@@ -1,0 +1,122 @@
+#include "node_process/node_process.h"
+
+#include <csignal>
+#include <memory>
+#include <optional>
+#include <random>
+#include <utility>
+
+#include "base/log.h"
+#include "base/status.h"
+#include "disk_store/disk_store.h"
+#include "metrics/metrics_endpoint.h"
+#include "net/transport.h"
+#include "node/node.h"
+#include "node_process/node_metrics.h"
+
+namespace kaskade {
+namespace {
+
+// Connects a Node to its event loop, store and transport.
+class NodeProcess final : private Actor {
+ public:
+  NodeProcess(const Config& config, NodeProcessOptions options) : config_(config), options_(std::move(options)) {}
+
+  Status Run() {
+    KASKADE_RETURN_IF_ERROR(MoveValue(EventLoop::Create(), loop_));
+    for (const int signal : {SIGTERM, SIGINT}) loop_->WatchSignal(signal, [this] { RequestStop(); });
+    KASKADE_RETURN_IF_ERROR(MapFaultFile());
+    KASKADE_RETURN_IF_ERROR(OpenStore());
+    const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
+                                                .listen_address = options_.node.address,
+                                                .fault_switches = fault_switches_};
+    KASKADE_RETURN_IF_ERROR(MoveValue(Transport::Create(*loop_, config_, transport_options), transport_));
+    options_.node.monitor_count = static_cast<uint32_t>(config_.monitors.size());
+    std::random_device random;
+    options_.node.seed = std::uniform_int_distribution<uint64_t>()(random);
+    node_ = Node::Create(options_.node, loop_->GetClock(), *store_, *transport_);
+    KASKADE_RETURN_IF_ERROR(ServeMetrics());
+    transport_->Attach(*this);
+    spdlog::info("listening on {}; registering with the monitors", EscapeText(options_.node.address));
+    loop_->Run();
+    return node_->GetExitStatus().value_or(Status());
+  }
+
+ private:
+  template <typename T>
+  static Status MoveValue(Result<T> result, T& value) {
+    if (!result.ok()) return result.status();
+    value = *std::move(result);
+    return {};
+  }
+
+  Status MapFaultFile() {
+    if (options_.fault_file.empty()) return {};
+    if (!config_.injection) {
+      return MakeError(StatusCode::kInvalidArgument, "--fault-file needs the table [injection] in the configuration");
+    }
+    return MoveValue(MapFaultSwitches(options_.fault_file), fault_switches_);
+  }
+
+  Status OpenStore() {
+    DiskStoreOptions store_options = {.directory = options_.data_directory,
+                                      .cluster_id = config_.cluster_id,
+                                      .node_id = options_.node.id,
+                                      .capacity_bytes = options_.capacity_bytes,
+                                      .fault_switches = fault_switches_};
+    if (config_.injection) store_options.sync_delay = std::chrono::microseconds(config_.injection->sync_delay_us);
+    const auto post = [this](std::function<void()> task) { loop_->Post(std::move(task)); };
+    return MoveValue(DiskStore::Open(std::move(store_options), post), store_);
+  }
+
+  Status ServeMetrics() {
+    if (options_.metrics_address.empty()) return {};
+    const auto collect = [this](MetricsWriter& writer) { WriteNodeMetrics(options_.node.id, *node_, *store_, writer); };
+    return MoveValue(MetricsEndpoint::Create(*loop_, options_.metrics_address, collect), metrics_endpoint_);
+  }
+
+  void RequestStop() {
+    spdlog::info("stopping");
+    node_->RequestStop();
+  }
+
+  void HandleMessage(PeerId sender, Message&& message) override { node_->HandleMessage(sender, std::move(message)); }
+  void HandleDisconnect(PeerId peer, const Status& cause) override { node_->HandleDisconnect(peer, cause); }
+
+  TimePoint Poll() override {
+    const TimePoint node_deadline = node_->Poll();
+    const TimePoint store_deadline = store_->Flush(loop_->GetClock().now);
+    LogMapState();
+    if (node_->GetExitStatus()) loop_->Stop();
+    return std::min(node_deadline, store_deadline);
+  }
+
+  void LogMapState() {
+    if (node_->GetDataService() == nullptr) return;
+    const ClusterMap& map = node_->GetMap();
+    const NodeRecord& record = map.GetNode(options_.node.id);
+    if (std::exchange(logged_up_, record.up) == record.up) return;
+    spdlog::info("marked {} by epoch {} (incarnation {}, store generation {})", record.up ? "up" : "down", map.epoch,
+                 record.incarnation, record.generation);
+  }
+
+  const Config& config_;
+  NodeProcessOptions options_;
+  std::optional<bool> logged_up_;
+
+  // The transport is destroyed before the store, so that peers see the disconnect without waiting for the last sync.
+  std::unique_ptr<EventLoop> loop_;
+  std::shared_ptr<FaultSwitches> fault_switches_;
+  std::unique_ptr<DiskStore> store_;
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<Node> node_;
+  std::unique_ptr<MetricsEndpoint> metrics_endpoint_;
+};
+
+}  // namespace
+
+Status RunNodeProcess(const Config& config, NodeProcessOptions options) {
+  return NodeProcess(config, std::move(options)).Run();
+}
+
+}  // namespace kaskade
