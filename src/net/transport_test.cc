@@ -11,7 +11,7 @@
 #include "net/authenticator.h"
 #include "net/frame.h"
 #include "net/socket.h"
-#include "wire/message_codec.h"
+#include "net/test_address.h"
 
 namespace kaskade {
 namespace {
@@ -53,7 +53,7 @@ Bytes MakePayload(size_t size) {
   return Bytes::FromString(std::move(payload));
 }
 
-// Runs all processes of a test on one loop, on a loopback address that no other test process uses.
+// Runs all processes of a test on one loop.
 class TransportTest : public testing::Test {
  protected:
   static constexpr PeerId kNode0{Role::kNode, 0};
@@ -70,14 +70,9 @@ class TransportTest : public testing::Test {
   }
   ~TransportTest() override { std::filesystem::remove_all(directory_); }
 
-  static std::string GetAddress(uint64_t node) {
-    const auto pid = static_cast<uint32_t>(::getpid());
-    return fmt::format("127.{}.{}.{}:{}", 128 + (pid >> 16), (pid >> 8) & 255, pid & 255, 21000 + node);
-  }
-
   Config MakeConfig(const std::string& name) const {
     Config config{.cluster_id = "test",
-                  .monitors = {GetAddress(999)},
+                  .monitors = {GetTestAddress(999)},
                   .client_key_file = directory_ / (name + ".client"),
                   .admin_key_file = directory_ / (name + ".admin"),
                   .cluster_key_file = directory_ / (name + ".cluster"),
@@ -87,10 +82,10 @@ class TransportTest : public testing::Test {
   }
 
   std::unique_ptr<Endpoint> Start(PeerId self, std::string address = "") {
-    if (address.empty() && self.role == Role::kNode) address = GetAddress(self.id);
+    if (address.empty() && self.role == Role::kNode) address = GetTestAddress(self.id);
     auto endpoint = std::make_unique<Endpoint>();
     endpoint->transport = *Transport::Create(*loop_, config_, {self, address, endpoint->switches});
-    for (NodeId node = 0; node < 20; ++node) endpoint->transport->SetAddress(MakeNodePeer(node), GetAddress(node));
+    for (NodeId node = 0; node < 20; ++node) endpoint->transport->SetAddress(MakeNodePeer(node), GetTestAddress(node));
     endpoint->transport->Attach(*endpoint);
     return endpoint;
   }
@@ -118,7 +113,7 @@ class TransportTest : public testing::Test {
   }
 
   static FileDescriptor ConnectRaw() {
-    FileDescriptor socket = *ConnectTcp(*ResolveAddress(GetAddress(0)), false);
+    FileDescriptor socket = *ConnectTcp(*ResolveAddress(GetTestAddress(0)), false);
     pollfd request{.fd = socket.get(), .events = POLLOUT};
     EXPECT_EQ(::poll(&request, 1, 20'000), 1);
     return socket;
@@ -231,7 +226,7 @@ TEST_P(TransportPathTest, ReportsResetAndRefusalAndReachesRestartedPeer) {
   EXPECT_EQ(WaitForDisconnect(*sender).code(), StatusCode::kIoError);
   EXPECT_EQ(sender->messages.size(), 1);
   sender->transport->Send(kNode1, Probe{});
-  EXPECT_THAT(WaitForDisconnect(*sender).message(), HasSubstr(GetAddress(1) + ": Connection refused"));
+  EXPECT_THAT(WaitForDisconnect(*sender).message(), HasSubstr(GetTestAddress(1) + ": Connection refused"));
   receiver = Start(kNode1);
   Deliver(*sender, kNode1, *receiver);
 }
@@ -241,7 +236,7 @@ TEST_F(TransportTest, NewConnectionSupersedesStaleOne) {
   const auto silent = Start(kNode1);
   Deliver(*node, kNode1, *silent);
   silent->switches->drop_incoming = silent->switches->drop_outgoing = true;
-  const auto restarted = Start(kNode1, GetAddress(50));
+  const auto restarted = Start(kNode1, GetTestAddress(50));
   Deliver(*restarted, kNode0, *node);
   EXPECT_THAT(WaitForDisconnect(*node).message(), HasSubstr("superseded"));
   Deliver(*node, kNode1, *restarted);
@@ -263,9 +258,9 @@ TEST_F(TransportTest, MulticastKeepsTheOrderOfEachPeer) {
 TEST_F(TransportTest, ChangedAddressReconnects) {
   const auto client = Start(kClient);
   const auto old_node = Start(kNode0);
-  const auto new_node = Start(kNode0, GetAddress(50));
+  const auto new_node = Start(kNode0, GetTestAddress(50));
   Deliver(*client, kNode0, *old_node);
-  client->transport->SetAddress(kNode0, GetAddress(50));
+  client->transport->SetAddress(kNode0, GetTestAddress(50));
   Deliver(*client, kNode0, *new_node);
 }
 
@@ -289,7 +284,7 @@ TEST_F(TransportTest, RefusesWrongKeyOtherClusterAndWrongIdentity) {
   const auto node = Start(kNode0);
   const auto get_error = [&](PeerId target) {
     const auto client = Start(kClient);
-    client->transport->SetAddress(target, GetAddress(0));
+    client->transport->SetAddress(target, GetTestAddress(0));
     client->transport->Send(target, MapRequest{});
     return WaitForDisconnect(*client);
   };
@@ -446,6 +441,7 @@ TEST_F(TransportTest, IgnoresFaultSwitchesWithoutInjection) {
   const auto node = Start(kNode0);
   node->switches->drop_incoming = true;
   Deliver(*Start(kClient), kNode0, *node);
+  EXPECT_EQ(node->messages[0].sender.role, Role::kClient);
 }
 
 }  // namespace

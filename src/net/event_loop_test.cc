@@ -1,0 +1,108 @@
+#include "net/event_loop.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "base/file_descriptor.h"
+
+namespace kaskade {
+namespace {
+
+TEST(EventLoopTest, RunsTimersInOrderAndNeverEarly) {
+  const auto loop = *EventLoop::Create();
+  std::vector<int> order;
+  const TimePoint start = loop->GetClock().now;
+  for (const int delay_ms : {3, 1, 2}) {
+    loop->Schedule(start + (delay_ms * 1ms), [&, delay_ms] {
+      EXPECT_GE(loop->GetClock().now - start, delay_ms * 1ms);
+      order.push_back(delay_ms);
+      if (order.size() == 3) loop->Stop();
+    });
+  }
+  loop->Run();
+  EXPECT_THAT(order, testing::ElementsAre(1, 2, 3));
+}
+
+TEST(EventLoopTest, RunsPollersAfterTasksAndAgainAtTheirDeadline) {
+  const auto loop = *EventLoop::Create();
+  std::string order;
+  loop->AddPoller([&] {
+    order += 'a';
+    return loop->GetClock().now + 1ms;
+  });
+  loop->AddPoller([&] {
+    order += 'b';
+    if (order.size() > 3) loop->Stop();
+    return kNever;
+  });
+  loop->Post([&] { order += 't'; });
+  loop->Run();
+  EXPECT_EQ(order, "tabab");
+}
+
+TEST(EventLoopTest, WakesForEveryTaskFromOtherThreads) {
+  const auto loop = *EventLoop::Create();
+  std::jthread runner([&] { loop->Run(); });
+  int task_count = 0;
+  std::vector<std::jthread> posters(3);
+  for (std::jthread& poster : posters) {
+    poster = std::jthread([&] {
+      for (int count = 0; count < 500; ++count) {
+        const auto on_loop_thread = std::make_shared<std::promise<bool>>();
+        std::future<bool> result = on_loop_thread->get_future();
+        loop->Post([&, on_loop_thread] {
+          ++task_count;
+          on_loop_thread->set_value(loop->IsLoopThread());
+        });
+        EXPECT_TRUE(result.get());
+      }
+    });
+  }
+  posters.clear();
+  EXPECT_FALSE(loop->IsLoopThread());
+  loop->Stop();
+  runner.join();
+  EXPECT_EQ(task_count, 1500);
+}
+
+TEST(EventLoopTest, DeliversSignals) {
+  const auto loop = *EventLoop::Create();
+  bool delivered = false;
+  loop->WatchSignal(SIGUSR1, [&] {
+    delivered = true;
+    loop->Stop();
+  });
+  ASSERT_EQ(std::raise(SIGUSR1), 0);
+  loop->Run();
+  EXPECT_TRUE(delivered);
+}
+
+TEST(EventLoopTest, DropsPendingEventsOfAnUnwatchedDescriptor) {
+  struct Handler : DescriptorHandler {
+    void HandleEvents(uint32_t /*events*/) override { on_event(); }
+    FileDescriptor event{::eventfd(1, EFD_CLOEXEC)};
+    std::function<void()> on_event;
+  };
+  const auto loop = *EventLoop::Create();
+  std::array<Handler, 2> handlers;
+  int call_count = 0;
+  for (Handler& handler : handlers) {
+    handler.on_event = [&] {
+      ++call_count;
+      for (const Handler& other : handlers) loop->UnwatchDescriptor(other.event.get(), other);
+      loop->Stop();
+    };
+    ASSERT_TRUE(loop->WatchDescriptor(handler.event.get(), EPOLLIN, handler).ok());
+  }
+  loop->Run();
+  EXPECT_EQ(call_count, 1);
+}
+
+}  // namespace
+}  // namespace kaskade
