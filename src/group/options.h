@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "base/types.h"
 
 namespace kaskade {
 
@@ -13,7 +14,11 @@ struct GroupOptions {
   size_t max_uncommitted_bytes = size_t{8} << 20;  // Beyond this a primary refuses writes as overloaded.
   size_t max_message_bytes = size_t{256} << 10;    // Entries in one append or report; one entry always fits.
   size_t max_waiting_requests = 4096;              // Requests that a group keeps while it cannot answer them.
-  size_t catch_up_page_records = 1024;
+  size_t catch_up_page_records = 512;
+  size_t max_running_catch_ups = 4;     // Groups whose metadata one node pulls at a time.
+  size_t recovery_batch_objects = 128;  // Inline payloads in one recovery request.
+  size_t busy_recovery_window = 4;      // Recovery requests in flight while the node has client traffic.
+  size_t idle_recovery_window = 32;
   size_t max_results = 16384;  // Retained request results of one group.
   Duration result_retention = 120s;
   LogIndex tombstone_retention =
@@ -25,6 +30,7 @@ struct GroupOptions {
   Duration resend_interval = 200ms;
   Duration request_hold_time = 1s;  // How long a request may wait for peering, a failover or a quorum.
   Duration voter_change_timeout = 5s;
+  Duration sweep_interval = 1s;  // Between checks of all groups for expiry, missing payloads and lost notices.
 };
 
 }  // namespace kaskade

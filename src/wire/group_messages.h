@@ -60,13 +60,15 @@ struct AppendReply {
 // Rule P. A voter's state at the start of a term, which it sends to the new primary unasked.
 struct Report {
   GroupHeader header;
-  LogPosition last;  // Counts entries that are not yet durable.
+  bool has_history = true;  // False after rule X, until it has caught up: the report then does not count.
+  LogPosition last;         // Counts entries that are not yet durable.
   LogIndex commit_index = 0;
   LogPosition acknowledged;  // The newest index that it acknowledged, and the term to which it did.
   bool restarted = false;    // Rule O: it has not caught up with any primary since its boot.
   LogPosition tail_previous;
-  std::vector<LogEntry> tail;  // Follows `tail_previous`; may end before `last` if it answers a ReportRequest.
-  uint32_t round = 0;          // Of the ReportRequest, or 0.
+  std::vector<LogEntry> tail;        // Follows `tail_previous`; may end before `last` if it answers a ReportRequest.
+  bool tail_starts_at_base = false;  // The voter has no earlier entry in memory.
+  uint32_t round = 0;                // Of the ReportRequest, or 0.
 };
 
 struct ReportRequest {

@@ -71,6 +71,7 @@ struct InspectReply {
   // The node's totals since boot; among them "recovery_bytes", the size of the catch-up and recovery messages that it
   // sent or received as the recovering side, and "recovered_payload_bytes".
   std::vector<Counter> counters;
+  std::vector<Counter> gauges;          // Current values; among them "missing_payloads".
   std::vector<GroupInspection> groups;  // Those of the requested groups that the node stores.
 };
 

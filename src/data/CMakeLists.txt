@@ -1,0 +1,1 @@
+kaskade_add_module(data kaskade_group)

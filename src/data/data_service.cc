@@ -1,0 +1,322 @@
+#include "data/data_service.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "data/blob_fetcher.h"
+#include "data/group_table.h"
+#include "data/listing.h"
+#include "data/payload_recovery.h"
+#include "data/payload_server.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxPrefetchingRequests = 16384;
+constexpr size_t kMaxEncodedMetadataSize = 2 * kMaxMetadataSize;
+
+template <typename Body>
+concept GroupMessage = std::same_as<decltype(Body::header), GroupHeader>;
+
+bool NamesNode(const GroupRow& row, NodeId node) {
+  const auto is_node = [&](Member member) { return member.node == node; };
+  return Contains(row.targets, node) || std::any_of(row.voters.begin(), row.voters.end(), is_node) ||
+         std::any_of(row.past_members.begin(), row.past_members.end(), is_node);
+}
+
+class DataServiceImpl final : public DataService, private GroupHost {
+ public:
+  DataServiceImpl(const GroupOptions& options, Member self, Epoch incarnation, const Clock& clock,
+                  const ClusterMap& map, Store& store, Network& network, ControlPlane& control_plane)
+      : context_{options, self, incarnation, clock, map, store, network, *this},
+        control_plane_(control_plane),
+        next_sweep_time_(clock.now) {
+    for (StoredGroup& stored : store.TakeRecoveredGroups()) {
+      // A map without this group cannot say that its data may go.
+      if (stored.group >= map.groups.size()) {
+        unmapped_groups_.push_back(std::move(stored));
+      } else {
+        const GroupRow& row = map.groups[stored.group];
+        groups_.Add(std::move(stored), row);
+      }
+    }
+    for (GroupId group = 0; group < map.groups.size(); ++group) ApplyMapRow(group);
+    UpdatePeers();
+  }
+
+  void HandleMapDelta(const MapDelta& delta) override {
+    bool rows_changed = false;
+    for (const RowChange& change : delta.rows) rows_changed = ApplyMapRow(change.group) || rows_changed;
+    if (rows_changed) UpdatePeers();
+    for (const NodeChange& change : delta.nodes) {
+      if (!std::binary_search(peers_.begin(), peers_.end(), change.node)) continue;
+      if (change.record.up) context_.network.Connect(MakeNodePeer(change.node));
+      ForEachGroupOf(change.node, [](Group& group) { group.HandleNodeChange(); });
+    }
+  }
+
+  void HandleMessage(PeerId sender, Message&& message) override {
+    std::visit(
+        Overloaded{[&](ReadRequest& request) { HandleRequest<ReadReply>(sender, request); },
+                   [&](WriteRequest& request) { HandleRequest<WriteReply>(sender, request); },
+                   [&](StageRequest& request) { payload_server_.HandleStage(sender, std::move(request)); },
+                   [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
+                   [&](PayloadReply& reply) { blob_fetcher_.HandleReply(std::move(reply)); },
+                   [&](ListRequest& request) { ServeListing(context_, groups_, sender, std::move(request)); },
+                   [&](RecoveryRequest& request) { payload_server_.HandleRecoveryRequest(sender, std::move(request)); },
+                   [&](RecoveryReply& reply) { recovery_.HandleReply(std::move(reply)); },
+                   [&]<typename Body>(Body& body) {
+                     if constexpr (GroupMessage<Body>) HandleGroupMessage(sender, body.header, message);
+                   }},
+        message);
+  }
+
+  void HandleDisconnect(PeerId peer, const Status& /*cause*/) override {
+    if (peer.role != Role::kNode) return;
+    const auto node = static_cast<NodeId>(peer.id);
+    ForEachGroupOf(node, [&](Group& group) { group.HandleDisconnect(node); });
+    lost_connections_ = true;
+  }
+
+  TimePoint Poll() override {
+    if (context_.clock.now >= next_sweep_time_) Sweep();
+    TimePoint deadline;
+    do {
+      for (Message& message : std::exchange(loopback_, {})) {
+        HandleMessage(MakeNodePeer(context_.self.node), std::move(message));
+      }
+      deadline = std::min({groups_.Poll(), recovery_.Poll(), blob_fetcher_.Poll(), next_sweep_time_});
+    } while (!loopback_.empty() || groups_.HasWokenGroups());
+    if (!row_changes_.requests.empty()) control_plane_.SendToMonitors(std::exchange(row_changes_, {}));
+    return deadline;
+  }
+
+  std::vector<GroupHealth> CollectHealth() const override {
+    std::vector<GroupHealth> result;
+    for (const GroupId group : groups_.ids()) {
+      if (std::optional<GroupHealth> health = groups_.Find(group)->GetHealth()) result.push_back(*health);
+    }
+    return result;
+  }
+
+  const std::vector<NodeId>& GetPeers() const override { return peers_; }
+
+  InspectReply Inspect(const InspectRequest& request) override {
+    const DataCounters& counters = context_.counters;
+    uint64_t missing_count = 0;
+    for (const GroupId group : groups_.ids()) missing_count += context_.store.GetMissingCount(group);
+    InspectReply reply{.tag = request.tag,
+                       .counters = {{"reads", counters.reads},
+                                    {"payload_reads", counters.payload_reads},
+                                    {"writes", counters.writes},
+                                    {"duplicate_writes", counters.duplicate_writes},
+                                    {"appended_entries", counters.appended_entries},
+                                    {"refused_requests", counters.refused_requests},
+                                    {"peerings", counters.peerings},
+                                    {"peering_report_us", counters.peering_report_us},
+                                    {"peering_adopt_us", counters.peering_adopt_us},
+                                    {"peering_commit_us", counters.peering_commit_us},
+                                    {"voter_changes", counters.voter_changes},
+                                    {"catch_ups", counters.catch_ups},
+                                    {"catch_up_records", counters.catch_up_records},
+                                    {"recovery_bytes", counters.recovery_bytes},
+                                    {"recovered_payload_bytes", counters.recovered_payload_bytes}},
+                       .gauges = {{"groups", groups_.ids().size()}, {"missing_payloads", missing_count}}};
+    for (const GroupId group_id : request.groups) {
+      if (const Group* group = groups_.Find(group_id)) reply.groups.push_back(group->Inspect());
+    }
+    return reply;
+  }
+
+ private:
+  void SuspectNode(NodeId node) override { control_plane_.SuspectNode(node); }
+
+  void RequestRowChange(const RowChangeRequest& request) override { row_changes_.requests.push_back(request); }
+
+  void SendToNode(NodeId node, Message message) override {
+    if (node == context_.self.node) return loopback_.push_back(std::move(message));
+    context_.network.Send(MakeNodePeer(node), std::move(message));
+  }
+
+  void FetchBlob(BlobSource source, std::function<void(bool)> done) override {
+    blob_fetcher_.Fetch(std::move(source), std::move(done));
+  }
+
+  void RecoverPayloads(GroupId group, const ObjectRecord* urgent_record) override {
+    if (groups_.Find(group) != nullptr && context_.store.GetMissingCount(group) != 0) {
+      recovery_.Recover(group, urgent_record);
+    }
+  }
+
+  // Creates, updates or deletes the group as its row in the map says. Returns whether the row concerns this node.
+  bool ApplyMapRow(GroupId group_id) {
+    const GroupRow& row = context_.map.groups[group_id];
+    const bool is_named = NamesNode(row, context_.self.node);
+    Group* group = groups_.Find(group_id);
+    if (group == nullptr) {
+      if (is_named) AddGroup(group_id, row);
+      return is_named;
+    }
+    group->HandleRow(row);
+    groups_.Wake(group_id);
+    // Only the map may delete a group. After a deletion for a row from a message, an older row of the map could bring
+    // the group back as an empty voter.
+    if (!is_named && row.version == group->row().version) {
+      KASKADE_COVER("data service: delete a group");
+      group->Poll();  // Answers its held requests.
+      groups_.Remove(group_id);
+      blob_fetcher_.CancelGroup(group_id);
+      context_.store.DeleteGroup(group_id);
+    }
+    return true;
+  }
+
+  Group& AddGroup(GroupId group, const GroupRow& row) {
+    StoredGroup stored{.group = group};
+    const auto unmapped = std::find_if(unmapped_groups_.begin(), unmapped_groups_.end(),
+                                       [&](const StoredGroup& other) { return other.group == group; });
+    if (unmapped != unmapped_groups_.end()) {
+      stored = std::move(*unmapped);
+      unmapped_groups_.erase(unmapped);
+    }
+    return groups_.Add(std::move(stored), row);
+  }
+
+  void UpdatePeers() {
+    std::vector<NodeId> peers;
+    for (const GroupId group : groups_.ids()) {
+      const std::vector<NodeId> nodes = ListNodes(groups_.Find(group)->row());
+      peers.insert(peers.end(), nodes.begin(), nodes.end());
+    }
+    std::sort(peers.begin(), peers.end());
+    peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+    std::erase(peers, context_.self.node);
+    if (peers != peers_) lost_connections_ = true;
+    peers_ = std::move(peers);
+  }
+
+  template <typename Action>
+  void ForEachGroupOf(NodeId node, Action action) {
+    for (const GroupId group_id : groups_.ids()) {
+      Group& group = *groups_.Find(group_id);
+      if (!NamesNode(group.row(), node)) continue;
+      action(group);
+      groups_.Wake(group_id);
+    }
+  }
+
+  void Sweep() {
+    next_sweep_time_ = context_.clock.now + context_.options.sweep_interval;
+    for (const GroupId group : groups_.ids()) {
+      groups_.Find(group)->Sweep();
+      groups_.Wake(group);
+    }
+    // A failover must not wait for a connection between two replicas that have never talked.
+    if (!std::exchange(lost_connections_, false)) return;
+    for (const NodeId peer : peers_) {
+      if (context_.map.GetNode(peer).up) context_.network.Connect(MakeNodePeer(peer));
+    }
+  }
+
+  void HandleGroupMessage(PeerId sender, const GroupHeader& header, Message& message) {
+    if (sender != MakeNodePeer(header.sender.node) || header.group >= context_.map.groups.size()) return;
+    if (header.receiver_incarnation != context_.incarnation && !KASKADE_PLANTED_BUG("ignore_incarnation")) return;
+    Group* group = groups_.Find(header.group);
+    const Epoch known_version = (group != nullptr ? group->row() : context_.map.groups[header.group]).version;
+    const bool has_newer_row = header.row && header.row->version > known_version;
+    if (group == nullptr) {
+      if (!has_newer_row || !NamesNode(*header.row, context_.self.node)) return;
+      group = &AddGroup(header.group, *header.row);
+    }
+    group->HandleMessage(header, message);
+    groups_.Wake(header.group);
+    if (has_newer_row) UpdatePeers();
+  }
+
+  ReplyCode Validate(const ReadRequest& request) const {
+    return request.path <= ReadPath::kConfirm && request.length <= kMaxChunkSize ? ReplyCode::kOk : ReplyCode::kInvalid;
+  }
+
+  ReplyCode Validate(const WriteRequest& request) const {
+    const bool is_put = request.kind == EntryKind::kPut;
+    if ((!is_put && (request.kind != EntryKind::kDelete || request.payload)) || request.request == RequestId{} ||
+        request.key.empty() || request.key.size() > kMaxKeySize || request.metadata.size() > kMaxEncodedMetadataSize ||
+        request.condition.kind > Condition::Kind::kVersionEquals ||
+        request.digest.size > (request.payload ? kMaxChunkSize : kMaxObjectSize) ||
+        context_.map.GetGroupOfKey(request.key) != request.header.group) {
+      return ReplyCode::kInvalid;
+    }
+    if (!request.payload) return ReplyCode::kOk;
+    const BlobDigest digest{request.payload->size(), ComputeCrc32c(request.payload->view())};
+    return digest == request.digest ? ReplyCode::kOk : ReplyCode::kBadChecksum;
+  }
+
+  static bool NeedsLookup(const ReadRequest& request) { return request.path != ReadPath::kConfirm; }
+  static bool NeedsLookup(const WriteRequest& request) {
+    return request.kind == EntryKind::kDelete || request.condition.kind != Condition::Kind::kNone;
+  }
+
+  template <typename Reply, typename Request>
+  void HandleRequest(PeerId client, Request& request) {
+    const GroupId group = request.header.group;
+    if (group >= context_.map.groups.size()) return Refuse<Reply>(client, request.header, ReplyCode::kNotServing);
+    if (const ReplyCode code = Validate(request); code != ReplyCode::kOk) {
+      return Refuse<Reply>(client, request.header, code);
+    }
+    if (!NeedsLookup(request) || groups_.Find(group) == nullptr || context_.store.IsCached(group, request.key)) {
+      return Deliver<Reply>(client, std::move(request));
+    }
+    if (prefetching_count_ >= kMaxPrefetchingRequests)
+      return Refuse<Reply>(client, request.header, ReplyCode::kOverloaded);
+    ++prefetching_count_;
+    const std::string key = request.key;
+    context_.store.Prefetch(group, key, [this, client, request = std::move(request)]() mutable {
+      --prefetching_count_;
+      Deliver<Reply>(client, std::move(request));
+    });
+  }
+
+  template <typename Reply, typename Request>
+  void Deliver(PeerId client, Request request) {
+    const GroupId group_id = request.header.group;
+    Group* group = groups_.Find(group_id);
+    if (group == nullptr) return Refuse<Reply>(client, request.header, ReplyCode::kNotServing);
+    if constexpr (std::is_same_v<Request, ReadRequest>) {
+      if (group->HandleRead(client, std::move(request))) return;
+    } else {
+      group->HandleWrite(client, std::move(request));
+    }
+    groups_.Wake(group_id);
+  }
+
+  template <typename Reply>
+  void Refuse(PeerId client, const RequestHeader& request, ReplyCode code) {
+    ++context_.counters.refused_requests;
+    context_.network.Send(client, Reply{groups_.MakeReplyHeader(request, code)});
+  }
+
+  NodeContext context_;
+  ControlPlane& control_plane_;
+  GroupTable groups_{context_};
+  BlobFetcher blob_fetcher_{context_};
+  PayloadRecovery recovery_{context_, groups_, blob_fetcher_};
+  PayloadServer payload_server_{context_, groups_};
+  std::vector<StoredGroup> unmapped_groups_;
+  std::vector<NodeId> peers_;  // In ascending order.
+  std::vector<Message> loopback_;
+  RowChangeBatch row_changes_;
+  TimePoint next_sweep_time_;
+  size_t prefetching_count_ = 0;
+  bool lost_connections_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<DataService> DataService::Create(const GroupOptions& options, Member self, Epoch incarnation,
+                                                 const Clock& clock, const ClusterMap& map, Store& store,
+                                                 Network& network, ControlPlane& control_plane) {
+  return std::make_unique<DataServiceImpl>(options, self, incarnation, clock, map, store, network, control_plane);
+}
+
+}  // namespace kaskade

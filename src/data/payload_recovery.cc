@@ -1,0 +1,183 @@
+#include "data/payload_recovery.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "wire/message_codec.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kBacklogPollInterval = 5ms;
+
+}  // namespace
+
+void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) {
+  if (urgent_record != nullptr) {
+    std::vector<ObjectRecord>& records = urgent_records_[group];
+    if (records.size() < context_.options.recovery_batch_objects && !Contains(records, *urgent_record)) {
+      records.push_back(*urgent_record);
+    }
+    return;
+  }
+  const bool has_batch =
+      std::any_of(batches_.begin(), batches_.end(), [&](const auto& item) { return item.second.group == group; });
+  if (!has_batch) passes_.try_emplace(group);
+}
+
+void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
+  auto item = batches_.extract(reply.tag);
+  if (item.empty()) return;
+  Batch& batch = item.mapped();
+  reply.payloads.resize(batch.records.size());
+  std::vector<ObjectRecord> remaining;
+  for (size_t index = 0; index < batch.records.size(); ++index) {
+    ObjectRecord& record = batch.records[index];
+    const std::optional<Bytes>& payload = reply.payloads[index];
+    context_.counters.recovery_bytes += payload ? Encode(payload->size()).size() + 1 + payload->size() : 1;
+    if (payload && payload->size() == record.size && ComputeCrc32c(payload->view()) == record.crc32c) {
+      context_.counters.recovered_payload_bytes += record.size;
+      Repair(batch.group, record, *payload);
+    } else {
+      remaining.push_back(std::move(record));
+    }
+  }
+  batch.records = std::move(remaining);
+  batch.sources.erase(batch.sources.begin());
+  SendToNextSource(std::move(batch));
+}
+
+TimePoint PayloadRecovery::Poll() {
+  if (batches_.empty() && passes_.empty() && urgent_records_.empty()) return kNever;
+  const TimePoint now = context_.clock.now;
+  std::vector<uint64_t> overdue_tags;
+  for (const auto& [tag, batch] : batches_) {
+    if (now >= batch.deadline) overdue_tags.push_back(tag);
+  }
+  for (const uint64_t tag : overdue_tags) HandleReply({.tag = tag});
+
+  if (context_.store.GetSpaceState() != SpaceState::kNormal) {
+    passes_.clear();
+    urgent_records_.clear();
+  }
+  const size_t window = GetWindow();
+  while (!urgent_records_.empty() && batches_.size() < 2 * window) {
+    auto item = urgent_records_.extract(urgent_records_.begin());
+    for (ObjectRecord& record : item.mapped()) {
+      if (record.blob) StartBatch(item.key(), {record});
+    }
+    std::erase_if(item.mapped(), [](const ObjectRecord& record) { return record.blob.has_value(); });
+    StartBatch(item.key(), std::move(item.mapped()));
+  }
+  TimePoint deadline = kNever;
+  // The count bounds the loop when batches end at once, as they do without a live source.
+  for (size_t count = 0; !passes_.empty() && batches_.size() < window; ++count) {
+    if (now < next_start_time_ || context_.store.IsBacklogged() || count == window) {
+      deadline = std::max(next_start_time_, now + kBacklogPollInterval);
+      break;
+    }
+    const auto pass = ChoosePass();
+    const GroupId group = pass->first;
+    std::vector<ObjectRecord> records = TakeRecords(group, pass->second);
+    pass->second.last_turn = ++turn_;
+    if (records.empty()) passes_.erase(pass);
+    StartBatch(group, std::move(records));
+  }
+  for (const auto& [tag, batch] : batches_) deadline = std::min(deadline, batch.deadline);
+  return deadline;
+}
+
+size_t PayloadRecovery::GetWindow() {
+  // Every node with client traffic is a primary or a witness of reads, or appends entries.
+  const uint64_t request_count = context_.counters.reads + context_.counters.appended_entries;
+  if (std::exchange(seen_request_count_, request_count) != request_count) {
+    busy_until_ = context_.clock.now + context_.options.resend_interval;
+  }
+  const GroupOptions& options = context_.options;
+  return context_.clock.now < busy_until_ ? options.busy_recovery_window : options.idle_recovery_window;
+}
+
+std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass() {
+  const auto get_rank = [&](const std::pair<const GroupId, Pass>& pass) {
+    size_t live_count = 0;
+    if (const Group* group = groups_.Find(pass.first)) {
+      for (const Member voter : group->row().voters) live_count += voter != context_.self && context_.map.IsLive(voter);
+    }
+    return std::pair(std::min<size_t>(live_count, 2), pass.second.last_turn);
+  };
+  return std::min_element(passes_.begin(), passes_.end(),
+                          [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
+}
+
+std::vector<ObjectRecord> PayloadRecovery::TakeRecords(GroupId group, Pass& pass) const {
+  if (groups_.Find(group) == nullptr) return {};
+  std::vector<ObjectRecord> records =
+      context_.store.ScanMissing(group, pass.cursor, context_.options.recovery_batch_objects);
+  if (records.empty()) return records;
+  size_t count = 1;
+  if (!records.front().blob) {
+    for (uint64_t size = records.front().size;
+         count < records.size() && !records[count].blob && size < 2 * context_.options.max_message_bytes; ++count) {
+      size += records[count].size;
+    }
+  }
+  records.resize(count);
+  pass.cursor = records.back().position.index;
+  return records;
+}
+
+void PayloadRecovery::StartBatch(GroupId group_id, std::vector<ObjectRecord> records) {
+  Group* group = groups_.Find(group_id);
+  if (group == nullptr || records.empty()) return;
+  const GroupRow& row = group->row();
+  // A past member's records are outdated, and the group is about to be deleted here.
+  if (!group->replica().IsVoter() && !Contains(row.targets, context_.self.node)) return;
+  std::vector<NodeId> sources = ListNodes(row);
+  // Alternates between the voters, which ListNodes puts first.
+  const auto voters_end = sources.begin() + static_cast<ptrdiff_t>(row.voters.size());
+  std::rotate(sources.begin(), sources.begin() + static_cast<ptrdiff_t>(turn_ % row.voters.size()), voters_end);
+  std::erase_if(sources, [&](NodeId node) { return node == context_.self.node || !context_.map.GetNode(node).up; });
+
+  if (const uint64_t rate = context_.map.settings.recovery_bytes_per_s; rate != 0) {
+    double size = 0;
+    for (const ObjectRecord& record : records) size += static_cast<double>(record.size);
+    next_start_time_ = std::max(next_start_time_, context_.clock.now - kBacklogPollInterval) +
+                       std::chrono::duration_cast<Duration>(1s * size / static_cast<double>(rate));
+  }
+  const std::optional<RequestId> blob = records.front().blob;
+  if (!blob) return SendToNextSource({group_id, std::move(records), std::move(sources)});
+
+  const uint64_t tag = ++context_.last_tag;
+  BlobSource source{group_id, *blob, {records.front().size, records.front().crc32c}, std::move(sources)};
+  batches_[tag] = {group_id, std::move(records)};
+  blob_fetcher_.Fetch(std::move(source), [this, tag](bool held) {
+    const auto item = batches_.extract(tag);
+    if (held) Repair(item.mapped().group, item.mapped().records.front(), {});
+  });
+}
+
+void PayloadRecovery::SendToNextSource(Batch batch) {
+  if (batch.records.empty() || batch.sources.empty()) return;
+  RecoveryRequest request{.tag = ++context_.last_tag, .group = batch.group};
+  for (const ObjectRecord& record : batch.records) request.objects.push_back({record.key, record.position});
+  const PeerId source = MakeNodePeer(batch.sources.front());
+  batch.deadline = context_.clock.now + context_.options.request_hold_time;
+  batches_[request.tag] = std::move(batch);
+  Message message = std::move(request);
+  context_.counters.recovery_bytes += MeasureMessage(message);
+  context_.network.Send(source, std::move(message));
+}
+
+void PayloadRecovery::Repair(GroupId group_id, const ObjectRecord& record, const Bytes& payload) {
+  Group* group = groups_.Find(group_id);
+  Store& store = context_.store;
+  if (group == nullptr || store.GetSpaceState() == SpaceState::kExhausted) return;
+  KASKADE_COVER("recovery: repair a payload");
+  store.RepairPayload(group_id, record.key, record.position, payload);
+  group->replica().has_unsynced_repairs = true;
+  if (store.GetMissingCount(group_id) == 0) groups_.Wake(group_id);
+}
+
+}  // namespace kaskade

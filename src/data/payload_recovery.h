@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "data/blob_fetcher.h"
+#include "data/group_table.h"
+
+namespace kaskade {
+
+// Rule C: pulls the payloads in the node's missing sets from whichever members hold them. Payloads that clients read
+// come first, then the groups with the fewest live copies. A window of requests in flight paces it: the window is small
+// while the node has client traffic, but never zero.
+class PayloadRecovery {
+ public:
+  PayloadRecovery(NodeContext& context, GroupTable& groups, BlobFetcher& blob_fetcher)
+      : context_(context), groups_(groups), blob_fetcher_(blob_fetcher) {}
+
+  // Starts a pass over the group's missing set unless one is running. See GroupHost::RecoverPayloads.
+  void Recover(GroupId group, const ObjectRecord* urgent_record);
+  void HandleReply(RecoveryReply&& reply);
+  TimePoint Poll();
+
+ private:
+  // Inline payloads of one group, or one blob.
+  struct Batch {
+    GroupId group = 0;
+    std::vector<ObjectRecord> records;
+    std::vector<NodeId> sources;  // The front is the node in use.
+    TimePoint deadline = kNever;
+  };
+
+  struct Pass {
+    LogIndex cursor = 0;
+    uint64_t last_turn = 0;
+  };
+
+  size_t GetWindow();
+  // Returns the pass whose turn it is. Requires: `passes_` is not empty.
+  std::map<GroupId, Pass>::iterator ChoosePass();
+  std::vector<ObjectRecord> TakeRecords(GroupId group, Pass& pass) const;
+  void StartBatch(GroupId group, std::vector<ObjectRecord> records);
+  void SendToNextSource(Batch batch);
+  void Repair(GroupId group, const ObjectRecord& record, const Bytes& payload);
+
+  NodeContext& context_;
+  GroupTable& groups_;
+  BlobFetcher& blob_fetcher_;
+  std::map<GroupId, Pass> passes_;
+  std::map<GroupId, std::vector<ObjectRecord>> urgent_records_;
+  std::map<uint64_t, Batch> batches_;  // In flight, by tag.
+  uint64_t turn_ = 0;
+  TimePoint next_start_time_;  // From ClusterSettings::recovery_bytes_per_s.
+  uint64_t seen_request_count_ = 0;
+  TimePoint busy_until_;
+};
+
+}  // namespace kaskade

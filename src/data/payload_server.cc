@@ -1,0 +1,117 @@
+#include "data/payload_server.h"
+
+#include <memory>
+
+#include "base/checksum.h"
+#include "group/read.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxStagingBytes = size_t{256} << 20;
+
+ReplyCode ToReplyCode(StatusCode code) {
+  switch (code) {
+    case StatusCode::kOk:
+      return ReplyCode::kOk;
+    case StatusCode::kNoSpace:
+      return ReplyCode::kNoSpace;
+    case StatusCode::kCorrupted:
+      return ReplyCode::kBadChecksum;
+    default:
+      return ReplyCode::kPayloadMissing;
+  }
+}
+
+}  // namespace
+
+void PayloadServer::HandleStage(PeerId client, StageRequest&& request) {
+  Store& store = context_.store;
+  const GroupId group = request.header.group;
+  const auto send_reply = [this, client, header = request.header, blob = request.blob](ReplyCode code) {
+    context_.network.Send(
+        client, StageReply{groups_.MakeReplyHeader(header, code), context_.store.GetStagedSize(header.group, blob)});
+  };
+  if (const ReplyCode code = CheckChunk(request); code != ReplyCode::kOk) return send_reply(code);
+  if (store.HasCompleteBlob(group, request.blob)) return send_reply(ReplyCode::kOk);
+
+  const size_t size = request.chunk.data.size();
+  staging_bytes_ += size;
+  store.StageChunk(group, request.blob, request.offset, std::move(request.chunk),
+                   [this, group, size, blob = request.blob, digest = request.digest, send_reply](const Status& status) {
+                     staging_bytes_ -= size;
+                     if (!status.ok() || !digest) return send_reply(ToReplyCode(status.code()));
+                     if (groups_.Find(group) == nullptr) return send_reply(ReplyCode::kNotServing);
+                     context_.store.CompleteBlob(group, blob, digest->size, digest->crc32c,
+                                                 [this, group, send_reply](const Status& completion) {
+                                                   send_reply(ToReplyCode(completion.code()));
+                                                   // The write may have been applied before this copy was complete.
+                                                   context_.host.RecoverPayloads(group, nullptr);
+                                                 });
+                   });
+}
+
+void PayloadServer::HandlePayloadRequest(PeerId sender, const PayloadRequest& request) {
+  const auto send_reply = [this, sender, header = request.header](Result<Chunk> chunk) {
+    PayloadReply reply{groups_.MakeReplyHeader(header, chunk.ok() ? ReplyCode::kOk : ReplyCode::kPayloadMissing)};
+    if (chunk.ok()) {
+      ++context_.counters.payload_reads;
+      reply.chunk = *std::move(chunk);
+    }
+    context_.network.Send(sender, std::move(reply));
+  };
+  const GroupId group_id = request.header.group;
+  if (request.length > kMaxChunkSize) {
+    return context_.network.Send(sender, PayloadReply{groups_.MakeReplyHeader(request.header, ReplyCode::kInvalid)});
+  }
+  if (groups_.Find(group_id) == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
+  if (request.blob) return context_.store.ReadBlob(group_id, *request.blob, request.offset, request.length, send_reply);
+  RunWhenCached(context_.store, group_id, request.key, [this, request, send_reply] {
+    Group* group = groups_.Find(request.header.group);
+    if (group == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
+    ReadInlinePayload(group->replica(), request.key, request.position, request.offset, request.length, send_reply);
+  });
+}
+
+void PayloadServer::HandleRecoveryRequest(PeerId sender, RecoveryRequest&& request) {
+  if (groups_.Find(request.group) == nullptr || request.objects.empty()) {
+    return context_.network.Send(sender, RecoveryReply{request.tag});
+  }
+  struct State {
+    RecoveryRequest request;
+    RecoveryReply reply;
+    size_t remaining_count;
+  };
+  const size_t count = request.objects.size();
+  RecoveryReply reply{request.tag, std::vector<std::optional<Bytes>>(count)};
+  const auto state = std::make_shared<State>(std::move(request), std::move(reply), count);
+  for (size_t index = 0; index < count; ++index) {
+    const auto add_payload = [this, sender, state, index](Result<Chunk> chunk) {
+      if (chunk.ok()) state->reply.payloads[index] = std::move(chunk->data);
+      if (--state->remaining_count == 0) context_.network.Send(sender, std::move(state->reply));
+    };
+    const ObjectReference& object = state->request.objects[index];
+    RunWhenCached(context_.store, state->request.group, object.key,
+                  [this, &object, group_id = state->request.group, add_payload] {
+                    Group* group = groups_.Find(group_id);
+                    if (group == nullptr) return add_payload(Status(StatusCode::kNotFound, {}));
+                    ReadInlinePayload(group->replica(), object.key, object.position, 0, kMaxChunkSize, add_payload);
+                  });
+  }
+}
+
+ReplyCode PayloadServer::CheckChunk(const StageRequest& request) const {
+  const Store& store = context_.store;
+  const Bytes& data = request.chunk.data;
+  if (request.blob == RequestId{} || data.size() > kMaxChunkSize || request.offset > kMaxObjectSize - data.size()) {
+    return ReplyCode::kInvalid;
+  }
+  if (groups_.Find(request.header.group) == nullptr) return ReplyCode::kNotServing;
+  if (ComputeCrc32c(data.view()) != request.chunk.crc32c) return ReplyCode::kBadChecksum;
+  if (store.HasCompleteBlob(request.header.group, request.blob)) return ReplyCode::kOk;
+  if (store.GetSpaceState() != SpaceState::kNormal) return ReplyCode::kNoSpace;
+  if (request.offset > store.GetStagedSize(request.header.group, request.blob)) return ReplyCode::kPayloadMissing;
+  return staging_bytes_ < kMaxStagingBytes ? ReplyCode::kOk : ReplyCode::kOverloaded;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,1 @@
+kaskade_add_module(group kaskade_store kaskade_wire)

@@ -1,0 +1,162 @@
+#include "group/catch_up.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "wire/message_codec.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kQueuePollInterval = 5ms;
+
+}  // namespace
+
+CatchUp::CatchUp(Replica& replica, Member source, Epoch source_incarnation, bool urgent)
+    : replica_(replica),
+      source_(source),
+      source_incarnation_(source_incarnation),
+      urgent_(urgent),
+      cursor_(replica.log.commit_index()),
+      previous_applied_(cursor_) {
+  ++replica_.context.counters.catch_ups;
+  if (!replica_.HasHistory()) StartRebuild();
+}
+
+void CatchUp::HandleReply(const CatchUpReply& reply) {
+  if (tag_ == 0 || reply.tag != tag_ || reply.snapshot.lineage != replica_.row.lineage) return;
+  tag_ = 0;
+  DataCounters& counters = replica_.context.counters;
+  counters.recovery_bytes += MeasureMessage(reply);
+  counters.catch_up_records += reply.records.size();
+
+  if (IsRebuilding() && reply.after_index == 0) rebuild_start_index_ = reply.snapshot.applied.index;
+  if (reply.snapshot.purge_horizon > std::max(reply.after_index, rebuild_start_index_) &&
+      !KASKADE_PLANTED_BUG("ignore_purge_horizon")) {
+    KASKADE_COVER("catch-up: behind the purge horizon");
+    return StartRebuild();
+  }
+  if (IsRebuilding()) EraseUnlistedRecords(reply);
+  for (const ObjectRecord& record : reply.records) InstallRecord(record);
+  if (reply.is_last) return Finish(reply.snapshot);
+  KASKADE_COVER("catch-up: several pages");
+  if (!reply.records.empty()) cursor_ = reply.records.back().position.index;
+  previous_applied_ = reply.snapshot.applied.index;
+}
+
+TimePoint CatchUp::Poll() {
+  NodeContext& context = replica_.context;
+  if (done_) return kNever;
+  if (tag_ != 0) {
+    if (replica_.now() < request_deadline_) return request_deadline_;
+    // Lets other groups proceed while this source does not answer.
+    context.host.SuspectNode(source_.node);
+    tag_ = 0;
+    StopRunning();
+    return replica_.now() + 2 * kQueuePollInterval;
+  }
+  if (!running_) {
+    if (!urgent_ && context.running_catch_ups >= context.options.max_running_catch_ups) {
+      return replica_.now() + kQueuePollInterval;
+    }
+    running_ = true;
+    ++context.running_catch_ups;
+  }
+  if (!urgent_ && context.store.IsBacklogged()) return replica_.now() + kQueuePollInterval;
+  tag_ = ++context.last_tag;
+  request_deadline_ = replica_.now() + 5 * context.options.resend_interval;
+  replica_.Send(source_, CatchUpRequest{replica_.MakeHeader(source_incarnation_), tag_, cursor_, previous_applied_});
+  return request_deadline_;
+}
+
+// A rebuild erases records, so the member first gives up its position. That never happens to a voter of the current
+// lineage, because the purge horizon never passes a voter's durable commit index.
+void CatchUp::StartRebuild() {
+  GroupLog& log = replica_.log;
+  if (!IsRebuilding()) {
+    for (LogIndex index = log.commit_index() + 1; index <= log.last().index; ++index) {
+      dropped_tail_.push_back(log.GetEntry(index));
+    }
+    log.InstallSnapshot({.lineage = kNoLineage});
+    replica_.acknowledged = {};
+  }
+  cursor_ = previous_applied_ = rebuild_start_index_ = 0;
+}
+
+void CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
+  Store& store = replica_.context.store;
+  const size_t limit = replica_.options().catch_up_page_records;
+  const LogIndex page_end = page.records.empty() ? page.after_index : page.records.back().position.index;
+  for (LogIndex cursor = page.after_index;;) {
+    const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, cursor, limit);
+    for (const ObjectRecord& record : records) {
+      cursor = record.position.index;
+      if (!page.is_last && cursor > page_end) return;
+      const auto listed =
+          std::partition_point(page.records.begin(), page.records.end(),
+                               [&](const ObjectRecord& other) { return other.position.index < cursor; });
+      if (listed != page.records.end() && listed->position == record.position) continue;
+      KASKADE_COVER("catch-up: erase a record that the source does not list");
+      store.EraseRecord(replica_.group, record.key);
+    }
+    if (records.size() < limit) return;
+  }
+}
+
+void CatchUp::InstallRecord(const ObjectRecord& record) {
+  GroupLog& log = replica_.log;
+  Store& store = replica_.context.store;
+  if (record.position.index > log.commit_index() && log.Contains(record.position)) {
+    // The record proves these entries committed. Applying them keeps their payloads, which may be the last copies.
+    KASKADE_COVER("catch-up: commit own tail");
+    return log.CommitThrough(record.position.index);
+  }
+  store.InstallRecord(replica_.group, record, IsRebuilding());
+  for (const LogEntry& entry : dropped_tail_) {
+    if (entry.record.position == record.position && entry.payload) {
+      store.RepairPayload(replica_.group, record.key, record.position, *entry.payload);
+    }
+  }
+}
+
+void CatchUp::Finish(GroupSnapshot snapshot) {
+  GroupLog& log = replica_.log;
+  if (!IsRebuilding() && log.Matches(snapshot.applied)) {
+    log.CommitThrough(snapshot.applied.index);
+  } else {
+    KASKADE_COVER("catch-up: install snapshot");
+    if (KASKADE_PLANTED_BUG("catch_up_without_results")) snapshot.results.clear();
+    snapshot.purge_horizon = std::max(snapshot.purge_horizon, log.purge_horizon());
+    log.InstallSnapshot(snapshot);
+  }
+  done_ = true;
+  StopRunning();
+  replica_.context.host.RecoverPayloads(replica_.group, nullptr);
+}
+
+void CatchUp::StopRunning() {
+  if (std::exchange(running_, false)) --replica_.context.running_catch_ups;
+}
+
+void ServeCatchUp(Replica& replica, const CatchUpRequest& request) {
+  if (!replica.HasHistory() || !replica.IsGateOpen()) return;
+  const GroupOptions& options = replica.options();
+  // After an unfinished catch-up of its own the source has records past its applied index. If the cursor is among them,
+  // entries that were applied since the previous page lie before it.
+  const bool has_applied_more = replica.log.commit_index() != request.previous_applied;
+  CatchUpReply reply{
+      .header = replica.MakeHeader(request.header.sender_incarnation),
+      .tag = request.tag,
+      .after_index = has_applied_more ? std::min(request.cursor, request.previous_applied) : request.cursor};
+  reply.records = replica.context.store.ScanByIndex(replica.group, reply.after_index, options.catch_up_page_records);
+  size_t count = 0;
+  for (size_t size = 0; count < reply.records.size() && size < options.max_message_bytes; ++count) {
+    size += EstimateSize(reply.records[count]);
+  }
+  reply.is_last = count == reply.records.size() && count < options.catch_up_page_records;
+  reply.records.resize(count);
+  reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
+  replica.Send(request.header.sender, std::move(reply));
+}
+
+}  // namespace kaskade

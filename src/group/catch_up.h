@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "group/replica.h"
+
+namespace kaskade {
+
+// Rule C: brings a log that is too far behind to the applied position of a source, by pulling the newest record of each
+// changed key. Payloads that do not come along join the missing set. Valid for one term and one source incarnation.
+class CatchUp {
+ public:
+  // An `urgent` catch-up does not queue behind those of the node's other groups.
+  CatchUp(Replica& replica, Member source, Epoch source_incarnation, bool urgent);
+  CatchUp(const CatchUp&) = delete;
+  CatchUp& operator=(const CatchUp&) = delete;
+  ~CatchUp() { StopRunning(); }
+
+  void HandleReply(const CatchUpReply& reply);
+  TimePoint Poll();
+
+  bool IsDone() const { return done_; }
+  Member source() const { return source_; }
+  Epoch source_incarnation() const { return source_incarnation_; }
+
+ private:
+  void StartRebuild();
+  void EraseUnlistedRecords(const CatchUpReply& page);
+  void InstallRecord(const ObjectRecord& record);
+  void Finish(GroupSnapshot snapshot);
+  void StopRunning();
+  bool IsRebuilding() const { return replica_.log.lineage() == kNoLineage; }
+
+  Replica& replica_;
+  const Member source_;
+  const Epoch source_incarnation_;
+  const bool urgent_;
+  bool running_ = false;
+  bool done_ = false;
+  uint64_t tag_ = 0;  // Of the request in flight, or 0.
+  TimePoint request_deadline_;
+  LogIndex cursor_;
+  LogIndex previous_applied_;
+  // In a rebuild, the source's applied index at the first page: no record that was copied is deleted before it.
+  LogIndex rebuild_start_index_ = 0;
+  std::vector<LogEntry> dropped_tail_;  // May hold the last copy of a committed payload.
+};
+
+// Answers `request` from the applied state of `replica`.
+void ServeCatchUp(Replica& replica, const CatchUpRequest& request);
+
+}  // namespace kaskade

@@ -1,0 +1,183 @@
+#include "group/follower.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kPausePollInterval = 5ms;
+
+}  // namespace
+
+Follower::Follower(Replica& replica) : replica_(replica), next_report_time_(replica.now()) {}
+
+void Follower::HandleAppend(Append& append) {
+  GroupLog& log = replica_.log;
+  // Without the sender's row, its mark could not be kept under the right version.
+  if (append.header.sender != replica_.row.primary || append.header.row_version > replica_.row.version) return;
+  if (!AreConsecutive(append.previous, append.entries)) return;
+  primary_incarnation_ = append.header.sender_incarnation;
+  confirmation_ = std::max(confirmation_, append.confirmation);
+  if (append.header.row_version == replica_.row.version && !append.pending_voters.empty()) {
+    replica_.pending_voters = append.pending_voters;
+  }
+
+  const bool matches = replica_.HasHistory() &&
+                       (log.Matches(append.previous) ||
+                        (KASKADE_PLANTED_BUG("skip_previous_term_check") && append.previous.index <= log.last().index));
+  if (!catch_up_ && !matches && (!replica_.HasHistory() || append.previous.index <= append.base_index)) {
+    catch_up_.emplace(replica_, append.header.sender, primary_incarnation_, /*urgent=*/false);
+  }
+  if (catch_up_ || (paused_ && !matches && !append.reply_now)) return SendReply(AppendReply::State::kCatchingUp);
+  if (!matches) {
+    KASKADE_COVER("follower: reject an append");
+    return SendReply(AppendReply::State::kMismatched, append.previous.index);
+  }
+
+  paused_ = !FitEntriesToDisk(append);
+  log.Merge(append.entries);
+  accepted_append_ = true;
+  matched_index_ = std::max(matched_index_, append.previous.index + append.entries.size());
+  log.CommitThrough(std::min(append.commit_index,
+                             KASKADE_PLANTED_BUG("commit_past_matched_index") ? log.last().index : matched_index_));
+  log.RaisePurgeHorizon(append.purge_horizon);
+  log.Trim(append.retention_index);
+  if (MayAnswerReads() && matched_index_ >= append.commit_index) replica_.restarted = false;
+  if (paused_) return SendReply(AppendReply::State::kCatchingUp);
+  reply_due_ = reply_due_ || append.reply_now;
+}
+
+void Follower::HandleReportRequest(const ReportRequest& request) {
+  if (request.header.sender != replica_.row.primary || primary_incarnation_ != 0) return;
+  // Round 0 only delivers the row, which has already triggered the report.
+  if (request.round != 0) report_request_ = request;
+}
+
+void Follower::HandleCatchUpReply(const CatchUpReply& reply) {
+  if (!catch_up_) return;
+  catch_up_->HandleReply(reply);
+  if (!catch_up_->IsDone()) return;
+  catch_up_.reset();
+  matched_index_ = 0;
+  SendReply(AppendReply::State::kMismatched);
+}
+
+void Follower::Sweep() {
+  const GroupLog& log = replica_.log;
+  const bool tail_is_stuck = log.commit_index() < last_index_at_sweep_;
+  last_index_at_sweep_ = log.last().index;
+  const uint64_t missing_count = replica_.GetMissingCount();
+  const SpaceState space = replica_.context.store.GetSpaceState();
+  if (accepted_append_ && !catch_up_ && (tail_is_stuck || missing_count != 0 || space != last_reply_.space)) {
+    reply_due_ = true;
+  }
+}
+
+TimePoint Follower::Poll() {
+  if (catch_up_) return catch_up_->Poll();
+  if (primary_incarnation_ == 0) return PollReport();
+  if (paused_ && CanStorePayloads()) {
+    paused_ = false;
+    SendReply(AppendReply::State::kMismatched);
+  }
+  const bool missing_set_toggled = (replica_.GetMissingCount() == 0) != (last_reply_.missing_count == 0);
+  if (reply_due_ || missing_set_toggled || GetDurableMatchedIndex() > last_reply_.durable_index) {
+    SendReply(AppendReply::State::kMatched);
+  }
+  return paused_ ? replica_.now() + kPausePollInterval : kNever;
+}
+
+std::string Follower::Describe() const {
+  const char* role = replica_.IsVoter() ? "voter" : "learner or past member";
+  const NodeId primary = replica_.row.primary.node;
+  if (catch_up_) return fmt::format("{}, catching up from node {}", role, primary);
+  if (paused_) return fmt::format("{}, waiting for its disk", role);
+  if (!accepted_append_) return fmt::format("{}, waiting for an append from node {}", role, primary);
+  return fmt::format("{}, following node {}", role, primary);
+}
+
+bool Follower::FitEntriesToDisk(Append& append) const {
+  if (append.entries.empty() || CanStorePayloads()) return true;
+  for (auto entry = append.entries.begin(); entry != append.entries.end(); ++entry) {
+    if (!entry->payload || entry->payload->empty() || replica_.log.Matches(entry->record.position)) continue;
+    if (entry->index() > append.commit_index && !KASKADE_PLANTED_BUG("acknowledge_without_payload")) {
+      KASKADE_COVER("follower: pause for the disk");
+      append.entries.erase(entry, append.entries.end());
+      return false;
+    }
+    KASKADE_COVER("follower: store a committed entry without its payload");
+    entry->payload.reset();
+  }
+  return true;
+}
+
+bool Follower::CanStorePayloads() const {
+  const Store& store = replica_.context.store;
+  return !store.IsBacklogged() && store.GetSpaceState() != SpaceState::kExhausted;
+}
+
+LogIndex Follower::GetDurableMatchedIndex() const {
+  const GroupLog& log = replica_.log;
+  if (!replica_.HasHistory()) return 0;
+  return std::min(log.durable_index(), std::max(matched_index_, log.commit_index()));
+}
+
+void Follower::SendReply(AppendReply::State state, LogIndex rejected_index) {
+  const GroupLog& log = replica_.log;
+  const bool has_history = replica_.HasHistory();
+  last_reply_ = {.header = replica_.MakeHeader(primary_incarnation_),
+                 .state = state,
+                 .durable_index = GetDurableMatchedIndex(),
+                 .last = log.last(),
+                 .rejected_index = rejected_index,
+                 .commit_index = has_history ? log.commit_index() : 0,
+                 .durable_commit_index = has_history ? log.durable_commit_index() : 0,
+                 .marked_row_version = replica_.pending_voters.empty() ? 0 : replica_.row.version,
+                 .confirmation = confirmation_,
+                 .missing_count = replica_.GetMissingCount(),
+                 .space = replica_.context.store.GetSpaceState()};
+  if (accepted_append_) {
+    replica_.acknowledged = std::max(replica_.acknowledged, LogPosition{replica_.row.term, last_reply_.durable_index});
+  }
+  reply_due_ = false;
+  replica_.Send(replica_.row.primary, last_reply_);
+}
+
+void Follower::SendReport(const ReportRequest& request) {
+  const GroupLog& log = replica_.log;
+  Report report{.header = replica_.MakeHeader(request.header.sender_incarnation, /*with_row=*/true),
+                .has_history = replica_.HasHistory(),
+                .last = log.last(),
+                .commit_index = log.commit_index(),
+                .acknowledged = replica_.acknowledged,
+                .restarted = replica_.restarted,
+                .round = request.round};
+  LogIndex tail_after = replica_.HasSerialStep(kFetchLog) ? log.last().index : log.FindTailStart();
+  if (request.tail_after) tail_after = std::clamp(*request.tail_after, log.base().index, log.last().index);
+  report.tail_previous = log.GetPosition(tail_after);
+  report.tail_starts_at_base = tail_after == log.base().index;
+  report.tail = log.CopyEntriesAfter(tail_after);
+  replica_.Send(replica_.row.primary, std::move(report));
+}
+
+TimePoint Follower::PollReport() {
+  if (!replica_.IsVoter() || !replica_.IsGateOpen()) return kNever;
+  if (report_request_) {
+    SendReport(*report_request_);
+    report_request_.reset();
+  }
+  const Member primary = replica_.row.primary;
+  if (replica_.HasSerialStep(kQueryInfo) || primary == replica_.context.self) return kNever;
+  if (replica_.now() >= next_report_time_) {
+    SendReport({.header = {.sender_incarnation = replica_.GetIncarnation(primary)}});
+    // The primary asks for a report that it lacks, so the repetition can be slow.
+    next_report_time_ = replica_.now() + 5 * replica_.options().resend_interval;
+  }
+  return next_report_time_;
+}
+
+}  // namespace kaskade

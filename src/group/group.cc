@@ -1,0 +1,348 @@
+#include "group/group.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "group/read.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kInspectedKeyCount = 10;
+
+size_t GetPayloadSize(const ReadRequest& /*request*/) { return 0; }
+size_t GetPayloadSize(const WriteRequest& request) { return request.payload ? request.payload->size() : 0; }
+
+}  // namespace
+
+std::vector<NodeId> ListNodes(const GroupRow& row) {
+  std::vector<NodeId> nodes;
+  const auto add = [&](NodeId node) {
+    if (!Contains(nodes, node)) nodes.push_back(node);
+  };
+  for (const Member voter : row.voters) add(voter.node);
+  for (const Member member : row.past_members) add(member.node);
+  for (const NodeId target : row.targets) add(target);
+  return nodes;
+}
+
+Group::Group(NodeContext& context, StoredGroup stored, const GroupRow& row) : replica_(context, std::move(stored)) {
+  replica_.row = row;
+  StartTerm();
+}
+
+void Group::HandleRow(const GroupRow& row) {
+  if (row.version <= replica_.row.version) return;
+  const bool is_new_term = row.term != replica_.row.term;
+  replica_.row = row;
+  replica_.pending_voters.clear();
+  admission_changed_ = true;
+  if (is_new_term) return StartTerm();
+  if (primary_) {
+    primary_->membership.HandleRowChange();
+    primary_->replicator.UpdateMembers();
+  }
+}
+
+void Group::HandleNodeChange() {
+  admission_changed_ = true;
+  if (primary_) primary_->replicator.UpdateMembers();
+}
+
+void Group::HandleDisconnect(NodeId node) {
+  if (primary_) primary_->replicator.HandleDisconnect(node);
+}
+
+void Group::HandleMessage(const GroupHeader& header, Message& message) {
+  if (header.row) HandleRow(*header.row);
+  if (header.term < replica_.row.term && !std::holds_alternative<RowNotice>(message)) {
+    KASKADE_COVER("group: message of an older term");
+    if (KASKADE_PLANTED_BUG("no_fencing") && std::holds_alternative<Append>(message)) {
+      const Append& append = std::get<Append>(message);
+      AppendReply reply{.header = replica_.MakeHeader(header.sender_incarnation),
+                        .durable_index = append.previous.index + append.entries.size(),
+                        .confirmation = append.confirmation};
+      reply.header.term = header.term;
+      return replica_.Send(header.sender, std::move(reply));
+    }
+    return replica_.Send(header.sender, RowNotice{replica_.MakeHeader(header.sender_incarnation, /*with_row=*/true)});
+  }
+  if (header.term != replica_.row.term) return;
+  std::visit(Overloaded{[&](Append& append) {
+                          if (!follower_) return;
+                          const bool could_answer = follower_->MayAnswerReads();
+                          follower_->HandleAppend(append);
+                          admission_changed_ = admission_changed_ || !could_answer;
+                        },
+                        [&](AppendReply& reply) {
+                          if (primary_) primary_->replicator.HandleReply(reply);
+                        },
+                        [&](Report& report) {
+                          if (primary_) primary_->replicator.HandleReport(report);
+                          if (peering_) peering_->HandleReport(std::move(report));
+                        },
+                        [&](ReportRequest& request) {
+                          if (follower_) follower_->HandleReportRequest(request);
+                        },
+                        [&](CatchUpRequest& request) { ServeCatchUp(replica_, request); },
+                        [&](CatchUpReply& reply) {
+                          if (follower_) follower_->HandleCatchUpReply(reply);
+                          if (peering_) peering_->HandleCatchUpReply(reply);
+                        },
+                        [&](BlobRequest& request) { HandleBlobRequest(request); },
+                        [&](BlobReply& reply) {
+                          if (primary_) primary_->writer.HandleBlobReply(reply);
+                        },
+                        [&](BlobExpiry& expiry) {
+                          if (primary_) primary_->writer.HandleBlobExpiry(expiry);
+                        },
+                        [](auto& /*row_notice*/) {}},
+             message);
+}
+
+bool Group::HandleRead(PeerId client, ReadRequest&& request) {
+  return Dispatch(client, std::move(request), replica_.now() + replica_.options().request_hold_time);
+}
+
+void Group::HandleWrite(PeerId client, WriteRequest&& request) {
+  Duration hold_time = replica_.options().request_hold_time;
+  if (request.timeout_ms != 0) hold_time = std::min<Duration>(hold_time, std::chrono::milliseconds(request.timeout_ms));
+  if (request.hold && follower_ && request.header.row_version >= replica_.row.term) {
+    replica_.context.host.SuspectNode(replica_.row.primary.node);
+  }
+  Dispatch(client, std::move(request), replica_.now() + hold_time);
+}
+
+void Group::AwaitReadBarrier(ReadBarriers::Callback done) {
+  if (!primary_) return done(false);
+  primary_->read_barriers.Add(replica_.log.last().index, /*confirm_term=*/true, std::move(done));
+}
+
+void Group::Sweep() {
+  replica_.log.ExpireResults();
+  if (follower_) follower_->Sweep();
+  if (primary_) primary_->replicator.Sweep();
+  ExpireBlobs();
+  if (replica_.context.store.GetMissingCount(replica_.group) != 0) {
+    replica_.context.host.RecoverPayloads(replica_.group, nullptr);
+  }
+}
+
+TimePoint Group::Poll() {
+  Store& store = replica_.context.store;
+  if (replica_.has_unsynced_repairs && store.GetMissingCount(replica_.group) == 0) {
+    replica_.has_unsynced_repairs = false;
+    replica_.repair_sequence = store.RequestSync();
+  }
+  TimePoint deadline = kNever;
+  if (peering_) {
+    deadline = peering_->Poll();
+    if (peering_->IsDone()) {
+      primary_ = std::make_unique<Primary>(replica_, peering_->reports());
+      peering_.reset();
+      admission_changed_ = true;
+    }
+  }
+  replica_.log.Synchronize();
+  if (primary_ && !primary_->IsActivated()) {
+    primary_->replicator.AdvanceCommitIndex();
+    admission_changed_ = admission_changed_ || primary_->IsActivated();
+  }
+  // Held writes join the term's first entry in one append and one sync.
+  deadline = std::min(deadline, PollHeldRequests());
+  if (primary_) deadline = std::min(deadline, primary_->Poll());
+  if (follower_) deadline = std::min(deadline, follower_->Poll());
+  replica_.log.Synchronize();
+  return deadline;
+}
+
+bool Group::IsAwaitingSync() const {
+  return replica_.log.IsAwaitingSync() ||
+         replica_.context.store.GetDurableSequence() < std::max(replica_.gate_sequence, replica_.repair_sequence);
+}
+
+std::optional<GroupHealth> Group::GetHealth() const {
+  if (primary_) return primary_->membership.GetHealth();
+  if (peering_) return GroupHealth{.group = replica_.group, .row_version = replica_.row.version};
+  return std::nullopt;
+}
+
+GroupInspection Group::Inspect() const {
+  const GroupLog& log = replica_.log;
+  GroupInspection inspection{.group = replica_.group,
+                             .member = replica_.context.self,
+                             .row_version = replica_.row.version,
+                             .lineage = log.lineage() == kNoLineage ? 0 : log.lineage(),
+                             .last = log.last(),
+                             .commit_index = log.commit_index(),
+                             .missing_count = replica_.GetMissingCount()};
+  for (ObjectRecord& record : replica_.context.store.ScanMissing(replica_.group, 0, kInspectedKeyCount)) {
+    inspection.missing_keys.push_back(std::move(record.key));
+  }
+  if (follower_) inspection.description = follower_->Describe();
+  if (peering_) inspection.description = peering_->Describe();
+  if (primary_) {
+    inspection.description = primary_->HasLiveQuorum() ? "primary, serving" : "primary, without a second live voter";
+    if (!replica_.pending_voters.empty()) inspection.description += "; changing its voters";
+    for (const Progress& progress : primary_->replicator.members()) {
+      if (primary_->replicator.IsCurrent(progress)) continue;
+      inspection.description +=
+          fmt::format("; waiting for node {}, which is {}", progress.member.node, progress.live ? "behind" : "down");
+    }
+  }
+  return inspection;
+}
+
+void Group::StartTerm() {
+  if (const std::unique_ptr<Primary> former_primary = std::move(primary_)) {
+    former_primary->writer.Interrupt();
+    former_primary->read_barriers.Interrupt();
+  }
+  follower_.reset();
+  peering_.reset();
+  Store& store = replica_.context.store;
+  if (!replica_.HasHistory() && replica_.row.lineage_source == replica_.context.self && replica_.IsVoter())
+    AdoptLineage();
+  if (replica_.HasSerialStep(kSyncMap)) {
+    // Stands for the write of the map: a mutation that changes nothing, and its sync.
+    store.TrimResults(replica_.group, 0, replica_.log.results().horizon_unix_us());
+    replica_.gate_sequence = store.RequestSync();
+  }
+  if (replica_.IsAppointed() || (KASKADE_PLANTED_BUG("resume_term") && replica_.row.primary == replica_.context.self)) {
+    peering_ = std::make_unique<Peering>(replica_);
+  } else {
+    follower_ = std::make_unique<Follower>(replica_);
+  }
+}
+
+// Rule X: all that this member holds becomes the committed start of a new history.
+void Group::AdoptLineage() {
+  KASKADE_COVER("group: start a new lineage");
+  GroupLog& log = replica_.log;
+  Store& store = replica_.context.store;
+  log.CommitThrough(log.last().index);
+  LogIndex highest_index = log.last().index;
+  for (std::vector<ObjectRecord> records;
+       !(records = store.ScanByIndex(replica_.group, highest_index, replica_.options().catch_up_page_records))
+            .empty();) {
+    highest_index = records.back().position.index;
+  }
+  GroupSnapshot snapshot = log.MakeSnapshot(/*with_results=*/true);
+  // Just below the first term of the lineage, and above every term before it.
+  snapshot.applied = {replica_.row.lineage - 1, highest_index + 1};
+  snapshot.lineage = replica_.row.lineage;
+  // Requests in the lost part of the log may be retried, and their outcome is unknown.
+  snapshot.result_horizon_unix_us = std::max(snapshot.result_horizon_unix_us, replica_.context.clock.unix_us);
+  log.InstallSnapshot(snapshot);
+  replica_.acknowledged = {};
+  replica_.gate_sequence = store.RequestSync();
+}
+
+void Group::HandleBlobRequest(const BlobRequest& request) {
+  // A refusal that this member has yet to apply, and that the primary has forgotten, could release the blob.
+  if (!replica_.HasHistory() || replica_.log.commit_index() < request.result_index) return;
+  BlobSource source{replica_.group, request.blob, request.digest, {request.holders.begin(), request.holders.end()}};
+  for (const Member voter : replica_.row.voters) {
+    if (!Contains(source.nodes, voter.node)) source.nodes.push_back(voter.node);
+  }
+  GroupHost& host = replica_.context.host;
+  BlobReply reply{replica_.MakeHeader(request.header.sender_incarnation), request.blob, request.nonce};
+  host.FetchBlob(std::move(source), [&host, primary = request.header.sender.node, reply](bool held) mutable {
+    reply.held = held;
+    host.SendToNode(primary, reply);
+  });
+}
+
+void Group::ExpireBlobs() {
+  const GroupOptions& options = replica_.options();
+  std::map<RequestId, TimePoint> expiry_times;
+  for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group)) {
+    const auto known = blob_expiry_times_.find(blob);
+    TimePoint expiry_time = known != blob_expiry_times_.end() ? known->second : replica_.now() + options.blob_expiry;
+    // A past member receives no entries; its blobs go with the group.
+    if (replica_.now() >= expiry_time && (primary_ || (follower_ && follower_->MayAnswerReads()))) {
+      const Member primary = replica_.row.primary;
+      replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
+      expiry_time = replica_.now() + options.blob_expiry;
+    }
+    expiry_times.emplace(blob, expiry_time);
+  }
+  blob_expiry_times_ = std::move(expiry_times);
+}
+
+Group::Admission Group::Admit(const ReadRequest& request) const {
+  if (request.header.row_version > replica_.row.version) return Admission::kHold;
+  if (peering_) return Admission::kHold;
+  if (primary_) return primary_->IsActivated() ? Admission::kRun : Admission::kHold;
+  if (request.path == ReadPath::kPrimary || !replica_.IsVoter()) return Admission::kRefuse;
+  if (follower_->MayAnswerReads() || KASKADE_PLANTED_BUG("read_before_first_append")) return Admission::kRun;
+  return follower_->IsCatchingUp() ? Admission::kRefuse : Admission::kHold;
+}
+
+Group::Admission Group::Admit(const WriteRequest& request) const {
+  if (primary_) return primary_->IsActivated() && primary_->HasLiveQuorum() ? Admission::kRun : Admission::kHold;
+  if (peering_ || request.header.row_version > replica_.row.version) return Admission::kHold;
+  const bool client_knows_primary = request.header.row_version >= replica_.row.term;
+  return request.hold && client_knows_primary && replica_.IsVoter() ? Admission::kHold : Admission::kRefuse;
+}
+
+bool Group::Run(PeerId client, ReadRequest&& request) {
+  const bool confirm_term = request.path == ReadPath::kPrimary;
+  const LogEntry* entry =
+      primary_ && request.path != ReadPath::kConfirm ? replica_.log.FindUncommitted(request.key) : nullptr;
+  if (!confirm_term && (entry == nullptr || KASKADE_PLANTED_BUG("primary_skips_read_barrier"))) {
+    AnswerRead(replica_, client, request, /*from_primary=*/primary_ != nullptr);
+    return true;
+  }
+  // The other voter's payload is probably of an older version, so this saves the client a second round trip.
+  if (!confirm_term && request.length == 0 && entry->payload) request.length = entry->payload->size();
+  auto done = [this, client, request = std::move(request)](bool is_reached) mutable {
+    if (is_reached) return AnswerRead(replica_, client, request, /*from_primary=*/true);
+    replica_.context.network.Send(client, ReadReply{replica_.MakeReplyHeader(request.header, ReplyCode::kNotServing)});
+  };
+  primary_->read_barriers.Add(entry != nullptr ? entry->index() : 0, confirm_term, std::move(done));
+  return false;
+}
+
+bool Group::Run(PeerId client, WriteRequest&& request) {
+  primary_->writer.HandleWrite(client, std::move(request));
+  return false;
+}
+
+template <typename Request>
+bool Group::Dispatch(PeerId client, Request&& request, TimePoint deadline) {
+  const Admission admission = Admit(request);
+  if (admission == Admission::kRun) return Run(client, std::forward<Request>(request));
+  const GroupOptions& options = replica_.options();
+  const bool has_room =
+      held_requests_.size() < options.max_waiting_requests && held_bytes_ < options.max_uncommitted_bytes;
+  if (admission == Admission::kHold && has_room && replica_.now() < deadline) {
+    held_bytes_ += GetPayloadSize(request);
+    held_deadline_ = std::min(held_deadline_, deadline);
+    held_requests_.push_back({client, std::forward<Request>(request), deadline});
+    return false;
+  }
+  using Reply = std::conditional_t<std::is_same_v<Request, ReadRequest>, ReadReply, WriteReply>;
+  const ReplyCode code = admission == Admission::kHold && !has_room ? ReplyCode::kOverloaded : ReplyCode::kNotServing;
+  replica_.context.network.Send(client, Reply{replica_.MakeReplyHeader(request.header, code)});
+  return true;
+}
+
+TimePoint Group::PollHeldRequests() {
+  if (!std::exchange(admission_changed_, false) && replica_.now() < held_deadline_) return held_deadline_;
+  held_bytes_ = 0;
+  held_deadline_ = kNever;
+  for (HeldRequest& held : std::exchange(held_requests_, {})) {
+    std::visit([&](auto& request) { Dispatch(held.client, std::move(request), held.deadline); }, held.request);
+  }
+  // Expiry is checked in steps, so that many held requests do not each cause a pass over all of them.
+  if (held_deadline_ != kNever) {
+    held_deadline_ = std::max(held_deadline_, replica_.now() + replica_.options().request_hold_time / 20);
+  }
+  return held_deadline_;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,215 @@
+#include "group/peering.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+
+Peering::Peering(Replica& replica) : replica_(replica), start_time_(replica.now()), next_request_time_(start_time_) {
+  ++replica_.context.counters.peerings;
+}
+
+void Peering::HandleReport(Report&& report) {
+  const Member sender = report.header.sender;
+  if (!Contains(replica_.row.voters, sender) || !AreConsecutive(report.tail_previous, report.tail)) return;
+  if (!report.has_history) {
+    if (!Contains(voters_without_history_, sender)) voters_without_history_.push_back(sender);
+    return;
+  }
+  if (const Report* previous = FindReport(sender)) {
+    if (std::tie(report.header.sender_incarnation, report.round) <
+        std::tie(previous->header.sender_incarnation, previous->round)) {
+      return;
+    }
+    // The answer to the request in flight allows the next one.
+    if (report.round == round_ && report.round > previous->round) next_request_time_ = replica_.now();
+    std::erase_if(reports_, [&](const Report& other) { return other.header.sender == sender; });
+  }
+  reports_.push_back(std::move(report));
+}
+
+void Peering::HandleCatchUpReply(const CatchUpReply& reply) {
+  if (catch_up_) catch_up_->HandleReply(reply);
+}
+
+TimePoint Peering::Poll() {
+  if (!replica_.IsGateOpen()) return kNever;
+  if (step_ == Step::kAdoptLog && AdoptLog()) EnterStep(Step::kQueryMissing);
+  if (step_ == Step::kQueryMissing && QueryMissing()) EnterStep(Step::kRecordAtMonitor);
+  if (step_ == Step::kRecordAtMonitor && RecordAtMonitor()) {
+    step_ = Step::kDone;
+    DataCounters& counters = replica_.context.counters;
+    counters.peering_report_us += ToMicroseconds(blocking_set_time_.value_or(start_time_) - start_time_);
+    counters.peering_adopt_us += ToMicroseconds(replica_.now() - blocking_set_time_.value_or(start_time_));
+    return kNever;
+  }
+  return catch_up_ ? catch_up_->Poll() : next_request_time_;
+}
+
+std::string Peering::Describe() const {
+  if (catch_up_) return fmt::format("primary, peering: catching up from node {}", catch_up_->source().node);
+  if (step_ == Step::kRecordAtMonitor) return "primary, peering: waiting for the monitor";
+  std::vector<NodeId> silent_nodes;
+  for (const Member voter : replica_.row.voters) {
+    if (voter != replica_.context.self && FindReport(voter) == nullptr) silent_nodes.push_back(voter.node);
+  }
+  if (HasBlockingSet()) return "primary, peering: fetching the newest log";
+  return fmt::format("primary, peering: waiting for a report from node {}", fmt::join(silent_nodes, " or "));
+}
+
+bool Peering::AdoptLog() {
+  GroupLog& log = replica_.log;
+  if (catch_up_) {
+    const Member source = catch_up_->source();
+    const bool source_is_gone =
+        !replica_.context.map.IsLive(source) || replica_.GetIncarnation(source) > catch_up_->source_incarnation();
+    if (!catch_up_->IsDone() && !source_is_gone) return false;
+    catch_up_.reset();
+    next_request_time_ = replica_.now();
+  }
+  while (HasBlockingSet()) {
+    if (!blocking_set_time_) blocking_set_time_ = next_request_time_ = replica_.now();
+    const auto best = std::max_element(reports_.begin(), reports_.end(), [](const Report& left, const Report& right) {
+      return KASKADE_PLANTED_BUG("adopt_longest_log") ? left.last.index < right.last.index : left.last < right.last;
+    });
+    const bool own_log_is_best =
+        best == reports_.end() ||
+        (KASKADE_PLANTED_BUG("adopt_longest_log") ? best->last.index <= log.last().index : best->last <= log.last());
+    if (replica_.HasHistory() && !own_log_is_best && log.Matches(best->tail_previous)) {
+      KASKADE_COVER("peering: adopt another member's tail");
+      const LogIndex tail_end = best->tail_previous.index + best->tail.size();
+      log.Merge(best->tail);
+      best->tail.clear();
+      if (tail_end > log.commit_index()) best->tail_previous = log.GetPosition(tail_end);
+    }
+    if (replica_.HasHistory() && (own_log_is_best || log.Matches(best->last))) {
+      CommitProvenEntries();
+      return true;
+    }
+    const Member sender = best->header.sender;
+    if (replica_.context.map.IsLive(sender) && replica_.GetIncarnation(sender) <= best->header.sender_incarnation) {
+      FetchTail(*best);
+      return false;
+    }
+    KASKADE_COVER("peering: the member with the best log is gone");
+    reports_.erase(best);
+  }
+
+  const bool is_first_request = !has_sent_;
+  if (!StartRound()) return false;
+  for (const Member voter : replica_.row.voters) {
+    if (voter == replica_.context.self || FindReport(voter) != nullptr) continue;
+    if (!replica_.context.map.IsLive(voter)) continue;
+    if (!is_first_request) replica_.context.host.SuspectNode(voter.node);
+    // The first request only carries the row to a voter whose map is late.
+    const uint32_t round = is_first_request && !replica_.HasSerialStep(kQueryInfo) ? 0 : round_;
+    replica_.Send(voter, ReportRequest{.header = replica_.MakeHeader(replica_.GetIncarnation(voter), /*with_row=*/true),
+                                       .round = round});
+  }
+  if (is_first_request) next_request_time_ = replica_.now() + replica_.options().suspicion_delay;
+  return false;
+}
+
+bool Peering::QueryMissing() {
+  if (!replica_.HasSerialStep(kQueryMissing)) return true;
+  std::vector<const Report*> unanswered;
+  for (const Report& report : reports_) {
+    const bool differs = report.last != replica_.log.last();
+    if (differs && report.round < step_first_round_ && replica_.context.map.IsLive(report.header.sender)) {
+      unanswered.push_back(&report);
+    }
+  }
+  if (unanswered.empty()) return true;
+  if (!StartRound()) return false;
+  for (const Report* report : unanswered) {
+    const Member voter = report->header.sender;
+    replica_.Send(voter,
+                  ReportRequest{replica_.MakeHeader(replica_.GetIncarnation(voter)), report->commit_index, round_});
+  }
+  return false;
+}
+
+bool Peering::RecordAtMonitor() {
+  if (!replica_.HasSerialStep(kRecordAtMonitor) || replica_.row.version > recorded_row_version_) return true;
+  if (StartRound()) replica_.context.host.RequestRowChange({replica_.group, replica_.row.version});
+  return false;
+}
+
+bool Peering::HasBlockingSet() const {
+  const NodeContext& context = replica_.context;
+  size_t report_count = 0;
+  size_t restarted_count = 0;
+  bool awaits_live_voter = false;
+  for (const Member voter : replica_.row.voters) {
+    const Report* report = FindReport(voter);
+    if (voter == context.self ? replica_.HasHistory() : report != nullptr) {
+      ++report_count;
+      if (report != nullptr ? report->restarted : replica_.restarted) ++restarted_count;
+    } else if (voter != context.self && context.map.IsLive(voter) && !Contains(voters_without_history_, voter)) {
+      awaits_live_voter = true;
+    }
+  }
+  if (KASKADE_PLANTED_BUG("peer_on_too_few_reports")) return report_count > 0;
+  // Rule O: a restarted member may have lost writes undetectably, so a live voter's report is worth waiting for.
+  return report_count - (awaits_live_voter ? restarted_count : 0) + 1 >= replica_.row.voters.size();
+}
+
+void Peering::FetchTail(Report& best) {
+  const GroupLog& log = replica_.log;
+  const bool tail_matches = replica_.HasHistory() && log.Matches(best.tail_previous);
+  if (!replica_.HasHistory() || (!tail_matches && best.tail_starts_at_base)) {
+    KASKADE_COVER("peering: catch up from a voter");
+    catch_up_.emplace(replica_, best.header.sender, best.header.sender_incarnation, /*urgent=*/true);
+    return;
+  }
+  if (!StartRound()) return;
+  KASKADE_COVER("peering: fetch a longer tail");
+  const LogIndex tail_after = std::max(log.commit_index(), tail_matches ? best.tail_previous.index : 0);
+  replica_.Send(best.header.sender,
+                ReportRequest{replica_.MakeHeader(best.header.sender_incarnation), tail_after, round_});
+}
+
+// Entries that two voters acknowledged in the entries' own term are committed, whether or not the old primary knew.
+void Peering::CommitProvenEntries() {
+  GroupLog& log = replica_.log;
+  std::vector<LogPosition> acknowledged = {replica_.acknowledged};
+  for (const Report& report : reports_) {
+    log.CommitThrough(std::min(report.commit_index, log.last().index));
+    for (const LogPosition other : acknowledged) {
+      const LogPosition shared = std::min(other, report.acknowledged);
+      if (other.term != report.acknowledged.term || shared.index <= log.commit_index() || !log.Contains(shared))
+        continue;
+      KASKADE_COVER("peering: commit entries that two voters acknowledged");
+      log.CommitThrough(shared.index);
+    }
+    acknowledged.push_back(report.acknowledged);
+  }
+  if (KASKADE_PLANTED_BUG("commit_inherited_entries")) log.CommitThrough(log.last().index);
+}
+
+const Report* Peering::FindReport(Member member) const {
+  const auto found = std::find_if(reports_.begin(), reports_.end(),
+                                  [&](const Report& report) { return report.header.sender == member; });
+  return found == reports_.end() ? nullptr : &*found;
+}
+
+bool Peering::StartRound() {
+  if (replica_.now() < next_request_time_) return false;
+  next_request_time_ = replica_.now() + replica_.options().resend_interval;
+  has_sent_ = true;
+  ++round_;
+  return true;
+}
+
+void Peering::EnterStep(Step step) {
+  step_ = step;
+  step_first_round_ = round_ + 1;
+  next_request_time_ = replica_.now();
+  recorded_row_version_ = replica_.row.version;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "group/catch_up.h"
+#include "group/replica.h"
+
+namespace kaskade {
+
+// Rule P: the role of an appointed primary until its log holds every committed entry. Normally that takes no message
+// of its own, since the voters push their reports. ClusterSettings::serial_steps adds the exchanges of classic peering.
+class Peering {
+ public:
+  explicit Peering(Replica& replica);
+
+  void HandleReport(Report&& report);
+  void HandleCatchUpReply(const CatchUpReply& reply);
+  TimePoint Poll();
+
+  bool IsDone() const { return step_ == Step::kDone; }
+  const std::vector<Report>& reports() const { return reports_; }
+  std::string Describe() const;
+
+ private:
+  enum class Step : uint8_t { kAdoptLog, kQueryMissing, kRecordAtMonitor, kDone };
+
+  // Each returns whether its step is complete, and otherwise sends what is due.
+  bool AdoptLog();
+  bool QueryMissing();
+  bool RecordAtMonitor();
+
+  bool HasBlockingSet() const;
+  void FetchTail(Report& best);
+  void CommitProvenEntries();
+  const Report* FindReport(Member member) const;
+  // Returns whether requests are due, and if so starts a new round.
+  bool StartRound();
+  void EnterStep(Step step);
+
+  Replica& replica_;
+  const TimePoint start_time_;
+  std::optional<TimePoint> blocking_set_time_;
+  Step step_ = Step::kAdoptLog;
+  std::vector<Report> reports_;  // The newest of each other voter.
+  VoterSet voters_without_history_;
+  uint32_t round_ = 0;
+  uint32_t step_first_round_ = 0;
+  bool has_sent_ = false;
+  TimePoint next_request_time_;
+  Epoch recorded_row_version_ = 0;
+  std::optional<CatchUp> catch_up_;
+};
+
+}  // namespace kaskade

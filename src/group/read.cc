@@ -1,0 +1,93 @@
+#include "group/read.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+
+namespace kaskade {
+namespace {
+
+Chunk SliceChunk(const Bytes& payload, uint32_t payload_crc32c, uint64_t offset, uint32_t length) {
+  offset = std::min<uint64_t>(offset, payload.size());
+  const Bytes data = payload.Slice(offset, std::min<uint64_t>(length, payload.size() - offset));
+  return {data, data.size() == payload.size() ? payload_crc32c : ComputeCrc32c(data.view())};
+}
+
+// Returns a callback that sends `reply` with the chunk, or without one if the read failed.
+Store::ReadCallback MakeReplySender(NodeContext& context, PeerId client, ReadReply reply) {
+  return [&context, client, reply = std::move(reply)](Result<Chunk> chunk) mutable {
+    if (chunk.ok()) {
+      ++context.counters.payload_reads;
+      reply.chunk = *std::move(chunk);
+    }
+    context.network.Send(client, std::move(reply));
+  };
+}
+
+}  // namespace
+
+void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, bool from_primary) {
+  NodeContext& context = replica.context;
+  ++context.counters.reads;
+  ReadReply reply{.header = replica.MakeReplyHeader(request.header),
+                  .member = context.self,
+                  .pending_voters = replica.pending_voters};
+  if (request.path == ReadPath::kConfirm) return context.network.Send(client, std::move(reply));
+  reply.from_primary = from_primary;
+
+  const LogEntry* entry = from_primary || KASKADE_PLANTED_BUG("read_only_applied_entries")
+                              ? nullptr
+                              : replica.log.FindUncommitted(request.key);
+  std::optional<StoredObject> stored;
+  if (entry != nullptr) {
+    reply.record = entry->record;
+    reply.acknowledged = entry->term() == replica.row.term && replica.acknowledged.term == replica.row.term &&
+                         entry->index() <= replica.acknowledged.index;
+  } else {
+    stored = context.store.Lookup(replica.group, request.key);
+    reply.record = stored ? stored->record
+                          : ObjectRecord{.position = {0, replica.log.purge_horizon()}, .kind = EntryKind::kDelete};
+    reply.committed = true;
+  }
+  reply.record.key.clear();
+  if (request.length == 0 || reply.record.kind != EntryKind::kPut)
+    return context.network.Send(client, std::move(reply));
+
+  if (stored && !stored->missing) {
+    return context.store.ReadPayload(replica.group, *stored, request.offset, request.length,
+                                     MakeReplySender(context, client, std::move(reply)));
+  }
+  if (stored) {
+    KASKADE_COVER("read: payload is missing");
+    context.host.RecoverPayloads(replica.group, &stored->record);
+  }
+  if (const std::optional<RequestId> blob = reply.record.blob) {
+    return context.store.ReadBlob(replica.group, *blob, request.offset, request.length,
+                                  MakeReplySender(context, client, std::move(reply)));
+  }
+  if (entry != nullptr && entry->payload) {
+    ++context.counters.payload_reads;
+    reply.chunk = SliceChunk(*entry->payload, entry->record.crc32c, request.offset, request.length);
+  }
+  context.network.Send(client, std::move(reply));
+}
+
+void ReadInlinePayload(Replica& replica, std::string_view key, LogPosition position, uint64_t offset, uint32_t length,
+                       Store::ReadCallback done) {
+  const GroupLog& log = replica.log;
+  if (position.index > log.base().index && log.Contains(position)) {
+    const LogEntry& entry = log.GetEntry(position.index);
+    if (entry.payload && entry.record.key == key) {
+      return done(SliceChunk(*entry.payload, entry.record.crc32c, offset, length));
+    }
+  }
+  Store& store = replica.context.store;
+  const std::optional<StoredObject> stored = store.Lookup(replica.group, key);
+  if (!stored || stored->missing || stored->record.position != position || stored->record.kind != EntryKind::kPut) {
+    return done(Status(StatusCode::kNotFound, {}));
+  }
+  store.ReadPayload(replica.group, *stored, offset, length, std::move(done));
+}
+
+}  // namespace kaskade

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string_view>
+
+#include "group/replica.h"
+
+namespace kaskade {
+
+// Rule R: sends this voter's answer to `request`. A primary answers from its applied state, so it calls this only after
+// the read's barrier. Any other voter answers with the newest entry that it has received.
+void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, bool from_primary);
+
+// Reads part of the inline payload of `key` at `position`, from the log or the store. Yields kNotFound if this member
+// lacks that version.
+void ReadInlinePayload(Replica& replica, std::string_view key, LogPosition position, uint64_t offset, uint32_t length,
+                       Store::ReadCallback done);
+
+}  // namespace kaskade

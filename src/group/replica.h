@@ -1,0 +1,58 @@
+#pragma once
+
+#include <utility>
+
+#include "group/log.h"
+#include "group/node_context.h"
+
+namespace kaskade {
+
+// The state of this node's member of one group, which outlives terms. The roles of each term operate on it.
+struct Replica {
+  Replica(NodeContext& node_context, StoredGroup stored)
+      : context(node_context), group(stored.group), log(node_context, std::move(stored)) {}
+
+  TimePoint now() const { return context.clock.now; }
+  const GroupOptions& options() const { return context.options; }
+
+  bool IsVoter() const { return Contains(row.voters, context.self); }
+  // Rule B: a restarted primary never resumes its term.
+  bool IsAppointed() const { return row.primary == context.self && context.incarnation <= row.term; }
+  // Whether the log belongs to the group's history. If not, it counts for nothing until a full catch-up.
+  bool HasHistory() const { return log.lineage() == row.lineage; }
+  bool IsGateOpen() const { return context.store.GetDurableSequence() >= gate_sequence; }
+  bool HasSerialStep(SerialStep step) const { return (context.map.settings.serial_steps & step) != 0; }
+  Epoch GetIncarnation(Member member) const { return context.map.GetNode(member.node).incarnation; }
+
+  // Counts a repair that is not yet durable as missing, because past members delete their copies once this is 0.
+  uint64_t GetMissingCount() const {
+    const uint64_t count = context.store.GetMissingCount(group);
+    return count == 0 && (has_unsynced_repairs || context.store.GetDurableSequence() < repair_sequence) ? 1 : count;
+  }
+
+  GroupHeader MakeHeader(Epoch receiver_incarnation, bool with_row = false) const {
+    GroupHeader header{group, row.term, row.version, context.self, context.incarnation, receiver_incarnation};
+    if (with_row) header.row = row;
+    return header;
+  }
+
+  ReplyHeader MakeReplyHeader(const RequestHeader& request, ReplyCode code = ReplyCode::kOk) const {
+    if (code != ReplyCode::kOk) ++context.counters.refused_requests;
+    return kaskade::MakeReplyHeader(request, code, row, context.map.epoch);
+  }
+
+  void Send(Member member, Message message) const { context.host.SendToNode(member.node, std::move(message)); }
+
+  NodeContext& context;
+  const GroupId group;
+  GroupLog log;
+  GroupRow row;                       // The newest known, from the map or from a message.
+  VoterSet pending_voters;            // Rule V: the mark of `row.version`, or empty.
+  LogPosition acknowledged;           // The newest index that counted as durable here, and the term in which it did.
+  bool restarted = true;              // Rule O: not caught up with any primary since boot.
+  Sequence gate_sequence = 0;         // The member takes no part in peering until this is durable.
+  bool has_unsynced_repairs = false;  // Repairs are synced only once the missing set is empty.
+  Sequence repair_sequence = 0;       // Covers the repairs before that.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,310 @@
+#include "group/replicator.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <functional>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kCongestionPollInterval = 2ms;
+
+}  // namespace
+
+Replicator::Replicator(Replica& replica, const std::vector<Report>& reports)
+    : replica_(replica), start_time_(replica.now()) {
+  UpdateMembers();
+  // Members nearly always hold the adopted log, so the first append carries entries instead of probing.
+  for (Progress& progress : members_) progress.probing = false;
+  for (const Report& report : reports) {
+    Progress* progress = FindSender(report.header);
+    if (progress == nullptr) continue;
+    Rewind(*progress, report.last, report.commit_index);
+    progress->probing = false;
+  }
+  first_index_ = AppendBarrier();
+}
+
+LogPosition Replicator::Append(LogEntry entry) {
+  const LogPosition position{replica_.row.term, replica_.log.last().index + 1};
+  entry.record.position = position;
+  replica_.log.Append(std::move(entry));
+  return position;
+}
+
+LogIndex Replicator::AppendBarrier() {
+  for (Progress& progress : members_) progress.send_now = true;
+  RequireApplied(Append({}).index);
+  return required_commit_index_;
+}
+
+uint64_t Replicator::RequestConfirmation() {
+  confirmation_requested_ = true;
+  return confirmation_ + 1;
+}
+
+void Replicator::HandleReply(const AppendReply& reply) {
+  Progress* found = FindSender(reply.header);
+  if (found == nullptr) return;
+  Progress& progress = *found;
+  const LogIndex durable_index = std::min(reply.durable_index, replica_.log.last().index);
+  if (durable_index > progress.durable_index || reply.confirmation > progress.confirmation) {
+    progress.overdue_since = replica_.now();
+  }
+  progress.durable_index = std::max(progress.durable_index, durable_index);
+  progress.durable_commit_index = std::max(progress.durable_commit_index, reply.durable_commit_index);
+  progress.marked_row_version = std::max(progress.marked_row_version, reply.marked_row_version);
+  progress.confirmation = std::max(progress.confirmation, reply.confirmation);
+  progress.space = reply.space;
+  // A reordered reply must not pair an old missing count with a newer commit index.
+  if (reply.commit_index >= progress.commit_index || reply.state != AppendReply::State::kMatched) {
+    progress.commit_index = reply.commit_index;
+    progress.missing_count = reply.missing_count;
+  }
+  if (replica_.now() >= progress.send_time + replica_.options().resend_interval) {
+    progress.sent_commit_index = std::min(progress.sent_commit_index, reply.commit_index);
+  }
+
+  switch (reply.state) {
+    case AppendReply::State::kMatched:
+      progress.probing = false;
+      break;
+    case AppendReply::State::kMismatched:
+      // While probing, rejections of the appends that were already in flight carry no news.
+      if (!progress.probing || reply.rejected_index == 0 || reply.rejected_index + 1 == progress.next_index) {
+        progress.durable_index = durable_index;
+        Rewind(progress, reply.last, reply.commit_index);
+      }
+      break;
+    case AppendReply::State::kCatchingUp:
+      progress.durable_index = durable_index;
+      progress.probing = true;
+      progress.overdue_since = kNever;
+      break;
+  }
+}
+
+void Replicator::HandleReport(const Report& report) {
+  Progress* progress = FindSender(report.header);
+  if (progress != nullptr && progress->probing) Rewind(*progress, report.last, report.commit_index);
+}
+
+void Replicator::HandleDisconnect(NodeId node) {
+  for (Progress& progress : members_) {
+    if (progress.member.node == node) progress.probing = true;
+  }
+}
+
+void Replicator::UpdateMembers() {
+  const ClusterMap& map = replica_.context.map;
+  boost::container::small_vector<Member, 3 * kReplicaCount> expected(replica_.row.voters.begin(),
+                                                                     replica_.row.voters.end());
+  expected.insert(expected.end(), replica_.pending_voters.begin(), replica_.pending_voters.end());
+  for (const NodeId target : replica_.row.targets) expected.push_back(map.GetMember(target));
+
+  std::erase_if(members_, [&](const Progress& progress) { return !Contains(expected, progress.member); });
+  for (const Member member : expected) {
+    if (member.node != replica_.context.self.node && FindProgress(member) == nullptr) members_.push_back({member});
+  }
+  for (Progress& progress : members_) {
+    const bool was_live = std::exchange(progress.live, map.IsLive(progress.member));
+    const Epoch incarnation = replica_.GetIncarnation(progress.member);
+    if (progress.live && (!was_live || incarnation > progress.incarnation)) {
+      Restart(progress, std::max(incarnation, progress.incarnation));
+    }
+    // A voter answers reads only under the row version that the client expects.
+    if (progress.row_version < replica_.row.version) progress.send_now = true;
+  }
+}
+
+void Replicator::Sweep() {
+  GroupLog& log = replica_.log;
+  LogIndex durable_commit_index = log.durable_commit_index();
+  for (Progress& progress : members_) {
+    if (progress.missing_count != 0 || progress.space != SpaceState::kNormal) progress.send_now = true;
+    if (Contains(replica_.row.voters, progress.member) || progress.live) {
+      durable_commit_index = std::min(durable_commit_index, progress.durable_commit_index);
+    }
+  }
+  const LogIndex retention = replica_.options().tombstone_retention;
+  if (replica_.pending_voters.empty() && durable_commit_index > log.purge_horizon() + retention + retention / 8) {
+    log.RaisePurgeHorizon(durable_commit_index - retention);
+  }
+}
+
+void Replicator::AdvanceCommitIndex() {
+  GroupLog& log = replica_.log;
+  replica_.acknowledged = {replica_.row.term, log.durable_index()};
+  LogIndex index = GetQuorumValue(log.durable_index(), &Progress::durable_index);
+  if (KASKADE_PLANTED_BUG("acknowledge_one_copy")) index = std::max(index, log.durable_index());
+  // An entry of an older term can be on 2 voters and still be replaced, so only this term's entries commit by count.
+  if (index < first_index_ || index <= log.commit_index()) return;
+  if (!IsFirstEntryCommitted()) {
+    replica_.restarted = false;
+    replica_.context.counters.peering_commit_us += ToMicroseconds(replica_.now() - start_time_);
+  }
+  log.CommitThrough(index);
+}
+
+TimePoint Replicator::Poll() {
+  if (std::exchange(confirmation_requested_, false)) ++confirmation_;
+  const LogIndex retention_index = GetRetentionIndex();
+  TimePoint deadline = kNever;
+  for (Progress& progress : members_) {
+    if (progress.live) deadline = std::min(deadline, PollMember(progress, retention_index));
+  }
+  replica_.log.Trim(retention_index);
+  return deadline;
+}
+
+uint64_t Replicator::GetConfirmation() const { return GetQuorumValue(confirmation_, &Progress::confirmation); }
+
+const Progress* Replicator::FindProgress(Member member) const {
+  const auto found = std::find_if(members_.begin(), members_.end(),
+                                  [&](const Progress& progress) { return progress.member == member; });
+  return found == members_.end() ? nullptr : &*found;
+}
+
+bool Replicator::IsFollowing(const Progress& progress) const {
+  const bool is_stalled = progress.overdue_since != kNever &&
+                          replica_.now() > progress.overdue_since + replica_.options().request_hold_time;
+  return progress.live && !progress.probing && !is_stalled && progress.durable_index >= first_index_;
+}
+
+bool Replicator::IsCurrent(const Progress& progress) const {
+  return IsFollowing(progress) && std::min(progress.commit_index, progress.durable_index) >= required_commit_index_;
+}
+
+uint64_t Replicator::GetQuorumValue(uint64_t own_value, uint64_t Progress::* field) const {
+  const auto get_second_highest = [&](const VoterSet& voters) {
+    uint64_t highest = own_value;  // The primary is in every set.
+    uint64_t second_highest = 0;
+    for (const Progress& progress : members_) {
+      if (!Contains(voters, progress.member) && !KASKADE_PLANTED_BUG("count_learner")) continue;
+      second_highest = std::max(second_highest, std::min(highest, progress.*field));
+      highest = std::max(highest, progress.*field);
+    }
+    return second_highest;
+  };
+  const uint64_t value = get_second_highest(replica_.row.voters);
+  if (replica_.pending_voters.empty() || KASKADE_PLANTED_BUG("no_joint_quorum")) return value;
+  return std::min(value, get_second_highest(replica_.pending_voters));
+}
+
+Progress* Replicator::FindSender(const GroupHeader& header) {
+  for (Progress& progress : members_) {
+    if (progress.member != header.sender || header.sender_incarnation < progress.incarnation) continue;
+    if (header.sender_incarnation > progress.incarnation) Restart(progress, header.sender_incarnation);
+    progress.row_version = std::max(progress.row_version, header.row_version);
+    return &progress;
+  }
+  return nullptr;
+}
+
+void Replicator::Restart(Progress& progress, Epoch incarnation) const {
+  progress = {.member = progress.member,
+              .incarnation = incarnation,
+              .live = progress.live,
+              .probing = true,
+              .send_now = true,
+              .next_index = replica_.log.last().index + 1,
+              .durable_commit_index = progress.durable_commit_index};
+}
+
+void Replicator::Rewind(Progress& progress, LogPosition last, LogIndex commit_index) const {
+  const GroupLog& log = replica_.log;
+  const bool is_prefix = log.Contains(last);
+  progress.next_index = (is_prefix ? last.index : std::clamp(commit_index, log.base().index, log.last().index)) + 1;
+  progress.probing = !is_prefix;
+  progress.send_now = true;
+}
+
+bool Replicator::AwaitsReply(const Progress& progress) const {
+  const bool is_voter = Contains(replica_.row.voters, progress.member);
+  return progress.probing || progress.durable_index + 1 < progress.next_index ||
+         progress.confirmation < progress.sent_confirmation ||
+         progress.commit_index < std::min(required_commit_index_, progress.sent_commit_index) ||
+         (is_voter && !replica_.pending_voters.empty() && progress.marked_row_version < replica_.row.version);
+}
+
+LogIndex Replicator::GetRetentionIndex() const {
+  LogIndex index = replica_.log.commit_index();
+  for (const Progress& progress : members_) {
+    if (progress.live) index = std::min(index, progress.durable_index);
+  }
+  return index;
+}
+
+TimePoint Replicator::PollMember(Progress& progress, LogIndex retention_index) {
+  const GroupLog& log = replica_.log;
+  const GroupOptions& options = replica_.options();
+  const TimePoint now = replica_.now();
+  if (progress.next_index <= log.base().index) {
+    KASKADE_COVER("replicator: a member fell behind the log in memory");
+    progress.next_index = log.base().index + 1;
+    progress.send_now = progress.send_now || !progress.probing;
+    progress.probing = true;
+  }
+
+  const bool commit_is_required = progress.commit_index < std::min(required_commit_index_, log.commit_index());
+  bool reply_now = progress.send_now || progress.sent_confirmation < confirmation_ ||
+                   (commit_is_required && !progress.probing && progress.sent_commit_index < log.commit_index()) ||
+                   (AwaitsReply(progress) && now >= progress.send_time + options.resend_interval);
+  TimePoint deadline = kNever;
+  while (!progress.probing && progress.next_index <= log.last().index) {
+    if (replica_.context.network.IsCongested(MakeNodePeer(progress.member.node))) {
+      deadline = now + kCongestionPollInterval;
+      break;
+    }
+    SendAppend(progress, retention_index, /*with_entries=*/true, std::exchange(reply_now, false));
+  }
+  // The next append usually carries the commit index and the retention index, so a notice is sent only when idle.
+  const auto needs_notice = [&] {
+    return !progress.probing &&
+           (progress.sent_commit_index < log.commit_index() || progress.sent_retention_index < retention_index);
+  };
+  if (reply_now || (needs_notice() && now >= progress.send_time + options.commit_notice_delay)) {
+    SendAppend(progress, retention_index, /*with_entries=*/false, reply_now);
+  }
+  if (needs_notice()) deadline = std::min(deadline, progress.send_time + options.commit_notice_delay);
+
+  if (!AwaitsReply(progress)) {
+    progress.overdue_since = kNever;
+    return deadline;
+  }
+  deadline = std::min(deadline, progress.send_time + options.resend_interval);
+  if (progress.overdue_since == kNever) return deadline;
+  const TimePoint suspicion_time =
+      std::max(progress.overdue_since + options.suspicion_delay, progress.suspicion_time + options.resend_interval);
+  if (now < suspicion_time) return std::min(deadline, suspicion_time);
+  progress.suspicion_time = now;
+  replica_.context.host.SuspectNode(progress.member.node);
+  return deadline;
+}
+
+void Replicator::SendAppend(Progress& progress, LogIndex retention_index, bool with_entries, bool reply_now) {
+  const GroupLog& log = replica_.log;
+  kaskade::Append append{
+      .header = replica_.MakeHeader(progress.incarnation, /*with_row=*/progress.row_version < replica_.row.version),
+      .previous = log.GetPosition(progress.next_index - 1),
+      .commit_index = log.commit_index(),
+      .base_index = log.base().index,
+      .retention_index = retention_index,
+      .purge_horizon = log.purge_horizon(),
+      .pending_voters = replica_.pending_voters,
+      .confirmation = confirmation_,
+      .reply_now = reply_now};
+  if (with_entries) append.entries = log.CopyEntriesAfter(append.previous.index);
+  progress.next_index += append.entries.size();
+  progress.send_now = false;
+  progress.sent_commit_index = append.commit_index;
+  progress.sent_retention_index = retention_index;
+  progress.sent_confirmation = confirmation_;
+  progress.send_time = replica_.now();
+  progress.overdue_since = std::min(progress.overdue_since, replica_.now());
+  replica_.Send(progress.member, std::move(append));
+}
+
+}  // namespace kaskade

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/records.h"
+
+namespace kaskade {
+
+// Rule D: the outcomes of a group's recent committed requests. It holds every one that was issued after the horizon.
+class ResultTable {
+ public:
+  ResultTable() = default;
+  ResultTable(uint64_t horizon_unix_us, const std::vector<RequestResult>& results);
+
+  void Add(const RequestResult& result);
+
+  // Drops the oldest results while there are more than `max_count`, or they were issued before `oldest_unix_us`. Always
+  // keeps the newest. Returns whether it dropped any.
+  bool Trim(size_t max_count, uint64_t oldest_unix_us);
+
+  // Only a primary looks requests up, so only it pays for the hash table. While the table is enabled, Register must be
+  // called for each request that enters the log. The first entry with a request's ID stands for it.
+  void EnableLookup();
+  void DisableLookup() { indexes_.reset(); }
+  void Register(RequestId request, LogIndex index) { indexes_->try_emplace(request, index); }
+  std::optional<LogIndex> FindIndex(RequestId request) const;
+  // Requires: `index` is committed and was returned by FindIndex.
+  const RequestResult& GetResult(LogIndex index) const;
+
+  const std::deque<RequestResult>& results() const { return results_; }
+  uint64_t horizon_unix_us() const { return horizon_unix_us_; }
+  uint64_t newest_issued_unix_us() const { return newest_issued_unix_us_; }
+  // Results at or below the returned index may have been dropped.
+  LogIndex GetTrimmedIndex() const { return results_.empty() ? 0 : results_.front().position.index - 1; }
+
+ private:
+  std::deque<RequestResult> results_;
+  std::optional<boost::unordered_flat_map<RequestId, LogIndex>> indexes_;
+  uint64_t horizon_unix_us_ = 0;
+  uint64_t newest_issued_unix_us_ = 0;
+};
+
+}  // namespace kaskade
