@@ -66,8 +66,8 @@ class MonitorImpl final : public Monitor {
     }
   }
 
-  void HandleDisconnect(PeerId peer, const Status& /*cause*/) override {
-    arbiter_->HandleDisconnect(peer);
+  void HandleDisconnect(PeerId peer, const Status& cause) override {
+    if (cause.code() == StatusCode::kIoError) arbiter_->HandleDisconnect(peer);
     publisher_.HandleDisconnect(peer);
     if (peer.role == Role::kMonitor) leadership_.HandleDisconnect(peer.id);
   }
