@@ -34,15 +34,15 @@ struct DiskStoreOptions {
 
   // Fault injection.
   Duration sync_delay{};                          // Added to every sync.
-  std::shared_ptr<FaultSwitches> fault_switches;  // May be null. If set, SimulatePowerLoss works on this store.
+  std::shared_ptr<FaultSwitches> fault_switches;  // May be null.
 
   // Tuning. Tests lower these values to reach rare paths.
-  uint64_t segment_bytes = 0;                       // 0 derives the journal segment size from the capacity.
+  uint64_t segment_bytes = 0;                       // 0 derives the journal segment size from the capacity and the use.
   uint64_t checkpoint_bytes = uint64_t{256} << 20;  // Bounds the journal bytes that a restart replays.
   uint64_t checkpoint_records = 100'000;            // Bounds the changed records that only memory and the journal hold.
   uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
-  Duration scrub_interval = 24h;  // From the end of one scrub pass, or from Open, to the next pass.
-  Duration blob_retention = 10s;  // How long the blob of a replaced record stays readable.
+  Duration scrub_interval = 10min;  // From the end of one scrub pass, or from Open, to the next pass.
+  Duration blob_retention = 10s;    // How long the blob of a replaced record stays readable.
   Duration incomplete_blob_timeout = 10min;
   std::shared_ptr<FileSystem> file_system;  // Null means the operating system's.
 };

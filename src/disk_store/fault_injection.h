@@ -4,17 +4,21 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <random>
 
 #include "kaskade/status.h"
 
 namespace kaskade {
 
-// Drops, tears or reorders the journal and blob writes that the store in `directory` had not synced. Requires: the
-// store was opened with DiskStoreOptions::fault_switches, and its process is dead.
+// Drops, tears or reorders the journal and blob writes that the store in `directory` had not synced. Requires: its
+// process is dead.
 Status SimulatePowerLoss(const std::filesystem::path& directory, uint64_t seed);
 
-// Flips bytes in stored payloads, inline and blob, whether or not the node is running. Returns how many payloads it
-// changed; some may belong to replaced records.
+// Does the same to the bytes of one file after `synced_size`.
+Status DamageUnsyncedBytes(const std::filesystem::path& path, uint64_t synced_size, std::mt19937_64& random);
+
+// Flips a byte in 5% of the stored payloads, inline and blob (at least 16, at most 1,000), whether or not the node is
+// running. Returns how many payloads it changed; some may belong to replaced records.
 Result<uint64_t> CorruptStoredObjects(const std::filesystem::path& directory, uint64_t seed);
 
 }  // namespace kaskade

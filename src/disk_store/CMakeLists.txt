@@ -1,0 +1,6 @@
+# Static RocksDB saves each node process the relocation of the shared library (journal/store-index.md).
+find_library(ROCKSDB_ARCHIVE librocksdb.a REQUIRED)
+kaskade_add_module(disk_store kaskade_store ${ROCKSDB_ARCHIVE} snappy z bz2 lz4 zstd TEST_DEPENDS kaskade_memory_store)
+if(KASKADE_BUILD_TESTS)
+  target_compile_definitions(disk_store_test PRIVATE KASKADE_TEST_DATA_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/testdata")
+endif()

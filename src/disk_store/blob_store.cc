@@ -1,0 +1,284 @@
+#include "disk_store/blob_store.h"
+
+#include <set>
+
+#include "base/checksum.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+
+Status MakeSizeError(uint64_t stored_size, uint64_t size, uint32_t crc32c) {
+  return MakeError(StatusCode::kCorrupted, "the staged blob of {} bytes does not match size {} and crc32c {:08x}",
+                   stored_size, size, crc32c);
+}
+
+}  // namespace
+
+BlobStore::BlobStore(StoreState& state) : state_(state), context_(state.context) {
+  state_.on_blob_released = [this](GroupId group, RequestId blob) { DropStagedBlob({group, blob}); };
+}
+
+std::optional<uint64_t> BlobStore::FindCompleteSize(GroupId group_id, RequestId blob) const {
+  const GroupState* group = state_.FindGroup(group_id);
+  if (group == nullptr || staged_blobs_.contains({group_id, blob})) return std::nullopt;
+  if (const auto unused = group->unused_blobs.find(blob); unused != group->unused_blobs.end()) return unused->second;
+  const RecordCounts& counts = group->records.counts();
+  if (counts.missing_or_blob_count == counts.missing_count) return std::nullopt;
+  if (state_.released_blobs.contains({group->header.instance, blob})) return std::nullopt;
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(context_.layout.GetBlobPath(group->header.instance, blob), error);
+  if (error && error != std::errc::no_such_file_or_directory) {
+    context_.Fail(StoreFailure::kIoError, "cannot look up a blob file: " + error.message());
+  }
+  return error ? std::nullopt : std::optional(GetBlobSize(size));
+}
+
+uint64_t BlobStore::GetStagedSize(GroupId group, RequestId blob) const {
+  const auto staged = staged_blobs_.find({group, blob});
+  return staged != staged_blobs_.end() ? staged->second.size : FindCompleteSize(group, blob).value_or(0);
+}
+
+std::vector<RequestId> BlobStore::ListUnusedBlobs(GroupId group_id) const {
+  std::vector<RequestId> blobs;
+  const GroupState* group = state_.FindGroup(group_id);
+  if (group == nullptr) return blobs;
+  for (const auto& [blob, size] : group->unused_blobs) {
+    if (!staged_blobs_.contains({group_id, blob})) blobs.push_back(blob);
+  }
+  return blobs;
+}
+
+BlobStore::StagedBlob& BlobStore::GetOrCreateStagedBlob(const StagedKey& key) {
+  StagedBlob& staged = staged_blobs_[key];
+  if (!staged.writer) {
+    const std::filesystem::path path = context_.layout.staging() / std::to_string(next_staging_number_++);
+    staged.writer = std::make_shared<BlobFileWriter>(context_.file_system, path, key.second);
+  }
+  staged.deadline = kNever;
+  return staged;
+}
+
+void BlobStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, const Chunk& chunk, StatusCallback done) {
+  if (HasCompleteBlob(group, blob)) return done({});
+  const StagedKey key{group, blob};
+  StagedBlob& staged = GetOrCreateStagedBlob(key);
+  if (offset > staged.size) {
+    return done(MakeError(StatusCode::kInvalidArgument, "offset {} is past the staged size {}", offset, staged.size));
+  }
+  if (!staged.waiters.empty()) return done({});
+  const uint64_t skipped_size = std::min<uint64_t>(staged.size - offset, chunk.data.size());
+  const Bytes data = chunk.data.Slice(skipped_size, chunk.data.size() - skipped_size);
+  staged.size += data.size();
+  staged.crc32c = ComputeCrc32c(data.view(), staged.crc32c);
+  unwritten_bytes_ += data.size();
+  // An empty append still waits for the earlier ones, which hold this chunk's bytes.
+  context_.RunInBackground(
+      context_.blob_writer, [writer = staged.writer, data] { return writer->Append(data.view()); },
+      [this, key, writer = staged.writer.get(), size = data.size(), done = std::move(done)](const Status& status) {
+        unwritten_bytes_ -= size;
+        if (status.code() != StatusCode::kNoSpace) context_.RequireOk(status);
+        const auto current = staged_blobs_.find(key);
+        if (!status.ok() && current != staged_blobs_.end() && current->second.writer.get() == writer) {
+          DropStagedBlob(key);
+        }
+        done(status);
+      });
+}
+
+void BlobStore::DropStagedBlob(const StagedKey& key) {
+  const auto staged = staged_blobs_.find(key);
+  if (staged == staged_blobs_.end() || !staged->second.waiters.empty()) return;
+  context_.blob_writer.Submit([this, writer = std::move(staged->second.writer)] {
+    context_.RequireOk(context_.file_system.Remove(writer->path()));
+  });
+  staged_blobs_.erase(staged);
+}
+
+void BlobStore::DropStagedBlobs(GroupId group) {
+  for (auto staged = staged_blobs_.lower_bound({group, {}});
+       staged != staged_blobs_.end() && staged->first.first == group;) {
+    DropStagedBlob(StagedKey((staged++)->first));
+  }
+}
+
+void BlobStore::CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c, StatusCallback done) {
+  if (const auto complete_size = FindCompleteSize(group, blob)) {
+    return done(*complete_size == size ? Status() : MakeSizeError(*complete_size, size, crc32c));
+  }
+  const StagedKey key{group, blob};
+  StagedBlob& staged = GetOrCreateStagedBlob(key);
+  if (staged.size != size || staged.crc32c != crc32c) {
+    const Status status = MakeSizeError(staged.size, size, crc32c);
+    DropStagedBlob(key);
+    return done(status);
+  }
+  staged.waiters.push_back(std::move(done));
+  if (staged.waiters.size() == 1) StartCompletion(key, staged);
+}
+
+void BlobStore::StartCompletion(const StagedKey& key, const StagedBlob& staged) {
+  state_.Commit(
+      {.kind = OperationKind::kRegisterBlob, .group = key.first, .request = key.second, .blob_size = staged.size});
+  state_.journal->SealBatch();
+  const GroupInstance instance = state_.FindGroup(key.first)->header.instance;
+  const auto report = [this, key, instance](const Status& status) {
+    context_.Post([this, key, instance, status] { FinishCompletion(key, instance, status); });
+  };
+  const auto publish_file = [this, key, instance, from = staged.writer->path()]() -> Status {
+    const std::filesystem::path path = context_.layout.GetBlobPath(instance, key.second);
+    KASKADE_RETURN_IF_ERROR(context_.file_system.CreateDirectory(path.parent_path()));
+    KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(from, path));
+    return context_.file_system.SyncDirectory(path.parent_path());
+  };
+  // The file's sync and the journal's count as one injected sync delay.
+  context_.blob_writer.Submit([this, writer = staged.writer, report, publish_file] {
+    if (const Status status = writer->Finish(); !status.ok()) return report(status);
+    state_.journal->RunAfterSync([report, publish_file] { report(publish_file()); });
+  });
+}
+
+void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, Status status) {
+  const std::vector<StatusCallback> waiters = std::exchange(staged_blobs_.at(key).waiters, {});
+  const GroupState* group = state_.FindGroup(key.first);
+  if (group == nullptr || group->header.instance != instance) {
+    context_.blob_writer.Submit([this, instance] {
+      context_.RequireOk(context_.file_system.Remove(context_.layout.GetBlobDirectory(instance)));
+    });
+    status = {StatusCode::kCancelled, "the blob's group was deleted"};
+  } else if (!status.ok()) {
+    if (status.code() != StatusCode::kNoSpace) context_.RequireOk(status);
+    state_.Commit({.kind = OperationKind::kReleaseBlob, .group = key.first, .request = key.second});
+  } else if (!group->unused_blobs.contains(key.second)) {
+    status = {StatusCode::kCancelled, "the blob was released while it was being completed"};
+  }
+  if (status.ok()) {
+    staged_blobs_.erase(key);
+  } else {
+    DropStagedBlob(key);
+  }
+  for (const StatusCallback& waiter : waiters) waiter(status);
+}
+
+void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
+                         Store::ReadCallback done) {
+  const GroupState* group = state_.FindGroup(group_id);
+  if (group == nullptr || staged_blobs_.contains({group_id, blob})) {
+    return done(Status(StatusCode::kNotFound, "the blob is not stored"));
+  }
+  const BlobKey key{group->header.instance, blob};
+  std::optional<uint64_t> size;
+  std::optional<std::string> record_key;
+  if (record != nullptr) std::tie(size, record_key) = std::pair(record->size, record->key);
+  if (const auto unused = group->unused_blobs.find(blob); unused != group->unused_blobs.end()) size = unused->second;
+  if (const auto released = state_.released_blobs.find(key); released != state_.released_blobs.end()) {
+    if (released->second.removing && record == nullptr) return done(Status(StatusCode::kNotFound, "the blob expired"));
+    released->second.deadline = kNever;
+  }
+  ++read_counts_[key];
+  context_.RunInBackground(
+      context_.readers,
+      [this, key, size, offset, length]() -> Result<Chunk> {
+        Result<Chunk> chunk =
+            ReadBlobFile(context_.layout.GetBlobPath(key.instance, key.id), key.id, size, offset, length);
+        if (chunk.code() == StatusCode::kNotFound && size)
+          return Status(StatusCode::kCorrupted, chunk.status().message());
+        return chunk;
+      },
+      [this, key, record_key, done = std::move(done)](Result<Chunk> chunk) {
+        if (--read_counts_[key] == 0) read_counts_.erase(key);
+        if (chunk.code() == StatusCode::kCorrupted) {
+          if (GroupState* owner = state_.FindInstance(key.instance)) DiscardDamagedBlob(*owner, key.id, record_key);
+        }
+        done(std::move(chunk));
+      });
+}
+
+void BlobStore::DiscardDamagedBlob(GroupState& group, RequestId blob, std::optional<std::string> key) {
+  const GroupId id = group.header.id;
+  const BlobKey blob_key{group.header.instance, blob};
+  if (staged_blobs_.contains({id, blob})) return;  // A new copy is on its way.
+  if (group.unused_blobs.contains(blob)) {
+    state_.Commit({.kind = OperationKind::kReleaseBlob, .group = id, .request = blob});
+  } else if (!state_.released_blobs.contains(blob_key)) {
+    if (!key) {
+      group.records.ScanByIndex(0, [&](const RecordView& record) {
+        if (record.blob == blob) key = record.key;
+        return !key;
+      });
+    }
+    const CachedRecord* record = key ? group.records.Find(*key) : nullptr;
+    if (record != nullptr && record->Parse().blob == blob) state_.MarkMissing(id, *key, record->Parse().position, 0);
+  }
+  // At once, so that no crash can leave the damaged file to be taken for a later copy of the blob.
+  const auto released = state_.released_blobs.find(blob_key);
+  if (released != state_.released_blobs.end() && !released->second.removing) RemoveFiles({blob_key});
+}
+
+TimePoint BlobStore::Poll(TimePoint now, bool space_is_short) {
+  if (staged_blobs_.empty() && state_.released_blobs.empty()) return kNever;
+  if (now < next_poll_time_) return next_poll_time_;
+  next_poll_time_ = now + kPollInterval;
+
+  for (auto staged = staged_blobs_.begin(); staged != staged_blobs_.end();) {
+    auto& [key, blob] = *staged++;
+    blob.deadline = std::min(blob.deadline, now + context_.options.incomplete_blob_timeout);
+    if (now >= blob.deadline) DropStagedBlob(StagedKey(key));
+  }
+  std::set<RequestId> completing;
+  for (const auto& [key, staged] : staged_blobs_) {
+    if (!staged.waiters.empty()) completing.insert(key.second);
+  }
+  std::vector<BlobKey> expired;
+  for (auto& [key, blob] : state_.released_blobs) {
+    blob.deadline = std::min(blob.deadline, now + context_.options.blob_retention);
+    if (blob.removing || (now < blob.deadline && !space_is_short)) continue;
+    if (blob.sequence > state_.journal->durable_sequence()) {
+      state_.journal->RequestSync();
+    } else if (!read_counts_.contains(key) && !completing.contains(key.id)) {
+      expired.push_back(key);
+    }
+  }
+  if (!expired.empty()) RemoveFiles(std::move(expired));
+  return next_poll_time_;
+}
+
+// The blob thread keeps the order, so the removal precedes the renaming of any later copy.
+void BlobStore::RemoveFiles(std::vector<BlobKey> keys) {
+  for (const BlobKey& key : keys) state_.released_blobs.at(key).removing = true;
+  context_.RunInBackground(
+      context_.blob_writer,
+      [this, keys = std::move(keys)] {
+        std::set<GroupInstance> instances;
+        for (const BlobKey& key : keys) {
+          context_.RequireOk(context_.file_system.Remove(context_.layout.GetBlobPath(key.instance, key.id)));
+          instances.insert(key.instance);
+        }
+        for (const GroupInstance instance : instances) {
+          const Status status = context_.file_system.SyncDirectory(context_.layout.GetBlobDirectory(instance));
+          if (status.code() != StatusCode::kNotFound) context_.RequireOk(status);
+        }
+        return keys;
+      },
+      [this](const std::vector<BlobKey>& removed) {
+        for (const BlobKey& key : removed) {
+          const auto blob = state_.released_blobs.find(key);
+          if (blob != state_.released_blobs.end() && blob->second.removing) state_.released_blobs.erase(blob);
+        }
+      });
+}
+
+uint64_t BlobStore::CountStoredBytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, group] : state_.groups) {
+    bytes += group->records.counts().blob_bytes;
+    for (const auto& [blob, size] : group->unused_blobs) bytes += size;
+  }
+  for (const auto& [key, blob] : state_.released_blobs) bytes += blob.size;
+  for (const auto& [key, blob] : staged_blobs_) bytes += blob.waiters.empty() ? blob.size : 0;
+  return bytes;
+}
+
+}  // namespace kaskade

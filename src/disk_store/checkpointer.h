@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "disk_store/checkpoint_job.h"
+#include "disk_store/store_state.h"
+
+namespace kaskade {
+
+// Decides when to checkpoint, and moves the state between the node's thread and the job. One job runs at a time.
+class Checkpointer {
+ public:
+  explicit Checkpointer(StoreState& state) : state_(state) {}
+
+  // Starts a checkpoint if one is due. Returns the next deadline.
+  TimePoint Poll(TimePoint now);
+  // Has a checkpoint start by `deadline`, or as soon after it as the running one ends.
+  void Request(TimePoint deadline) { deadline_ = std::min(deadline_, deadline); }
+
+  // Whether changes accumulate much faster than checkpoints commit them.
+  bool IsBacklogged() const { return HasChangesFor(4); }
+  // The size of the collected segments that the running job will delete.
+  uint64_t removing_bytes() const { return removing_bytes_; }
+
+ private:
+  bool HasChangesFor(uint64_t checkpoint_count) const;
+  void StartJob();
+  void CaptureSegments(CheckpointJob& job);
+  void CaptureGroup(GroupState& group, CheckpointJob& job);
+  void FinishJob(CheckpointJob& job);
+  void PurgeTombstones(GroupState& group, const GroupChanges& changes);
+
+  StoreState& state_;
+  TimePoint deadline_ = kNever;
+  bool running_ = false;
+  uint64_t removing_bytes_ = 0;
+};
+
+}  // namespace kaskade

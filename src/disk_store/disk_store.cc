@@ -1,0 +1,316 @@
+#include "disk_store/disk_store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/status.h"
+#include "disk_store/blob_store.h"
+#include "disk_store/checkpointer.h"
+#include "disk_store/garbage_collector.h"
+#include "disk_store/prefetcher.h"
+#include "disk_store/recovery.h"
+#include "disk_store/scrubber.h"
+#include "disk_store/space_monitor.h"
+
+namespace kaskade {
+namespace {
+
+constexpr uint64_t kMaxUnwrittenBytes = uint64_t{64} << 20;
+
+// Returns a visitor that appends to `records` until they number `limit`, which is not 0.
+RecordTable::Visitor MakeCollector(std::vector<ObjectRecord>& records, size_t limit) {
+  records.reserve(std::min<size_t>(limit, 64));
+  return [&records, limit](const RecordView& record) {
+    records.push_back(record.ToRecord());
+    return records.size() < limit;
+  };
+}
+
+Chunk SliceVerifiedPayload(Bytes payload, uint32_t crc32c, uint64_t offset, uint32_t length) {
+  if (offset == 0 && length >= payload.size()) return {std::move(payload), crc32c};
+  offset = std::min<uint64_t>(offset, payload.size());
+  const Bytes range = payload.Slice(offset, std::min<uint64_t>(length, payload.size() - offset));
+  return {range, ComputeCrc32c(range.view())};
+}
+
+// Turns the calls of Store into journal operations and reads, and drives the background work.
+class JournaledStore final : public DiskStore {
+ public:
+  JournaledStore(DiskStoreOptions options, std::unique_ptr<IdentityFile> identity, PostFunction post)
+      : context_(std::move(options), std::move(identity), std::move(post)),
+        is_in_memory_(IsInMemory(context_.layout.directory)) {}
+
+  ~JournaledStore() override {
+    context_.closing = true;
+    if (state_.journal) state_.journal->Stop();
+    for (WorkerPool* pool : {&context_.maintenance, &context_.blob_writer, &context_.readers}) pool->Stop();
+  }
+
+  Status Recover() {
+    KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
+    Result<std::vector<StoredGroup>> groups = RecoverStore(state_);
+    if (!groups.ok()) return groups.status();
+    recovered_groups_ = std::move(*groups);
+    space_.Poll(std::chrono::steady_clock::now());
+    return {};
+  }
+
+  TimePoint Flush(TimePoint now) override {
+    const TimePoint blob_deadline = blobs_.Poll(now, space_.IsShort());
+    const TimePoint journal_deadline = state_.journal->Flush(now);
+    prefetcher_.Flush();
+    space_.Poll(now);
+    state_.TrimCache();
+    return std::min(
+        {blob_deadline, journal_deadline, collector_.Poll(now), scrubber_.Poll(now), checkpointer_.Poll(now)});
+  }
+
+  StoreIdentity GetIdentity() const override {
+    const IdentityRecord record = context_.identity->GetRecord();
+    return {record.store_id, record.boot_count};
+  }
+
+  void RenewStoreId() override {
+    context_.DelaySync();
+    context_.RequireOk(context_.identity->RenewStoreId());
+  }
+
+  std::vector<StoredGroup> TakeRecoveredGroups() override { return std::exchange(recovered_groups_, {}); }
+
+  void AppendEntry(GroupId group, const LogEntry& entry) override {
+    const ObjectRecord& record = entry.record;
+    KASKADE_CHECK(!entry.payload || (record.HasInlinePayload() && entry.payload->size() == record.size));
+    static const Bytes kNoPayload;
+    state_.Commit({.kind = OperationKind::kAppend,
+                   .group = group,
+                   .data = EncodeRecord(record),
+                   .request = entry.request,
+                   .unix_us = entry.issued_unix_us,
+                   .result = entry.result,
+                   .missing = record.HasInlinePayload() && !entry.payload},
+                  entry.payload ? *entry.payload : kNoPayload);
+    if (record.ChangesKey() && !state_.FindGroup(group)->records.CanSetWithoutIndex(record.key)) {
+      prefetcher_.Add(group, record.key, nullptr);
+    }
+  }
+
+  void ApplyEntry(GroupId group_id, const LogEntry& entry) override {
+    const ObjectRecord& record = entry.record;
+    GroupState* group = state_.FindGroup(group_id);
+    KASKADE_CHECK(group != nullptr && !group->tail.empty() && group->tail.front().record->index == entry.index());
+    bool replaces = record.ChangesKey();
+    if (replaces && entry.index() <= group->records.counts().max_index) {
+      const CachedRecord* current = group->records.Find(record.key);
+      replaces = current == nullptr || current->index < entry.index();
+    }
+    const bool has_payload = !record.blob && !group->tail.front().record->missing;
+    const bool missing = replaces && !has_payload && IsMissingWithoutPayload(group_id, record);
+    state_.Commit({.kind = OperationKind::kApply, .group = group_id, .missing = missing, .replaces = replaces});
+  }
+
+  void InstallRecord(GroupId group_id, const ObjectRecord& record, bool replace_newer) override {
+    KASKADE_CHECK(record.ChangesKey());
+    GroupState* group = state_.FindGroup(group_id);
+    if (group != nullptr && record.position.index <= group->records.counts().max_index) {
+      const CachedRecord* current = group->records.Find(record.key);
+      if (current != nullptr && (current->Parse().position == record.position ||
+                                 (current->index > record.position.index && !replace_newer))) {
+        return;
+      }
+    }
+    state_.Commit({.kind = OperationKind::kSetRecord,
+                   .group = group_id,
+                   .data = EncodeRecord(record),
+                   .missing = IsMissingWithoutPayload(group_id, record)});
+  }
+
+  void EraseRecord(GroupId group, std::string_view key) override { state_.EraseRecord(group, key); }
+
+  void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {
+    state_.Commit({.kind = OperationKind::kInstallSnapshot, .group = group, .data = Encode(snapshot)});
+  }
+
+  void TrimResults(GroupId group, LogIndex through_index, uint64_t result_horizon_unix_us) override {
+    state_.Commit({.kind = OperationKind::kTrimResults,
+                   .group = group,
+                   .index = through_index,
+                   .unix_us = result_horizon_unix_us});
+  }
+
+  void PurgeTombstones(GroupId group, LogIndex purge_horizon) override {
+    state_.Commit({.kind = OperationKind::kPurgeTombstones, .group = group, .index = purge_horizon});
+  }
+
+  void RepairPayload(GroupId group, std::string_view key, LogPosition position, const Bytes& payload) override {
+    const CachedRecord* current = state_.FindRecord(group, key);
+    if (current == nullptr || !current->missing) return;
+    const RecordView record = current->Parse();
+    if (record.position != position || (record.blob && !HasCompleteBlob(group, *record.blob))) return;
+    KASKADE_CHECK(payload.size() == (record.blob ? 0 : record.size));
+    state_.Commit({.kind = OperationKind::kSetRecord, .group = group, .data = record.encoded}, payload);
+  }
+
+  void DeleteGroup(GroupId group) override {
+    blobs_.DropStagedBlobs(group);
+    if (state_.FindGroup(group) != nullptr) state_.Commit({.kind = OperationKind::kDeleteGroup, .group = group});
+  }
+
+  Sequence RequestSync() override { return state_.journal->RequestSync(); }
+  Sequence GetDurableSequence() const override { return state_.journal->durable_sequence(); }
+
+  bool IsBacklogged() const override {
+    return state_.journal->unwritten_bytes() + blobs_.unwritten_bytes() > kMaxUnwrittenBytes || space_.IsBacklogged() ||
+           checkpointer_.IsBacklogged();
+  }
+
+  SpaceState GetSpaceState() const override { return space_.state(); }
+
+  StoreStatistics GetStatistics() const override {
+    return {space_.used_bytes(), space_.available_bytes(), state_.journal->GetPendingSyncTime(),
+            state_.journal->last_sync_time()};
+  }
+
+  bool IsCached(GroupId group_id, std::string_view key) const override {
+    const GroupState* group = state_.FindGroup(group_id);
+    return group == nullptr || group->records.IsCached(key);
+  }
+
+  void Prefetch(GroupId group, std::string_view key, std::function<void()> done) override {
+    prefetcher_.Add(group, key, std::move(done));
+  }
+
+  std::optional<StoredObject> Lookup(GroupId group, std::string_view key) override {
+    const CachedRecord* record = state_.FindRecord(group, key);
+    if (record == nullptr) return std::nullopt;
+    return StoredObject{record->Parse().ToRecord(), record->missing, record->location};
+  }
+
+  std::vector<ObjectRecord> ScanByIndex(GroupId group, LogIndex after_index, size_t limit) override {
+    return Scan(group, limit, &RecordTable::ScanByIndex, after_index);
+  }
+
+  std::vector<ObjectRecord> ScanByKey(GroupId group, std::string_view prefix, std::string_view start_after,
+                                      size_t limit) override {
+    return Scan(group, limit, &RecordTable::ScanByKey, prefix, std::string(start_after) + '\0');
+  }
+
+  std::vector<ObjectRecord> ScanMissing(GroupId group, LogIndex after_index, size_t limit) override {
+    return Scan(group, limit, &RecordTable::ScanMissing, after_index);
+  }
+
+  uint64_t GetMissingCount(GroupId group_id) const override {
+    const GroupState* group = state_.FindGroup(group_id);
+    return group != nullptr ? group->records.counts().missing_count : 0;
+  }
+
+  void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
+                   ReadCallback done) override {
+    const ObjectRecord& record = object.record;
+    KASKADE_CHECK(record.kind == EntryKind::kPut && !object.missing);
+    if (record.blob) return blobs_.ReadBlob(group, *record.blob, &record, offset, length, std::move(done));
+    if (record.size == 0) return done(Chunk());
+    if (const Bytes* payload = state_.journal->FindUnwrittenPayload(object.location)) {
+      return done(SliceVerifiedPayload(*payload, record.crc32c, offset, length));
+    }
+    const auto file = state_.segments.GetFile(GetSegment(object.location));
+    if (!file.ok()) return done(FinishRead(group, object, file.status(), offset, length));
+    if (is_in_memory_) {
+      return done(FinishRead(group, object, ReadInlinePayload(**file, object.location, record.size, record.crc32c),
+                             offset, length));
+    }
+    char* memory = nullptr;
+    Bytes payload = Bytes::Allocate(record.size, &memory);
+    if ((*file)->ReadIfCached(GetOffset(object.location), {memory, record.size}) &&
+        ComputeCrc32c(payload.view()) == record.crc32c) {
+      return done(SliceVerifiedPayload(std::move(payload), record.crc32c, offset, length));
+    }
+    context_.RunInBackground(
+        context_.readers,
+        [file = *file, location = object.location, size = record.size, crc32c = record.crc32c] {
+          return ReadInlinePayload(*file, location, size, crc32c);
+        },
+        [=, this, done = std::move(done)](Result<Bytes> result) {
+          done(FinishRead(group, object, std::move(result), offset, length));
+        });
+  }
+
+  void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) override {
+    blobs_.ReadBlob(group, blob, nullptr, offset, length, std::move(done));
+  }
+
+  void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
+                  std::function<void(Status)> done) override {
+    if (space_.state() == SpaceState::kExhausted && offset + chunk.data.size() > GetStagedSize(group, blob)) {
+      return done({StatusCode::kNoSpace, "the disk is full"});
+    }
+    space_.CountWrite(chunk.data.size());
+    blobs_.StageChunk(group, blob, offset, chunk, std::move(done));
+  }
+
+  uint64_t GetStagedSize(GroupId group, RequestId blob) const override { return blobs_.GetStagedSize(group, blob); }
+
+  void CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c,
+                    std::function<void(Status)> done) override {
+    blobs_.CompleteBlob(group, blob, size, crc32c, std::move(done));
+  }
+
+  bool HasCompleteBlob(GroupId group, RequestId blob) const override { return blobs_.HasCompleteBlob(group, blob); }
+  std::vector<RequestId> ListUnusedBlobs(GroupId group) const override { return blobs_.ListUnusedBlobs(group); }
+
+ private:
+  // The result is valid until the next call.
+  std::string_view EncodeRecord(const ObjectRecord& record) {
+    encoding_buffer_.clear();
+    Encoder(encoding_buffer_).Write(record);
+    return encoding_buffer_;
+  }
+
+  bool IsMissingWithoutPayload(GroupId group, const ObjectRecord& record) const {
+    return record.kind == EntryKind::kPut && (record.blob ? !HasCompleteBlob(group, *record.blob) : record.size != 0);
+  }
+
+  template <typename Method, typename... Arguments>
+  std::vector<ObjectRecord> Scan(GroupId group_id, size_t limit, Method scan, const Arguments&... arguments) {
+    std::vector<ObjectRecord> records;
+    GroupState* group = state_.FindGroup(group_id);
+    if (group != nullptr && limit != 0) (group->records.*scan)(arguments..., MakeCollector(records, limit));
+    return records;
+  }
+
+  Result<Chunk> FinishRead(GroupId group, const StoredObject& object, Result<Bytes> payload, uint64_t offset,
+                           uint32_t length) {
+    const ObjectRecord& record = object.record;
+    if (payload.ok()) return SliceVerifiedPayload(std::move(*payload), record.crc32c, offset, length);
+    if (payload.code() == StatusCode::kCorrupted)
+      state_.MarkMissing(group, record.key, record.position, object.location);
+    return payload.status();
+  }
+
+  StoreContext context_;
+  const bool is_in_memory_;
+  StoreState state_{context_};
+  BlobStore blobs_{state_};
+  Prefetcher prefetcher_{state_};
+  Checkpointer checkpointer_{state_};
+  SpaceMonitor space_{state_, [this] { return blobs_.CountStoredBytes() + checkpointer_.removing_bytes(); }};
+  GarbageCollector collector_{state_, checkpointer_, space_};
+  Scrubber scrubber_{state_, checkpointer_, blobs_};
+  std::vector<StoredGroup> recovered_groups_;
+  std::string encoding_buffer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DiskStore>> DiskStore::Open(DiskStoreOptions options, PostFunction post) {
+  if (!options.file_system) options.file_system = std::make_shared<FileSystem>();
+  auto identity =
+      IdentityFile::Open(*options.file_system, Layout{options.directory}, options.cluster_id, options.node_id);
+  if (!identity.ok()) return identity.status();
+  auto store = std::make_unique<JournaledStore>(std::move(options), std::move(*identity), std::move(post));
+  KASKADE_RETURN_IF_ERROR(store->Recover());
+  return std::unique_ptr<DiskStore>(std::move(store));
+}
+
+}  // namespace kaskade

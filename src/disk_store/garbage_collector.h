@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "disk_store/checkpointer.h"
+#include "disk_store/space_monitor.h"
+#include "disk_store/store_state.h"
+
+namespace kaskade {
+
+// Copies the live payloads of the segments with the most garbage to survivor segments, in steps that alternate between
+// the maintenance thread and the node's thread. Relocations are not journaled: the checkpoint that saves them is also
+// the one that deletes the victim.
+class GarbageCollector {
+ public:
+  GarbageCollector(StoreState& state, Checkpointer& checkpointer, const SpaceMonitor& space)
+      : state_(state), checkpointer_(checkpointer), space_(space) {}
+
+  // Starts on a victim if there is too much garbage. Returns the next deadline.
+  TimePoint Poll(TimePoint now);
+
+ private:
+  struct Step;
+
+  std::optional<SegmentId> ChooseVictim() const;
+  void StartStep(const std::shared_ptr<Step>& step);
+  void FinishStep(const std::shared_ptr<Step>& step);
+  // Drops the candidates that the tail and the cache show to be dead.
+  void FilterCandidates(Step& step) const;
+
+  StoreState& state_;
+  Checkpointer& checkpointer_;
+  const SpaceMonitor& space_;
+  bool running_ = false;
+  bool disk_was_full_ = false;
+  TimePoint retry_time_;
+  Location survivor_end_ = 0;  // 0 if the next survivor starts a segment.
+};
+
+}  // namespace kaskade

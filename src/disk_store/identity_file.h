@@ -1,0 +1,62 @@
+#pragma once
+
+// The two small files that are overwritten in place: the identity and the sync mark (docs/formats.md).
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "disk_store/file_system.h"
+#include "disk_store/layout.h"
+
+namespace kaskade {
+
+inline constexpr uint32_t kStoreFormatVersion = 1;
+
+struct IdentityRecord {
+  std::string cluster_id;
+  NodeId node_id = 0;
+  uint64_t store_id = 0;
+  uint64_t boot_count = 0;
+  uint64_t journal_salt = 0;  // Part of each batch header's checksum, so that no payload can imitate a header.
+  bool index_damaged = false;
+};
+
+// Holds the directory's lock and its identity. Thread-safe.
+class IdentityFile {
+ public:
+  // Locks the directory, and reads its identity or makes one in memory if the directory is new.
+  static Result<std::unique_ptr<IdentityFile>> Open(FileSystem& file_system, const Layout& layout,
+                                                    const std::string& cluster_id, NodeId node_id);
+  IdentityFile(FileSystem& file_system, std::shared_ptr<File> file, IdentityRecord record)
+      : file_system_(file_system), file_(std::move(file)), record_(std::move(record)) {}
+
+  IdentityRecord GetRecord() const;
+  // Each change is durable on return.
+  Status CountBoot();
+  Status RenewStoreId();
+  Status SetIndexDamaged(bool damaged);
+
+ private:
+  Status WriteRecord();
+
+  FileSystem& file_system_;
+  const std::shared_ptr<File> file_;
+  mutable std::mutex mutex_;
+  IdentityRecord record_;
+};
+
+// Reads the identity without locking the directory.
+Result<IdentityRecord> ReadIdentity(const File& file);
+
+// Written after each journal sync and not synced itself, so it is a lower bound of what is durable.
+struct SyncMark {
+  Sequence sequence = 0;
+  Location end = 0;
+};
+
+Status WriteSyncMark(FileSystem& file_system, const File& file, const SyncMark& mark);
+// Returns zeros if the file is empty or damaged.
+SyncMark ReadSyncMark(const File& file);
+
+}  // namespace kaskade

@@ -1,0 +1,221 @@
+#include "disk_store/journal_format.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+// Calls `visit` with the fields that the operation's kind stores. Returns false for an unknown kind.
+template <typename Visitor>
+bool VisitStoredFields(Operation& operation, const Visitor& visit) {
+  const auto visit_all = [&](auto&... fields) {
+    (visit(fields), ...);
+    return true;
+  };
+  visit_all(operation.kind, operation.group);
+  switch (operation.kind) {
+    case OperationKind::kAppend:
+      return visit_all(operation.data, operation.request, operation.unix_us, operation.result, operation.missing,
+                       operation.payload_size);
+    case OperationKind::kApply:
+      return visit_all(operation.replaces, operation.missing);
+    case OperationKind::kSetRecord:
+      return visit_all(operation.data, operation.missing, operation.payload_size);
+    case OperationKind::kInstallSnapshot:
+      return visit_all(operation.data);
+    case OperationKind::kTrimResults:
+      return visit_all(operation.index, operation.unix_us);
+    case OperationKind::kPurgeTombstones:
+    case OperationKind::kTruncateTail:
+      return visit_all(operation.index);
+    case OperationKind::kDeleteGroup:
+      return true;
+    case OperationKind::kRegisterBlob:
+    case OperationKind::kReleaseBlob:
+      return visit_all(operation.request, operation.blob_size);
+    case OperationKind::kSurvivor:
+      return visit_all(operation.index, operation.data, operation.payload_size);
+  }
+  return false;
+}
+
+template <typename T>
+std::string_view ViewBytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+uint32_t ComputeHeaderCrc(const BatchHeader& header, uint64_t salt, Location start) {
+  struct {
+    uint64_t salt;
+    Location start;
+    BatchHeader header;
+  } covered{salt, start, header};
+  covered.header.header_crc = 0;
+  return ComputeCrc32c(ViewBytes(covered));
+}
+
+bool IsValidHeader(const BatchHeader& header, uint64_t salt, Location start) {
+  return header.magic == BatchHeader::kMagic && header.header_crc == ComputeHeaderCrc(header, salt, start);
+}
+
+bool HasValidData(const Operation& operation) {
+  if (operation.kind == OperationKind::kInstallSnapshot) return Decode<GroupSnapshot>(operation.data).has_value();
+  if (operation.kind != OperationKind::kAppend && operation.kind != OperationKind::kSetRecord) return true;
+  const auto record = RecordView::Parse(operation.data);
+  return record && (operation.payload_size == 0 || operation.payload_size == record->size);
+}
+
+}  // namespace
+
+std::optional<RecordView> RecordView::Parse(std::string_view encoded) {
+  static_assert(boost::pfr::tuple_size_v<ObjectRecord> == 8, "RecordView must follow ObjectRecord");
+  RecordView view{.encoded = encoded};
+  Decoder decoder(encoded);
+  decoder.Read(view.position);
+  decoder.Read(view.kind);
+  view.key = decoder.ReadView();
+  decoder.Read(view.size);
+  decoder.Read(view.crc32c);
+  decoder.Read(view.modified_unix_us);
+  view.metadata = decoder.ReadView();
+  decoder.Read(view.blob);
+  if (!decoder.ok() || !decoder.remaining().empty()) return std::nullopt;
+  return view;
+}
+
+RecordView RecordView::ParseTrusted(std::string_view encoded) {
+  const auto view = Parse(encoded);
+  if (!view) FailCheck("the encoded record is valid", __FILE__, __LINE__);
+  return *view;
+}
+
+ObjectRecord RecordView::ToRecord() const {
+  return {position, kind, std::string(key), size, crc32c, modified_unix_us, std::string(metadata), blob};
+}
+
+void BatchBuilder::Add(Operation& operation, const Bytes& payload) {
+  operation.payload_size = static_cast<uint32_t>(payload.size());
+  if (!payload.empty()) {
+    operation.location = start_ + sizeof(BatchHeader) + header_.payload_bytes;
+    payloads_.emplace_back(operation.location, payload);
+    header_.payload_bytes += operation.payload_size;
+  }
+  Encoder encoder(operations_);
+  VisitStoredFields(operation, [&]<typename T>(const T& field) {
+    if constexpr (std::is_same_v<T, std::string_view>) {
+      encoder.Write(field.size());
+      operations_.append(field);
+    } else {
+      encoder.Write(field);
+    }
+  });
+  ++header_.operation_count;
+  header_.operation_bytes = static_cast<uint32_t>(operations_.size());
+}
+
+void BatchBuilder::Seal(uint64_t salt, Sequence durable_sequence) {
+  KASKADE_CHECK(GetSegment(end()) == GetSegment(start_));
+  header_.durable_sequence = durable_sequence;
+  header_.operation_crc = ComputeCrc32c(operations_);
+  header_.header_crc = ComputeHeaderCrc(header_, salt, start_);
+}
+
+void BatchBuilder::AppendParts(std::vector<std::string_view>& parts) const {
+  parts.push_back(ViewBytes(header_));
+  for (const auto& [location, payload] : payloads_) parts.push_back(payload.view());
+  parts.emplace_back(operations_);
+}
+
+const Bytes& BatchBuilder::GetPayload(Location location) const {
+  const auto payload = std::ranges::lower_bound(payloads_, location, {}, &std::pair<Location, Bytes>::first);
+  KASKADE_CHECK(payload != payloads_.end() && payload->first == location);
+  return payload->second;
+}
+
+std::optional<std::vector<Operation>> ParseOperations(const BatchHeader& header, Location start,
+                                                      std::string_view bytes) {
+  if (header.operation_count == 0 || header.operation_count > bytes.size()) return std::nullopt;
+  std::vector<Operation> operations(header.operation_count);
+  Decoder decoder(bytes);
+  uint64_t payload_bytes = 0;
+  for (Operation& operation : operations) {
+    const bool known = VisitStoredFields(operation, [&]<typename T>(T& field) {
+      if constexpr (std::is_same_v<T, std::string_view>) {
+        field = decoder.ReadView();
+      } else {
+        decoder.Read(field);
+      }
+    });
+    if (!known || !decoder.ok() || !HasValidData(operation)) return std::nullopt;
+    if (operation.payload_size != 0) operation.location = start + sizeof(BatchHeader) + payload_bytes;
+    payload_bytes += operation.payload_size;
+  }
+  if (!decoder.remaining().empty() || payload_bytes != header.payload_bytes) return std::nullopt;
+  return operations;
+}
+
+Result<ParsedBatch> ReadBatch(const File& file, uint64_t salt, Location start) {
+  const auto make_error = [&](std::string_view part) {
+    return MakeError(StatusCode::kCorrupted, "{} has {} at offset {}", file.path().string(), part, GetOffset(start));
+  };
+  ParsedBatch batch;
+  const BatchHeader& header = batch.header;
+  KASKADE_RETURN_IF_ERROR(file.Read(GetOffset(start), {reinterpret_cast<char*>(&batch.header), sizeof(header)}));
+  if (!IsValidHeader(header, salt, start)) return make_error("an invalid batch header");
+  char* memory = nullptr;
+  batch.buffer = Bytes::Allocate(header.operation_bytes, &memory);
+  KASKADE_RETURN_IF_ERROR(
+      file.Read(GetOffset(start) + sizeof(header) + header.payload_bytes, {memory, header.operation_bytes}));
+  if (ComputeCrc32c(batch.buffer.view()) != header.operation_crc) return make_error("a batch with a wrong checksum");
+  auto operations = ParseOperations(header, start, batch.buffer.view());
+  if (!operations) return make_error("a batch with malformed operations");
+  batch.operations = std::move(*operations);
+  return batch;
+}
+
+Result<Sequence> FindDurableSequence(const File& file, uint64_t salt, Location start) {
+  constexpr uint64_t kWindowSize = uint64_t{64} << 10;
+  const std::string_view magic = ViewBytes(BatchHeader::kMagic);
+  const uint64_t file_size = file.GetSize();
+  Sequence durable_sequence = 0;
+  std::string window;
+  for (uint64_t offset = GetOffset(start); offset < file_size; offset += kWindowSize) {
+    window.resize(std::min(kWindowSize + sizeof(BatchHeader), file_size - offset));
+    const Status status = file.Read(offset, window);
+    if (status.code() == StatusCode::kCorrupted) continue;
+    KASKADE_RETURN_IF_ERROR(status);
+    for (size_t match = window.find(magic); match != std::string::npos && match + sizeof(BatchHeader) <= window.size();
+         match = window.find(magic, match + 1)) {
+      BatchHeader header;
+      std::memcpy(&header, window.data() + match, sizeof(header));
+      if (!IsValidHeader(header, salt, MakeLocation(GetSegment(start), offset + match))) continue;
+      durable_sequence = std::max(durable_sequence, header.durable_sequence);
+    }
+  }
+  return durable_sequence;
+}
+
+Result<Bytes> ReadInlinePayload(const File& file, Location location, uint64_t size, uint32_t crc32c) {
+  char* memory = nullptr;
+  Bytes payload = Bytes::Allocate(size, &memory);
+  KASKADE_RETURN_IF_ERROR(file.Read(GetOffset(location), {memory, size}));
+  if (ComputeCrc32c(payload.view()) == crc32c) return payload;
+  return MakeError(StatusCode::kCorrupted, "the payload at offset {} of {} has a wrong checksum", GetOffset(location),
+                   file.path().string());
+}
+
+Result<Bytes> ReadInlinePayload(const Layout& layout, Location location, const RecordView& record) {
+  if (record.size == 0) return Bytes();
+  const auto file = File::Open(layout.GetSegmentPath(GetSegment(location)));
+  if (file.code() == StatusCode::kNotFound) return Status(StatusCode::kCorrupted, file.status().message());
+  if (!file.ok()) return file.status();
+  return ReadInlinePayload(**file, location, record.size, record.crc32c);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,194 @@
+#include "disk_store/journal_writer.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <future>
+
+#include "base/status.h"
+
+namespace kaskade {
+
+constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
+// Operations that nobody waits for, such as applies, usually share the write of the next requested sync.
+constexpr Duration kMaxBatchAge = 1s;
+
+JournalWriter::JournalWriter(StoreContext& context, std::shared_ptr<File> sync_mark, Location end, Sequence sequence)
+    : context_(context),
+      sequence_(sequence),
+      durable_sequence_(sequence),
+      requested_sequence_(sequence),
+      submitted_sequence_(sequence),
+      sealed_end_(end),
+      sync_mark_(std::move(sync_mark)),
+      written_{sequence, end},
+      thread_([this] { RunSyncThread(); }) {}
+
+void JournalWriter::Stop() {
+  if (!thread_.joinable()) return;
+  SubmitBatch(sequence_ > submitted_sequence_);
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  condition_.notify_one();
+  thread_.join();
+}
+
+void JournalWriter::Add(Operation& operation, const Bytes& payload) {
+  if (open_batch_ && (end() - open_batch_->start() >= kMaxBatchBytes || GetOffset(end()) >= segment_bytes_)) {
+    SealBatch();
+  }
+  if (!open_batch_) {
+    if (GetOffset(sealed_end_) >= segment_bytes_) SealSegment();
+    open_batch_ = std::make_unique<BatchBuilder>(sealed_end_, sequence_ + 1);
+  }
+  open_batch_->Add(operation, payload);
+  ++sequence_;
+}
+
+Sequence JournalWriter::RequestSync() { return requested_sequence_ = sequence_; }
+
+TimePoint JournalWriter::Flush(TimePoint now) {
+  if (requested_sequence_ > std::max(submitted_sequence_, durable_sequence_)) {
+    pending_syncs_.emplace_back(sequence_, now);
+    SubmitBatch(true);
+  } else if (now >= open_batch_deadline_) {
+    SealBatch();
+  } else if (open_batch_ && open_batch_deadline_ == kNever) {
+    open_batch_deadline_ = now + kMaxBatchAge;
+  }
+  return open_batch_deadline_;
+}
+
+void JournalWriter::SealBatch() { SubmitBatch(false); }
+
+void JournalWriter::SealSegment() {
+  SealBatch();
+  if (GetOffset(sealed_end_) != 0) sealed_end_ = MakeLocation(GetSegment(sealed_end_) + 1, 0);
+}
+
+void JournalWriter::SubmitBatch(bool sync) {
+  if (!open_batch_ && !sync) return;
+  const BatchBuilder* batch = open_batch_.get();
+  if (batch != nullptr) {
+    open_batch_->Seal(context_.journal_salt, durable_sequence_);
+    sealed_end_ = batch->end();
+    unwritten_bytes_ += batch->end() - batch->start();
+    unwritten_batches_.push_back(std::move(open_batch_));
+    open_batch_deadline_ = kNever;
+  }
+  if (sync) submitted_sequence_ = sequence_;
+  {
+    const std::lock_guard lock(mutex_);
+    if (batch != nullptr) work_.batches.push_back(batch);
+    work_.sync |= sync;
+  }
+  condition_.notify_one();
+}
+
+void JournalWriter::RunAfterSync(std::function<void()> task) {
+  {
+    const std::lock_guard lock(mutex_);
+    work_.tasks.push_back(std::move(task));
+    work_.sync = true;
+  }
+  condition_.notify_one();
+}
+
+void JournalWriter::SyncAndWait() {
+  if (durable_sequence_ == sequence_) return;
+  SealBatch();
+  const auto synced = std::make_shared<std::promise<void>>();
+  RunAfterSync([synced] { synced->set_value(); });
+  synced->get_future().wait();
+  HandleProgress(sequence_, sequence_, {});
+}
+
+const Bytes* JournalWriter::FindUnwrittenPayload(Location location) const {
+  if (location >= end()) return nullptr;  // In a survivor segment.
+  if (open_batch_ && location >= open_batch_->start()) return &open_batch_->GetPayload(location);
+  if (unwritten_batches_.empty() || location < unwritten_batches_.front()->start()) return nullptr;
+  return &(*std::ranges::upper_bound(unwritten_batches_, location, {}, &BatchBuilder::end))->GetPayload(location);
+}
+
+SegmentId JournalWriter::GetFirstUnwrittenSegment() const {
+  return GetSegment(unwritten_batches_.empty() ? sealed_end_ : unwritten_batches_.front()->start());
+}
+
+Duration JournalWriter::GetPendingSyncTime() const {
+  if (pending_syncs_.empty()) return {};
+  return std::max(Duration(), std::chrono::steady_clock::now() - pending_syncs_.front().second);
+}
+
+void JournalWriter::HandleProgress(Sequence written, Sequence durable, Duration sync_time) {
+  while (!unwritten_batches_.empty() && unwritten_batches_.front()->last_sequence() <= written) {
+    unwritten_bytes_ -= unwritten_batches_.front()->end() - unwritten_batches_.front()->start();
+    unwritten_batches_.pop_front();
+  }
+  if (durable == 0) return;
+  durable_sequence_ = std::max(durable_sequence_, durable);
+  last_sync_time_ = sync_time;
+  while (!pending_syncs_.empty() && pending_syncs_.front().first <= durable) pending_syncs_.pop_front();
+}
+
+void JournalWriter::RunSyncThread() {
+  ::pthread_setname_np(::pthread_self(), "store-sync");
+  Work work;
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      condition_.wait(lock, [this] { return stopping_ || work_.sync || !work_.batches.empty(); });
+      std::swap(work, work_);
+    }
+    if (!work.sync && work.batches.empty()) return;
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    if (!WriteBatches(work.batches)) return;
+    if (work.sync) SyncFiles();
+    const Duration sync_time = std::chrono::steady_clock::now() - start_time;
+    context_.Post([this, written = written_.sequence, synced = work.sync, sync_time] {
+      HandleProgress(written, synced ? written : 0, sync_time);
+    });
+    for (const auto& task : work.tasks) task();
+    work.batches.clear();
+    work.tasks.clear();
+    work.sync = false;
+  }
+}
+
+bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches) {
+  for (auto batch = batches.begin(); batch != batches.end();) {
+    const Location start = (*batch)->start();
+    parts_.clear();
+    for (; batch != batches.end() && GetSegment((*batch)->start()) == GetSegment(start); ++batch) {
+      (*batch)->AppendParts(parts_);
+      written_ = {(*batch)->last_sequence(), (*batch)->end()};
+    }
+    const bool written = context_.RetryWhileDiskFull([this, start]() -> Status {
+      if (file_segment_ != GetSegment(start)) {
+        const auto file = context_.file_system.CreateFile(context_.layout.GetSegmentPath(GetSegment(start)));
+        if (!file.ok()) return file.status();
+        file_ = *file;
+        file_segment_ = GetSegment(start);
+        directory_unsynced_ = true;
+      }
+      return context_.file_system.Write(*file_, GetOffset(start), parts_);
+    });
+    if (!written) return false;
+    if (unsynced_files_.empty() || unsynced_files_.back() != file_) unsynced_files_.push_back(file_);
+  }
+  return true;
+}
+
+void JournalWriter::SyncFiles() {
+  FileSystem& file_system = context_.file_system;
+  context_.DelaySync();
+  for (const auto& file : unsynced_files_) context_.RequireOk(file_system.Sync(*file));
+  unsynced_files_.clear();
+  if (std::exchange(directory_unsynced_, false)) {
+    context_.RequireOk(file_system.SyncDirectory(context_.layout.segments()));
+  }
+  context_.RetryWhileDiskFull([this] { return WriteSyncMark(context_.file_system, *sync_mark_, written_); });
+}
+
+}  // namespace kaskade

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "disk_store/journal_format.h"
+#include "disk_store/store_context.h"
+
+namespace kaskade {
+
+// Collects operations into batches on the node's thread, and writes and syncs them on the sync thread.
+class JournalWriter {
+ public:
+  // Continues a journal that is durable through `sequence`, and whose next batch belongs at `end`.
+  JournalWriter(StoreContext& context, std::shared_ptr<File> sync_mark, Location end, Sequence sequence);
+  ~JournalWriter() { Stop(); }
+
+  // Makes all operations durable and ends the sync thread. Later tasks are dropped.
+  void Stop();
+
+  // Gives `operation` the next sequence and sets its payload's location.
+  void Add(Operation& operation, const Bytes& payload);
+  Sequence RequestSync();
+  // Passes the open batch to the sync thread if a sync is requested or the batch is old. Returns the next deadline.
+  TimePoint Flush(TimePoint now);
+  // Passes the open batch to the sync thread at once, so that a later RunAfterSync covers it.
+  void SealBatch();
+  // Starts a new segment, unless the current one is empty.
+  void SealSegment();
+
+  // Has the sync thread sync all sealed batches and then run `task`. Thread-safe.
+  void RunAfterSync(std::function<void()> task);
+
+  // Blocks until all operations are durable.
+  void SyncAndWait();
+
+  // Returns the payload at `location` unless it is already in its segment file.
+  const Bytes* FindUnwrittenPayload(Location location) const;
+
+  void set_segment_bytes(uint64_t segment_bytes) { segment_bytes_ = segment_bytes; }
+  Sequence sequence() const { return sequence_; }
+  Sequence durable_sequence() const { return durable_sequence_; }
+  Location end() const { return open_batch_ ? open_batch_->end() : sealed_end_; }
+  // All segments before this one are complete in their files.
+  SegmentId GetFirstUnwrittenSegment() const;
+  uint64_t unwritten_bytes() const { return unwritten_bytes_; }
+  Duration GetPendingSyncTime() const;
+  Duration last_sync_time() const { return last_sync_time_; }
+
+ private:
+  struct Work {
+    std::vector<const BatchBuilder*> batches;
+    std::vector<std::function<void()>> tasks;
+    bool sync = false;
+  };
+
+  void SubmitBatch(bool sync);
+  void HandleProgress(Sequence written, Sequence durable, Duration sync_time);
+
+  void RunSyncThread();
+  // Returns false if the store closed on a full disk.
+  bool WriteBatches(const std::vector<const BatchBuilder*>& batches);
+  void SyncFiles();
+
+  StoreContext& context_;
+
+  // Used by the node's thread.
+  uint64_t segment_bytes_ = uint64_t{4} << 20;
+  Sequence sequence_;
+  Sequence durable_sequence_;
+  Sequence requested_sequence_;  // The last sequence that RequestSync returned.
+  Sequence submitted_sequence_;  // The last sequence for which the sync thread was told to sync.
+  Location sealed_end_;
+  std::unique_ptr<BatchBuilder> open_batch_;
+  TimePoint open_batch_deadline_ = kNever;
+  std::deque<std::unique_ptr<BatchBuilder>> unwritten_batches_;
+  uint64_t unwritten_bytes_ = 0;
+  std::deque<std::pair<Sequence, TimePoint>> pending_syncs_;
+  Duration last_sync_time_{};
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  Work work_;
+  bool stopping_ = false;
+
+  // Used by the sync thread.
+  const std::shared_ptr<File> sync_mark_;
+  SyncMark written_;
+  SegmentId file_segment_ = 0;
+  std::shared_ptr<File> file_;
+  std::vector<std::shared_ptr<File>> unsynced_files_;
+  bool directory_unsynced_ = false;
+  std::vector<std::string_view> parts_;
+
+  std::thread thread_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,222 @@
+#include "disk_store/record_table.h"
+
+#include <algorithm>
+
+namespace kaskade {
+namespace {
+
+// Each order says which records a scan returns, how they sort, and how the index stores them.
+
+struct IndexOrder {
+  using Key = LogIndex;
+  static Key GetKey(const CachedRecord* record) { return record->index; }
+  static Key GetViewKey(const RecordView& record) { return record.position.index; }
+  static bool Includes(const CachedRecord& record) { return record.exists(); }
+  static std::optional<RecordView> ParseValue(std::string_view value) { return RecordView::ParseTrusted(value); }
+};
+
+struct MissingOrder : IndexOrder {
+  static bool Includes(const CachedRecord& record) { return record.missing; }
+};
+
+struct KeyOrder {
+  using Key = std::string_view;
+  static Key GetKey(const CachedRecord* record) { return record->key(); }
+  static Key GetViewKey(const RecordView& record) { return record.key; }
+  static bool Includes(const CachedRecord& record) { return record.kind == EntryKind::kPut; }
+  static std::optional<RecordView> ParseValue(std::string_view value) {
+    const RecordView record = IndexedRecord::Parse(value).record;
+    return record.kind == EntryKind::kPut ? std::optional(record) : std::nullopt;
+  }
+};
+
+// Returns the lowest string above all that start with `prefix`. Requires: not all its bytes are 0xFF.
+std::string GetPrefixLimit(std::string prefix) {
+  while (prefix.back() == '\xFF') prefix.pop_back();
+  prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
+}  // namespace
+
+RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key) {
+  const auto value = index.Get(MakeIndexKey(instance, KeySpace::kByKey, key));
+  if (!value) return CachedRecord::CreateAbsent(key);
+  const IndexedRecord indexed = IndexedRecord::Parse(*value);
+  return CachedRecord::Create(indexed.record, indexed.missing, indexed.location);
+}
+
+RecordTable::RecordTable(const RecordIndex& index, CacheTotals& totals, GroupInstance instance, RecordCounts counts,
+                         bool is_new)
+    : index_(index), totals_(totals), instance_(instance), counts_(counts), complete_(is_new) {}
+
+RecordTable::~RecordTable() {
+  for (const RecordPointer& record : records_) CountMemory(*record, -1);
+}
+
+void RecordTable::CountMemory(const CachedRecord& record, int64_t sign) {
+  totals_.memory_bytes += sign * record.GetMemoryBytes();
+  if (record.IsMissingOrBlob()) cached_missing_or_blob_count_ += sign;
+}
+
+void RecordTable::CountRecord(const CachedRecord& record, int64_t sign) {
+  CountMemory(record, sign);
+  if (!record.IsMissingOrBlob()) return;
+  counts_.missing_or_blob_count += sign;
+  if (record.missing) {
+    counts_.missing_count += sign;
+  } else {
+    counts_.blob_bytes += sign * record.Parse().size;
+  }
+}
+
+RecordTable::RecordSet::iterator RecordTable::LoadFromIndex(std::string_view key) {
+  const auto slot = records_.insert(ReadIndexedRecord(index_, instance_, key)).first;
+  CountMemory(**slot, 1);
+  return slot;
+}
+
+const CachedRecord* RecordTable::Find(std::string_view key) {
+  auto slot = records_.find(key);
+  if (slot == records_.end()) {
+    if (complete_) return nullptr;
+    slot = LoadFromIndex(key);
+  }
+  CachedRecord& record = **slot;
+  record.referenced = true;
+  return record.exists() ? &record : nullptr;
+}
+
+void RecordTable::AddFromIndex(RecordPointer record) {
+  if (complete_) return;
+  record->referenced = true;
+  const auto [slot, inserted] = records_.insert(std::move(record));
+  if (inserted) CountMemory(**slot, 1);
+}
+
+RecordPointer RecordTable::Set(RecordPointer record) {
+  using Predecessor = CachedRecord::Predecessor;
+  if (!CanSetWithoutIndex(record->key())) LoadFromIndex(record->key());
+  record->generation = totals_.active_generation;
+  record->predecessor = complete_ ? Predecessor::kAbsent : Predecessor::kUnknown;
+  RecordPointer previous;
+  if (const auto [slot, inserted] = records_.insert(record); !inserted) {
+    // The keys are equal, so the element's hash does not change.
+    previous = std::exchange(const_cast<RecordPointer&>(*slot), record);
+    previous->superseded = true;
+    CountRecord(*previous, -1);
+    record->referenced = previous->referenced;
+    record->predecessor = previous->missing ? Predecessor::kMissing : Predecessor::kPresent;
+    record->predecessor_index = previous->index;
+    record->equals_predecessor = previous->encoded() == record->encoded();
+    if (!previous->exists()) {
+      record->predecessor = Predecessor::kAbsent;
+      previous = nullptr;
+    }
+  }
+  CountRecord(*record, 1);
+  counts_.max_index = std::max(counts_.max_index, record->index);
+  if (record->missing) missing_lower_bound_ = std::min(missing_lower_bound_, record->index);
+  ++totals_.change_count;
+  totals_.change_bytes += record->GetMemoryBytes();
+  changes_.push_back(std::move(record));
+  return previous;
+}
+
+// A checkpoint may be committed to the index at any time during the scan. That is harmless, because the keys that it
+// changes count as uncommitted until HandleCommit, and their values in the index are ignored.
+template <typename Order>
+void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, std::string_view index_begin,
+                            std::string_view index_end, const Visitor& visit) {
+  std::vector<const CachedRecord*>& records = sorted.records;
+  const size_t frozen_count = frozen_changes_ ? frozen_changes_->size() : 0;
+  const auto old_size = std::ssize(records);
+  for (size_t& count = sorted.consumed_count; count < frozen_count + changes_.size(); ++count) {
+    const CachedRecord& record = count < frozen_count ? *(*frozen_changes_)[count] : *changes_[count - frozen_count];
+    if (!record.superseded && Order::Includes(record)) records.push_back(&record);
+  }
+  if (const auto middle = records.begin() + old_size; middle != records.end()) {
+    std::ranges::sort(middle, records.end(), {}, Order::GetKey);
+    const auto overlap = std::ranges::upper_bound(records.begin(), middle, Order::GetKey(*middle), {}, Order::GetKey);
+    std::ranges::inplace_merge(overlap, middle, records.end(), {}, Order::GetKey);
+  }
+
+  auto change = std::ranges::lower_bound(records, first, {}, Order::GetKey);
+  // Visits the changes that sort before `limit`, or all that are left.
+  const auto visit_changes = [&](const RecordView* limit) {
+    for (; change != records.end() && (!limit || Order::GetKey(*change) < Order::GetViewKey(*limit)); ++change) {
+      if (!(*change)->superseded && !visit((*change)->Parse())) return false;
+    }
+    return true;
+  };
+  bool more = true;
+  index_.Scan(index_begin, index_end, [&](std::string_view value) {
+    const std::optional<RecordView> record = Order::ParseValue(value);
+    if (!record) return true;
+    more = visit_changes(&*record);
+    if (!more) return false;
+    if (sorted.consumed_count != 0) {
+      const auto slot = records_.find(record->key);
+      if (slot != records_.end() && IsUncommitted(**slot)) return true;
+    }
+    more = visit(*record);
+    return more;
+  });
+  if (more) visit_changes(nullptr);
+}
+
+void RecordTable::ScanByIndex(LogIndex after_index, const Visitor& visit) {
+  if (after_index >= counts_.max_index) return;
+  MergeScan<IndexOrder>(by_index_, after_index + 1, MakeIndexKey(instance_, KeySpace::kByIndex, after_index + 1),
+                        MakeIndexLimit(instance_, KeySpace::kByIndex), visit);
+}
+
+void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit) {
+  if (counts_.missing_count == 0 || after_index >= counts_.max_index) return;
+  const LogIndex first = std::max(after_index + 1, missing_lower_bound_);
+  bool finds_lowest = first == std::max<LogIndex>(missing_lower_bound_, 1);
+  MergeScan<MissingOrder>(missing_, first, MakeIndexKey(instance_, KeySpace::kMissing, first),
+                          MakeIndexLimit(instance_, KeySpace::kMissing), [&](const RecordView& record) {
+                            if (std::exchange(finds_lowest, false)) missing_lower_bound_ = record.position.index;
+                            // Its repair follows, and then needs no lookup in the index.
+                            if (!IsCached(record.key)) AddFromIndex(CachedRecord::Create(record, true, 0));
+                            return visit(record);
+                          });
+}
+
+void RecordTable::ScanByKey(std::string_view prefix, std::string_view first_key, const Visitor& visit) {
+  const std::string_view first = std::max(prefix, first_key);
+  if (!first.starts_with(prefix)) return;
+  MergeScan<KeyOrder>(by_key_, first, MakeIndexKey(instance_, KeySpace::kByKey, first),
+                      GetPrefixLimit(MakeIndexKey(instance_, KeySpace::kByKey, prefix)),
+                      [&](const RecordView& record) { return record.key.starts_with(prefix) && visit(record); });
+}
+
+std::shared_ptr<const ChangeList> RecordTable::FreezeChanges() {
+  frozen_changes_ = std::make_shared<const ChangeList>(std::exchange(changes_, {}));
+  return frozen_changes_;
+}
+
+void RecordTable::HandleCommit() {
+  frozen_changes_ = nullptr;
+  by_index_ = by_key_ = missing_ = {};
+}
+
+bool RecordTable::Evict(size_t step_count) {
+  auto slot = records_.find(std::string_view(eviction_cursor_));
+  if (slot == records_.end()) slot = records_.begin();
+  for (; slot != records_.end() && step_count > 0; --step_count) {
+    CachedRecord& record = **slot;
+    if (IsUncommitted(record) || std::exchange(record.referenced, false)) {
+      ++slot;
+      continue;
+    }
+    if (record.exists()) complete_ = false;
+    CountMemory(record, -1);
+    records_.erase(slot++);
+  }
+  eviction_cursor_ = slot == records_.end() ? std::string_view() : (*slot)->key();
+  return slot == records_.end();
+}
+
+}  // namespace kaskade

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "disk_store/cached_record.h"
+#include "disk_store/record_index.h"
+
+namespace kaskade {
+
+// Shared by the record tables of one store.
+struct CacheTotals {
+  Generation active_generation = 1;
+  Generation committed_generation = 0;  // The index holds this generation and all before it.
+  uint64_t memory_bytes = 0;
+  uint64_t change_count = 0;  // In the active generation.
+  uint64_t change_bytes = 0;
+};
+
+// Stored with each checkpoint.
+struct RecordCounts {
+  LogIndex max_index = 0;  // No record of the group ever had a higher index.
+  uint64_t missing_count = 0;
+  uint64_t missing_or_blob_count = 0;
+  uint64_t blob_bytes = 0;
+};
+
+// The versions that one group's keys got in one generation, in order.
+using ChangeList = std::vector<RecordPointer>;
+
+// One group's records: a write-back hash table in front of the index. Changed records stay in it until their checkpoint
+// is committed. For the node's thread only.
+class RecordTable {
+ public:
+  // Returns false to end the scan.
+  using Visitor = std::function<bool(const RecordView&)>;
+
+  // `is_new` says that the index has no record of `instance`.
+  RecordTable(const RecordIndex& index, CacheTotals& totals, GroupInstance instance, RecordCounts counts, bool is_new);
+  RecordTable(const RecordTable&) = delete;
+  RecordTable& operator=(const RecordTable&) = delete;
+  ~RecordTable();
+
+  // Whether Find does not read the index.
+  bool IsCached(std::string_view key) const { return complete_ || records_.contains(key); }
+  // Whether Set does not read the index.
+  bool CanSetWithoutIndex(std::string_view key) const { return HasAllMissingAndBlobs() || IsCached(key); }
+
+  // Returns the key's put or tombstone, or null. The pointer is valid until the next Set or Evict.
+  const CachedRecord* Find(std::string_view key);
+  // Caches `record` unless its key is cached. Requires: no checkpoint was committed since it was read from the index.
+  void AddFromIndex(RecordPointer record);
+  // Makes `record` its key's newest version. Returns the previous one, or null if it is absent or unknown.
+  RecordPointer Set(RecordPointer record);
+
+  void ScanByIndex(LogIndex after_index, const Visitor& visit);
+  void ScanMissing(LogIndex after_index, const Visitor& visit);
+  // Visits the puts whose keys start with `prefix` and are not below `first_key`.
+  void ScanByKey(std::string_view prefix, std::string_view first_key, const Visitor& visit);
+
+  // Ends the active generation, and returns its changes. Requires: the previous one is committed.
+  std::shared_ptr<const ChangeList> FreezeChanges();
+  void HandleCommit();
+
+  // Continues the CLOCK sweep over at most `step_count` records. Returns true when it has passed the last one.
+  bool Evict(size_t step_count);
+
+  const RecordCounts& counts() const { return counts_; }
+
+ private:
+  struct KeyFunctions {
+    using is_transparent = void;
+    static std::string_view GetKey(std::string_view key) { return key; }
+    static std::string_view GetKey(const RecordPointer& record) { return record->key(); }
+    size_t operator()(const auto& value) const { return std::hash<std::string_view>()(GetKey(value)); }
+    bool operator()(const auto& left, const auto& right) const { return GetKey(left) == GetKey(right); }
+  };
+  using RecordSet = boost::unordered_flat_set<RecordPointer, KeyFunctions, KeyFunctions>;
+
+  // The uncommitted changes that one kind of scan can return, sorted when such a scan runs.
+  struct SortedChanges {
+    std::vector<const CachedRecord*> records;
+    size_t consumed_count = 0;  // Of the frozen changes followed by the active ones.
+  };
+
+  bool HasAllMissingAndBlobs() const { return cached_missing_or_blob_count_ == counts_.missing_or_blob_count; }
+  bool IsUncommitted(const CachedRecord& record) const { return record.generation > totals_.committed_generation; }
+  RecordSet::iterator LoadFromIndex(std::string_view key);
+  // `sign` is 1 for a record that enters the table and -1 for one that leaves it.
+  void CountMemory(const CachedRecord& record, int64_t sign);
+  void CountRecord(const CachedRecord& record, int64_t sign);
+
+  template <typename Order>
+  void MergeScan(SortedChanges& sorted, typename Order::Key first, std::string_view index_begin,
+                 std::string_view index_end, const Visitor& visit);
+
+  const RecordIndex& index_;
+  CacheTotals& totals_;
+  const GroupInstance instance_;
+  RecordCounts counts_;
+
+  RecordSet records_;
+  bool complete_;  // Every key with a record is in `records_`.
+  uint64_t cached_missing_or_blob_count_ = 0;
+  std::string eviction_cursor_;
+
+  std::shared_ptr<const ChangeList> frozen_changes_;
+  ChangeList changes_;
+  SortedChanges by_index_;
+  SortedChanges by_key_;
+  SortedChanges missing_;
+  LogIndex missing_lower_bound_ = 0;  // Lets ScanMissing skip the index's deletion markers of repaired records.
+};
+
+// Returns the index's version of `key`, of kind kNoop if it has none. Thread-safe.
+RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key);
+
+}  // namespace kaskade

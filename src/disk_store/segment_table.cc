@@ -1,0 +1,63 @@
+#include "disk_store/segment_table.h"
+
+#include <unistd.h>
+
+#include "base/status.h"
+
+namespace kaskade {
+
+SegmentTable::SegmentTable(const Layout& layout) : layout_(layout), max_open_count_(::sysconf(_SC_OPEN_MAX) / 4) {}
+
+void SegmentTable::Extend(Location end) {
+  Segment& segment = segments_[GetSegment(end)];
+  total_bytes_ += GetOffset(end) - std::exchange(segment.size, GetOffset(end));
+}
+
+void SegmentTable::AddLiveBytes(SegmentId id, uint64_t bytes) {
+  const auto segment = segments_.find(id);
+  if (segment == segments_.end()) return;
+  segment->second.live_bytes += bytes;
+  live_bytes_ += bytes;
+}
+
+void SegmentTable::RemoveLiveBytes(SegmentId id, uint64_t bytes) {
+  const auto segment = segments_.find(id);
+  if (segment == segments_.end()) return;
+  bytes = std::min(bytes, segment->second.live_bytes);
+  segment->second.live_bytes -= bytes;
+  live_bytes_ -= bytes;
+}
+
+void SegmentTable::MarkCollected(SegmentId id) {
+  Segment& segment = segments_.at(id);
+  live_bytes_ -= std::exchange(segment.live_bytes, 0);
+  collected_bytes_ += segment.size;
+  segment.collected = true;
+}
+
+std::shared_ptr<File> SegmentTable::Remove(SegmentId id) {
+  Segment segment = std::move(segments_.at(id));
+  segments_.erase(id);
+  total_bytes_ -= segment.size;
+  live_bytes_ -= segment.live_bytes;
+  if (segment.collected) collected_bytes_ -= segment.size;
+  return std::move(segment.file);
+}
+
+Result<std::shared_ptr<File>> SegmentTable::GetFile(SegmentId id) {
+  const auto segment = segments_.find(id);
+  if (segment == segments_.end()) return MakeError(StatusCode::kCorrupted, "segment {:08x} does not exist", id);
+  if (segment->second.file) return segment->second.file;
+  Result<std::shared_ptr<File>> file = File::Open(layout_.GetSegmentPath(id));
+  if (file.code() == StatusCode::kNotFound) return Status(StatusCode::kCorrupted, file.status().message());
+  if (!file.ok()) return file;
+  if (open_order_.size() >= max_open_count_) {
+    if (const auto oldest = segments_.find(open_order_.front()); oldest != segments_.end()) oldest->second.file.reset();
+    open_order_.pop_front();
+  }
+  open_order_.push_back(id);
+  segment->second.file = *file;
+  return file;
+}
+
+}  // namespace kaskade

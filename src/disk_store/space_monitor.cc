@@ -1,0 +1,104 @@
+#include "disk_store/space_monitor.h"
+
+#include <algorithm>
+
+namespace kaskade {
+namespace {
+
+constexpr uint64_t kKibibyte = 1024;
+constexpr uint64_t kMebibyte = 1024 * kKibibyte;
+constexpr Duration kPollInterval = 100ms;
+
+uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+// 2% of a disk that the store fills, but little of a large disk that is nearly full of other data.
+uint64_t ComputeReserveBytes(uint64_t capacity_bytes, uint64_t used_bytes) {
+  return std::max(kMebibyte, std::min(capacity_bytes / 50, 64 * kMebibyte + used_bytes / 50));
+}
+
+}  // namespace
+
+SpaceMonitor::SpaceMonitor(StoreState& state, std::function<uint64_t()> count_other_bytes)
+    : state_(state), count_other_bytes_(std::move(count_other_bytes)) {}
+
+void SpaceMonitor::Poll(TimePoint now) {
+  const auto& switches = state_.context.options.fault_switches;
+  const bool disk_full = switches && switches->disk_full;
+  const uint64_t new_bytes = written_bytes_ + SubtractOrZero(state_.segments.total_bytes(), measured_segment_bytes_);
+  if (now < next_poll_time_ && new_bytes < reserve_bytes_ / 16 && disk_full == used_bytes_at_disk_full_.has_value() &&
+      measured_generation_ == state_.totals.committed_generation) {
+    return;
+  }
+  next_poll_time_ = now + kPollInterval;
+  written_bytes_ = 0;
+  measured_segment_bytes_ = state_.segments.total_bytes();
+  measured_generation_ = state_.totals.committed_generation;
+  used_bytes_ = measured_segment_bytes_ + state_.index.GetFileBytes() + count_other_bytes_();
+  if (disk_full != used_bytes_at_disk_full_.has_value()) {
+    used_bytes_at_disk_full_ = disk_full ? std::optional(used_bytes_) : std::nullopt;
+  }
+  MeasureSpace();
+  UpdateSpaceState();
+}
+
+void SpaceMonitor::MeasureSpace() {
+  StoreContext& context = state_.context;
+  const DiskSpace disk = context.file_system.GetSpace(context.layout.directory);
+  uint64_t capacity_bytes = disk.total_bytes;
+  available_bytes_ =
+      SubtractOrZero(disk.available_bytes + context.reserve_file_bytes, state_.journal->unwritten_bytes());
+  const auto limit_capacity = [&](uint64_t limit) {
+    capacity_bytes = std::min(capacity_bytes, limit);
+    available_bytes_ = std::min(available_bytes_, SubtractOrZero(limit, used_bytes_));
+  };
+  if (context.options.capacity_bytes != 0) limit_capacity(context.options.capacity_bytes);
+  if (const auto used = used_bytes_at_disk_full_) limit_capacity(*used + ComputeReserveBytes(*used, *used) * 7 / 8);
+  reserve_bytes_ = ComputeReserveBytes(capacity_bytes, used_bytes_);
+
+  segment_bytes_ = context.options.segment_bytes;
+  if (segment_bytes_ == 0) {
+    const uint64_t for_use = std::clamp(used_bytes_ / 64, 4 * kMebibyte, 128 * kMebibyte);
+    segment_bytes_ = std::min(for_use, std::max(capacity_bytes / 512, 128 * kKibibyte));
+  }
+  state_.journal->set_segment_bytes(segment_bytes_);
+  GrowReserveFile(disk.available_bytes);
+}
+
+void SpaceMonitor::UpdateSpaceState() {
+  const uint64_t hysteresis_bytes = space_state_ == SpaceState::kNormal ? 0 : reserve_bytes_ / 8;
+  const bool uses_reserve = available_bytes_ < reserve_bytes_ + hysteresis_bytes;
+  // Garbage collection frees this much for certain, because some segment then has its minimum share of garbage.
+  const uint64_t total_bytes = state_.segments.total_bytes();
+  const bool has_garbage =
+      total_bytes - std::min(total_bytes, state_.segments.live_bytes()) > reserve_bytes_ + total_bytes / 16;
+  if (available_bytes_ < reserve_bytes_ / 2) {
+    space_state_ = SpaceState::kExhausted;
+  } else if (uses_reserve && (!has_garbage || space_state_ != SpaceState::kNormal)) {
+    space_state_ = SpaceState::kFull;
+  } else {
+    space_state_ = SpaceState::kNormal;
+  }
+  backlogged_ = uses_reserve && space_state_ == SpaceState::kNormal;
+}
+
+// The reserve above is only a threshold. The file holds real space, for a disk that another program fills.
+void SpaceMonitor::GrowReserveFile(uint64_t disk_available_bytes) {
+  StoreContext& context = state_.context;
+  const uint64_t size = std::clamp(used_bytes_ / 32, 128 * kKibibyte, 256 * kMebibyte);
+  if (growing_reserve_file_ || used_bytes_ == 0 || size < 2 * context.reserve_file_bytes ||
+      disk_available_bytes < size + reserve_bytes_) {
+    return;
+  }
+  growing_reserve_file_ = true;
+  context.RunInBackground(
+      context.maintenance,
+      [&context, size] {
+        const auto file = context.file_system.CreateFile(context.layout.reserve());
+        const bool allocated = file.ok() && context.file_system.Allocate(**file, size).ok();
+        if (allocated) context.reserve_file_bytes = size;
+        return allocated;
+      },
+      [this](bool /*allocated*/) { growing_reserve_file_ = false; });
+}
+
+}  // namespace kaskade

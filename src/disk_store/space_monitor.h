@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "disk_store/store_state.h"
+
+namespace kaskade {
+
+// Derives the space state, the reserve and the segment size from the capacity and the use, and keeps the reserve file.
+class SpaceMonitor {
+ public:
+  // `count_other_bytes` returns the bytes outside the segment table and the index.
+  SpaceMonitor(StoreState& state, std::function<uint64_t()> count_other_bytes);
+
+  // Measures again if enough time has passed or enough has changed.
+  void Poll(TimePoint now);
+  // Counts bytes that were accepted for writing.
+  void CountWrite(uint64_t bytes) { written_bytes_ += bytes; }
+
+  SpaceState state() const { return space_state_; }
+  // Whether space should be freed even at a high cost.
+  bool IsShort() const { return available_bytes_ < 2 * reserve_bytes_; }
+  // Whether writes are using up the reserve only because garbage collection lags.
+  bool IsBacklogged() const { return backlogged_; }
+  uint64_t used_bytes() const { return used_bytes_; }
+  uint64_t available_bytes() const { return available_bytes_; }
+  uint64_t reserve_bytes() const { return reserve_bytes_; }
+  uint64_t segment_bytes() const { return segment_bytes_; }
+
+ private:
+  void MeasureSpace();
+  void UpdateSpaceState();
+  void GrowReserveFile(uint64_t disk_available_bytes);
+
+  StoreState& state_;
+  const std::function<uint64_t()> count_other_bytes_;
+  TimePoint next_poll_time_;
+  uint64_t written_bytes_ = 0;  // Since the last measurement.
+  Generation measured_generation_ = 0;
+  uint64_t measured_segment_bytes_ = 0;
+  std::optional<uint64_t> used_bytes_at_disk_full_;  // Set while FaultSwitches::disk_full is.
+  bool growing_reserve_file_ = false;
+
+  SpaceState space_state_ = SpaceState::kNormal;
+  bool backlogged_ = false;
+  uint64_t used_bytes_ = 0;
+  uint64_t available_bytes_ = 0;
+  uint64_t reserve_bytes_ = 0;
+  uint64_t segment_bytes_ = 0;
+};
+
+}  // namespace kaskade

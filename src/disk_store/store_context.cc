@@ -1,0 +1,67 @@
+#include "disk_store/store_context.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <thread>
+
+namespace kaskade {
+
+constexpr Duration kDiskFullRetryInterval = 100ms;
+
+StoreContext::StoreContext(DiskStoreOptions store_options, std::unique_ptr<IdentityFile> identity_file,
+                           DiskStore::PostFunction post)
+    : options(std::move(store_options)),
+      layout{options.directory},
+      file_system(*options.file_system),
+      identity(std::move(identity_file)),
+      journal_salt(identity->GetRecord().journal_salt),
+      post_(std::move(post)) {}
+
+void StoreContext::Post(std::function<void()> task) {
+  post_([lifetime = std::weak_ptr(lifetime_), task = std::move(task)] {
+    if (!lifetime.expired()) task();
+  });
+}
+
+void StoreContext::DelaySync() const {
+  const uint32_t switched_us = options.fault_switches ? options.fault_switches->sync_delay_us.load() : 0;
+  std::this_thread::sleep_for(switched_us != 0 ? std::chrono::microseconds(switched_us) : options.sync_delay);
+}
+
+bool StoreContext::RetryWhileDiskFull(const std::function<Status()>& action) {
+  for (bool first_attempt = true;; first_attempt = false) {
+    const Status status = action();
+    if (status.code() != StatusCode::kNoSpace) {
+      RequireOk(status);
+      return true;
+    }
+    if (first_attempt) {
+      spdlog::warn("store: {}; waiting for free space", status.message());
+      ReleaseReserve();
+    } else if (closing) {
+      return false;
+    } else {
+      std::this_thread::sleep_for(kDiskFullRetryInterval);
+    }
+  }
+}
+
+void StoreContext::ReleaseReserve() {
+  RequireOk(file_system.Remove(layout.reserve()));
+  reserve_file_bytes = 0;
+}
+
+void StoreContext::RequireOk(const Status& status) {
+  if (!status.ok()) Fail(StoreFailure::kIoError, status.message());
+}
+
+void StoreContext::Fail(StoreFailure failure, const std::string& message) {
+  if (failure == StoreFailure::kDamaged && !identity->SetIndexDamaged(true).ok()) failure = StoreFailure::kIoError;
+  if (options.on_failure) options.on_failure(failure, message);
+  spdlog::critical("store: {}", message);
+  spdlog::default_logger()->flush();
+  std::_Exit(1);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "disk_store/disk_store.h"
+#include "disk_store/file_system.h"
+#include "disk_store/identity_file.h"
+#include "disk_store/layout.h"
+#include "disk_store/worker_pool.h"
+
+namespace kaskade {
+
+// What all parts of one disk store share: options, files, threads and failure handling. Thread-safe.
+class StoreContext {
+ public:
+  StoreContext(DiskStoreOptions store_options, std::unique_ptr<IdentityFile> identity_file,
+               DiskStore::PostFunction post);
+
+  // Runs `task` on the node's thread, unless the store is destroyed first.
+  void Post(std::function<void()> task);
+
+  // Runs `work` on `pool`, then `done` with its result on the node's thread.
+  template <typename Work, typename Done>
+  void RunInBackground(WorkerPool& pool, Work work, Done done) {
+    pool.Submit([this, work = std::move(work), done = std::move(done)]() mutable {
+      Post([result = work(), done = std::move(done)]() mutable { done(std::move(result)); });
+    });
+  }
+
+  // Sleeps for the injected sync delay.
+  void DelaySync() const;
+
+  // Repeats `action` while it yields kNoSpace, after releasing the reserve file. Any other error ends the process.
+  // Returns false if the store is closing and the disk is still full.
+  bool RetryWhileDiskFull(const std::function<Status()>& action);
+  void ReleaseReserve();
+
+  // Ends the process unless `status` is ok.
+  void RequireOk(const Status& status);
+  [[noreturn]] void Fail(StoreFailure failure, const std::string& message);
+
+  const DiskStoreOptions options;
+  const Layout layout;
+  FileSystem& file_system;
+  const std::unique_ptr<IdentityFile> identity;
+  const uint64_t journal_salt;
+
+  std::atomic<bool> closing = false;
+  std::atomic<uint64_t> reserve_file_bytes = 0;
+
+  WorkerPool readers{"store-read", 2};
+  WorkerPool blob_writer{"store-blob", 1};
+  WorkerPool maintenance{"store-maintain", 1};  // Checkpoints, garbage collection and scrub, which never overlap.
+
+ private:
+  const DiskStore::PostFunction post_;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace kaskade

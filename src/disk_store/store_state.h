@@ -1,0 +1,129 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <limits>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "disk_store/checkpoint_format.h"
+#include "disk_store/journal_writer.h"
+#include "disk_store/record_table.h"
+#include "disk_store/segment_table.h"
+
+namespace kaskade {
+
+struct TailEntry {
+  RecordPointer record;  // Its `missing` says that the entry lacks its inline payload.
+  RequestId request;
+  uint64_t issued_unix_us = 0;
+  StatusCode result = StatusCode::kOk;
+};
+
+struct GroupState {
+  GroupState(const RecordIndex& index, CacheTotals& totals, GroupHeader group_header, RecordCounts counts, bool is_new)
+      : header(std::move(group_header)), records(index, totals, header.instance, counts, is_new) {}
+
+  // Returns the tail's record at `index`, or null.
+  CachedRecord* FindTailRecord(LogIndex index) const;
+
+  GroupHeader header;
+  RecordTable records;
+  std::deque<TailEntry> tail;
+  std::map<RequestId, uint64_t> unused_blobs;  // Their sizes.
+
+  // Since the last checkpoint started.
+  std::deque<RequestResult> new_results;
+  std::vector<Sequence> dropped_result_chunks;
+  LogIndex lowest_new_tombstone = std::numeric_limits<LogIndex>::max();
+};
+
+struct BlobKey {
+  GroupInstance instance = 0;
+  RequestId id;
+
+  auto operator<=>(const BlobKey&) const = default;
+};
+
+// A blob file that is to be deleted.
+struct ReleasedBlob {
+  uint64_t size = 0;
+  Sequence sequence = 0;        // Must be durable first.
+  TimePoint deadline = kNever;  // Set by the BlobStore when it first sees the entry.
+  bool removing = false;
+};
+
+// A deleted group whose last changes no checkpoint has taken yet.
+struct DeletedGroup {
+  GroupInstance instance = 0;
+  std::shared_ptr<const ChangeList> changes;
+};
+
+// The store's state in memory. Apart from relocations by garbage collection it changes only by journal operations,
+// which run through the same code live and in replay. For the node's thread only.
+class StoreState {
+ public:
+  explicit StoreState(StoreContext& store_context);
+
+  void LoadCheckpoint(const Checkpoint& checkpoint);
+  // Runs the operation with the next sequence.
+  void Execute(const Operation& operation);
+  // Adds `operation` to the journal and runs it.
+  void Commit(Operation operation, const Bytes& payload = {});
+
+  GroupState* FindGroup(GroupId id) const;
+  GroupState* FindInstance(GroupInstance instance) const;
+  // Returns the key's put or tombstone, or null. May read the index.
+  const CachedRecord* FindRecord(GroupId id, std::string_view key) const;
+
+  // Commits the removal of the key's record.
+  void EraseRecord(GroupId id, std::string_view key);
+  // Marks the key's payload as missing if its record is still at `position` and `location`.
+  void MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location);
+  // Points the key's record, or the tail entry at `index`, from the payload at `from` to its copy at `to`.
+  void RelocatePayload(GroupState& group, std::string_view key, LogIndex index, Location from, Location to);
+  // Evicts some records if the cache is over its limit.
+  void TrimCache();
+
+  StoreContext& context;
+  RecordIndex index;
+  SegmentTable segments;
+  CacheTotals totals;
+  boost::unordered_flat_map<GroupId, std::unique_ptr<GroupState>> groups;
+  Sequence sequence = 0;
+
+  std::map<BlobKey, ReleasedBlob> released_blobs;
+  // Called when a blob, complete or not, is no longer needed. Empty during replay.
+  std::function<void(GroupId, RequestId)> on_blob_released;
+
+  std::vector<DeletedGroup> deleted_groups;
+  std::vector<GroupInstance> checkpointed_deleted_instances;  // The next checkpoint removes them from the index.
+  SegmentId next_survivor_segment = kFirstSurvivorSegment;
+  std::set<SegmentId> unsynced_survivor_segments;
+  ScrubCursor scrub_cursor;
+  bool damage_suspected = false;  // Asks for a scrub pass.
+
+  Sequence checkpoint_sequence = 0;       // Of the last checkpoint that started.
+  uint64_t payload_bytes_to_replay = 0;   // Journaled since then.
+  bool has_unknown_predecessors = false;  // Since then: the next checkpoint will find more garbage.
+
+  std::unique_ptr<JournalWriter> journal;  // Null during replay.
+
+ private:
+  GroupState& GetOrCreateGroup(GroupId id);
+  void ApplyFirstEntry(GroupState& group, bool replaces, bool missing);
+  void SetRecord(GroupState& group, RecordPointer record);
+  void TruncateTail(GroupState& group, LogIndex first_dropped_index);
+  void InstallSnapshot(GroupState& group, GroupSnapshot snapshot);
+  void DeleteGroup(GroupState& group);
+  // `used_size` is set if a record was using the blob's file.
+  void ReleaseBlob(GroupState& group, RequestId blob, std::optional<uint64_t> used_size);
+  void AddLiveBytes(const CachedRecord& record);
+  void RemoveLiveBytes(const CachedRecord& record);
+
+  GroupId eviction_group_ = 0;
+};
+
+}  // namespace kaskade

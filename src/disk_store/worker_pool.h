@@ -1,0 +1,39 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace kaskade {
+
+// Runs tasks on threads that start on demand and end when they are idle. A pool of one thread keeps the tasks' order.
+class WorkerPool {
+ public:
+  WorkerPool(const char* thread_name, size_t max_thread_count) : thread_name_(thread_name), slots_(max_thread_count) {}
+  ~WorkerPool() { Stop(); }
+
+  void Submit(std::function<void()> task);
+  // Waits for the running tasks, and drops the queued and all later ones.
+  void Stop();
+
+ private:
+  struct Slot {
+    std::thread thread;
+    bool running = false;
+  };
+
+  void RunTasks(Slot& slot);
+
+  const char* const thread_name_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::deque<std::function<void()>> tasks_;
+  std::vector<Slot> slots_;
+  size_t idle_count_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace kaskade
