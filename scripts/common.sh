@@ -8,6 +8,9 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 memory_jobs=$(awk '/^MemTotal:/ { print int($2 / 1572864) + 1 }' /proc/meminfo)
 job_count=${KASKADE_JOBS:-$((memory_jobs < $(nproc) ? memory_jobs : $(nproc)))}
 
+# Lets other checkouts, such as the clone in the installation test, reuse compiled files.
+export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
+
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }

@@ -1,0 +1,76 @@
+# Prometheus alert rules for one cluster. Scrape every monitor, node and gateway in a job named "kaskade".
+groups:
+  - name: kaskade
+    rules:
+      # Only the leader's view of the cluster is current.
+      - record: kaskade:groups
+        expr: max by (state) (kaskade_monitor_groups and on (instance) kaskade_monitor_leader == 1)
+      - record: kaskade:nodes
+        expr: max by (state) (kaskade_monitor_nodes and on (instance) kaskade_monitor_leader == 1)
+
+      - alert: KaskadeGroupsUnavailable
+        expr: kaskade:groups{state="unavailable"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups do not serve. Run kaskade status, then kaskade explain GROUP."
+      - alert: KaskadeNoLeadingMonitor
+        expr: absent(kaskade_monitor_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No monitor leads, so the groups of a node that fails will not fail over.
+      - alert: KaskadeMapStoreUnreachable
+        expr: kaskade_monitor_map_store_ok == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Monitor {{ $labels.instance }} cannot reach etcd, or etcd lacks the newest epoch."
+      - alert: KaskadeNodesFull
+        expr: kaskade:nodes{state="full"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes admit no new objects. Add nodes or delete objects."
+      - alert: KaskadeGroupsDegraded
+        expr: kaskade:groups{state="degraded"} > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups serve, but do not have 3 current copies in their final location."
+      - alert: KaskadeNodesDown
+        expr: kaskade:nodes{state="down"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes are down."
+      - alert: KaskadeNodesSlow
+        expr: kaskade:nodes{state="slow"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes have slow disks."
+      - alert: KaskadeDiskNearlyFull
+        expr: kaskade_store_used_bytes / (kaskade_store_used_bytes + kaskade_store_available_bytes) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of node {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+      - alert: KaskadeMapCommitsSlow
+        expr: histogram_quantile(0.9, rate(kaskade_monitor_commit_seconds_bucket[15m])) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd takes {{ $value | humanizeDuration }} for a commit, which every failover waits for."
+      - alert: KaskadeGatewayErrors
+        expr: sum(rate(kaskade_s3_requests_total{status=~"500|503"}[5m])) / sum(rate(kaskade_s3_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the S3 requests fail."
+      - alert: KaskadeProcessUnreachable
+        expr: up{job="kaskade"} == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.instance }}."
