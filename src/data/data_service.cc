@@ -28,11 +28,12 @@ bool NamesNode(const GroupRow& row, NodeId node) {
 class DataServiceImpl final : public DataService, private GroupHost {
  public:
   DataServiceImpl(const GroupOptions& options, Member self, Epoch incarnation, const Clock& clock,
-                  const ClusterMap& map, Store& store, Network& network, ControlPlane& control_plane)
+                  const ClusterMap& map, Store& store, std::vector<StoredGroup> recovered_groups, Network& network,
+                  ControlPlane& control_plane)
       : context_{options, self, incarnation, clock, map, store, network, *this},
         control_plane_(control_plane),
         next_sweep_time_(clock.now) {
-    for (StoredGroup& stored : store.TakeRecoveredGroups()) {
+    for (StoredGroup& stored : recovered_groups) {
       // A map without this group cannot say that its data may go.
       if (stored.group >= map.groups.size()) {
         unmapped_groups_.push_back(std::move(stored));
@@ -315,8 +316,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
 std::unique_ptr<DataService> DataService::Create(const GroupOptions& options, Member self, Epoch incarnation,
                                                  const Clock& clock, const ClusterMap& map, Store& store,
-                                                 Network& network, ControlPlane& control_plane) {
-  return std::make_unique<DataServiceImpl>(options, self, incarnation, clock, map, store, network, control_plane);
+                                                 std::vector<StoredGroup> recovered_groups, Network& network,
+                                                 ControlPlane& control_plane) {
+  return std::make_unique<DataServiceImpl>(options, self, incarnation, clock, map, store, std::move(recovered_groups),
+                                           network, control_plane);
 }
 
 }  // namespace kaskade

@@ -17,11 +17,12 @@ namespace kaskade {
 // It answers InspectRequest through Inspect.
 class DataService : public Actor {
  public:
-  // Loads the groups of `store`. All references must outlive the result. The caller keeps `map` and the addresses in
-  // `network` current. Requires (rule B): the node's boot is committed in epoch `incarnation` as `self`, and
-  // `map.epoch >= incarnation`.
+  // Loads the `recovered_groups` of `store`. All references must outlive the result. The caller keeps `map` and the
+  // addresses in `network` current. Requires (rule B): the node's boot is committed in epoch `incarnation` as `self`,
+  // and `map.epoch >= incarnation`.
   static std::unique_ptr<DataService> Create(const GroupOptions& options, Member self, Epoch incarnation,
-                                             const Clock& clock, const ClusterMap& map, Store& store, Network& network,
+                                             const Clock& clock, const ClusterMap& map, Store& store,
+                                             std::vector<StoredGroup> recovered_groups, Network& network,
                                              ControlPlane& control_plane);
 
   // Call after each delta or snapshot is applied to the map.

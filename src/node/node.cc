@@ -33,6 +33,14 @@ std::optional<Message> MakeRefusal(const Message& request) {
       request);
 }
 
+Epoch FindNewestTerm(const std::vector<StoredGroup>& groups) {
+  Epoch term = 0;
+  for (const StoredGroup& group : groups) {
+    term = std::max(term, group.tail.empty() ? group.snapshot.applied.term : group.tail.back().term());
+  }
+  return term;
+}
+
 // Whether the monitors must learn of the difference at once.
 bool DiffersInHealth(const NodeStatus& left, const NodeStatus& right) {
   return std::tie(left.slow, left.stopping, left.space, left.groups) !=
@@ -48,6 +56,7 @@ class NodeImpl final : public Node, private ControlPlane {
         network_(network),
         map_follower_(options_, clock, network, [this](const MapDelta& delta) { HandleMapDelta(delta); }),
         slow_disk_detector_(options_),
+        recovered_groups_(store.TakeRecoveredGroups()),
         boot_nonce_(options_.seed) {
     for (uint32_t index = 0; index < options_.monitor_count; ++index) monitors_.push_back(MakeMonitorPeer(index));
   }
@@ -153,7 +162,8 @@ class NodeImpl final : public Node, private ControlPlane {
                                .boot_count = identity.boot_count,
                                .boot_nonce = boot_nonce_,
                                .durable_sequence = store_.GetDurableSequence(),
-                               .confirmed_incarnation = confirmed_incarnation_});
+                               .confirmed_incarnation = confirmed_incarnation_,
+                               .newest_term = FindNewestTerm(recovered_groups_)});
     next_boot_request_time_ = clock_.now + options_.monitor_retry_interval;
     return next_boot_request_time_;
   }
@@ -202,11 +212,12 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     generation_ = record.generation;
     data_service_ = DataService::Create(options_.group, map.GetMember(options_.id), incarnation_, clock_, map, store_,
-                                        network_, *this);
+                                        std::move(recovered_groups_), network_, *this);
   }
 
   NodeStatus MakeStatus() const {
     const StoreStatistics statistics = store_.GetStatistics();
+    const StoreIdentity identity = store_.GetIdentity();
     return {.incarnation = incarnation_,
             .map_epoch = GetMap().epoch,
             .durable_sequence = store_.GetDurableSequence(),
@@ -215,7 +226,9 @@ class NodeImpl final : public Node, private ControlPlane {
             .space = store_.GetSpaceState(),
             .used_bytes = statistics.used_bytes,
             .available_bytes = statistics.available_bytes,
-            .groups = data_service_->CollectHealth()};
+            .groups = data_service_->CollectHealth(),
+            .store_id = identity.store_id,
+            .boot_count = identity.boot_count};
   }
 
   void CheckStatus() {
@@ -252,6 +265,7 @@ class NodeImpl final : public Node, private ControlPlane {
   MapFollower map_follower_;
   SlowDiskDetector slow_disk_detector_;
 
+  std::vector<StoredGroup> recovered_groups_;  // Until the data service takes them.
   uint64_t boot_nonce_;
   Epoch confirmed_incarnation_ = 0;
   TimePoint next_boot_request_time_;

@@ -32,13 +32,15 @@ void WriteGroupMetrics(DataService& data_service, MetricsWriter& writer) {
     writer.AddGauge("kaskade_node_led_groups", "Groups of which this node is the primary.",
                     static_cast<double>(std::ranges::count(groups, state, &GroupHealth::state)), {{"state", name}});
   }
-  uint64_t missing_count = 0;
-  for (const GroupHealth& group : groups) missing_count += group.missing_count;
-  writer.AddGauge("kaskade_node_missing_payloads", "Payloads that live members of the led groups lack.",
-                  static_cast<double>(missing_count));
-  for (const Counter& counter : data_service.Inspect({}).counters) {
-    writer.AddCounter("kaskade_node_" + counter.name + "_total", "Total of " + counter.name + " since the node booted.",
-                      static_cast<double>(counter.value));
+  const InspectReply inspection = data_service.Inspect({});
+  for (const auto& [name, value] : inspection.gauges) {
+    writer.AddGauge("kaskade_node_" + name, "Current number of " + name + " on this node.", static_cast<double>(value));
+  }
+  for (const auto& [name, value] : inspection.counters) {
+    const bool is_time = name.ends_with("_us");
+    const std::string metric = is_time ? name.substr(0, name.rfind('_')) + "_seconds" : name;
+    writer.AddCounter("kaskade_node_" + metric + "_total", "Total of " + metric + " since the node booted.",
+                      static_cast<double>(value) / (is_time ? 1e6 : 1));
   }
 }
 

@@ -1,0 +1,240 @@
+#include "node/node.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <map>
+
+#include "memory_store/memory_store.h"
+
+namespace kaskade {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr NodeId kSelf = 0;
+constexpr Epoch kIncarnation = 5;
+constexpr PeerId kClient = {Role::kClient, 1};
+
+class NodeTest : public testing::Test, private Network {
+ protected:
+  NodeTest() { node_->Poll(); }
+
+  void Deliver(PeerId sender, Message message) {
+    node_->HandleMessage(sender, std::move(message));
+    node_->Poll();
+  }
+
+  void RunFor(Duration duration) {
+    for (const TimePoint end = clock_.now + duration; clock_.now < end;) {
+      clock_.now = std::min(end, node_->Poll());
+      node_->Poll();
+    }
+  }
+
+  // Removes and returns the messages of type T that were sent to `peer`.
+  template <typename T>
+  std::vector<T> TakeSent(PeerId peer = MakeMonitorPeer(0)) {
+    std::vector<T> taken;
+    std::erase_if(sent_[peer], [&](const Message& message) {
+      if (const T* body = std::get_if<T>(&message)) taken.push_back(*body);
+      return std::holds_alternative<T>(message);
+    });
+    return taken;
+  }
+
+  void ReplyToBoot(BootReply::Outcome outcome, uint32_t monitor = 0) {
+    const uint64_t nonce = TakeSent<BootRequest>(MakeMonitorPeer(monitor)).back().boot_nonce;
+    Deliver(MakeMonitorPeer(monitor), BootReply{outcome, nonce, kIncarnation, "the reason"});
+  }
+
+  static NodeRecord MakeRecord() {
+    return {.address = "127.0.0.1:1", .generation = 1, .incarnation = kIncarnation, .up = true};
+  }
+
+  void DeliverSnapshot(Epoch epoch) {
+    const Member other = {1, 1};
+    const GroupRow row = {.version = 1, .term = 1, .primary = other, .voters = {other, {2, 1}}, .targets = {1, 2}};
+    const ClusterMap map = {.epoch = epoch, .nodes = {MakeRecord(), MakeRecord(), MakeRecord()}, .groups = {row}};
+    Deliver(MakeMonitorPeer(0), MapUpdate{{map.MakeSnapshot()}});
+  }
+
+  void DeliverOwnRecord(const NodeRecord& record) {
+    const Epoch epoch = node_->GetMap().epoch;
+    Deliver(MakeMonitorPeer(0), MapUpdate{{{.base_epoch = epoch, .epoch = epoch + 1, .nodes = {{kSelf, record}}}}});
+  }
+
+  void MarkDown() {
+    NodeRecord record = MakeRecord();
+    record.up = false;
+    DeliverOwnRecord(record);
+  }
+
+  void Boot() {
+    ReplyToBoot(BootReply::Outcome::kRegistered);
+    DeliverSnapshot(kIncarnation);
+    ASSERT_NE(node_->GetDataService(), nullptr);
+    ASSERT_THAT(TakeSent<NodeStatus>(), SizeIs(1));
+    sent_.clear();
+  }
+
+  const NodeOptions options_ = {.id = kSelf, .monitor_count = 3, .seed = 7, .max_retained_delta_rows = 6};
+  Clock clock_ = {.now = TimePoint(1h)};
+  MemoryStore store_;
+  std::map<PeerId, std::vector<Message>> sent_;
+  std::map<PeerId, std::string> addresses_;
+  std::unique_ptr<Node> node_ = Node::Create(options_, clock_, store_, *this);
+
+ private:
+  void SetAddress(PeerId peer, const std::string& address) override { addresses_[peer] = address; }
+  void Connect(PeerId /*peer*/) override {}
+  void Send(PeerId peer, Message message) override { sent_[peer].push_back(std::move(message)); }
+  bool IsCongested(PeerId /*peer*/) const override { return false; }
+  void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
+  std::vector<Datagram> ReceiveDatagrams() override { return {}; }
+};
+
+TEST_F(NodeTest, RefusesRequestsUntilMapReachesBootEpoch) {
+  ReplyToBoot(BootReply::Outcome::kRegistered);
+  DeliverSnapshot(kIncarnation - 1);
+  EXPECT_EQ(node_->GetDataService(), nullptr);
+  Deliver(kClient, WriteRequest{.header = {.tag = 9}});
+  const auto replies = TakeSent<WriteReply>(kClient);
+  ASSERT_THAT(replies, SizeIs(1));
+  EXPECT_EQ(replies[0].header.tag, 9);
+  EXPECT_EQ(replies[0].header.code, ReplyCode::kNotServing);
+
+  DeliverOwnRecord(MakeRecord());
+  EXPECT_NE(node_->GetDataService(), nullptr);
+  EXPECT_EQ(addresses_[MakeNodePeer(2)], "127.0.0.1:1");
+}
+
+TEST_F(NodeTest, RolledBackStoreIsRenewedOnce) {
+  const BootRequest first = TakeSent<BootRequest>().back();
+  const BootReply reply = {BootReply::Outcome::kRolledBack, first.boot_nonce};
+  Deliver(MakeMonitorPeer(0), reply);
+  Deliver(MakeMonitorPeer(1), reply);
+  const auto requests = TakeSent<BootRequest>();
+  ASSERT_THAT(requests, SizeIs(1));
+  EXPECT_NE(requests[0].store_id, first.store_id);
+  EXPECT_EQ(requests[0].store_id, store_.GetIdentity().store_id);
+}
+
+TEST_F(NodeTest, ConfirmsBootAtOnce) {
+  ReplyToBoot(BootReply::Outcome::kConfirm);
+  EXPECT_THAT(TakeSent<BootRequest>(), ElementsAre(testing::Field(&BootRequest::confirmed_incarnation, kIncarnation)));
+}
+
+TEST_F(NodeTest, RefusedBootExitsWithReason) {
+  ReplyToBoot(BootReply::Outcome::kRefused);
+  EXPECT_THAT(node_->GetExitStatus().value_or(Status()).message(), HasSubstr("the reason"));
+}
+
+TEST_F(NodeTest, ExitsIfMostMonitorsRejectItsKey) {
+  const Status denial = {StatusCode::kPermissionDenied, "wrong key"};
+  node_->HandleDisconnect(MakeMonitorPeer(0), denial);
+  node_->HandleDisconnect(MakeMonitorPeer(0), denial);
+  EXPECT_FALSE(node_->GetExitStatus());
+  node_->HandleDisconnect(MakeMonitorPeer(1), denial);
+  EXPECT_THAT(node_->GetExitStatus().value_or(Status()).message(), HasSubstr("wrong key"));
+}
+
+TEST_F(NodeTest, AsksOneMonitorAtATimeForSnapshotAndThenSubscribesToAll) {
+  ReplyToBoot(BootReply::Outcome::kRegistered, 1);
+  EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(1)), SizeIs(1));
+  RunFor(options_.snapshot_timeout);
+  EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(2)), SizeIs(1));
+  EXPECT_THAT(TakeSent<MapSubscription>(), IsEmpty());
+  DeliverSnapshot(kIncarnation);
+  EXPECT_THAT(TakeSent<MapSubscription>(), ElementsAre(testing::Field(&MapSubscription::known_epoch, kIncarnation)));
+}
+
+TEST_F(NodeTest, SubscribesAgainAfterGapOrDisconnect) {
+  Boot();
+  node_->HandleDisconnect(MakeMonitorPeer(2), {StatusCode::kIoError, "reset"});
+  RunFor(options_.monitor_retry_interval);
+  EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(2)), SizeIs(1));
+  Deliver(MakeMonitorPeer(1), MapUpdate{{{.base_epoch = kIncarnation + 1, .epoch = kIncarnation + 2}}});
+  EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(1)), SizeIs(1));
+}
+
+TEST_F(NodeTest, FetchesEpochThatProbeRevealed) {
+  Boot();
+  Deliver(MakeMonitorPeer(0), Probe{.map_epoch = kIncarnation + 1});
+  RunFor(options_.monitor_retry_interval);
+  EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(1)), SizeIs(1));
+}
+
+TEST_F(NodeTest, ServesRetainedDeltasOrSnapshot) {
+  Boot();
+  for (int count = 0; count < 4; ++count) DeliverOwnRecord(MakeRecord());
+  for (const Epoch known_epoch : {kIncarnation, kIncarnation + 1, kIncarnation + 4}) {
+    Deliver(kClient, MapRequest{known_epoch});
+  }
+  const auto updates = TakeSent<MapUpdate>(kClient);
+  ASSERT_THAT(updates, SizeIs(3));
+  EXPECT_THAT(updates[0].deltas, ElementsAre(testing::Field(&MapDelta::base_epoch, 0)));
+  EXPECT_THAT(updates[1].deltas, SizeIs(3));
+  EXPECT_THAT(updates[2].deltas, IsEmpty());
+}
+
+TEST_F(NodeTest, ExitsIfAnotherProcessTakesItsId) {
+  Boot();
+  NodeRecord record = MakeRecord();
+  record.incarnation = kIncarnation + 1;
+  DeliverOwnRecord(record);
+  EXPECT_EQ(node_->GetExitStatus().value_or(Status()).code(), StatusCode::kUnavailable);
+}
+
+TEST_F(NodeTest, ExitsIfItsStoreIsDeclaredLost) {
+  Boot();
+  NodeRecord record = MakeRecord();
+  ++record.generation;
+  DeliverOwnRecord(record);
+  EXPECT_EQ(node_->GetExitStatus().value_or(Status()).code(), StatusCode::kUnavailable);
+}
+
+TEST_F(NodeTest, StatusIsRareUnlessMarkedDown) {
+  Boot();
+  RunFor(options_.status_interval - 1s);
+  EXPECT_THAT(TakeSent<NodeStatus>(), IsEmpty());
+  MarkDown();
+  RunFor(1s);
+  EXPECT_THAT(TakeSent<NodeStatus>(), SizeIs(testing::Ge(2)));
+}
+
+TEST_F(NodeTest, ReportsSlowDiskAndItsRecovery) {
+  Boot();
+  store_.SetSyncTimes(options_.slow_sync_time, 1ms);
+  RunFor(options_.liveness.heartbeat_interval);
+  EXPECT_THAT(TakeSent<NodeStatus>(), ElementsAre(testing::Field(&NodeStatus::slow, true)));
+  store_.SetSyncTimes({}, 5s);  // With no further sync, the old sample must not keep the flag.
+  RunFor(options_.slow_disk_hold_time + 1s);
+  EXPECT_FALSE(TakeSent<NodeStatus>().back().slow);
+}
+
+TEST_F(NodeTest, StopWaitsForDownMarkAndRedirects) {
+  Boot();
+  node_->RequestStop();
+  node_->Poll();
+  EXPECT_THAT(TakeSent<NodeStatus>(), ElementsAre(testing::Field(&NodeStatus::stopping, true)));
+  RunFor(1s);
+  MarkDown();
+  RunFor(options_.stop_redirect_time - 1ms);
+  EXPECT_FALSE(node_->GetExitStatus());
+  RunFor(1ms);
+  EXPECT_TRUE(node_->GetExitStatus() && node_->GetExitStatus()->ok());
+}
+
+TEST_F(NodeTest, StopIsBoundedWithoutAnswer) {
+  Boot();
+  node_->RequestStop();
+  RunFor(options_.stop_timeout);
+  EXPECT_TRUE(node_->GetExitStatus());
+}
+
+}  // namespace
+}  // namespace kaskade
