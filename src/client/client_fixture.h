@@ -147,10 +147,12 @@ class ClientFixture : public testing::Test {
     std::vector<SentRequest<Request>> requests;
     std::erase_if(network_.messages, [&](const auto& entry) {
       const auto* request = entry.first.role == role ? std::get_if<Request>(&entry.second) : nullptr;
-      if (request != nullptr) requests.push_back({static_cast<NodeId>(entry.first.id), *request});
-      return request != nullptr;
+      if (request == nullptr) return false;
+      const auto node = static_cast<NodeId>(entry.first.id);
+      requests.insert(std::ranges::upper_bound(requests, node, {}, &SentRequest<Request>::node), {node, *request});
+      return true;
     });
-    std::ranges::stable_sort(requests, {}, &SentRequest<Request>::node);
+
     return requests;
   }
 

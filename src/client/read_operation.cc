@@ -137,7 +137,7 @@ void ReadOperation::SendRequest(Voter& voter, ReadPath path, bool with_payload) 
   context_.network.Send(MakeNodePeer(voter.member.node),
                         ReadRequest{.header = {.tag = voter.tag, .group = group_, .row_version = row_version_},
                                     .path = path,
-                                    .key = key_,
+                                    .key = path == ReadPath::kConfirm ? std::string() : key_,
                                     .offset = with_payload ? range_.offset : 0,
                                     .length = with_payload ? static_cast<uint32_t>(range_.length) : 0});
 }

@@ -84,6 +84,15 @@ TEST_F(UploadTest, WindowBoundsUnacknowledgedBytes) {
   EXPECT_EQ(sent_sizes_[0], options_.window_chunks * kChunkSize);
 }
 
+TEST_F(UploadTest, EachReplyReleasesOneChunk) {
+  StartPut();
+  const auto first = TakeRequests<StageRequest>();
+  for (const auto& [node, request] : first) {
+    if (request.offset == 0) Deliver(node, StageReply{MakeHeader(request.header.tag), 2 * uint64_t{kChunkSize}});
+  }
+  EXPECT_THAT(GetNodes(TakeRequests<StageRequest>()), ElementsAre(0, 1, 2));
+}
+
 TEST_F(UploadTest, DropsSilentHolderWithoutRestarting) {
   StartPut();
   StageChunks();

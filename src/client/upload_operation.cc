@@ -236,7 +236,9 @@ void UploadOperation::HandleReply(StageReply&& reply) {
       std::ranges::find_if(holders_, [&](const Holder& other) { return other.tag == tag || other.final_tag == tag; });
   if (tag == 0 || holder == holders_.end() || holder->complete) return;
   if (reply.header.row) context_.map_cache.LearnRow(group_, std::move(*reply.header.row));
-  const uint64_t staged_size = std::min(reply.staged_size, chunked_size_);
+  // A node also counts chunks that still wait for its disk, so each reply may free only one chunk of the window.
+  const uint64_t staged_size =
+      std::min({reply.staged_size, chunked_size_, holder->staged_size + context_.options.chunk_size});
   holder->is_full = reply.header.code == ReplyCode::kNoSpace;
   if (reply.header.code == ReplyCode::kOk) {
     holder->complete = tag == holder->final_tag;

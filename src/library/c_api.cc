@@ -92,7 +92,7 @@ kaskade_object_info* PublishInfo(ObjectInfo info) {
 
 void* PublishData(Bytes data) {
   // An empty object still needs an address of its own.
-  const auto owner = std::make_shared<Bytes>(data.empty() ? Bytes::Copy({"", 1}) : std::move(data));
+  const auto owner = std::make_shared<Bytes>(data.empty() ? Bytes::Copy(" ") : std::move(data));
   return ResultRegistry::GetInstance().Publish(std::shared_ptr<char>(owner, const_cast<char*>(owner->data())));
 }
 
@@ -117,7 +117,7 @@ Status CheckPointer(const void* pointer, const char* name) {
 template <typename T>
 Status ClearOutput(T* output, const char* name) {
   if (output != nullptr) *output = {};
-  return CheckPointer(output, name);
+  return CheckPointer(static_cast<const void*>(output), name);
 }
 
 // The size is checked first, so that an absurd one is never read.

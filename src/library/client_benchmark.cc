@@ -159,13 +159,16 @@ void RunLoad(const std::string& config_path, const LoadOptions& options) {
              GetPercentileMs(reads, 99), GetPercentileMs(writes, 50), GetPercentileMs(writes, 99), cpu_us / count);
 }
 
+// `request` returns the bytes that it read or wrote; they are compared with `payload` outside the timed part.
 template <typename Request>
-double MeasureMedianMs(size_t size, Request request) {
+double MeasureMedianMs(const Bytes& payload, Request request) {
+  const size_t size = payload.size();
   std::vector<Duration> latencies;
   for (size_t index = 0; index < std::clamp<size_t>((size_t{64} << 20) / (size + 1), 7, 300); ++index) {
     const TimePoint start_time = SteadyClock::now();
-    request(fmt::format("benchmark/size-{}-{}", size, index % 4));
+    const Bytes data = request(fmt::format("benchmark/size-{}-{}", size, index % 4));
     latencies.push_back(SteadyClock::now() - start_time);
+    KASKADE_CHECK(data == payload);
   }
   return GetPercentileMs(latencies, 50);
 }
@@ -178,23 +181,22 @@ void RunSizes(const std::string& config_path, std::span<const std::string> sizes
   for (const std::string& size_text : sizes) {
     const auto size = boost::lexical_cast<size_t>(size_text);
     const Bytes payload = MakePayload(size);
-    const double put_ms = MeasureMedianMs(size, [&](const std::string& key) {
+    const double put_ms = MeasureMedianMs(payload, [&](const std::string& key) {
       GetValueOrExit(WaitForCallback<Result<Version>>([&](auto done) { client->Put(key, payload, {}, done); }));
+      return payload;
     });
-    const double get_ms = MeasureMedianMs(size, [&](const std::string& key) {
-      const Object object =
-          GetValueOrExit(WaitForCallback<Result<Object>>([&](auto done) { client->Get(key, {}, done); }));
-      KASKADE_CHECK(object.data == payload);
+    const double get_ms = MeasureMedianMs(payload, [&](const std::string& key) {
+      return GetValueOrExit(WaitForCallback<Result<Object>>([&](auto done) { client->Get(key, {}, done); })).data;
     });
-    const double c_put_ms = MeasureMedianMs(size, [&](const std::string& key) {
+    const double c_put_ms = MeasureMedianMs(payload, [&](const std::string& key) {
       KASKADE_CHECK(kaskade_put(c_client, key.data(), key.size(), payload.data(), size) == KASKADE_OK);
+      return payload;
     });
-    const double c_get_ms = MeasureMedianMs(size, [&](const std::string& key) {
+    const double c_get_ms = MeasureMedianMs(payload, [&](const std::string& key) {
       void* data = nullptr;
       size_t data_size = 0;
       KASKADE_CHECK(kaskade_get(c_client, key.data(), key.size(), &data, &data_size) == KASKADE_OK);
-      KASKADE_CHECK(std::string_view(static_cast<char*>(data), data_size) == payload.view());
-      kaskade_free(data);
+      return Bytes(std::shared_ptr<char>(static_cast<char*>(data), kaskade_free), data_size);
     });
     fmt::print("{:>10} {:>9.3f} {:>9.3f} {:>9.3f} {:>9.3f}\n", size, put_ms, get_ms, c_put_ms, c_get_ms);
   }

@@ -56,7 +56,7 @@ enum class ReadPath : uint8_t {
 struct ReadRequest {
   RequestHeader header;
   ReadPath path = ReadPath::kPair;
-  std::string key;
+  std::string key;  // Empty for kConfirm.
   uint64_t offset = 0;
   uint32_t length = 0;  // At most kMaxChunkSize; 0 asks for no payload.
 };
