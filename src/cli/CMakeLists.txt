@@ -7,4 +7,5 @@ target_link_libraries(kaskade PRIVATE
   kaskade_base
   kaskade_client
   kaskade_history
+  kaskade_node_process
 )

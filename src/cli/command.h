@@ -33,5 +33,6 @@ class CommandLine {
 };
 
 void AddCheckCommands(CommandLine& command_line);
+void AddNodeCommands(CommandLine& command_line);
 
 }  // namespace kaskade

@@ -5,6 +5,7 @@ int main(int argc, char** argv) {
   kaskade::CommandLine command_line;
   kaskade::AddObjectCommands(command_line);
   kaskade::AddCheckCommands(command_line);
+  kaskade::AddNodeCommands(command_line);
 
   return command_line.Run(argc, argv);
 }
