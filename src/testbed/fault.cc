@@ -77,7 +77,6 @@ bool IsRecoveryAction(FaultAction action) {
 }
 
 Result<uint32_t> ConvertDelayToMicroseconds(std::string_view name, double delay_ms) {
-  constexpr double kMaxDelayMs = 600'000;
   if (std::isnan(delay_ms) || delay_ms < 0 || delay_ms > kMaxDelayMs) {
     return MakeError(StatusCode::kInvalidArgument, "{} is {}; expected 0 to {}", name, delay_ms, kMaxDelayMs);
   }

@@ -57,6 +57,8 @@ bool IsStoreAction(FaultAction action);
 // Whether `action` ends an earlier fault.
 bool IsRecoveryAction(FaultAction action);
 
+inline constexpr double kMaxDelayMs = 600'000;
+
 // Converts a delay that a user gave under `name`, and checks its range.
 Result<uint32_t> ConvertDelayToMicroseconds(std::string_view name, double delay_ms);
 

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <csignal>
@@ -12,6 +11,7 @@
 #include "admin/admin_client.h"
 #include "base/status.h"
 #include "config/config.h"
+#include "net/socket.h"
 #include "testbed/fault_injector.h"
 #include "testbed/lifecycle.h"
 
@@ -191,13 +191,6 @@ Result<uint32_t> QueryLeader(const ClusterLayout& layout) {
 
 }  // namespace
 
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 Result<ClusterLayout> StartCluster(const fs::path& directory, const ClusterOptions& options) {
   RaiseDescriptorLimit();
   ClusterLayout layout;
@@ -221,9 +214,11 @@ Result<ClusterLayout> StartCluster(const fs::path& directory, const ClusterOptio
 Status StopCluster(const ClusterLayout& layout, bool graceful) {
   RaiseDescriptorLimit();
   return CatchFileErrors([&]() -> Status {
+    const std::vector<Component> components = layout.ListComponents();
+    // Before the lock too, so that a start in progress fails and releases it.
+    if (!graceful) TerminateProcesses(FindProcesses(layout, components), SIGKILL, kStopTimeout);
     const Result<FileDescriptor> lock = LockDirectory(layout.directory);
     if (!lock.ok()) return lock.status();
-    const std::vector<Component> components = layout.ListComponents();
     Status status = FinishPowerLoss(layout, components);
     // etcd is always killed: it has synced all that it confirmed, and on SIGTERM it waits to transfer its leadership.
     for (const Component::Kind kind : {kGateway, kNode, kMonitor}) {

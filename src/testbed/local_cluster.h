@@ -27,9 +27,6 @@ struct ClusterOptions {
   bool disposable = false;
 };
 
-// Raises the limit on open files to the hard limit, for this process and those that it starts.
-void RaiseDescriptorLimit();
-
 // Creates the cluster in `directory` unless it exists, starts those of its processes that are not running, and returns
 // when every node is up and every group serves. On failure it kills the processes that it started.
 Result<ClusterLayout> StartCluster(const std::filesystem::path& directory, const ClusterOptions& options);

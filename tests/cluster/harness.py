@@ -55,8 +55,9 @@ def wait_until(get_value: Callable[[], Optional[T]], description: str, timeout_s
     return value
 
 
-def assert_no_errors(report: dict[str, Any]) -> None:
-    assert (report["violations"], report["failed_requests"]) == (0, 0), report["errors"]
+def assert_no_errors(report: dict[str, Any], allow_no_space: bool = False) -> None:
+    failures = [cause for cause in report["failures_by_cause"] if not (allow_no_space and "space" in cause)]
+    assert report["violations"] == 0 and not failures, (report["failures_by_cause"], report["errors"])
 
 
 class Cluster:
@@ -109,6 +110,16 @@ class Cluster:
         """`name` is that of the process's directory, such as "node-3" or "monitor-0"."""
         return int((self.directory / name / "pid").read_text())
 
+    def is_running(self, name: str) -> bool:
+        """Whether the process exists and has not exited. A paused process counts as running."""
+        try:
+            return Path(f"/proc/{self.get_pid(name)}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+
+    def list_process_names(self) -> list[str]:
+        return sorted(path.parent.name for path in self.directory.glob("*/pid"))
+
     def get_host(self) -> str:
         """Returns the cluster's own loopback address. Its ports from 10000 to 18999 are free for a test."""
         return str(json.loads((self.directory / "cluster.json").read_text())["host"])
@@ -133,15 +144,18 @@ class Cluster:
         return dict(json.loads(report_path.read_text()))
 
     @contextlib.contextmanager
-    def run_verified_load(self, **load: object) -> Iterator[dict[str, Any]]:
+    def run_verified_load(
+        self, *arguments: str, allow_no_space: bool = False, **load: object
+    ) -> Iterator[dict[str, Any]]:
         """Keeps load on the cluster during the `with` block, and then asserts 0 violations and 0 failed requests.
 
-        `load` overrides fields of DEFAULT_LOAD. The yielded dictionary receives the report when the block ends.
+        `arguments` go to `bench`, and `load` overrides fields of DEFAULT_LOAD. The yielded dictionary receives the report
+        when the block ends.
         """
         directory = Path(tempfile.mkdtemp(prefix="load-", dir=self.directory))
         workload_path, report_path, log_path = directory / "workload.json", directory / "report.json", directory / "log"
         workload_path.write_text(json.dumps({"load": {"duration_s": 3600, **DEFAULT_LOAD, **load}}))
-        command = [BINARY, "-c", self.config_path, "bench", workload_path, "--json", report_path, "--clients=1"]
+        command = [BINARY, "-c", self.config_path, "bench", workload_path, "--json", report_path, *arguments]
         with log_path.open("wb") as log:
             process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         try:
@@ -152,7 +166,7 @@ class Cluster:
             process.send_signal(signal.SIGINT)  # Ends the load early; the final read and the check still run.
             assert process.wait(2 * TIMEOUT_S) == 0, log_path.read_text()
             report.update(json.loads(report_path.read_text()))
-            assert_no_errors(report)
+            assert_no_errors(report, allow_no_space)
         finally:
             process.kill()
             process.wait()

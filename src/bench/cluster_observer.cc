@@ -1,0 +1,227 @@
+#include "bench/cluster_observer.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "bench/periodic_thread.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kPollPause = 100ms;
+constexpr Duration kPollTimeout = 300ms;
+constexpr Duration kRecoveryPausePerNode = 1ms;
+// An inferred fault is dated this long before its first map change, and includes the changes up to this long after it.
+constexpr uint64_t kInferenceMarginNs = 1'000'000'000;
+
+std::optional<NodeEvent::Kind> ClassifyChange(const NodeRecord& before, const NodeRecord& after) {
+  if (before.up && !after.up) return NodeEvent::Kind::kDown;
+  if (before.incarnation != after.incarnation) return NodeEvent::Kind::kBoot;
+  if (!before.up && after.up) return NodeEvent::Kind::kUp;
+  if (before.slow != after.slow || before.full != after.full) return NodeEvent::Kind::kDiskState;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Status ClusterObserver::Connect(const Config& config, bool shared_clock) {
+  shared_clock_ = shared_clock;
+  auto admin = AdminClient::Create(config, [this](const ClusterMap&, const MapDelta& delta) { HandleDelta(delta); });
+  if (!admin.ok()) return admin.status();
+  admin_ = std::move(*admin);
+  for (Epoch epoch = 0; CopyMap().groups.empty();) {
+    const Result<ClusterMap> map = admin_->WaitForMap(epoch + 1, 60s);
+    if (!map.ok()) return map.status().AddContext("no cluster map with groups");
+    epoch = map->epoch;
+    HandleDelta(map->MakeSnapshot());  // The callback for this epoch may still be running.
+  }
+  return {};
+}
+
+void ClusterObserver::StartRecording(Prober& prober, bool infer_faults) {
+  const std::lock_guard lock(mutex_);
+  prober_ = &prober;
+  record_.node_count = std::ranges::count_if(map_.nodes, [](const NodeRecord& node) { return !node.address.empty(); });
+  record_.group_count = map_.groups.size();
+  record_.serial_steps = map_.settings.serial_steps;
+  record_.faults_inferred = infer_faults;
+  pollers_.push_back(StartPeriodicThread(kPollPause, [this] { PollHealth(); }));
+  pollers_.push_back(StartPeriodicThread(kPollPause, [this] { PollCatchUp(); }));
+  pollers_.push_back(
+      StartPeriodicThread(kPollPause + kRecoveryPausePerNode * map_.nodes.size(), [this] { PollRecoveryBytes(); }));
+}
+
+ClusterRecord ClusterObserver::FinishRecording() {
+  pollers_.clear();
+  PollCatchUp();
+  PollRecoveryBytes();
+  const std::lock_guard lock(mutex_);
+  prober_ = nullptr;
+  std::ranges::stable_sort(record_.faults, {}, &FaultRecord::planned_ns);
+  return record_;
+}
+
+ClusterMap ClusterObserver::CopyMap() const {
+  const std::lock_guard lock(mutex_);
+  return map_;
+}
+
+std::vector<AffectedGroup> ClusterObserver::ListAffectedGroups(const std::vector<NodeId>& nodes) const {
+  const std::lock_guard lock(mutex_);
+  return FindAffectedGroups(map_, nodes);
+}
+
+Result<uint32_t> ClusterObserver::GetLeader() const {
+  const std::lock_guard lock(mutex_);
+  if (leader_) return *leader_;
+  return MakeError(StatusCode::kUnavailable, "no monitor has answered yet");
+}
+
+void ClusterObserver::AddFault(FaultRecord fault) {
+  const std::lock_guard lock(mutex_);
+  record_.faults.push_back(std::move(fault));
+}
+
+void ClusterObserver::AddUnexpectedExit(std::string description) {
+  const std::lock_guard lock(mutex_);
+  record_.unexpected_exits.push_back(std::move(description));
+}
+
+bool ClusterObserver::WaitUntilClean(Duration timeout) {
+  const bool clean = admin_->WaitUntilClean(timeout).ok();
+  const std::lock_guard lock(mutex_);
+  record_.health.push_back({ReadClockNs(), clean});
+  return clean;
+}
+
+void ClusterObserver::HandleDelta(const MapDelta& delta) {
+  const std::lock_guard lock(mutex_);
+  if (prober_ != nullptr && delta.epoch > map_.epoch) RecordChanges(delta);
+  map_.ApplyDelta(delta);
+}
+
+void ClusterObserver::RecordChanges(const MapDelta& delta) {
+  const uint64_t now_unix_us = ReadSystemClock().unix_us;
+  uint64_t time_ns = ReadClockNs();
+  if (shared_clock_ && delta.commit_unix_us != 0 && delta.commit_unix_us < now_unix_us) {
+    time_ns -= (now_unix_us - delta.commit_unix_us) * 1000;
+  }
+  record_.epoch_times_ns.push_back(time_ns);
+  for (const auto& [node, after] : delta.nodes) {
+    const std::optional<NodeEvent::Kind> kind = ClassifyChange(map_.GetNode(node), after);
+    if (!kind) continue;
+    record_.node_events.push_back({time_ns, node, *kind});
+    if (record_.faults_inferred) InferFault(record_.node_events.back());
+  }
+  for (const auto& [group, row] : delta.rows) {
+    if (row.term == map_.groups[group].term) continue;
+    const bool primary_changed = row.primary != map_.groups[group].primary;
+    record_.term_events.push_back(
+        {time_ns, group, row.term, primary_changed, primary_changed && prober_->ProbeNewPrimary(group)});
+  }
+}
+
+void ClusterObserver::InferFault(const NodeEvent& event) {
+  if (event.kind == NodeEvent::Kind::kDiskState) return;
+  const FaultAction action = event.kind == NodeEvent::Kind::kDown ? FaultAction::kKill : FaultAction::kRestart;
+  std::vector<FaultRecord>& faults = record_.faults;
+  if (faults.empty() || faults.back().fault.action != action ||
+      event.time_ns > faults.back().planned_ns + kInferenceMarginNs) {
+    const uint64_t earliest_ns = faults.empty() ? 0 : faults.back().planned_ns;
+    faults.push_back({.planned_ns = event.time_ns,
+                      .injected_ns = std::max(event.time_ns - kInferenceMarginNs, earliest_ns),
+                      .fault = {.action = action, .target = {FaultTarget::Kind::kNode, event.node}}});
+  }
+  faults.back().nodes.push_back(event.node);
+  faults.back().groups = FindAffectedGroups(map_, faults.back().nodes);
+}
+
+void ClusterObserver::PollHealth() {
+  const Result<ClusterHealth> health = admin_->GetHealth(kPollTimeout);
+  const std::lock_guard lock(mutex_);
+  if (!health.ok()) return;
+  leader_ = health->leader_index;
+  record_.health.push_back({ReadClockNs(), health->IsClean()});
+}
+
+void ClusterObserver::PollRecoveryBytes() {
+  std::map<NodeId, std::vector<GroupId>> requests;
+  std::map<NodeId, Epoch> incarnations;
+  {
+    const std::lock_guard lock(mutex_);
+    for (NodeId node = 0; node < map_.nodes.size(); ++node) {
+      if (!map_.nodes[node].up) continue;
+      requests[node] = {};
+      incarnations[node] = map_.nodes[node].incarnation;
+    }
+  }
+  const uint64_t time_ns = ReadClockNs();
+  const std::map<NodeId, InspectReply> replies = admin_->InspectNodes(requests, kPollTimeout);
+  const std::lock_guard lock(mutex_);
+  for (const auto& [node, reply] : replies) {
+    const auto counter = std::ranges::find(reply.counters, "recovery_bytes", &Counter::name);
+    if (counter != reply.counters.end() && map_.nodes[node].incarnation == incarnations[node]) {
+      uint64_t& bytes = recovery_bytes_[{node, incarnations[node]}];
+      bytes = std::max(bytes, counter->value);
+    }
+  }
+  RecoverySample& sample = record_.recovery.emplace_back(RecoverySample{time_ns});
+  for (const auto& entry : recovery_bytes_) sample.recovery_bytes += entry.second;
+}
+
+ClusterObserver::CatchUpGoals ClusterObserver::QueryGoals(const FaultRecord& fault) {
+  std::map<NodeId, std::vector<GroupId>> requests;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const AffectedGroup& affected : fault.groups) {
+      const Member primary = map_.groups[affected.group].primary;
+      if (map_.IsLive(primary)) requests[primary.node].push_back(affected.group);
+    }
+  }
+  CatchUpGoals goals;
+  for (const auto& [node, reply] : admin_->InspectNodes(requests, kPollTimeout)) {
+    for (const GroupInspection& inspection : reply.groups) goals[inspection.group] = inspection.commit_index;
+  }
+  return goals;
+}
+
+bool ClusterObserver::HasReachedGoals(const FaultRecord& fault, const CatchUpGoals& goals) {
+  std::map<NodeId, std::vector<GroupId>> requests;
+  std::ptrdiff_t expected_count = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::ranges::any_of(fault.nodes, [&](NodeId node) { return !map_.GetNode(node).up; })) return false;
+    for (const auto& [group, goal] : goals) {
+      for (const NodeId node : map_.groups[group].targets) {
+        if (!Contains(fault.nodes, node)) continue;
+        requests[node].push_back(group);
+        ++expected_count;
+      }
+    }
+  }
+  for (const auto& [node, reply] : admin_->InspectNodes(requests, kPollTimeout)) {
+    expected_count -= std::ranges::count_if(reply.groups, [&](const GroupInspection& inspection) {
+      return goals.contains(inspection.group) && inspection.commit_index >= goals.at(inspection.group);
+    });
+  }
+  return expected_count == 0;
+}
+
+void ClusterObserver::PollCatchUp() {
+  const auto copy_fault = [&](size_t index) {
+    const std::lock_guard lock(mutex_);
+    return index < record_.faults.size() ? std::optional(record_.faults[index]) : std::nullopt;
+  };
+  for (; const std::optional<FaultRecord> fault = copy_fault(next_fault_index_); ++next_fault_index_) {
+    if (!IsRecoveryAction(fault->fault.action)) continue;
+    if (CatchUpGoals goals = QueryGoals(*fault); !goals.empty()) catch_up_goals_[next_fault_index_] = std::move(goals);
+  }
+  std::erase_if(catch_up_goals_, [&](const auto& entry) {
+    if (!HasReachedGoals(copy_fault(entry.first).value_or(FaultRecord{}), entry.second)) return false;
+    const std::lock_guard lock(mutex_);
+    record_.faults[entry.first].metadata_current_ns = ReadClockNs();
+    return true;
+  });
+}
+
+}  // namespace kaskade

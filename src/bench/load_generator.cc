@@ -1,0 +1,91 @@
+#include "bench/load_generator.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "bench/payload.h"
+
+namespace kaskade {
+namespace {
+
+// Returns the size of part `index` when `total` is split into `count` nearly equal parts.
+uint32_t ComputeShare(uint32_t total, uint32_t index, uint32_t count) { return (total + count - 1 - index) / count; }
+
+}  // namespace
+
+LoadGenerator::LoadGenerator(const Load& load, RunRecord& record)
+    : record_(record),
+      context_{load, KeySpace(record.run_id),
+               Population(load.preload_objects, record.generator_index, record.generator_count)} {}
+
+Status LoadGenerator::OpenClients(const std::string& config_path, const ClientOptions& options) {
+  for (uint32_t index = 0; index < record_.client_count; ++index) {
+    Result<std::unique_ptr<Client>> client = Client::Open(config_path, options);
+    if (!client.ok()) return client.status();
+    workers_.push_back(
+        std::make_unique<LoadWorker>(std::move(*client), context_, record_.generator_index * kMaxClientCount + index));
+  }
+  return {};
+}
+
+void LoadGenerator::RunBatch(Sample::Purpose purpose, const std::vector<uint32_t>& keys, uint32_t concurrency) {
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    std::vector<uint32_t> share;
+    for (size_t position = index; position < keys.size(); position += workers_.size()) share.push_back(keys[position]);
+    runs_.push_back(workers_[index]->RunBatch(purpose, std::move(share), concurrency / record_.client_count + 1));
+  }
+  CollectResults();
+}
+
+void LoadGenerator::CollectResults() {
+  for (const std::future<void>& run : runs_) run.wait();
+  runs_.clear();
+  for (const auto& worker : workers_) worker->MoveResults(record_);
+}
+
+Status LoadGenerator::Preload(uint32_t concurrency) {
+  std::vector<uint32_t> keys;
+  for (uint32_t key = record_.generator_index; key < context_.load.preload_objects; key += record_.generator_count) {
+    keys.push_back(key);
+  }
+  RunBatch(Sample::Purpose::kPreload, keys, concurrency);
+  return record_.errors.empty() ? Status() : MakeError(StatusCode::kUnavailable, "preload: {}", record_.errors[0]);
+}
+
+void LoadGenerator::StartLoad(uint64_t start_ns) {
+  record_.load_start_ns = start_ns;
+  context_.start_ns = start_ns;
+  context_.end_ns = start_ns + ToNanoseconds(context_.load.duration_s);
+  const uint32_t concurrency =
+      ComputeShare(context_.load.concurrency, record_.generator_index, record_.generator_count);
+  for (uint32_t index = 0; index < record_.client_count; ++index) {
+    runs_.push_back(workers_[index]->RunLoad(1.0 / (record_.generator_count * record_.client_count),
+                                             ComputeShare(concurrency, index, record_.client_count)));
+  }
+}
+
+void LoadGenerator::EndLoadEarly() {
+  context_.end_ns = std::min<uint64_t>(context_.end_ns, std::max<uint64_t>(ReadClockNs(), context_.start_ns + 1));
+}
+
+void LoadGenerator::WaitForLoad() {
+  CollectResults();
+  record_.load_end_ns = context_.end_ns;
+}
+
+void LoadGenerator::ProbeGroup(GroupId group, const ProbeKeys& keys, uint64_t first_ns, uint64_t interval_ns,
+                               uint64_t end_ns) {
+  workers_[group % workers_.size()]->ProbeGroup(group, keys, first_ns, interval_ns, end_ns);
+}
+
+void LoadGenerator::ReadEveryKey(uint32_t concurrency) {
+  std::vector<uint32_t> keys;
+  for (const Sample& sample : record_.samples) {
+    if (sample.operation.IsWrite()) keys.push_back(sample.operation.key);
+  }
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  RunBatch(Sample::Purpose::kFinalRead, keys, concurrency);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "bench/load_worker.h"
+
+namespace kaskade {
+
+// One generator's share of a workload, spread over several clients.
+class LoadGenerator {
+ public:
+  // Takes the run's and the generator's identity and the client count from `record`, to which it adds the samples.
+  // `load` and `record` must outlive this object.
+  LoadGenerator(const Load& load, RunRecord& record);
+
+  Status OpenClients(const std::string& config_path, const ClientOptions& options);
+  const KeySpace& GetKeys() const { return context_.keys; }
+
+  Status Preload(uint32_t concurrency);
+
+  void StartLoad(uint64_t start_ns);
+  // These two are thread-safe.
+  uint64_t GetLoadEndNs() const { return context_.end_ns; }
+  void EndLoadEarly();
+  // Returns when the load has ended and its requests are complete.
+  void WaitForLoad();
+
+  // Thread-safe. See LoadWorker::ProbeGroup.
+  void ProbeGroup(GroupId group, const ProbeKeys& keys, uint64_t first_ns, uint64_t interval_ns, uint64_t end_ns);
+
+  // Reads every key that this generator tried to write.
+  void ReadEveryKey(uint32_t concurrency);
+
+ private:
+  void RunBatch(Sample::Purpose purpose, const std::vector<uint32_t>& keys, uint32_t concurrency);
+  void CollectResults();
+
+  RunRecord& record_;
+  LoadContext context_;
+  std::vector<std::future<void>> runs_;
+  std::vector<std::unique_ptr<LoadWorker>> workers_;
+};
+
+}  // namespace kaskade

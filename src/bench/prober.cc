@@ -1,0 +1,78 @@
+#include "bench/prober.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxDenseGroupCount = 100;
+constexpr double kDenseIntervalMs = 5;
+constexpr size_t kSampledGroupCount = 300;
+constexpr double kSampledIntervalMs = 20;
+
+}  // namespace
+
+std::vector<NodeId> ListMembers(const GroupRow& row) {
+  std::vector<NodeId> members(row.targets.begin(), row.targets.end());
+  for (const Member& voter : row.voters) {
+    if (!Contains(members, voter.node)) members.push_back(voter.node);
+  }
+  return members;
+}
+
+std::vector<AffectedGroup> FindAffectedGroups(const ClusterMap& map, const std::vector<NodeId>& nodes) {
+  const std::set<NodeId> node_set(nodes.begin(), nodes.end());
+  std::vector<AffectedGroup> groups;
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    std::vector<NodeId> members = ListMembers(map.groups[group]);
+    if (std::ranges::any_of(members, [&](NodeId node) { return node_set.contains(node); })) {
+      groups.push_back({.group = group, .members = std::move(members)});
+    }
+  }
+  return groups;
+}
+
+Prober::Prober(LoadGenerator& generator, const ProbeSettings& settings, const ClusterMap& map, uint64_t seed)
+    : generator_(generator),
+      settings_(settings),
+      keys_(generator.GetKeys().FindProbeKeys(map)),
+      random_(seed),
+      groups_(map.groups.size()) {}
+
+void Prober::ProbeFault(std::vector<AffectedGroup>& groups, uint64_t fault_ns) {
+  const std::lock_guard lock(mutex_);
+  const double standard_interval_ms = groups.size() > kMaxDenseGroupCount ? kSampledIntervalMs : kDenseIntervalMs;
+  const uint64_t interval_ns =
+      ToNanoseconds((settings_.interval_ms != 0 ? settings_.interval_ms : standard_interval_ms) / 1000);
+  const uint64_t end_ns = fault_ns + ToNanoseconds(settings_.duration_s);
+  const uint64_t now_ns = ReadClockNs();
+
+  // Groups that are being probed come first, so that overlapping faults share their sample.
+  std::vector<size_t> order(groups.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::shuffle(order, random_);
+  std::ranges::stable_partition(order,
+                                [&](size_t index) { return groups_[groups[index].group].probed_until_ns > now_ns; });
+  for (size_t rank = 0; rank < order.size(); ++rank) {
+    AffectedGroup& affected = groups[order[rank]];
+    groups_[affected.group].affected_until_ns = end_ns;
+    if (rank >= kSampledGroupCount) continue;
+    affected.probed = true;
+    groups_[affected.group].probed_until_ns = end_ns;
+    const uint64_t first_ns = now_ns + interval_ns + random_() % interval_ns;
+    generator_.ProbeGroup(affected.group, keys_[affected.group], first_ns, interval_ns, end_ns);
+  }
+}
+
+bool Prober::ProbeNewPrimary(GroupId group) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t now_ns = ReadClockNs();
+  if (now_ns >= generator_.GetLoadEndNs()) return false;
+  if (now_ns < groups_[group].affected_until_ns) return now_ns < groups_[group].probed_until_ns;
+  generator_.ProbeGroup(group, keys_[group], now_ns, ToNanoseconds(kSampledIntervalMs / 1000), now_ns + 1);
+  return true;
+}
+
+}  // namespace kaskade

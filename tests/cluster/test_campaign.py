@@ -1,0 +1,23 @@
+"""A short slice of the random campaign. Run tests/campaign.py for more."""
+
+import pytest
+
+from campaign import Planner, run_round
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_campaign_round_passes(unstarted_cluster, seed):
+    report = run_round(unstarted_cluster, Planner(seed, allow_long_outages=False), episode_count=4)
+    assert report["epochs"] > 0
+
+
+def test_plan_destroys_at_most_one_node_between_clean_states():
+    for seed in range(200):
+        planner = Planner(seed, allow_long_outages=True)
+        damaged_nodes = set()
+        for step in (step for _ in range(20) for step in planner.plan_episode()):
+            if step.action == "wait-clean":
+                damaged_nodes.clear()
+            if step.action in ("wipe", "rollback", "corrupt"):
+                damaged_nodes.add(step.target)
+            assert len(damaged_nodes) <= 1
