@@ -1,0 +1,194 @@
+#include <gtest/gtest.h>
+
+#include "data/scripted_cluster.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kMessage = ScriptedCluster::kNetworkDelay;
+constexpr Duration kSync = ScriptedCluster::kSyncDelay;
+
+void Put(ScriptedCluster& cluster, const std::string& key, const std::string& value) {
+  const WriteReply reply = cluster.Write(cluster.row().primary.node, cluster.MakePut(key, value));
+  ASSERT_EQ(reply.header.code, ReplyCode::kOk);
+  ASSERT_EQ(reply.result, StatusCode::kOk);
+}
+
+// Returns the time from the map change to the reply to a write that waits at the successor.
+Duration MeasureFailover(uint8_t serial_steps) {
+  ScriptedCluster cluster({}, serial_steps);
+  // Node 1 lacks the last write, so it must adopt the log of node 2.
+  cluster.Isolate(1);
+  Put(cluster, "key", "old");
+  cluster.RunFor(20ms);
+  cluster.Crash(0);
+  cluster.Heal();
+  WriteRequest request = cluster.MakePut("other", "new");
+  request.hold = true;
+  cluster.SendRequest(1, request);
+  cluster.RunFor(20ms);
+  const TimePoint start = cluster.now();
+  cluster.Appoint(1);
+  EXPECT_EQ(cluster.AwaitReply<WriteReply>().value_or(WriteReply{}).position.term, cluster.row().term);
+  const Duration elapsed = cluster.now() - start;
+  EXPECT_EQ(cluster.Read(1, "key"), "old");
+  return elapsed;
+}
+
+TEST(DataServiceTest, WriteTakesTwoRoundTripsAndOneSync) {
+  ScriptedCluster cluster;
+  const TimePoint start = cluster.now();
+  Put(cluster, "key", "value");
+  EXPECT_EQ(cluster.now() - start, 4 * kMessage + kSync);
+  EXPECT_EQ(cluster.Read(0, "key"), "value");
+}
+
+TEST(DataServiceTest, FailoverTakesOneMessageAndOneWrite) {
+  // The report, the append, its sync, the acknowledgement and the reply.
+  EXPECT_EQ(MeasureFailover(0), 4 * kMessage + kSync);
+}
+
+TEST(DataServiceTest, EachSerialStepAddsItsOwnDelay) {
+  const Duration pipelined = MeasureFailover(0);
+  EXPECT_EQ(MeasureFailover(kSyncMap) - pipelined, kSync);
+  EXPECT_EQ(MeasureFailover(kQueryInfo) - pipelined, kMessage);
+  EXPECT_EQ(MeasureFailover(kFetchLog) - pipelined, 2 * kMessage);
+  EXPECT_EQ(MeasureFailover(kRecordAtMonitor) - pipelined, 4 * kMessage + kSync);
+  EXPECT_EQ(MeasureFailover(kActivate) - pipelined, 2 * kMessage + kSync);
+}
+
+TEST(DataServiceTest, ReplicaFailureAndRejoinCauseNoPeering) {
+  ScriptedCluster cluster;
+  cluster.Crash(2);
+  Put(cluster, "key", "value");
+  EXPECT_EQ(cluster.GetState(), GroupState::kDegraded);
+  cluster.RunFor(1s);
+  cluster.Restart(2);
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+  EXPECT_EQ(cluster.GetCounter(0, "peerings"), 1);
+  EXPECT_EQ(cluster.GetCounter(2, "recovered_payload_bytes"), 5);
+}
+
+TEST(DataServiceTest, RetryAfterFailoverIsAppliedOnce) {
+  ScriptedCluster cluster;
+  const WriteRequest request = cluster.MakePut("key", "first");
+  const WriteReply original = cluster.Write(0, request);
+  Put(cluster, "key", "second");
+  cluster.Crash(0);
+  cluster.Appoint(1);
+  EXPECT_EQ(cluster.Write(1, request).position, original.position);
+  EXPECT_EQ(cluster.Read(1, "key"), "second");
+}
+
+TEST(DataServiceTest, RetryOfForgottenRequestIsRefused) {
+  ScriptedCluster cluster({.max_results = 2});
+  const WriteRequest request = cluster.MakePut("key", "first");
+  ASSERT_EQ(cluster.Write(0, request).header.code, ReplyCode::kOk);
+  for (int count = 0; count < 4; ++count) Put(cluster, "key", "later");
+  EXPECT_EQ(cluster.Write(0, request).header.code, ReplyCode::kStaleRequest);
+  EXPECT_EQ(cluster.Read(0, "key"), "later");
+}
+
+TEST(DataServiceTest, PrimaryWithoutQuorumAnswersNothing) {
+  ScriptedCluster cluster;
+  Put(cluster, "key", "old");
+  cluster.Isolate(0);
+  EXPECT_EQ(cluster.Read(0, "key"), "unavailable");
+  EXPECT_NE(cluster.Write(0, cluster.MakePut("key", "lost")).header.code, ReplyCode::kOk);
+  cluster.Appoint(1);
+  cluster.RunFor(100ms);
+  cluster.Heal();
+  cluster.RunFor(1s);
+  cluster.Appoint(0);
+  EXPECT_EQ(cluster.Read(0, "key"), "old");
+}
+
+TEST(DataServiceTest, CatchUpMovesOneRecordForEachChangedKey) {
+  ScriptedCluster cluster({.catch_up_page_records = 4});
+  cluster.Crash(2);
+  for (int count = 0; count < 100; ++count) Put(cluster, "key" + std::to_string(count % 10), "value");
+  cluster.RunFor(1s);
+  cluster.Restart(2);
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+  EXPECT_EQ(cluster.GetCounter(2, "catch_up_records"), 10);
+  EXPECT_EQ(cluster.GetCounter(2, "recovered_payload_bytes"), 50);
+}
+
+TEST(DataServiceTest, LastVoterServesAgainOnceLearnerHasMetadata) {
+  ScriptedCluster cluster;
+  Put(cluster, "key", "value");
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].evicted = true; });
+  cluster.RunFor(1s);
+  ASSERT_EQ(cluster.row().voters.size(), 2);
+  cluster.Crash(0);
+  cluster.Appoint(1);
+  EXPECT_EQ(cluster.Read(1, "key"), "unavailable");
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.Read(1, "key"), "value");
+}
+
+TEST(DataServiceTest, MovedGroupIsDeletedOnlyAfterItsPayloadsAreCopied) {
+  ScriptedCluster cluster;
+  Put(cluster, "key", "value");
+  cluster.RunFor(1s);
+  cluster.GetStore(3).SetSpaceState(SpaceState::kFull);
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  cluster.RunFor(3s);
+  EXPECT_TRUE(cluster.GetStore(2).Lookup(0, "key"));
+  cluster.GetStore(3).SetSpaceState(SpaceState::kNormal);
+  cluster.RunFor(3s);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+  EXPECT_FALSE(cluster.GetStore(2).Lookup(0, "key"));
+  EXPECT_EQ(cluster.GetCounter(3, "recovered_payload_bytes"), 5);
+}
+
+TEST(DataServiceTest, ReturningMemberDropsKeysWhoseTombstonesArePurged) {
+  ScriptedCluster cluster({.tombstone_retention = 1});
+  Put(cluster, "deleted", "value");
+  Put(cluster, "kept", "value");
+  cluster.RunFor(1s);
+  Put(cluster, "other", "value");
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].evicted = true; });
+  ASSERT_EQ(cluster.Write(0, cluster.MakeDelete("deleted")).result, StatusCode::kOk);
+  for (int count = 0; count < 8; ++count) Put(cluster, "other", "value");
+  cluster.RunFor(3s);
+  while (cluster.GetStore(0).Lookup(0, "deleted")) cluster.GetStore(0).RunBackgroundWork();
+  cluster.Restart(2);
+  cluster.RunFor(3s);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+  EXPECT_FALSE(cluster.GetStore(2).Lookup(0, "deleted"));
+  EXPECT_EQ(cluster.GetCounter(2, "recovered_payload_bytes"), 5);  // Only "other"; it reuses its copy of "kept".
+}
+
+TEST(DataServiceTest, BlobOnOneVoterIsCopiedBeforeItsEntryIsAppended) {
+  ScriptedCluster cluster;
+  WriteRequest request = cluster.MakePut("key", "large value");
+  cluster.SendRequest(2, StageRequest{request.header,
+                                      request.request,
+                                      0,
+                                      {std::exchange(request.payload, {}).value_or(Bytes()), request.digest.crc32c},
+                                      request.digest});
+  ASSERT_EQ(cluster.AwaitReply<StageReply>().value_or(StageReply{}).staged_size, request.digest.size);
+  request.blob_holders = {2};
+  ASSERT_EQ(cluster.Write(0, request).header.code, ReplyCode::kOk);
+  cluster.Crash(2);
+  cluster.RunFor(2s);
+  EXPECT_EQ(cluster.Read(0, "key"), "large value");
+}
+
+TEST(DataServiceTest, MalformedWritesAreRefused) {
+  ScriptedCluster cluster;
+  EXPECT_EQ(cluster.Write(0, cluster.MakePut(std::string(kMaxKeySize + 1, 'k'), "")).header.code, ReplyCode::kInvalid);
+  WriteRequest damaged = cluster.MakePut("key", "value");
+  damaged.payload = Bytes::Copy("vaXue");
+  EXPECT_EQ(cluster.Write(0, damaged).header.code, ReplyCode::kBadChecksum);
+  EXPECT_EQ(cluster.Read(0, "key"), "absent");
+}
+
+}  // namespace
+}  // namespace kaskade

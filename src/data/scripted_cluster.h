@@ -1,0 +1,228 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/checksum.h"
+#include "data/data_service.h"
+#include "memory_store/memory_store.h"
+
+namespace kaskade {
+
+// For tests: the data services of one group on a few nodes. The test plays the monitor and the client. Every message
+// takes kNetworkDelay and every sync kSyncDelay, so elapsed time counts the serial steps.
+class ScriptedCluster {
+ public:
+  static constexpr Duration kNetworkDelay = 1ms;
+  static constexpr Duration kSyncDelay = 8ms;
+
+  // Nodes 0 to 2 are the voters, and node 0 is the primary.
+  explicit ScriptedCluster(const GroupOptions& options = {}, uint8_t serial_steps = 0) : options_(options) {
+    map_.epoch = 1;
+    map_.settings.serial_steps = serial_steps;
+    map_.nodes.assign(kNodeCount, {.generation = 1, .incarnation = 1, .up = true, .in = true});
+    map_.groups = {
+        {.version = 1, .term = 1, .primary = {0, 1}, .voters = {{0, 1}, {1, 1}, {2, 1}}, .targets = {0, 1, 2}}};
+    for (NodeId node = 0; node < kNodeCount; ++node) hosts_[node] = std::make_unique<Host>(*this, node, MemoryImage{});
+    RunFor(1s);
+  }
+
+  const GroupRow& row() const { return map_.groups[0]; }
+  MemoryStore& GetStore(NodeId node) { return hosts_.at(node)->store; }
+  GroupState GetState() const { return hosts_.at(row().primary.node)->service->CollectHealth().at(0).state; }
+  uint64_t GetCounter(NodeId node, const std::string& name) {
+    const std::vector<Counter> counters = hosts_.at(node)->service->Inspect({}).counters;
+    return std::find_if(counters.begin(), counters.end(), [&](const Counter& item) { return item.name == name; })
+        ->value;
+  }
+
+  // Commits one epoch with the changes that `change` makes to the map, and delivers it to all nodes at once.
+  template <typename Change>
+  void CommitEpoch(Change change) {
+    const GroupRow previous = row();
+    ++map_.epoch;
+    change(map_);
+    if (row() != previous) map_.groups[0].version = map_.epoch;
+    for (auto& [node, host] : hosts_) host->service->HandleMapDelta(map_.MakeSnapshot());
+    PollHosts();
+  }
+
+  void Appoint(NodeId node) {
+    CommitEpoch([&](ClusterMap& map) {
+      map.groups[0].primary = map.GetMember(node);
+      map.groups[0].term = map.epoch;
+    });
+  }
+
+  // Drops the node's unsynced writes and marks it down.
+  void Crash(NodeId node) {
+    disks_[node] = GetStore(node).GetDurableImage();
+    hosts_.erase(node);
+    CommitEpoch([&](ClusterMap& map) { map.nodes[node].up = false; });
+  }
+
+  void Restart(NodeId node) {
+    CommitEpoch([&](ClusterMap& map) {
+      map.nodes[node] = {.generation = 1, .incarnation = map.epoch, .up = true, .in = true};
+      hosts_[node] = std::make_unique<Host>(*this, node, disks_.at(node));
+    });
+  }
+
+  // Drops all messages between `node` and other nodes.
+  void Isolate(NodeId node) { isolated_.insert(node); }
+  void Heal() { isolated_.clear(); }
+
+  WriteRequest MakePut(const std::string& key, const std::string& value) {
+    WriteRequest request = MakeDelete(key);
+    request.kind = EntryKind::kPut;
+    request.digest = {value.size(), ComputeCrc32c(value)};
+    request.payload = Bytes::Copy(value);
+    return request;
+  }
+
+  WriteRequest MakeDelete(const std::string& key) {
+    return {.header = {++last_tag_, 0, row().version},
+            .request = {1, last_tag_},
+            .issued_unix_us = clock_.unix_us,
+            .kind = EntryKind::kDelete,
+            .key = key};
+  }
+
+  void SendRequest(NodeId node, Message request) {
+    in_flight_.emplace(clock_.now + kNetworkDelay, Envelope{kClient, MakeNodePeer(node), std::move(request)});
+  }
+
+  // Runs until the client receives a reply or `timeout` passes.
+  template <typename Reply>
+  std::optional<Reply> AwaitReply(Duration timeout = 500ms) {
+    replies_.clear();
+    for (const TimePoint end = clock_.now + timeout; replies_.empty() && clock_.now < end;) Step();
+    if (replies_.empty()) return std::nullopt;
+    return std::get<Reply>(replies_.front());
+  }
+
+  WriteReply Write(NodeId node, WriteRequest request) {
+    SendRequest(node, std::move(request));
+    return AwaitReply<WriteReply>().value_or(WriteReply{{.code = ReplyCode::kInterrupted}});
+  }
+
+  // Returns the value by a primary read, "absent", or "unavailable".
+  std::string Read(NodeId node, const std::string& key) {
+    SendRequest(node, ReadRequest{{++last_tag_, 0, 0}, ReadPath::kPrimary, key, 0, kMaxChunkSize});
+    const std::optional<ReadReply> reply = AwaitReply<ReadReply>(2s);
+    if (!reply || reply->header.code != ReplyCode::kOk) return "unavailable";
+    if (reply->record.kind == EntryKind::kDelete) return "absent";
+    return reply->chunk ? std::string(reply->chunk->data.view()) : "unavailable";
+  }
+
+  void RunFor(Duration duration) {
+    for (const TimePoint end = clock_.now + duration; clock_.now < end;) Step();
+  }
+
+  TimePoint now() const { return clock_.now; }
+
+ private:
+  static constexpr NodeId kNodeCount = 4;
+  static constexpr PeerId kClient = {Role::kClient, 0};
+  static constexpr PeerId kMonitor = {Role::kMonitor, 0};
+
+  struct Envelope {
+    PeerId sender;
+    PeerId receiver;
+    Message message;
+  };
+
+  struct Host final : Network, ControlPlane {
+    Host(ScriptedCluster& owner, NodeId id, MemoryImage image)
+        : cluster(owner),
+          node(id),
+          store(std::move(image)),
+          service(DataService::Create(owner.options_, owner.map_.GetMember(id), owner.map_.nodes[id].incarnation,
+                                      owner.clock_, owner.map_, store, *this, *this)) {}
+
+    void SetAddress(PeerId /*peer*/, const std::string& /*address*/) override {}
+    void Connect(PeerId /*peer*/) override {}
+    void Send(PeerId peer, Message message) override {
+      // A map commit costs a sync and a round trip among the monitors.
+      const Duration delay = peer == kMonitor ? 4 * kNetworkDelay + kSyncDelay : kNetworkDelay;
+      cluster.in_flight_.emplace(cluster.clock_.now + delay, Envelope{MakeNodePeer(node), peer, std::move(message)});
+    }
+    bool IsCongested(PeerId /*peer*/) const override { return false; }
+    void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
+    std::vector<Datagram> ReceiveDatagrams() override { return {}; }
+    void SuspectNode(NodeId /*node*/) override {}
+    void SendToMonitors(Message message) override { Send(kMonitor, std::move(message)); }
+
+    ScriptedCluster& cluster;
+    NodeId node;
+    MemoryStore store;
+    std::unique_ptr<DataService> service;
+    TimePoint sync_end = kNever;
+    Sequence syncing_sequence = 0;
+  };
+
+  void Step() {
+    clock_.now += kNetworkDelay;
+    clock_.unix_us += ToMicroseconds(kNetworkDelay);
+    for (auto& [node, host] : hosts_) {
+      if (host->sync_end > clock_.now) continue;
+      host->store.CompleteSync(host->syncing_sequence);
+      host->sync_end = kNever;
+    }
+    while (!in_flight_.empty() && in_flight_.begin()->first <= clock_.now) {
+      Deliver(std::move(in_flight_.extract(in_flight_.begin()).mapped()));
+    }
+    PollHosts();
+  }
+
+  void PollHosts() {
+    for (auto& [node, host] : hosts_) {
+      host->service->Poll();
+      if (host->sync_end != kNever || host->store.GetRequestedSequence() <= host->store.GetDurableSequence()) continue;
+      host->syncing_sequence = host->store.GetRequestedSequence();
+      host->sync_end = clock_.now + kSyncDelay;
+    }
+  }
+
+  void Deliver(Envelope envelope) {
+    if (envelope.receiver == kClient) return replies_.push_back(std::move(envelope.message));
+    if (envelope.receiver == kMonitor) return ChangeRow(std::get<RowChangeBatch>(envelope.message).requests.at(0));
+    const auto host = hosts_.find(static_cast<NodeId>(envelope.receiver.id));
+    const bool is_dropped = envelope.sender != kClient &&
+                            (isolated_.contains(envelope.sender.id) || isolated_.contains(envelope.receiver.id));
+    if (host != hosts_.end() && !is_dropped) {
+      host->second->service->HandleMessage(envelope.sender, std::move(envelope.message));
+    }
+  }
+
+  void ChangeRow(const RowChangeRequest& request) {
+    if (request.row_version != row().version) return;
+    CommitEpoch([&](ClusterMap& map) {
+      GroupRow& changed = map.groups[0];
+      changed.version = map.epoch;
+      if (request.clear_past_members) changed.past_members.clear();
+      if (request.voters.empty()) return;
+      for (const Member voter : changed.voters) {
+        if (!Contains(request.voters, voter)) changed.past_members.push_back(voter);
+      }
+      changed.voters = request.voters;
+    });
+  }
+
+  const GroupOptions options_;
+  Clock clock_{TimePoint(1h), uint64_t{1} << 50};
+  ClusterMap map_;
+  std::multimap<TimePoint, Envelope> in_flight_;
+  std::map<NodeId, std::unique_ptr<Host>> hosts_;
+  std::map<NodeId, MemoryImage> disks_;
+  std::set<uint64_t> isolated_;
+  std::vector<Message> replies_;
+  uint64_t last_tag_ = 0;
+};
+
+}  // namespace kaskade
