@@ -113,7 +113,8 @@ ClusterHealth SummarizeHealth(const ClusterView& view) {
                        .serving_group_count = counts.serving,
                        .clean_group_count = counts.clean,
                        .missing_count = counts.missing_objects,
-                       .is_balanced = view.planner.IsBalanced()};
+                       .is_balanced = view.planner.IsBalanced(),
+.is_map_store_ok = view.log.IsStoreAvailable() && !view.log.IsStoreBehind()};
   health.handoff_count =
       std::ranges::count_if(map.groups, [](const GroupRow& row) { return row.primary.node != row.targets[0]; });
   for (NodeId node = 0; node < map.nodes.size(); ++node) {

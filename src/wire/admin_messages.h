@@ -21,6 +21,7 @@ struct ClusterHealth {
   uint64_t missing_count = 0;         // Payloads that live members lack.
   size_t handoff_count = 0;           // Groups that are not led by their preferred primary.
   bool is_balanced = false;           // The monitor plans no more changes of targets.
+  bool is_map_store_ok = false;       // etcd answers and holds the newest epoch.
   uint64_t oldest_status_age_us = 0;  // Of the newest NodeStatus of each node that is up.
 
   bool IsServing() const { return group_count > 0 && serving_group_count == group_count; }

@@ -1,0 +1,71 @@
+#include "monitor_process/map_backup.h"
+
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/file.h"
+#include "base/log.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kWriteInterval = 1s;
+
+struct BackupFile {
+  std::string cluster_id;
+  uint32_t crc32c = 0;
+  std::string record;
+};
+
+}  // namespace
+
+MapBackup::MapBackup(std::filesystem::path path, std::string cluster_id, Monitor& monitor)
+    : path_(std::move(path)), cluster_id_(std::move(cluster_id)), monitor_(monitor) {}
+
+Status MapBackup::Load() {
+  if (std::error_code error; !std::filesystem::exists(path_, error)) return WriteSnapshot({});
+  const Result<std::string> contents = ReadFile(path_);
+  KASKADE_RETURN_IF_ERROR(contents.status());
+  const std::optional<BackupFile> file = Decode<BackupFile>(*contents);
+  if (!file || ComputeCrc32c(file->record) != file->crc32c) {
+    return MakeError(StatusCode::kCorrupted, "{} is not a map backup, or is damaged", path_.string());
+  }
+  if (file->cluster_id != cluster_id_) {
+    return MakeError(StatusCode::kInvalidArgument, "{} belongs to cluster {}", path_.string(), EscapeText(file->cluster_id));
+  }
+  Result<EpochRecord> snapshot = DecodeEpochRecord(file->record);
+  KASKADE_RETURN_IF_ERROR(snapshot.status().AddContext(path_.string()));
+  saved_epoch_ = snapshot->delta.epoch;
+  monitor_.SetBackup(*std::move(snapshot));
+  return {};
+}
+
+TimePoint MapBackup::Poll(TimePoint now) {
+  if (monitor_.GetMap().epoch <= saved_epoch_) return kNever;
+  // The copy takes milliseconds, so it waits until the epoch is published.
+  if (next_write_time_ == TimePoint()) next_write_time_ = now + kWriteInterval;
+  if (now < next_write_time_) return next_write_time_;
+  next_write_time_ = {};
+  if (is_writing_.exchange(true)) return now + kWriteInterval;
+  thread_->Post([this, snapshot = monitor_.GetState().MakeSnapshot()] {
+    if (const Status status = WriteSnapshot(snapshot); !status.ok()) spdlog::error("map backup: {}", status.message());
+    is_writing_ = false;
+  });
+  return now + kWriteInterval;
+}
+
+Status MapBackup::Finish() {
+  thread_.reset();
+  return monitor_.GetMap().epoch > saved_epoch_ ? WriteSnapshot(monitor_.GetState().MakeSnapshot()) : Status();
+}
+
+Status MapBackup::WriteSnapshot(const EpochRecord& snapshot) {
+  const std::string record = Encode(snapshot);
+  KASKADE_RETURN_IF_ERROR(ReplaceFile(path_, Encode(BackupFile{cluster_id_, ComputeCrc32c(record), record})));
+  saved_epoch_ = snapshot.delta.epoch;
+  return {};
+}
+
+}  // namespace kaskade

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "monitor/monitor.h"
+#include "monitor_process/worker_thread.h"
+
+namespace kaskade {
+
+// Keeps a copy of a monitor's state in a local file, for the case that etcd is lost while no node runs.
+class MapBackup {
+ public:
+  MapBackup(std::filesystem::path path, std::string cluster_id, Monitor& monitor);
+
+  // Hands the file's snapshot to the monitor. Creates the file if it does not exist.
+  Status Load();
+  // Starts to write a newer state in the background, at most once a second. Returns when to call it again.
+  TimePoint Poll(TimePoint now);
+  // Writes the final state. No other call may follow.
+  Status Finish();
+
+ private:
+  Status WriteSnapshot(const EpochRecord& snapshot);
+
+  const std::filesystem::path path_;
+  const std::string cluster_id_;
+  Monitor& monitor_;
+  TimePoint next_write_time_;
+  std::atomic<Epoch> saved_epoch_ = 0;
+  std::atomic<bool> is_writing_ = false;
+  std::optional<WorkerThread> thread_{std::in_place};
+};
+
+}  // namespace kaskade
