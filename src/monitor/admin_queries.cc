@@ -138,6 +138,9 @@ json DescribeCluster(const ClusterView& view) {
   result["initial_node_count"] = view.options.initial_node_count;
   result["maintenance"] = map.settings.maintenance;
   result["recovery_bytes_per_s"] = map.settings.recovery_bytes_per_s;
+  const double recovery_rate = view.reports.GetRecoveryRate();
+  result["recovery_objects_per_s"] = recovery_rate;
+  result["recovery_remaining_s"] = health.missing_count > 0 && recovery_rate > 0 ? json(static_cast<double>(health.missing_count) / recovery_rate) : json();
   result["map_store"] = view.log.IsStoreBehind() ? "behind" : view.log.IsStoreAvailable() ? "ok" : "unavailable";
   json& monitors = result["monitors"] = json::array();
   for (uint32_t index = 0; index < view.options.monitor_count; ++index) {

@@ -4,6 +4,11 @@
 #include <tuple>
 
 namespace kaskade {
+namespace {
+
+constexpr Duration kRecoveryRateWindow = 20s;
+
+}  // namespace
 
 ReportTable::ReportTable(const MonitorOptions& options, const Clock& clock, const MonitorState& state)
     : options_(options), clock_(clock), state_(state) {}
@@ -15,6 +20,9 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   if (status.incarnation == previous.incarnation && previous.stopping) status.stopping = true;
   for (const GroupHealth& health : status.groups) {
     if (health.group >= groups_.size() || health.row_version < groups_[health.group].health.row_version) continue;
+    if (const GroupReport& old = groups_[health.group]; old.reporter == node && health.missing_count < old.health.missing_count) {
+      AddRecoveredObjects(old.health.missing_count - health.missing_count, old.time);
+    }
     groups_[health.group] = {health, node, status.map_epoch, clock_.now};
   }
   // A condition lasts until the status that ends it.
@@ -114,6 +122,23 @@ GroupCounts ReportTable::CountGroups() const {
     if (state == GroupState::kDegraded) counts.missing_objects += groups_[group].health.missing_count;
   }
   return counts;
+}
+
+void ReportTable::AddRecoveredObjects(uint64_t count, TimePoint since) {
+  std::erase_if(recovery_samples_, [&](const RecoverySample& sample) { return sample.time + kRecoveryRateWindow < clock_.now; });
+  if (recovery_samples_.empty() || recovery_samples_.back().time + 1s < since) recovery_samples_.push_back({since});
+  recovery_samples_.back().recovered_count += count;
+}
+
+double ReportTable::GetRecoveryRate() const {
+  double count = 0;
+  Duration window = 1s;
+  for (const RecoverySample& sample : recovery_samples_) {
+    if (sample.time + kRecoveryRateWindow < clock_.now) continue;
+    count += static_cast<double>(sample.recovered_count);
+    window = std::max(window, clock_.now - sample.time);
+  }
+  return count / std::chrono::duration<double>(window).count();
 }
 
 }  // namespace kaskade

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <deque>
 #include <vector>
 
 #include "monitor/monitor.h"
@@ -47,6 +47,8 @@ class ReportTable {
   // Returns kPeering for a group that is not known to serve. A stale report never yields kClean.
   GroupState GetGroupState(GroupId group) const;
   GroupCounts CountGroups() const;
+  // Returns how many missing objects were recently recovered in a second.
+  double GetRecoveryRate() const;
 
  private:
   struct GroupReport {
@@ -56,13 +58,20 @@ class ReportTable {
     TimePoint time;
   };
 
+  struct RecoverySample {
+    TimePoint time;
+    uint64_t recovered_count = 0;
+  };
+
   NodeObservation& EditObservation(NodeId node);
+  void AddRecoveredObjects(uint64_t count, TimePoint since);
 
   const MonitorOptions& options_;
   const Clock& clock_;
   const MonitorState& state_;
   std::vector<NodeObservation> nodes_;
   std::vector<GroupReport> groups_;
+  std::deque<RecoverySample> recovery_samples_;  // Objects recovered since each time, until the next.
 };
 
 }  // namespace kaskade

@@ -1,0 +1,32 @@
+#pragma once
+
+// The operator's side of rule X: finds the groups that cannot recover by themselves, and their best surviving copies.
+
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "admin/admin_client.h"
+
+namespace kaskade {
+
+struct LostGroup {
+  GroupId group = 0;
+  Epoch row_version = 0;
+  std::vector<GroupInspection> survivors;  // Best first. Empty if no copy is left.
+  bool has_surviving_voter = false;        // The best survivor was a voter, and so was current until the failure.
+};
+
+struct LossAssessment {
+  std::vector<Member> lost_members;
+  std::vector<LostGroup> groups;
+};
+
+// Inspects the survivors of each group that has no blocking set once `lost_nodes` are given up. Fails if one of those
+// is up, or if another node that may hold a copy does not answer.
+Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
+                                  Duration timeout);
+
+// Returns the admin request that carries out `assessment`.
+nlohmann::json MakeDeclareLostRequest(const LossAssessment& assessment);
+
+}  // namespace kaskade

@@ -1,0 +1,72 @@
+#include "cli/admin_command.h"
+
+#include <memory>
+
+#include "base/status.h"
+#include "map/node_selection.h"
+#include "wire/admin_json.h"
+
+namespace kaskade {
+namespace {
+
+struct AdminOptions {
+  double timeout_s = 0;
+  bool prints_json = false;
+};
+
+Status RunAction(const CommandLine& command_line, const AdminOptions& options,
+                 const std::function<Status(const AdminSession&)>& action) {
+  const Result<std::string> path = command_line.GetConfigPath();
+  KASKADE_RETURN_IF_ERROR(path.status());
+  const Result<Config> config = LoadConfig(*path);
+  KASKADE_RETURN_IF_ERROR(config.status());
+  const Result<std::unique_ptr<AdminClient>> client = AdminClient::Create(*config);
+  KASKADE_RETURN_IF_ERROR(client.status());
+  const auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_s));
+  try {
+    return action({**client, timeout, options.prints_json});
+  } catch (const nlohmann::json::exception& error) {
+    return MakeError(StatusCode::kCorrupted, "malformed reply from the monitor: {}", error.what());
+  }
+}
+
+}  // namespace
+
+Result<nlohmann::json> AdminSession::CallMonitor(const nlohmann::json& request) const {
+  return client.CallMonitor(request, timeout);
+}
+
+Result<ClusterMap> AdminSession::GetMap() const {
+  const Result<ClusterHealth> health = client.GetHealth(timeout);
+  KASKADE_RETURN_IF_ERROR(health.status());
+  return client.WaitForMap(health->epoch, timeout);
+}
+
+Result<std::vector<NodeId>> AdminSession::SelectNodes(const std::vector<std::string>& selectors) const {
+  const Result<ClusterMap> map = GetMap();
+  KASKADE_RETURN_IF_ERROR(map.status());
+  return kaskade::SelectNodes(*map, selectors);
+}
+
+void AdminSession::Print(const nlohmann::json& result, const std::string& text) const {
+  fmt::print("{}\n", prints_json ? FormatJson(result, 2) : text);
+}
+
+CLI::App& AddAdminCommand(CommandLine& command_line, const std::string& name, const std::string& description,
+                          std::function<Status(const AdminSession&)> action, double default_timeout_s) {
+  constexpr double kMaxTimeoutSeconds = 1e7;
+  auto options = std::make_shared<AdminOptions>(AdminOptions{default_timeout_s});
+  CLI::App& command =
+      command_line.AddCommand(command_line.GetRoot(), name, description, [&command_line, options, action = std::move(action)] {
+        Status status = RunAction(command_line, *options, action);
+        if (!status.ok() && options->prints_json) fmt::print("{}\n", FormatJson({{"error", status.message()}}));
+        return status;
+      });
+  command.add_flag("--json", options->prints_json, "Print the result as JSON");
+  command.add_option("--timeout-s", options->timeout_s, "Give up after this many seconds")
+      ->check(CLI::Range(0.0, kMaxTimeoutSeconds))
+      ->capture_default_str();
+  return command;
+}
+
+}  // namespace kaskade

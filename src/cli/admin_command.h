@@ -1,0 +1,39 @@
+#pragma once
+
+// What the operator's commands share.
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "cli/command.h"
+
+namespace kaskade {
+
+// One run of a command that needs the admin key.
+struct AdminSession {
+  AdminClient& client;
+  Duration timeout;
+  bool prints_json = false;
+
+  Result<nlohmann::json> CallMonitor(const nlohmann::json& request) const;
+  // Returns a map that is at least as new as the leading monitor's.
+  Result<ClusterMap> GetMap() const;
+  // See SelectNodes.
+  Result<std::vector<NodeId>> SelectNodes(const std::vector<std::string>& selectors) const;
+  // Prints `result` if --json was given, and otherwise `text`.
+  void Print(const nlohmann::json& result, const std::string& text) const;
+};
+
+// Adds a command with the options --json and --timeout-s. With --json it prints an error as {"error": MESSAGE} too.
+CLI::App& AddAdminCommand(CommandLine& command_line, const std::string& name, const std::string& description,
+                          std::function<Status(const AdminSession&)> action, double default_timeout_s = 10);
+
+void AddMonitorCommands(CommandLine& command_line);
+void AddStatusCommands(CommandLine& command_line);
+void AddMembershipCommands(CommandLine& command_line);
+void AddRecoveryCommands(CommandLine& command_line);
+
+}  // namespace kaskade

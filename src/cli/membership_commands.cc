@@ -1,0 +1,109 @@
+#include <memory>
+
+#include "base/status.h"
+#include "cli/admin_command.h"
+#include "wire/admin_json.h"
+
+namespace kaskade {
+namespace {
+
+using nlohmann::json;
+using Selectors = std::vector<std::string>;
+
+// A command that sends the selected nodes to the monitor as `request_field` of `request_command`.
+struct NodeCommand {
+  const char* name;
+  const char* description;
+  const char* request_command;
+  const char* request_field;
+  const char* success_text;
+  bool needs_fresh_reports = false;
+};
+
+constexpr auto kNodeCommands = std::to_array<NodeCommand>({
+    {"add", "Give new or drained nodes their share of the groups now", "change-membership", "added",
+     "added; `kaskade wait-clean` returns when they hold their share"},
+    {"drain", "Move all groups off nodes, while they keep serving", "change-membership", "drained",
+     "draining; `kaskade wait-clean` returns when they are empty"},
+    {"remove", "Forget nodes that are drained and stopped", "remove", "nodes", "removed"},
+    {"ok-to-stop", "Succeed only if every group would keep serving without these nodes", "ok-to-stop", "nodes",
+     "ok to stop", true},
+    {"safe-to-destroy", "Succeed only if no group needs the data of these nodes", "safe-to-destroy", "nodes",
+     "safe to destroy"},
+});
+
+Status RunNodeCommand(const AdminSession& session, const NodeCommand& command, const Selectors& selectors) {
+  const Result<std::vector<NodeId>> nodes = session.SelectNodes(selectors);
+  KASKADE_RETURN_IF_ERROR(nodes.status());
+  if (command.needs_fresh_reports) {
+    KASKADE_RETURN_IF_ERROR(
+        session.client.WaitForHealth([](const ClusterHealth&) { return true; }, session.timeout).status());
+  }
+  Result<json> result = session.CallMonitor({{"command", command.request_command}, {command.request_field, *nodes}});
+  KASKADE_RETURN_IF_ERROR(result.status());
+  (*result)["nodes"] = *nodes;
+  session.Print(*result, fmt::format("{} node{} {}", nodes->size(), nodes->size() == 1 ? "" : "s", command.success_text));
+  return {};
+}
+
+Status ReplaceNodes(const AdminSession& session, const std::string& old_selector, const std::string& new_selector) {
+  const Result<std::vector<NodeId>> drained = session.SelectNodes({old_selector});
+  KASKADE_RETURN_IF_ERROR(drained.status());
+  const Result<std::vector<NodeId>> added = session.SelectNodes({new_selector});
+  KASKADE_RETURN_IF_ERROR(added.status());
+  Result<json> result = session.CallMonitor({{"command", "change-membership"}, {"added", *added}, {"drained", *drained}});
+  KASKADE_RETURN_IF_ERROR(result.status());
+  result->update({{"added", *added}, {"drained", *drained}});
+  session.Print(*result, "replacing; `kaskade wait-clean` returns when the old nodes are empty");
+  return {};
+}
+
+Status ChangeSetting(const AdminSession& session, const json& request, const std::string& text) {
+  const Result<json> result = session.CallMonitor(request);
+  KASKADE_RETURN_IF_ERROR(result.status());
+  session.Print(*result, text);
+  return {};
+}
+
+void AddSettingCommands(CommandLine& command_line) {
+  auto mode = std::make_shared<std::string>();
+  AddAdminCommand(command_line, "maintenance", "While on, no data moves because a node is down or new",
+                  [mode](const AdminSession& session) {
+                    return ChangeSetting(session, {{"command", "maintenance"}, {"enabled", *mode == "on"}},
+                                         "maintenance is " + *mode);
+                  })
+      .add_option("MODE", *mode, "on or off")
+      ->required()
+      ->check(CLI::IsMember({"on", "off"}));
+  auto rate = std::make_shared<uint64_t>();
+  AddAdminCommand(command_line, "throttle", "Limit the rate at which each node pulls data during recovery",
+                  [rate](const AdminSession& session) {
+                    return ChangeSetting(session, {{"command", "throttle"}, {"bytes_per_s", *rate}},
+                                         *rate == 0 ? "recovery paces itself"
+                                                    : fmt::format("each node recovers at most {} bytes a second", *rate));
+                  })
+      .add_option("BYTES_PER_S", *rate, "Such as 50MB or 1GiB; 0 removes the limit")
+      ->required()
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+}
+
+}  // namespace
+
+void AddMembershipCommands(CommandLine& command_line) {
+  for (const NodeCommand& command : kNodeCommands) {
+    auto selectors = std::make_shared<Selectors>();
+    AddAdminCommand(command_line, command.name, command.description,
+                    [&command, selectors](const AdminSession& session) { return RunNodeCommand(session, command, *selectors); })
+        .add_option("TARGET", *selectors, "node:ID or rack:NAME")
+        ->required();
+  }
+  auto pair = std::make_shared<std::pair<std::string, std::string>>();
+  CLI::App& replace =
+      AddAdminCommand(command_line, "replace", "Add new nodes and drain old ones in one step, so that data moves once",
+                      [pair](const AdminSession& session) { return ReplaceNodes(session, pair->first, pair->second); });
+  replace.add_option("OLD", pair->first, "node:ID or rack:NAME")->required();
+  replace.add_option("NEW", pair->second, "node:ID or rack:NAME")->required();
+  AddSettingCommands(command_line);
+}
+
+}  // namespace kaskade

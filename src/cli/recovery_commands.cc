@@ -1,0 +1,118 @@
+#include <iostream>
+#include <memory>
+#include <ranges>
+
+#include "admin/loss_assessment.h"
+#include "base/log.h"
+#include "base/status.h"
+#include "cli/admin_command.h"
+#include "map/node_selection.h"
+#include "wire/admin_json.h"
+
+namespace kaskade {
+namespace {
+
+using nlohmann::json;
+
+constexpr double kDefaultRebuildTimeoutSeconds = 30;
+constexpr const char* kConfirmation = "lose data";
+
+struct DeclareLostOptions {
+  std::vector<std::string> selectors;
+  bool is_dry_run = false;
+  bool is_confirmed = false;
+};
+
+json DescribeLoss(const LossAssessment& assessment) {
+  json result = {{"nodes", json::array()}, {"groups", json::array()}};
+  for (const Member member : assessment.lost_members) result["nodes"].push_back(member.node);
+  for (const LostGroup& lost : assessment.groups) {
+    json& group = result["groups"].emplace_back(json{{"group", lost.group}, {"survivor", nullptr}});
+    if (lost.survivors.empty()) continue;
+    const GroupInspection& best = lost.survivors[0];
+    group["survivor"] = {{"node", best.member.node},        {"was_voter", lost.has_surviving_voter},
+                         {"last_term", best.last.term},     {"last_index", best.last.index},
+                         {"missing_count", best.missing_count}, {"missing_keys", best.missing_keys}};
+  }
+  return result;
+}
+
+std::string FormatGroupLoss(const LostGroup& lost) {
+  if (lost.survivors.empty()) return "no copy survives; ALL ITS OBJECTS ARE LOST";
+  const GroupInspection& best = lost.survivors[0];
+  std::string text = fmt::format(
+      "restarts from node {} at term {} index {}; {}", best.member.node, best.last.term, best.last.index,
+      lost.has_surviving_voter ? "the last writes before the failure may be lost"
+                               : "that node was not a voter, so all writes since it fell behind are lost");
+  if (best.missing_count > 0) text += fmt::format("; it lacks the data of {} objects", best.missing_count);
+  if (!best.missing_keys.empty()) text += fmt::format(", such as {}", EscapeText(best.missing_keys[0]));
+  return text;
+}
+
+std::string FormatLoss(const LossAssessment& assessment) {
+  constexpr size_t kMaxListedGroups = 40;
+  const size_t empty_count =
+      std::ranges::count_if(assessment.groups, [](const LostGroup& lost) { return lost.survivors.empty(); });
+  std::string text = fmt::format(
+      "The data of {} nodes will be given up. {} groups cannot recover by themselves, and {} of them have no copy left.",
+      assessment.lost_members.size(), assessment.groups.size(), empty_count);
+  for (const LostGroup& lost : assessment.groups | std::views::take(kMaxListedGroups)) {
+    text += fmt::format("\n  group {}: {}", lost.group, FormatGroupLoss(lost));
+  }
+  if (assessment.groups.size() > kMaxListedGroups) text += "\n  ... (--dry-run --json lists all)";
+  return text;
+}
+
+Status DeclareLost(const AdminSession& session, const DeclareLostOptions& options) {
+  const Result<ClusterMap> map = session.GetMap();
+  KASKADE_RETURN_IF_ERROR(map.status());
+  const Result<std::vector<NodeId>> nodes = SelectNodes(*map, options.selectors);
+  KASKADE_RETURN_IF_ERROR(nodes.status());
+  const Result<LossAssessment> assessment = AssessLoss(session.client, *map, *nodes, session.timeout);
+  KASKADE_RETURN_IF_ERROR(assessment.status());
+  json result = DescribeLoss(*assessment);
+  if (options.is_dry_run || (nodes->empty() && assessment->groups.empty())) {
+    session.Print(result, FormatLoss(*assessment));
+    return {};
+  }
+  fmt::print(stderr, "{}\n", FormatLoss(*assessment));
+  if (!options.is_confirmed) {
+    fmt::print(stderr, "This cannot be undone. Type \"{}\" to continue: ", kConfirmation);
+    std::string answer;
+    std::getline(std::cin, answer);
+    if (answer != kConfirmation) return MakeError(StatusCode::kCancelled, "not confirmed; nothing was changed");
+  }
+  const Result<json> reply = session.CallMonitor(MakeDeclareLostRequest(*assessment));
+  KASKADE_RETURN_IF_ERROR(reply.status());
+  result.update(*reply);
+  session.Print(result, fmt::format("{} groups restart", assessment->groups.size()));
+  return {};
+}
+
+Status RebuildMap(const AdminSession& session, bool force) {
+  const Result<json> result = session.CallMonitor({{"command", "rebuild-map"}, {"force", force}});
+  KASKADE_RETURN_IF_ERROR(result.status());
+  session.Print(*result, fmt::format("etcd holds the newest map, epoch {}", result->at("epoch").get<Epoch>()));
+  return {};
+}
+
+}  // namespace
+
+void AddRecoveryCommands(CommandLine& command_line) {
+  auto options = std::make_shared<DeclareLostOptions>();
+  CLI::App& declare_lost = AddAdminCommand(
+      command_line, "declare-lost", "Give up destroyed nodes, and restart the groups that wait for them; may lose data",
+      [options](const AdminSession& session) { return DeclareLost(session, *options); });
+  declare_lost.add_option("TARGET", options->selectors,
+                          "node:ID or rack:NAME; none if the nodes are already back with new disks");
+  declare_lost.add_flag("--dry-run", options->is_dry_run, "Only show what may be lost");
+  declare_lost.add_flag("--yes", options->is_confirmed, "Do not ask for confirmation");
+
+  auto force = std::make_shared<bool>();
+  AddAdminCommand(
+      command_line, "rebuild-map", "Refill an etcd that was lost or restored, from the newest map that nodes or monitors hold",
+      [force](const AdminSession& session) { return RebuildMap(session, *force); }, kDefaultRebuildTimeoutSeconds)
+      .add_flag("--force", *force, "Go on although some nodes cannot confirm that they saw no newer map");
+}
+
+}  // namespace kaskade

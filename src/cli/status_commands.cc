@@ -1,0 +1,219 @@
+#include <fmt/ranges.h>
+
+#include <memory>
+#include <ranges>
+
+#include "base/log.h"
+#include "base/status.h"
+#include "cli/admin_command.h"
+#include "wire/admin_json.h"
+
+namespace kaskade {
+namespace {
+
+using nlohmann::json;
+
+constexpr double kDefaultCleanTimeoutSeconds = 600;
+constexpr Duration kInspectionTimeout = 2s;
+
+// Writes runs of consecutive IDs as ranges, and fits one line.
+std::string FormatNodeList(const std::vector<NodeId>& nodes) {
+  constexpr size_t kMaxLength = 80;
+  std::string text;
+  for (size_t first = 0, last = 0; first < nodes.size(); first = ++last) {
+    if (text.size() > kMaxLength) return fmt::format("{} and {} more", text, nodes.size() - first);
+    while (last + 1 < nodes.size() && nodes[last + 1] == nodes[last] + 1) ++last;
+    text += fmt::format("{}{}", text.empty() ? "" : ", ", nodes[first]);
+    if (last > first) text += fmt::format("-{}", nodes[last]);
+  }
+  return text;
+}
+
+std::string FormatNodeConditions(const json& nodes) {
+  std::map<std::string, std::vector<NodeId>> nodes_by_condition;
+  std::map<std::string, size_t> up_counts_by_rack;
+  for (const json& node : nodes) {
+    const NodeId id = node.at("id");
+    for (const char* flag : {"slow", "full", "flapping", "joining"}) {
+      if (node.at(flag)) nodes_by_condition[flag].push_back(id);
+    }
+    if (!node.at("up")) nodes_by_condition["down"].push_back(id);
+    if (!node.at("in") && !node.at("joining")) nodes_by_condition["out"].push_back(id);
+    up_counts_by_rack[node.at("rack")] += node.at("up") ? 1 : 0;
+  }
+  std::string text;
+  for (const auto& [condition, ids] : nodes_by_condition) text += fmt::format("\n  {:<9}{}", condition, FormatNodeList(ids));
+  std::vector<std::string> down_racks;
+  for (const auto& [rack, up_count] : up_counts_by_rack) {
+    if (up_count == 0) down_racks.push_back(EscapeText(rack));
+  }
+  if (!down_racks.empty()) text += fmt::format("\n  no node is up in rack {}", fmt::join(down_racks, ", "));
+  return text;
+}
+
+std::string FormatMonitors(const json& status) {
+  std::vector<uint32_t> down;
+  for (const json& monitor : status.at("monitors")) {
+    if (!monitor.at("up")) down.push_back(monitor.at("index"));
+  }
+  const size_t count = status.at("monitors").size();
+  std::string text = fmt::format("{} of {} up, monitor {} leads", count - down.size(), count,
+                                 status.at("leader_index").get<uint32_t>());
+  if (!down.empty()) text += fmt::format("\n  down     {}", FormatNodeList(down));
+  if (status.at("map_store") == "unavailable") text += "\n  etcd does not answer, so no failover can happen";
+  if (status.at("map_store") == "behind") text += "\n  etcd has lost epochs, so no failover can happen; run `kaskade rebuild-map`";
+  return text;
+}
+
+std::string FormatGroups(const json& status, const ClusterHealth& health) {
+  if (health.group_count == 0) {
+    return fmt::format("not placed until {} nodes have started", status.at("initial_node_count").get<size_t>());
+  }
+  std::string text =
+      fmt::format("{} clean, {} degraded, {} unavailable", health.clean_group_count,
+                  health.serving_group_count - health.clean_group_count, health.group_count - health.serving_group_count);
+  if (const std::vector<GroupId> groups = status.at("first_unavailable_groups"); !groups.empty()) {
+    text += fmt::format("\n  try `kaskade explain GROUP` on {}", fmt::join(groups, ", "));
+  }
+  if (health.handoff_count > 0) text += fmt::format("\n  {} are not led by their preferred primary", health.handoff_count);
+  return text;
+}
+
+std::string FormatRecovery(const json& status, const ClusterHealth& health) {
+  std::string text = health.missing_count == 0 ? "idle" : fmt::format("{} copies to restore", health.missing_count);
+  if (const json& remaining = status.at("recovery_remaining_s"); !remaining.is_null()) {
+    text += fmt::format(" at {:.0f} a second, about {:.0f} s left", status.at("recovery_objects_per_s").get<double>(),
+                        remaining.get<double>());
+  }
+  if (const uint64_t limit = status.at("recovery_bytes_per_s"); limit != 0) {
+    text += fmt::format(", throttled to {} bytes a second on each node", limit);
+  }
+  return text;
+}
+
+Status ShowStatus(const AdminSession& session) {
+  const Result<json> status = session.CallMonitor({{"command", "status"}});
+  KASKADE_RETURN_IF_ERROR(status.status());
+  const auto health = status->get<ClusterHealth>();
+  constexpr double kGibibyte = 1 << 30;
+  double used_bytes = 0;
+  double available_bytes = 0;
+  for (const json& node : status->at("nodes")) {
+    if (!node.at("up")) continue;
+    used_bytes += node.at("used_bytes").get<double>();
+    available_bytes += node.at("available_bytes").get<double>();
+  }
+  const char* summary = health.IsServing() ? "serving, but not clean" : "NOT SERVING ALL GROUPS";
+  session.Print(*status,
+                fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"
+                            "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available",
+                            health.IsClean() ? "clean" : summary, status->at("maintenance") ? ", in maintenance" : "",
+                            health.epoch, FormatMonitors(*status), health.up_node_count, health.node_count,
+                            FormatNodeConditions(status->at("nodes")), FormatGroups(*status, health),
+                            FormatRecovery(*status, health), used_bytes / kGibibyte, available_bytes / kGibibyte));
+  return {};
+}
+
+json DescribeRow(const ClusterMap& map, GroupId group) {
+  const GroupRow& row = map.groups.at(group);
+  const auto list_nodes = [](const auto& members) {
+    const auto nodes = members | std::views::transform(&Member::node);
+    return std::vector<NodeId>(nodes.begin(), nodes.end());
+  };
+  return {{"epoch", map.epoch},
+          {"group", group},
+          {"row_version", row.version},
+          {"term", row.term},
+          {"primary", row.primary.node},
+          {"voters", list_nodes(row.voters)},
+          {"targets", std::vector<NodeId>(row.targets.begin(), row.targets.end())},
+          {"past_members", list_nodes(row.past_members)}};
+}
+
+// Describes the place of `node` in `row` in one line.
+std::string FormatMember(const ClusterMap& map, const GroupRow& row, NodeId node) {
+  const NodeRecord& record = map.GetNode(node);
+  const Member member = map.GetMember(node);
+  const char* role = Contains(row.targets, node) ? "learner" : "past member";
+  if (Contains(row.voters, member)) role = row.primary == member ? "primary" : "voter";
+  return fmt::format("node {}: {}, {}, rack {}, {}", node, role, record.up ? "up" : "down", EscapeText(record.rack),
+                     EscapeText(record.address));
+}
+
+Status LocateKey(const AdminSession& session, const std::string& key) {
+  const Result<ClusterMap> map = session.GetMap();
+  KASKADE_RETURN_IF_ERROR(map.status());
+  if (map->groups.empty()) return MakeError(StatusCode::kUnavailable, "the groups are not placed yet");
+  const GroupId group = map->GetGroupOfKey(key);
+  const GroupRow& row = map->groups[group];
+  std::string text = fmt::format("group {}, term {}", group, row.term);
+  for (const NodeId node : ListMemberNodes(row)) text += "\n  " + FormatMember(*map, row, node);
+  json result = DescribeRow(*map, group);
+  result["key"] = key;
+  session.Print(result, text);
+  return {};
+}
+
+Status ExplainGroup(const AdminSession& session, GroupId group) {
+  Result<json> result = session.CallMonitor({{"command", "explain"}, {"group", group}});
+  KASKADE_RETURN_IF_ERROR(result.status());
+  const Result<ClusterMap> map = session.client.WaitForMap(result->at("epoch"), session.timeout);
+  KASKADE_RETURN_IF_ERROR(map.status());
+  result->update(DescribeRow(*map, group));
+  const GroupRow& row = map->groups[group];
+  std::map<NodeId, std::vector<GroupId>> requests;
+  for (const NodeId node : ListMemberNodes(row)) {
+    if (map->GetNode(node).up) requests[node] = {group};
+  }
+  const std::map<NodeId, InspectReply> replies = session.client.InspectNodes(requests, kInspectionTimeout);
+  std::string text = fmt::format("group {} is {} in term {}: {}", group, result->at("state").get<std::string>(), row.term,
+                                 result->at("reason").get<std::string>());
+  for (const NodeId node : ListMemberNodes(row)) {
+    text += "\n  " + FormatMember(*map, row, node);
+    const auto reply = replies.find(node);
+    json member = {{"node", node}, {"up", map->GetNode(node).up}, {"answered", reply != replies.end()}};
+    if (reply != replies.end() && !reply->second.groups.empty()) {
+      const GroupInspection& copy = reply->second.groups[0];
+      member.update({{"description", copy.description},
+                     {"last_term", copy.last.term},
+                     {"last_index", copy.last.index},
+                     {"commit_index", copy.commit_index},
+                     {"missing_count", copy.missing_count},
+                     {"missing_keys", copy.missing_keys}});
+      text += fmt::format("\n    {}; log ends at term {} index {}; {} objects missing", EscapeText(copy.description),
+                          copy.last.term, copy.last.index, copy.missing_count);
+    } else if (requests.contains(node)) {
+      text += reply == replies.end() ? "\n    does not answer" : "\n    does not store the group";
+    }
+    (*result)["members"].push_back(member);
+  }
+  session.Print(*result, text);
+  return {};
+}
+
+Status WaitUntilClean(const AdminSession& session) {
+  const Result<ClusterHealth> health = session.client.WaitForHealth(&ClusterHealth::IsClean, session.timeout);
+  KASKADE_RETURN_IF_ERROR(health.status());
+  session.Print(*health, fmt::format("all {} groups are clean at epoch {}", health->group_count, health->epoch));
+  return {};
+}
+
+}  // namespace
+
+void AddStatusCommands(CommandLine& command_line) {
+  AddAdminCommand(command_line, "status", "Show the health of the monitors, nodes and groups", ShowStatus);
+  auto key = std::make_shared<std::string>();
+  AddAdminCommand(command_line, "locate", "Show the group of a key, and its nodes",
+                  [key](const AdminSession& session) { return LocateKey(session, *key); })
+      .add_option("KEY", *key, "The object's key; the object need not exist")
+      ->required();
+  auto group = std::make_shared<GroupId>();
+  AddAdminCommand(command_line, "explain", "Say why a group is not serving or not clean, and on whom it waits",
+                  [group](const AdminSession& session) { return ExplainGroup(session, *group); })
+      .add_option("GROUP", *group, "A group's number, from `status` or `locate`")
+      ->required();
+  AddAdminCommand(command_line, "wait-clean", "Wait until every object has 3 copies where it belongs", WaitUntilClean,
+                  kDefaultCleanTimeoutSeconds);
+}
+
+}  // namespace kaskade
