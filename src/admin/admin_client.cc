@@ -205,6 +205,8 @@ Status AdminClient::WaitUntilServing(Duration timeout) {
   return WaitForHealth(&ClusterHealth::IsServing, timeout).status();
 }
 
-Status AdminClient::WaitUntilClean(Duration timeout) { return WaitForHealth(&ClusterHealth::IsClean, timeout).status(); }
+Status AdminClient::WaitUntilClean(Duration timeout) {
+  return WaitForHealth(&ClusterHealth::IsClean, timeout).status();
+}
 
 }  // namespace kaskade

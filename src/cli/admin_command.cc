@@ -56,12 +56,13 @@ CLI::App& AddAdminCommand(CommandLine& command_line, const std::string& name, co
                           std::function<Status(const AdminSession&)> action, double default_timeout_s) {
   constexpr double kMaxTimeoutSeconds = 1e7;
   auto options = std::make_shared<AdminOptions>(AdminOptions{default_timeout_s});
-  CLI::App& command =
-      command_line.AddCommand(command_line.GetRoot(), name, description, [&command_line, options, action = std::move(action)] {
-        Status status = RunAction(command_line, *options, action);
-        if (!status.ok() && options->prints_json) fmt::print("{}\n", FormatJson({{"error", status.message()}}));
-        return status;
-      });
+  CLI::App& command = command_line.AddCommand(command_line.GetRoot(), name, description,
+                                              [&command_line, options, action = std::move(action)] {
+                                                Status status = RunAction(command_line, *options, action);
+                                                if (!status.ok() && options->prints_json)
+                                                  fmt::print("{}\n", FormatJson({{"error", status.message()}}));
+                                                return status;
+                                              });
   command.add_flag("--json", options->prints_json, "Print the result as JSON");
   command.add_option("--timeout-s", options->timeout_s, "Give up after this many seconds")
       ->check(CLI::Range(0.0, kMaxTimeoutSeconds))

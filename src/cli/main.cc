@@ -1,9 +1,14 @@
+#include "cli/admin_command.h"
 #include "cli/command.h"
 #include "cli/object_commands.h"
 
 int main(int argc, char** argv) {
   kaskade::CommandLine command_line;
   kaskade::AddObjectCommands(command_line);
+  kaskade::AddStatusCommands(command_line);
+  kaskade::AddMembershipCommands(command_line);
+  kaskade::AddRecoveryCommands(command_line);
+  kaskade::AddMonitorCommands(command_line);
   kaskade::AddCheckCommands(command_line);
   kaskade::AddNodeCommands(command_line);
 

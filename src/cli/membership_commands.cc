@@ -42,7 +42,8 @@ Status RunNodeCommand(const AdminSession& session, const NodeCommand& command, c
   Result<json> result = session.CallMonitor({{"command", command.request_command}, {command.request_field, *nodes}});
   KASKADE_RETURN_IF_ERROR(result.status());
   (*result)["nodes"] = *nodes;
-  session.Print(*result, fmt::format("{} node{} {}", nodes->size(), nodes->size() == 1 ? "" : "s", command.success_text));
+  session.Print(*result,
+                fmt::format("{} node{} {}", nodes->size(), nodes->size() == 1 ? "" : "s", command.success_text));
   return {};
 }
 
@@ -51,7 +52,8 @@ Status ReplaceNodes(const AdminSession& session, const std::string& old_selector
   KASKADE_RETURN_IF_ERROR(drained.status());
   const Result<std::vector<NodeId>> added = session.SelectNodes({new_selector});
   KASKADE_RETURN_IF_ERROR(added.status());
-  Result<json> result = session.CallMonitor({{"command", "change-membership"}, {"added", *added}, {"drained", *drained}});
+  Result<json> result =
+      session.CallMonitor({{"command", "change-membership"}, {"added", *added}, {"drained", *drained}});
   KASKADE_RETURN_IF_ERROR(result.status());
   result->update({{"added", *added}, {"drained", *drained}});
   session.Print(*result, "replacing; `kaskade wait-clean` returns when the old nodes are empty");
@@ -79,8 +81,9 @@ void AddSettingCommands(CommandLine& command_line) {
   AddAdminCommand(command_line, "throttle", "Limit the rate at which each node pulls data during recovery",
                   [rate](const AdminSession& session) {
                     return ChangeSetting(session, {{"command", "throttle"}, {"bytes_per_s", *rate}},
-                                         *rate == 0 ? "recovery paces itself"
-                                                    : fmt::format("each node recovers at most {} bytes a second", *rate));
+                                         *rate == 0
+                                             ? "recovery paces itself"
+                                             : fmt::format("each node recovers at most {} bytes a second", *rate));
                   })
       .add_option("BYTES_PER_S", *rate, "Such as 50MB or 1GiB; 0 removes the limit")
       ->required()
@@ -92,8 +95,9 @@ void AddSettingCommands(CommandLine& command_line) {
 void AddMembershipCommands(CommandLine& command_line) {
   for (const NodeCommand& command : kNodeCommands) {
     auto selectors = std::make_shared<Selectors>();
-    AddAdminCommand(command_line, command.name, command.description,
-                    [&command, selectors](const AdminSession& session) { return RunNodeCommand(session, command, *selectors); })
+    AddAdminCommand(
+        command_line, command.name, command.description,
+        [&command, selectors](const AdminSession& session) { return RunNodeCommand(session, command, *selectors); })
         .add_option("TARGET", *selectors, "node:ID or rack:NAME")
         ->required();
   }

@@ -99,8 +99,10 @@ void AddMonitorCommands(CommandLine& command_line) {
   CLI::App& command =
       command_line.AddCommand(command_line.GetRoot(), "monitor", "Run a monitor, which maintains the cluster map",
                               [&command_line, options] { return RunMonitor(command_line, *options); });
-  command.add_option("--index", options->index, "Its position in the configuration's list of monitors, from 0")->required();
-  command.add_option("--map-backup-file", options->map_backup_file, "Keep a copy of the map here, in case etcd is lost");
+  command.add_option("--index", options->index, "Its position in the configuration's list of monitors, from 0")
+      ->required();
+  command.add_option("--map-backup-file", options->map_backup_file,
+                     "Keep a copy of the map here, in case etcd is lost");
   command.add_option("--metrics-address", options->metrics_address, "Serve Prometheus metrics on this HOST:PORT");
   command.add_option("--fault-file", options->fault_file, "For tests: obey the fault switches in this file");
 }

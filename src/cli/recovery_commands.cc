@@ -30,9 +30,9 @@ json DescribeLoss(const LossAssessment& assessment) {
     json& group = result["groups"].emplace_back(json{{"group", lost.group}, {"survivor", nullptr}});
     if (lost.survivors.empty()) continue;
     const GroupInspection& best = lost.survivors[0];
-    group["survivor"] = {{"node", best.member.node},        {"was_voter", lost.has_surviving_voter},
-                         {"last_term", best.last.term},     {"last_index", best.last.index},
-                         {"missing_count", best.missing_count}, {"missing_keys", best.missing_keys}};
+    group["survivor"] = {
+        {"node", best.member.node},      {"was_voter", lost.has_surviving_voter}, {"last_term", best.last.term},
+        {"last_index", best.last.index}, {"missing_count", best.missing_count},   {"missing_keys", best.missing_keys}};
   }
   return result;
 }
@@ -40,10 +40,10 @@ json DescribeLoss(const LossAssessment& assessment) {
 std::string FormatGroupLoss(const LostGroup& lost) {
   if (lost.survivors.empty()) return "no copy survives; ALL ITS OBJECTS ARE LOST";
   const GroupInspection& best = lost.survivors[0];
-  std::string text = fmt::format(
-      "restarts from node {} at term {} index {}; {}", best.member.node, best.last.term, best.last.index,
-      lost.has_surviving_voter ? "the last writes before the failure may be lost"
-                               : "that node was not a voter, so all writes since it fell behind are lost");
+  std::string text =
+      fmt::format("restarts from node {} at term {} index {}; {}", best.member.node, best.last.term, best.last.index,
+                  lost.has_surviving_voter ? "the last writes before the failure may be lost"
+                                           : "that node was not a voter, so all writes since it fell behind are lost");
   if (best.missing_count > 0) text += fmt::format("; it lacks the data of {} objects", best.missing_count);
   if (!best.missing_keys.empty()) text += fmt::format(", such as {}", EscapeText(best.missing_keys[0]));
   return text;
@@ -54,7 +54,8 @@ std::string FormatLoss(const LossAssessment& assessment) {
   const size_t empty_count =
       std::ranges::count_if(assessment.groups, [](const LostGroup& lost) { return lost.survivors.empty(); });
   std::string text = fmt::format(
-      "The data of {} nodes will be given up. {} groups cannot recover by themselves, and {} of them have no copy left.",
+      "The data of {} nodes will be given up. {} groups cannot recover by themselves, and {} of them have no copy "
+      "left.",
       assessment.lost_members.size(), assessment.groups.size(), empty_count);
   for (const LostGroup& lost : assessment.groups | std::views::take(kMaxListedGroups)) {
     text += fmt::format("\n  group {}: {}", lost.group, FormatGroupLoss(lost));
@@ -110,7 +111,8 @@ void AddRecoveryCommands(CommandLine& command_line) {
 
   auto force = std::make_shared<bool>();
   AddAdminCommand(
-      command_line, "rebuild-map", "Refill an etcd that was lost or restored, from the newest map that nodes or monitors hold",
+      command_line, "rebuild-map",
+      "Refill an etcd that was lost or restored, from the newest map that nodes or monitors hold",
       [force](const AdminSession& session) { return RebuildMap(session, *force); }, kDefaultRebuildTimeoutSeconds)
       .add_flag("--force", *force, "Go on although some nodes cannot confirm that they saw no newer map");
 }

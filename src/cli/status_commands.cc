@@ -42,7 +42,8 @@ std::string FormatNodeConditions(const json& nodes) {
     up_counts_by_rack[node.at("rack")] += node.at("up") ? 1 : 0;
   }
   std::string text;
-  for (const auto& [condition, ids] : nodes_by_condition) text += fmt::format("\n  {:<9}{}", condition, FormatNodeList(ids));
+  for (const auto& [condition, ids] : nodes_by_condition)
+    text += fmt::format("\n  {:<9}{}", condition, FormatNodeList(ids));
   std::vector<std::string> down_racks;
   for (const auto& [rack, up_count] : up_counts_by_rack) {
     if (up_count == 0) down_racks.push_back(EscapeText(rack));
@@ -61,7 +62,8 @@ std::string FormatMonitors(const json& status) {
                                  status.at("leader_index").get<uint32_t>());
   if (!down.empty()) text += fmt::format("\n  down     {}", FormatNodeList(down));
   if (status.at("map_store") == "unavailable") text += "\n  etcd does not answer, so no failover can happen";
-  if (status.at("map_store") == "behind") text += "\n  etcd has lost epochs, so no failover can happen; run `kaskade rebuild-map`";
+  if (status.at("map_store") == "behind")
+    text += "\n  etcd has lost epochs, so no failover can happen; run `kaskade rebuild-map`";
   return text;
 }
 
@@ -69,13 +71,14 @@ std::string FormatGroups(const json& status, const ClusterHealth& health) {
   if (health.group_count == 0) {
     return fmt::format("not placed until {} nodes have started", status.at("initial_node_count").get<size_t>());
   }
-  std::string text =
-      fmt::format("{} clean, {} degraded, {} unavailable", health.clean_group_count,
-                  health.serving_group_count - health.clean_group_count, health.group_count - health.serving_group_count);
+  std::string text = fmt::format("{} clean, {} degraded, {} unavailable", health.clean_group_count,
+                                 health.serving_group_count - health.clean_group_count,
+                                 health.group_count - health.serving_group_count);
   if (const std::vector<GroupId> groups = status.at("first_unavailable_groups"); !groups.empty()) {
     text += fmt::format("\n  try `kaskade explain GROUP` on {}", fmt::join(groups, ", "));
   }
-  if (health.handoff_count > 0) text += fmt::format("\n  {} are not led by their preferred primary", health.handoff_count);
+  if (health.handoff_count > 0)
+    text += fmt::format("\n  {} are not led by their preferred primary", health.handoff_count);
   return text;
 }
 
@@ -166,8 +169,8 @@ Status ExplainGroup(const AdminSession& session, GroupId group) {
     if (map->GetNode(node).up) requests[node] = {group};
   }
   const std::map<NodeId, InspectReply> replies = session.client.InspectNodes(requests, kInspectionTimeout);
-  std::string text = fmt::format("group {} is {} in term {}: {}", group, result->at("state").get<std::string>(), row.term,
-                                 result->at("reason").get<std::string>());
+  std::string text = fmt::format("group {} is {} in term {}: {}", group, result->at("state").get<std::string>(),
+                                 row.term, result->at("reason").get<std::string>());
   for (const NodeId node : ListMemberNodes(row)) {
     text += "\n  " + FormatMember(*map, row, node);
     const auto reply = replies.find(node);

@@ -1,8 +1,8 @@
 #include "config/config.h"
 
-#include <fcntl.h>
 #include <openssl/rand.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/predicate.hpp>
@@ -11,7 +11,7 @@
 #include <set>
 #include <sstream>
 
-#include "base/file_descriptor.h"
+#include "base/file.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "config/address.h"
@@ -26,34 +26,6 @@ constexpr size_t kMaxClusterIdSize = 128;
 constexpr uint32_t kMaxGroupCount = 1U << 24;
 constexpr uint32_t kMaxNodeCount = 1U << 20;
 constexpr double kMaxDelayMs = 60'000;
-
-Result<std::string> ReadSmallFile(const fs::path& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open()) return MakeErrnoError("cannot open {}", path.string());
-  std::string contents;
-  std::array<char, 4096> buffer;
-  while (contents.size() <= kMaxFileSize) {
-    const ssize_t size = ::read(file.get(), buffer.data(), buffer.size());
-    if (size < 0) return MakeErrnoError("cannot read {}", path.string());
-    if (size == 0) return contents;
-    contents.append(buffer.data(), size);
-  }
-  return MakeError(StatusCode::kInvalidArgument, "{} is larger than {} bytes", path.string(), kMaxFileSize);
-}
-
-// Replaces `path` atomically and durably.
-Status WriteSmallFile(const fs::path& path, std::string_view contents, mode_t mode) {
-  const fs::path temporary_path = path.string() + ".tmp";
-  ::unlink(temporary_path.c_str());
-  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-  const FileDescriptor directory(::open(fs::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open() || ::write(file.get(), contents.data(), contents.size()) != std::ssize(contents) ||
-      ::fsync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0 ||
-      ::fsync(directory.get()) != 0) {
-    return MakeErrnoError("cannot write {}", path.string());
-  }
-  return {};
-}
 
 // Reads the settings of one TOML table. Absent settings leave their destinations unchanged. The first error is kept.
 class TableReader {
@@ -206,13 +178,13 @@ toml::array MakeArray(const std::vector<std::string>& values) {
 Status GenerateKeyFile(const fs::path& path) {
   SecretKey key;
   if (RAND_bytes(key.data(), key.size()) != 1) return MakeError(StatusCode::kIoError, "no random numbers for a key");
-  return WriteSmallFile(path, fmt::format("{:02x}\n", fmt::join(key, "")), 0600);
+  return ReplaceFile(path, fmt::format("{:02x}\n", fmt::join(key, "")), 0600);
 }
 
 }  // namespace
 
 Result<Config> LoadConfig(const fs::path& path) {
-  const Result<std::string> text = ReadSmallFile(path);
+  const Result<std::string> text = ReadFile(path, kMaxFileSize);
   KASKADE_RETURN_IF_ERROR(text.status());
   try {
     return ReadSettings(toml::parse(*text), path);
@@ -248,11 +220,11 @@ Status SaveConfig(const Config& config, const fs::path& path) {
   }
   std::ostringstream text;
   text << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
-  return WriteSmallFile(path, text.str(), 0644);
+  return ReplaceFile(path, text.str(), 0644);
 }
 
 Result<SecretKey> LoadKey(const fs::path& path) {
-  Result<std::string> text = ReadSmallFile(path);
+  Result<std::string> text = ReadFile(path, kMaxFileSize);
   KASKADE_RETURN_IF_ERROR(text.status());
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text->starts_with(kByteOrderMark)) text->erase(0, kByteOrderMark.size());

@@ -114,7 +114,7 @@ ClusterHealth SummarizeHealth(const ClusterView& view) {
                        .clean_group_count = counts.clean,
                        .missing_count = counts.missing_objects,
                        .is_balanced = view.planner.IsBalanced(),
-.is_map_store_ok = view.log.IsStoreAvailable() && !view.log.IsStoreBehind()};
+                       .is_map_store_ok = view.log.IsStoreAvailable() && !view.log.IsStoreBehind()};
   health.handoff_count =
       std::ranges::count_if(map.groups, [](const GroupRow& row) { return row.primary.node != row.targets[0]; });
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
@@ -140,7 +140,9 @@ json DescribeCluster(const ClusterView& view) {
   result["recovery_bytes_per_s"] = map.settings.recovery_bytes_per_s;
   const double recovery_rate = view.reports.GetRecoveryRate();
   result["recovery_objects_per_s"] = recovery_rate;
-  result["recovery_remaining_s"] = health.missing_count > 0 && recovery_rate > 0 ? json(static_cast<double>(health.missing_count) / recovery_rate) : json();
+  result["recovery_remaining_s"] = health.missing_count > 0 && recovery_rate > 0
+                                       ? json(static_cast<double>(health.missing_count) / recovery_rate)
+                                       : json();
   result["map_store"] = view.log.IsStoreBehind() ? "behind" : view.log.IsStoreAvailable() ? "ok" : "unavailable";
   json& monitors = result["monitors"] = json::array();
   for (uint32_t index = 0; index < view.options.monitor_count; ++index) {

@@ -20,7 +20,8 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   if (status.incarnation == previous.incarnation && previous.stopping) status.stopping = true;
   for (const GroupHealth& health : status.groups) {
     if (health.group >= groups_.size() || health.row_version < groups_[health.group].health.row_version) continue;
-    if (const GroupReport& old = groups_[health.group]; old.reporter == node && health.missing_count < old.health.missing_count) {
+    if (const GroupReport& old = groups_[health.group];
+        old.reporter == node && health.missing_count < old.health.missing_count) {
       AddRecoveredObjects(old.health.missing_count - health.missing_count, old.time);
     }
     groups_[health.group] = {health, node, status.map_epoch, clock_.now};
@@ -125,7 +126,8 @@ GroupCounts ReportTable::CountGroups() const {
 }
 
 void ReportTable::AddRecoveredObjects(uint64_t count, TimePoint since) {
-  std::erase_if(recovery_samples_, [&](const RecoverySample& sample) { return sample.time + kRecoveryRateWindow < clock_.now; });
+  std::erase_if(recovery_samples_,
+                [&](const RecoverySample& sample) { return sample.time + kRecoveryRateWindow < clock_.now; });
   if (recovery_samples_.empty() || recovery_samples_.back().time + 1s < since) recovery_samples_.push_back({since});
   recovery_samples_.back().recovered_count += count;
 }

@@ -20,7 +20,8 @@ class EtcdLog {
   Result<std::vector<std::string>> ExchangeSequences(uint32_t monitor_index, const std::string& value);
 
  private:
-  // Returns what to store under the key of `record`: the value itself, or the name of the chunks that it was written to.
+  // Returns what to store under the key of `record`: the value itself, or the name of the chunks that it was written
+  // to.
   Result<std::string> PackValue(const StoredEpoch& record);
   Result<StoredEpoch> UnpackValue(const nlohmann::json& key_value, const std::string& revision);
   std::string MakeEpochKey(const char* directory, Epoch epoch) const;

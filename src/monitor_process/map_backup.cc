@@ -12,6 +12,7 @@ namespace kaskade {
 namespace {
 
 constexpr Duration kWriteInterval = 1s;
+constexpr size_t kMaxFileSize = size_t{1} << 30;
 
 struct BackupFile {
   std::string cluster_id;
@@ -26,14 +27,15 @@ MapBackup::MapBackup(std::filesystem::path path, std::string cluster_id, Monitor
 
 Status MapBackup::Load() {
   if (std::error_code error; !std::filesystem::exists(path_, error)) return WriteSnapshot({});
-  const Result<std::string> contents = ReadFile(path_);
+  const Result<std::string> contents = ReadFile(path_, kMaxFileSize);
   KASKADE_RETURN_IF_ERROR(contents.status());
   const std::optional<BackupFile> file = Decode<BackupFile>(*contents);
   if (!file || ComputeCrc32c(file->record) != file->crc32c) {
     return MakeError(StatusCode::kCorrupted, "{} is not a map backup, or is damaged", path_.string());
   }
   if (file->cluster_id != cluster_id_) {
-    return MakeError(StatusCode::kInvalidArgument, "{} belongs to cluster {}", path_.string(), EscapeText(file->cluster_id));
+    return MakeError(StatusCode::kInvalidArgument, "{} belongs to cluster {}", path_.string(),
+                     EscapeText(file->cluster_id));
   }
   Result<EpochRecord> snapshot = DecodeEpochRecord(file->record);
   KASKADE_RETURN_IF_ERROR(snapshot.status().AddContext(path_.string()));
@@ -63,7 +65,7 @@ Status MapBackup::Finish() {
 
 Status MapBackup::WriteSnapshot(const EpochRecord& snapshot) {
   const std::string record = Encode(snapshot);
-  KASKADE_RETURN_IF_ERROR(ReplaceFile(path_, Encode(BackupFile{cluster_id_, ComputeCrc32c(record), record})));
+  KASKADE_RETURN_IF_ERROR(ReplaceFile(path_, Encode(BackupFile{cluster_id_, ComputeCrc32c(record), record}), 0600));
   saved_epoch_ = snapshot.delta.epoch;
   return {};
 }

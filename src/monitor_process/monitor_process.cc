@@ -19,7 +19,8 @@ namespace {
 Status ValidateSettings(const Config& config, const MonitorProcessOptions& options) {
   const auto refuse = [](const std::string& message) { return Status(StatusCode::kInvalidArgument, message); };
   if (options.index >= config.monitors.size()) {
-    return refuse(fmt::format("--index is {}, but the configuration has {} monitors", options.index, config.monitors.size()));
+    return refuse(
+        fmt::format("--index is {}, but the configuration has {} monitors", options.index, config.monitors.size()));
   }
   if (config.etcd.endpoints.empty()) return refuse("a monitor needs the setting etcd.endpoints");
   if (config.group_count == 0) return refuse("a monitor needs the setting group_count");
@@ -64,7 +65,8 @@ void WriteMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsWriter& 
   add_groups("unavailable", health.group_count - health.serving_group_count);
   add_gauge("missing_objects", "Payloads that live members lack.", health.missing_count);
   add_gauge("displaced_primaries", "Groups not led by their preferred primary.", health.handoff_count);
-  writer.AddHistogram("kaskade_monitor_commit_seconds", "Time of a compare-and-swap in etcd.", store.GetCommitSeconds());
+  writer.AddHistogram("kaskade_monitor_commit_seconds", "Time of a compare-and-swap in etcd.",
+                      store.GetCommitSeconds());
   writer.AddCounter("kaskade_monitor_failed_commits_total", "Commits that failed or whose outcome was unknown.",
                     static_cast<double>(store.GetFailedCommitCount()));
 }

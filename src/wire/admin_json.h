@@ -7,8 +7,8 @@
 namespace kaskade {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterHealth, leader_index, epoch, node_count, up_node_count, group_count,
-                                   serving_group_count, clean_group_count, missing_count, handoff_count, is_balanced, is_map_store_ok,
-                                   oldest_status_age_us)
+                                   serving_group_count, clean_group_count, missing_count, handoff_count, is_balanced,
+                                   is_map_store_ok, oldest_status_age_us)
 
 // Never throws: invalid UTF-8 becomes U+FFFD. All other text that is not ASCII is escaped.
 inline std::string FormatJson(const nlohmann::json& value, int indent = -1) {

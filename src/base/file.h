@@ -1,0 +1,19 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "kaskade/status.h"
+
+namespace kaskade {
+
+// Fails if the file has more than `max_size` bytes.
+Result<std::string> ReadFile(const std::filesystem::path& path, size_t max_size);
+
+// Replaces `path` atomically and durably with a file that has the permissions `mode`.
+Status ReplaceFile(const std::filesystem::path& path, std::string_view contents, mode_t mode);
+
+}  // namespace kaskade
