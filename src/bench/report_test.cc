@@ -8,6 +8,7 @@
 #include "bench/payload.h"
 #include "bench/report_html.h"
 #include "bench/report_text.h"
+#include "map/cluster_map.h"
 
 namespace kaskade {
 namespace {

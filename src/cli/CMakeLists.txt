@@ -6,6 +6,7 @@ target_link_libraries(kaskade PRIVATE
   CLI11::CLI11
   kaskade_admin
   kaskade_base
+  kaskade_bench
   kaskade_client
   kaskade_history
   kaskade_node_process

@@ -32,7 +32,9 @@ class CommandLine {
   std::function<Status()> selected_action_;
 };
 
+void AddBenchCommands(CommandLine& command_line);
 void AddCheckCommands(CommandLine& command_line);
+void AddClusterCommands(CommandLine& command_line);
 void AddNodeCommands(CommandLine& command_line);
 
 }  // namespace kaskade

@@ -9,6 +9,8 @@ int main(int argc, char** argv) {
   kaskade::AddMembershipCommands(command_line);
   kaskade::AddRecoveryCommands(command_line);
   kaskade::AddMonitorCommands(command_line);
+  kaskade::AddClusterCommands(command_line);
+  kaskade::AddBenchCommands(command_line);
   kaskade::AddCheckCommands(command_line);
   kaskade::AddNodeCommands(command_line);
 

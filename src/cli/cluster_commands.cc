@@ -1,0 +1,108 @@
+#include <memory>
+#include <random>
+
+#include "base/status.h"
+#include "cli/command.h"
+#include "testbed/local_cluster.h"
+
+namespace kaskade {
+namespace {
+
+Status ConvertDelay(const char* name, std::optional<double> delay_ms, std::optional<uint32_t>& delay_us) {
+  if (!delay_ms) return {};
+  const Result<uint32_t> converted = ConvertDelayToMicroseconds(name, *delay_ms);
+  if (converted.ok()) delay_us = *converted;
+  return converted.status();
+}
+
+void AddStartCommand(CommandLine& command_line, CLI::App& parent) {
+  struct Arguments {
+    std::string directory;
+    ClusterOptions options;
+    std::optional<double> sync_delay_ms;
+    std::optional<double> network_delay_ms;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = command_line.AddCommand(
+      parent, "start", "Start the cluster in DIR, with its data if it exists, and wait until every group serves",
+      [arguments]() -> Status {
+        ClusterOptions& options = arguments->options;
+        KASKADE_RETURN_IF_ERROR(ConvertDelay("--sync-delay-ms", arguments->sync_delay_ms, options.sync_delay_us));
+        KASKADE_RETURN_IF_ERROR(
+            ConvertDelay("--network-delay-ms", arguments->network_delay_ms, options.network_delay_us));
+        const Result<ClusterLayout> layout = StartCluster(arguments->directory, options);
+        if (!layout.ok()) return layout.status();
+        fmt::print("{} nodes in {} racks serve. Use them with: kaskade -c {} COMMAND\n", layout->node_count,
+                   layout->rack_count, layout->GetConfigPath().string());
+        if (layout->has_gateway) fmt::print("The S3 endpoint and keys are in {}/s3.env\n", layout->directory.string());
+        return {};
+      });
+  ClusterOptions& options = arguments->options;
+  command.add_option("DIR", arguments->directory, "Directory for the configuration, data and logs")->required();
+  command.add_option("--nodes", options.node_count, "Storage nodes (default 6); an existing cluster may grow");
+  command.add_option("--racks", options.rack_count, "Racks (default 3); node N is in rack N modulo this count");
+  command.add_option("--groups", options.group_count, "Placement groups (default 16 for each node)");
+  command.add_option("--sync-delay-ms", arguments->sync_delay_ms, "Delay injected into every sync (default 0)");
+  command.add_option("--network-delay-ms", arguments->network_delay_ms, "One-way delay of every message (default 0)");
+  command.add_option("--capacity-bytes", options.capacity_bytes, "Disk size of each node (default: the file system's)");
+  command.add_flag("--s3", options.with_gateway, "Also start an S3 gateway, and write DIR/s3.env");
+}
+
+void AddFaultCommand(CommandLine& command_line, CLI::App& parent) {
+  struct Arguments {
+    std::string directory;
+    std::string action;
+    std::string target;
+    std::string direction;
+    std::optional<double> sync_delay_ms;
+    uint64_t seed = std::random_device()();
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      command_line.AddCommand(parent, "fault", "Inject a fault into the cluster in DIR, or end one", [arguments] {
+        Result<Fault> fault = ParseFault(arguments->action, arguments->target, arguments->direction);
+        if (!fault.ok()) return fault.status();
+        std::optional<uint32_t> sync_delay_us;
+        KASKADE_RETURN_IF_ERROR(ConvertDelay("--sync-delay-ms", arguments->sync_delay_ms, sync_delay_us));
+        if (sync_delay_us && fault->action != FaultAction::kSlowDisk) {
+          return MakeError(StatusCode::kInvalidArgument, "only slow-disk takes --sync-delay-ms");
+        }
+        fault->sync_delay_us = sync_delay_us.value_or(fault->sync_delay_us);
+        fault->seed = arguments->seed;
+        const Result<ClusterLayout> layout = ClusterLayout::Load(arguments->directory);
+        return layout.ok() ? ApplyFault(*layout, *fault) : layout.status();
+      });
+  command.add_option("DIR", arguments->directory, "The cluster's directory")->required();
+  command.add_option("ACTION", arguments->action, ListActionNames())->required();
+  command.add_option("TARGET", arguments->target, "node:N, rack:N, monitor:N, monitor:leader or all")->required();
+  command.add_option("--direction", arguments->direction, "For isolate: drop only traffic that goes in, or out");
+  command.add_option("--sync-delay-ms", arguments->sync_delay_ms, "For slow-disk: the delay of a sync (default 1000)");
+  command.add_option("--seed", arguments->seed, "For corrupt and power-loss: selects the damage (default: random)");
+}
+
+void AddStopCommand(CommandLine& command_line, CLI::App& parent) {
+  struct Arguments {
+    std::string directory;
+    bool kill = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = command_line.AddCommand(
+      parent, "stop", "Stop every process of the cluster in DIR, and keep its data", [arguments] {
+        const Result<ClusterLayout> layout = ClusterLayout::Load(arguments->directory);
+        return layout.ok() ? StopCluster(*layout, /*graceful=*/!arguments->kill) : layout.status();
+      });
+  command.add_option("DIR", arguments->directory, "The cluster's directory")->required();
+  command.add_flag("--kill", arguments->kill, "Send SIGKILL instead of stopping gracefully");
+}
+
+}  // namespace
+
+void AddClusterCommands(CommandLine& command_line) {
+  CLI::App& parent = *command_line.GetRoot().add_subcommand("cluster", "Run a test cluster on this machine");
+  parent.require_subcommand(1);
+  AddStartCommand(command_line, parent);
+  AddFaultCommand(command_line, parent);
+  AddStopCommand(command_line, parent);
+}
+
+}  // namespace kaskade
