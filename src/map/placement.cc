@@ -95,7 +95,7 @@ class Balancer {
   // Reorders targets until no group has a target whose load of preferred primaries is lower by more than one.
   void BalancePrimaries() {
     std::vector<double> excess(nodes_.size());
-    for (NodeId node = 0; node < nodes_.size(); ++node) excess[node] = -replica_counts_[node] / kReplicaCount;
+    for (NodeId node = 0; node < nodes_.size(); ++node) excess[node] = -shares_[node] / kReplicaCount;
     for (const PlacementGroup& group : groups_) ++excess[group.targets[0]];
     for (bool swapped = true; swapped;) {
       swapped = false;
