@@ -9,7 +9,7 @@ constexpr size_t kMaxStepPayloadCount = 512;  // Bounds the time that a step tak
 constexpr uint64_t kMaxStepBytes = uint64_t{4} << 20;
 constexpr uint64_t kMinGarbageDivisor = 32;  // A victim is at least 1/32 garbage.
 constexpr uint64_t kMinGarbageBytes = uint64_t{16} << 10;
-constexpr uint64_t kToleratedGarbageSegments = 8;
+constexpr uint64_t kMinCheckpointBytes = uint64_t{32} << 10;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kMaxRemovalDelay = 5s;
 
@@ -114,7 +114,7 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   if (std::exchange(disk_was_full_, false)) retry_time_ = now + kRetryInterval;
   const uint64_t freeing_bytes = segments.collected_bytes() + checkpointer_.removing_bytes();
   const bool is_short = space_.available_bytes() + freeing_bytes < 2 * space_.reserve_bytes();
-  const uint64_t tolerated_bytes = std::max(segments.live_bytes(), kToleratedGarbageSegments * space_.segment_bytes());
+  const uint64_t tolerated_bytes = std::max(segments.live_bytes(), state_.context.options.tolerated_garbage_bytes);
   const bool is_due = is_short || segments.GetGarbageBytes() > tolerated_bytes;
 
   if (is_due && !running_ && now >= retry_time_) {
@@ -145,6 +145,8 @@ std::optional<SegmentId> GarbageCollector::ChooseVictim() const {
   for (const auto& [id, segment] : state_.segments.segments()) {
     const uint64_t garbage_bytes = segment.GetGarbageBytes();
     if (segment.collected || garbage_bytes * kMinGarbageDivisor < segment.size) continue;
+    const uint64_t required_bytes = segment.live_bytes * 9 / 8 + 2 * state_.totals.change_bytes + kMinCheckpointBytes;
+    if (segment.live_bytes != 0 && required_bytes > space_.GetDiskAvailableBytes()) continue;
     double score = static_cast<double>(garbage_bytes) / static_cast<double>(segment.size);
     if (id == GetSegment(state_.journal->end()) || id == GetSegment(survivor_end_)) {
       if (garbage_bytes < kMinGarbageBytes) continue;

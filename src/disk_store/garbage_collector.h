@@ -23,6 +23,7 @@ class GarbageCollector {
  private:
   struct Step;
 
+  // Considers only segments whose survivors fit on the disk and leave room for a checkpoint.
   std::optional<SegmentId> ChooseVictim() const;
   void StartStep(const std::shared_ptr<Step>& step);
   void FinishStep(const std::shared_ptr<Step>& step);

@@ -41,14 +41,16 @@ inline std::string DescribeStore(Store& store, bool with_missing_flags = true) {
                            entry.issued_unix_us, static_cast<int>(entry.result),
                            entry.payload ? std::to_string(HashKey(entry.payload->view())) : "none"));
     }
+    std::vector<RequestId> unused_blobs = store.ListUnusedBlobs(group);
     for (const ObjectRecord& record : store.ScanByIndex(group, 0, SIZE_MAX)) {
+      if (record.blob) std::erase(unused_blobs, *record.blob);  // Complete, and about to repair its record.
       if (record.kind == EntryKind::kDelete && record.position.index <= snapshot.purge_horizon) continue;
       const bool missing = store.Lookup(group, record.key).value().missing;
       add_line(fmt::format("record {} missing {}", DescribeRecord(record), with_missing_flags && missing));
     }
     if (!with_missing_flags) continue;
     if (store.GetMissingCount(group) != 0) add_line(fmt::format("missing count {}", store.GetMissingCount(group)));
-    for (const RequestId blob : store.ListUnusedBlobs(group)) add_line(fmt::format("unused blob {}", blob.sequence));
+    for (const RequestId blob : unused_blobs) add_line(fmt::format("unused blob {}", blob.sequence));
   }
   return text;
 }

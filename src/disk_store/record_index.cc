@@ -60,6 +60,7 @@ rocksdb::Options MakeOptions() {
   options.max_manifest_file_size = uint64_t{1} << 20;
   options.bytes_per_sync = uint64_t{1} << 20;  // A large file must not delay journal syncs by one long writeback.
   options.info_log = std::make_shared<NullLogger>();
+  options.db_host_id.clear();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;

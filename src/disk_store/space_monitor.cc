@@ -21,12 +21,20 @@ uint64_t ComputeReserveBytes(uint64_t capacity_bytes, uint64_t used_bytes) {
 SpaceMonitor::SpaceMonitor(StoreState& state, std::function<uint64_t()> count_other_bytes)
     : state_(state), count_other_bytes_(std::move(count_other_bytes)) {}
 
+uint64_t SpaceMonitor::CountUnmeasuredBytes() const {
+  return written_bytes_ + SubtractOrZero(state_.segments.total_bytes(), measured_segment_bytes_);
+}
+
+uint64_t SpaceMonitor::GetDiskAvailableBytes() const {
+  return SubtractOrZero(disk_available_bytes_, CountUnmeasuredBytes());
+}
+
 void SpaceMonitor::Poll(TimePoint now) {
   const auto& switches = state_.context.options.fault_switches;
   const bool disk_full = switches && switches->disk_full;
-  const uint64_t new_bytes = written_bytes_ + SubtractOrZero(state_.segments.total_bytes(), measured_segment_bytes_);
-  if (now < next_poll_time_ && new_bytes < reserve_bytes_ / 16 && disk_full == used_bytes_at_disk_full_.has_value() &&
-      measured_generation_ == state_.totals.committed_generation) {
+
+  if (now < next_poll_time_ && CountUnmeasuredBytes() < reserve_bytes_ / 16 &&
+      disk_full == used_bytes_at_disk_full_.has_value() && measured_generation_ == state_.totals.committed_generation) {
     return;
   }
   next_poll_time_ = now + kPollInterval;
@@ -45,7 +53,7 @@ void SpaceMonitor::MeasureSpace() {
   StoreContext& context = state_.context;
   const DiskSpace disk = context.file_system.GetSpace(context.layout.directory);
   uint64_t capacity_bytes = disk.total_bytes;
-  available_bytes_ =
+  available_bytes_ = disk_available_bytes_ =
       SubtractOrZero(disk.available_bytes + context.reserve_file_bytes, state_.journal->unwritten_bytes());
   const auto limit_capacity = [&](uint64_t limit) {
     capacity_bytes = std::min(capacity_bytes, limit);
@@ -57,8 +65,7 @@ void SpaceMonitor::MeasureSpace() {
 
   segment_bytes_ = context.options.segment_bytes;
   if (segment_bytes_ == 0) {
-    const uint64_t for_use = std::clamp(used_bytes_ / 64, 4 * kMebibyte, 128 * kMebibyte);
-    segment_bytes_ = std::min(for_use, std::max(capacity_bytes / 512, 128 * kKibibyte));
+    segment_bytes_ = std::clamp(std::min(used_bytes_ / 32, capacity_bytes / 512), 128 * kKibibyte, 128 * kMebibyte);
   }
   state_.journal->set_segment_bytes(segment_bytes_);
   GrowReserveFile(disk.available_bytes);
@@ -81,11 +88,12 @@ void SpaceMonitor::UpdateSpaceState() {
   backlogged_ = uses_reserve && space_state_ == SpaceState::kNormal;
 }
 
-// The reserve above is only a threshold. The file holds real space, for a disk that another program fills.
+// The reserve above is only a threshold. The file holds real space, for a disk that another program fills:
+// enough to collect one segment and to commit the checkpoint that deletes it.
 void SpaceMonitor::GrowReserveFile(uint64_t disk_available_bytes) {
   StoreContext& context = state_.context;
-  const uint64_t size = std::clamp(used_bytes_ / 32, 128 * kKibibyte, 256 * kMebibyte);
-  if (growing_reserve_file_ || used_bytes_ == 0 || size < 2 * context.reserve_file_bytes ||
+  const uint64_t size = 2 * segment_bytes_ + 2 * state_.totals.change_bytes;
+  if (growing_reserve_file_ || used_bytes_ == 0 || size * 3 / 4 < context.reserve_file_bytes ||
       disk_available_bytes < size + reserve_bytes_) {
     return;
   }

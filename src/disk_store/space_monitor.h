@@ -25,10 +25,13 @@ class SpaceMonitor {
   bool IsBacklogged() const { return backlogged_; }
   uint64_t used_bytes() const { return used_bytes_; }
   uint64_t available_bytes() const { return available_bytes_; }
+  // What the file system can still take, the reserve file included and whatever the configured capacity.
+  uint64_t GetDiskAvailableBytes() const;
   uint64_t reserve_bytes() const { return reserve_bytes_; }
   uint64_t segment_bytes() const { return segment_bytes_; }
 
  private:
+  uint64_t CountUnmeasuredBytes() const;
   void MeasureSpace();
   void UpdateSpaceState();
   void GrowReserveFile(uint64_t disk_available_bytes);
@@ -46,6 +49,7 @@ class SpaceMonitor {
   bool backlogged_ = false;
   uint64_t used_bytes_ = 0;
   uint64_t available_bytes_ = 0;
+  uint64_t disk_available_bytes_ = 0;
   uint64_t reserve_bytes_ = 0;
   uint64_t segment_bytes_ = 0;
 };

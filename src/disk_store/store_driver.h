@@ -61,7 +61,7 @@ class StoreDriver {
   // Polls until `is_done` returns true, and returns false on timeout. Each millisecond of waiting counts as
   // `time_step` more on the store's clock.
   bool WaitUntil(const std::function<bool()>& is_done, Duration time_step = 50ms) {
-    const TimePoint deadline = std::chrono::steady_clock::now() + 60s;
+    const TimePoint deadline = std::chrono::steady_clock::now() + 30s;
     for (Poll(); !is_done(); Poll()) {
       if (std::chrono::steady_clock::now() > deadline) return false;
       std::unique_lock lock(mutex_);

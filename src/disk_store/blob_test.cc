@@ -1,0 +1,104 @@
+#include "disk_store/store_fixture.h"
+
+namespace kaskade {
+namespace {
+
+constexpr RequestId kBlob{5, 6};
+
+class BlobTest : public StoreFixture {
+ protected:
+  BlobTest() { Reopen(); }
+
+  Status Stage(uint64_t offset, uint64_t size) {
+    return store_.Await<Status>(
+        [&](auto done) { store_->StageChunk(0, kBlob, offset, MakeChunk(data_.Slice(offset, size)), done); });
+  }
+
+  Status Complete(uint32_t crc32c) {
+    return store_.Await<Status>([&](auto done) { store_->CompleteBlob(0, kBlob, data_.size(), crc32c, done); });
+  }
+
+  Result<Chunk> ReadBlob(uint64_t offset, uint32_t length) {
+    return store_.Await<Result<Chunk>>([&](auto done) { store_->ReadBlob(0, kBlob, offset, length, done); });
+  }
+
+  bool WaitUntilNoBlobFiles() {
+    return store_.WaitUntil(
+        [&] { return ListFiles(GetLayout().blobs()).empty() && ListFiles(GetLayout().staging()).empty(); });
+  }
+
+  const Bytes data_ = MakePayload(1, 3 * 65536);
+  const uint32_t crc32c_ = ComputeCrc32c(data_.view());
+};
+
+TEST_F(BlobTest, OverlappingSendersStageOneBlob) {
+  ASSERT_TRUE(Stage(0, 100'000).ok());
+  ASSERT_TRUE(Stage(0, 50'000).ok());
+  EXPECT_EQ(store_->GetStagedSize(0, kBlob), 100'000);
+  EXPECT_EQ(ReadBlob(0, 10).code(), StatusCode::kNotFound);
+  EXPECT_EQ(Stage(100'001, 1).code(), StatusCode::kInvalidArgument);
+  ASSERT_TRUE(Stage(50'000, data_.size() - 50'000).ok());
+  Status first(StatusCode::kCancelled, "not called");
+  store_->CompleteBlob(0, kBlob, data_.size(), crc32c_, [&](Status status) { first = std::move(status); });
+  EXPECT_FALSE(store_->HasCompleteBlob(0, kBlob));
+  EXPECT_TRUE(Complete(crc32c_).ok());
+  EXPECT_TRUE(first.ok());
+  Reopen();
+  EXPECT_EQ(store_->ListUnusedBlobs(0), std::vector{kBlob});
+  for (const uint64_t offset : {0, 65535, 65536, 196'600, 196'608}) {
+    EXPECT_TRUE(ReadBlob(offset, 70'000)->data.view() == data_.view().substr(offset, 70'000)) << offset;
+  }
+}
+
+TEST_F(BlobTest, WrongChecksumDeletesIncompleteBlob) {
+  ASSERT_TRUE(Stage(0, data_.size()).ok());
+  EXPECT_EQ(Complete(crc32c_ + 1).code(), StatusCode::kCorrupted);
+  EXPECT_EQ(store_->GetStagedSize(0, kBlob), 0);
+  EXPECT_TRUE(WaitUntilNoBlobFiles());
+}
+
+TEST_F(BlobTest, IdleIncompleteBlobExpires) {
+  ASSERT_TRUE(Stage(0, 1000).ok());
+  EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetStagedSize(0, kBlob) == 0; }, 1min));
+  EXPECT_TRUE(WaitUntilNoBlobFiles());
+}
+
+TEST_F(BlobTest, ReplacedBlobStaysReadableUntilRetentionEnds) {
+  options_.blob_retention = 1h;
+  Reopen();
+  ASSERT_TRUE(store_.StoreBlob(0, kBlob, data_).ok());
+  LogEntry entry = MakePut(1, "key", data_);
+  entry.payload.reset();
+  entry.record.blob = kBlob;
+  store_.AppendAndApply(0, entry);
+  store_.AppendAndApply(0, MakeDelete(2, "key"));
+  store_.Sync();
+  EXPECT_FALSE(store_->HasCompleteBlob(0, kBlob));
+  EXPECT_EQ(ReadBlob(0, UINT32_MAX)->data, data_);
+  EXPECT_TRUE(store_.WaitUntil([&] { return ListFiles(GetLayout().blobs()).empty(); }, 10min));
+  EXPECT_EQ(ReadBlob(0, 10).code(), StatusCode::kNotFound);
+}
+
+TEST_F(BlobTest, RefusalDuringCompletionCancelsIt) {
+  ASSERT_TRUE(Stage(0, data_.size()).ok());
+  const Status status = store_.Await<Status>([&](auto done) {
+    store_->CompleteBlob(0, kBlob, data_.size(), crc32c_, done);
+    store_.AppendAndApply(0, {.record = {.position = {1, 1}, .kind = EntryKind::kRefusal}, .request = kBlob});
+  });
+  EXPECT_EQ(status.code(), StatusCode::kCancelled);
+  EXPECT_FALSE(store_->HasCompleteBlob(0, kBlob));
+  EXPECT_TRUE(WaitUntilNoBlobFiles());
+}
+
+TEST_F(BlobTest, GroupDeletionDuringCompletionCancelsIt) {
+  ASSERT_TRUE(Stage(0, data_.size()).ok());
+  const Status status = store_.Await<Status>([&](auto done) {
+    store_->CompleteBlob(0, kBlob, data_.size(), crc32c_, done);
+    store_->DeleteGroup(0);
+  });
+  EXPECT_EQ(status.code(), StatusCode::kCancelled);
+  EXPECT_TRUE(WaitUntilNoBlobFiles());
+}
+
+}  // namespace
+}  // namespace kaskade

@@ -1,0 +1,190 @@
+// Cuts the power at every write, sync, rename and removal, and checks what each resulting directory recovers.
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "disk_store/fault_injection.h"
+#include "disk_store/random_workload.h"
+
+namespace kaskade {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct CrashImage {
+  fs::path directory;
+  std::string boundary;
+  size_t durable_step = 0;
+};
+
+// Before each change, saves a copy of the data directory in which whatever is not synced is damaged or undone.
+class CrashingFileSystem : public FileSystem {
+ public:
+  CrashingFileSystem(fs::path directory, uint64_t seed) : directory_(std::move(directory)), random_(seed) {}
+
+  Result<std::shared_ptr<File>> CreateFile(const fs::path& path) override {
+    const std::lock_guard lock(mutex_);
+    if (!fs::exists(path)) unsynced_names_.insert(path);
+    return FileSystem::CreateFile(path);
+  }
+
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    const auto lock = SaveImage("write", file.path());
+    unsynced_offsets_.try_emplace(file.path(), offset);
+    return FileSystem::Write(file, offset, parts);
+  }
+
+  Status Sync(const File& file) override {
+    const auto lock = SaveImage("sync", file.path());
+    unsynced_offsets_.erase(file.path());
+    return {};
+  }
+
+  Status SyncDirectory(const fs::path& path) override {
+    const auto lock = SaveImage("sync", path);
+    std::erase_if(unsynced_names_, [&](const fs::path& file) { return file.parent_path() == path; });
+    std::erase_if(unsynced_removals_, [&](const auto& item) { return item.first.parent_path() == path; });
+    return {};
+  }
+
+  Status Rename(const fs::path& from, const fs::path& to) override {
+    const auto lock = SaveImage("rename", from);
+    EXPECT_FALSE(unsynced_offsets_.contains(from)) << from;
+    unsynced_names_.insert(to);
+    return FileSystem::Rename(from, to);
+  }
+
+  Status Remove(const fs::path& path) override {
+    const auto lock = SaveImage("remove", path);
+    unsynced_offsets_.erase(path);
+    if (fs::is_regular_file(path) && !unsynced_names_.contains(path)) {
+      unsynced_removals_[path] = directory_.parent_path() / fmt::format("removed-{}", images_.size());
+      fs::create_hard_link(path, unsynced_removals_[path]);
+    }
+    return FileSystem::Remove(path);
+  }
+
+  std::vector<CrashImage> TakeImages() { return std::move(images_); }
+
+  std::atomic<size_t> durable_step = 0;
+
+ private:
+  std::unique_lock<std::mutex> SaveImage(std::string_view action, const fs::path& path) {
+    std::unique_lock lock(mutex_);
+    const fs::path image = directory_.parent_path() / fmt::format("image-{}", images_.size());
+    images_.push_back({image, fmt::format("{} {}", action, path.string()), durable_step});
+    CopyDirectory(image);
+    const auto map_path = [&](const fs::path& original) { return image / original.lexically_relative(directory_); };
+    for (const auto& [file, offset] : unsynced_offsets_) {
+      const fs::path copy = map_path(file);
+      if (!fs::exists(copy) || random_() % 4 == 0) continue;
+      if (file == Layout{directory_}.identity()) {
+        FlipBit(copy, offset + random_() % 4096);
+      } else {
+        EXPECT_TRUE(DamageUnsyncedBytes(copy, offset, random_).ok());
+      }
+    }
+    for (const fs::path& file : unsynced_names_) {
+      if (random_() % 2 == 0) fs::remove(map_path(file));
+    }
+    for (const auto& [file, saved] : unsynced_removals_) {
+      std::error_code error;
+      if (random_() % 2 == 0) fs::copy_file(saved, map_path(file), error);
+    }
+    return lock;
+  }
+
+  // RocksDB writes past this class, so the copy is repeated until no file has changed during it.
+  void CopyDirectory(const fs::path& image) const {
+    while (true) {
+      const auto before = std::pair(ListFiles(directory_), CountFileBytes(directory_));
+      std::error_code error;
+      fs::remove_all(image);
+      fs::copy(directory_, image, fs::copy_options::recursive, error);
+      if (!error && before == std::pair(ListFiles(directory_), CountFileBytes(directory_))) return;
+    }
+  }
+
+  const fs::path directory_;
+  std::mutex mutex_;
+  std::mt19937_64 random_;
+  std::map<fs::path, uint64_t> unsynced_offsets_;
+  std::set<fs::path> unsynced_names_;
+  std::map<fs::path, fs::path> unsynced_removals_;  // To a link that keeps the content.
+  std::vector<CrashImage> images_;
+};
+
+class CrashTest : public StoreFixture, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
+  const uint64_t seed = GetParam() + 1000 * GTEST_FLAG_GET(random_seed);
+  SCOPED_TRACE(seed);
+  const auto file_system = std::make_shared<CrashingFileSystem>(options_.directory, seed);
+  options_.file_system = file_system;
+  options_.segment_bytes = 4 << 10;
+  Reopen();
+  const uint64_t store_id = store_->GetIdentity().store_id;
+  RandomWorkload workload(store_, seed);
+  std::vector<std::string> states = {workload.DescribeModel()};
+  for (size_t step = 1; step <= 700; ++step) {
+    workload.Mutate();
+    states.push_back(workload.DescribeModel());
+    if (workload.Draw(3) == 0) store_.Poll();
+    if (workload.Draw(20) == 0) store_.SkipTime(3s);
+    if (workload.Draw(20) == 0) {
+      store_.Sync();
+      file_system->durable_step = step;
+    }
+    if (step % 300 == 0) Reopen();
+  }
+  store_.Close();
+
+  options_.file_system = nullptr;
+  for (const CrashImage& image : file_system->TakeImages()) {
+    SCOPED_TRACE(image.directory.filename().string() + " before " + image.boundary);
+    options_.directory = image.directory;
+    const bool was_created = fs::exists(GetLayout().segments());
+    Reopen();
+    ASSERT_TRUE(!was_created || store_->GetIdentity().store_id == store_id);
+    const std::string state = DescribeStore(*store_);
+    const auto allowed_states = std::span(states).subspan(image.durable_step);
+    ASSERT_TRUE(std::ranges::find(allowed_states, state) != allowed_states.end()) << state;
+    ASSERT_EQ(VerifyPayloads(store_), 0);
+    store_.Close();
+    fs::remove_all(image.directory);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Values(0, 1));
+
+class PowerLossTest : public StoreFixture {};
+
+TEST_F(PowerLossTest, DropsOnlyUnsyncedWrites) {
+  options_.checkpoint_records = 1000;
+  Reopen();
+  const uint64_t store_id = store_->GetIdentity().store_id;
+  for (LogIndex index = 1; index <= 40; ++index) {
+    store_->AppendEntry(0, MakePut(index, "key", MakePayload(index, 1000)));
+    if (index == 20) store_.Sync();
+  }
+  const fs::path live_directory = options_.directory;
+  ASSERT_TRUE(store_.WaitUntil([&] { return CountFileBytes(GetLayout().segments()) > 41'000; }));
+  fs::copy(live_directory, root_ / "paused", fs::copy_options::recursive);
+
+  std::set<size_t> tail_sizes;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    options_.directory = root_ / std::to_string(seed);
+    fs::copy(root_ / "paused", options_.directory, fs::copy_options::recursive);
+    ASSERT_TRUE(SimulatePowerLoss(options_.directory, seed).ok());
+    Reopen();
+    EXPECT_EQ(store_->GetIdentity().store_id, store_id);
+    tail_sizes.insert(store_->TakeRecoveredGroups().at(0).tail.size());
+  }
+  EXPECT_EQ(*tail_sizes.begin(), 20);
+  EXPECT_LT(*tail_sizes.rbegin(), 40);
+}
+
+}  // namespace
+}  // namespace kaskade

@@ -1,0 +1,130 @@
+// Which directories open, and the stored directory that every later release must read.
+
+#include <gmock/gmock.h>
+
+#include "disk_store/identity_file.h"
+#include "disk_store/store_fixture.h"
+
+namespace kaskade {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class OpenTest : public StoreFixture {};
+
+TEST_F(OpenTest, KeepsIdentityAndCountsBoots) {
+  Reopen();
+  const StoreIdentity first = store_->GetIdentity();
+  store_->RenewStoreId();
+  const uint64_t renewed_id = store_->GetIdentity().store_id;
+  EXPECT_NE(renewed_id, first.store_id);
+  Reopen();
+  EXPECT_EQ(store_->GetIdentity().store_id, renewed_id);
+  EXPECT_EQ(store_->GetIdentity().boot_count, first.boot_count + 1);
+  EXPECT_LT(CountFileBytes(options_.directory), 16 << 10);
+}
+
+TEST_F(OpenTest, RefusesDirectoryInUse) {
+  Reopen();
+  EXPECT_THAT(StoreDriver().Open(options_).message(), HasSubstr("is in use"));
+}
+
+TEST_F(OpenTest, RefusesOtherClusterOrNode) {
+  Reopen();
+  DiskStoreOptions other = options_;
+  other.node_id = 8;
+  EXPECT_THAT(store_.Open(other).message(), HasSubstr("belongs to node 7, not to node 8"));
+  other.cluster_id = "other";
+  EXPECT_THAT(store_.Open(other).message(), HasSubstr("belongs to cluster test-cluster"));
+  EXPECT_TRUE(store_.Open(options_).ok());
+}
+
+TEST_F(OpenTest, RefusesNewerFormat) {
+  Reopen();
+  store_.Close();
+  std::string block = std::string("KASKADE-STORE\n") + static_cast<char>(kStoreFormatVersion + 1);
+  block.resize(4092);
+  const uint32_t crc = ComputeCrc32c(block);
+  block.append(reinterpret_cast<const char*>(&crc), sizeof(crc));
+  ASSERT_TRUE(FileSystem().WriteBytes(**File::Open(GetLayout().identity()), 0, block).ok());
+  EXPECT_THAT(store_.Open(options_).message(), HasSubstr("has format version 2"));
+}
+
+TEST_F(OpenTest, RefusesDataWithoutIdentityAndKeepsIt) {
+  Reopen();
+  store_.AppendAndApply(0, MakePut(1, "key", MakePayload(1, 100)));
+  store_.Close();
+  fs::rename(GetLayout().identity(), root_ / "identity");
+  EXPECT_THAT(store_.Open(options_).message(), HasSubstr("the owner of the data is unknown"));
+  fs::rename(root_ / "identity", GetLayout().identity());
+  Reopen();
+  EXPECT_TRUE(store_.Read(0, "key").ok());
+}
+
+TEST_F(OpenTest, RefusesForeignDirectoryWhoseFilesItWouldDelete) {
+  fs::create_directories(GetLayout().index() / "user-data");
+  EXPECT_THAT(store_.Open(options_).message(), HasSubstr("holds no store"));
+  EXPECT_TRUE(fs::exists(GetLayout().index() / "user-data"));
+}
+
+// The content of testdata/format-1: every kind of record before a checkpoint, and again after it.
+void WriteSample(StoreDriver& store, GroupId group) {
+  LogEntry inline_put = MakePut(1, "inline", MakePayload(1, 100));
+  inline_put.record.metadata = "metadata";
+  inline_put.request = {3, 4};
+  store.AppendAndApply(group, inline_put);
+  LogEntry blob_put = MakePut(2, "blob", MakePayload(2, 300));
+  blob_put.record.blob = RequestId{3, 5};
+  ASSERT_TRUE(store.StoreBlob(group, {3, 5}, std::exchange(blob_put.payload, std::nullopt).value()).ok());
+  ASSERT_TRUE(store.StoreBlob(group, {3, 6}, MakePayload(3, 10)).ok());
+  store.AppendAndApply(group, blob_put);
+  store.AppendAndApply(group, MakeDelete(3, "deleted"));
+  store->InstallRecord(group, MakePut(9, "missing", MakePayload(4, 10)).record, false);
+  store->AppendEntry(group, MakePut(4, "tail", MakePayload(5, 50)));
+}
+
+void ExpectSample(StoreDriver& store) {
+  const std::vector<StoredGroup> groups = store->TakeRecoveredGroups();
+  ASSERT_EQ(groups.size(), 2);
+  for (const auto& [group, snapshot, tail] : groups) {
+    EXPECT_EQ(snapshot, (GroupSnapshot{.applied = {1, 3}, .results = {{{1, 1}, {3, 4}}}}));
+    EXPECT_EQ(tail.at(0).payload, MakePayload(5, 50));
+    EXPECT_EQ(store->Lookup(group, "inline").value().record.metadata, "metadata");
+    EXPECT_EQ(store.Read(group, "inline")->data, MakePayload(1, 100));
+    EXPECT_EQ(store.Read(group, "blob")->data, MakePayload(2, 300));
+    EXPECT_EQ(store->ScanByIndex(group, 2, 1).at(0), MakeDelete(3, "deleted").record);
+    EXPECT_EQ(store->ScanMissing(group, 0, 9).at(0).key, "missing");
+    EXPECT_EQ(store->ListUnusedBlobs(group), (std::vector<RequestId>{{3, 6}}));
+  }
+}
+
+// With KASKADE_SAMPLE_DIRECTORY set, this test saves the sample of the current format there.
+TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
+  Reopen();
+  WriteSample(store_, 1);
+  store_.SkipTime(options_.scrub_interval);  // A scrub pass starts with a checkpoint.
+  ASSERT_TRUE(store_.WaitUntil([&] {
+    return std::ranges::any_of(ListFiles(GetLayout().index()),
+                               [](const auto& path) { return path.extension() == ".sst"; });
+  }));
+  WriteSample(store_, 2);
+  store_.Close();
+  fs::remove(GetLayout().reserve());
+  if (const char* output_directory = std::getenv("KASKADE_SAMPLE_DIRECTORY")) {
+    fs::copy(options_.directory, output_directory, fs::copy_options::recursive);
+  }
+  Reopen();
+  ExpectSample(store_);
+}
+
+TEST_F(OpenTest, ReadsStoredDirectoryOfFormat1) {
+  fs::copy(fs::path(KASKADE_TEST_DATA_DIRECTORY) / "format-1", options_.directory, fs::copy_options::recursive);
+  const uint64_t store_id = ReadIdentity(**File::Open(GetLayout().identity()))->store_id;
+  Reopen();
+  EXPECT_EQ(store_->GetIdentity().store_id, store_id);
+  ExpectSample(store_);
+}
+
+}  // namespace
+}  // namespace kaskade

@@ -1,0 +1,185 @@
+// Garbage collection, tombstone purge and full disks.
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <random>
+
+#include "base/status.h"
+#include "disk_store/store_fixture.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kPayloadSize = 4096;
+
+class SpaceTest : public StoreFixture {
+ protected:
+  SpaceTest() {
+    options_.segment_bytes = 0;
+    options_.checkpoint_records = 1000;
+  }
+
+  void Put(uint64_t key) {
+    ASSERT_TRUE(store_.WaitUntil([&] { return !store_->IsBacklogged(); }));
+    store_.AppendAndApply(0, MakePut(++last_index_, std::to_string(key), MakePayload(key, kPayloadSize)));
+    if (last_index_ % 16 == 0) store_.Sync();
+  }
+
+  void Delete(uint64_t key) { store_.AppendAndApply(0, MakeDelete(++last_index_, std::to_string(key))); }
+
+  uint64_t FillUntilFull() {
+    uint64_t key_count = 0;
+    while (store_->GetSpaceState() == SpaceState::kNormal && key_count < 100'000) Put(key_count++);
+    return key_count;
+  }
+
+  void ExpectKeys(uint64_t first_key, uint64_t key_count, uint64_t stride = 1) {
+    for (uint64_t key = first_key; key < key_count; key += stride) {
+      const Result<Chunk> chunk = store_.Read(0, std::to_string(key));
+      ASSERT_TRUE(chunk.ok() && chunk->data == MakePayload(key, kPayloadSize)) << key;
+    }
+  }
+
+  // Deletes the even keys, which leaves every segment half live.
+  void ExpectDeletesToFreeSpace(uint64_t key_count) {
+    ExpectKeys(0, key_count);
+    for (uint64_t key = 0; key < key_count; key += 2) Delete(key);
+    store_.Sync();
+    ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kNormal; }));
+    Put(0);
+    Reopen();
+    ExpectKeys(1, key_count, 2);
+  }
+
+  LogIndex last_index_ = 0;
+};
+
+TEST_F(SpaceTest, CapacityLimitRefusesWritesUntilObjectsAreDeleted) {
+  options_.capacity_bytes = 16 << 20;
+  Reopen();
+  const uint64_t key_count = FillUntilFull();
+  EXPECT_EQ(store_->GetSpaceState(), SpaceState::kFull);
+  EXPECT_GT(key_count * kPayloadSize, options_.capacity_bytes * 0.85);
+  EXPECT_LT(CountFileBytes(options_.directory), options_.capacity_bytes);
+  ExpectDeletesToFreeSpace(key_count);
+}
+
+TEST_F(SpaceTest, WritesInFlightExhaustReserve) {
+  options_.capacity_bytes = 4 << 20;
+  Reopen();
+  uint64_t key_count = FillUntilFull();
+  for (int count = 0; count < 160; ++count) Put(key_count++);
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kExhausted; }));
+  EXPECT_EQ(store_.StoreBlob(0, {1, 1}, MakePayload(1, 100)).code(), StatusCode::kNoSpace);
+  ExpectDeletesToFreeSpace(key_count);
+}
+
+TEST_F(SpaceTest, DiskFullSwitchHoldsUntilObjectsAreDeleted) {
+  options_.fault_switches = std::make_shared<FaultSwitches>();
+  Reopen();
+  for (uint64_t key = 0; key < 500; ++key) Put(key);
+  options_.fault_switches->disk_full = true;
+  store_.Poll();
+  EXPECT_EQ(store_->GetSpaceState(), SpaceState::kFull);
+  ExpectDeletesToFreeSpace(500);
+}
+
+// A disk that another program can fill, and whose writes then fail with kNoSpace.
+class SmallFileSystem : public FileSystem {
+ public:
+  explicit SmallFileSystem(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    uint64_t end = offset;
+    for (const std::string_view part : parts) end += part.size();
+    if (end <= file.GetSize() + GetSpace({}).available_bytes) return FileSystem::Write(file, offset, parts);
+    KASKADE_RETURN_IF_ERROR(FileSystem::Write(file, offset, parts.first(parts.size() / 2)));
+    ++failure_count;
+    return MakeError(StatusCode::kNoSpace, "injected ENOSPC");
+  }
+
+  DiskSpace GetSpace(const std::filesystem::path& /*path*/) override {
+    const uint64_t total = total_bytes;
+    return {total, total - std::min(total, CountFileBytes(directory_))};
+  }
+
+  std::atomic<uint64_t> total_bytes = 64 << 20;
+  std::atomic<uint64_t> failure_count = 0;
+
+ private:
+  const std::filesystem::path directory_;
+};
+
+TEST_F(SpaceTest, ReserveFileServesDeletesWhenAnotherProgramFillsDisk) {
+  const auto file_system = std::make_shared<SmallFileSystem>(options_.directory);
+  options_.file_system = file_system;
+  Reopen();
+  for (uint64_t key = 0; key < 800; ++key) Put(key);
+  ASSERT_TRUE(store_.WaitUntil([&] { return std::filesystem::exists(GetLayout().reserve()); }));
+  file_system->total_bytes = CountFileBytes(options_.directory);
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kExhausted; }));
+  ExpectDeletesToFreeSpace(800);
+  EXPECT_GT(file_system->failure_count, 0);
+}
+
+TEST_F(SpaceTest, NothingBecomesDurableWhileWritesFail) {
+  const auto file_system = std::make_shared<SmallFileSystem>(options_.directory);
+  options_.file_system = file_system;
+  Reopen();
+  file_system->total_bytes = 0;
+  Put(0);
+  const Sequence sequence = store_->RequestSync();
+  ASSERT_TRUE(store_.WaitUntil([&] { return file_system->failure_count >= 3; }));
+  EXPECT_LT(store_->GetDurableSequence(), sequence);
+  ExpectKeys(0, 1);
+  file_system->total_bytes = 64 << 20;
+  store_.Sync();
+  Reopen();
+  ExpectKeys(0, 1);
+}
+
+TEST_F(SpaceTest, OverwritesOfNearlyFullStoreStayWithinCapacity) {
+  constexpr uint64_t kKeyCount = 3000;
+  options_.capacity_bytes = kKeyCount * kPayloadSize * 4 / 3;
+  Reopen();
+  // An entry that is never applied must not pin its segment, and must survive its relocation.
+  const LogEntry tail_entry = MakePut(1, "tail", MakePayload(1, 100));
+  store_->AppendEntry(1, tail_entry);
+  std::mt19937_64 random(1);
+  for (uint64_t count = 0; count < 4 * kKeyCount; ++count) {
+    Put(count < kKeyCount ? count : random() % kKeyCount);
+    ASSERT_LE(store_->GetStatistics().used_bytes, options_.capacity_bytes);
+    ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kNormal; }));
+  }
+  Reopen();
+  EXPECT_FALSE(std::filesystem::exists(GetLayout().GetSegmentPath(1)));
+  EXPECT_EQ(store_->TakeRecoveredGroups().at(1).tail.at(0).payload, tail_entry.payload);
+  ExpectKeys(0, kKeyCount);
+}
+
+TEST_F(SpaceTest, DeletedGroupGivesBackItsSpace) {
+  options_.segment_bytes = 64 << 10;
+  Reopen();
+  for (uint64_t key = 0; key < 1500; ++key) Put(key);
+  ASSERT_TRUE(store_.StoreBlob(0, {1, 1}, MakePayload(1, 2 << 20)).ok());
+  store_->DeleteGroup(0);
+  Reopen();
+  EXPECT_TRUE(store_->TakeRecoveredGroups().empty());
+  EXPECT_TRUE(store_.WaitUntil([&] { return CountFileBytes(options_.directory) < (3 << 19); }));
+}
+
+TEST_F(SpaceTest, PurgesOnlyTombstonesAtOrBelowHorizon) {
+  options_.checkpoint_records = 50;
+  Reopen();
+  for (uint64_t key = 0; key < 100; ++key) Delete(key);
+  store_->PurgeTombstones(0, 60);
+  ASSERT_TRUE(store_.WaitUntil([&] {
+    Put(1000);
+    return store_->ScanByIndex(0, 0, 1).at(0).position.index > 60;
+  }));
+  EXPECT_EQ(store_->ScanByIndex(0, 0, 1000).size(), 41);
+}
+
+}  // namespace
+}  // namespace kaskade
