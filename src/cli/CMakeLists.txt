@@ -8,6 +8,7 @@ target_link_libraries(kaskade PRIVATE
   kaskade_base
   kaskade_bench
   kaskade_client
+  kaskade_gateway
   kaskade_history
   kaskade_node_process
   kaskade_monitor_process

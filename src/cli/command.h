@@ -36,5 +36,6 @@ void AddBenchCommands(CommandLine& command_line);
 void AddCheckCommands(CommandLine& command_line);
 void AddClusterCommands(CommandLine& command_line);
 void AddNodeCommands(CommandLine& command_line);
+void AddGatewayCommands(CommandLine& command_line);
 
 }  // namespace kaskade

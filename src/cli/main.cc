@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   kaskade::AddBenchCommands(command_line);
   kaskade::AddCheckCommands(command_line);
   kaskade::AddNodeCommands(command_line);
+  kaskade::AddGatewayCommands(command_line);
 
   return command_line.Run(argc, argv);
 }

@@ -1,0 +1,102 @@
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "base/log.h"
+#include "cli/command.h"
+#include "gateway/credentials.h"
+#include "gateway/gateway.h"
+
+namespace kaskade {
+namespace {
+
+// Below the 60 s after which AWS SDKs stop waiting, so that they receive the error.
+constexpr std::chrono::seconds kClusterTimeout{50};
+
+Result<std::string> GetCredentialsPath(const CommandLine& command_line, const std::string& option) {
+  if (!option.empty()) return option;
+  const Result<std::string> config_path = command_line.GetConfigPath();
+  if (!config_path.ok()) return config_path.status();
+  return std::filesystem::path(*config_path).replace_filename("s3.keys").string();
+}
+
+void AddCredentialsOption(CLI::App& command, std::string& path) {
+  command.add_option("--credentials", path, "The file of S3 keys (default: s3.keys beside the configuration)");
+}
+
+void AddSecondsOption(CLI::App& command, const std::string& name, std::chrono::seconds& value,
+                      const std::string& description) {
+  command
+      .add_option_function<int64_t>(
+          name, [&value](int64_t seconds) { value = std::chrono::seconds(seconds); }, description)
+      ->check(CLI::Range(int64_t{1}, int64_t{365} * 24 * 3600))
+      ->default_str(std::to_string(value.count()));
+}
+
+Status ServeS3(const CommandLine& command_line, gateway::GatewayOptions options) {
+  const Result<std::string> config_path = command_line.GetConfigPath();
+  if (!config_path.ok()) return config_path.status();
+  options.credentials_file = *GetCredentialsPath(command_line, options.credentials_file);
+  SetUpLogging("gateway");
+  return gateway::RunGateway(
+      options, [&] { return Client::Open(*config_path, {.timeout = kClusterTimeout, .connect_eagerly = true}); });
+}
+
+void AddServeCommand(CommandLine& command_line) {
+  const auto options = std::make_shared<gateway::GatewayOptions>();
+  gateway::HttpServerOptions& server = options->server;
+  server.address = "127.0.0.1:9000";
+  server.thread_count = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 4U);
+  CLI::App& command = command_line.AddCommand(command_line.GetRoot(), "gateway", "Serve the S3 API",
+                                              [&command_line, options] { return ServeS3(command_line, *options); });
+  command.add_option("--listen", server.address, "HOST:PORT to serve on")->capture_default_str();
+  AddCredentialsOption(command, options->credentials_file);
+  CLI::Option* certificate =
+      command.add_option("--tls-certificate", server.certificate_file, "Serve HTTPS with this PEM certificate chain");
+  CLI::Option* private_key = command.add_option("--tls-key", server.private_key_file, "The certificate's PEM key");
+  certificate->check(CLI::ExistingFile)->needs(private_key);
+  private_key->check(CLI::ExistingFile)->needs(certificate);
+  command.add_option("--domain", options->domains, "Take the bucket from a Host of the form BUCKET.DOMAIN");
+  command.add_option("--threads", server.thread_count, "HTTP threads; each has a client thread too")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  command.add_option("--max-connections", server.max_connections, "Further connections are answered with SlowDown")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
+  command.add_option("--metrics-address", options->metrics_address, "HOST:PORT for Prometheus metrics");
+  AddSecondsOption(command, "--stall-timeout-s", server.stall_timeout, "Close a connection that stalls this long");
+  AddSecondsOption(command, "--upload-lifetime-s", options->sweep.upload_lifetime,
+                   "Abort multipart uploads that are unfinished this long after their creation");
+  AddSecondsOption(command, "--reader-grace-period-s", options->sweep.reader_grace_period,
+                   "Keep the parts of a replaced or deleted object this long, for downloads in progress");
+  AddSecondsOption(command, "--sweep-interval-s", options->sweep.interval, "Time between passes that reclaim parts");
+}
+
+void AddKeyCommand(CommandLine& command_line) {
+  struct Options {
+    std::string credentials_file;
+    bool read_only = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = command_line.AddCommand(
+      command_line.GetRoot(), "gateway-key", "Add an S3 key and print it", [&command_line, options]() -> Status {
+        const Result<std::string> path = GetCredentialsPath(command_line, options->credentials_file);
+        if (!path.ok()) return path.status();
+        const auto key = gateway::AddCredential(*path, options->read_only);
+        if (!key.ok()) return key.status();
+        fmt::print("AWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n", key->first, key->second);
+        return {};
+      });
+  AddCredentialsOption(command, options->credentials_file);
+  command.add_flag("--read-only", options->read_only, "The key can only read and list");
+}
+
+}  // namespace
+
+void AddGatewayCommands(CommandLine& command_line) {
+  AddServeCommand(command_line);
+  AddKeyCommand(command_line);
+}
+
+}  // namespace kaskade

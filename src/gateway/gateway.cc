@@ -1,0 +1,104 @@
+#include "gateway/gateway.h"
+
+#include <csignal>
+
+#include "base/log.h"
+#include "gateway/s3_service.h"
+#include "metrics/metrics_endpoint.h"
+#include "net/event_loop.h"
+#include "net/socket.h"
+
+namespace kaskade::gateway {
+namespace {
+
+// Runs the sweeper on the main thread's loop, and stops the loop when no pass is running.
+class SweepScheduler final : public Executor {
+ public:
+  SweepScheduler(EventLoop& loop, Client& client, const SweepOptions& options)
+      : loop_(loop), interval_(options.interval), storage_(client, *this), sweeper_(storage_, options) {
+    SchedulePass();
+  }
+
+  void Post(std::coroutine_handle<> coroutine) override {
+    loop_.Post([coroutine] { coroutine.resume(); });
+  }
+
+  void StopLoop() {
+    stopping_ = true;
+    sweeper_.Stop();
+    if (!running_) loop_.Stop();
+  }
+
+  const Sweeper& GetSweeper() const { return sweeper_; }
+
+ private:
+  void SchedulePass() {
+    loop_.Schedule(std::chrono::steady_clock::now() + interval_, [this] {
+      if (!stopping_) StartDetached(RunPass());
+    });
+  }
+
+  Task<> RunPass() {
+    running_ = true;
+    co_await sweeper_.RunPassIfDue();
+    running_ = false;
+    stopping_ ? loop_.Stop() : SchedulePass();
+  }
+
+  EventLoop& loop_;
+  const Duration interval_;
+  Storage storage_;
+  Sweeper sweeper_;
+  bool running_ = false;
+  bool stopping_ = false;
+};
+
+}  // namespace
+
+Status RunGateway(const GatewayOptions& options, const ClientFactory& open_client) {
+  const Result<Credentials> credentials = LoadCredentials(options.credentials_file);
+  if (!credentials.ok()) return credentials.status();
+  RaiseDescriptorLimit();
+  const Result<std::unique_ptr<EventLoop>> created_loop = EventLoop::Create();
+  if (!created_loop.ok()) return created_loop.status();
+  EventLoop& loop = **created_loop;
+  std::unique_ptr<SweepScheduler> sweeps;
+  for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&] { sweeps->StopLoop(); });
+
+  std::vector<std::unique_ptr<Client>> clients;
+  while (clients.size() < options.server.thread_count) {
+    Result<std::unique_ptr<Client>> client = open_client();
+    if (!client.ok()) return client.status();
+    clients.push_back(*std::move(client));
+  }
+  sweeps = std::make_unique<SweepScheduler>(loop, *clients.front(), options.sweep);
+
+  std::vector<std::string> domains;
+  for (const std::string& domain : options.domains) domains.push_back(ConvertToLowercase(domain));
+  RequestMetrics metrics;
+  const auto server = HttpServer::Start(options.server, [&](size_t index, Executor& executor) {
+    return std::make_unique<S3Service>(*clients[index], executor, *credentials, domains, metrics);
+  });
+  if (!server.ok()) return server.status();
+
+  std::unique_ptr<MetricsEndpoint> metrics_endpoint;
+  if (!options.metrics_address.empty()) {
+    auto endpoint = MetricsEndpoint::Create(loop, options.metrics_address, [&](MetricsWriter& writer) {
+      metrics.Write(writer);
+      writer.AddGauge("kaskade_s3_connections", "Open S3 connections",
+                      static_cast<double>((*server)->GetConnectionCount()));
+      writer.AddCounter("kaskade_s3_swept_keys_total", "Native objects that this gateway's sweeper deleted",
+                        static_cast<double>(sweeps->GetSweeper().GetDeletedKeyCount()));
+    });
+    if (!endpoint.ok()) return endpoint.status();
+    metrics_endpoint = *std::move(endpoint);
+  }
+
+  spdlog::info("serving S3 on {}://{} with {} threads", options.server.certificate_file.empty() ? "http" : "https",
+               options.server.address, options.server.thread_count);
+  loop.Run();
+  spdlog::info("stopping");
+  return {};
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/storage.h"
+
+namespace kaskade::gateway {
+
+// Lists the native keys of the form `native_prefix` + KEY + a suffix of `suffix_size` bytes.
+struct KeyQuery {
+  std::string native_prefix;
+  size_t suffix_size = 0;
+  std::string prefix;
+  std::string delimiter;
+  std::string marker;         // Keys and common prefixes up to this one are omitted.
+  std::string marker_suffix;  // Of the marker's key, only entries with a greater suffix are listed.
+  size_t max_count = 0;
+  std::function<bool(const ObjectInfo&)> is_hidden;  // May be empty.
+};
+
+struct KeyEntry {
+  std::string key;
+  std::optional<ObjectInfo> info;  // Unset for a common prefix.
+};
+
+struct KeyPage {
+  std::vector<KeyEntry> entries;  // In order. Not empty if `truncated`, but maybe fewer than `max_count`.
+  bool truncated = false;
+};
+
+// Skips the keys under a common prefix instead of reading them. Throws S3Error.
+Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query);
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,136 @@
+#pragma once
+
+// How S3 data is stored in native objects (docs/s3.md). Each record is encoded with base/codec.h in the metadata of
+// its native object, so a listing returns it; a change to a record's fields changes the stored format.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "gateway/digest.h"
+#include "gateway/http.h"
+#include "gateway/s3_error.h"
+#include "kaskade/object.h"
+
+namespace kaskade::gateway {
+
+inline constexpr std::string_view kBucketPrefix = ".s3/b/";       // NAME
+inline constexpr std::string_view kObjectPrefix = ".s3/o/";       // NAME/BUCKET_ID/KEY
+inline constexpr std::string_view kUploadIndexPrefix = ".s3/u/";  // NAME/BUCKET_ID/KEY, a zero byte, UPLOAD_ID
+inline constexpr std::string_view kUploadPrefix = ".s3/m/";       // UPLOAD_ID/, UPLOAD_ID/dDATA_ID, UPLOAD_ID/pNUMBER
+inline constexpr std::string_view kSweepKey = ".s3/sweep";
+inline constexpr size_t kUploadIdSize = 32;
+
+// No UTF-8 text has this byte, so PREFIX + kAfterAllKeys sorts after every key that starts with PREFIX.
+inline constexpr std::string_view kAfterAllKeys = "\xFF";
+
+// One lifetime of a bucket. A bucket that is created again has another `id`, and so none of the old keys.
+struct BucketIdentity {
+  std::string GetObjectKey(std::string_view key) const {
+    return fmt::format("{}{}/{}/{}", kObjectPrefix, name, id, key);
+  }
+  std::string GetUploadIndexPrefix() const { return fmt::format("{}{}/{}/", kUploadIndexPrefix, name, id); }
+  std::string GetUploadIndexKey(std::string_view key, std::string_view upload_id) const {
+    return fmt::format("{}{}{}{}", GetUploadIndexPrefix(), key, '\0', upload_id);
+  }
+
+  std::string name;
+  std::string id;
+};
+
+// Also the prefix of the keys of the upload's parts.
+inline std::string GetUploadKey(std::string_view upload_id) { return fmt::format("{}{}/", kUploadPrefix, upload_id); }
+inline std::string GetPartDataKey(std::string_view upload_id, std::string_view data_id) {
+  return fmt::format("{}d{}", GetUploadKey(upload_id), data_id);
+}
+inline std::string GetPartPrefix(std::string_view upload_id) { return GetUploadKey(upload_id) + "p"; }
+inline std::string GetPartKey(std::string_view upload_id, uint64_t number) {
+  return fmt::format("{}{:05}", GetPartPrefix(upload_id), number);
+}
+
+struct BucketRecord {
+  std::string id;
+  uint64_t created_unix_us = 0;
+  std::string location;
+  bool deleting = false;  // A deletion is checking that the bucket is empty. Clearing the flag cancels it.
+};
+
+struct Checksum {
+  Algorithm algorithm = Algorithm::kNone;
+  bool composite = false;  // The digest is of the parts' digests, not of the bytes.
+  std::string digest;
+};
+
+// The size and the digests of an object or a part.
+struct Content {
+  uint64_t size = 0;
+  std::string md5;  // For a multipart object, of the parts' MD5s.
+  Checksum checksum;
+};
+
+// The payload of its native object is the S3 object's bytes, or a Manifest if `part_count` is not 0.
+struct ObjectRecord {
+  bool placeholder = false;  // The key is absent for S3. It has a version on which a completion can be conditional.
+  Content content;
+  uint32_t part_count = 0;
+  std::string upload_id;
+  std::vector<Field> headers;  // Content-Type and the like, and user metadata.
+};
+
+// Names the data of one upload of a part. That data is never overwritten.
+struct PartRecord {
+  uint32_t number = 0;
+  std::string data_id;
+  Content content;
+};
+
+using Manifest = std::vector<PartRecord>;
+
+enum class UploadPhase : uint8_t {
+  kOpen,
+  kCompleting,  // The object is being written, conditional on `replaced_version`. The payload is the Manifest.
+  kCompleted,   // The object was written. The payload is the Manifest.
+  kReleased,    // No object refers to the parts, or ever will. They remain for readers that started earlier.
+};
+
+struct UploadRecord {
+  bool IsActive() const { return phase == UploadPhase::kOpen || phase == UploadPhase::kCompleting; }
+
+  UploadPhase phase = UploadPhase::kOpen;
+  BucketIdentity bucket;
+  std::string key;
+  uint64_t created_unix_us = 0;
+  Version replaced_version;  // Zero until the first attempt to complete.
+  ObjectRecord object;       // While open, only the upload ID, the headers and the kind of checksum.
+};
+
+// The name of the metadata entry that holds a record, with the version of the format.
+inline constexpr const char* kRecordName = "s3.v1";
+
+template <typename Record>
+Metadata EncodeRecord(const Record& record) {
+  return {{kRecordName, Encode(record)}};
+}
+
+template <typename Record>
+Record DecodeRecord(const ObjectInfo& info) {
+  const auto entry = info.metadata.find(kRecordName);
+  std::optional<Record> record = entry == info.metadata.end() ? std::nullopt : Decode<Record>(entry->second);
+  if (!record) throw S3Error(kInternalError, "The native object {:?} has no valid {} record.", info.key, kRecordName);
+  return std::move(*record);
+}
+
+inline Manifest DecodeManifest(const Bytes& payload) {
+  std::optional<Manifest> manifest = Decode<Manifest>(payload.view());
+  if (!manifest) throw S3Error(kInternalError, "The list of parts of a multipart object is malformed.");
+  return std::move(*manifest);
+}
+
+// Returns the quoted ETag of a part, or of an object with `part_count` parts.
+std::string FormatEtag(const Content& content, uint32_t part_count = 0);
+// Returns the value of an x-amz-checksum-* header.
+std::string FormatChecksum(const Checksum& checksum, uint32_t part_count = 0);
+
+}  // namespace kaskade::gateway

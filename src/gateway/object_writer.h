@@ -1,0 +1,67 @@
+#pragma once
+
+// Writes and deletes S3 objects. Every function throws S3Error.
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/bucket_catalog.h"
+#include "gateway/object_reader.h"
+
+namespace kaskade::gateway {
+
+// The preconditions of a write or a delete.
+struct WriteCondition {
+  bool IsEmpty() const { return !if_match && !if_none_match && !size && !modified_unix_s; }
+  // Throws PreconditionFailed, or NoSuchKey if `if_match` is set and the key is absent.
+  void Check(const std::optional<StoredObject>& current) const;
+
+  std::optional<std::string> if_match;
+  std::optional<std::string> if_none_match;
+  std::optional<uint64_t> size;
+  std::optional<int64_t> modified_unix_s;
+};
+
+// The bytes of an object or a part that is being written.
+struct ContentSource {
+  ByteSource& bytes;
+  std::optional<uint64_t> size;
+  Algorithm checksum_algorithm = Algorithm::kNone;
+  // Runs after the last byte, before anything is visible, and throws to reject the content. May be empty.
+  std::function<void(const Content&)> verify;
+};
+
+// Writes one native object with bounded memory. Nothing is visible before Commit.
+class ContentWriter {
+ public:
+  // Content up to this size is kept in memory, and so can be committed more than once.
+  static constexpr size_t kBufferSize = size_t{1} << 20;
+
+  ContentWriter(Storage& storage, std::string native_key) : storage_(storage), native_key_(std::move(native_key)) {}
+
+  // Reads and verifies all of `source`.
+  Task<Content> Receive(const ContentSource& source);
+  // Yields nothing if `condition` does not hold.
+  Task<std::optional<Version>> Commit(Metadata metadata, Condition condition);
+
+  bool IsBuffered() const { return upload_ == nullptr; }
+  // Requires: `IsBuffered()`.
+  void SetNativeKey(std::string native_key) { native_key_ = std::move(native_key); }
+
+ private:
+  Storage& storage_;
+  std::string native_key_;
+  std::shared_ptr<Upload> upload_;
+  Bytes buffered_data_;
+};
+
+Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name, const ContentSource& source,
+                          std::vector<Field> headers, const WriteCondition& condition);
+
+// Succeeds if the key is absent, whatever `condition` is. `bucket` must have been read during this request.
+Task<> DeleteObject(Storage& storage, const BucketIdentity& bucket, std::string key, const WriteCondition& condition);
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,128 @@
+#include "gateway/request_body.h"
+
+#include "gateway/s3_error.h"
+#include "gateway/text.h"
+#include "gateway/xml.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr std::string_view kSignedChunks = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD";
+constexpr std::string_view kSignedChunksWithTrailer = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER";
+constexpr std::string_view kUnsignedChunksWithTrailer = "STREAMING-UNSIGNED-PAYLOAD-TRAILER";
+
+Algorithm ParseChecksumHeaderName(std::string_view name) {
+  for (const Algorithm algorithm : kChecksumAlgorithms) {
+    if (GetChecksumHeaderName(algorithm) == name) return algorithm;
+  }
+  throw S3Error(kNotImplemented, "The checksum {} is not supported.", name);
+}
+
+[[noreturn]] void RefuseSeveralChecksums() { throw S3Error(kInvalidRequest, "The request has several checksums."); }
+
+}  // namespace
+
+StatedChecksum FindChecksumHeader(const S3Request& request) {
+  StatedChecksum checksum;
+  for (const Algorithm algorithm : kChecksumAlgorithms) {
+    const auto value = request.FindHeader(GetChecksumHeaderName(algorithm));
+    if (!value) continue;
+    if (checksum.algorithm != Algorithm::kNone) RefuseSeveralChecksums();
+    checksum = {algorithm, std::string(*value)};
+  }
+  return checksum;
+}
+
+Algorithm FindRequestedAlgorithm(const S3Request& request) {
+  auto name = request.FindHeader("x-amz-checksum-algorithm");
+  if (!name) name = request.FindHeader("x-amz-sdk-checksum-algorithm");
+  return name ? ParseChecksumHeaderName("x-amz-checksum-" + ConvertToLowercase(*name)) : Algorithm::kNone;
+}
+
+RequestBody::RequestBody(const S3Request& request, Authentication authentication, ByteSource& http_body)
+    : http_body_(http_body), size_(request.http.content_length), checksum_(FindChecksumHeader(request)) {
+  if (const auto md5 = request.FindHeader("content-md5")) {
+    expected_md5_ = DecodeBase64(*md5);
+    if (!expected_md5_ || expected_md5_->size() != 16) {
+      throw S3Error(kInvalidDigest, "Content-MD5 is not the Base64 encoding of 16 bytes.");
+    }
+  }
+  const std::string& hash = authentication.payload_hash;
+  const std::string trailer_name = ConvertToLowercase(request.FindHeader("x-amz-trailer").value_or(""));
+  has_trailer_ = !trailer_name.empty();
+  if (has_trailer_) {
+    if (hash != kSignedChunksWithTrailer && hash != kUnsignedChunksWithTrailer) {
+      throw S3Error(kInvalidRequest, "x-amz-trailer needs an x-amz-content-sha256 that ends in -TRAILER.");
+    }
+    if (checksum_.algorithm != Algorithm::kNone) RefuseSeveralChecksums();
+    checksum_.algorithm = ParseChecksumHeaderName(trailer_name);
+  }
+  if (hash == kSignedChunks || hash == kSignedChunksWithTrailer || hash == kUnsignedChunksWithTrailer) {
+    std::optional<SignatureChain> chain;
+    if (hash != kUnsignedChunksWithTrailer) chain = std::move(authentication.chain);
+    decoder_.emplace(std::move(chain), trailer_name);
+    const auto size_text = request.FindHeader("x-amz-decoded-content-length");
+    size_ = size_text ? ParseUnsigned(*size_text) : std::nullopt;
+    if (size_text && !size_) throw S3Error(kInvalidArgument, "x-amz-decoded-content-length is not a number.");
+  } else if (hash.starts_with("STREAMING-")) {
+    throw S3Error(kNotImplemented, "The x-amz-content-sha256 {} is not supported.", hash);
+  } else if (hash != kUnsignedPayload) {
+    expected_sha256_ = DecodeHex(hash).value_or("");
+    if (expected_sha256_.size() != 32) throw S3Error(kInvalidArgument, "x-amz-content-sha256 is not a SHA-256.");
+    sha256_.emplace(Algorithm::kSha256);
+  }
+}
+
+Task<std::string_view> RequestBody::Read() {
+  std::string_view data;
+  while (data.empty()) {
+    if (undecoded_.empty()) undecoded_ = co_await http_body_.Read();
+    if (undecoded_.empty()) {
+      VerifyEnd();
+      break;
+    }
+    data = decoder_ ? decoder_->Decode(undecoded_) : std::exchange(undecoded_, std::string_view());
+  }
+  received_size_ += data.size();
+  if (size_ && received_size_ > *size_) throw S3Error(kIncompleteBody, "The body exceeds its stated {} bytes.", *size_);
+  if (sha256_) sha256_->Update(data);
+  co_return data;
+}
+
+void RequestBody::VerifyEnd() {
+  if (decoder_) {
+    std::string trailer_value = decoder_->Finish();
+    if (has_trailer_) checksum_.value = std::move(trailer_value);
+  }
+  if (size_ && received_size_ != *size_) {
+    throw S3Error(kIncompleteBody, "The body has {} of its stated {} bytes.", received_size_, *size_);
+  }
+  if (sha256_ && sha256_->Finish() != expected_sha256_) {
+    throw S3Error(kContentSha256Mismatch, "x-amz-content-sha256 does not match the body.");
+  }
+}
+
+void RequestBody::VerifyContent(const Content& content) const {
+  if (expected_md5_ && *expected_md5_ != content.md5) throw S3Error(kBadDigest, "Content-MD5 does not match the body.");
+  if (checksum_.algorithm != Algorithm::kNone && checksum_.value != FormatChecksum(content.checksum)) {
+    throw S3Error(kBadDigest, "{} does not match the body.", GetChecksumHeaderName(checksum_.algorithm));
+  }
+}
+
+Task<std::string> RequestBody::ReadDocument() {
+  std::string document;
+  while (true) {
+    if (size_.value_or(document.size()) > kMaxXmlSize) {
+      throw S3Error(kMaxMessageLengthExceeded, "The XML body exceeds {} bytes.", kMaxXmlSize);
+    }
+    const std::string_view data = co_await Read();
+    if (data.empty()) break;
+    document += data;
+  }
+  VerifyContent({document.size(),
+                 ComputeDigest(Algorithm::kMd5, document),
+                 {checksum_.algorithm, false, ComputeDigest(checksum_.algorithm, document)}});
+  co_return document;
+}
+
+}  // namespace kaskade::gateway

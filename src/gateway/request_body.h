@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "gateway/aws_chunked.h"
+#include "gateway/layout.h"
+#include "gateway/s3_request.h"
+#include "gateway/signature.h"
+
+namespace kaskade::gateway {
+
+// The checksum that a request states in an x-amz-checksum-* header or trailer.
+struct StatedChecksum {
+  Algorithm algorithm = Algorithm::kNone;
+  std::string value;
+};
+
+// Throws if the request has several checksum headers.
+StatedChecksum FindChecksumHeader(const S3Request& request);
+
+// Returns the algorithm named by x-amz-checksum-algorithm or x-amz-sdk-checksum-algorithm, or kNone.
+Algorithm FindRequestedAlgorithm(const S3Request& request);
+
+// The decoded body of an authenticated request. Read reports the end only after it has verified the size and the
+// payload's signature. Throws S3Error.
+class RequestBody final : public ByteSource {
+ public:
+  RequestBody(const S3Request& request, Authentication authentication, ByteSource& http_body);
+
+  Task<std::string_view> Read() override;
+
+  // Returns the stated size, which a request with Transfer-Encoding may lack.
+  std::optional<uint64_t> GetSize() const { return size_; }
+  // Returns the algorithm with which the `content` of VerifyContent must be computed.
+  Algorithm GetChecksumAlgorithm() const { return checksum_.algorithm; }
+  // Makes the x-amz-checksum-* headers not apply to the body.
+  void IgnoreChecksum() { checksum_ = {}; }
+
+  // Compares `content` with Content-MD5 and the stated checksum. Requires: Read has reported the end.
+  void VerifyContent(const Content& content) const;
+
+  // Reads and verifies a body of at most kMaxXmlSize bytes.
+  Task<std::string> ReadDocument();
+
+ private:
+  void VerifyEnd();
+
+  ByteSource& http_body_;
+  std::optional<uint64_t> size_;
+  uint64_t received_size_ = 0;
+  std::optional<AwsChunkedDecoder> decoder_;
+  std::string_view undecoded_;
+  std::string expected_sha256_;
+  std::optional<Hasher> sha256_;
+  std::optional<std::string> expected_md5_;
+  StatedChecksum checksum_;
+  bool has_trailer_ = false;
+};
+
+}  // namespace kaskade::gateway

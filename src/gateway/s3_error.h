@@ -1,0 +1,74 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace kaskade::gateway {
+
+struct ErrorCode {
+  int http_status = 0;
+  std::string_view name;
+
+  bool operator==(const ErrorCode&) const = default;
+};
+
+inline constexpr ErrorCode kAuthorizationHeaderMalformed{400, "AuthorizationHeaderMalformed"};
+inline constexpr ErrorCode kAuthorizationQueryParametersError{400, "AuthorizationQueryParametersError"};
+inline constexpr ErrorCode kBadDigest{400, "BadDigest"};
+inline constexpr ErrorCode kBadRequest{400, "BadRequest"};
+inline constexpr ErrorCode kContentSha256Mismatch{400, "XAmzContentSHA256Mismatch"};
+inline constexpr ErrorCode kEntityTooLarge{400, "EntityTooLarge"};
+inline constexpr ErrorCode kEntityTooSmall{400, "EntityTooSmall"};
+inline constexpr ErrorCode kHeaderSectionTooLarge{400, "RequestHeaderSectionTooLarge"};
+inline constexpr ErrorCode kIncompleteBody{400, "IncompleteBody"};
+inline constexpr ErrorCode kInvalidArgument{400, "InvalidArgument"};
+inline constexpr ErrorCode kInvalidBucketName{400, "InvalidBucketName"};
+inline constexpr ErrorCode kInvalidDigest{400, "InvalidDigest"};
+inline constexpr ErrorCode kInvalidPart{400, "InvalidPart"};
+inline constexpr ErrorCode kInvalidPartOrder{400, "InvalidPartOrder"};
+inline constexpr ErrorCode kInvalidRequest{400, "InvalidRequest"};
+inline constexpr ErrorCode kInvalidUri{400, "InvalidURI"};
+inline constexpr ErrorCode kKeyTooLong{400, "KeyTooLongError"};
+inline constexpr ErrorCode kMalformedTrailer{400, "MalformedTrailerError"};
+inline constexpr ErrorCode kMalformedXml{400, "MalformedXML"};
+inline constexpr ErrorCode kMaxMessageLengthExceeded{400, "MaxMessageLengthExceeded"};
+inline constexpr ErrorCode kMetadataTooLarge{400, "MetadataTooLarge"};
+inline constexpr ErrorCode kRequestTimeout{400, "RequestTimeout"};
+inline constexpr ErrorCode kAccessDenied{403, "AccessDenied"};
+inline constexpr ErrorCode kInvalidAccessKeyId{403, "InvalidAccessKeyId"};
+inline constexpr ErrorCode kRequestTimeTooSkewed{403, "RequestTimeTooSkewed"};
+inline constexpr ErrorCode kSignatureDoesNotMatch{403, "SignatureDoesNotMatch"};
+inline constexpr ErrorCode kNoSuchBucket{404, "NoSuchBucket"};
+inline constexpr ErrorCode kNoSuchKey{404, "NoSuchKey"};
+inline constexpr ErrorCode kNoSuchUpload{404, "NoSuchUpload"};
+inline constexpr ErrorCode kBucketAlreadyOwnedByYou{409, "BucketAlreadyOwnedByYou"};
+inline constexpr ErrorCode kBucketNotEmpty{409, "BucketNotEmpty"};
+inline constexpr ErrorCode kConditionalRequestConflict{409, "ConditionalRequestConflict"};
+inline constexpr ErrorCode kMissingContentLength{411, "MissingContentLength"};
+inline constexpr ErrorCode kPreconditionFailed{412, "PreconditionFailed"};
+inline constexpr ErrorCode kInvalidRange{416, "InvalidRange"};
+// The only error after which a write may have been applied.
+inline constexpr ErrorCode kInternalError{500, "InternalError"};
+inline constexpr ErrorCode kNotImplemented{501, "NotImplemented"};
+inline constexpr ErrorCode kServiceUnavailable{503, "ServiceUnavailable"};
+inline constexpr ErrorCode kSlowDown{503, "SlowDown"};
+inline constexpr ErrorCode kInsufficientStorage{507, "InsufficientStorage"};
+
+// Ends a request with an S3 error response. It does not leave the gateway module.
+class S3Error : public std::runtime_error {
+ public:
+  template <typename... Args>
+  S3Error(ErrorCode code, fmt::format_string<Args...> format, Args&&... args)
+      : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)), code_(code) {}
+
+  ErrorCode code() const { return code_; }
+
+ private:
+  ErrorCode code_;
+};
+
+}  // namespace kaskade::gateway

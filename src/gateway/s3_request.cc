@@ -1,0 +1,142 @@
+#include "gateway/s3_request.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+
+#include "gateway/s3_error.h"
+#include "gateway/text.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr std::string_view kLowercaseAndDigits = "abcdefghijklmnopqrstuvwxyz0123456789";
+
+std::string DecodeComponent(std::string_view text, UriComponent component) {
+  std::optional<std::string> decoded = DecodeUri(text, component);
+  if (!decoded || !IsValidUtf8(*decoded)) throw S3Error(kInvalidUri, "The URI is not percent-encoded UTF-8.");
+  return std::move(*decoded);
+}
+
+std::vector<Field> ParseQuery(std::string_view query) {
+  std::vector<Field> parameters;
+  for (std::string_view item : SplitList(query, '&')) {
+    std::string name = DecodeComponent(TakeToken(item, '='), UriComponent::kQuery);
+    parameters.push_back({std::move(name), DecodeComponent(item, UriComponent::kQuery)});
+  }
+  return parameters;
+}
+
+std::string GetBucketOfHost(std::string_view host_header, const std::vector<std::string>& domains) {
+  const std::string host = ConvertToLowercase(TakeToken(host_header, ':'));
+  std::optional<size_t> bucket_size;  // The longest matching domain wins.
+  for (const std::string& domain : domains) {
+    if (host == domain) return {};
+    if (host.size() <= domain.size() || !host.ends_with(domain)) continue;
+    const size_t size = host.size() - domain.size() - 1;
+    if (host[size] == '.') bucket_size = std::min(size, bucket_size.value_or(size));
+  }
+  return host.substr(0, bucket_size.value_or(0));
+}
+
+}  // namespace
+
+std::optional<uint64_t> S3Request::FindNumericParameter(std::string_view name) const {
+  const auto text = FindParameter(name);
+  if (!text) return std::nullopt;
+  const auto number = ParseUnsigned(*text);
+  if (!number) throw S3Error(kInvalidArgument, "{} must be a non-negative integer, not '{}'.", name, *text);
+  return number;
+}
+
+S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>& domains) {
+  if (!http.target.starts_with('/')) throw S3Error(kInvalidUri, "The request target must start with '/'.");
+  S3Request request{http};
+  std::string_view query = http.target;
+  request.path = DecodeComponent(TakeToken(query, '?'), UriComponent::kPath);
+  request.parameters = ParseQuery(query);
+  for (const Field& parameter : request.parameters) {
+    std::string name = ConvertToLowercase(parameter.name);
+    if (name.starts_with("x-amz-")) request.query_headers.push_back({std::move(name), parameter.value});
+  }
+  std::string_view key = std::string_view(request.path).substr(1);
+  request.bucket = GetBucketOfHost(FindField(http.headers, "host").value_or(""), domains);
+  if (request.bucket.empty()) request.bucket = TakeToken(key, '/');
+  request.key = key;
+  if (!key.empty()) {
+    if (request.bucket.empty()) throw S3Error(kInvalidBucketName, "The bucket name is empty.");
+    ValidateKey(key);
+  }
+  return request;
+}
+
+bool IsValidBucketName(std::string_view name) {
+  in_addr address{};
+  if (name.size() < 3 || name.size() > 63 || name.ends_with('.')) return false;
+  if (inet_pton(AF_INET, std::string(name).c_str(), &address) == 1) return false;
+  while (!name.empty()) {
+    const std::string_view label = TakeToken(name, '.');
+    if (label.empty() || label.starts_with('-') || label.ends_with('-')) return false;
+    for (const char character : label) {
+      if (character != '-' && kLowercaseAndDigits.find(character) == std::string_view::npos) return false;
+    }
+  }
+  return true;
+}
+
+void ValidateKey(std::string_view key) {
+  if (key.size() > kMaxS3KeySize) {
+    throw S3Error(kKeyTooLong, "The key has {} bytes; the limit is {}.", key.size(), kMaxS3KeySize);
+  }
+  if (key.empty() || !IsValidUtf8(key)) throw S3Error(kInvalidArgument, "The key must be non-empty UTF-8.");
+}
+
+void ValidateVersionId(std::optional<std::string_view> version_id) {
+  if (version_id && *version_id != "null") {
+    throw S3Error(kInvalidArgument, "Invalid version ID '{}': buckets are unversioned.", *version_id);
+  }
+}
+
+void ValidateHeaderValue(std::string_view name, std::string_view value) {
+  const auto is_control = [](uint8_t byte) { return (byte < 0x20 && byte != '\t') || byte == 0x7F; };
+  if (std::ranges::any_of(value, is_control)) throw S3Error(kInvalidArgument, "{} has a control character.", name);
+}
+
+ObjectName ParseCopySource(std::string_view header) {
+  const std::string path = DecodeComponent(TakeToken(header, '?'), UriComponent::kPath);
+  ValidateVersionId(FindField(ParseQuery(header), "versionId"));
+  std::string_view key = path;
+  if (key.starts_with('/')) key.remove_prefix(1);
+  const std::string_view bucket = TakeToken(key, '/');
+  if (bucket.empty() || key.empty()) throw S3Error(kInvalidArgument, "x-amz-copy-source must be BUCKET/KEY.");
+  ValidateKey(key);
+  return {std::string(bucket), std::string(key)};
+}
+
+std::optional<ByteRange> RangeHeader::Resolve(uint64_t size) const {
+  const uint64_t offset = first ? *first : size - std::min(size, last.value_or(0));
+  if (offset >= size) return std::nullopt;
+  return ByteRange{offset, (first && last ? std::min(*last, size - 1) + 1 : size) - offset};
+}
+
+std::optional<RangeHeader> ParseRange(std::string_view header) {
+  if (TakeToken(header, '=') != "bytes" || header.find('-') == std::string_view::npos) return std::nullopt;
+  const std::string_view first_text = TakeToken(header, '-');
+  const RangeHeader range{ParseUnsigned(first_text), ParseUnsigned(header)};
+  if ((!range.first && !first_text.empty()) || (!range.last && !header.empty())) return std::nullopt;
+  if ((!range.first && !range.last) || (range.first && range.last && *range.first > *range.last)) return std::nullopt;
+  return range;
+}
+
+bool MatchesEtag(std::string_view header, std::string_view etag) {
+  return std::ranges::any_of(SplitList(header), [etag](std::string_view item) {
+    return item == "*" || RemoveQuotes(item) == RemoveQuotes(etag);
+  });
+}
+
+std::string_view RemoveQuotes(std::string_view text) {
+  const bool quoted = text.size() >= 2 && text.starts_with('"') && text.ends_with('"');
+  return quoted ? text.substr(1, text.size() - 2) : text;
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,70 @@
+#pragma once
+
+// Parsers for the target and the headers of an S3 request. They throw S3Error.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/http.h"
+#include "kaskade/client.h"
+
+namespace kaskade::gateway {
+
+inline constexpr size_t kMaxS3KeySize = 1024;
+
+struct S3Request {
+  // Returns a header, or the x-amz-* query parameter that stands for it in a presigned URL.
+  std::optional<std::string_view> FindHeader(std::string_view name) const {
+    const auto value = FindField(http.headers, name);
+    return value ? value : FindField(query_headers, name);
+  }
+  std::optional<std::string_view> FindParameter(std::string_view name) const { return FindField(parameters, name); }
+  // Returns nothing if the parameter is absent, and throws if it is not a number.
+  std::optional<uint64_t> FindNumericParameter(std::string_view name) const;
+
+  const HttpRequest& http;
+  std::string path;                  // Decoded.
+  std::string bucket;                // Empty for a request to the service.
+  std::string key;                   // Empty for a request to a bucket.
+  std::vector<Field> parameters;     // Decoded, in the order sent.
+  std::vector<Field> query_headers;  // The x-amz-* parameters, with lowercase names.
+};
+
+// A Host of the form BUCKET.DOMAIN, with DOMAIN among `domains`, names the bucket; otherwise the path does.
+S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>& domains);
+
+bool IsValidBucketName(std::string_view name);
+// Accepts 1 to kMaxS3KeySize bytes of UTF-8.
+void ValidateKey(std::string_view key);
+// Accepts no version ID, or "null", which is the only version in an unversioned bucket.
+void ValidateVersionId(std::optional<std::string_view> version_id);
+// Accepts text that can be sent as the value of a response header.
+void ValidateHeaderValue(std::string_view name, std::string_view value);
+
+struct ObjectName {
+  std::string bucket;
+  std::string key;
+};
+
+ObjectName ParseCopySource(std::string_view header);
+
+// "bytes=FIRST-LAST". Without `first`, it selects the final `last` bytes.
+struct RangeHeader {
+  // Returns the selected bytes of an object with `size` bytes, or nothing if there are none.
+  std::optional<ByteRange> Resolve(uint64_t size) const;
+
+  std::optional<uint64_t> first;
+  std::optional<uint64_t> last;
+};
+
+// Returns nothing for a malformed header or several ranges; HTTP has the server send the whole object then.
+std::optional<RangeHeader> ParseRange(std::string_view header);
+
+// Returns whether the If-Match or If-None-Match list `header` is "*" or has `etag`. Quotes are optional.
+bool MatchesEtag(std::string_view header, std::string_view etag);
+std::string_view RemoveQuotes(std::string_view text);
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,122 @@
+#include "gateway/storage.h"
+
+#include "gateway/s3_error.h"
+
+namespace kaskade::gateway {
+namespace {
+
+// Awaiting it calls `start` with a callback, and yields the value that the callback receives on the client's thread.
+template <typename T>
+class Completion : public std::suspend_always {
+ public:
+  Completion(Executor& executor, std::function<void(Callback<T>)> start)
+      : executor_(executor), start_(std::move(start)) {}
+
+  void await_suspend(std::coroutine_handle<> coroutine) {
+    start_([this, coroutine](T value) {
+      value_.emplace(std::move(value));
+      executor_.Post(coroutine);
+    });
+  }
+  T await_resume() { return std::move(*value_); }
+
+ private:
+  Executor& executor_;
+  std::function<void(Callback<T>)> start_;
+  std::optional<T> value_;
+};
+
+[[noreturn]] void ThrowError(const Status& status) {
+  switch (status.code()) {
+    case StatusCode::kOutcomeUnknown:
+      throw S3Error(kInternalError, "The write may or may not have been applied: {}", status.message());
+    case StatusCode::kUnavailable:
+    case StatusCode::kCancelled:
+    case StatusCode::kObjectChanged:
+      throw S3Error(kServiceUnavailable, "{}: {}", DescribeStatusCode(status.code()), status.message());
+    case StatusCode::kNoSpace:
+      throw S3Error(kInsufficientStorage, "The cluster's disks are full: {}", status.message());
+    default:
+      throw S3Error(kInternalError, "{}: {}", DescribeStatusCode(status.code()), status.message());
+  }
+}
+
+template <typename T>
+T GetValue(Result<T> result) {
+  if (!result.ok()) ThrowError(result.status());
+  return *std::move(result);
+}
+
+template <typename T>
+std::optional<T> GetOptionalValue(Result<T> result) {
+  if (result.code() == StatusCode::kNotFound || result.code() == StatusCode::kConditionFailed) return std::nullopt;
+  return GetValue(std::move(result));
+}
+
+}  // namespace
+
+Task<std::optional<ObjectInfo>> Storage::Head(std::string key) {
+  Completion<Result<ObjectInfo>> head(executor_, [&](auto done) { client_.Head(std::move(key), std::move(done)); });
+  co_return GetOptionalValue(co_await head);
+}
+
+Task<std::optional<Object>> Storage::Get(std::string key) {
+  Completion<Result<Object>> get(executor_, [&](auto done) { client_.Get(std::move(key), {}, std::move(done)); });
+  co_return GetOptionalValue(co_await get);
+}
+
+Task<std::optional<Version>> Storage::Put(std::string key, Bytes data, Metadata metadata, Condition condition) {
+  Completion<Result<Version>> put(executor_, [&](auto done) {
+    client_.Put(std::move(key), std::move(data), {std::move(metadata), condition}, std::move(done));
+  });
+  co_return GetOptionalValue(co_await put);
+}
+
+Task<bool> Storage::Delete(std::string key, Condition condition) {
+  Completion<Result<Version>> deletion(executor_,
+                                       [&](auto done) { client_.Delete(std::move(key), condition, std::move(done)); });
+  co_return GetOptionalValue(co_await deletion).has_value();
+}
+
+Task<ListPage> Storage::List(std::string prefix, std::string start_after, uint32_t limit) {
+  Completion<Result<ListPage>> list(
+      executor_, [&](auto done) { client_.List({std::move(prefix), std::move(start_after), limit}, std::move(done)); });
+  co_return GetValue(co_await list);
+}
+
+Task<std::optional<OpenedDownload>> Storage::OpenDownload(std::string key, ByteRange range) {
+  for (int attempt = 1;; ++attempt) {
+    // The first read starts on the client's thread, which saves a small object two thread switches.
+    Completion<Result<OpenedDownload>> open(executor_, [&](auto done) {
+      client_.StartDownload(key, range, [done = std::move(done)](Result<std::shared_ptr<Download>> started) {
+        if (!started.ok()) return done(started.status());
+        (*started)->Read([done, download = *started](Result<Bytes> chunk) {
+          if (!chunk.ok()) return done(chunk.status());
+          done(OpenedDownload{download, *std::move(chunk)});
+        });
+      });
+    });
+    Result<OpenedDownload> result = co_await open;
+    if (result.code() == StatusCode::kObjectChanged && attempt < kMaxAttempts) continue;
+    co_return GetOptionalValue(std::move(result));
+  }
+}
+
+Task<Bytes> Storage::ReadChunk(Download& download) {
+  Completion<Result<Bytes>> read(executor_, [&](auto done) { download.Read(std::move(done)); });
+  co_return GetValue(co_await read);
+}
+
+Task<> Storage::WriteChunk(Upload& upload, Bytes data) {
+  Completion<Status> write(executor_, [&](auto done) { upload.Write(std::move(data), std::move(done)); });
+  const Status status = co_await write;
+  if (!status.ok()) ThrowError(status);
+}
+
+Task<std::optional<Version>> Storage::FinishUpload(Upload& upload, Metadata metadata, Condition condition) {
+  Completion<Result<Version>> finish(
+      executor_, [&](auto done) { upload.Finish({std::move(metadata), condition}, std::move(done)); });
+  co_return GetOptionalValue(co_await finish);
+}
+
+}  // namespace kaskade::gateway

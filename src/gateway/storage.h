@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "gateway/task.h"
+#include "kaskade/client.h"
+
+namespace kaskade::gateway {
+
+// How often an operation starts again because another one changed the key that it had read.
+inline constexpr int kMaxAttempts = 16;
+
+// Returns the condition that the key still has `version`, or is still absent.
+inline Condition RequireVersion(std::optional<Version> version) {
+  return version ? Condition{Condition::Kind::kVersionEquals, *version} : Condition{Condition::Kind::kAbsent};
+}
+
+struct OpenedDownload {
+  std::shared_ptr<Download> download;
+  Bytes first_chunk;
+};
+
+// The native client as coroutines that resume on `executor`. A missing key or a failed condition yields nothing or
+// false. Other failures throw S3Error: InternalError if a write's outcome is unknown.
+class Storage {
+ public:
+  Storage(Client& client, Executor& executor) : client_(client), executor_(executor) {}
+
+  Executor& GetExecutor() { return executor_; }
+
+  Task<std::optional<ObjectInfo>> Head(std::string key);
+  Task<std::optional<Object>> Get(std::string key);
+  Task<std::optional<Version>> Put(std::string key, Bytes data, Metadata metadata, Condition condition = Condition());
+  Task<bool> Delete(std::string key, Condition condition = Condition());
+  // Sends a request to every node.
+  Task<ListPage> List(std::string prefix, std::string start_after, uint32_t limit);
+
+  Task<std::optional<OpenedDownload>> OpenDownload(std::string key, ByteRange range);
+  Task<Bytes> ReadChunk(Download& download);
+
+  std::shared_ptr<Upload> StartUpload(std::string key) { return client_.StartUpload(std::move(key)); }
+  Task<> WriteChunk(Upload& upload, Bytes data);
+  Task<std::optional<Version>> FinishUpload(Upload& upload, Metadata metadata, Condition condition);
+
+ private:
+  Client& client_;
+  Executor& executor_;
+};
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,181 @@
+#include "gateway/sweeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "base/clock.h"
+#include "base/log.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr uint32_t kPageSize = 1000;
+
+struct SweepRecord {
+  std::string cursor;  // The last native key handled; empty between passes.
+};
+
+bool HasElapsed(uint64_t start_unix_us, std::chrono::seconds duration) {
+  return ReadSystemClock().unix_us >= start_unix_us + ToMicroseconds(duration);
+}
+
+std::optional<std::string> GetNextCursor(const ListPage& page) {
+  if (!page.truncated || page.objects.empty()) return std::nullopt;
+  return page.objects.back().key;
+}
+
+// One unreadable key must not stop the pass from reaching the keys after it.
+Task<> LogFailure(Task<> task) {
+  try {
+    co_await task;
+  } catch (const std::exception& error) {
+    spdlog::warn("S3 sweep: {}", EscapeText(error.what()));
+  }
+}
+
+}  // namespace
+
+Task<> Sweeper::RunPassIfDue() { return LogFailure(RunPass()); }
+
+Task<> Sweeper::RunPass() {
+  const std::string sweep_key(kSweepKey);
+  const std::optional<ObjectInfo> info = co_await storage_.Head(sweep_key);
+  SweepRecord record;
+  std::optional<Version> version;
+  if (info) {
+    // A time far in the future comes from a wrong clock, and must not stop all sweeps.
+    const bool is_in_future = info->modified_unix_us > ReadSystemClock().unix_us + ToMicroseconds(options_.interval);
+    if (!is_in_future && !HasElapsed(info->modified_unix_us, options_.interval)) co_return;
+    record = DecodeRecord<SweepRecord>(*info);
+    version = info->version;
+  }
+  using Step = Task<std::optional<std::string>> (Sweeper::*)(std::string);
+  static constexpr std::array<std::pair<std::string_view, Step>, 3> kSteps = {
+      {{kUploadPrefix, &Sweeper::SweepUploads},
+       {kObjectPrefix, &Sweeper::SweepObjects},
+       {kUploadIndexPrefix, &Sweeper::SweepUploadIndex}}};
+  for (const auto& step : kSteps) {
+    const std::string end = fmt::format("{}{}", step.first, kAfterAllKeys);
+    while (record.cursor < end) {
+      version = co_await storage_.Put(sweep_key, Bytes(), EncodeRecord(record), RequireVersion(version));
+      if (!version || stopped_) co_return;
+      const std::optional<std::string> cursor = co_await (this->*step.second)(record.cursor);
+      record.cursor = cursor.value_or(end);
+    }
+  }
+  record.cursor.clear();
+  co_await storage_.Put(sweep_key, Bytes(), EncodeRecord(record), RequireVersion(version));
+}
+
+Task<std::optional<std::string>> Sweeper::SweepUploads(std::string cursor) {
+  const ListPage page = co_await storage_.List(std::string(kUploadPrefix), cursor, kPageSize);
+  const auto get_upload_id = [](const ObjectInfo& info) {
+    return info.key.substr(kUploadPrefix.size(), kUploadIdSize);
+  };
+  std::vector<std::span<const ObjectInfo>> groups;
+  for (auto begin = page.objects.begin(); begin != page.objects.end();) {
+    const auto end = std::find_if(begin, page.objects.end(),
+                                  [&](const ObjectInfo& info) { return get_upload_id(info) != get_upload_id(*begin); });
+    groups.emplace_back(begin, end);
+    begin = end;
+  }
+  const auto sweep_group = [&](size_t index) {
+    return LogFailure(SweepUpload(get_upload_id(groups[index].front()), groups[index]));
+  };
+  co_await RunConcurrently(storage_.GetExecutor(), groups.size(), sweep_group);
+  co_return GetNextCursor(page);
+}
+
+Task<> Sweeper::SweepUpload(std::string upload_id, std::span<const ObjectInfo> entries) {
+  // The record is written before any part, so if it is absent after the listing, it is gone for ever.
+  std::optional<StoredUpload> upload = co_await uploads_.Find(upload_id);
+  std::set<std::string> needed_keys = {GetUploadKey(upload_id)};
+  if (upload) {
+    const UploadRecord& record = upload->record;
+    if (record.phase == UploadPhase::kOpen) {
+      const bool alive = co_await IsBucketAlive(record.bucket);
+      if (alive && !HasElapsed(record.created_unix_us, options_.upload_lifetime)) co_return;
+      co_await DeletePlaceholder(record);
+      co_await uploads_.Discard(*upload);
+      co_return;
+    }
+    if (record.phase == UploadPhase::kCompleting) {
+      if (HasElapsed(upload->modified_unix_us, options_.interval)) co_await uploads_.ResumeCompletion(*upload);
+      co_return;
+    }
+    if (record.phase == UploadPhase::kCompleted) {
+      const auto object = co_await FindStoredObject(storage_, record.bucket.GetObjectKey(record.key));
+      if (!object || object->record.upload_id != upload_id) {
+        co_await uploads_.SetPhase(*upload, UploadPhase::kReleased);
+        co_return;
+      }
+      for (const PartRecord& part : DecodeManifest(upload->payload)) {
+        needed_keys.insert(GetPartDataKey(upload_id, part.data_id));
+      }
+    } else {
+      if (!HasElapsed(upload->modified_unix_us, options_.reader_grace_period)) co_return;
+      co_await DeletePlaceholder(record);
+      co_await storage_.Delete(GetUploadKey(upload_id));
+    }
+  }
+  std::vector<std::string> keys;
+  for (const ObjectInfo& entry : entries) {
+    if (!needed_keys.contains(entry.key)) keys.push_back(entry.key);
+  }
+  co_await DeleteKeys(std::move(keys));
+}
+
+// Always safe: a completion that depends on the placeholder starts again.
+Task<> Sweeper::DeletePlaceholder(const UploadRecord& upload) {
+  const std::string native_key = upload.bucket.GetObjectKey(upload.key);
+  const std::optional<StoredObject> object = co_await FindStoredObject(storage_, native_key);
+  if (object && object->record.placeholder) co_await storage_.Delete(native_key, RequireVersion(object->version));
+}
+
+Task<std::optional<std::string>> Sweeper::SweepObjects(std::string cursor) {
+  const ListPage page = co_await storage_.List(std::string(kObjectPrefix), cursor, 64);
+  for (const ObjectInfo& info : page.objects) {
+    if (info.key <= cursor) continue;
+    std::string_view rest = std::string_view(info.key).substr(kObjectPrefix.size());
+    BucketIdentity bucket;
+    bucket.name = TakeToken(rest, '/');
+    bucket.id = TakeToken(rest, '/');
+    const bool alive = co_await IsBucketAlive(bucket);
+    cursor = alive ? std::max(info.key, bucket.GetObjectKey(kAfterAllKeys)) : info.key;
+    if (alive) continue;
+    const bool deleted = co_await storage_.Delete(info.key);
+    deleted_key_count_ += static_cast<uint64_t>(deleted);
+  }
+  if (!page.truncated) co_return std::nullopt;
+  co_return cursor;
+}
+
+Task<std::optional<std::string>> Sweeper::SweepUploadIndex(std::string cursor) {
+  const ListPage page = co_await storage_.List(std::string(kUploadIndexPrefix), cursor, kPageSize);
+  std::vector<std::string> keys;
+  const auto check_entry = [&](size_t index) -> Task<> {
+    const std::string& key = page.objects[index].key;
+    const auto upload = co_await uploads_.Find(key.substr(key.size() - std::min(key.size(), kUploadIdSize)));
+    if (!upload || !upload->record.IsActive()) keys.push_back(key);
+  };
+  const auto check_and_log = [&](size_t index) { return LogFailure(check_entry(index)); };
+  co_await RunConcurrently(storage_.GetExecutor(), page.objects.size(), check_and_log);
+  co_await DeleteKeys(std::move(keys));
+  co_return GetNextCursor(page);
+}
+
+Task<bool> Sweeper::IsBucketAlive(const BucketIdentity& bucket) {
+  const std::optional<Bucket> current = co_await buckets_.Find(bucket.name);
+  co_return current && current->id == bucket.id;
+}
+
+Task<> Sweeper::DeleteKeys(std::vector<std::string> keys) {
+  const auto delete_key = [&](size_t index) -> Task<> {
+    const bool deleted = co_await storage_.Delete(keys[index]);
+    deleted_key_count_ += static_cast<uint64_t>(deleted);
+  };
+  co_await RunConcurrently(storage_.GetExecutor(), keys.size(), delete_key);
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <chrono>
+#include <span>
+#include <string>
+
+#include "gateway/multipart.h"
+
+namespace kaskade::gateway {
+
+struct SweepOptions {
+  // The time between the end of one pass over the cluster and the start of the next.
+  std::chrono::seconds interval = std::chrono::minutes(1);
+  // An upload that is unfinished this long after its creation is aborted.
+  std::chrono::seconds upload_lifetime = std::chrono::hours(7 * 24);
+  // The parts of a replaced or deleted object stay this long, for downloads in progress.
+  std::chrono::seconds reader_grace_period = std::chrono::hours(1);
+};
+
+// Deletes the native objects that no S3 object or unfinished upload needs, and finishes interrupted completions. Every
+// gateway has one. They take turns through a shared cursor, but running several at once is safe. Not thread-safe.
+class Sweeper {
+ public:
+  Sweeper(Storage& storage, const SweepOptions& options)
+      : storage_(storage), options_(options), buckets_(storage), uploads_(storage, buckets_) {}
+
+  // Continues the cluster's current pass to its end, unless any gateway has worked on it within the interval. Logs
+  // failures and throws nothing.
+  Task<> RunPassIfDue();
+  // Makes a running pass return after its current page.
+  void Stop() { stopped_ = true; }
+
+  uint64_t GetDeletedKeyCount() const { return deleted_key_count_; }
+
+ private:
+  Task<> RunPass();
+  // Each handles some native keys after `cursor`, and returns the last of them, or nothing at the end of its prefix.
+  Task<std::optional<std::string>> SweepUploads(std::string cursor);
+  Task<std::optional<std::string>> SweepObjects(std::string cursor);
+  Task<std::optional<std::string>> SweepUploadIndex(std::string cursor);
+
+  // `entries` are native objects of one upload, but maybe not all of them.
+  Task<> SweepUpload(std::string upload_id, std::span<const ObjectInfo> entries);
+  Task<> DeletePlaceholder(const UploadRecord& upload);
+  Task<bool> IsBucketAlive(const BucketIdentity& bucket);
+  Task<> DeleteKeys(std::vector<std::string> keys);
+
+  Storage& storage_;
+  const SweepOptions options_;
+  BucketCatalog buckets_;
+  MultipartStore uploads_;
+  bool stopped_ = false;
+  uint64_t deleted_key_count_ = 0;
+};
+
+}  // namespace kaskade::gateway

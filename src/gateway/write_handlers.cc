@@ -1,0 +1,125 @@
+#include "gateway/handlers.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr size_t kMaxDeletedKeyCount = 1000;
+
+WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::optional<std::string_view> size,
+                                    std::optional<std::string_view> modified_time) {
+  WriteCondition condition;
+  condition.if_match = etag;
+  if (size) condition.size = ParseUnsigned(*size);
+  if (modified_time) condition.modified_unix_s = ParseDate(*modified_time);
+  if ((size && !condition.size) || (modified_time && !condition.modified_unix_s)) {
+    throw S3Error(kInvalidArgument, "The size or the time in the condition of a delete is malformed.");
+  }
+  return condition;
+}
+
+// `fields` are the children of an <Object> of DeleteObjects.
+Task<> DeleteListedObject(Storage& storage, const Bucket& bucket, const std::vector<Field>& fields) {
+  const std::string key(FindField(fields, "Key").value_or(""));
+  ValidateKey(key);
+  ValidateVersionId(FindField(fields, "VersionId"));
+  const WriteCondition condition =
+      ParseDeleteCondition(FindField(fields, "ETag"), FindField(fields, "Size"), FindField(fields, "LastModifiedTime"));
+  co_await DeleteObject(storage, bucket, key, condition);
+}
+
+void ValidateListedObject(const XmlElement& element) {
+  size_t known_count = 0;
+  for (const std::string_view name : {"Key", "VersionId", "ETag", "Size", "LastModifiedTime"}) {
+    known_count += static_cast<size_t>(FindField(element.children, name).has_value());
+  }
+  if (element.name != "Object" || !FindField(element.children, "Key") || known_count != element.children.size()) {
+    throw S3Error(kMalformedXml, "<Delete> must consist of <Quiet> and of <Object> elements with one <Key> each.");
+  }
+}
+
+}  // namespace
+
+Task<HttpResponse> HandlePutObject(Context& context) {
+  const ContentSource source = GetBodySource(context);
+  const WriteCondition condition = GetWriteCondition(context.request);
+  const Content content = co_await WriteObject(context.storage, context.buckets, context.name, source,
+                                               GetStoredHeaders(context.request), condition);
+  HttpResponse response;
+  response.AddHeader("ETag", FormatEtag(content));
+  AddChecksumHeader(response, content.checksum);
+  co_return response;
+}
+
+Task<HttpResponse> HandleCopyObject(Context& context) {
+  const S3Request& request = context.request;
+  const std::string_view directive = request.FindHeader("x-amz-metadata-directive").value_or("COPY");
+  if (directive != "COPY" && directive != "REPLACE") {
+    throw S3Error(kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE, not '{}'.", directive);
+  }
+  Algorithm algorithm = FindRequestedAlgorithm(request);
+  const ObjectName source_name = ParseCopySource(request.FindHeader("x-amz-copy-source").value_or(""));
+  if (source_name.bucket == context.name.bucket && source_name.key == context.name.key && directive == "COPY" &&
+      algorithm == Algorithm::kNone) {
+    throw S3Error(kInvalidRequest, "A copy of an object to itself must replace its metadata.");
+  }
+  const CopySource copy_source = co_await OpenCopySource(context);
+  const ObjectRecord& record = copy_source.reader->GetObject().record;
+  if (algorithm == Algorithm::kNone) algorithm = record.content.checksum.algorithm;
+  const ContentSource source{*copy_source.reader, copy_source.size, algorithm};
+  const WriteCondition condition = GetWriteCondition(request);
+  std::vector<Field> headers = directive == "COPY" ? record.headers : GetStoredHeaders(request);
+  const Content content =
+      co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition);
+  co_return MakeCopyResponse("CopyObjectResult", content);
+}
+
+Task<HttpResponse> HandleDeleteObject(Context& context) {
+  const S3Request& request = context.request;
+  ValidateVersionId(request.FindParameter("versionId"));
+  const WriteCondition condition =
+      ParseDeleteCondition(request.FindHeader("if-match"), request.FindHeader("x-amz-if-match-size"),
+                           request.FindHeader("x-amz-if-match-last-modified-time"));
+  const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
+  co_await DeleteObject(context.storage, bucket, context.name.key, condition);
+  co_return MakeEmptyResponse(204);
+}
+
+Task<HttpResponse> HandleDeleteObjects(Context& context) {
+  const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
+  const std::string document = co_await context.body.ReadDocument();
+  std::vector<XmlElement> objects = ParseXml(document, "Delete");
+  bool quiet = false;
+  std::erase_if(objects, [&](const XmlElement& element) {
+    if (element.name == "Quiet") quiet = ConvertToLowercase(element.text) == "true";
+    return element.name == "Quiet";
+  });
+  std::ranges::for_each(objects, ValidateListedObject);
+  if (objects.empty() || objects.size() > kMaxDeletedKeyCount) {
+    throw S3Error(kMalformedXml, "<Delete> must list 1 to {} objects, not {}.", kMaxDeletedKeyCount, objects.size());
+  }
+
+  std::vector<std::optional<S3Error>> errors(objects.size());
+  const auto delete_object = [&](size_t index) -> Task<> {
+    try {
+      co_await DeleteListedObject(context.storage, bucket, objects[index].children);
+    } catch (const S3Error& error) {
+      errors[index] = error;
+    }
+  };
+  co_await RunConcurrently(context.storage.GetExecutor(), objects.size(), delete_object);
+
+  XmlWriter xml("DeleteResult");
+  for (size_t index = 0; index < objects.size(); ++index) {
+    const std::optional<S3Error>& error = errors[index];
+    if (quiet && !error) continue;
+    xml.Open(error ? "Error" : "Deleted");
+    for (const auto& [name, value] : objects[index].children) {
+      if (name == "Key" || name == "VersionId") xml.Add(name, value);
+    }
+    if (error) xml.Add("Code", error->code().name).Add("Message", error->what());
+    xml.Close();
+  }
+  co_return xml.Finish();
+}
+
+}  // namespace kaskade::gateway
