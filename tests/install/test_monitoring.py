@@ -1,0 +1,113 @@
+"""Runs the commands of the systemd units, and evaluates the alert rules on the metrics that they export."""
+
+import contextlib
+import http.client
+import json
+import os
+import re
+import select
+import signal
+import subprocess
+
+import pytest
+
+from cluster.harness import wait_until
+
+MONITOR_PORTS, NODE_PORT, GATEWAY_PORT, S3_PORT = (10000, 10001, 10002), 10003, 10004, 10005
+METRICS_PORTS = (*MONITOR_PORTS, NODE_PORT, GATEWAY_PORT)
+
+
+def fetch_text(cluster, port, path="/metrics"):
+    """Returns an empty string while the port refuses connections."""
+    with contextlib.closing(http.client.HTTPConnection(cluster.get_host(), port, timeout=60)) as connection:
+        with contextlib.suppress(ConnectionRefusedError):
+            connection.request("GET", path)
+            return connection.getresponse().read().decode()
+    return ""
+
+
+def read_option(cluster, process_name, option):
+    with open(f"/proc/{cluster.get_pid(process_name)}/cmdline") as file:
+        arguments = file.read().split("\0")
+    return arguments[arguments.index(option) + 1]
+
+
+def kill_process(pid):
+    """Returns once the process has exited."""
+    descriptor = os.pidfd_open(pid)
+    os.kill(pid, signal.SIGKILL)
+    select.select([descriptor], [], [])
+    os.close(descriptor)
+
+
+@pytest.fixture
+def unit_cluster(package_prefix, start_cluster):
+    """A cluster whose monitors, gateway and node 0 run with the ExecStart lines of the packaged units."""
+    cluster = start_cluster(nodes=3)
+    host, state_directory = cluster.get_host(), cluster.directory / "state"
+    node_options = f"--address {read_option(cluster, 'node-0', '--address')} --rack 0"
+    state_directory.mkdir()
+    (state_directory / "node-0").symlink_to(cluster.directory / "node-0/data")
+    cluster.run("gateway-key")
+    cluster.apply_fault("stop", "node:0")
+
+    with contextlib.ExitStack() as stack:
+
+        def start_unit(unit, instance, options, port):
+            text = (package_prefix / f"lib/systemd/system/kaskade-{unit}.service").read_text()
+            command = re.findall(r"^ExecStart=(.*)", text, re.MULTILINE)[0].replace("%i", str(instance))
+            command = command.replace("/etc/kaskade", str(cluster.directory))
+            command = command.replace("/var/lib/kaskade", str(state_directory))
+            command = command.replace("$OPTIONS", f"{options} --metrics-address {host}:{port}")
+            process = stack.enter_context(subprocess.Popen(f"{package_prefix}/bin/{command}".split()))
+            stack.callback(process.kill)
+            wait_until(lambda: process.poll() is not None or fetch_text(cluster, port), f"metrics of {unit}")
+            assert process.poll() is None
+
+        for index, port in enumerate(MONITOR_PORTS):
+            kill_process(cluster.get_pid(f"monitor-{index}"))
+            (state_directory / f"monitor-{index}").mkdir()
+            start_unit("monitor@", index, "", port)
+        start_unit("node@", 0, node_options, NODE_PORT)
+        start_unit("gateway", "", f"--listen {host}:{S3_PORT}", GATEWAY_PORT)
+        cluster.wait_until_clean()
+        assert "AccessDenied" in fetch_text(cluster, S3_PORT, "/")
+        yield cluster
+
+
+def list_alerts(cluster, rules_path):
+    """Returns the names of the alerts that fire if the current samples stay constant for 90 minutes."""
+    series = []
+    for port in METRICS_PORTS:
+        for name, labels, value in re.findall(r"^(\w+)(?:{(.*)})? (\S+)$", fetch_text(cluster, port), re.MULTILINE):
+            series.append({"series": f'{name}{{instance="{port}",{labels}}}', "values": f"{value}+0x90"})
+    query = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "90m", "exp_samples": []}
+    test = {"interval": "1m", "input_series": series, "promql_expr_test": [query]}
+    test_path = cluster.directory / "rules-test.json"
+    test_path.write_text(json.dumps({"rule_files": [str(rules_path)], "tests": [test]}))
+    # The test expects no alert, so promtool prints those that fire.
+    result = subprocess.run(["promtool", "test", "rules", test_path], capture_output=True, text=True)
+    alerts = set(re.findall(r'alertname="(\w+)"', result.stdout + result.stderr))
+    assert (result.returncode == 0) == (not alerts), result.stdout + result.stderr
+    # These depend on how full and how fast the test machine's disks are.
+    return alerts - {"KaskadeDiskNearlyFull", "KaskadeNodesSlow"}
+
+
+def test_alert_rules_follow_the_exported_metrics(unit_cluster, package_prefix):
+    rules_path = package_prefix / "share/kaskade/alerts.yml"
+    subprocess.run(["promtool", "check", "rules", rules_path], check=True)
+    scrapes = [fetch_text(unit_cluster, port) for port in METRICS_PORTS]
+    for scrape in scrapes:
+        subprocess.run(["promtool", "check", "metrics"], input=scrape, text=True, check=True)
+    exported_names = set(re.findall(r"^\w+", "".join(scrapes), re.MULTILINE))
+    assert set(re.findall(r"kaskade_\w+", rules_path.read_text())) <= exported_names
+
+    def wait_for_alerts(*names):
+        expected = {f"Kaskade{name}" for name in names}
+        wait_until(lambda: list_alerts(unit_cluster, rules_path) == expected, f"alerts {names}")
+
+    wait_for_alerts()
+    unit_cluster.apply_fault("kill", "node:1")
+    wait_for_alerts("NodesDown", "GroupsDegraded")
+    unit_cluster.apply_fault("kill", "node:2")
+    wait_for_alerts("NodesDown", "GroupsUnavailable")
