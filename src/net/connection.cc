@@ -139,7 +139,9 @@ void Connection::DeliverBytes(std::string_view bytes) {
 
 void Connection::DeliverEnd() {
   const std::string cause = error_ != 0 ? std::generic_category().message(error_) : "connection closed by the peer";
-  HandleFailure({error_ == ETIMEDOUT ? StatusCode::kUnavailable : StatusCode::kIoError,
+  // Other errors, such as a timeout or a missing route, may be this machine's fault.
+  const bool is_from_peer = error_ == 0 || error_ == ECONNRESET || error_ == ECONNREFUSED || error_ == EPIPE;
+  HandleFailure({is_from_peer ? StatusCode::kIoError : StatusCode::kUnavailable,
                  reader_.IsInsideFrame() ? "truncated frame: " + cause : cause});
 }
 
