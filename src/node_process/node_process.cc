@@ -12,6 +12,7 @@
 #include "metrics/metrics_endpoint.h"
 #include "net/transport.h"
 #include "node/node.h"
+#include "node_process/address_space_holder.h"
 #include "node_process/node_metrics.h"
 
 namespace kaskade {
@@ -23,6 +24,7 @@ class NodeProcess final : private Actor {
   NodeProcess(const Config& config, NodeProcessOptions options) : config_(config), options_(std::move(options)) {}
 
   Status Run() {
+    KASKADE_RETURN_IF_ERROR(MoveValue(AddressSpaceHolder::Create(), address_space_holder_));
     KASKADE_RETURN_IF_ERROR(MoveValue(EventLoop::Create(), loop_));
     for (const int signal : {SIGTERM, SIGINT}) loop_->WatchSignal(signal, [this] { RequestStop(); });
     KASKADE_RETURN_IF_ERROR(MapFaultFile());
@@ -104,6 +106,7 @@ class NodeProcess final : private Actor {
   NodeProcessOptions options_;
   std::optional<bool> logged_up_;
 
+  std::unique_ptr<AddressSpaceHolder> address_space_holder_;
   // The transport is destroyed before the store, so that peers see the disconnect without waiting for the last sync.
   std::unique_ptr<EventLoop> loop_;
   std::shared_ptr<FaultSwitches> fault_switches_;
