@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 
-#include <fstream>
 #include <iterator>
 #include <sstream>
 
+#include "base/file.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "gateway/digest.h"
@@ -42,11 +42,9 @@ Result<Credentials> ParseCredentials(std::string_view text) {
 }
 
 Result<Credentials> LoadCredentials(const std::filesystem::path& path) {
-  const std::ifstream file(path);
-  if (!file) return MakeErrnoError("cannot read the S3 keys in {} (`kaskade gateway-key` creates them)", path.string());
-  std::ostringstream text;
-  text << file.rdbuf();
-  Result<Credentials> credentials = ParseCredentials(text.str());
+  const Result<std::string> text = ReadFile(path, size_t{1} << 20);
+  if (!text.ok()) return text.status().AddContext("no S3 keys (`kaskade gateway-key` creates them)");
+  Result<Credentials> credentials = ParseCredentials(*text);
   if (!credentials.ok()) return credentials.status().AddContext(path.string());
   return credentials;
 }

@@ -87,7 +87,7 @@ class FakeClient final : public Client, public Executor {
   }
 
   void List(ListOptions options, Callback<Result<ListPage>> done) override {
-    KASKADE_CHECK(options.limit > 0 && options.start_after.size() <= kMaxKeySize);
+    KASKADE_CHECK(options.limit > 0 && options.limit <= 10'000 && options.start_after.size() <= kMaxKeySize);
     ++list_count;
     AddStep([=, this] {
       if (DrawFailure()) return done(Status(StatusCode::kUnavailable, options.prefix));

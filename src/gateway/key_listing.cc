@@ -33,7 +33,7 @@ Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query) {
   KeyPage page;
   if (query.max_count == 0 || query.prefix.size() > kMaxS3KeySize) co_return page;
   std::string cursor = GetInitialCursor(query);
-  size_t limit = query.delimiter.empty() ? query.max_count + 1 : kMaxNativeLimit;
+  size_t limit = query.delimiter.empty() ? std::min(query.max_count + 1, kMaxNativeLimit) : kMaxNativeLimit;
   for (int listing_count = 1;; ++listing_count) {
     ListPage native_page = co_await storage.List(query.native_prefix + query.prefix, cursor, limit);
     size_t useful_count = 0;  // The native keys up to the last one that was not skipped.

@@ -1,5 +1,6 @@
 #include "gateway/layout.h"
 
+#include "base/base64.h"
 #include "gateway/text.h"
 
 namespace kaskade::gateway {

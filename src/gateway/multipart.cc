@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/base64.h"
 #include "base/clock.h"
 #include "base/log.h"
 #include "gateway/text.h"

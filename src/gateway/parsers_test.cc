@@ -41,7 +41,6 @@ TEST(DigestTest, CombinedAndIncrementalCrcsEqualThatOfTheWhole) {
 
 TEST(TextTest, RejectsMalformedEncodings) {
   for (const char* text : {"%", "%4", "a%4", "%4g", "%-1"}) EXPECT_FALSE(DecodeUri(text, UriComponent::kPath)) << text;
-  for (const char* text : {"A", "AA", "=AAA", " AAAA", "AB==", "===="}) EXPECT_FALSE(DecodeBase64(text)) << text;
   for (const char* text : {"\xC0\x80", "\xED\xA0\x80", "\xFF", "\xE2\x82"}) EXPECT_FALSE(IsValidUtf8(text));
   EXPECT_EQ(DecodeUri("a+b%2B", UriComponent::kPath), "a+b+");
   EXPECT_EQ(DecodeUri("a+b%2B", UriComponent::kQuery), "a b+");

@@ -1,5 +1,6 @@
 #include "gateway/request_body.h"
 
+#include "base/base64.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"
 #include "gateway/xml.h"

@@ -27,8 +27,6 @@ std::optional<uint64_t> ParseUnsigned(std::string_view text, int base = 10);
 
 std::string EncodeHex(std::string_view bytes);
 std::optional<std::string> DecodeHex(std::string_view text);
-std::string EncodeBase64(std::string_view bytes);
-std::optional<std::string> DecodeBase64(std::string_view text);
 
 enum class UriComponent : uint8_t {
   kPath,   // '/' is not encoded, and '+' is a literal.

@@ -1,0 +1,159 @@
+"""Clients for an S3 endpoint on a local cluster. They get explicit keys, and never read the user's configuration."""
+
+import contextlib
+import hashlib
+import http.client
+import os
+import random
+import socket
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Iterator, Optional
+from urllib.parse import urlsplit
+
+import boto3
+import pytest
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.config import Config
+from botocore.credentials import Credentials
+from botocore.exceptions import ClientError
+
+from cluster.harness import BINARY, TIMEOUT_S, Cluster, wait_until
+
+MIB = 1 << 20
+REGION = "us-east-1"
+
+
+def generate_bytes(size: int, seed: int = 0) -> bytes:
+    return random.Random(seed).randbytes(size)
+
+
+@contextlib.contextmanager
+def expect_error(code: str) -> Iterator[None]:
+    with pytest.raises(ClientError) as raised:
+        yield
+    assert raised.value.response["Error"]["Code"] == code
+
+
+class PayloadHashAuth(S3SigV4Auth):  # type: ignore[misc]
+    """Signs the x-amz-content-sha256 that the request already has."""
+
+    def _modify_request_before_signing(self, request: Any) -> None:
+        request.headers["X-Amz-Date"] = request.context["timestamp"]
+
+
+@dataclass
+class Endpoint:
+    url: str
+    access_key: str
+    secret_key: str
+    ca_file: Optional[Path] = None
+
+    @classmethod
+    def from_cluster(cls, cluster: Cluster) -> "Endpoint":
+        values = cluster.read_s3_environment()
+        return cls(values["AWS_ENDPOINT_URL"], values["AWS_ACCESS_KEY_ID"], values["AWS_SECRET_ACCESS_KEY"])
+
+    def get_address(self) -> tuple[str, int]:
+        host, port = urlsplit(self.url).netloc.split(":")
+        return host, int(port)
+
+    def create_client(self) -> Any:
+        """Returns a boto3 client with retries off."""
+        config = Config(signature_version="s3v4", retries={"total_max_attempts": 1}, proxies={})
+        session = boto3.Session(self.access_key, self.secret_key, region_name=REGION)
+        return session.client("s3", endpoint_url=self.url, config=config, verify=self.ca_file and str(self.ca_file))
+
+    def get_environment(self) -> dict[str, str]:
+        """Returns the whole environment for aws and rclone, with retries off."""
+        return {
+            "PATH": "/usr/bin:/bin",
+            "LANG": "C.UTF-8",
+            "AWS_ACCESS_KEY_ID": self.access_key,
+            "AWS_SECRET_ACCESS_KEY": self.secret_key,
+            "AWS_DEFAULT_REGION": REGION,
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_CONFIG_FILE": os.devnull,
+            "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+            "AWS_MAX_ATTEMPTS": "1",
+            "RCLONE_CONFIG": os.devnull,
+            "RCLONE_RETRIES": "1",
+            "RCLONE_LOW_LEVEL_RETRIES": "1",
+            "RCLONE_S3_PROVIDER": "Other",
+            "RCLONE_S3_ENDPOINT": self.url,
+            "RCLONE_S3_ACCESS_KEY_ID": self.access_key,
+            "RCLONE_S3_SECRET_ACCESS_KEY": self.secret_key,
+        }
+
+    def run_tool(self, *command: object) -> str:
+        """Runs a program, asserts that it succeeds, and returns its output."""
+        arguments = list(map(str, command))
+        result = subprocess.run(arguments, env=self.get_environment(), capture_output=True, timeout=2 * TIMEOUT_S)
+        assert result.returncode == 0, result.stderr.decode(errors="replace")
+        return result.stdout.decode()
+
+    def run_aws(self, *arguments: object) -> str:
+        return self.run_tool("aws", "--endpoint-url", self.url, *arguments)
+
+    def sign_request(self, method: str, target: str, headers: dict[str, str]) -> tuple[dict[str, str], Any]:
+        """Returns the headers to send, and a function that signs further strings in the request's scope."""
+        headers = {"Host": urlsplit(self.url).netloc, "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD", **headers}
+        request = AWSRequest(method, self.url + target, headers)
+        signer = PayloadHashAuth(Credentials(self.access_key, self.secret_key), "s3", REGION)
+        signer.add_auth(request)
+
+        def sign_text(kind: str, *lines: str) -> str:
+            prefix = [f"AWS4-HMAC-SHA256-{kind}", request.context["timestamp"], signer.credential_scope(request)]
+            return str(signer.signature("\n".join([*prefix, *lines]), request))
+
+        return dict(request.headers), sign_text
+
+    def send_request(self, method: str, target: str, headers: dict[str, str], body: bytes = b"") -> tuple[int, bytes]:
+        """Sends the request as it is, and returns the status and the body."""
+        with contextlib.closing(http.client.HTTPConnection(*self.get_address(), timeout=TIMEOUT_S)) as connection:
+            connection.request(method, target, body, headers)
+            response = connection.getresponse()
+            return response.status, response.read()
+
+    def send_signed(self, method: str, target: str, headers: dict[str, str], body: bytes = b"") -> tuple[int, bytes]:
+        return self.send_request(method, target, self.sign_request(method, target, headers)[0], body)
+
+    def connect(self) -> socket.socket:
+        return socket.create_connection(self.get_address(), timeout=TIMEOUT_S)
+
+
+@contextlib.contextmanager
+def run_gateway(cluster: Cluster, *options: object, ca_file: Optional[Path] = None) -> Iterator[tuple[Endpoint, int]]:
+    """Runs another gateway, yields its endpoint and its pid, and asserts that it stops cleanly."""
+    endpoint = Endpoint.from_cluster(cluster)
+    address = f"{cluster.get_host()}:{find_free_port(cluster)}"
+    endpoint.url, endpoint.ca_file = f"{'https' if ca_file else 'http'}://{address}", ca_file
+    command = [BINARY, "-c", cluster.config_path, "gateway", "--listen", address, "--threads=1", *options]
+    process = subprocess.Popen(list(map(str, command)))
+    try:
+        wait_until(lambda: process.poll() is not None or is_listening(endpoint.get_address()), "gateway start")
+        assert process.poll() is None
+        yield endpoint, process.pid
+        process.terminate()
+        assert process.wait(TIMEOUT_S) == 0
+    finally:
+        process.kill()
+        process.wait()
+
+
+def is_listening(address: tuple[str, int]) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(address) == 0
+
+
+def find_free_port(cluster: Cluster) -> int:
+    with socket.socket() as probe:
+        probe.bind((cluster.get_host(), 0))
+        return int(probe.getsockname()[1])
+
+
+def hash_directory(directory: Path) -> dict[Path, str]:
+    files = (path for path in directory.rglob("*") if path.is_file())
+    return {path.relative_to(directory): hashlib.sha256(path.read_bytes()).hexdigest() for path in files}
