@@ -1,6 +1,9 @@
 #include "liveness/failure_arbiter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <array>
 #include <map>
 #include <optional>
 #include <set>
@@ -18,6 +21,9 @@ constexpr size_t kMaxWitnesses = 6;        // Kept for one suspect, each in anot
 constexpr size_t kMaxControlProbes = 3;    // Witnesses of one suspect that the monitor probes.
 constexpr size_t kRecruitedWitnesses = 2;  // Nodes asked at a time to probe a suspect that nobody has reported.
 constexpr size_t kMaxRecruitAttempts = 16;
+
+enum class Verdict : uint8_t { kNone, kCrashed, kSilent, kPartitioned };
+constexpr std::array kVerdictNames = {"reachable again", "crashed", "silent", "partitioned"};
 
 // A node that reports a suspect. All times in this file are the LagMeter's running time.
 struct Witness {
@@ -37,7 +43,7 @@ struct Evidence {
   std::vector<Witness> witnesses;
   TimePoint next_recruit_time;
   std::optional<TimePoint> rejoin_request_time;
-  bool partitioned = false;  // The latest verdict was kPartitioned.
+  Verdict verdict = Verdict::kNone;
 };
 
 struct NodeState {
@@ -51,8 +57,6 @@ struct NodeState {
   Duration rejoin_delay{};
   TimePoint rejoin_time;
 };
-
-enum class Verdict : uint8_t { kNone, kCrashed, kSilent, kPartitioned };
 
 class FailureArbiterImpl final : public FailureArbiter {
  public:
@@ -150,7 +154,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     if (std::exchange(state.generation, record.generation) != record.generation) state.durable_sequence = 0;
     if (state.evidence.incarnation == record.incarnation && state.evidence.up == record.up) return;
     const TimePoint now = GetTime();
-    if (state.evidence.partitioned && !record.up) {
+    if (state.evidence.verdict == Verdict::kPartitioned && !record.up) {
       if (now > state.rejoin_time + options_.max_rejoin_delay) state.rejoin_delay = {};
       state.rejoin_delay = std::clamp(2 * state.rejoin_delay, options_.min_rejoin_delay, options_.max_rejoin_delay);
       state.rejoin_time = now + state.rejoin_delay;
@@ -284,9 +288,20 @@ class FailureArbiterImpl final : public FailureArbiter {
       const Verdict verdict = JudgeNode(node, lag);
       SendProbeIfDue(node, options_.probe_interval);
       if (verdict != Verdict::kCrashed) ProbeWitnesses(node);
-      nodes_[node].evidence.partitioned = verdict == Verdict::kPartitioned;
+      if (std::exchange(nodes_[node].evidence.verdict, verdict) != verdict) LogVerdict(node);
       if (verdict != Verdict::kNone) failed_nodes_.push_back(node);
     }
+  }
+
+  void LogVerdict(NodeId node) const {
+    const TimePoint now = GetTime();
+    const Evidence& evidence = nodes_[node].evidence;
+    spdlog::info(
+        "node {} is {}: {} witnesses, probe unanswered for {} ms; lag in ms: node {}, cluster {}, monitor {}, "
+        "round trip {}",
+        node, kVerdictNames.at(static_cast<size_t>(evidence.verdict)), evidence.witnesses.size(),
+        evidence.probe.GetSilence(now) / 1ms, nodes_[node].lag / 1ms, cluster_lag_ / 1ms,
+        lag_meter_.GetRecentLag() / 1ms, round_trip_time_.GetValue(now) / 1ms);
   }
 
   // The answers to these control probes show that neither the witnesses of `node` nor this monitor are cut off.

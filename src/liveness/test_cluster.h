@@ -2,6 +2,8 @@
 
 // Failure detectors and one arbiter on a simulated network, for this module's tests.
 
+#include <spdlog/spdlog.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -62,6 +64,7 @@ class LivenessTestCluster {
 
   // Node N is in rack N modulo `rack_count`. Returns after the first heartbeats.
   LivenessTestCluster(NodeId node_count, uint32_t rack_count) : monitor_(*this, kMonitor) {
+    spdlog::set_level(spdlog::level::warn);
     map.epoch = 1;
     for (NodeId node = 0; node < node_count; ++node) {
       map.nodes.push_back({.address = "node",
