@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <optional>
 #include <random>
 #include <set>
 #include <utility>
@@ -12,6 +13,7 @@
 namespace kaskade {
 namespace {
 
+constexpr size_t kMaxChainsPerCall = 16;  // Each costs a pass over all groups.
 constexpr double kEpsilon = 1e-6;
 constexpr double kRelativeTolerance = 0.02;  // A node this near to its share, or within one replica, is balanced.
 
@@ -92,7 +94,7 @@ class Balancer {
     }
   }
 
-  // Reorders targets until no group has a target whose load of preferred primaries is lower by more than one.
+  // Reorders targets until each node is the preferred primary of a third of its share, within one group.
   void BalancePrimaries() {
     std::vector<double> excess(nodes_.size());
     for (NodeId node = 0; node < nodes_.size(); ++node) excess[node] = -shares_[node] / kReplicaCount;
@@ -103,12 +105,13 @@ class Balancer {
         TargetSet& targets = groups_[group].targets;
         const auto best = std::ranges::min_element(targets, {}, [&](NodeId node) { return excess[node]; });
         if (excess[targets[0]] - excess[*best] <= 1 + kEpsilon) continue;
-        --excess[targets[0]];
-        ++excess[*best];
-        std::swap(targets[0], *best);
-        changed_.insert(group);
+        PromoteTarget(group, *best, excess);
         swapped = true;
       }
+    }
+    // A node that is still off by more than one has only neighbors that are off in the same direction.
+    for (size_t chain_count = 0; chain_count < kMaxChainsPerCall && HasBudget(); ++chain_count) {
+      if (!ShiftPrimaryAlongChain(0, excess) && !ShiftPrimaryAlongChain(-1, excess)) return;
     }
   }
 
@@ -208,6 +211,48 @@ class Balancer {
       if (!allow_repeated_moves && !groups_[group].may_move) continue;
       MoveReplica(group, slot, destination);
       return true;
+    }
+    return false;
+  }
+
+  void PromoteTarget(GroupId group, NodeId node, std::vector<double>& excess) {
+    TargetSet& targets = groups_[group].targets;
+    --excess[targets[0]];
+    ++excess[node];
+    std::iter_swap(targets.begin(), std::ranges::find(targets, node));
+    changed_.insert(group);
+  }
+
+  // Moves one preferred primary from a node with an excess above `threshold` + 1 to one below `threshold`, through the
+  // shortest chain of groups. Returns false if there is none.
+  bool ShiftPrimaryAlongChain(double threshold, std::vector<double>& excess) {
+    const auto is_destination = [&](double value) { return value < threshold - kEpsilon; };
+    std::vector<NodeId> queue;
+    for (NodeId node = 0; node < nodes_.size(); ++node) {
+      if (excess[node] > threshold + 1 + kEpsilon) queue.push_back(node);
+    }
+    if (queue.empty() || std::ranges::none_of(excess, is_destination)) return false;
+    std::vector<std::vector<GroupId>> led_groups(nodes_.size());
+    for (GroupId group = 0; group < groups_.size(); ++group) led_groups[groups_[group].targets[0]].push_back(group);
+    std::vector<bool> is_reached(nodes_.size());
+    for (const NodeId source : queue) is_reached[source] = true;
+    std::vector<std::optional<GroupId>> reached_through(nodes_.size());
+    for (size_t index = 0; index < queue.size(); ++index) {
+      NodeId node = queue[index];
+      if (is_destination(excess[node])) {
+        while (const std::optional<GroupId> group = reached_through[node]) {
+          PromoteTarget(*group, std::exchange(node, groups_[*group].targets[0]), excess);
+        }
+        return true;
+      }
+      for (const GroupId group : led_groups[node]) {
+        for (const NodeId target : groups_[group].targets) {
+          if (is_reached[target]) continue;
+          is_reached[target] = true;
+          reached_through[target] = group;
+          queue.push_back(target);
+        }
+      }
     }
     return false;
   }

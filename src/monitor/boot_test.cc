@@ -1,0 +1,140 @@
+// Rules B and O.
+
+#include <gtest/gtest.h>
+
+#include "monitor/test_cluster.h"
+
+namespace kaskade {
+namespace {
+
+class BootTest : public testing::Test {
+ protected:
+  BootTest() { cluster_.StartAll(); }
+
+  uint32_t GetGeneration() const { return map_.nodes[0].generation; }
+  void RestartNode() {
+    cluster_.KillNode(0);
+    cluster_.StartNode(0);
+    cluster_.RunFor(4s);
+    ASSERT_TRUE(map_.nodes[0].up);
+    ASSERT_EQ(map_.nodes[0].incarnation, cluster_.nodes[0].status.incarnation);
+  }
+
+  MonitorTestCluster cluster_{6, 3, 30};
+  const ClusterMap& map_ = cluster_.map;
+  BootRequest& boot_ = cluster_.nodes[0].boot;
+};
+
+TEST_F(BootTest, RegistersAllNodesAndPlacesTheGroupsInOneEpoch) {
+  EXPECT_EQ(map_.epoch, 1);
+  ASSERT_EQ(map_.groups.size(), 30);
+  EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, 30);
+}
+
+TEST_F(BootTest, StartsANewTermInTheEpochOfTheBoot) {
+  const ClusterMap before = map_;
+  cluster_.StartNode(0);  // So fast that nobody has noticed the crash.
+  cluster_.RunFor(1s);
+  EXPECT_EQ(GetGeneration(), 1);
+  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+    if (before.groups[group].primary.node != 0) {
+      EXPECT_EQ(map_.groups[group], before.groups[group]);
+      continue;
+    }
+    EXPECT_EQ(map_.groups[group].term, map_.nodes[0].incarnation);
+    EXPECT_EQ(map_.groups[group].primary, before.groups[group].voters[1]);
+  }
+}
+
+TEST_F(BootTest, RaisesTheGenerationOfAWipedStoreOnce) {
+  boot_.store_id = 7;
+  boot_.boot_count = 0;
+  RestartNode();
+  EXPECT_EQ(GetGeneration(), 2);
+  for (const GroupRow& row : map_.groups) EXPECT_TRUE(map_.IsLive(row.primary));
+  RestartNode();
+  EXPECT_EQ(GetGeneration(), 2);
+}
+
+TEST_F(BootTest, DetectsARollbackByTheBootCount) {
+  RestartNode();
+  --boot_.boot_count;
+  RestartNode();
+  EXPECT_EQ(GetGeneration(), 2);
+}
+
+TEST_F(BootTest, DetectsARollbackByASequenceThatOnlyTheStoreRemembers) {
+  boot_.durable_sequence = 500;
+  cluster_.RunFor(3s);
+  cluster_.nodes[0].is_running = false;
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  boot_.durable_sequence = 499;
+  RestartNode();
+  EXPECT_EQ(GetGeneration(), 2);
+  RestartNode();
+  EXPECT_EQ(GetGeneration(), 2);
+}
+
+TEST_F(BootTest, KeepsTheGenerationAfterACrashDuringABoot) {
+  boot_.boot_count += 3;
+  RestartNode();
+  EXPECT_EQ(GetGeneration(), 1);
+}
+
+TEST_F(BootTest, IgnoresRepeatedAndDelayedRequests) {
+  std::vector<BootRequest> requests = {boot_};
+  for (const uint64_t store_id : {7, 7, 8}) {
+    boot_.store_id = store_id;
+    RestartNode();
+    requests.push_back(boot_);
+    boot_.durable_sequence += 100;
+  }
+  const ClusterMap before = map_;
+  for (const BootRequest& request : requests) {
+    cluster_.SendToMonitors(MakeNodePeer(0), request);
+    cluster_.RunFor(3s);
+  }
+  EXPECT_EQ(map_, before);
+}
+
+TEST_F(BootTest, RefusesASecondProcessWhileTheFirstIsUp) {
+  BootRequest second = boot_;
+  second.address = "other:1";
+  second.boot_nonce = 5;
+  ++second.boot_count;
+  for (int attempt = 0; attempt < 6; ++attempt) {
+    cluster_.SendToMonitors(MakeNodePeer(0), second);
+    cluster_.RunFor(1s);
+  }
+  EXPECT_EQ(map_.epoch, 1);
+  EXPECT_EQ(cluster_.nodes[0].last_reply->outcome, BootReply::Outcome::kRefused);
+  EXPECT_EQ(cluster_.nodes[0].last_reply->reason, "node 0 is running at host:0");
+}
+
+TEST_F(BootTest, AcceptsANewAddressOnceTheNodeIsDown) {
+  cluster_.KillNode(0);
+  cluster_.RunFor(1s);
+  boot_.address = "other:1";
+  RestartNode();
+  EXPECT_EQ(map_.nodes[0].address, "other:1");
+  EXPECT_EQ(GetGeneration(), 1);
+}
+
+TEST_F(BootTest, RestartsAColdClusterInOneEpochWithTheSamePrimaries) {
+  const ClusterMap before = map_;
+  for (ScriptedNode& node : cluster_.nodes) node.is_running = false;
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  for (NodeId node = 0; node < 6; ++node) {
+    cluster_.StartNode(node);
+    cluster_.RunFor(700ms);
+  }
+  cluster_.RunFor(60s);
+  EXPECT_EQ(map_.epoch, 2);
+  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+    EXPECT_EQ(map_.groups[group].primary, before.groups[group].primary);
+    EXPECT_EQ(map_.groups[group].term, 2);
+  }
+}
+
+}  // namespace
+}  // namespace kaskade

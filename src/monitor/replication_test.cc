@@ -1,0 +1,154 @@
+// Several monitors on one store: takeover, publication, compaction, and a store that loses epochs.
+
+#include <gtest/gtest.h>
+
+#include "monitor/map_rebuilder.h"
+#include "monitor/test_cluster.h"
+
+namespace kaskade {
+namespace {
+
+class ReplicationTest : public testing::Test {
+ protected:
+  ReplicationTest() {
+    cluster_.options.retained_epoch_count = 4;
+    cluster_.StartAll();
+  }
+
+  void RestartNode(NodeId node) {
+    cluster_.KillNode(node);
+    cluster_.RunFor(1s);
+    cluster_.StartNode(node);
+    cluster_.RunFor(1s);
+  }
+  void RestartMonitors() {
+    for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+    cluster_.RunFor(5s);
+  }
+  AdminReply RebuildMap(bool force = false) {
+    return cluster_.CallMonitor({{"command", "rebuild-map"}, {"force", force}});
+  }
+
+  MonitorTestCluster cluster_{30, 3, 30};
+  const ClusterMap& map_ = cluster_.map;
+};
+
+TEST_F(ReplicationTest, AStandbyFailsOverWhenTheLeaderGoesSilentWithTheNode) {
+  ASSERT_TRUE(cluster_.GetMonitor(0).IsLeader());
+  cluster_.StopMonitor(0);
+  cluster_.KillNode(0);
+  cluster_.RunFor(200ms);
+  EXPECT_FALSE(map_.nodes[0].up);
+  cluster_.StartMonitor(0);
+  cluster_.RunFor(5s);
+  for (uint32_t index = 0; index < 3; ++index) EXPECT_EQ(cluster_.GetMonitor(index).IsLeader(), index == 1);
+}
+
+TEST_F(ReplicationTest, AStandbyTakesOverFromALeaderThatHearsNoNode) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) {
+    return from.role == to.role || (from != MakeMonitorPeer(0) && to != MakeMonitorPeer(0));
+  };
+  cluster_.KillNode(0);
+  cluster_.RunFor(20s);
+  EXPECT_EQ(std::ranges::count_if(map_.nodes, &NodeRecord::up), 29);
+}
+
+TEST_F(ReplicationTest, MonitorsThatAllLeadCommitEachChangeOnce) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) { return from.role != to.role; };
+  cluster_.RunFor(1s);
+  RestartNode(0);
+  cluster_.RunFor(2s);
+  EXPECT_EQ(map_.epoch, 3);
+  for (uint32_t index = 0; index < 3; ++index) {
+    EXPECT_TRUE(cluster_.GetMonitor(index).IsLeader());
+    EXPECT_EQ(cluster_.GetMonitor(index).GetMap(), map_);
+  }
+}
+
+TEST_F(ReplicationTest, ResolvesAnUnknownOutcomeByReading) {
+  cluster_.loses_append_replies = true;
+  RestartNode(0);
+  EXPECT_EQ(map_.epoch, 3);
+  EXPECT_TRUE(map_.IsLive({0, 1}));
+}
+
+TEST_F(ReplicationTest, PublishesToAffectedNodesFirst) {
+  const GroupRow row = map_.groups[0];
+  cluster_.KillNode(row.primary.node);
+  cluster_.RunFor(100ms);
+  for (NodeId node = 0; node < 30; ++node) {
+    if (Contains(row.targets, node)) continue;
+    EXPECT_EQ(cluster_.nodes[node].map_epoch, 2);
+    EXPECT_GT(cluster_.update_times[node], cluster_.update_times[row.voters[1].node]);
+  }
+}
+
+TEST_F(ReplicationTest, LoadsACompactedStore) {
+  for (NodeId node = 0; node < 5; ++node) RestartNode(node);
+  EXPECT_LE(cluster_.store.records.size(), 5);
+  const MonitorState before = cluster_.GetMonitor(0).GetState();
+  RestartMonitors();
+  EXPECT_EQ(cluster_.GetMonitor(2).GetMap(), before.map);
+  EXPECT_EQ(cluster_.GetMonitor(2).GetState().ledgers, before.ledgers);
+}
+
+// The parameters say whether the store is empty or restored, and whether the monitors restart too.
+class StoreLossTest : public ReplicationTest, public testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Losses, StoreLossTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(StoreLossTest, CommitsNothingUntilItIsRebuiltFromTheNewestMap) {
+  const auto [is_empty, restarts_monitors] = GetParam();
+  const TestStoreContents old_store = is_empty ? TestStoreContents() : cluster_.store;
+  RestartNode(0);
+  RestartNode(1);
+  cluster_.KillNode(1);
+  const GroupRow row = map_.groups[29];
+  cluster_.RunFor(1s);
+  const VoterSet voters = {map_.groups[29].primary, row.voters[map_.groups[29].primary == row.voters[2] ? 1 : 2]};
+  cluster_.SendToMonitors(MakeNodePeer(voters[0].node), RowChangeBatch{{{29, map_.groups[29].version, voters}}});
+  cluster_.RunFor(1s);
+  const Epoch newest_epoch = map_.epoch;
+
+  cluster_.store = old_store;
+  if (restarts_monitors) RestartMonitors();
+  cluster_.StartNode(1);
+  cluster_.RunFor(10s);
+  EXPECT_EQ(cluster_.store.head, old_store.head);
+
+  ASSERT_EQ(RebuildMap().code, StatusCode::kOk);
+  cluster_.RunFor(3s);
+  EXPECT_EQ(map_.groups[29].voters, voters);
+  for (const GroupRow& rebuilt : map_.groups) EXPECT_GE(rebuilt.term, newest_epoch + MapRebuilder::kEpochGap);
+  // Nobody can vouch for the store of a node that was down, unless a monitor remembers it.
+  EXPECT_TRUE(map_.IsLive({1, restarts_monitors ? 2U : 1U}));
+  RestartNode(0);
+  EXPECT_TRUE(map_.IsLive({0, 1}));
+}
+
+TEST_F(ReplicationTest, RebuildsWithASilentNodeOnlyIfForced) {
+  cluster_.store = {};
+  cluster_.nodes[7].is_running = false;
+  cluster_.RunFor(2s);
+  EXPECT_TRUE(RebuildMap().json.ends_with("among them 7"));
+  EXPECT_EQ(cluster_.store.head, 0);
+  EXPECT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kOk);
+}
+
+TEST_F(ReplicationTest, PlacesNoNewGroupsOverStoresThatHoldTerms) {
+  const EpochRecord backup = cluster_.GetMonitor(0).GetState().MakeSnapshot();
+  cluster_.store = {};
+  for (ScriptedNode& node : cluster_.nodes) node.boot.newest_term = 1;
+  cluster_.StartAll();
+  EXPECT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kUnavailable);
+  EXPECT_EQ(cluster_.store.head, 0);
+
+  cluster_.StartMonitor(0);
+  cluster_.GetMonitor(0).SetBackup(backup);
+  cluster_.RunFor(5s);
+  ASSERT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kOk);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, 30);
+}
+
+}  // namespace
+}  // namespace kaskade

@@ -1,0 +1,301 @@
+#pragma once
+
+// Monitors with an in-memory store and scripted nodes, on simulated time, for this module's tests.
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "monitor/monitor.h"
+#include "wire/admin_json.h"
+
+namespace kaskade {
+
+// The committed epochs, as etcd would hold them.
+struct TestStoreContents {
+  Epoch head = 0;
+  std::map<Epoch, std::string> records;  // The first may be a snapshot.
+  std::map<uint32_t, std::string> sequences;
+};
+
+// A node without a data path. It boots, follows the map, and reports each group that it leads as clean.
+struct ScriptedNode {
+  BootRequest boot;
+  NodeStatus status;
+  bool is_running = false;
+  bool reports_status = true;
+  std::optional<BootReply> last_reply;
+  Epoch map_epoch = 0;
+  std::function<void(GroupHealth&)> edit_health = [](GroupHealth&) {};
+};
+
+// Messages take 1 ms, and store calls 10 ms.
+class MonitorTestCluster {
+ public:
+  static constexpr PeerId kAdmin = {Role::kAdmin, 1};
+  static constexpr Duration kStoreDelay = 10ms;
+
+  // Node N is in rack N modulo `rack_count`. Nothing runs until StartAll.
+  MonitorTestCluster(NodeId node_count, uint32_t rack_count, uint32_t group_count) {
+    options = {.monitor_count = 3, .group_count = group_count, .initial_node_count = node_count};
+    for (NodeId node = 0; node < node_count; ++node) AddNode(std::to_string(node % rack_count));
+    ScheduleTick();
+  }
+
+  NodeId AddNode(const std::string& rack) {
+    const auto node = static_cast<NodeId>(nodes.size());
+    nodes.push_back({.boot = {node, "host:" + std::to_string(node), rack, 100, ++last_random_}});
+    return node;
+  }
+
+  void StartAll() {
+    for (uint32_t index = 0; index < options.monitor_count; ++index) StartMonitor(index);
+    for (NodeId node = 0; node < nodes.size(); ++node) StartNode(node);
+    RunFor(3s);
+  }
+
+  void StartMonitor(uint32_t index) {
+    options.index = index;
+    monitors_[index] = std::make_shared<MonitorProcess>(*this);
+  }
+  void StopMonitor(uint32_t index) { monitors_.erase(index); }
+  Monitor& GetMonitor(uint32_t index) { return *monitors_.at(index)->monitor; }
+
+  void StartNode(NodeId node) {
+    ScriptedNode& scripted = nodes[node];
+    ++scripted.boot.boot_count;
+    scripted.boot.boot_nonce = ++last_random_;
+    scripted.status = {.store_id = scripted.boot.store_id, .boot_count = scripted.boot.boot_count};
+    scripted.map_epoch = 0;
+    scripted.is_running = true;
+  }
+
+  void KillNode(NodeId node) {
+    nodes[node].is_running = false;
+    for (const auto& [index, process] : monitors_) process->Send(MakeNodePeer(node), Probe{});
+    ReportFailures();
+  }
+
+  void SendToMonitors(PeerId sender, const Message& message) {
+    for (const auto& [index, process] : monitors_) {
+      if (!is_reachable(sender, MakeMonitorPeer(index))) continue;
+      process->Schedule(1ms, [sender, message](Monitor& monitor) { monitor.HandleMessage(sender, Message(message)); });
+    }
+  }
+
+  // Repeats `request` for up to 10 s, as an AdminClient does.
+  AdminReply CallMonitor(const nlohmann::json& request) {
+    admin_reply_ = {.code = StatusCode::kUnavailable};
+    for (int attempt = 0; attempt < 50 && admin_reply_.code == StatusCode::kUnavailable; ++attempt) {
+      SendToMonitors(kAdmin, AdminRequest{1, request.dump()});
+      RunFor(200ms);
+    }
+    return admin_reply_;
+  }
+
+  void RunFor(Duration duration) {
+    const TimePoint end = clock.now + duration;
+    while (events_.begin()->first <= end) {
+      auto event = events_.extract(events_.begin());
+      clock.now = event.key();
+      event.mapped()();
+    }
+    clock.now = end;
+  }
+
+  MonitorOptions options;
+  Clock clock = {.now = TimePoint(1h)};
+  TestStoreContents store;
+  bool loses_append_replies = false;
+  std::vector<ScriptedNode> nodes;
+  std::function<bool(PeerId from, PeerId to)> is_reachable = [](PeerId, PeerId) { return true; };
+  ClusterMap map;  // The newest that any monitor has published.
+  std::map<NodeId, TimePoint> update_times;
+
+ private:
+  class MonitorProcess final : public Network, public EpochStore, public std::enable_shared_from_this<MonitorProcess> {
+   public:
+    explicit MonitorProcess(MonitorTestCluster& cluster)
+        : monitor(Monitor::Create(cluster.options, cluster.clock, *this, *this)),
+          cluster_(cluster),
+          self_(MakeMonitorPeer(cluster.options.index)) {}
+
+    // Runs `task` and then Poll, unless the monitor has stopped by then.
+    void Schedule(Duration delay, std::function<void(Monitor&)> task) {
+      cluster_.events_.emplace(cluster_.clock.now + delay, [weak = weak_from_this(), task = std::move(task)] {
+        if (const auto process = weak.lock()) {
+          task(*process->monitor);
+          process->Poll();
+        }
+      });
+    }
+
+    void Poll() {
+      const TimePoint now = cluster_.clock.now;
+      const TimePoint deadline = std::max(monitor->Poll(), now + 100us);
+      if (poll_time_ > now && poll_time_ <= deadline) return;
+      poll_time_ = deadline;
+      Schedule(deadline - now, [](Monitor&) {});
+    }
+
+    void SetAddress(PeerId /*peer*/, const std::string& /*address*/) override {}
+    void Connect(PeerId /*peer*/) override {}
+    bool IsCongested(PeerId /*peer*/) const override { return false; }
+    void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
+    std::vector<Datagram> ReceiveDatagrams() override { return {}; }
+
+    void Send(PeerId peer, Message message) override {
+      if (!cluster_.is_reachable(self_, peer)) return;
+      if (peer.role == Role::kAdmin) {
+        cluster_.admin_reply_ = std::get<AdminReply>(message);
+      } else if (peer.role == Role::kMonitor) {
+        const auto found = cluster_.monitors_.find(peer.id);
+        if (found == cluster_.monitors_.end()) return;
+        found->second->Schedule(
+            1ms, [self = self_, message](Monitor& other) { other.HandleMessage(self, Message(message)); });
+      } else if (cluster_.nodes[peer.id].is_running) {
+        Schedule(1ms, [this, peer, message](Monitor&) { cluster_.HandleNodeMessage(peer.id, message); });
+      } else {
+        Schedule(1ms, [peer](Monitor& own) { own.HandleDisconnect(peer, {StatusCode::kIoError, "refused"}); });
+      }
+    }
+
+    void Append(Epoch expected_head, StoredEpoch record, DoneCallback done) override {
+      Schedule(kStoreDelay, [this, expected_head, record, done](Monitor&) {
+        if (cluster_.store.head != expected_head) return done({StatusCode::kConditionFailed, "conflict"});
+        cluster_.store.head = record.epoch;
+        cluster_.store.records[record.epoch] = record.value;
+        done(cluster_.loses_append_replies ? Status(StatusCode::kUnavailable, "timeout") : Status());
+      });
+    }
+
+    void Read(Epoch known_epoch, ReadCallback done) override {
+      Schedule(kStoreDelay, [&store = cluster_.store, known_epoch, done](Monitor&) {
+        EpochRange range{store.head};
+        for (auto record = store.records.upper_bound(known_epoch); record != store.records.end(); ++record) {
+          range.records.push_back({record->first, record->second});
+        }
+        done(range);
+      });
+    }
+
+    void Compact(StoredEpoch snapshot, DoneCallback done) override {
+      Schedule(kStoreDelay, [&records = cluster_.store.records, snapshot, done](Monitor&) {
+        if (records.contains(snapshot.epoch)) {
+          records.erase(records.begin(), records.find(snapshot.epoch));
+          records[snapshot.epoch] = snapshot.value;
+        }
+        done({});
+      });
+    }
+
+    void ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) override {
+      Schedule(kStoreDelay, [&sequences = cluster_.store.sequences, monitor_index, value, done](Monitor&) {
+        if (!value.empty()) sequences[monitor_index] = value;
+        std::vector<std::string> values;
+        for (const auto& [index, stored] : sequences) values.push_back(stored);
+        done(values);
+      });
+    }
+
+    std::unique_ptr<Monitor> monitor;
+
+   private:
+    MonitorTestCluster& cluster_;
+    const PeerId self_;
+    TimePoint poll_time_;
+  };
+
+  void ScheduleTick() {
+    events_.emplace(clock.now + 250ms, [this] {
+      for (const auto& [index, process] : monitors_) process->Poll();
+      for (NodeId node = 0; node < nodes.size(); ++node) {
+        if (nodes[node].is_running) TickNode(node);
+      }
+      ReportFailures();
+      ScheduleTick();
+    });
+  }
+
+  void TickNode(NodeId node) {
+    ScriptedNode& scripted = nodes[node];
+    const PeerId peer = MakeNodePeer(node);
+    if (scripted.status.incarnation == 0) return SendToMonitors(peer, scripted.boot);
+    SendToMonitors(peer, MapSubscription{scripted.map_epoch});
+    SendToMonitors(peer, MakeHeartbeat(scripted));
+    if (scripted.reports_status && scripted.map_epoch == map.epoch) SendToMonitors(peer, MakeStatus(node));
+  }
+
+  static Heartbeat MakeHeartbeat(const ScriptedNode& scripted) {
+    return {scripted.status.incarnation, scripted.map_epoch, scripted.boot.durable_sequence};
+  }
+
+  NodeStatus MakeStatus(NodeId node) const {
+    NodeStatus status = nodes[node].status;
+    status.map_epoch = map.epoch;
+    for (GroupId group = 0; group < map.groups.size(); ++group) {
+      const GroupRow& row = map.groups[group];
+      if (row.primary.node != node) continue;
+      GroupHealth& health = status.groups.emplace_back(GroupHealth{group, row.version, GroupState::kClean});
+      for (const Member voter : row.voters) {
+        if (map.IsLive(voter)) health.current_voters.push_back(voter.node);
+      }
+      health.complete_members = health.current_voters;
+      nodes[node].edit_health(health);
+    }
+    return status;
+  }
+
+  // The last few running nodes report all that are dead.
+  void ReportFailures() {
+    FailureReport report;
+    for (NodeId node = 0; node < map.nodes.size(); ++node) {
+      if (nodes[node].is_running || !map.nodes[node].up) continue;
+      report.suspicions.push_back({node, map.nodes[node].incarnation, 0, true});
+    }
+    size_t reporter_count = 0;
+    for (NodeId node = nodes.size(); node-- > 0 && reporter_count < 3;) {
+      if (!nodes[node].is_running) continue;
+      SendToMonitors(MakeNodePeer(node), report);
+      ++reporter_count;
+    }
+  }
+
+  void HandleNodeMessage(NodeId node, const Message& message) {
+    ScriptedNode& scripted = nodes[node];
+    const PeerId peer = MakeNodePeer(node);
+    if (const auto* probe = std::get_if<Probe>(&message)) {
+      SendToMonitors(peer, ProbeReply{probe->nonce, MakeHeartbeat(scripted), /*may_rejoin=*/true});
+    } else if (const auto* update = std::get_if<MapUpdate>(&message)) {
+      for (const MapDelta& delta : update->deltas) {
+        if (delta.epoch <= scripted.map_epoch || delta.base_epoch > scripted.map_epoch) continue;
+        map.ApplyDelta(delta);
+        scripted.map_epoch = delta.epoch;
+        update_times[node] = clock.now;
+      }
+    } else if (std::holds_alternative<MapRequest>(message)) {
+      SendToMonitors(peer, MapUpdate{{map.MakeSnapshot()}});
+    } else if (const auto* reply = std::get_if<BootReply>(&message)) {
+      scripted.last_reply = *reply;
+      if (reply->boot_nonce == scripted.boot.boot_nonce && scripted.status.incarnation == 0)
+        HandleBootReply(scripted, *reply);
+    }
+  }
+
+  void HandleBootReply(ScriptedNode& scripted, const BootReply& reply) {
+    using enum BootReply::Outcome;
+    if (reply.outcome == kRegistered) scripted.status.incarnation = reply.incarnation;
+    if (reply.outcome == kConfirm) scripted.boot.confirmed_incarnation = reply.incarnation;
+    if (reply.outcome == kRolledBack) scripted.status.store_id = scripted.boot.store_id = ++last_random_;
+    if (reply.outcome == kRefused) scripted.is_running = false;
+  }
+
+  std::map<uint32_t, std::shared_ptr<MonitorProcess>> monitors_;
+  std::multimap<TimePoint, std::function<void()>> events_;
+  AdminReply admin_reply_;
+  uint64_t last_random_ = 1000;
+};
+
+}  // namespace kaskade
