@@ -5,13 +5,14 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/file.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "bench/merge.h"
+#include "bench/output_file.h"
 #include "bench/report.h"
 #include "bench/report_html.h"
 #include "bench/report_text.h"
-#include "bench/whole_file.h"
 #include "history/history_file.h"
 
 namespace kaskade {
@@ -62,9 +63,9 @@ Status Evaluate(std::vector<RunRecord> records, const OutputPaths& outputs) {
 
   if (!outputs.json.empty()) {
     KASKADE_RETURN_IF_ERROR(
-        WriteWholeFile(outputs.json, report.dump(1, ' ', false, Json::error_handler_t::replace) + "\n"));
+        WriteOutputFile(outputs.json, report.dump(1, ' ', false, Json::error_handler_t::replace) + "\n"));
   }
-  if (!outputs.html.empty()) KASKADE_RETURN_IF_ERROR(WriteWholeFile(outputs.html, RenderPage(report)));
+  if (!outputs.html.empty()) KASKADE_RETURN_IF_ERROR(WriteOutputFile(outputs.html, RenderPage(report)));
   if (!outputs.history.empty()) KASKADE_RETURN_IF_ERROR(WriteHistoryFile(outputs.history, run->history));
   if (!check.violations.empty()) {
     return MakeError(StatusCode::kCorrupted, "{} keys have a violation", check.violations.size());
@@ -78,7 +79,7 @@ Status Evaluate(std::vector<RunRecord> records, const OutputPaths& outputs) {
 }  // namespace
 
 Status RunBench(const std::string& workload_path, const RunOptions& options, const OutputPaths& outputs) {
-  const Result<std::string> text = ReadWholeFile(workload_path, kMaxJsonFileSize);
+  const Result<std::string> text = ReadFile(workload_path, kMaxJsonFileSize);
   if (!text.ok()) return text.status();
   const Result<Workload> workload = ParseWorkload(*text);
   if (!workload.ok()) return workload.status().AddContext(workload_path);
@@ -114,7 +115,7 @@ Status MergeBench(const std::vector<std::string>& record_paths, const OutputPath
 Status PlotBench(const std::vector<std::string>& report_paths, const std::string& svg_path) {
   std::vector<Json> reports;
   for (const std::string& path : report_paths) {
-    const Result<std::string> text = ReadWholeFile(path, kMaxJsonFileSize);
+    const Result<std::string> text = ReadFile(path, kMaxJsonFileSize);
     if (!text.ok()) return text.status();
     try {
       RenderPlot({reports.emplace_back(Json::parse(*text))});
@@ -122,7 +123,7 @@ Status PlotBench(const std::vector<std::string>& report_paths, const std::string
       return MakeError(StatusCode::kInvalidArgument, "{} is not a report of bench: {}", path, EscapeText(error.what()));
     }
   }
-  return WriteWholeFile(svg_path, RenderPlot(reports));
+  return WriteOutputFile(svg_path, RenderPlot(reports));
 }
 
 }  // namespace kaskade

@@ -4,8 +4,9 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/file.h"
 #include "base/status.h"
-#include "bench/whole_file.h"
+#include "bench/output_file.h"
 
 namespace kaskade {
 namespace {
@@ -67,12 +68,12 @@ Status SaveRecord(const std::filesystem::path& path, const RunRecord& record) {
   std::string contents(kRecordMagic);
   Encoder(contents).Write(record);
   contents += fmt::format("{:08x}", ComputeCrc32c(contents));
-  return WriteWholeFile(path, contents);
+  return WriteOutputFile(path, contents);
 }
 
 Result<RunRecord> LoadRecord(const std::filesystem::path& path) {
   constexpr size_t kChecksumSize = 8;
-  const Result<std::string> contents = ReadWholeFile(path, SIZE_MAX);
+  const Result<std::string> contents = ReadFile(path, SIZE_MAX);
   if (!contents.ok()) return contents.status();
   const std::string_view body = std::string_view(*contents).substr(0, contents->size() - kChecksumSize);
   std::optional<RunRecord> record;

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bench/whole_file.h"
+#include "base/file.h"
 
 namespace kaskade {
 namespace {
@@ -75,7 +75,7 @@ TEST(WorkloadTest, AcceptsByteOrderMarkCrlfAndExponents) {
 TEST(WorkloadTest, ParsesEveryShippedFile) {
   size_t count = 0;
   for (const auto& file : std::filesystem::directory_iterator(KASKADE_WORKLOAD_DIRECTORY)) {
-    EXPECT_EQ(ParseWorkload(*ReadWholeFile(file.path(), SIZE_MAX)).status().message(), "") << file.path();
+    EXPECT_EQ(ParseWorkload(*ReadFile(file.path(), SIZE_MAX)).status().message(), "") << file.path();
     ++count;
   }
   EXPECT_GT(count, 0);

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/file.h"
 #include "base/status.h"
 
 namespace kaskade {
@@ -67,13 +68,7 @@ Result<ClusterLayout> ClusterLayout::Load(const fs::path& directory) {
 }
 
 Status ClusterLayout::Save() const {
-  const fs::path path = directory / kLayoutFileName;
-  const fs::path temporary_path = path.string() + ".new";
-  if (!(std::ofstream(temporary_path) << nlohmann::json(*this).dump(2) << std::endl) ||
-      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return MakeErrnoError("cannot write {}", path.string());
-  }
-  return {};
+  return ReplaceFile(directory / kLayoutFileName, nlohmann::json(*this).dump(2) + "\n", 0644);
 }
 
 std::vector<Component> ClusterLayout::ListComponents() const {

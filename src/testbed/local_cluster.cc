@@ -9,6 +9,7 @@
 #include <random>
 
 #include "admin/admin_client.h"
+#include "base/file.h"
 #include "base/status.h"
 #include "config/config.h"
 #include "net/socket.h"
@@ -107,25 +108,20 @@ Status RemoveCluster(const ClusterLayout& layout) {
   return {};
 }
 
-Status WritePrivateFile(const fs::path& path, const std::string& text) {
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (::write(file.get(), text.data(), text.size()) == std::ssize(text)) return {};
-  return MakeErrnoError("cannot write {}", path.string());
-}
-
 Status WriteGatewayFiles(const ClusterLayout& layout) {
   const fs::path keys_path = layout.directory / "s3.keys";
   if (!fs::exists(keys_path)) {
     KASKADE_RETURN_IF_ERROR(
-        WritePrivateFile(keys_path, fmt::format("{} {} read-write\n", GenerateHexString(20), GenerateHexString(40))));
+        ReplaceFile(keys_path, fmt::format("{} {} read-write\n", GenerateHexString(20), GenerateHexString(40)), 0600));
   }
   std::string access_key;
   std::string secret_key;
   std::ifstream(keys_path) >> access_key >> secret_key;
-  return WritePrivateFile(layout.directory / "s3.env",
-                          fmt::format("AWS_ENDPOINT_URL=http://{}\nAWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n"
-                                      "AWS_DEFAULT_REGION=us-east-1\n",
-                                      layout.GetAddress({kGateway, 0}), access_key, secret_key));
+  return ReplaceFile(layout.directory / "s3.env",
+                     fmt::format("AWS_ENDPOINT_URL=http://{}\nAWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n"
+                                 "AWS_DEFAULT_REGION=us-east-1\n",
+                                 layout.GetAddress({kGateway, 0}), access_key, secret_key),
+                     0600);
 }
 
 // Creates or updates the cluster's files in `directory`.

@@ -103,6 +103,13 @@ class Cluster:
     def get_object(self, key: str) -> bytes:
         return self.run("get", key, "-").stdout
 
+    def get_node_status(self, node: int) -> dict[str, Any]:
+        return next(entry for entry in self.run_json("status")["nodes"] if entry["id"] == node)
+
+    def wait_for_node(self, node: int, **expected: object) -> None:
+        """Waits until the node's entry in `status` has the `expected` fields, such as up=False."""
+        wait_until(lambda: expected.items() <= self.get_node_status(node).items(), f"node {node} has {expected}")
+
     def wait_until_clean(self) -> None:
         self.run("wait-clean", "--timeout-s", TIMEOUT_S - 10)
 
