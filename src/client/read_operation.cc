@@ -8,6 +8,11 @@
 #include "client/pair_read.h"
 
 namespace kaskade {
+namespace {
+
+constexpr uint32_t kRepliesPerBackoffStep = 6;
+
+}  // namespace
 
 ReadOperation::ReadOperation(ClientContext& context, TimePoint deadline, std::string key, ByteRange range)
     : Operation(context, deadline), key_(std::move(key)), range_(range) {}
@@ -139,7 +144,8 @@ void ReadOperation::SendRequest(Voter& voter, ReadPath path, bool with_payload) 
                                     .path = path,
                                     .key = path == ReadPath::kConfirm ? std::string() : key_,
                                     .offset = with_payload ? range_.offset : 0,
-                                    .length = with_payload ? static_cast<uint32_t>(range_.length) : 0});
+                                    .length = with_payload ? static_cast<uint32_t>(range_.length) : 0,
+                                    .relay_tail = voter.is_ahead});
 }
 
 void ReadOperation::HandleReply(ReadReply&& reply) {
@@ -147,22 +153,22 @@ void ReadOperation::HandleReply(ReadReply&& reply) {
   if (reply.header.tag == 0 || voter == voters_.end()) return;
   voter->tag = 0;
   if (reply.header.row) context_.map_cache.LearnRow(group_, std::move(*reply.header.row));
-  if (reply.header.code == ReplyCode::kOk) {
-    if (voter->request_count == 1) context_.read_hedge_delay.AddSample(context_.clock.now - voter->send_time);
-    voter->reply = std::move(reply);
-    TryDecide(*voter);
-    if (!IsRunning()) return;
-  } else if (reply.header.code == ReplyCode::kInvalid) {
+  const ReplyCode code = reply.header.code;
+  if (code == ReplyCode::kInvalid) {
     return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused the read as invalid", voter->member.node));
-  } else {
+  }
+  // An entry is usually proven within one sync, so after a reply the backoff grows more slowly than after a refusal.
+  const uint32_t failure_count = (voter->request_count - 1) / (code == ReplyCode::kOk ? kRepliesPerBackoffStep : 1);
+  const bool is_row_newer = voter->request_row_version != GetRow().version;
+  voter->next_send_time = is_row_newer ? TimePoint::min() : context_.ComputeRetryTime(failure_count);
+  if (code != ReplyCode::kOk) {
     voter->reply.reset();
     escalated_ = true;
+    return;
   }
-  // The first reply of a normal pair read leads here too, and must not pay for a random backoff.
-  const bool is_row_newer = voter->request_row_version != GetRow().version;
-  voter->next_send_time = is_row_newer ? TimePoint::min()
-                          : escalated_ ? context_.ComputeRetryTime(voter->request_count - 1)
-                                       : context_.clock.now + context_.options.min_backoff;
+  if (voter->request_count == 1) context_.read_hedge_delay.AddSample(context_.clock.now - voter->send_time);
+  voter->reply = std::move(reply);
+  TryDecide(*voter);
 }
 
 void ReadOperation::TryDecide(Voter& replied) {
@@ -173,7 +179,15 @@ void ReadOperation::TryDecide(Voter& replied) {
       return Finish(winner == &*replied.reply ? *replied.reply : *other.reply);
     }
     KASKADE_COVER("client_pair_is_undecided");
+    RequestRelayIfAhead(replied, other);
+    RequestRelayIfAhead(other, replied);
   }
+}
+
+void ReadOperation::RequestRelayIfAhead(Voter& voter, const Voter& other) {
+  if (voter.is_ahead || voter.reply->from_primary || !other.reply->record.ChangesKey()) return;
+  voter.is_ahead = voter.reply->record.position.index > other.reply->record.position.index;
+  if (voter.is_ahead) voter.next_send_time = TimePoint::min();
 }
 
 bool ReadOperation::HandleDisconnect(NodeId node) {

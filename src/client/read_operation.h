@@ -43,6 +43,7 @@ class ReadOperation : public Operation {
     uint64_t tag = 0;  // Of the latest request, while it is unanswered.
     ReadPath path = ReadPath::kPair;
     bool asked_for_payload = false;
+    bool is_ahead = false;  // It has reported an unproven entry that another replica lacks.
     uint32_t request_count = 0;
     Epoch request_row_version = 0;
     TimePoint send_time;
@@ -58,6 +59,7 @@ class ReadOperation : public Operation {
   void SendEscalatedRequests();
   void SendRequest(Voter& voter, ReadPath path, bool with_payload);
   void TryDecide(Voter& replied);
+  static void RequestRelayIfAhead(Voter& voter, const Voter& other);
   std::optional<Bytes> TakeData(ReadReply& reply, const ObjectRecord& record) const;
   void Finish(ReadReply& winner);
 

@@ -95,6 +95,19 @@ TEST_F(ReadTest, UnprovenEntryIsReadAgainShortly) {
   EXPECT_EQ(GetPayload(), "value");
 }
 
+TEST_F(ReadTest, AsksTheReplicaThatIsAheadToRelayItsTail) {
+  Disconnect(0);
+  const auto first = StartGet();
+  ReadReply newer = MakeReadReply(first[0], record_, "value");
+  newer.committed = false;
+  Deliver(1, newer);
+  Deliver(2, MakeReadReply(first[1], MakeRecord(4, "older")));
+  const auto again = TakeRequests<ReadRequest>();
+  ASSERT_THAT(GetNodes(again), ElementsAre(0, 1));
+  EXPECT_TRUE(again[1].request.relay_tail);
+  EXPECT_FALSE(result_);
+}
+
 TEST_F(ReadTest, DeposedPrimaryIsNotBelieved) {
   const auto first = StartGet();
   Deliver(0, MakeReadReply(first[0], MakeRecord(4, "stale"), "stale"));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/instrumentation.h"
 
@@ -18,8 +19,8 @@ Follower::Follower(Replica& replica) : replica_(replica), next_report_time_(repl
 void Follower::HandleAppend(Append& append) {
   GroupLog& log = replica_.log;
   // Without the sender's row, its mark could not be kept under the right version.
-  if (append.header.sender != replica_.row.primary || append.header.row_version > replica_.row.version) return;
-  if (!AreConsecutive(append.previous, append.entries)) return;
+  if (append.header.row_version > replica_.row.version || !AreConsecutive(append.previous, append.entries)) return;
+  if (append.header.sender != replica_.row.primary) return HandleRelayedAppend(append);
   primary_incarnation_ = append.header.sender_incarnation;
   confirmation_ = std::max(confirmation_, append.confirmation);
   if (append.header.row_version == replica_.row.version && !append.pending_voters.empty()) {
@@ -49,6 +50,34 @@ void Follower::HandleAppend(Append& append) {
   if (MayAnswerReads() && matched_index_ >= append.commit_index) replica_.restarted = false;
   if (paused_) return SendReply(AppendReply::State::kCatchingUp);
   reply_due_ = reply_due_ || append.reply_now;
+}
+
+void Follower::RelayTail() {
+  const GroupLog& log = replica_.log;
+  if (std::exchange(relayed_index_, log.last().index) == log.last().index) return;
+  const LogIndex tail_after = log.FindTailStart();
+  for (const Member voter : replica_.row.voters) {
+    if (voter == replica_.context.self || voter == replica_.row.primary) continue;
+    replica_.Send(voter, Append{.header = replica_.MakeHeader(replica_.GetIncarnation(voter)),
+                                .previous = log.GetPosition(tail_after),
+                                .entries = log.CopyEntriesAfter(tail_after),
+                                .commit_index = log.commit_index(),
+                                .pending_voters = replica_.pending_voters});
+  }
+}
+
+// The sender's log is a prefix of the primary's and its mark is at least as new as its entries, so this has the effect
+// of a delayed append of the primary. Whatever would need a reply is left to the primary.
+void Follower::HandleRelayedAppend(Append& append) {
+  GroupLog& log = replica_.log;
+  if (append.header.row_version != replica_.row.version || !Contains(replica_.row.voters, append.header.sender)) return;
+  if (!MayAnswerReads() || catch_up_ || paused_ || !CanStorePayloads() || !log.Matches(append.previous)) return;
+  if (append.previous.index + append.entries.size() > log.last().index)
+    KASKADE_COVER("follower: accept relayed entries");
+  if (!append.pending_voters.empty()) replica_.pending_voters = append.pending_voters;
+  log.Merge(append.entries);
+  matched_index_ = std::max(matched_index_, append.previous.index + append.entries.size());
+  log.CommitThrough(std::min(append.commit_index, matched_index_));
 }
 
 void Follower::HandleReportRequest(const ReportRequest& request) {

@@ -16,6 +16,8 @@ class Follower {
   void HandleAppend(Append& append);
   void HandleReportRequest(const ReportRequest& request);
   void HandleCatchUpReply(const CatchUpReply& reply);
+  // Sends the log tail to the other replicas, once for each last entry. Requires: MayAnswerReads().
+  void RelayTail();
   // Repeats what the primary may have missed.
   void Sweep();
   TimePoint Poll();
@@ -26,6 +28,7 @@ class Follower {
   std::string Describe() const;
 
  private:
+  void HandleRelayedAppend(Append& append);
   // Removes the entries that the disk cannot take now. Returns whether there were none.
   bool FitEntriesToDisk(Append& append) const;
   bool CanStorePayloads() const;
@@ -40,6 +43,7 @@ class Follower {
   bool paused_ = false;  // Entries were dropped for lack of disk throughput or space.
   bool reply_due_ = false;
   LogIndex matched_index_ = 0;
+  LogIndex relayed_index_ = 0;
   uint64_t confirmation_ = 0;
   AppendReply last_reply_;
   LogIndex last_index_at_sweep_ = 0;

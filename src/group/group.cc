@@ -290,6 +290,7 @@ Group::Admission Group::Admit(const WriteRequest& request) const {
 }
 
 bool Group::Run(PeerId client, ReadRequest&& request) {
+  if (request.relay_tail && follower_ && follower_->MayAnswerReads()) follower_->RelayTail();
   const bool confirm_term = request.path == ReadPath::kPrimary;
   const LogEntry* entry =
       primary_ && request.path != ReadPath::kConfirm ? replica_.log.FindUncommitted(request.key) : nullptr;

@@ -59,6 +59,9 @@ struct ReadRequest {
   std::string key;  // Empty for kConfirm.
   uint64_t offset = 0;
   uint32_t length = 0;  // At most kMaxChunkSize; 0 asks for no payload.
+  // Another voter lacks this voter's newest entry of `key`. Asks it to relay its log tail, so that a pair can prove the
+  // entry although the primary failed between its sends.
+  bool relay_tail = false;
 };
 
 // A pair read needs kOk replies from two different members with equal `header.row_version`. Both must be in that row's

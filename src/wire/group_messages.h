@@ -27,7 +27,8 @@ struct RowNotice {
   GroupHeader header;
 };
 
-// Rule W. Without entries it carries the commit index, or asks for a confirmation of the term.
+// Rule W. Without entries it carries the commit index, or asks for a confirmation of the term. A voter that
+// follows the primary may relay entries with it, under the receiver's row version; the reply still goes to the primary.
 struct Append {
   GroupHeader header;
   LogPosition previous;
