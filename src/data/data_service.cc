@@ -93,13 +93,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     return deadline;
   }
 
-  std::vector<GroupHealth> CollectHealth() const override {
-    std::vector<GroupHealth> result;
-    for (const GroupId group : groups_.ids()) {
-      if (std::optional<GroupHealth> health = groups_.Find(group)->GetHealth()) result.push_back(*health);
-    }
-    return result;
-  }
+  std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
 
   const std::vector<NodeId>& GetPeers() const override { return peers_; }
 

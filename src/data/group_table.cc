@@ -23,6 +23,7 @@ Group& GroupTable::Add(StoredGroup stored, const GroupRow& row) {
 }
 
 void GroupTable::Remove(GroupId group) {
+  UpdateHealth(group, *FindSlot(group), std::nullopt);
   slots_.erase(group);
   std::erase(ids_, group);
 }
@@ -78,6 +79,7 @@ void GroupTable::PollSlot(GroupId group, Slot& slot) {
   // Checked before the poll as well, since the sync thread may complete in between.
   const bool was_awaiting_sync = slot.group.IsAwaitingSync();
   const TimePoint deadline = slot.group.Poll();
+  UpdateHealth(group, slot, slot.group.GetHealth());
   const bool awaits_sync =
       slot.group.IsAwaitingSync() || (was_awaiting_sync && context_.store.GetDurableSequence() != durable_sequence_);
   if (awaits_sync && !std::exchange(slot.awaiting_sync, true)) awaiting_sync_.push_back(group);
@@ -87,6 +89,14 @@ void GroupTable::PollSlot(GroupId group, Slot& slot) {
     slot.timer = timer;
     if (timer != kNever) timers_.emplace(timer, group);
   }
+}
+
+void GroupTable::UpdateHealth(GroupId group, Slot& slot, const std::optional<GroupHealth>& health) {
+  if (health == slot.health) return;
+  auto position = std::partition_point(health_.begin(), health_.end(),
+                                       [&](const GroupHealth& other) { return other.group < group; });
+  if (std::exchange(slot.health, health)) position = health_.erase(position);
+  if (health) health_.insert(position, *health);
 }
 
 }  // namespace kaskade

@@ -28,6 +28,9 @@ class GroupTable {
   // Returns a header with the newest row that this node knows, or without a row for an unknown group.
   ReplyHeader MakeReplyHeader(const RequestHeader& request, ReplyCode code) const;
 
+  // Of the groups that this node leads, as of their latest poll, in group order.
+  const std::vector<GroupHealth>& health() const { return health_; }
+
   void Wake(GroupId group);
   bool HasWokenGroups() const { return !woken_.empty(); }
   TimePoint Poll();
@@ -39,16 +42,19 @@ class GroupTable {
     Group group;
     bool woken = false;
     bool awaiting_sync = false;
+    std::optional<GroupHealth> health;
     TimePoint timer = kNever;  // The earliest of its entries in `timers_`.
   };
   using Timer = std::pair<TimePoint, GroupId>;
 
   Slot* FindSlot(GroupId group) const;
   void PollSlot(GroupId group, Slot& slot);
+  void UpdateHealth(GroupId group, Slot& slot, const std::optional<GroupHealth>& health);
 
   NodeContext& context_;
   boost::unordered_flat_map<GroupId, std::unique_ptr<Slot>> slots_;
   std::vector<GroupId> ids_;
+  std::vector<GroupHealth> health_;
   std::vector<GroupId> woken_;
   std::vector<GroupId> awaiting_sync_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;

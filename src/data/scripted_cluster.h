@@ -143,7 +143,7 @@ class ScriptedCluster {
           node(id),
           store(std::move(image)),
           service(DataService::Create(owner.options_, owner.map_.GetMember(id), owner.map_.nodes[id].incarnation,
-                                      owner.clock_, owner.map_, store, *this, *this)) {}
+                                      owner.clock_, owner.map_, store, store.TakeRecoveredGroups(), *this, *this)) {}
 
     void SetAddress(PeerId /*peer*/, const std::string& /*address*/) override {}
     void Connect(PeerId /*peer*/) override {}

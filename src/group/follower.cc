@@ -42,6 +42,7 @@ void Follower::HandleAppend(Append& append) {
   paused_ = !FitEntriesToDisk(append);
   log.Merge(append.entries);
   accepted_append_ = true;
+  append_time_ = replica_.now();
   matched_index_ = std::max(matched_index_, append.previous.index + append.entries.size());
   log.CommitThrough(std::min(append.commit_index,
                              KASKADE_PLANTED_BUG("commit_past_matched_index") ? log.last().index : matched_index_));
@@ -97,8 +98,9 @@ void Follower::HandleCatchUpReply(const CatchUpReply& reply) {
 
 void Follower::Sweep() {
   const GroupLog& log = replica_.log;
-  const bool tail_is_stuck = log.commit_index() < last_index_at_sweep_;
-  last_index_at_sweep_ = log.last().index;
+  const GroupOptions& options = replica_.options();
+  const bool tail_is_stuck = log.commit_index() < log.last().index &&
+                             replica_.now() > append_time_ + options.commit_notice_delay + 2 * options.sweep_interval;
   const uint64_t missing_count = replica_.GetMissingCount();
   const SpaceState space = replica_.context.store.GetSpaceState();
   if (accepted_append_ && !catch_up_ && (tail_is_stuck || missing_count != 0 || space != last_reply_.space)) {

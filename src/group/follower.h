@@ -46,7 +46,7 @@ class Follower {
   LogIndex relayed_index_ = 0;
   uint64_t confirmation_ = 0;
   AppendReply last_reply_;
-  LogIndex last_index_at_sweep_ = 0;
+  TimePoint append_time_;
   TimePoint next_report_time_;
   std::optional<ReportRequest> report_request_;  // Not yet answered.
   std::optional<CatchUp> catch_up_;

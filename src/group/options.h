@@ -25,8 +25,10 @@ struct GroupOptions {
       65536;                    // Entries for which a tombstone is kept, so that past holders catch up cheaply.
   Duration blob_expiry = 300s;  // After this time a complete blob that no write used is released.
 
-  Duration commit_notice_delay = 100ms;  // An idle primary tells its members the commit index after this time.
-  Duration suspicion_delay = 40ms;       // A member whose reply is overdue by this time is probed.
+  // The next append carries the commit index. A sweep sends it alone if there was none for this time; no reply to a
+  // client waits for that, and each notice wakes two nodes (journal/wake-ups.md).
+  Duration commit_notice_delay = 3s;
+  Duration suspicion_delay = 40ms;  // A member whose reply is overdue by this time is probed.
   Duration resend_interval = 200ms;
   Duration request_hold_time = 1s;  // How long a request may wait for peering, a failover or a quorum.
   Duration voter_change_timeout = 5s;

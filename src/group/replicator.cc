@@ -260,15 +260,10 @@ TimePoint Replicator::PollMember(Progress& progress, LogIndex retention_index) {
     }
     SendAppend(progress, retention_index, /*with_entries=*/true, std::exchange(reply_now, false));
   }
-  // The next append usually carries the commit index and the retention index, so a notice is sent only when idle.
-  const auto needs_notice = [&] {
-    return !progress.probing &&
-           (progress.sent_commit_index < log.commit_index() || progress.sent_retention_index < retention_index);
-  };
-  if (reply_now || (needs_notice() && now >= progress.send_time + options.commit_notice_delay)) {
-    SendAppend(progress, retention_index, /*with_entries=*/false, reply_now);
-  }
-  if (needs_notice()) deadline = std::min(deadline, progress.send_time + options.commit_notice_delay);
+  const bool needs_notice =
+      !progress.probing && now >= progress.send_time + options.commit_notice_delay &&
+      (progress.sent_commit_index < log.commit_index() || progress.sent_retention_index < retention_index);
+  if (reply_now || needs_notice) SendAppend(progress, retention_index, /*with_entries=*/false, reply_now);
 
   if (!AwaitsReply(progress)) {
     progress.overdue_since = kNever;

@@ -14,6 +14,8 @@
 namespace kaskade {
 namespace {
 
+constexpr int kNodeNiceIncrement = 5;
+
 namespace fs = std::filesystem;
 
 Status ProbePort(const ClusterLayout& layout, Component component) {
@@ -73,6 +75,8 @@ Status StartComponents(const ClusterLayout& layout, std::span<const Component> c
     }
     Result<Process> process = Process::Spawn(layout.BuildArguments(component), layout.GetDirectory(component));
     if (!process.ok()) return process.status();
+    // Monitors and clients would have machines of their own, so they should not queue behind hundreds of nodes.
+    if (component.kind == Component::Kind::kNode) process->LowerPriority(kNodeNiceIncrement);
     started.push_back({component, std::move(*process)});
   }
   return {};

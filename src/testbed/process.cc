@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/stat.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -81,7 +82,9 @@ int SpawnDetached(std::vector<std::string> arguments, const fs::path& log_path, 
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  // Not a session of its own: the scheduler shares CPU time equally between sessions (sched_autogroup_enabled), so all
+  // threads of a load generator together would weigh as much as one of 1,000 nodes.
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
   sigset_t signals;
   sigemptyset(&signals);
   posix_spawnattr_setsigmask(&attributes, &signals);
@@ -123,6 +126,10 @@ std::optional<Process> Process::Find(const fs::path& directory) {
   if (!process.descriptor_.is_open() || ComputeIdentity(pid, directory) != identity) return std::nullopt;
   if (process.WaitForExit(IsKillPending(pid) ? kNever : TimePoint())) return std::nullopt;
   return process;
+}
+
+void Process::LowerPriority(int increment) const {
+  ::setpriority(PRIO_PROCESS, pid_, ::getpriority(PRIO_PROCESS, 0) + increment);
 }
 
 void Process::SendSignal(int signal) const { ::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal, nullptr, 0); }

@@ -17,13 +17,15 @@ namespace kaskade {
 // another process. Destroying the handle leaves the process running.
 class Process {
  public:
-  // Starts `arguments` in a new session, with no inherited descriptor, and records it in `directory`. The program
+  // Starts `arguments` in a new process group, with no inherited descriptor, and records it in `directory`. The program
   // `arguments[0]` is searched in PATH.
   static Result<Process> Spawn(const std::vector<std::string>& arguments, const std::filesystem::path& directory);
 
   // Returns the process recorded in `directory`, unless it has exited. Waits for one that is being killed.
   static std::optional<Process> Find(const std::filesystem::path& directory);
 
+  // Raises the nice value of the main thread, and of the threads that it starts later, by `increment`.
+  void LowerPriority(int increment) const;
   void SendSignal(int signal) const;
   // Returns whether the process has exited, and closed its files, by `deadline`.
   bool WaitForExit(TimePoint deadline) const;
