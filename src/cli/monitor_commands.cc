@@ -82,11 +82,14 @@ void AddInitCommand(CommandLine& command_line) {
   command.add_flag("--json", options->prints_json, "Print the result as JSON");
 }
 
-Status RunMonitor(const CommandLine& command_line, const MonitorProcessOptions& options) {
+Status RunMonitor(const CommandLine& command_line, MonitorProcessOptions options) {
   const Result<std::string> path = command_line.GetConfigPath();
   KASKADE_RETURN_IF_ERROR(path.status());
   const Result<Config> config = LoadConfig(*path);
   KASKADE_RETURN_IF_ERROR(config.status());
+  if (options.map_backup_file.empty()) {
+    options.map_backup_file = fs::absolute(*path).replace_filename(fmt::format("monitor-{}.map", options.index));
+  }
   SetUpLogging(fmt::format("monitor {}", options.index));
   return RunMonitorProcess(*config, options);
 }
@@ -102,7 +105,7 @@ void AddMonitorCommands(CommandLine& command_line) {
   command.add_option("--index", options->index, "Its position in the configuration's list of monitors, from 0")
       ->required();
   command.add_option("--map-backup-file", options->map_backup_file,
-                     "Keep a copy of the map here, in case etcd is lost");
+                     "Its copy of the map, in case etcd is lost. Default: monitor-INDEX.map beside the configuration");
   command.add_option("--metrics-address", options->metrics_address, "Serve Prometheus metrics on this HOST:PORT");
   command.add_option("--fault-file", options->fault_file, "For tests: obey the fault switches in this file");
 }

@@ -2,7 +2,6 @@
 
 #include <csignal>
 #include <memory>
-#include <optional>
 #include <random>
 
 #include "base/log.h"
@@ -91,11 +90,9 @@ Status RunMonitorProcess(const Config& config, const MonitorProcessOptions& opti
   const std::unique_ptr<Monitor> monitor =
       Monitor::Create(MakeMonitorOptions(config, options.index), loop.GetClock(), **transport, store);
   (*transport)->Attach(*monitor);
-  std::optional<MapBackup> backup;
-  if (!options.map_backup_file.empty()) {
-    KASKADE_RETURN_IF_ERROR(backup.emplace(options.map_backup_file, config.cluster_id, *monitor).Load());
-    loop.AddPoller([&] { return backup->Poll(loop.GetClock().now); });
-  }
+  MapBackup backup(options.map_backup_file, config.cluster_id, *monitor);
+  KASKADE_RETURN_IF_ERROR(backup.Load().AddContext("--map-backup-file"));
+  loop.AddPoller([&] { return backup.Poll(loop.GetClock().now); });
   Result<std::unique_ptr<MetricsEndpoint>> metrics = std::unique_ptr<MetricsEndpoint>();
   if (!options.metrics_address.empty()) {
     metrics = MetricsEndpoint::Create(loop, options.metrics_address,
@@ -104,7 +101,7 @@ Status RunMonitorProcess(const Config& config, const MonitorProcessOptions& opti
   KASKADE_RETURN_IF_ERROR(metrics.status());
   spdlog::info("listening on {}", EscapeText(address));
   loop.Run();
-  return backup ? backup->Finish() : Status();
+  return backup.Finish();
 }
 
 }  // namespace kaskade

@@ -9,7 +9,7 @@ namespace kaskade {
 
 struct MonitorProcessOptions {
   uint32_t index = 0;
-  std::filesystem::path map_backup_file;  // If not empty, a copy of the map is kept here, at most a second old.
+  std::filesystem::path map_backup_file;  // Receives a copy of each new map within about a second.
   std::filesystem::path fault_file;
   std::string metrics_address;
 };
