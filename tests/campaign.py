@@ -121,7 +121,9 @@ class Planner:
         pending = list(faults)
         while pending:
             fault = pending.pop(self.random.randrange(len(pending)))
-            yield Step(self.choose_delay(), RECOVERY_ACTIONS[fault.action], fault.target)
+            outlasts_detection = self.random.random() < 0.2
+            delay_s = round(self.random.uniform(1, 3), 3) if outlasts_detection else self.choose_delay()
+            yield Step(delay_s, RECOVERY_ACTIONS[fault.action], fault.target)
             if self.random.random() < 0.15:
                 pending.append(self.choose_fault(self.choose_node()))
                 yield pending[-1]
