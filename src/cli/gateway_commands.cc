@@ -11,9 +11,6 @@
 namespace kaskade {
 namespace {
 
-// Below the 60 s after which AWS SDKs stop waiting, so that they receive the error.
-constexpr std::chrono::seconds kClusterTimeout{50};
-
 Result<std::string> GetCredentialsPath(const CommandLine& command_line, const std::string& option) {
   if (!option.empty()) return option;
   const Result<std::string> config_path = command_line.GetConfigPath();
@@ -38,16 +35,16 @@ Status ServeS3(const CommandLine& command_line, gateway::GatewayOptions options)
   const Result<std::string> config_path = command_line.GetConfigPath();
   if (!config_path.ok()) return config_path.status();
   options.credentials_file = *GetCredentialsPath(command_line, options.credentials_file);
+  options.config_path = *config_path;
   SetUpLogging("gateway");
-  return gateway::RunGateway(
-      options, [&] { return Client::Open(*config_path, {.timeout = kClusterTimeout, .connect_eagerly = true}); });
+  return gateway::RunGateway(options);
 }
 
 void AddServeCommand(CommandLine& command_line) {
   const auto options = std::make_shared<gateway::GatewayOptions>();
   gateway::HttpServerOptions& server = options->server;
   server.address = "127.0.0.1:9000";
-  server.thread_count = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 4U);
+  options->thread_count = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 4U);
   CLI::App& command = command_line.AddCommand(command_line.GetRoot(), "gateway", "Serve the S3 API",
                                               [&command_line, options] { return ServeS3(command_line, *options); });
   command.add_option("--listen", server.address, "HOST:PORT to serve on")->capture_default_str();
@@ -58,7 +55,7 @@ void AddServeCommand(CommandLine& command_line) {
   certificate->check(CLI::ExistingFile)->needs(private_key);
   private_key->check(CLI::ExistingFile)->needs(certificate);
   command.add_option("--domain", options->domains, "Take the bucket from a Host of the form BUCKET.DOMAIN");
-  command.add_option("--threads", server.thread_count, "HTTP threads; each has a client thread too")
+  command.add_option("--threads", options->thread_count, "Threads that serve requests")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   command.add_option("--max-connections", server.max_connections, "Further connections are answered with SlowDown")

@@ -4,6 +4,8 @@
 
 #include "base/log.h"
 #include "gateway/s3_service.h"
+#include "gateway/socket_stream.h"
+#include "library/client_loop.h"
 #include "metrics/metrics_endpoint.h"
 #include "net/event_loop.h"
 #include "net/socket.h"
@@ -11,16 +13,19 @@
 namespace kaskade::gateway {
 namespace {
 
+// Below the 60 s after which AWS SDKs stop waiting, so that they receive the error.
+constexpr std::chrono::seconds kClusterTimeout{50};
+
 // Runs the sweeper on the main thread's loop, and stops the loop when no pass is running.
-class SweepScheduler final : public Executor {
+class SweepScheduler final {
  public:
   SweepScheduler(EventLoop& loop, Client& client, const SweepOptions& options)
-      : loop_(loop), interval_(options.interval), storage_(client, *this), sweeper_(storage_, options) {
+      : loop_(loop),
+        interval_(options.interval),
+        executor_(loop),
+        storage_(client, executor_),
+        sweeper_(storage_, options) {
     SchedulePass();
-  }
-
-  void Post(std::coroutine_handle<> coroutine) override {
-    loop_.Post([coroutine] { coroutine.resume(); });
   }
 
   void StopLoop() {
@@ -47,6 +52,7 @@ class SweepScheduler final : public Executor {
 
   EventLoop& loop_;
   const Duration interval_;
+  LoopExecutor executor_;
   Storage storage_;
   Sweeper sweeper_;
   bool running_ = false;
@@ -55,7 +61,7 @@ class SweepScheduler final : public Executor {
 
 }  // namespace
 
-Status RunGateway(const GatewayOptions& options, const ClientFactory& open_client) {
+Status RunGateway(const GatewayOptions& options) {
   const Result<Credentials> credentials = LoadCredentials(options.credentials_file);
   if (!credentials.ok()) return credentials.status();
   RaiseDescriptorLimit();
@@ -66,9 +72,12 @@ Status RunGateway(const GatewayOptions& options, const ClientFactory& open_clien
   for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&] { sweeps->StopLoop(); });
 
   std::vector<std::unique_ptr<Client>> clients;
-  while (clients.size() < options.server.thread_count) {
-    Result<std::unique_ptr<Client>> client = open_client();
+  std::vector<EventLoop*> client_loops;
+  while (clients.size() < options.thread_count) {
+    Result<std::unique_ptr<Client>> client =
+        Client::Open(options.config_path, {.timeout = kClusterTimeout, .connect_eagerly = true});
     if (!client.ok()) return client.status();
+    client_loops.push_back(&GetClientLoop(**client));
     clients.push_back(*std::move(client));
   }
   sweeps = std::make_unique<SweepScheduler>(loop, *clients.front(), options.sweep);
@@ -76,7 +85,7 @@ Status RunGateway(const GatewayOptions& options, const ClientFactory& open_clien
   std::vector<std::string> domains;
   for (const std::string& domain : options.domains) domains.push_back(ConvertToLowercase(domain));
   RequestMetrics metrics;
-  const auto server = HttpServer::Start(options.server, [&](size_t index, Executor& executor) {
+  const auto server = HttpServer::Start(options.server, loop, client_loops, [&](size_t index, Executor& executor) {
     return std::make_unique<S3Service>(*clients[index], executor, *credentials, domains, metrics);
   });
   if (!server.ok()) return server.status();
@@ -95,7 +104,7 @@ Status RunGateway(const GatewayOptions& options, const ClientFactory& open_clien
   }
 
   spdlog::info("serving S3 on {}://{} with {} threads", options.server.certificate_file.empty() ? "http" : "https",
-               options.server.address, options.server.thread_count);
+               options.server.address, options.thread_count);
   loop.Run();
   spdlog::info("stopping");
   return {};

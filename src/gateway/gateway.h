@@ -1,17 +1,16 @@
 #pragma once
 
-#include <functional>
-#include <memory>
 #include <string>
 #include <vector>
 
 #include "gateway/http_server.h"
 #include "gateway/sweeper.h"
-#include "kaskade/client.h"
 
 namespace kaskade::gateway {
 
 struct GatewayOptions {
+  std::string config_path;
+  size_t thread_count = 1;
   HttpServerOptions server;
   SweepOptions sweep;
   std::string credentials_file;
@@ -19,9 +18,7 @@ struct GatewayOptions {
   std::string metrics_address;       // "host:port", or empty for no endpoint.
 };
 
-using ClientFactory = std::function<Result<std::unique_ptr<Client>>()>;
-
 // Serves S3 until SIGTERM or SIGINT, with one client for each thread. Call it before any other thread starts.
-Status RunGateway(const GatewayOptions& options, const ClientFactory& open_client);
+Status RunGateway(const GatewayOptions& options);
 
 }  // namespace kaskade::gateway

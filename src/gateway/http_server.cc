@@ -1,29 +1,21 @@
 #include "gateway/http_server.h"
 
 #include <atomic>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/ssl.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/http/status.hpp>
+#include <cstring>
+#include <future>
 #include <set>
-#include <thread>
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "base/status.h"
-#include "config/address.h"
 #include "gateway/http_parser.h"
+#include "gateway/socket_stream.h"
 #include "gateway/text.h"
+#include "net/listener.h"
+#include "net/socket.h"
 
 namespace kaskade::gateway {
 namespace {
-
-namespace asio = boost::asio;
-using boost::system::error_code;
-// Naming the executor type spares each operation a type-erased copy of it.
-using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
 
 constexpr size_t kSmallBufferSize = 2 * kMaxHeaderSize;
 constexpr size_t kLargeBufferSize = size_t{256} * 1024;
@@ -32,28 +24,23 @@ constexpr Duration kLingerTimeout = 5s;
 
 class Connection;
 
-// One thread and its connections.
-struct Worker final : Executor {
-  void Post(std::coroutine_handle<> coroutine) override {
-    // Keeps the worker alive until asio::post returns, though the coroutine may end the last request before that.
-    const auto work = asio::make_work_guard(io);
-    asio::post(io, [coroutine] { coroutine.resume(); });
-  }
+// The connections of one loop.
+struct Worker {
+  explicit Worker(EventLoop& loop) : executor(loop) {}
 
-  asio::io_context io{1};
-  asio::steady_timer timer{io};
+  TimePoint GetTime() { return executor.GetLoop().GetClock().now; }
+
+  LoopExecutor executor;
   std::unique_ptr<HttpHandler> handler;
   std::set<Connection*> connections;
-  TimePoint stop_deadline = kNever;
   std::string date_header;
-  std::thread thread;
+  TimePoint stop_deadline = kNever;
 };
 
 class Connection final : public ByteSource {
  public:
-  Connection(Worker& worker, Socket socket, asio::ssl::context* tls_context, Duration stall_timeout)
-      : worker_(worker), socket_(std::move(socket)), stall_timeout_(stall_timeout) {
-    if (tls_context != nullptr) tls_.emplace(socket_, *tls_context);
+  Connection(Worker& worker, FileDescriptor socket, const TlsContext& tls_context, Duration stall_timeout)
+      : worker_(worker), stream_(worker.executor, std::move(socket), tls_context), stall_timeout_(stall_timeout) {
     ResizeBuffer(kSmallBufferSize);
     worker_.connections.insert(this);
   }
@@ -62,13 +49,6 @@ class Connection final : public ByteSource {
   // Serves requests until the connection ends. With `overloaded`, refuses the first one.
   Task<> Serve(bool overloaded) {
     SetTimeout(stall_timeout_);
-    if (tls_) {
-      const auto start_handshake = [&](auto done) {
-        tls_->async_handshake(asio::ssl::stream_base::server, [done](error_code error) { done(error, 1); });
-      };
-      const size_t succeeded = co_await RunOperation(start_handshake);
-      if (succeeded == 0) co_return;
-    }
     for (bool keep_alive = true; keep_alive;) keep_alive = co_await ServeRequest(overloaded);
   }
 
@@ -90,14 +70,8 @@ class Connection final : public ByteSource {
     co_return std::string_view();
   }
 
-  void CheckTimeout(TimePoint now) {
-    error_code ignored;
-    if (now >= worker_.stop_deadline || (idle_ && worker_.stop_deadline != kNever)) {
-      std::ignore = socket_.close(ignored);
-    } else if (waiting_ && now >= deadline_) {
-      timed_out_ = true;
-      std::ignore = socket_.cancel(ignored);
-    }
+  void CheckTimeout() {
+    if (IsOverdue() || (idle_ && worker_.stop_deadline != kNever)) timed_out_ |= stream_.Cancel();
   }
 
  private:
@@ -160,10 +134,9 @@ class Connection final : public ByteSource {
 
   // Closing a socket with unread input sends a reset, which can destroy the response before the client reads it.
   Task<> Linger() {
-    error_code ignored;
-    std::ignore = socket_.shutdown(Socket::shutdown_send, ignored);
+    stream_.ShutDownOutput();
     SetTimeout(std::min(kLingerTimeout, stall_timeout_));
-    for (bool received = true; received && std::chrono::steady_clock::now() < deadline_;) {
+    for (bool received = true; received;) {
       input_ = {};
       received = co_await Receive();
     }
@@ -171,52 +144,28 @@ class Connection final : public ByteSource {
 
   // Appends to `input_`, which moves. Returns false after an error or at the end of the stream.
   Task<bool> Receive() {
-    std::ranges::copy(input_, buffer_.get());
-    const asio::mutable_buffer space(buffer_.get() + input_.size(), buffer_size_ - input_.size());
-    const auto start_read = [&](auto done) {
-      tls_ ? tls_->async_read_some(space, done) : socket_.async_read_some(space, done);
-    };
-    const size_t size = co_await RunOperation(start_read);
+    timed_out_ = IsOverdue();
+    if (timed_out_) co_return false;
+    if (!input_.empty()) std::memmove(buffer_.get(), input_.data(), input_.size());
+    const size_t size = co_await stream_.Read(std::span(buffer_.get(), buffer_size_).subspan(input_.size()));
     input_ = {buffer_.get(), input_.size() + size};
     co_return size != 0;
   }
 
   Task<bool> Send(std::string_view first, std::string_view second) {
-    std::array<asio::const_buffer, 2> buffers = {asio::buffer(first), asio::buffer(second)};
-    const auto start_write = [&](auto done) {
-      if (!tls_) return socket_.async_write_some(buffers, done);
-      buffers[0].size() != 0 ? tls_->async_write_some(buffers, done) : tls_->async_write_some(buffers[1], done);
-    };
-    while (asio::buffer_size(buffers) != 0) {
+    while (!first.empty() || !second.empty()) {
       SetTimeout(stall_timeout_);
-      const size_t size = co_await RunOperation(start_write);
+      if (IsOverdue()) co_return false;
+      const size_t size = co_await stream_.Write(first, second);
       if (size == 0) co_return false;
-      buffers[1] += size - std::min(size, buffers[0].size());
-      buffers[0] += size;
+      second.remove_prefix(size - std::min(size, first.size()));
+      first.remove_prefix(std::min(size, first.size()));
     }
     co_return true;
   }
 
-  // Calls `start` with a completion handler. Yields the number of bytes transferred, or 0 after an error.
-  template <typename Start>
-  Task<size_t> RunOperation(const Start& start) {
-    size_t result = 0;
-    Suspension operation([&](std::coroutine_handle<> coroutine) {
-      start([&result, coroutine](error_code error, size_t size) {
-        result = error ? 0 : size;
-        coroutine.resume();
-      });
-    });
-    waiting_ = true;
-    co_await operation;
-    waiting_ = false;
-    co_return result;
-  }
-
-  void SetTimeout(Duration timeout) {
-    deadline_ = std::chrono::steady_clock::now() + timeout;
-    timed_out_ = false;
-  }
+  void SetTimeout(Duration timeout) { deadline_ = worker_.GetTime() + timeout; }
+  bool IsOverdue() { return worker_.GetTime() >= std::min(deadline_, worker_.stop_deadline); }
 
   // Requires: `input_` fits.
   void ResizeBuffer(size_t size) {
@@ -228,118 +177,99 @@ class Connection final : public ByteSource {
   }
 
   Worker& worker_;
-  Socket socket_;
-  std::optional<asio::ssl::stream<Socket&>> tls_;
+  SocketStream stream_;
   const Duration stall_timeout_;
   std::unique_ptr<char[]> buffer_;
   size_t buffer_size_ = 0;
   std::string_view input_;  // The bytes in `buffer_` that are not parsed yet.
   std::unique_ptr<HttpParser> parser_;
   TimePoint deadline_;
-  bool waiting_ = false;  // For the socket, rather than for the cluster.
-  bool idle_ = false;     // Between requests.
+  bool idle_ = false;  // Between requests.
   bool timed_out_ = false;
   bool expects_continue_ = false;
 };
 
-class AsioHttpServer final : public HttpServer {
+class LoopHttpServer final : public HttpServer {
  public:
-  // Throws boost::system::system_error.
-  AsioHttpServer(const HttpServerOptions& options, const HostAndPort& address, const HandlerFactory& factory)
-      : options_(options) {
-    if (!options.certificate_file.empty()) {
-      tls_context_ = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_server);
-      SSL_CTX_set_min_proto_version(tls_context_->native_handle(), TLS1_2_VERSION);
-      tls_context_->use_certificate_chain_file(options.certificate_file);
-      tls_context_->use_private_key_file(options.private_key_file, asio::ssl::context::pem);
+  LoopHttpServer(HttpServerOptions options, TlsContext tls_context)
+      : options_(std::move(options)), tls_context_(std::move(tls_context)) {}
+
+  ~LoopHttpServer() override {
+    listener_.reset();
+    for (const auto& worker : workers_) {
+      worker->executor.GetLoop().Post(
+          [this, &worker] { worker->stop_deadline = worker->GetTime() + options_.stall_timeout; });
     }
-    for (size_t index = 0; index < options.thread_count; ++index) {
-      Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
-      worker.handler = factory(index, worker);
-      CheckTimeouts(worker);
-    }
-    asio::ip::tcp::resolver resolver(accept_io_);
-    acceptor_ = {accept_io_, *resolver.resolve(address.host, std::to_string(address.port)).begin()};
-    Accept();
-    for (const auto& worker : workers_) worker->thread = std::thread([&io = worker->io] { io.run(); });
-    accept_thread_ = std::thread([this] { accept_io_.run(); });
+    for (const std::future<void>& stopped : stopped_workers_) stopped.wait();
   }
 
-  ~AsioHttpServer() override {
-    accept_io_.stop();
-    accept_thread_.join();
-    error_code ignored;
-    std::ignore = acceptor_.close(ignored);
-    const TimePoint deadline = std::chrono::steady_clock::now() + options_.stall_timeout;
-    for (const auto& worker : workers_) {
-      asio::post(worker->io, [&worker, deadline] { worker->stop_deadline = deadline; });
+  void Start(EventLoop& accept_loop, FileDescriptor socket, const std::vector<EventLoop*>& loops,
+             const HandlerFactory& factory) {
+    for (EventLoop* loop : loops) {
+      Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(*loop));
+      worker.handler = factory(workers_.size() - 1, worker.executor);
+      const auto stopped = std::make_shared<std::promise<void>>();
+      stopped_workers_.push_back(stopped->get_future());
+      loop->Post([&worker, stopped] { CheckTimeouts(worker, stopped); });
     }
-    for (const auto& worker : workers_) worker->thread.join();
+    listener_.emplace(accept_loop, std::move(socket), [this](FileDescriptor accepted) { Accept(std::move(accepted)); });
   }
 
   size_t GetConnectionCount() const override { return connection_count_; }
 
  private:
-  void Accept() {
+  void Accept(FileDescriptor socket) {
+    if (connection_count_ >= 2 * options_.max_connections) return;
+    const bool overloaded = ++connection_count_ > options_.max_connections;
     Worker& worker = *workers_[accepted_count_++ % workers_.size()];
-    acceptor_.async_accept(worker.io, [this, &worker](error_code error, Socket socket) {
-      if (error) {
-        spdlog::warn("cannot accept a connection: {}", error.message());
-        std::this_thread::sleep_for(100ms);
-      } else if (connection_count_ < 2 * options_.max_connections) {
-        const bool overloaded = ++connection_count_ > options_.max_connections;
-        asio::post(worker.io, [this, &worker, overloaded, socket = std::move(socket)]() mutable {
-          StartDetached(ServeConnection(worker, std::move(socket), overloaded));
-        });
-      }
-      Accept();
-    });
+    StartDetached(ServeConnection(worker, std::move(socket), overloaded));
   }
 
-  Task<> ServeConnection(Worker& worker, Socket socket, bool overloaded) {
+  Task<> ServeConnection(Worker& worker, FileDescriptor socket, bool overloaded) {
+    Suspension switch_thread([&worker](std::coroutine_handle<> coroutine) { worker.executor.Post(coroutine); });
+    co_await switch_thread;
     try {
-      socket.set_option(asio::ip::tcp::no_delay(true));
-      Connection connection(worker, std::move(socket), tls_context_.get(), options_.stall_timeout);
+      Connection connection(worker, std::move(socket), tls_context_, options_.stall_timeout);
       co_await connection.Serve(overloaded);
     } catch (const std::exception& error) {
-      // The client sees fewer bytes than Content-Length.
-      spdlog::warn("closed a connection during a response: {}", EscapeText(error.what()));
+      // During a response, the client sees fewer bytes than Content-Length.
+      spdlog::warn("closed a connection: {}", EscapeText(error.what()));
     }
     --connection_count_;
   }
 
-  // The timer also keeps the worker's thread running.
-  static void CheckTimeouts(Worker& worker) {
-    const Clock clock = ReadSystemClock();
-    worker.date_header = fmt::format("Date: {}\r\n", FormatHttpDate(clock.unix_us));
-    for (Connection* connection : worker.connections) connection->CheckTimeout(clock.now);
-    if (worker.stop_deadline != kNever && worker.connections.empty()) return;
-    worker.timer.expires_after(kTimeoutCheckInterval);
-    worker.timer.async_wait([&worker](error_code /*error*/) { CheckTimeouts(worker); });
+  // Runs periodically, until the worker has stopped.
+  static void CheckTimeouts(Worker& worker, const std::shared_ptr<std::promise<void>>& stopped) {
+    EventLoop& loop = worker.executor.GetLoop();
+    worker.date_header = fmt::format("Date: {}\r\n", FormatHttpDate(loop.GetClock().unix_us));
+    for (Connection* connection : worker.connections) connection->CheckTimeout();
+    if (worker.stop_deadline != kNever && worker.connections.empty()) return stopped->set_value();
+    loop.Schedule(worker.GetTime() + kTimeoutCheckInterval, [&worker, stopped] { CheckTimeouts(worker, stopped); });
   }
 
   const HttpServerOptions options_;
-  std::unique_ptr<asio::ssl::context> tls_context_;
+  const TlsContext tls_context_;
   std::vector<std::unique_ptr<Worker>> workers_;
-  asio::io_context accept_io_{1};
-  asio::ip::tcp::acceptor acceptor_{accept_io_};
-  std::thread accept_thread_;
+  std::vector<std::future<void>> stopped_workers_;
+  std::optional<Listener> listener_;
   size_t accepted_count_ = 0;
   std::atomic<size_t> connection_count_ = 0;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<HttpServer>> HttpServer::Start(const HttpServerOptions& options, const HandlerFactory& factory) {
-  const Result<HostAndPort> address = ParseAddress(options.address);
-  if (!address.ok()) return address.status();
-  try {
-    return std::unique_ptr<HttpServer>(std::make_unique<AsioHttpServer>(options, *address, factory));
-  } catch (const boost::system::system_error& error) {
-    const std::string_view message = error.what();
-    return MakeError(StatusCode::kIoError, "cannot serve on {}: {}", options.address,
-                     message.substr(0, message.find(" [")));  // Boost appends its source location.
-  }
+Result<std::unique_ptr<HttpServer>> HttpServer::Start(const HttpServerOptions& options, EventLoop& accept_loop,
+                                                      const std::vector<EventLoop*>& loops,
+                                                      const HandlerFactory& factory) {
+  Result<TlsContext> tls_context = TlsContext();
+  if (!options.certificate_file.empty())
+    tls_context = CreateTlsContext(options.certificate_file, options.private_key_file);
+  if (!tls_context.ok()) return tls_context.status();
+  Result<FileDescriptor> socket = ListenTcp(options.address, false);
+  if (!socket.ok()) return socket.status();
+  auto server = std::make_unique<LoopHttpServer>(options, *tls_context);
+  server->Start(accept_loop, *std::move(socket), loops, factory);
+  return std::unique_ptr<HttpServer>(std::move(server));
 }
 
 }  // namespace kaskade::gateway

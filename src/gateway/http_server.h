@@ -5,14 +5,15 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "gateway/http.h"
 #include "gateway/s3_error.h"
-#include "kaskade/status.h"
+#include "net/event_loop.h"
 
 namespace kaskade::gateway {
 
-// Serves the requests of one of the server's threads.
+// Serves the requests of one of the server's loops.
 class HttpHandler {
  public:
   virtual ~HttpHandler() = default;
@@ -24,7 +25,6 @@ class HttpHandler {
 
 struct HttpServerOptions {
   std::string address;  // "host:port".
-  size_t thread_count = 1;
   // PEM files. With them, the server speaks only TLS 1.2 and later.
   std::string certificate_file;
   std::string private_key_file;
@@ -34,13 +34,16 @@ struct HttpServerOptions {
   std::chrono::seconds stall_timeout{30};
 };
 
-// An HTTP/1.1 server. Each connection stays on one thread.
+// An HTTP/1.1 server. Each connection stays on one event loop.
 class HttpServer {
  public:
-  // Called once for each thread, with its index and its executor, before any thread starts.
+  // Called once for each of `loops`, with its index and an executor that runs on it.
   using HandlerFactory = std::function<std::unique_ptr<HttpHandler>(size_t, Executor&)>;
 
-  static Result<std::unique_ptr<HttpServer>> Start(const HttpServerOptions& options, const HandlerFactory& factory);
+  // Accepts on `accept_loop`, whose thread must create and destroy the server, and serves on `loops`, which must run on
+  // other threads until the server is destroyed.
+  static Result<std::unique_ptr<HttpServer>> Start(const HttpServerOptions& options, EventLoop& accept_loop,
+                                                   const std::vector<EventLoop*>& loops, const HandlerFactory& factory);
 
   // Stops accepting, lets running requests finish for up to `stall_timeout`, and waits for their handlers.
   virtual ~HttpServer() = default;

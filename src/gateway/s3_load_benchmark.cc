@@ -1,5 +1,6 @@
 // A closed-loop S3 load generator for any endpoint: one thread and one connection for each concurrent request.
-// It signs with Signature V4, payload hash included, and verifies every byte that it reads. tests/s3/benchmark.py runs it.
+// It signs with Signature V4, payload hash included, and verifies every byte that it reads. tests/s3/benchmark.py runs
+// it.
 
 #include <arpa/inet.h>
 #include <netinet/tcp.h>

@@ -69,6 +69,7 @@ HttpResponse S3Service::MakeErrorResponse(const S3Error& error) {
   xml.Add("Code", error.code().name).Add("Message", EscapeText(error.what())).Add("RequestId", request_id);
   HttpResponse response = xml.Finish();
   response.status = error.code().http_status;
+  if (error.code() == kNoSuchKey) response.AddHeader("x-amz-delete-marker", "false");
   response.AddHeader("x-amz-request-id", request_id);
   return response;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Coroutine support for request handlers. Asio's own coroutine type would put Asio into every file of the gateway.
+// Coroutine support for request handlers.
 //
 // GCC 12 destroys a braced temporary or a lambda's captures twice if they are part of a co_await expression (GCC bug
 // 99576), so such arguments are always named variables.

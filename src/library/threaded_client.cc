@@ -14,6 +14,7 @@
 #include "client/client_core.h"
 #include "kaskade/blocking.h"
 #include "kaskade/client.h"
+#include "library/client_loop.h"
 #include "net/transport.h"
 
 namespace kaskade {
@@ -171,6 +172,8 @@ class ThreadedClient final : public Client {
   explicit ThreadedClient(std::shared_ptr<ClientThread> thread) : thread_(std::move(thread)) {}
   ~ThreadedClient() override { thread_->Close(); }
 
+  EventLoop& GetLoop() { return thread_->GetLoop(); }
+
   Status WaitForMap(Duration timeout) {
     return WaitForCallback<Status>([&](Callback<Status> done) { Call(&ClientCore::WaitForMap, timeout, done); });
   }
@@ -218,6 +221,8 @@ class ThreadedClient final : public Client {
 };
 
 }  // namespace
+
+EventLoop& GetClientLoop(Client& client) { return dynamic_cast<ThreadedClient&>(client).GetLoop(); }
 
 Result<std::unique_ptr<Client>> Client::Open(const std::string& config_path, const ClientOptions& options) {
   if (options.timeout <= 0ms || options.timeout > 24h) {
