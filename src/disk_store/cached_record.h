@@ -36,7 +36,11 @@ class CachedRecord {
   // Whether replacing it has effects that cannot wait for a checkpoint.
   bool IsMissingOrBlob() const { return missing || has_blob; }
   // Includes the allocator's header and the hash table's slot.
-  size_t GetMemoryBytes() const { return sizeof(CachedRecord) + encoded_size_ + 32; }
+  size_t GetMemoryBytes() const { return sizeof(CachedRecord) + encoded_size_ + 40; }
+  void PrefetchMemory() const {
+    __builtin_prefetch(this);
+    __builtin_prefetch(reinterpret_cast<const char*>(this + 1) + 32);
+  }
 
   LogIndex index = 0;
   Location location = 0;

@@ -22,7 +22,7 @@ struct KeyChange {
 std::vector<KeyChange> CollectKeyChanges(const ChangeList& changes) {
   std::vector<const CachedRecord*> versions;
   versions.reserve(changes.size());
-  for (const RecordPointer& record : changes) versions.push_back(record.get());
+  for (const RecordPointer& record : changes) versions.emplace_back(record.get())->PrefetchMemory();
   std::ranges::stable_sort(versions, {}, &CachedRecord::key);
   std::vector<KeyChange> key_changes;
   key_changes.reserve(versions.size());
@@ -116,6 +116,7 @@ void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes
 
 void WriteGroup(const GroupChanges& group, const std::vector<KeyChange>& changes, Sequence sequence,
                 RecordIndex::Update& update) {
+  for (const KeyChange& change : changes) change.record->PrefetchMemory();
   WriteIndexOrder(group.instance, KeySpace::kByIndex, changes, update);
   WriteKeyOrder(group.instance, changes, update);
   WriteIndexOrder(group.instance, KeySpace::kMissing, changes, update);

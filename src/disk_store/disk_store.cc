@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/status.h"
 #include "disk_store/blob_store.h"
 #include "disk_store/checkpointer.h"
 #include "disk_store/garbage_collector.h"
+#include "disk_store/payload_reader.h"
 #include "disk_store/prefetcher.h"
 #include "disk_store/recovery.h"
 #include "disk_store/scrubber.h"
@@ -28,19 +28,11 @@ RecordTable::Visitor MakeCollector(std::vector<ObjectRecord>& records, size_t li
   };
 }
 
-Chunk SliceVerifiedPayload(Bytes payload, uint32_t crc32c, uint64_t offset, uint32_t length) {
-  if (offset == 0 && length >= payload.size()) return {std::move(payload), crc32c};
-  offset = std::min<uint64_t>(offset, payload.size());
-  const Bytes range = payload.Slice(offset, std::min<uint64_t>(length, payload.size() - offset));
-  return {range, ComputeCrc32c(range.view())};
-}
-
 // Turns the calls of Store into journal operations and reads, and drives the background work.
 class JournaledStore final : public DiskStore {
  public:
   JournaledStore(DiskStoreOptions options, std::unique_ptr<IdentityFile> identity, PostFunction post)
-      : context_(std::move(options), std::move(identity), std::move(post)),
-        is_in_memory_(IsInMemory(context_.layout.directory)) {}
+      : context_(std::move(options), std::move(identity), std::move(post)) {}
 
   ~JournaledStore() override {
     context_.closing = true;
@@ -51,6 +43,7 @@ class JournaledStore final : public DiskStore {
   Status Recover() {
     KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
     Result<std::vector<StoredGroup>> groups = RecoverStore(state_);
+    if (groups.code() == StatusCode::kNoSpace) context_.ReleaseReserve();
     if (!groups.ok()) return groups.status();
     recovered_groups_ = std::move(*groups);
     space_.Poll(std::chrono::steady_clock::now());
@@ -210,30 +203,7 @@ class JournaledStore final : public DiskStore {
     const ObjectRecord& record = object.record;
     KASKADE_CHECK(record.kind == EntryKind::kPut && !object.missing);
     if (record.blob) return blobs_.ReadBlob(group, *record.blob, &record, offset, length, std::move(done));
-    if (record.size == 0) return done(Chunk());
-    if (const Bytes* payload = state_.journal->FindUnwrittenPayload(object.location)) {
-      return done(SliceVerifiedPayload(*payload, record.crc32c, offset, length));
-    }
-    const auto file = state_.segments.GetFile(GetSegment(object.location));
-    if (!file.ok()) return done(FinishRead(group, object, file.status(), offset, length));
-    if (is_in_memory_) {
-      return done(FinishRead(group, object, ReadInlinePayload(**file, object.location, record.size, record.crc32c),
-                             offset, length));
-    }
-    char* memory = nullptr;
-    Bytes payload = Bytes::Allocate(record.size, &memory);
-    if ((*file)->ReadIfCached(GetOffset(object.location), {memory, record.size}) &&
-        ComputeCrc32c(payload.view()) == record.crc32c) {
-      return done(SliceVerifiedPayload(std::move(payload), record.crc32c, offset, length));
-    }
-    context_.RunInBackground(
-        context_.readers,
-        [file = *file, location = object.location, size = record.size, crc32c = record.crc32c] {
-          return ReadInlinePayload(*file, location, size, crc32c);
-        },
-        [=, this, done = std::move(done)](Result<Bytes> result) {
-          done(FinishRead(group, object, std::move(result), offset, length));
-        });
+    payload_reader_.Read(group, object, offset, length, std::move(done));
   }
 
   void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) override {
@@ -279,19 +249,10 @@ class JournaledStore final : public DiskStore {
     return records;
   }
 
-  Result<Chunk> FinishRead(GroupId group, const StoredObject& object, Result<Bytes> payload, uint64_t offset,
-                           uint32_t length) {
-    const ObjectRecord& record = object.record;
-    if (payload.ok()) return SliceVerifiedPayload(std::move(*payload), record.crc32c, offset, length);
-    if (payload.code() == StatusCode::kCorrupted)
-      state_.MarkMissing(group, record.key, record.position, object.location);
-    return payload.status();
-  }
-
   StoreContext context_;
-  const bool is_in_memory_;
   StoreState state_{context_};
   BlobStore blobs_{state_};
+  PayloadReader payload_reader_{state_};
   Prefetcher prefetcher_{state_};
   Checkpointer checkpointer_{state_};
   SpaceMonitor space_{state_, [this] { return blobs_.CountStoredBytes() + checkpointer_.removing_bytes(); }};
@@ -301,16 +262,22 @@ class JournaledStore final : public DiskStore {
   std::string encoding_buffer_;
 };
 
-}  // namespace
-
-Result<std::unique_ptr<DiskStore>> DiskStore::Open(DiskStoreOptions options, PostFunction post) {
-  if (!options.file_system) options.file_system = std::make_shared<FileSystem>();
+Result<std::unique_ptr<DiskStore>> OpenStore(const DiskStoreOptions& options, const DiskStore::PostFunction& post) {
   auto identity =
       IdentityFile::Open(*options.file_system, Layout{options.directory}, options.cluster_id, options.node_id);
   if (!identity.ok()) return identity.status();
-  auto store = std::make_unique<JournaledStore>(std::move(options), std::move(*identity), std::move(post));
+  auto store = std::make_unique<JournaledStore>(options, std::move(*identity), post);
   KASKADE_RETURN_IF_ERROR(store->Recover());
   return std::unique_ptr<DiskStore>(std::move(store));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DiskStore>> DiskStore::Open(DiskStoreOptions options, const PostFunction& post) {
+  if (!options.file_system) options.file_system = std::make_shared<FileSystem>();
+  Result<std::unique_ptr<DiskStore>> store = OpenStore(options, post);
+  // On a full disk the first attempt has released the reserve file.
+  return store.code() == StatusCode::kNoSpace ? OpenStore(options, post) : std::move(store);
 }
 
 }  // namespace kaskade

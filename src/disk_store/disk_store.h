@@ -28,6 +28,7 @@ struct DiskStoreOptions {
 
   uint64_t capacity_bytes = 0;                        // 0 means that only the file system limits the store.
   uint64_t record_cache_bytes = uint64_t{256} << 20;  // An upper bound; the cache grows only with use.
+  uint64_t payload_cache_bytes = uint64_t{32} << 20;  // Likewise, for small payloads that are read often.
 
   // Called on any thread; must not return. If it is empty, the store logs `message` and exits with status 1.
   std::function<void(StoreFailure failure, const std::string& message)> on_failure;
@@ -58,7 +59,7 @@ class DiskStore : public Store {
 
   // Recovers or creates the store. Fails if the directory is in use, belongs to another cluster or node, or has a newer
   // format. Damage is no error: the store keeps a consistent older state, or nothing, and has a new store ID.
-  static Result<std::unique_ptr<DiskStore>> Open(DiskStoreOptions options, PostFunction post);
+  static Result<std::unique_ptr<DiskStore>> Open(DiskStoreOptions options, const PostFunction& post);
 
   // Writes the mutations since the last call as one batch, and starts a requested sync and due background work. The
   // driver calls it after each batch of events, after polling the node. Returns when it must be called again at the

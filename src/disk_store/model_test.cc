@@ -12,7 +12,7 @@ TEST_P(ModelTest, MatchesReferenceModel) {
   SCOPED_TRACE(seed);
   if (seed % 4 == 1) options_.record_cache_bytes = 1 << 20;
   if (seed % 4 == 2) options_.checkpoint_records = 300;
-  if (seed == 3) UseParentDirectory(testing::TempDir());  // A file system on which reads may wait.
+  if (seed % 4 == 3) UseParentDirectory(testing::TempDir());  // A file system on which reads may wait.
   Reopen();
   const uint64_t store_id = store_->GetIdentity().store_id;
   RandomWorkload workload(store_, seed);

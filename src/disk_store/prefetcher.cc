@@ -5,7 +5,8 @@ namespace kaskade {
 constexpr size_t kMaxBatchSize = 64;
 
 void Prefetcher::Add(GroupId group_id, std::string_view key, std::function<void()> done) {
-  const GroupState* group = state_.FindGroup(group_id);
+  GroupState* group = state_.FindGroup(group_id);
+  if (group != nullptr && state_.context.is_in_memory) group->records.Find(key);
   if (group != nullptr && !group->records.IsCached(key)) {
     requests_.push_back({group_id, group->header.instance, std::string(key), std::move(done)});
     if (requests_.size() >= kMaxBatchSize) Flush();

@@ -51,7 +51,7 @@ RecordTable::RecordTable(const RecordIndex& index, CacheTotals& totals, GroupIns
     : index_(index), totals_(totals), instance_(instance), counts_(counts), complete_(is_new) {}
 
 RecordTable::~RecordTable() {
-  for (const RecordPointer& record : records_) CountMemory(*record, -1);
+  for (const Slot& slot : records_) CountMemory(*slot.record, -1);
 }
 
 void RecordTable::CountMemory(const CachedRecord& record, int64_t sign) {
@@ -71,8 +71,8 @@ void RecordTable::CountRecord(const CachedRecord& record, int64_t sign) {
 }
 
 RecordTable::RecordSet::iterator RecordTable::LoadFromIndex(std::string_view key) {
-  const auto slot = records_.insert(ReadIndexedRecord(index_, instance_, key)).first;
-  CountMemory(**slot, 1);
+  const auto slot = records_.insert(Slot(ReadIndexedRecord(index_, instance_, key))).first;
+  CountMemory(*slot->record, 1);
   return slot;
 }
 
@@ -82,7 +82,7 @@ const CachedRecord* RecordTable::Find(std::string_view key) {
     if (complete_) return nullptr;
     slot = LoadFromIndex(key);
   }
-  CachedRecord& record = **slot;
+  CachedRecord& record = *slot->record;
   record.referenced = true;
   return record.exists() ? &record : nullptr;
 }
@@ -90,8 +90,8 @@ const CachedRecord* RecordTable::Find(std::string_view key) {
 void RecordTable::AddFromIndex(RecordPointer record) {
   if (complete_) return;
   record->referenced = true;
-  const auto [slot, inserted] = records_.insert(std::move(record));
-  if (inserted) CountMemory(**slot, 1);
+  const auto [slot, inserted] = records_.insert(Slot(std::move(record)));
+  if (inserted) CountMemory(*slot->record, 1);
 }
 
 RecordPointer RecordTable::Set(RecordPointer record) {
@@ -100,9 +100,8 @@ RecordPointer RecordTable::Set(RecordPointer record) {
   record->generation = totals_.active_generation;
   record->predecessor = complete_ ? Predecessor::kAbsent : Predecessor::kUnknown;
   RecordPointer previous;
-  if (const auto [slot, inserted] = records_.insert(record); !inserted) {
-    // The keys are equal, so the element's hash does not change.
-    previous = std::exchange(const_cast<RecordPointer&>(*slot), record);
+  if (const auto [slot, inserted] = records_.insert(Slot(record)); !inserted) {
+    previous = std::exchange(slot->record, record);
     previous->superseded = true;
     CountRecord(*previous, -1);
     record->referenced = previous->referenced;
@@ -157,7 +156,7 @@ void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, st
     if (!more) return false;
     if (sorted.consumed_count != 0) {
       const auto slot = records_.find(record->key);
-      if (slot != records_.end() && IsUncommitted(**slot)) return true;
+      if (slot != records_.end() && IsUncommitted(*slot->record)) return true;
     }
     more = visit(*record);
     return more;
@@ -206,7 +205,7 @@ bool RecordTable::Evict(size_t step_count) {
   auto slot = records_.find(std::string_view(eviction_cursor_));
   if (slot == records_.end()) slot = records_.begin();
   for (; slot != records_.end() && step_count > 0; --step_count) {
-    CachedRecord& record = **slot;
+    CachedRecord& record = *slot->record;
     if (IsUncommitted(record) || std::exchange(record.referenced, false)) {
       ++slot;
       continue;
@@ -215,7 +214,7 @@ bool RecordTable::Evict(size_t step_count) {
     CountMemory(record, -1);
     records_.erase(slot++);
   }
-  eviction_cursor_ = slot == records_.end() ? std::string_view() : (*slot)->key();
+  eviction_cursor_ = slot == records_.end() ? std::string_view() : slot->record->key();
   return slot == records_.end();
 }
 

@@ -71,14 +71,23 @@ class RecordTable {
   const RecordCounts& counts() const { return counts_; }
 
  private:
-  struct KeyFunctions {
-    using is_transparent = void;
-    static std::string_view GetKey(std::string_view key) { return key; }
-    static std::string_view GetKey(const RecordPointer& record) { return record->key(); }
-    size_t operator()(const auto& value) const { return std::hash<std::string_view>()(GetKey(value)); }
-    bool operator()(const auto& left, const auto& right) const { return GetKey(left) == GetKey(right); }
+  // Holds the key's hash, so that growing the table touches no record.
+  struct Slot {
+    explicit Slot(RecordPointer pointer) : hash(SlotFunctions()(pointer->key())), record(std::move(pointer)) {}
+
+    size_t hash;
+    mutable RecordPointer record;  // May be replaced by another version of the same key.
   };
-  using RecordSet = boost::unordered_flat_set<RecordPointer, KeyFunctions, KeyFunctions>;
+  struct SlotFunctions {
+    using is_transparent = void;
+    size_t operator()(std::string_view key) const { return std::hash<std::string_view>()(key); }
+    size_t operator()(const Slot& slot) const { return slot.hash; }
+    bool operator()(std::string_view key, const Slot& slot) const { return key == slot.record->key(); }
+    bool operator()(const Slot& left, const Slot& right) const {
+      return left.hash == right.hash && left.record->key() == right.record->key();
+    }
+  };
+  using RecordSet = boost::unordered_flat_set<Slot, SlotFunctions, SlotFunctions>;
 
   // The uncommitted changes that one kind of scan can return, sorted when such a scan runs.
   struct SortedChanges {

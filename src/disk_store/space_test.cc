@@ -1,6 +1,9 @@
 // Garbage collection, tombstone purge and full disks.
 
 #include <fmt/format.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
 
 #include <atomic>
 #include <random>
@@ -121,6 +124,44 @@ TEST_F(SpaceTest, ReserveFileServesDeletesWhenAnotherProgramFillsDisk) {
   ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kExhausted; }));
   ExpectDeletesToFreeSpace(800);
   EXPECT_GT(file_system->failure_count, 0);
+}
+
+// Runs in a child process with a private mount namespace, on a tmpfs that another file fills.
+TEST_F(SpaceTest, SurvivesRealEnospc) {
+  const auto mount_small_disk = [&] {
+    return ::unshare(CLONE_NEWNS) == 0 && ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+           ::mount("none", root_.c_str(), "tmpfs", 0, "size=16m") == 0;
+  };
+  const pid_t probe = ::fork();
+  if (probe == 0) ::_exit(mount_small_disk() ? 0 : 1);
+  int probe_status = 0;
+  ::waitpid(probe, &probe_status, 0);
+  if (probe_status != 0) GTEST_SKIP() << "mounting a tmpfs needs CAP_SYS_ADMIN";
+
+  const auto fill_disk = [&] {
+    const std::shared_ptr<File> filler = *FileSystem().CreateFile(root_ / "filler");
+    while (FileSystem().WriteBytes(*filler, filler->GetSize(), std::string(4096, 'x')).ok()) {
+    }
+  };
+  const auto run_on_small_disk = [&](bool restarts) {
+    KASKADE_CHECK(mount_small_disk());
+    options_.checkpoint_records = 200;
+    Reopen();
+    for (uint64_t key = 0; key < 2000; ++key) Put(key);
+    fill_disk();
+    EXPECT_EQ(store_.StoreBlob(0, {1, 1}, MakePayload(1, 4 << 20)).code(), StatusCode::kNoSpace);
+    fill_disk();
+    if (restarts) Reopen();
+    EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kExhausted; }));
+    ExpectDeletesToFreeSpace(2000);
+    store_.Close();
+    ::umount2(root_.c_str(), MNT_DETACH);
+    std::filesystem::remove(root_);
+    ::_exit(HasFailure() ? 1 : 0);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(run_on_small_disk(false), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(run_on_small_disk(true), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(SpaceTest, NothingBecomesDurableWhileWritesFail) {

@@ -265,6 +265,7 @@ int RunBenchmark(int argument_count, char** arguments) {
   app.add_option("--batch", settings.batch_size, "Writes for each sync")->check(CLI::PositiveNumber);
   app.add_option("--groups", settings.group_count)->check(CLI::PositiveNumber);
   app.add_option("--cache-bytes", settings.store.record_cache_bytes);
+  app.add_option("--payload-cache-bytes", settings.store.payload_cache_bytes);
   app.add_option("--checkpoint-records", settings.store.checkpoint_records);
   app.add_flag("--skewed", settings.skewed);
   CLI11_PARSE(app, argument_count, arguments);

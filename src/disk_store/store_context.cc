@@ -16,6 +16,7 @@ StoreContext::StoreContext(DiskStoreOptions store_options, std::unique_ptr<Ident
       file_system(*options.file_system),
       identity(std::move(identity_file)),
       journal_salt(identity->GetRecord().journal_salt),
+      is_in_memory(IsInMemory(options.directory)),
       post_(std::move(post)) {}
 
 void StoreContext::Post(std::function<void()> task) {

@@ -46,6 +46,7 @@ class StoreContext {
   FileSystem& file_system;
   const std::unique_ptr<IdentityFile> identity;
   const uint64_t journal_salt;
+  const bool is_in_memory;  // No read waits for a disk, so none needs the read pool.
 
   std::atomic<bool> closing = false;
   std::atomic<uint64_t> reserve_file_bytes = 0;

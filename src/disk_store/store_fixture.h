@@ -67,6 +67,7 @@ class StoreFixture : public testing::Test {
     options_.checkpoint_records = 40;
     options_.tolerated_garbage_bytes = 32 << 10;
     options_.record_cache_bytes = 4 << 10;
+    options_.payload_cache_bytes = 64 << 10;
     options_.blob_retention = 1s;
   }
 

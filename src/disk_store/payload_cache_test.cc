@@ -1,0 +1,39 @@
+#include "disk_store/payload_cache.h"
+
+#include <gtest/gtest.h>
+
+namespace kaskade {
+namespace {
+
+constexpr uint64_t kMaxBytes = 64 << 10;
+
+// Returns whether the read was a hit.
+bool ReadThroughCache(PayloadCache& cache, Location location, size_t size) {
+  const Bytes payload = Bytes::FromString(std::string(size, static_cast<char>(location)));
+  const Bytes* cached = cache.Find(location);
+  EXPECT_TRUE(cached == nullptr || *cached == payload);
+  if (cached == nullptr) cache.Offer(location, payload);
+  return cached != nullptr;
+}
+
+TEST(PayloadCacheTest, KeepsHotPayloadDuringScan) {
+  PayloadCache cache(kMaxBytes);
+  size_t hit_count = 0;
+  for (Location location = 2; location < 1002; ++location) {
+    EXPECT_FALSE(ReadThroughCache(cache, location, 100));
+    hit_count += ReadThroughCache(cache, 1, 100) ? 1 : 0;
+  }
+  EXPECT_GT(hit_count, 980);
+}
+
+TEST(PayloadCacheTest, StaysWithinByteLimit) {
+  PayloadCache cache(kMaxBytes);
+  for (Location count = 0; count < 1000; ++count) ReadThroughCache(cache, 1 + count / 5, kMaxBytes / 4);
+  size_t cached_count = 0;
+  for (Location location = 1; location <= 200; ++location) cached_count += cache.Find(location) != nullptr ? 1 : 0;
+  EXPECT_GT(cached_count, 0);
+  EXPECT_LE(cached_count, 4);
+}
+
+}  // namespace
+}  // namespace kaskade
