@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace kaskade {
 namespace {
 
@@ -96,6 +98,10 @@ TimePoint MapPublisher::Poll() {
     if (subscriber.is_one_shot) subscribers_.erase(found);
   }
   for (const auto& [known_epoch, peers] : peers_by_epoch) SendUpdate(known_epoch, peers);
+  if (peer_count > 0) {
+    spdlog::debug("sending epoch {} to {} peers, {} us after its commit", map_.epoch, peer_count,
+                  ToMicroseconds(clock_.now - deltas_.back().time));
+  }
   return queue_.empty() ? kNever : std::max(queue_.begin()->first, clock_.now);
 }
 
