@@ -18,6 +18,8 @@ namespace kaskade {
 namespace {
 
 constexpr uint64_t kMaxUnwrittenBytes = uint64_t{64} << 20;
+constexpr Duration kMaxPollInterval = 250ms;  // Of background work, while the driver calls Flush anyway.
+constexpr uint64_t kMaxUnpolledOperations = 128;
 
 // Returns a visitor that appends to `records` until they number `limit`, which is not 0.
 RecordTable::Visitor MakeCollector(std::vector<ObjectRecord>& records, size_t limit) {
@@ -46,28 +48,34 @@ class JournaledStore final : public DiskStore {
     if (groups.code() == StatusCode::kNoSpace) context_.ReleaseReserve();
     if (!groups.ok()) return groups.status();
     recovered_groups_ = std::move(*groups);
+    CopyIdentity();
     space_.Poll(std::chrono::steady_clock::now());
     return {};
   }
 
+  // Most calls follow a read or a heartbeat, on cold CPU caches, and must touch only `flush_` and one more flag.
   TimePoint Flush(TimePoint now) override {
-    const TimePoint blob_deadline = blobs_.Poll(now, space_.IsShort());
-    const TimePoint journal_deadline = state_.journal->Flush(now);
-    prefetcher_.Flush();
-    space_.Poll(now);
+    if (now >= flush_.next_time || context_.has_background_event) {
+      PollBackgroundWork(now);
+    } else if (!flush_.has_new_calls) {
+      return flush_.deadline;
+    } else if (state_.sequence >= flush_.next_sequence || state_.segments.total_bytes() >= flush_.next_segment_bytes) {
+      PollBackgroundWork(now);
+    }
+    flush_.has_new_calls = false;
     state_.TrimCache();
-    return std::min(
-        {blob_deadline, journal_deadline, collector_.Poll(now), scrubber_.Poll(now), checkpointer_.Poll(now)});
+    prefetcher_.Flush();
+    flush_.deadline = std::min(flush_.background_deadline, state_.journal->Flush(now));
+    flush_.next_time = std::min(flush_.next_time, flush_.deadline);
+    return flush_.deadline;
   }
 
-  StoreIdentity GetIdentity() const override {
-    const IdentityRecord record = context_.identity->GetRecord();
-    return {record.store_id, record.boot_count};
-  }
+  StoreIdentity GetIdentity() const override { return identity_; }
 
   void RenewStoreId() override {
     context_.DelaySync();
     context_.RequireOk(context_.identity->RenewStoreId());
+    CopyIdentity();
   }
 
   std::vector<StoredGroup> TakeRecoveredGroups() override { return std::exchange(recovered_groups_, {}); }
@@ -76,14 +84,14 @@ class JournaledStore final : public DiskStore {
     const ObjectRecord& record = entry.record;
     KASKADE_CHECK(!entry.payload || (record.HasInlinePayload() && entry.payload->size() == record.size));
     static const Bytes kNoPayload;
-    state_.Commit({.kind = OperationKind::kAppend,
-                   .group = group,
-                   .data = EncodeRecord(record),
-                   .request = entry.request,
-                   .unix_us = entry.issued_unix_us,
-                   .result = entry.result,
-                   .missing = record.HasInlinePayload() && !entry.payload},
-                  entry.payload ? *entry.payload : kNoPayload);
+    Commit({.kind = OperationKind::kAppend,
+            .group = group,
+            .data = EncodeRecord(record),
+            .request = entry.request,
+            .unix_us = entry.issued_unix_us,
+            .result = entry.result,
+            .missing = record.HasInlinePayload() && !entry.payload},
+           entry.payload ? *entry.payload : kNoPayload);
     if (record.ChangesKey() && !state_.FindGroup(group)->records.CanSetWithoutIndex(record.key)) {
       prefetcher_.Add(group, record.key, nullptr);
     }
@@ -100,7 +108,7 @@ class JournaledStore final : public DiskStore {
     }
     const bool has_payload = !record.blob && !group->tail.front().record->missing;
     const bool missing = replaces && !has_payload && IsMissingWithoutPayload(group_id, record);
-    state_.Commit({.kind = OperationKind::kApply, .group = group_id, .missing = missing, .replaces = replaces});
+    Commit({.kind = OperationKind::kApply, .group = group_id, .missing = missing, .replaces = replaces});
   }
 
   void InstallRecord(GroupId group_id, const ObjectRecord& record, bool replace_newer) override {
@@ -113,27 +121,30 @@ class JournaledStore final : public DiskStore {
         return;
       }
     }
-    state_.Commit({.kind = OperationKind::kSetRecord,
-                   .group = group_id,
-                   .data = EncodeRecord(record),
-                   .missing = IsMissingWithoutPayload(group_id, record)});
+    Commit({.kind = OperationKind::kSetRecord,
+            .group = group_id,
+            .data = EncodeRecord(record),
+            .missing = IsMissingWithoutPayload(group_id, record)});
   }
 
-  void EraseRecord(GroupId group, std::string_view key) override { state_.EraseRecord(group, key); }
+  void EraseRecord(GroupId group, std::string_view key) override {
+    flush_.has_new_calls = true;
+    state_.EraseRecord(group, key);
+  }
 
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {
-    state_.Commit({.kind = OperationKind::kInstallSnapshot, .group = group, .data = Encode(snapshot)});
+    Commit({.kind = OperationKind::kInstallSnapshot, .group = group, .data = Encode(snapshot)});
   }
 
   void TrimResults(GroupId group, LogIndex through_index, uint64_t result_horizon_unix_us) override {
-    state_.Commit({.kind = OperationKind::kTrimResults,
-                   .group = group,
-                   .index = through_index,
-                   .unix_us = result_horizon_unix_us});
+    Commit({.kind = OperationKind::kTrimResults,
+            .group = group,
+            .index = through_index,
+            .unix_us = result_horizon_unix_us});
   }
 
   void PurgeTombstones(GroupId group, LogIndex purge_horizon) override {
-    state_.Commit({.kind = OperationKind::kPurgeTombstones, .group = group, .index = purge_horizon});
+    Commit({.kind = OperationKind::kPurgeTombstones, .group = group, .index = purge_horizon});
   }
 
   void RepairPayload(GroupId group, std::string_view key, LogPosition position, const Bytes& payload) override {
@@ -142,15 +153,19 @@ class JournaledStore final : public DiskStore {
     const RecordView record = current->Parse();
     if (record.position != position || (record.blob && !HasCompleteBlob(group, *record.blob))) return;
     KASKADE_CHECK(payload.size() == (record.blob ? 0 : record.size));
-    state_.Commit({.kind = OperationKind::kSetRecord, .group = group, .data = record.encoded}, payload);
+    Commit({.kind = OperationKind::kSetRecord, .group = group, .data = record.encoded}, payload);
   }
 
   void DeleteGroup(GroupId group) override {
     blobs_.DropStagedBlobs(group);
-    if (state_.FindGroup(group) != nullptr) state_.Commit({.kind = OperationKind::kDeleteGroup, .group = group});
+    if (state_.FindGroup(group) != nullptr) Commit({.kind = OperationKind::kDeleteGroup, .group = group});
   }
 
-  Sequence RequestSync() override { return state_.journal->RequestSync(); }
+  Sequence RequestSync() override {
+    flush_.has_new_calls = true;
+    return state_.journal->RequestSync();
+  }
+
   Sequence GetDurableSequence() const override { return state_.journal->durable_sequence(); }
 
   bool IsBacklogged() const override {
@@ -171,6 +186,7 @@ class JournaledStore final : public DiskStore {
   }
 
   void Prefetch(GroupId group, std::string_view key, std::function<void()> done) override {
+    flush_.has_new_calls = true;
     prefetcher_.Add(group, key, std::move(done));
   }
 
@@ -216,6 +232,7 @@ class JournaledStore final : public DiskStore {
       return done({StatusCode::kNoSpace, "the disk is full"});
     }
     space_.CountWrite(chunk.data.size());
+    context_.has_background_event = true;
     blobs_.StageChunk(group, blob, offset, chunk, std::move(done));
   }
 
@@ -230,6 +247,36 @@ class JournaledStore final : public DiskStore {
   std::vector<RequestId> ListUnusedBlobs(GroupId group) const override { return blobs_.ListUnusedBlobs(group); }
 
  private:
+  struct FlushSchedule {
+    bool has_new_calls = false;  // A mutation, a sync request or a prefetch.
+    TimePoint deadline;          // What Flush last returned.
+    TimePoint background_deadline;
+    // Background work is polled when any of these is reached.
+    TimePoint next_time;
+    Sequence next_sequence = 0;
+    uint64_t next_segment_bytes = 0;
+  };
+
+  void PollBackgroundWork(TimePoint now) {
+    context_.has_background_event = false;
+    space_.Poll(now);
+    flush_.background_deadline = std::min(
+        {blobs_.Poll(now, space_.IsShort()), collector_.Poll(now), scrubber_.Poll(now), checkpointer_.Poll(now)});
+    flush_.next_time = now + kMaxPollInterval;
+    flush_.next_sequence = state_.sequence + std::min(kMaxUnpolledOperations, context_.options.checkpoint_records / 8);
+    flush_.next_segment_bytes = state_.segments.total_bytes() + space_.reserve_bytes() / 16;
+  }
+
+  void Commit(const Operation& operation, const Bytes& payload = {}) {
+    flush_.has_new_calls = true;
+    state_.Commit(operation, payload);
+  }
+
+  void CopyIdentity() {
+    const IdentityRecord record = context_.identity->GetRecord();
+    identity_ = {record.store_id, record.boot_count};
+  }
+
   // The result is valid until the next call.
   std::string_view EncodeRecord(const ObjectRecord& record) {
     encoding_buffer_.clear();
@@ -249,6 +296,8 @@ class JournaledStore final : public DiskStore {
     return records;
   }
 
+  FlushSchedule flush_;
+  StoreIdentity identity_;
   StoreContext context_;
   StoreState state_{context_};
   BlobStore blobs_{state_};

@@ -146,7 +146,7 @@ void JournalWriter::RunSyncThread() {
     if (!WriteBatches(work.batches)) return;
     if (work.sync) SyncFiles();
     const Duration sync_time = std::chrono::steady_clock::now() - start_time;
-    context_.Post([this, written = written_.sequence, synced = work.sync, sync_time] {
+    context_.PostWithoutEvent([this, written = written_.sequence, synced = work.sync, sync_time] {
       HandleProgress(written, synced ? written : 0, sync_time);
     });
     for (const auto& task : work.tasks) task();

@@ -7,7 +7,8 @@ namespace {
 
 constexpr uint64_t kKibibyte = 1024;
 constexpr uint64_t kMebibyte = 1024 * kKibibyte;
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kPollIntervalWhenShort = 100ms;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -37,7 +38,7 @@ void SpaceMonitor::Poll(TimePoint now) {
       disk_full == used_bytes_at_disk_full_.has_value() && measured_generation_ == state_.totals.committed_generation) {
     return;
   }
-  next_poll_time_ = now + kPollInterval;
+
   written_bytes_ = 0;
   measured_segment_bytes_ = state_.segments.total_bytes();
   measured_generation_ = state_.totals.committed_generation;
@@ -47,6 +48,7 @@ void SpaceMonitor::Poll(TimePoint now) {
   }
   MeasureSpace();
   UpdateSpaceState();
+  next_poll_time_ = now + (IsShort() ? kPollIntervalWhenShort : kPollInterval);
 }
 
 void SpaceMonitor::MeasureSpace() {

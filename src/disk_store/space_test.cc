@@ -83,8 +83,7 @@ TEST_F(SpaceTest, DiskFullSwitchHoldsUntilObjectsAreDeleted) {
   Reopen();
   for (uint64_t key = 0; key < 500; ++key) Put(key);
   options_.fault_switches->disk_full = true;
-  store_.Poll();
-  EXPECT_EQ(store_->GetSpaceState(), SpaceState::kFull);
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kFull; }));
   ExpectDeletesToFreeSpace(500);
 }
 

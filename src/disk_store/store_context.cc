@@ -20,6 +20,13 @@ StoreContext::StoreContext(DiskStoreOptions store_options, std::unique_ptr<Ident
       post_(std::move(post)) {}
 
 void StoreContext::Post(std::function<void()> task) {
+  PostWithoutEvent([this, task = std::move(task)] {
+    has_background_event = true;
+    task();
+  });
+}
+
+void StoreContext::PostWithoutEvent(std::function<void()> task) {
   post_([lifetime = std::weak_ptr(lifetime_), task = std::move(task)] {
     if (!lifetime.expired()) task();
   });

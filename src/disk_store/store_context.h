@@ -18,8 +18,10 @@ class StoreContext {
   StoreContext(DiskStoreOptions store_options, std::unique_ptr<IdentityFile> identity_file,
                DiskStore::PostFunction post);
 
-  // Runs `task` on the node's thread, unless the store is destroyed first.
+  // Runs `task` on the node's thread, unless the store is destroyed first, and sets `has_background_event`.
   void Post(std::function<void()> task);
+  // The same for the frequent tasks that do not affect background work.
+  void PostWithoutEvent(std::function<void()> task);
 
   // Runs `work` on `pool`, then `done` with its result on the node's thread.
   template <typename Work, typename Done>
@@ -40,6 +42,9 @@ class StoreContext {
   // Ends the process unless `status` is ok.
   void RequireOk(const Status& status);
   [[noreturn]] void Fail(StoreFailure failure, const std::string& message);
+
+  // Has the next Flush poll all background work. For the node's thread only.
+  bool has_background_event = false;
 
   const DiskStoreOptions options;
   const Layout layout;

@@ -194,6 +194,7 @@ void StoreState::InstallSnapshot(GroupState& group, GroupSnapshot snapshot) {
 
 void StoreState::DeleteGroup(GroupState& group) {
   const GroupInstance instance = group.header.instance;
+  context.has_background_event = true;
   TruncateTail(group, 0);
   deleted_groups.push_back({instance, group.records.FreezeChanges()});
   std::erase_if(released_blobs, [&](const auto& item) { return item.first.instance == instance; });
@@ -205,6 +206,7 @@ void StoreState::ReleaseBlob(GroupState& group, RequestId blob, std::optional<ui
   if (unused || used_size) {
     released_blobs[{group.header.instance, blob}] = {used_size ? *used_size : unused.mapped(), sequence};
   }
+  context.has_background_event = true;
   if (on_blob_released) on_blob_released(group.header.id, blob);
 }
 
@@ -226,7 +228,7 @@ void StoreState::MarkMissing(GroupId id, std::string_view key, LogPosition posit
     return;
   }
   spdlog::warn("store: the payload of index {} in group {} is damaged and is now missing", position.index, id);
-  damage_suspected = true;
+  damage_suspected = context.has_background_event = true;
   Commit({.kind = OperationKind::kSetRecord, .group = id, .data = record->encoded(), .missing = true});
 }
 
