@@ -74,6 +74,7 @@ class Planner:
             "groups": self.random.choice([4, 16, 48]),
             "sync_delay_ms": self.random.choice([0, 2, 8, 30]),
             "network_delay_ms": self.random.choice([0, 1, 5]),
+            "capacity_bytes": self.random.choice([0, 1 << 30]),
         }
         self.read_policy = self.random.choice(["pair", "pair", "primary"])
         self.load: dict[str, Any] = {
@@ -194,7 +195,8 @@ def list_target_processes(cluster: Cluster, target: str, rack_count: int) -> set
     kind, _, index = target.partition(":")
     names = {name: name.partition("-") for name in cluster.list_process_names()}
     if kind == "rack":
-        return {name for name, parts in names.items() if parts[0] == "node" and int(parts[2]) % rack_count == int(index)}
+        nodes = {name: int(parts[2]) for name, parts in names.items() if parts[0] == "node"}
+        return {name for name, node in nodes.items() if node % rack_count == int(index)}
     kinds = {"node": ["node"], "monitor": ["monitor", "etcd"], "all": ["node", "monitor", "etcd"]}[kind]
     return {name for name, parts in names.items() if parts[0] in kinds and index in ("", "leader", parts[2])}
 

@@ -118,7 +118,8 @@ Status BenchRun::ObserveCluster(LoadGenerator& generator) {
     return MakeError(StatusCode::kInvalidArgument, "the existing cluster has another peering mode; start a new one");
   }
   prober_.emplace(generator, workload_.probes, map, workload_.load.seed);
-  const bool inject = layout_ && options_.fault_source == FaultSource::kInject;
+  // A running cluster's processes are left alone unless the workload has faults.
+  const bool inject = options_.fault_source == FaultSource::kInject && (owns_cluster_ || !workload_.faults.empty());
   return faults_.emplace(workload_, inject ? &*layout_ : nullptr, *observer_, *prober_).Validate();
 }
 
@@ -148,8 +149,8 @@ void BenchRun::RunLoad(RunRecord& record, LoadGenerator& generator, uint64_t sta
   std::this_thread::sleep_until(ToTimePoint(start_ns));
   ResourceMeter meter(layout_ && observer_ ? &*layout_ : nullptr);
   load_running_ = true;
-  PrintProgress(fmt::format("load started at Unix time {:.3f}",
-                            static_cast<double>(ReadSystemClock().unix_us - (ReadClockNs() - start_ns) / 1000) / 1e6));
+  const uint64_t start_unix_us = ReadSystemClock().unix_us - (ReadClockNs() - start_ns) / 1000;
+  PrintProgress(fmt::format("load started at Unix time {:.3f}", static_cast<double>(start_unix_us) / 1e6));
   for (int step = 1; ReadClockNs() < generator.GetLoadEndNs(); ++step) {
     std::this_thread::sleep_until(
         std::min(ToTimePoint(generator.GetLoadEndNs()), std::chrono::steady_clock::now() + 50ms));

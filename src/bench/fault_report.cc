@@ -35,6 +35,11 @@ struct LongestWaits {
   std::optional<uint64_t> write_ns;
 };
 
+struct MissedWrites {
+  uint64_t key_count = 0;
+  uint64_t bytes = 0;
+};
+
 // Computes the report of one fault, over its window: until the next later fault, or the end of the run.
 class FaultAnalysis {
  public:
@@ -61,7 +66,7 @@ class FaultAnalysis {
   Json FormatMapToWrite() const;
   std::optional<uint64_t> FindMapTime() const;
   std::optional<uint64_t> FindCleanTime() const;
-  uint64_t ComputeMissedBytes() const;
+  MissedWrites ComputeMissedWrites() const;
   uint64_t GetRecoveryBytes(uint64_t time_ns) const;
   Json FormatElapsed(std::optional<uint64_t> time_ns, double unit_ms) const;
 
@@ -196,8 +201,8 @@ std::optional<uint64_t> FaultAnalysis::FindCleanTime() const {
 }
 
 // Sums, for each returning node, the newest version of each object of its groups that was written while it was away.
-uint64_t FaultAnalysis::ComputeMissedBytes() const {
-  if (!IsRecoveryAction(fault_.fault.action)) return 0;
+MissedWrites FaultAnalysis::ComputeMissedWrites() const {
+  if (!IsRecoveryAction(fault_.fault.action)) return {};
   FaultState state;
   std::map<NodeId, uint64_t> absent_since_ns;
   std::map<NodeId, uint64_t> snapshot_times_ns;
@@ -219,17 +224,17 @@ uint64_t FaultAnalysis::ComputeMissedBytes() const {
     const Sample*& newest = newest_writes[operation.key];
     if (newest == nullptr || newest->operation.end_ns < operation.end_ns) newest = &sample;
   }
-  uint64_t bytes = 0;
+  MissedWrites missed;
   for (const auto& [key, sample] : newest_writes) {
-    if (sample->operation.type != Operation::Type::kPut) continue;
+    const Operation& operation = sample->operation;
     for (const NodeId node : groups_[sample->group].affected->members) {
       const auto absence = absent_since_ns.find(node);
-      if (absence != absent_since_ns.end() && absence->second <= sample->operation.end_ns) {
-        bytes += workload_.load.sizes[GetSizeClass(sample->operation.value)];
-      }
+      if (absence == absent_since_ns.end() || absence->second > operation.end_ns) continue;
+      ++missed.key_count;
+      if (operation.type == Operation::Type::kPut) missed.bytes += workload_.load.sizes[GetSizeClass(operation.value)];
     }
   }
-  return bytes;
+  return missed;
 }
 
 uint64_t FaultAnalysis::GetRecoveryBytes(uint64_t time_ns) const {
@@ -248,6 +253,7 @@ Json FaultAnalysis::BuildReport() {
   const bool inferred = cluster_.faults_inferred;
   const bool ends_fault = IsRecoveryAction(fault_.fault.action);
   const uint64_t start_ns = record_.load_start_ns;
+  const MissedWrites missed = ComputeMissedWrites();
   return {
       {"at_s", ToMilliseconds(std::max(fault_.planned_ns, start_ns) - start_ns) / 1000},
       {"action", inferred ? (ends_fault ? "up" : "down") : GetActionName(fault_.fault.action)},
@@ -261,8 +267,9 @@ Json FaultAnalysis::BuildReport() {
       {"read_stall_ms", FormatStall(&Group::waits, &WaitHistograms::reads)},
       {"unaffected_write_p99_ms", unaffected_writes_.FormatQuantileMs(0.99)},
       {"time_to_clean_s", FormatElapsed(clean_ns_, 1000)},
-      {"missed_bytes", ComputeMissedBytes()},
+      {"missed_bytes", missed.bytes},
       {"recovery_bytes", GetRecoveryBytes(end_ns_) - GetRecoveryBytes(fault_.injected_ns)},
+      {"missed_keys", missed.key_count},
       {"target_nodes", fault_.nodes.size()},
       {"probed_groups", std::ranges::count(fault_.groups, true, &AffectedGroup::probed)},
       {"probe_write_stall_ms", FormatStall(&Group::probe_waits, &WaitHistograms::writes)},

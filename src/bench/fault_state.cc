@@ -21,10 +21,10 @@ void FaultState::Apply(const Fault& fault, Component component) {
       flags.paused = fault.action == kPause;
       break;
     case kIsolate:
-      flags.isolated = true;
-      break;
     case kHeal:
-      flags.isolated = flags.full = flags.slow = false;
+      if (fault.incoming) flags.drops_incoming = fault.action == kIsolate;
+      if (fault.outgoing) flags.drops_outgoing = fault.action == kIsolate;
+      if (fault.action == kHeal && fault.incoming && fault.outgoing) flags.full = flags.slow = false;
       break;
     case kSlowDisk:
       flags.slow = fault.sync_delay_us != 0;

@@ -24,11 +24,12 @@ class FaultState {
 
  private:
   struct Flags {
-    bool IsUsable() const { return !dead && !paused && !isolated && !full; }
+    bool IsUsable() const { return !dead && !paused && !drops_incoming && !drops_outgoing && !full; }
 
     bool dead = false;
     bool paused = false;
-    bool isolated = false;
+    bool drops_incoming = false;
+    bool drops_outgoing = false;
     bool full = false;
     bool slow = false;
   };

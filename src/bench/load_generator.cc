@@ -15,8 +15,9 @@ uint32_t ComputeShare(uint32_t total, uint32_t index, uint32_t count) { return (
 
 LoadGenerator::LoadGenerator(const Load& load, RunRecord& record)
     : record_(record),
-      context_{load, KeySpace(record.run_id),
-               Population(load.preload_objects, record.generator_index, record.generator_count)} {}
+      context_{.load = load,
+               .keys = KeySpace(record.run_id),
+               .population = Population(load.preload_objects, record.generator_index, record.generator_count)} {}
 
 Status LoadGenerator::OpenClients(const std::string& config_path, const ClientOptions& options) {
   for (uint32_t index = 0; index < record_.client_count; ++index) {

@@ -19,9 +19,9 @@ namespace kaskade {
 struct LoadContext {
   const Load& load;
   const KeySpace keys;
-  Population population;
   std::atomic<uint64_t> start_ns = 0;
-  std::atomic<uint64_t> end_ns = 0;  // May be lowered to end the load early.
+  std::atomic<uint64_t> end_ns = 0;   // May be lowered to end the load early.
+  alignas(64) Population population;  // Its writes must not evict the fields above, which every request reads.
 };
 
 // Generates requests on the thread of one client. Its methods may be called from any thread. A Run method returns a

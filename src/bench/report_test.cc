@@ -114,6 +114,7 @@ TEST_F(ReportTest, RecoveryFiguresBelongToTheRestart) {
   const Json faults = Build()["faults"];
   EXPECT_TRUE(faults[0]["time_to_clean_s"].is_null());
   EXPECT_EQ(faults[1]["time_to_clean_s"], 2.5);
+  EXPECT_EQ(faults[1]["missed_keys"], 2);
   EXPECT_EQ(faults[1]["missed_bytes"], 2 * 4096);
   EXPECT_EQ(faults[1]["recovery_bytes"], 9000);
 }

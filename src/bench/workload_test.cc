@@ -26,8 +26,8 @@ TEST(WorkloadTest, ExpandsRepeatsAndKeepsFileOrderAtEqualTimes) {
   std::vector<std::string_view> actions;
   for (const ScheduledFault& scheduled : workload->faults) actions.push_back(GetActionName(scheduled.fault.action));
   EXPECT_THAT(actions, testing::ElementsAre("kill", "isolate", "kill", "kill", "wipe"));
-  EXPECT_FALSE(workload->faults[1].fault.drop_incoming);
-  EXPECT_TRUE(workload->faults[1].fault.drop_outgoing);
+  EXPECT_FALSE(workload->faults[1].fault.incoming);
+  EXPECT_TRUE(workload->faults[1].fault.outgoing);
 }
 
 TEST(WorkloadTest, PhasesReplaceTheRate) {

@@ -75,7 +75,8 @@ void AddFaultCommand(CommandLine& command_line, CLI::App& parent) {
   command.add_option("DIR", arguments->directory, "The cluster's directory")->required();
   command.add_option("ACTION", arguments->action, ListActionNames())->required();
   command.add_option("TARGET", arguments->target, "node:N, rack:N, monitor:N, monitor:leader or all")->required();
-  command.add_option("--direction", arguments->direction, "For isolate: drop only traffic that goes in, or out");
+  command.add_option("--direction", arguments->direction,
+                     "For isolate and heal: only the traffic that goes in, or out");
   command.add_option("--sync-delay-ms", arguments->sync_delay_ms, "For slow-disk: the delay of a sync (default 1000)");
   command.add_option("--seed", arguments->seed, "For corrupt and power-loss: selects the damage (default: random)");
 }

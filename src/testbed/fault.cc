@@ -43,8 +43,8 @@ Result<Fault> ParseFault(std::string_view action, std::string_view target, std::
   if (!parsed_target.ok()) return parsed_target.status();
   const Fault fault{.action = static_cast<FaultAction>(name - kActionNames.begin()),
                     .target = *parsed_target,
-                    .drop_incoming = direction != "out",
-                    .drop_outgoing = direction != "in"};
+                    .incoming = direction != "out",
+                    .outgoing = direction != "in"};
   if (!direction.empty() && direction != "in" && direction != "out") {
     return MakeError(StatusCode::kInvalidArgument, "unknown direction {:?}; expected in or out", direction);
   }

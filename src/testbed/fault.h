@@ -38,13 +38,13 @@ struct FaultTarget {
 struct Fault {
   FaultAction action = FaultAction::kKill;
   FaultTarget target;
-  bool drop_incoming = true;  // For kIsolate.
-  bool drop_outgoing = true;
+  bool incoming = true;  // For kIsolate and kHeal: the directions of traffic.
+  bool outgoing = true;
   uint32_t sync_delay_us = 1'000'000;  // For kSlowDisk; 0 restores the cluster's delay.
   uint64_t seed = 0;                   // For kCorrupt and kPowerLoss.
 };
 
-// `direction` is empty, or for "isolate" either "in" or "out". An error names the valid values.
+// `direction` is empty, or for "isolate" and "heal" either "in" or "out". An error names the valid values.
 Result<Fault> ParseFault(std::string_view action, std::string_view target, std::string_view direction);
 
 std::string_view GetActionName(FaultAction action);

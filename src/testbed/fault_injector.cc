@@ -64,8 +64,8 @@ Status SetSwitches(const ClusterLayout& layout, const Fault& fault, std::span<co
     } else if (fault.action == FaultAction::kFillDisk) {
       switches->disk_full = true;
     } else {
-      switches->drop_incoming = fault.drop_incoming;
-      switches->drop_outgoing = fault.drop_outgoing;
+      if (fault.incoming) switches->drop_incoming = fault.action == FaultAction::kIsolate;
+      if (fault.outgoing) switches->drop_outgoing = fault.action == FaultAction::kIsolate;
     }
   }
   return {};
@@ -75,7 +75,7 @@ Status CutPower(const ClusterLayout& layout, std::span<const Component> componen
   SendSignal(layout, components, SIGSTOP);
   for (const Component component : components) {
     const fs::path path = layout.GetPowerLossFile(component);
-    if (!(std::ofstream(path) << seed + component.index << std::endl)) {
+    if (!(std::ofstream(path) << seed + component.index << '\n' << std::flush)) {
       return MakeErrnoError("cannot write {}", path.string());
     }
   }
@@ -158,8 +158,9 @@ Status ApplyAction(const ClusterLayout& layout, const Fault& fault, std::span<co
     case kFillDisk:
       return SetSwitches(layout, fault, components);
     case kHeal:
-      for (const Component component : components) KASKADE_RETURN_IF_ERROR(ClearFaultSwitches(layout, component));
       Resume(layout, SelectWithoutSwitches(components));
+      if (!fault.incoming || !fault.outgoing) return SetSwitches(layout, fault, components);
+      for (const Component component : components) KASKADE_RETURN_IF_ERROR(ClearFaultSwitches(layout, component));
       return {};
     case kWipe:
     case kRollback:

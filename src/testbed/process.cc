@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
-#include <sys/stat.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -109,8 +109,10 @@ Result<Process> Process::Spawn(const std::vector<std::string>& arguments, const 
   if (errno != 0) return MakeErrnoError("cannot start {} in {}", arguments[0], directory.string());
   Process process(pid);
   if (!process.descriptor_.is_open() ||
-      !(std::ofstream(directory / "identity") << ComputeIdentity(pid, directory) << std::endl) ||
-      !(std::ofstream(directory / "pid") << pid << std::endl)) {
+      !(std::ofstream(directory / "identity") << ComputeIdentity(pid, directory) << '\n'
+                                              << std::flush) ||
+      !(std::ofstream(directory / "pid") << pid << '\n'
+                                         << std::flush)) {
     const Status error = MakeErrnoError("cannot record the process of {}", directory.string());
     ::kill(pid, SIGKILL);  // An unreaped child keeps its PID.
     return error;

@@ -156,8 +156,8 @@ class Cluster:
     ) -> Iterator[dict[str, Any]]:
         """Keeps load on the cluster during the `with` block, and then asserts 0 violations and 0 failed requests.
 
-        `arguments` go to `bench`, and `load` overrides fields of DEFAULT_LOAD. The yielded dictionary receives the report
-        when the block ends.
+        `arguments` go to `bench`, and `load` overrides fields of DEFAULT_LOAD. The yielded dictionary receives the
+        report when the block ends.
         """
         directory = Path(tempfile.mkdtemp(prefix="load-", dir=self.directory))
         workload_path, report_path, log_path = directory / "workload.json", directory / "report.json", directory / "log"

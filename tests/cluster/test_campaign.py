@@ -14,7 +14,7 @@ def test_campaign_round_passes(unstarted_cluster, seed):
 def test_plan_destroys_at_most_one_node_between_clean_states():
     for seed in range(200):
         planner = Planner(seed, allow_long_outages=True)
-        damaged_nodes = set()
+        damaged_nodes: set[str] = set()
         for step in (step for _ in range(20) for step in planner.plan_episode()):
             if step.action == "wait-clean":
                 damaged_nodes.clear()

@@ -13,7 +13,8 @@ NO_SPACE_EXIT_CODE = 6
 
 
 def put_objects(cluster, prefix, sizes):
-    objects = {f"{prefix}/{index}": random.Random(f"{prefix}{index}").randbytes(size) for index, size in enumerate(sizes)}
+    generator = random.Random(f"{prefix} {sizes}")
+    objects = {f"{prefix}/{index}": generator.randbytes(size) for index, size in enumerate(sizes)}
     for key, data in objects.items():
         cluster.put_object(key, data)
     return objects
