@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/status.h"
 #include "net/socket.h"
@@ -32,6 +33,8 @@ void Connection::Close() {
   scheduler_.loop_.UnwatchDescriptor(socket_.get(), *this);
   if (scheduler_.injection_.DropsOutgoing()) scheduler_.lingering_sockets_.push_back(std::move(socket_));
   socket_ = {};
+  read_hook_.unlink();
+  write_hook_.unlink();
 }
 
 FrameQueue& Connection::PrepareOutput() {
@@ -45,26 +48,22 @@ void Connection::HandleEvents(uint32_t events) {
   if ((events & EPOLLOUT) != 0) writable_ = true;
   if (!output_.empty()) ScheduleWrite();
   ScheduleRead();
-  if (read_scheduled_) scheduler_.request_read_();
 }
 
 void Connection::ScheduleRead() {
-  if (!readable_ || read_scheduled_ || input_ended_ || delayed_size_ >= kMaxDelayedSize) return;
+  if (!readable_ || read_hook_.is_linked() || !socket_.is_open() || input_ended_ || delayed_size_ >= kMaxDelayedSize)
+    return;
   if (output_.size() > policy_.max_output_while_reading && !hung_up_) return;
-  read_scheduled_ = true;
-  scheduler_.read_queues_[static_cast<size_t>(policy_.channel)].push_back(shared_from_this());
+  scheduler_.read_queues_[static_cast<size_t>(policy_.channel)].push_back(*this);
 }
 
 void Connection::ScheduleWrite() {
-  if (!writable_ || write_scheduled_) return;
-  write_scheduled_ = true;
-  scheduler_.write_queues_[static_cast<size_t>(policy_.channel)].push_back(shared_from_this());
+  if (!writable_ || write_hook_.is_linked() || !socket_.is_open()) return;
+  scheduler_.write_queues_[static_cast<size_t>(policy_.channel)].push_back(*this);
 }
 
 size_t Connection::ReadSocket() {
-  read_scheduled_ = false;
-  if (!socket_.is_open()) return 0;
-  const bool has_delay = scheduler_.injection_.HasDelay();
+  const bool has_delay = policy_.delays_input && scheduler_.injection_.HasDelay();
   const std::span<char> missing = has_delay ? std::span<char>() : reader_.GetMissingBody();
   const size_t direct_size = std::min(missing.size(), kMaxTransferSize);
   size_t buffer_size = direct_size > kLargeFrameReadAhead ? kLargeFrameReadAhead : kReadBufferSize;
@@ -91,9 +90,11 @@ size_t Connection::ReadSocket() {
 
   if (has_delay) {
     if (input_ended_) header.msg_controllen = 0;
-    last_due_time_ = std::max(last_due_time_, GetArrivalTime(header) + scheduler_.injection_.delay);
+    last_due_time_ = std::max(last_due_time_, GetArrivalTime(header, scheduler_.clock_) + scheduler_.injection_.delay);
     delayed_size_ += size;
-    scheduler_.delayed_input_.insert({last_due_time_, {shared_from_this(), Bytes::Copy({buffer, size})}});
+    auto& delayed = scheduler_.delayed_input_;
+    delayed.insert(std::ranges::upper_bound(delayed, last_due_time_, {}, &ConnectionScheduler::DelayedInput::due_time),
+                   {last_due_time_, shared_from_this(), Bytes::Copy({buffer, size})});
   } else if (input_ended_) {
     DeliverEnd();
   } else {
@@ -105,17 +106,17 @@ size_t Connection::ReadSocket() {
 }
 
 size_t Connection::WriteSocket() {
-  write_scheduled_ = false;
-  if (!socket_.is_open() || output_.empty()) return 0;
+  if (ReleaseOutput() == 0) return 0;
   std::array<iovec, kMaxVectorCount> storage;
-  const std::span<iovec> vectors = output_.GatherBytes(storage, kMaxTransferSize);
+  const std::span<iovec> vectors = output_.GatherBytes(storage, std::min(released_size_, kMaxTransferSize));
   const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   const ssize_t size = vectors.size() == 1
                            ? ::send(socket_.get(), vectors[0].iov_base, vectors[0].iov_len, MSG_NOSIGNAL)
                            : ::sendmsg(socket_.get(), &header, MSG_NOSIGNAL);
   if (size >= 0) {
     output_.ConsumeBytes(size, scheduler_.pool_);
-    if (!output_.empty()) ScheduleWrite();
+    released_size_ -= size;
+    if (released_size_ > 0) ScheduleWrite();
   } else {
     writable_ = false;
     if (errno != EAGAIN) {
@@ -126,6 +127,17 @@ size_t Connection::WriteSocket() {
   }
   ScheduleRead();
   return std::max<ssize_t>(size, 0);
+}
+
+size_t Connection::ReleaseOutput() {
+  const size_t new_size = output_.size() - released_size_ - held_size_;
+  if (!policy_.delays_output || !scheduler_.injection_.HasDelay()) return released_size_ += new_size;
+  if (new_size > 0) {
+    held_size_ += new_size;
+    scheduler_.delayed_output_.push_back(
+        {std::chrono::steady_clock::now() + scheduler_.injection_.delay, shared_from_this(), new_size});
+  }
+  return released_size_;
 }
 
 void Connection::DeliverBytes(std::string_view bytes) {
@@ -145,11 +157,10 @@ void Connection::DeliverEnd() {
                  reader_.IsInsideFrame() ? "truncated frame: " + cause : cause});
 }
 
-ConnectionScheduler::ConnectionScheduler(EventLoop& loop, NetworkInjection injection,
-                                         std::function<void()> request_read)
+ConnectionScheduler::ConnectionScheduler(EventLoop& loop, NetworkInjection injection)
     : loop_(loop),
+      clock_(loop.GetClock()),
       injection_(std::move(injection)),
-      request_read_(std::move(request_read)),
       read_buffer_(std::make_unique_for_overwrite<char[]>(kReadBufferSize)) {}
 
 void ConnectionScheduler::ReadConnections() {
@@ -158,47 +169,64 @@ void ConnectionScheduler::ReadConnections() {
 }
 
 TimePoint ConnectionScheduler::WriteConnections() {
+  if (!delayed_output_.empty()) ReleaseDelayedOutput();
   const bool drops_outgoing = injection_.DropsOutgoing();
   if (!drops_outgoing) {
     lingering_sockets_.clear();
     ServeQueues(write_queues_, &Connection::WriteSocket);
   }
 
-  TimePoint deadline = delayed_input_.empty() ? kNever : delayed_input_.begin()->first;
+  TimePoint deadline = delayed_input_.empty() ? kNever : delayed_input_.front().due_time;
+  if (!delayed_output_.empty()) deadline = std::min(deadline, delayed_output_.front().due_time);
   const auto add_work = [&](bool is_blocked) {
-    deadline = std::min(deadline, loop_.GetClock().now + (is_blocked ? NetworkInjection::kSwitchCheckInterval : 0s));
+    deadline = std::min(deadline, clock_.now + (is_blocked ? NetworkInjection::kSwitchCheckInterval : 0s));
   };
   if (!read_queues_[0].empty() || !read_queues_[1].empty()) add_work(injection_.DropsIncoming());
   if (!write_queues_[0].empty() || !write_queues_[1].empty() || !lingering_sockets_.empty()) add_work(drops_outgoing);
   return deadline;
 }
 
-void ConnectionScheduler::ServeQueues(ChannelQueues& queues, size_t (Connection::*transfer)()) {
+template <typename Queues>
+void ConnectionScheduler::ServeQueues(Queues& queues, size_t (Connection::*transfer)()) {
   for (const Channel channel : {Channel::kControl, Channel::kBulk}) {
-    ConnectionQueue& queue = queues[static_cast<size_t>(channel)];
+    auto& queue = queues[static_cast<size_t>(channel)];
+    if (queue.empty()) continue;
+    typename Queues::value_type unserved;
+    unserved.swap(queue);
     const size_t budget = channel == Channel::kBulk ? kBulkBudget : SIZE_MAX;
-    size_t transferred_size = 0;
-    for (size_t count = queue.size(); count > 0 && transferred_size < budget; --count) {
-      const std::shared_ptr<Connection> connection = std::move(queue.front());
-      queue.pop_front();
+    for (size_t transferred_size = 0; !unserved.empty() && transferred_size < budget;) {
+      const std::shared_ptr<Connection> connection = unserved.front().shared_from_this();
+      unserved.pop_front();
       transferred_size += std::invoke(transfer, *connection);
     }
+    queue.splice(queue.begin(), unserved);
   }
 }
 
+void ConnectionScheduler::ReleaseDelayedOutput() {
+  auto end = delayed_output_.begin();
+  for (; end != delayed_output_.end() && end->due_time <= clock_.now; ++end) {
+    end->connection->held_size_ -= end->size;
+    end->connection->released_size_ += end->size;
+    end->connection->ScheduleWrite();
+  }
+  delayed_output_.erase(delayed_output_.begin(), end);
+}
+
 void ConnectionScheduler::DeliverDelayedInput() {
-  const TimePoint now = std::chrono::steady_clock::now();
-  while (!delayed_input_.empty() && delayed_input_.begin()->first <= now) {
-    const auto [connection, bytes] = std::move(delayed_input_.extract(delayed_input_.begin()).mapped());
-    if (!connection->socket_.is_open()) continue;
-    connection->delayed_size_ -= bytes.size();
-    if (bytes.empty()) {
-      connection->DeliverEnd();
+  auto end = delayed_input_.begin();
+  for (; end != delayed_input_.end() && end->due_time <= clock_.now; ++end) {
+    Connection& connection = *end->connection;
+    if (!connection.socket_.is_open()) continue;
+    connection.delayed_size_ -= end->bytes.size();
+    if (end->bytes.empty()) {
+      connection.DeliverEnd();
     } else {
-      connection->DeliverBytes(bytes.view());
-      connection->ScheduleRead();
+      connection.DeliverBytes(end->bytes.view());
+      connection.ScheduleRead();
     }
   }
+  delayed_input_.erase(delayed_input_.begin(), end);
 }
 
 }  // namespace kaskade

@@ -36,16 +36,17 @@ void DatagramSocket::FlushPackets() {
   outgoing_.clear();
 }
 
-std::vector<std::string> DatagramSocket::ReceivePackets(TimePoint now) {
-  for (size_t batch = 0; batch < kMaxBatchesPerCall && ReadBatch(); ++batch) continue;
+std::vector<std::string> DatagramSocket::ReceivePackets(const Clock& clock) {
+  for (size_t batch = 0; batch < kMaxBatchesPerCall && ReadBatch(clock); ++batch) continue;
   std::vector<std::string> packets;
-  for (; !incoming_.empty() && incoming_.front().due_time <= now; incoming_.pop_front()) {
-    packets.push_back(std::move(incoming_.front().bytes));
+  while (packets.size() < incoming_.size() && incoming_[packets.size()].due_time <= clock.now) {
+    packets.push_back(std::move(incoming_[packets.size()].bytes));
   }
+  incoming_.erase(incoming_.begin(), incoming_.begin() + std::ssize(packets));
   return packets;
 }
 
-bool DatagramSocket::ReadBatch() {
+bool DatagramSocket::ReadBatch(const Clock& clock) {
   std::array<mmsghdr, kBatchSize> headers;
   std::array<iovec, kBatchSize> vectors;
   std::array<TimestampBuffer, kBatchSize> timestamps;
@@ -60,7 +61,7 @@ bool DatagramSocket::ReadBatch() {
   const int count = ::recvmmsg(socket_.get(), headers.data(), kBatchSize, 0, nullptr);
   for (int index = 0; index < count && !injection_.DropsIncoming(); ++index) {
     const TimePoint due_time =
-        injection_.HasDelay() ? GetArrivalTime(headers[index].msg_hdr) + injection_.delay : TimePoint::min();
+        injection_.HasDelay() ? GetArrivalTime(headers[index].msg_hdr, clock) + injection_.delay : TimePoint::min();
     incoming_.push_back({due_time, std::string(buffers[index].data(), headers[index].msg_len)});
   }
   return count == kBatchSize;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <string>
 #include <vector>
 
@@ -24,7 +23,7 @@ class DatagramSocket {
   void FlushPackets();
 
   // Returns the packets that arrived since the last call.
-  std::vector<std::string> ReceivePackets(TimePoint now);
+  std::vector<std::string> ReceivePackets(const Clock& clock);
 
  private:
   struct OutgoingPacket {
@@ -37,12 +36,12 @@ class DatagramSocket {
   };
 
   // Returns whether more packets may be waiting.
-  bool ReadBatch();
+  bool ReadBatch(const Clock& clock);
 
   FileDescriptor socket_;
   NetworkInjection injection_;
   std::vector<OutgoingPacket> outgoing_;
-  std::deque<IncomingPacket> incoming_;
+  std::vector<IncomingPacket> incoming_;
 };
 
 }  // namespace kaskade

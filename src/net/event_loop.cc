@@ -8,7 +8,7 @@
 #include <array>
 #include <atomic>
 #include <csignal>
-#include <deque>
+#include <list>
 #include <map>
 #include <mutex>
 #include <span>
@@ -57,10 +57,12 @@ class EpollLoop final : public EventLoop {
     // The write stays under the lock, because the task may cause the loop's destruction.
     const std::lock_guard lock(mutex_);
     posted_tasks_.push_back(std::move(task));
-    WakeIfSleeping();
+    NotifyLoop();
   }
 
   void Schedule(TimePoint time, std::function<void()> task) override { timers_.emplace(time, std::move(task)); }
+
+  void AddInputHandler(std::function<void()> handler) override { input_handlers_.push_back(std::move(handler)); }
 
   void AddPoller(std::function<TimePoint()> poller) override { pollers_.push_back(std::move(poller)); }
 
@@ -92,7 +94,7 @@ class EpollLoop final : public EventLoop {
   void Stop() override {
     const std::lock_guard lock(mutex_);
     stop_requested_ = true;
-    WakeIfSleeping();
+    NotifyLoop();
   }
 
   bool IsLoopThread() const override { return thread_id_ == std::this_thread::get_id(); }
@@ -101,18 +103,23 @@ class EpollLoop final : public EventLoop {
   static constexpr uint64_t kTimerSlackNs = 1000;  // The kernel's default makes every timer up to 50 us late.
 
   // Requires: `mutex_` is locked.
-  void WakeIfSleeping() {
-    if (std::exchange(sleeping_, false)) ::eventfd_write(wake_event_.get(), 1);
+  void NotifyLoop() {
+    notified_ = true;
+    if (sleeping_.exchange(false)) ::eventfd_write(wake_event_.get(), 1);
   }
 
   // Fills `current_events_` and `current_tasks_`. Returns false if the loop must stop.
   bool WaitForEvents(TimePoint deadline) {
     const TimePoint now = std::chrono::steady_clock::now();
-    std::unique_lock lock(mutex_);
-    if (std::exchange(stop_requested_, false)) return false;
-    const bool may_sleep = deadline > now && posted_tasks_.empty();
-    sleeping_ = may_sleep;
-    lock.unlock();
+    // Either this thread sees `notified_`, or the notifying thread sees `sleeping_`.
+    sleeping_ = deadline > now;
+    const bool was_notified = notified_;
+    if (was_notified) {
+      sleeping_ = false;
+      const std::lock_guard lock(mutex_);
+      if (std::exchange(stop_requested_, false)) return false;
+    }
+    const bool may_sleep = deadline > now && !was_notified;
 
     const Duration timeout = may_sleep ? deadline - now : Duration::zero();
     const timespec interval{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s) / 1ns};
@@ -121,9 +128,12 @@ class EpollLoop final : public EventLoop {
     KASKADE_CHECK(event_count >= 0 || errno == EINTR);
     current_events_ = std::span(events_).first(std::max(event_count, 0));
 
-    lock.lock();
     sleeping_ = false;
-    current_tasks_.swap(posted_tasks_);
+    if (notified_) {
+      const std::lock_guard lock(mutex_);
+      notified_ = stop_requested_;
+      current_tasks_.swap(posted_tasks_);
+    }
     return true;
   }
 
@@ -134,6 +144,7 @@ class EpollLoop final : public EventLoop {
       if (event.data.ptr != nullptr) static_cast<DescriptorHandler*>(event.data.ptr)->HandleEvents(event.events);
     }
     current_events_ = {};
+    for (const auto& handler : input_handlers_) handler();
 
     // Timers that these tasks schedule run in a later batch, so that they cannot starve the descriptors.
     while (!timers_.empty() && timers_.begin()->first <= clock_.now) {
@@ -143,8 +154,7 @@ class EpollLoop final : public EventLoop {
     current_tasks_.clear();
 
     TimePoint deadline = kNever;
-    // NOLINTNEXTLINE(modernize-loop-convert): a poller may add another.
-    for (size_t index = 0; index < pollers_.size(); ++index) deadline = std::min(deadline, pollers_[index]());
+    for (const auto& poller : pollers_) deadline = std::min(deadline, poller());
     return timers_.empty() ? deadline : std::min(deadline, timers_.begin()->first);
   }
 
@@ -152,17 +162,21 @@ class EpollLoop final : public EventLoop {
   const FileDescriptor wake_event_;
   Clock clock_ = ReadSystemClock();
   std::atomic<std::thread::id> thread_id_;
-  std::array<epoll_event, 256> events_{};
   std::span<epoll_event> current_events_;
   std::vector<std::function<void()>> current_tasks_;
   std::multimap<TimePoint, std::function<void()>> timers_;
-  std::deque<std::function<TimePoint()>> pollers_;
-  std::deque<SignalWatcher> signal_watchers_;
+  // Lists, because a running function may add another.
+  std::list<std::function<void()>> input_handlers_;
+  std::list<std::function<TimePoint()>> pollers_;
+  std::list<SignalWatcher> signal_watchers_;
 
-  std::mutex mutex_;  // Guards the members below.
+  std::atomic<bool> sleeping_ = false;
+  std::atomic<bool> notified_ = false;  // A task is posted, or a stop requested. Changed under `mutex_`.
+  std::mutex mutex_;                    // Guards the next two members.
   std::vector<std::function<void()>> posted_tasks_;
-  bool sleeping_ = false;
   bool stop_requested_ = false;
+
+  std::array<epoll_event, 256> events_{};
 };
 
 }  // namespace

@@ -30,6 +30,9 @@ class EventLoop {
   virtual void Post(std::function<void()> task) = 0;
   virtual void Schedule(TimePoint time, std::function<void()> task) = 0;
 
+  // Adds a function that runs in each batch after the descriptor handlers, and before tasks and pollers.
+  virtual void AddInputHandler(std::function<void()> handler) = 0;
+
   // Adds a function that runs after each batch of events, in the order of these calls, and returns when it must run
   // again at the latest.
   virtual void AddPoller(std::function<TimePoint()> poller) = 0;

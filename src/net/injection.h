@@ -12,7 +12,7 @@ struct NetworkInjection {
   // While traffic is held back, the switches are read again at this interval.
   static constexpr Duration kSwitchCheckInterval = 5ms;
 
-  Duration delay{};  // Applied by the receiver, from the time at which the data reached the kernel.
+  Duration delay{};  // One way.
   std::shared_ptr<FaultSwitches> switches;
 
   bool HasDelay() const { return delay > Duration::zero(); }

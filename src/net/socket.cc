@@ -108,14 +108,14 @@ Result<FileDescriptor> ConnectTcp(const SocketAddress& address, bool timestamps)
   return socket;
 }
 
-TimePoint GetArrivalTime(const msghdr& header) {
-  const Clock clock = ReadSystemClock();
+TimePoint GetArrivalTime(const msghdr& header, const Clock& clock) {
+  constexpr Duration kMaxClockStep = 1s;
   const cmsghdr* control = CMSG_FIRSTHDR(&header);
-  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return clock.now;
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return std::chrono::steady_clock::now();
   timespec arrival;
   std::memcpy(&arrival, CMSG_DATA(control), sizeof(arrival));
   const Duration age = std::chrono::microseconds(clock.unix_us) - (arrival.tv_sec * 1s) - (arrival.tv_nsec * 1ns);
-  return clock.now - std::max(age, Duration::zero());
+  return clock.now - std::max(age, -kMaxClockStep);
 }
 
 void RaiseDescriptorLimit() {

@@ -43,8 +43,9 @@ struct alignas(cmsghdr) TimestampBuffer {
   std::array<char, CMSG_SPACE(sizeof(timespec))> bytes;
 };
 
-// Returns when the data of `header` arrived, or the current time if the kernel did not record it.
-TimePoint GetArrivalTime(const msghdr& header);
+// Returns when the data of `header` arrived, or the current time if the kernel did not record it. `clock` converts the
+// kernel's wall-clock time.
+TimePoint GetArrivalTime(const msghdr& header, const Clock& clock);
 
 // Raises the soft limit of open files to the hard limit.
 void RaiseDescriptorLimit();

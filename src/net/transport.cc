@@ -84,7 +84,7 @@ class SocketTransport final : public Transport {
         authenticator_(std::move(authenticator)),
         self_(authenticator_.GetSelf()),
         injection_(injection),
-        scheduler_(loop, injection, [this] { ScheduleService(TimePoint::min()); }) {}
+        scheduler_(loop, injection) {}
 
   ~SocketTransport() override {
     FlushOutput();
@@ -113,11 +113,13 @@ class SocketTransport final : public Transport {
         if (const auto session = OpenSession(std::move(socket)); !session.ok()) LogWarning(session.status());
       });
     }
+    loop_.AddInputHandler([this, lifetime = std::weak_ptr(lifetime_)] {
+      if (!lifetime.expired()) ServeInput();
+    });
     loop_.AddPoller([this, lifetime = std::weak_ptr(lifetime_)] {
       if (lifetime.expired()) return kNever;
       const TimePoint deadline = actor_->Poll();
-      if (!lifetime.expired()) ScheduleService(FlushOutput());
-      return deadline;
+      return lifetime.expired() ? kNever : std::min(deadline, FlushOutput());
     });
   }
 
@@ -172,7 +174,7 @@ class SocketTransport final : public Transport {
   std::vector<Datagram> ReceiveDatagrams() override {
     std::vector<Datagram> datagrams;
     if (!datagram_socket_) return datagrams;
-    for (const std::string& packet : datagram_socket_->ReceivePackets(clock_.now)) {
+    for (const std::string& packet : datagram_socket_->ReceivePackets(clock_)) {
       if (Result<Datagram> datagram = authenticator_.OpenDatagram(packet); datagram.ok()) {
         datagrams.push_back(std::move(*datagram));
       } else {
@@ -237,17 +239,6 @@ class SocketTransport final : public Transport {
     if (!IsServerRole(id.role)) return nullptr;
     QueueDial(id, channel, link);
     return &link.waiting_frames;
-  }
-
-  // Makes ServeInput run at `time` at the latest. As a timer it runs before all pollers, so that they see its effects.
-  void ScheduleService(TimePoint time) {
-    if (time == kNever || (!service_times_.empty() && service_times_.back() <= time)) return;
-    service_times_.push_back(time);
-    loop_.Schedule(time, [this, time, lifetime = std::weak_ptr(lifetime_)] {
-      if (lifetime.expired()) return;
-      std::erase(service_times_, time);
-      ServeInput();
-    });
   }
 
   void ServeInput() {
@@ -358,6 +349,7 @@ class SocketTransport final : public Transport {
     Peer* peer = FindPeer(handshake.peer);
     handshake.already_connected = peer != nullptr && peer->GetLink(handshake.channel).IsEstablished();
     session.state = Session::State::kAwaitingProof;
+    session.GetPolicy().delays_input = IsServerRole(handshake.peer.role);
     session.PrepareOutput().AppendFrame(MakeFrame(authenticator_.MakeChallenge(handshake)));
     return {};
   }
@@ -365,6 +357,8 @@ class SocketTransport final : public Transport {
   Status HandleChallenge(Session& session, std::string_view frame) {
     Handshake& handshake = session.handshake;
     KASKADE_RETURN_IF_ERROR(authenticator_.VerifyChallenge(frame, handshake));
+    // From here on a client applies the injected delay in both directions, so that a request wakes its node only once.
+    session.GetPolicy().delays_output = !IsServerRole(self_.role);
     // If both sides dial at once, exactly one gives way before any message is sent: the side whose peer has already
     // completed its own connection, or else the side with the higher ID.
     if (IsServerRole(self_.role) && (handshake.already_connected || self_ > handshake.peer)) {
@@ -398,11 +392,13 @@ class SocketTransport final : public Transport {
     established_.splice(established_.end(), handshakes_, session.position);
     session.state = Session::State::kEstablished;
     std::string().swap(handshake.transcript);
+    Connection::Policy& policy = session.GetPolicy();
+    policy.max_frame_size = GetMaxMessageSize(handshake.peer.role);
+    policy.channel = handshake.channel;
     // Servers always read from each other: if both stopped for their output, neither would continue.
-    const size_t congestion_size = kCongestionSizes[static_cast<size_t>(handshake.channel)];
-    session.SetPolicy({.max_frame_size = GetMaxMessageSize(handshake.peer.role),
-                       .channel = handshake.channel,
-                       .max_output_while_reading = IsServerRole(handshake.peer.role) ? SIZE_MAX : congestion_size});
+    if (!IsServerRole(handshake.peer.role)) {
+      policy.max_output_while_reading = kCongestionSizes[static_cast<size_t>(handshake.channel)];
+    }
     if (!link.waiting_frames.empty()) session.PrepareOutput().AppendQueue(link.waiting_frames);
   }
 
@@ -462,7 +458,6 @@ class SocketTransport final : public Transport {
   std::vector<std::pair<PeerId, Channel>> dial_queue_;
   std::vector<Disconnect> disconnects_;
   std::vector<Message> messages_to_self_;
-  std::vector<TimePoint> service_times_;  // Of the pending timers, in descending order.
   TimePoint next_warning_time_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Tells the loop's callbacks that this object exists.
 };

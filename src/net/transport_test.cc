@@ -415,6 +415,26 @@ TEST_F(TransportTest, DelaysMessagesDatagramsAndResets) {
   EXPECT_GE(receiver->last_event_time - start, 30ms);
 }
 
+TEST_F(TransportTest, DelaysEachDirectionOfAClientOnce) {
+  constexpr Duration kDelay = 100ms;
+  config_.injection->network_delay_us = ToMicroseconds(kDelay);
+  const auto node = Start(kNode0);
+  const auto client = Start(kClient);
+  node->reply = ReadReply{};
+  // A loaded machine only lengthens a delay, so the shortest of several shows whether it applies twice.
+  Duration shortest_request = Duration::max();
+  Duration shortest_reply = Duration::max();
+  for (size_t count = 1; count <= 50 && std::max(shortest_request, shortest_reply) >= 2 * kDelay; ++count) {
+    const TimePoint start = GetNow();
+    Deliver(*client, kNode0, *node);
+    ASSERT_TRUE(RunUntil([&] { return client->messages.size() == count; }));
+    shortest_request = std::min(shortest_request, node->last_event_time - start);
+    shortest_reply = std::min(shortest_reply, client->last_event_time - node->last_event_time);
+  }
+  EXPECT_EQ(shortest_request / kDelay, 1);
+  EXPECT_EQ(shortest_reply / kDelay, 1);
+}
+
 TEST_F(TransportTest, FaultSwitchesStopOneDirectionWithoutResets) {
   const auto first = Start(kNode0);
   const auto second = Start(kNode1);
