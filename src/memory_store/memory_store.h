@@ -22,7 +22,7 @@ struct MemoryStoreOptions {
 
 // A deterministic Store in memory: the simulator's disk, and the reference model for the real store. Nothing happens by
 // itself; the driver completes syncs and runs late callbacks and background work. It aborts on a broken precondition.
-class MemoryStore final : public Store {
+class MemoryStore : public Store {
  public:
   // Opens `image`.
   explicit MemoryStore(MemoryImage image = {}, const MemoryStoreOptions& options = {});

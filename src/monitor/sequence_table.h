@@ -12,6 +12,13 @@ namespace kaskade {
 // Rule O: the highest durable sequence that any monitor has seen of each store. It is saved outside the epochs.
 class SequenceTable {
  public:
+  // A monitor saves a vector of these, indexed by node.
+  struct Entry {
+    uint32_t generation = 0;
+    Epoch incarnation = 0;  // The sequence was reached in this incarnation or before it.
+    Sequence sequence = 0;
+  };
+
   SequenceTable(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, const FailureArbiter& arbiter,
                 EpochStore& store);
 
@@ -25,12 +32,6 @@ class SequenceTable {
   TimePoint Poll();
 
  private:
-  struct Entry {
-    uint32_t generation = 0;
-    Epoch incarnation = 0;  // The sequence was reached in this incarnation or before it.
-    Sequence sequence = 0;
-  };
-
   void MergeEntry(NodeId node, const Entry& entry);
 
   const MonitorOptions& options_;

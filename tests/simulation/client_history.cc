@@ -1,0 +1,157 @@
+#include "simulation/client_history.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "client/object_codec.h"
+#include "history/checker.h"
+#include "history/history_file.h"
+#include "simulation/describe.h"
+
+namespace kaskade::simulation {
+namespace {
+
+using Outcome = Operation::Outcome;
+
+ValueId GetValueId(const ObjectInfo& info) { return std::stoull(info.metadata.at("v")); }
+
+Outcome ToOutcome(StatusCode code) {
+  switch (code) {
+    case StatusCode::kOk:
+      return Outcome::kOk;
+    case StatusCode::kNotFound:
+      return Outcome::kNotFound;
+    case StatusCode::kConditionFailed:
+      return Outcome::kConditionFailed;
+    case StatusCode::kOutcomeUnknown:
+      return Outcome::kUnknown;
+    default:
+      return Outcome::kFailed;
+  }
+}
+
+}  // namespace
+
+ClientHistory::ClientHistory(Cluster& cluster) : cluster_(cluster), seen_values_(cluster.environment.scenario.key_count) {
+  const uint32_t first_number = cluster.environment.random.DrawInteger(10, 60);
+  for (uint32_t key = 0; key < seen_values_.size(); ++key) keys_.push_back(fmt::format("k{}", first_number + key));
+}
+
+ValueId ClientHistory::CreateValue(size_t size) {
+  Random random(payloads_.size());
+  std::string payload(size, '\0');
+  for (char& byte : payload) byte = static_cast<char>(random.DrawBits());
+  payloads_.push_back(Bytes::Copy(payload));
+  return payloads_.size() - 1;
+}
+
+Metadata ClientHistory::MakeMetadata(ValueId value) { return {{"v", std::to_string(value)}}; }
+
+Operation ClientHistory::StartOperation(Operation operation) {
+  operation.start_ns = ++tick_count_;
+  return operation;
+}
+
+void ClientHistory::FinishOperation(Operation operation, StatusCode code, Version version) {
+  operation.end_ns = ++tick_count_;
+  operation.outcome = ToOutcome(code);
+  KASKADE_TRACE(cluster_.environment, "DONE {} [{}] {} {}", keys_[operation.key], FormatOperation(operation),
+                DescribeStatusCode(code), Describe(version));
+  operations_.push_back(operation);
+  versions_.push_back(version);
+  std::vector<SeenValue>& seen = seen_values_[operation.key];
+  if (code == StatusCode::kOk && operation.value != kNoValue && (seen.empty() || seen.back().version < version)) {
+    seen.push_back({operation.value, version});
+  }
+}
+
+void ClientHistory::FinishWrite(Operation operation, const Result<Version>& result) {
+  FinishOperation(operation, result.code(), result.ok() ? *result : Version());
+}
+
+void ClientHistory::FinishRead(Operation operation, const Result<ObjectInfo>& info) {
+  if (!info.ok()) return FinishOperation(operation, info.code(), {});
+  operation.value = GetValueId(*info);
+  const Bytes& payload = GetPayload(operation.value);
+  if (info->key != keys_[operation.key] || info->size != payload.size() || info->crc32c != ComputeCrc32c(payload.view())) {
+    throw Failure("wrong data: the description of value {} of {} differs from its put", operation.value, info->key);
+  }
+  FinishOperation(operation, StatusCode::kOk, info->version);
+}
+
+void ClientHistory::CheckData(const ObjectInfo& info, ByteRange range, std::string_view data) const {
+  const std::string_view payload = GetPayload(GetValueId(info)).view();
+  if (data != payload.substr(std::min<uint64_t>(range.offset, payload.size()), range.length)) {
+    throw Failure("wrong data: the bytes of value {} of {} differ from its put", GetValueId(info), info.key);
+  }
+}
+
+void ClientHistory::FinishList(Operation operation, const ListOptions& options, const Result<ListPage>& page) {
+  if (!page.ok()) return;
+  auto next = page->objects.begin();
+  for (operation.key = 0; operation.key < keys_.size(); ++operation.key) {
+    const std::string& key = keys_[operation.key];
+    if (!key.starts_with(options.prefix) || key <= options.start_after) continue;
+    if (next == page->objects.end() && page->truncated) break;
+    const bool is_listed = next != page->objects.end() && next->key == key;
+    FinishRead(operation, is_listed ? Result<ObjectInfo>(*next++) : Status(StatusCode::kNotFound, ""));
+  }
+  if (next != page->objects.end() || page->objects.size() > options.limit || (page->truncated && page->objects.empty())) {
+    throw Failure("wrong listing: the page is out of order, out of range, too long, or truncated and empty");
+  }
+}
+
+bool ClientHistory::IsLost(uint32_t key) const {
+  return cluster_.lost_groups.contains(cluster_.GetMap().GetGroupOfKey(keys_[key]));
+}
+
+void ClientHistory::ForgetLostKeys() {
+  for (Operation& operation : operations_) {
+    if (IsLost(operation.key) && operation.outcome != Outcome::kUnknown) operation.outcome = Outcome::kFailed;
+  }
+}
+
+void ClientHistory::Check(const Invariants& invariants) const {
+  const CheckReport report = CheckHistory(operations_, 1);
+  if (!report.violations.empty()) throw Failure("not linearizable: {}", report.violations[0].description);
+  CheckOutcomes(invariants);
+}
+
+void ClientHistory::CheckOutcomes(const Invariants& invariants) const {
+  std::vector<Version> committed_versions(payloads_.size());
+  std::map<std::string, std::set<Version>> unclaimed_deletes;
+  for (GroupId group = 0; group < cluster_.GetMap().groups.size(); ++group) {
+    for (const LogEntry& entry : invariants.GetLog(group).GetEntries()) {
+      const ObjectRecord& record = entry.record;
+      if (record.kind == EntryKind::kDelete) unclaimed_deletes[record.key].insert(record.position);
+      if (record.kind != EntryKind::kPut) continue;
+      const ValueId value = GetValueId(*MakeObjectInfo(record.key, record));
+      if (std::exchange(committed_versions.at(value), record.position) != Version()) {
+        throw Failure("exactly once: value {} is committed again as {}", value, Describe(entry));
+      }
+    }
+  }
+  std::vector<size_t> unknown_delete_counts(keys_.size());
+  for (size_t index = 0; index < operations_.size(); ++index) {
+    const Operation& operation = operations_[index];
+    if (IsLost(operation.key)) continue;
+    bool is_truthful = true;
+    if (operation.type != Operation::Type::kDelete) {
+      is_truthful = operation.outcome == Outcome::kUnknown || committed_versions[operation.value] == versions_[index];
+    } else if (operation.outcome == Outcome::kOk) {
+      is_truthful = unclaimed_deletes[keys_[operation.key]].erase(versions_[index]) == 1;
+    } else if (operation.outcome == Outcome::kUnknown) {
+      ++unknown_delete_counts[operation.key];
+    }
+    if (!is_truthful) {
+      throw Failure("wrong outcome: [{}] with version {} disagrees with the committed log", FormatOperation(operation),
+                    Describe(versions_[index]));
+    }
+  }
+  for (uint32_t key = 0; key < keys_.size(); ++key) {
+    if (IsLost(key) || unclaimed_deletes[keys_[key]].size() <= unknown_delete_counts[key]) continue;
+    throw Failure("wrong outcome: {} was deleted more often than its clients were told", keys_[key]);
+  }
+}
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,38 @@
+#include "simulation/cluster.h"
+
+namespace kaskade::simulation {
+namespace {
+
+const LogEntry* FindTailEntry(const MemoryGroup& group, LogPosition position) {
+  const LogIndex offset = position.index - group.snapshot.applied.index - 1;
+  return offset < group.tail.size() && group.tail[offset].record.position == position ? &group.tail[offset] : nullptr;
+}
+
+}  // namespace
+
+const MemoryGroup* Cluster::FindDurableGroup(Member member, GroupId group) const {
+  if (const auto destroyed = destroyed_disks.find(member); destroyed != destroyed_disks.end()) {
+    return destroyed->second.FindGroup(group);
+  }
+  return GetMap().GetMember(member.node) == member ? nodes[member.node].GetDurableImage().FindGroup(group) : nullptr;
+}
+
+bool HoldsEntry(const MemoryGroup* group, LogPosition position) {
+  return group != nullptr &&
+         (group->snapshot.applied.index >= position.index || FindTailEntry(*group, position) != nullptr);
+}
+
+bool HoldsPayload(const MemoryGroup* group, const ObjectRecord& record) {
+  if (group == nullptr) return false;
+  if (record.size == 0 && !record.blob) return true;
+  if (record.blob) {
+    const auto blob = group->blobs.find(*record.blob);
+    return blob != group->blobs.end() && !blob->second.is_corrupt;
+  }
+  if (const LogEntry* entry = FindTailEntry(*group, record.position); entry != nullptr && entry->payload) return true;
+  const MemoryObject* object = group->FindObject(record.key);
+  return object != nullptr && object->stored.record.position == record.position && !object->stored.missing &&
+         !object->payload.is_corrupt;
+}
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulation/etcd.h"
+#include "simulation/fabric.h"
+#include "simulation/monitor_process.h"
+#include "simulation/node_process.h"
+
+namespace kaskade::simulation {
+
+// The processes of a run, and the damage that has been done to them.
+struct Cluster {
+  explicit Cluster(Environment& run_environment) : environment(run_environment), fabric(environment), etcd(environment) {}
+
+  const ClusterMap& GetMap() const { return etcd.GetMap(); }
+  // Returns what `member` holds durably of `group`, or held when it was destroyed. Returns null if it holds nothing.
+  const MemoryGroup* FindDurableGroup(Member member, GroupId group) const;
+  bool IsIntact(Member member) const { return GetMap().GetMember(member.node) == member && !destroyed_disks.contains(member); }
+
+  Environment& environment;
+  Fabric fabric;
+  Etcd etcd;
+  std::deque<NodeProcess> nodes;
+  std::deque<MonitorProcess> monitors;
+
+  std::map<Member, MemoryImage> destroyed_disks;
+  std::set<std::pair<GroupId, LogIndex>> corrupted_versions;
+  // Groups that lost more copies than the fault model allows, so that acknowledged writes may be gone.
+  std::set<GroupId> lost_groups;
+};
+
+// Whether `group`, which may be null, has the log entry at `position` in its tail or has applied it.
+bool HoldsEntry(const MemoryGroup* group, LogPosition position);
+
+// Whether `group`, which may be null, has an undamaged payload for the put `record`.
+bool HoldsPayload(const MemoryGroup* group, const ObjectRecord& record);
+
+}  // namespace kaskade::simulation

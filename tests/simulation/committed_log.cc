@@ -1,0 +1,57 @@
+#include "simulation/committed_log.h"
+
+#include "simulation/describe.h"
+#include "simulation/environment.h"
+
+namespace kaskade::simulation {
+
+void CommittedLog::Append(const LogEntry& entry, const WriteRequest* request) {
+  const LogPosition last = GetLastPosition();
+  if (entry.index() != last.index + 1 || entry.term() < last.term) {
+    throw Failure("log order: {} is committed after {}", Describe(entry), Describe(last));
+  }
+  const bool is_decided_by_state = entry.record.ChangesKey() || entry.result == StatusCode::kNotFound ||
+                                   entry.result == StatusCode::kConditionFailed;
+  if (is_decided_by_state && request == nullptr) throw Failure("phantom write: no client sent {}", Describe(entry));
+  if (entry.record.ChangesKey() && !effective_requests_.insert(entry.request).second) {
+    throw Failure("exactly once: the request of {} was already applied", Describe(entry));
+  }
+  if (is_decided_by_state && entry.result != GetExpectedResult(*request)) {
+    throw Failure("wrong result: {} has result {}, expected {}", Describe(entry), DescribeStatusCode(entry.result),
+                  DescribeStatusCode(GetExpectedResult(*request)));
+  }
+  const ObjectRecord& record = entries_.emplace_back(entry).record;
+  if (record.ChangesKey()) records_[record.key] = &record;
+  if (record.kind == EntryKind::kDelete) last_delete_indexes_[record.key] = entry.index();
+}
+
+StatusCode CommittedLog::GetExpectedResult(const WriteRequest& request) const {
+  const ObjectRecord* current = FindRecord(request.key);
+  const bool is_present = current != nullptr && current->kind == EntryKind::kPut;
+  if (request.kind == EntryKind::kDelete && !is_present) return StatusCode::kNotFound;
+  switch (request.condition.kind) {
+    case Condition::Kind::kAbsent:
+      return is_present ? StatusCode::kConditionFailed : StatusCode::kOk;
+    case Condition::Kind::kVersionEquals:
+      return is_present && current->position == request.condition.version ? StatusCode::kOk : StatusCode::kConditionFailed;
+    default:
+      return StatusCode::kOk;
+  }
+}
+
+const LogEntry* CommittedLog::FindEntry(LogPosition position) const {
+  const LogIndex offset = position.index - 1;
+  return offset < entries_.size() && entries_[offset].record.position == position ? &entries_[offset] : nullptr;
+}
+
+const ObjectRecord* CommittedLog::FindRecord(const std::string& key) const {
+  const auto found = records_.find(key);
+  return found == records_.end() ? nullptr : found->second;
+}
+
+bool CommittedLog::HasDeleteAfter(const std::string& key, LogIndex index) const {
+  const auto found = last_delete_indexes_.find(key);
+  return found != last_delete_indexes_.end() && found->second > index;
+}
+
+}  // namespace kaskade::simulation

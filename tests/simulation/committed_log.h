@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "wire/client_messages.h"
+
+namespace kaskade::simulation {
+
+// The true history of one group: each entry as the first member to apply it had it.
+class CommittedLog {
+ public:
+  // Checks that `entry` follows the log, is the first effect of its request, and has the outcome that `request` has on
+  // the current state. `request` is null if no client sent one.
+  void Append(const LogEntry& entry, const WriteRequest* request);
+
+  LogPosition GetLastPosition() const { return entries_.empty() ? LogPosition() : entries_.back().record.position; }
+  // Returns null unless the entry at that index has that term.
+  const LogEntry* FindEntry(LogPosition position) const;
+  const std::deque<LogEntry>& GetEntries() const { return entries_; }
+  // The newest put or delete of each key.
+  const std::map<std::string, const ObjectRecord*>& GetRecords() const { return records_; }
+  const ObjectRecord* FindRecord(const std::string& key) const;
+  bool HasDeleteAfter(const std::string& key, LogIndex index) const;
+
+ private:
+  StatusCode GetExpectedResult(const WriteRequest& request) const;
+
+  std::deque<LogEntry> entries_;
+  std::map<std::string, const ObjectRecord*> records_;
+  std::map<std::string, LogIndex> last_delete_indexes_;
+  std::set<RequestId> effective_requests_;
+};
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "simulation/cluster.h"
+#include "simulation/invariants.h"
+
+namespace kaskade::simulation {
+
+// The faults that destroy data. All but DestroyVoters do nothing unless the fault model promises to survive them.
+class DiskDamage {
+ public:
+  DiskDamage(Cluster& cluster, const Invariants& invariants);
+
+  // These return false if they did nothing, and otherwise leave `node` killed.
+  bool Wipe(NodeProcess& node);
+  bool RollBack(NodeProcess& node);
+  void CorruptPayload(NodeProcess& node, GroupId group);
+  // Kills and wipes at least two voters of `group`, and returns them.
+  std::vector<Member> DestroyVoters(GroupId group);
+
+ private:
+  void TakeSnapshotsPeriodically();
+  // Whether every group has recovered from all earlier damage so far that it survives the loss of `node`.
+  bool CanLoseDisk(const NodeProcess& node) const;
+  bool HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const;
+  void ReplaceDisk(NodeProcess& node, MemoryImage image);
+
+  Cluster& cluster_;
+  const Invariants& invariants_;
+  std::vector<std::vector<MemoryImage>> snapshots_;  // By node.
+};
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,196 @@
+#include "simulation/fault_injector.h"
+
+#include "simulation/describe.h"
+
+namespace kaskade::simulation {
+namespace {
+
+constexpr uint32_t kMaxTriggeredFaultCount = 40;
+
+// Returns the group whose peering, voter change, catch-up or blob transfer `message` is part of.
+std::optional<GroupId> FindWindowGroup(const Message& message) {
+  using Found = std::optional<GroupId>;
+  return std::visit(
+      Overloaded{
+          [](const Report& report) -> Found { return report.header.group; },
+          [](const CatchUpReply& reply) -> Found { return reply.header.group; },
+          [](const BlobReply& reply) -> Found { return reply.header.group; },
+          [](const RecoveryRequest& request) -> Found { return request.group; },
+          [](const RowChangeBatch& batch) -> Found { return batch.requests.at(0).group; },
+          [](const Append& append) -> Found {
+            // A no-op starts a term or is a barrier.
+            const bool has_noop = std::ranges::any_of(
+                append.entries, [](const LogEntry& entry) { return entry.record.kind == EntryKind::kNoop; });
+            return has_noop ? Found(append.header.group) : std::nullopt;
+          },
+          [](const auto&) -> Found { return std::nullopt; },
+      },
+      message);
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
+    : cluster_(cluster),
+      environment_(cluster.environment),
+      random_(environment_.random),
+      damage_(cluster, invariants),
+      editor_(cluster) {
+  cluster.fabric.AddObserver(std::bind_front(&FaultInjector::HandleMessage, this));
+  ScheduleRandomFault();
+}
+
+void FaultInjector::ScheduleRandomFault() {
+  if (!environment_.AreFaultsActive()) return;
+  const Duration gap = environment_.scenario.fault_gap;
+  environment_.Schedule(random_.DrawFlag(0.3) ? random_.DrawDuration(100us, gap) : random_.AddJitter(gap), [this] {
+    const GroupId group = random_.DrawIndex(cluster_.GetMap().groups.size());
+    const GroupRow& row = cluster_.GetMap().groups[group];
+    const NodeId node = random_.DrawOneOf(
+        {row.primary.node, random_.DrawElement(row.voters).node, random_.DrawIndex(cluster_.nodes.size())});
+    InjectFault(cluster_.nodes[node], group);
+    ScheduleRandomFault();
+  });
+}
+
+void FaultInjector::HandleMessage(PeerId sender, PeerId receiver, const Message& message) {
+  if (!environment_.AreFaultsActive() || triggered_fault_count_ == kMaxTriggeredFaultCount) return;
+  const std::optional<GroupId> group = FindWindowGroup(message);
+  if (!group || !random_.DrawFlag(environment_.scenario.trigger_probability)) return;
+  ++triggered_fault_count_;
+  const PeerId victim = receiver.role == Role::kNode && random_.DrawFlag(0.5) ? receiver : sender;
+  const Duration window = 4 * environment_.scenario.network_delay + 2 * environment_.scenario.sync_delay;
+  environment_.Schedule(random_.DrawDuration(10us, window),
+                        [this, victim, group] { InjectFault(cluster_.nodes.at(victim.id), *group); });
+}
+
+void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
+  if (!environment_.AreFaultsActive()) return;
+  const auto kind = static_cast<FaultKind>(DrawWeightedIndex(random_, environment_.scenario.fault_weights));
+  const Duration max_duration = environment_.scenario.max_fault_duration;
+  const TimePoint end_time = environment_.GetFaultEnd(
+      random_.DrawFlag(0.5) ? random_.DrawDuration(1ms, max_duration) : random_.AddJitter(max_duration / 2));
+  const NodeId id = node.GetNodeId();
+  KASKADE_TRACE(environment_, "FAULT #{} n{} G{} until {:.3f}", static_cast<int>(kind), id, group,
+                std::chrono::duration<double, std::milli>(end_time.time_since_epoch()).count());
+  switch (kind) {
+    case FaultKind::kKill:
+    case FaultKind::kPowerLoss:
+      return KillUntil(node, kind == FaultKind::kPowerLoss, end_time);
+    case FaultKind::kGracefulStop:
+      return node.RequestStop();
+    case FaultKind::kPause:
+      return (random_.DrawFlag(0.7) ? node : *random_.DrawElement(cluster_.fabric.GetProcesses())).PauseUntil(end_time);
+    case FaultKind::kSlowDisk:
+      return node.SlowDiskUntil(end_time);
+    case FaultKind::kFullDisk:
+      node.SetSpaceState(random_.DrawOneOf({SpaceState::kFull, SpaceState::kExhausted}));
+      return environment_.ScheduleAt(end_time, [&node] { node.SetSpaceState(SpaceState::kNormal); });
+    case FaultKind::kBacklog:
+      node.SetBacklogged(true);
+      return environment_.ScheduleAt(end_time, [&node] { node.SetBacklogged(false); });
+    case FaultKind::kCorruptPayload:
+      return damage_.CorruptPayload(node, group);
+    case FaultKind::kWipe:
+    case FaultKind::kRollBack:
+      if (kind == FaultKind::kWipe ? damage_.Wipe(node) : damage_.RollBack(node)) KillUntil(node, false, end_time);
+      return;
+    case FaultKind::kDestroyVoters:
+      return DestroyVoters(group, end_time);
+    case FaultKind::kAppointPrimary:
+      return editor_.AppointPrimary(group);
+    case FaultKind::kMarkDown:
+      return editor_.MarkDown(id);
+    case FaultKind::kRetarget:
+      return editor_.ReplaceTarget(group);
+    case FaultKind::kDrain:
+      editor_.Drain(id);
+      return environment_.ScheduleAt(end_time, [this, id] { editor_.Add(id); });
+    case FaultKind::kKillMonitor:
+      return KillUntil(DrawProcess(Role::kMonitor), random_.DrawFlag(0.5), end_time);
+    case FaultKind::kEtcdOutage:
+      cluster_.etcd.unavailable_until = end_time;
+      return;
+    case FaultKind::kStepClock: {
+      Process& process = random_.DrawFlag(0.5) ? node : DrawProcess(Role::kClient);
+      process.SetWallClockOffset(random_.DrawDuration(10ms, 1000h) * random_.DrawOneOf({-1, 1}));
+      return environment_.ScheduleAt(end_time, [&process] { process.SetWallClockOffset({}); });
+    }
+    case FaultKind::kKillClient:
+      return KillUntil(DrawProcess(Role::kClient), false, environment_.GetFaultEnd(1ms));
+    case FaultKind::kPowerLossEverywhere:
+      for (Process* process : cluster_.fabric.GetProcesses()) {
+        if (process->GetId().role == Role::kClient) continue;
+        KillUntil(*process, true, environment_.GetFaultEnd(random_.DrawDuration(1ms, max_duration)));
+      }
+      return;
+    default:
+      return InjectNetworkFault(kind, node, end_time);
+  }
+}
+
+void FaultInjector::InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePoint end_time) {
+  const std::vector<Process*>& processes = cluster_.fabric.GetProcesses();
+  const bool holds_messages = random_.DrawFlag(0.5);
+  const bool cuts_outgoing = random_.DrawFlag(0.7);
+  const bool cuts_incoming = !cuts_outgoing || random_.DrawFlag(0.6);
+  const auto separate = [&](const Process& inside, const Process& outside) {
+    if (cuts_outgoing) CutLink(inside, outside, holds_messages, end_time);
+    if (cuts_incoming) CutLink(outside, inside, holds_messages, end_time);
+  };
+  if (kind == FaultKind::kIsolate) {
+    // Clients that still reach an isolated primary are what makes it dangerous.
+    const bool spares_clients = random_.DrawFlag(0.6);
+    for (const Process* other : processes) {
+      if (other != &node && !(spares_clients && other->GetId().role == Role::kClient)) separate(node, *other);
+    }
+  } else if (kind == FaultKind::kCutLink) {
+    separate(node, DrawProcess(random_.DrawOneOf({Role::kNode, Role::kNode, Role::kMonitor, Role::kClient})));
+  } else if (kind == FaultKind::kSplitNetwork) {
+    const uint64_t inside_mask = random_.DrawBits();
+    const auto is_inside = [&](const Process* process) { return (inside_mask >> process->GetIndex() & 1) != 0; };
+    for (const Process* inside : processes) {
+      for (const Process* outside : processes) {
+        if (is_inside(inside) && !is_inside(outside)) separate(*inside, *outside);
+      }
+    }
+  } else if (kind == FaultKind::kResetConnections) {
+    cluster_.fabric.ResetConnections(random_.DrawFlag(0.7) ? node : *random_.DrawElement(processes), true);
+  } else if (kind == FaultKind::kDelayMaps) {
+    for (const Process* sender : processes) cluster_.fabric.GetLink(*sender, node).holding_maps_until = end_time;
+  }
+}
+
+void FaultInjector::DestroyVoters(GroupId group, TimePoint end_time) {
+  const std::vector<Member> lost = damage_.DestroyVoters(group);
+  if (lost.empty()) return;
+  for (const Member member : lost) KillUntil(cluster_.nodes[member.node], false, end_time);
+  DeclareLostPeriodically(lost);
+}
+
+void FaultInjector::DeclareLostPeriodically(std::vector<Member> lost) {
+  environment_.Schedule(random_.DrawDuration(5ms, 500ms), [this, lost = std::move(lost)] {
+    editor_.DeclareLost(lost);
+    DeclareLostPeriodically(lost);
+  });
+}
+
+void FaultInjector::KillUntil(Process& process, bool is_power_loss, TimePoint end_time) {
+  process.Kill(is_power_loss);
+  environment_.ScheduleAt(end_time, [&process] { process.Start(); });
+}
+
+void FaultInjector::CutLink(const Process& sender, const Process& receiver, bool holds_messages, TimePoint end_time) {
+  Fabric::Link& link = cluster_.fabric.GetLink(sender, receiver);
+  TimePoint& until = holds_messages ? link.holding_until : link.dropping_until;
+  until = std::max(until, end_time);
+}
+
+Process& FaultInjector::DrawProcess(Role role) {
+  while (true) {
+    Process* process = random_.DrawElement(cluster_.fabric.GetProcesses());
+    if (process->GetId().role == role) return *process;
+  }
+}
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "simulation/cluster.h"
+#include "simulation/disk_damage.h"
+#include "simulation/map_editor.h"
+
+namespace kaskade::simulation {
+
+// Injects the scenario's faults, at random times and when a message marks a narrow window of the protocol. Each fault
+// ends by itself, at the environment's `fault_end_time` at the latest.
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, const Invariants& invariants);
+
+ private:
+  void ScheduleRandomFault();
+  void HandleMessage(PeerId sender, PeerId receiver, const Message& message);
+  // Injects a fault of a random kind that concerns `node` or `group`.
+  void InjectFault(NodeProcess& node, GroupId group);
+  void InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePoint end_time);
+  void DestroyVoters(GroupId group, TimePoint end_time);
+  void DeclareLostPeriodically(std::vector<Member> lost);
+
+  void KillUntil(Process& process, bool is_power_loss, TimePoint end_time);
+  void CutLink(const Process& sender, const Process& receiver, bool holds_messages, TimePoint end_time);
+  Process& DrawProcess(Role role);
+
+  Cluster& cluster_;
+  Environment& environment_;
+  Random& random_;
+  DiskDamage damage_;
+  MapEditor editor_;
+  uint32_t triggered_fault_count_ = 0;
+};
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,133 @@
+#include "simulation/invariants.h"
+
+#include <algorithm>
+
+#include "simulation/describe.h"
+
+namespace kaskade::simulation {
+
+Invariants::Invariants(Cluster& cluster) : cluster_(cluster), logs_(cluster.environment.scenario.monitor.group_count) {
+  cluster.fabric.AddObserver(std::bind_front(&Invariants::HandleMessage, this));
+  cluster.etcd.AddObserver(std::bind_front(&Invariants::HandleEpoch, this));
+  CheckAllPayloadsPeriodically();
+}
+
+void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) {
+  if (IsLost(group)) {
+    const ObjectRecord& record = restarted_histories_.try_emplace({group, lineage, entry.index()}, entry.record).first->second;
+    if (record == entry.record) return;
+    throw Failure("divergence: n{} applies {} to G{} of lineage {}, but {} is committed", node, Describe(entry), group,
+                  lineage, Describe(record));
+  }
+  CommittedLog& log = logs_[group];
+  if (entry.index() <= log.GetLastPosition().index) {
+    const LogEntry& committed = log.GetEntries()[entry.index() - 1];
+    if (committed.record == entry.record && committed.request == entry.request && committed.result == entry.result) return;
+    throw Failure("divergence: n{} applies {} to G{}, but {} is committed", node, Describe(entry), group,
+                  Describe(committed));
+  }
+  KASKADE_TRACE(cluster_.environment, "n{} COMMIT G{} {}", node, group, Describe(entry));
+  const auto request = requests_.find(entry.request);
+  log.Append(entry, request == requests_.end() ? nullptr : &request->second);
+  CheckEntryCopies(group, entry.record.position);
+  CheckPayloadCopies(group, entry.record);
+}
+
+void Invariants::HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) {
+  KASKADE_TRACE(cluster_.environment, "n{} installs G{} {}", node, group, Describe(record));
+  const LogEntry* committed = logs_[group].FindEntry(record.position);
+  if (IsLost(group) || (committed != nullptr && committed->record == record)) return;
+  throw Failure("divergence: n{} installs {} in G{}, which is not committed", node, Describe(record), group);
+}
+
+void Invariants::HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) {
+  KASKADE_TRACE(cluster_.environment, "n{} installs G{} snapshot {}", node, group, Describe(snapshot.applied));
+  if (IsLost(group) || snapshot.applied.index == 0 || logs_[group].FindEntry(snapshot.applied) != nullptr) return;
+  throw Failure("divergence: n{} installs snapshot {} in G{}, which is not committed", node, Describe(snapshot.applied),
+                group);
+}
+
+void Invariants::HandleDurableChange(NodeId /*node*/) {
+  for (GroupId group = 0; group < logs_.size(); ++group) CheckEntryCopies(group, logs_[group].GetLastPosition());
+}
+
+void Invariants::HandleMessage(PeerId sender, PeerId receiver, const Message& message) {
+  if (const auto* request = std::get_if<WriteRequest>(&message)) {
+    requests_.insert_or_assign(request->request, *request);
+    requests_by_tag_[{sender, request->header.tag}] = request->request;
+  } else if (const auto* reply = std::get_if<WriteReply>(&message)) {
+    HandleWriteReply(receiver, *reply);
+  }
+}
+
+void Invariants::HandleWriteReply(PeerId client, const WriteReply& reply) {
+  if (reply.header.code != ReplyCode::kOk || reply.result != StatusCode::kOk) return;
+  const WriteRequest& request = requests_.at(requests_by_tag_.at({client, reply.header.tag}));
+  const GroupId group = request.header.group;
+  ClaimCommitted(group, reply.position, "an acknowledgement");
+  CheckEntryCopies(group, reply.position);
+  const ObjectRecord* newest = logs_[group].FindRecord(request.key);
+  if (newest != nullptr && newest->position.index > reply.position.index) return;
+  CheckPayloadCopies(group, {.position = reply.position,
+                             .kind = request.kind,
+                             .key = request.key,
+                             .size = request.digest.size,
+                             .blob = request.payload ? std::nullopt : std::optional(request.request)});
+}
+
+void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) {
+  for (const NodeChange& change : delta.nodes) {
+    const Member before = previous.GetMember(change.node);
+    const bool is_destroyed = cluster_.destroyed_disks.contains(before);
+    if (before.generation != 0 && change.record.generation != before.generation && !is_destroyed) {
+      throw Failure("false rollback: the intact store of n{} gets a new generation", change.node);
+    }
+  }
+  for (const RowChange& change : delta.rows) {
+    CheckEntryCopies(change.group, logs_[change.group].GetLastPosition());
+    if (change.row.lineage != 0 && !IsLost(change.group)) throw Failure("G{} restarts its history", change.group);
+  }
+}
+
+void Invariants::CheckEntryCopies(GroupId group, LogPosition position) const {
+  if (position.index == 0 || IsLost(group)) return;
+  const GroupRow& row = cluster_.GetMap().groups[group];
+  const auto count = std::ranges::count_if(
+      row.voters, [&](Member voter) { return HoldsEntry(cluster_.FindDurableGroup(voter, group), position); });
+  if (count < 2) {
+    throw Failure("entry copies: committed entry {} of G{} is durable on {} voters of {}", Describe(position), group,
+                  count, Describe(row));
+  }
+}
+
+void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) const {
+  if (record.kind != EntryKind::kPut || IsLost(group)) return;
+  if (cluster_.corrupted_versions.contains({group, record.position.index})) return;
+  size_t count = 0;
+  for (const NodeProcess& node : cluster_.nodes) count += HoldsPayload(node.GetDurableImage().FindGroup(group), record) ? 1 : 0;
+  for (const auto& [member, image] : cluster_.destroyed_disks) count += HoldsPayload(image.FindGroup(group), record) ? 1 : 0;
+  if (count < 2) {
+    throw Failure("payload copies: committed {} of G{} is durable on {} disks", Describe(record), group, count);
+  }
+}
+
+void Invariants::CheckAllPayloadsPeriodically() {
+  for (GroupId group = 0; group < logs_.size(); ++group) {
+    for (const auto& [key, record] : logs_[group].GetRecords()) CheckPayloadCopies(group, *record);
+  }
+  cluster_.environment.Schedule(40ms, [this] { CheckAllPayloadsPeriodically(); });
+}
+
+void Invariants::ClaimCommitted(GroupId group, LogPosition position, const char* claimant) {
+  if (logs_[group].FindEntry(position) == nullptr) claims_.push_back({group, position, claimant});
+}
+
+void Invariants::CheckClaims() const {
+  for (const Claim& claim : claims_) {
+    if (IsLost(claim.group) || logs_[claim.group].FindEntry(claim.position) != nullptr) continue;
+    throw Failure("vanished write: {} returned {} of G{}, which was never committed", claim.claimant,
+                  Describe(claim.position), claim.group);
+  }
+}
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "simulation/cluster.h"
+#include "simulation/committed_log.h"
+
+namespace kaskade::simulation {
+
+// Watches every store, message and epoch, and throws a Failure as soon as one of the design's invariants is broken.
+class Invariants final : public StoreObserver {
+ public:
+  explicit Invariants(Cluster& cluster);
+
+  // It stops growing once the group is lost.
+  const CommittedLog& GetLog(GroupId group) const { return logs_[group]; }
+  // Notes that somebody was told that the entry at `position` is committed. CheckClaims verifies that.
+  void ClaimCommitted(GroupId group, LogPosition position, const char* claimant);
+  // Requires: every entry that will ever be committed has been applied.
+  void CheckClaims() const;
+
+  void HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) override;
+  void HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) override;
+  void HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) override;
+  void HandleDurableChange(NodeId node) override;
+
+ private:
+  struct Claim {
+    GroupId group = 0;
+    LogPosition position;
+    const char* claimant = nullptr;
+  };
+
+  void HandleMessage(PeerId sender, PeerId receiver, const Message& message);
+  void HandleWriteReply(PeerId client, const WriteReply& reply);
+  void HandleEpoch(const ClusterMap& previous, const MapDelta& delta);
+  void CheckEntryCopies(GroupId group, LogPosition position) const;
+  void CheckPayloadCopies(GroupId group, const ObjectRecord& record) const;
+  void CheckAllPayloadsPeriodically();
+  bool IsLost(GroupId group) const { return cluster_.lost_groups.contains(group); }
+
+  Cluster& cluster_;
+  std::vector<CommittedLog> logs_;
+  std::map<std::tuple<GroupId, Epoch, LogIndex>, ObjectRecord> restarted_histories_;  // By group, lineage and index.
+  std::map<RequestId, WriteRequest> requests_;
+  std::map<std::pair<PeerId, uint64_t>, RequestId> requests_by_tag_;
+  std::vector<Claim> claims_;
+};
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,76 @@
+#include "simulation/map_editor.h"
+
+#include <algorithm>
+
+#include "monitor/admin_changes.h"
+
+namespace kaskade::simulation {
+
+void MapEditor::Commit(const EpochBuilder& builder) {
+  if (!builder.HasChanges()) return;
+  const EpochNotice notice = cluster_.etcd.CommitEpoch(builder);
+  for (MonitorProcess& monitor : cluster_.monitors) {
+    const auto sender = static_cast<uint32_t>((monitor.GetId().id + 1) % cluster_.monitors.size());
+    monitor.DeliverMessage(MakeMonitorPeer(sender), notice);
+  }
+}
+
+void MapEditor::AppointPrimary(GroupId group) {
+  EpochBuilder builder(cluster_.etcd.GetState());
+  builder.StartTerm(group, cluster_.environment.random.DrawElement(builder.GetRow(group).voters));
+  Commit(builder);
+}
+
+void MapEditor::MarkDown(NodeId node) {
+  EpochBuilder builder(cluster_.etcd.GetState());
+  NodeRecord& record = builder.EditNode(node);
+  record.up = false;
+  if (cluster_.environment.random.DrawFlag(0.5)) record.evicted = true;
+  Commit(builder);
+}
+
+void MapEditor::ReplaceTarget(GroupId group) {
+  Random& random = cluster_.environment.random;
+  EpochBuilder builder(cluster_.etcd.GetState());
+  const NodeId node = random.DrawIndex(cluster_.nodes.size());
+  TargetSet& targets = builder.EditRow(group).targets;
+  if (!Contains(targets, node) && builder.GetNode(node).in) random.DrawElement(targets) = node;
+  Commit(builder);
+}
+
+void MapEditor::Drain(NodeId node) {
+  EpochBuilder builder(cluster_.etcd.GetState());
+  if (ChangeMembership(builder, {}, {node}).ok()) Commit(builder);
+}
+
+void MapEditor::Add(NodeId node) {
+  EpochBuilder builder(cluster_.etcd.GetState());
+  if (ChangeMembership(builder, {node}, {}).ok()) Commit(builder);
+}
+
+std::vector<NodeId> MapEditor::RankSurvivors(GroupId group) const {
+  std::vector<GroupInspection> copies;
+  for (const NodeProcess& node : cluster_.nodes) {
+    if (!node.IsRunning() || node.GetNode()->GetDataService() == nullptr) continue;
+    for (GroupInspection& copy : node.GetNode()->GetDataService()->Inspect({.groups = {group}}).groups) {
+      if (cluster_.GetMap().IsLive(copy.member)) copies.push_back(std::move(copy));
+    }
+  }
+  std::ranges::stable_sort(copies, std::greater(),
+                           [](const GroupInspection& copy) { return std::pair(copy.lineage, copy.last); });
+  std::vector<NodeId> survivors;
+  survivors.reserve(copies.size());
+  for (const GroupInspection& copy : copies) survivors.push_back(copy.member.node);
+  return survivors;
+}
+
+void MapEditor::DeclareLost(const std::vector<Member>& lost) {
+  std::map<GroupId, LineagePlan> plans;
+  for (const GroupId group : cluster_.lost_groups) {
+    plans[group] = {.row_version = cluster_.GetMap().groups[group].version, .survivors = RankSurvivors(group)};
+  }
+  EpochBuilder builder(cluster_.etcd.GetState());
+  if (kaskade::DeclareLost(builder, lost, plans).ok()) Commit(builder);
+}
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,49 @@
+#include "simulation/monitor_process.h"
+
+namespace kaskade::simulation {
+
+Actor& MonitorProcess::CreateActor() {
+  MonitorOptions options = environment_.scenario.monitor;
+  options.index = GetId().id;
+  options.seed = environment_.random.DrawBits();
+  monitor_ = Monitor::Create(options, clock_, *this, *this);
+  return *monitor_;
+}
+
+template <typename Call, typename Done>
+void MonitorProcess::CallEtcd(Call call, Done done) {
+  Random& random = environment_.random;
+  const Duration delay = random.AddJitter(environment_.scenario.etcd_delay);
+  if (environment_.GetTime() < etcd_.unavailable_until ||
+      (environment_.AreFaultsActive() && random.DrawFlag(environment_.scenario.etcd_failure_probability))) {
+    if (random.DrawFlag(0.5)) environment_.ScheduleAt(environment_.GetFaultEnd(random.DrawDuration(delay, 1s)), [call] { (void)call(); });
+    return RunLater(random.DrawDuration(delay, 200ms), [done] { done(Status(StatusCode::kUnavailable, "timeout")); });
+  }
+  environment_.Schedule(delay, [this, delay, instance = GetInstance(), call, done] {
+    auto result = call();
+    if (GetInstance() == instance) RunLater(delay, [done, result = std::move(result)] { done(result); });
+  });
+}
+
+void MonitorProcess::Append(Epoch expected_head, StoredEpoch record, DoneCallback done) {
+  CallEtcd([=, this] { return etcd_.Append(expected_head, record); }, std::move(done));
+}
+
+void MonitorProcess::Read(Epoch known_epoch, ReadCallback done) {
+  CallEtcd([=, this] { return etcd_.Read(known_epoch); }, std::move(done));
+}
+
+void MonitorProcess::Compact(StoredEpoch snapshot, DoneCallback done) {
+  CallEtcd(
+      [=, this] {
+        etcd_.Compact(snapshot);
+        return Status();
+      },
+      std::move(done));
+}
+
+void MonitorProcess::ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) {
+  CallEtcd([=, this] { return etcd_.ExchangeSequences(monitor_index, value); }, std::move(done));
+}
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "monitor/monitor.h"
+#include "simulation/etcd.h"
+#include "simulation/process.h"
+
+namespace kaskade::simulation {
+
+// A monitor, and its unreliable connection to etcd.
+class MonitorProcess final : public Process, private EpochStore {
+ public:
+  MonitorProcess(Environment& environment, Fabric& fabric, Etcd& etcd, uint32_t index)
+      : Process(environment, fabric, MakeMonitorPeer(index)), etcd_(etcd) {}
+
+  // Returns null unless it is running.
+  const Monitor* GetMonitor() const { return monitor_.get(); }
+
+ private:
+  Actor& CreateActor() override;
+  void DestroyActor() override { monitor_.reset(); }
+
+  void Append(Epoch expected_head, StoredEpoch record, DoneCallback done) override;
+  void Read(Epoch known_epoch, ReadCallback done) override;
+  void Compact(StoredEpoch snapshot, DoneCallback done) override;
+  void ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) override;
+
+  // Runs `call` at etcd and passes its result to `done`. A call that fails may still run, also much later.
+  template <typename Call, typename Done>
+  void CallEtcd(Call call, Done done);
+
+  Etcd& etcd_;
+  std::unique_ptr<Monitor> monitor_;
+};
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,116 @@
+#include "simulation/node_process.h"
+
+#include "simulation/describe.h"
+
+namespace kaskade::simulation {
+namespace {
+
+class ObservedStore final : public MemoryStore {
+ public:
+  ObservedStore(MemoryImage image, const MemoryStoreOptions& options, StoreObserver& observer, NodeId node)
+      : MemoryStore(std::move(image), options), observer_(observer), node_(node) {}
+
+  void ApplyEntry(GroupId group, const LogEntry& entry) override {
+    const MemoryGroup* stored = GetImage().FindGroup(group);
+    observer_.HandleApply(node_, group, stored != nullptr ? stored->snapshot.lineage : 0, entry);
+    MemoryStore::ApplyEntry(group, entry);
+  }
+
+  void InstallRecord(GroupId group, const ObjectRecord& record, bool replace_newer) override {
+    observer_.HandleInstallRecord(node_, group, record);
+    MemoryStore::InstallRecord(group, record, replace_newer);
+  }
+
+  void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {
+    observer_.HandleInstallSnapshot(node_, group, snapshot);
+    MemoryStore::InstallSnapshot(group, snapshot);
+  }
+
+ private:
+  StoreObserver& observer_;
+  const NodeId node_;
+};
+
+}  // namespace
+
+Actor& NodeProcess::CreateActor() {
+  const Scenario& scenario = environment_.scenario;
+  MemoryStoreOptions store_options = scenario.store;
+  store_options.seed = environment_.random.DrawBits();
+  store_ = std::make_unique<ObservedStore>(std::move(disk_), store_options, observer_, id_);
+  store_->SetSpaceState(space_state_);
+
+  NodeOptions options = scenario.node;
+  options.id = id_;
+  options.address = fmt::format("node-{}:1", id_);
+  options.rack = fmt::format("rack-{}", id_ % scenario.rack_count);
+  options.seed = environment_.random.DrawBits();
+  node_ = Node::Create(options, clock_, *store_, *this);
+  RunBackgroundWork();
+  return *node_;
+}
+
+void NodeProcess::DestroyActor() {
+  const bool is_clean_close = node_->GetExitStatus().has_value();
+  node_.reset();
+  disk_ = is_clean_close ? store_->GetImage() : store_->MakeCrashImage();
+  store_.reset();
+  sync_start_time_.reset();
+  scheduled_callback_count_ = 0;
+  observer_.HandleDurableChange(id_);
+}
+
+void NodeProcess::RequestStop() {
+  Run([this] { node_->RequestStop(); });
+}
+
+void NodeProcess::SetSpaceState(SpaceState state) {
+  space_state_ = state;
+  Run([this, state] { store_->SetSpaceState(state); });
+}
+
+void NodeProcess::SetBacklogged(bool is_backlogged) {
+  Run([this, is_backlogged] { store_->SetBacklogged(is_backlogged); });
+}
+
+Duration NodeProcess::DrawDiskDelay() {
+  const Duration delay = environment_.random.AddJitter(environment_.scenario.sync_delay);
+  return std::max(delay, std::min(slow_until_ - environment_.GetTime(), 100 * delay));
+}
+
+void NodeProcess::Flush() {
+  if (const std::optional<Status>& status = node_->GetExitStatus()) {
+    KASKADE_TRACE(environment_, "n{} exits: {}", id_, status->message());
+    Kill(false);
+    // A service manager restarts it.
+    return environment_.Schedule(environment_.random.DrawDuration(1ms, environment_.scenario.max_fault_duration),
+                                 [this] { Start(); });
+  }
+  if (!sync_start_time_ && store_->GetRequestedSequence() > store_->GetDurableSequence()) StartSync();
+  store_->SetSyncTimes(environment_.GetTime() - sync_start_time_.value_or(environment_.GetTime()), last_sync_time_);
+  for (; scheduled_callback_count_ < store_->GetLateCallbackCount(); ++scheduled_callback_count_) {
+    RunLater(DrawDiskDelay() / environment_.random.DrawOneOf({1, 20}), [this] {
+      --scheduled_callback_count_;
+      store_->RunNextCallback();
+    });
+  }
+}
+
+void NodeProcess::StartSync() {
+  sync_start_time_ = environment_.GetTime();
+  const Sequence sequence = environment_.random.DrawFlag(0.5) ? store_->GetRequestedSequence() : GetImage().sequence;
+  RunLater(DrawDiskDelay(), [this, sequence] {
+    KASKADE_TRACE(environment_, "n{} synced {} of {}", id_, sequence, GetImage().sequence);
+    last_sync_time_ = environment_.GetTime() - *std::exchange(sync_start_time_, std::nullopt);
+    store_->CompleteSync(sequence);
+    observer_.HandleDurableChange(id_);
+  });
+}
+
+void NodeProcess::RunBackgroundWork() {
+  store_->RunBackgroundWork();
+  if (environment_.AreFaultsActive() && environment_.random.DrawFlag(0.05)) store_->DropIncompleteBlobs();
+  RunLater(environment_.random.DrawDuration(20ms, 500ms), [this] { RunBackgroundWork(); });
+}
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "memory_store/memory_store.h"
+#include "node/node.h"
+#include "simulation/process.h"
+
+namespace kaskade::simulation {
+
+// Sees what nodes do to their stores. The first three calls come before the store is changed.
+class StoreObserver {
+ public:
+  virtual ~StoreObserver() = default;
+  virtual void HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) = 0;
+  virtual void HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) = 0;
+  virtual void HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) = 0;
+  // Called after a sync or a crash.
+  virtual void HandleDurableChange(NodeId node) = 0;
+};
+
+// A node and its disk.
+class NodeProcess final : public Process {
+ public:
+  NodeProcess(Environment& environment, Fabric& fabric, StoreObserver& observer, NodeId id)
+      : Process(environment, fabric, MakeNodePeer(id)), observer_(observer), id_(id) {}
+
+  NodeId GetNodeId() const { return id_; }
+  // These return null unless it is running.
+  Node* GetNode() const { return node_.get(); }
+  MemoryStore* GetStore() const { return store_.get(); }
+
+  const MemoryImage& GetImage() const { return store_ ? store_->GetImage() : disk_; }
+  const MemoryImage& GetDurableImage() const { return store_ ? store_->GetDurableImage() : disk_; }
+  // Requires: it is not running.
+  void ReplaceDisk(MemoryImage image) { disk_ = std::move(image); }
+
+  void RequestStop();
+  void SlowDiskUntil(TimePoint time) { slow_until_ = time; }
+  void SetSpaceState(SpaceState state);
+  void SetBacklogged(bool is_backlogged);
+
+ private:
+  Actor& CreateActor() override;
+  void DestroyActor() override;
+  void Flush() override;
+  void StartSync();
+  void RunBackgroundWork();
+  Duration DrawDiskDelay();
+
+  StoreObserver& observer_;
+  const NodeId id_;
+  MemoryImage disk_;  // While it is not running.
+  std::unique_ptr<MemoryStore> store_;
+  std::unique_ptr<Node> node_;
+
+  SpaceState space_state_ = SpaceState::kNormal;
+  TimePoint slow_until_;
+  std::optional<TimePoint> sync_start_time_;
+  Duration last_sync_time_{};
+  size_t scheduled_callback_count_ = 0;
+};
+
+}  // namespace kaskade::simulation

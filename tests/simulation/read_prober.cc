@@ -1,0 +1,104 @@
+#include "simulation/read_prober.h"
+
+#include "client/pair_read.h"
+#include "simulation/describe.h"
+
+namespace kaskade::simulation {
+namespace {
+
+constexpr PeerId kProber = {Role::kClient, 99};
+constexpr size_t kMaxAnswersPerKey = 24;
+
+bool HaveSameContent(const ReadReply& left, const ReadReply& right) {
+  const auto tie = [](const ReadReply& reply) {
+    return std::tie(reply.member, reply.header.row_version, reply.pending_voters, reply.from_primary,
+                    reply.record.position, reply.record.kind, reply.committed, reply.acknowledged);
+  };
+  return tie(left) == tie(right);
+}
+
+}  // namespace
+
+ReadProber::ReadProber(Cluster& cluster, Invariants& invariants, std::vector<std::string> keys)
+    : cluster_(cluster), invariants_(invariants) {
+  for (std::string& key : keys) keys_.push_back({.key = std::move(key)});
+  cluster.fabric.AddObserver(std::bind_front(&ReadProber::HandleMessage, this));
+}
+
+void ReadProber::HandleMessage(PeerId sender, PeerId receiver, const Message& message) {
+  if (receiver == kProber) {
+    if (const auto* reply = std::get_if<ReadReply>(&message)) HandleReply(*reply);
+    return;
+  }
+  // Probes follow the messages that change answers. Confirmations are left out, since probes cause them.
+  const auto* append = std::get_if<Append>(&message);
+  const bool changes_answers = (append != nullptr && !append->entries.empty()) || std::holds_alternative<Report>(message) ||
+                               std::holds_alternative<MapUpdate>(message) || std::holds_alternative<WriteReply>(message);
+  Environment& environment = cluster_.environment;
+  if (!changes_answers || sender.role == Role::kClient || !environment.AreFaultsActive() ||
+      !environment.random.DrawFlag(environment.scenario.read_probe_probability)) {
+    return;
+  }
+  const Duration window = 2 * environment.scenario.network_delay + environment.scenario.sync_delay;
+  environment.Schedule(environment.random.DrawDuration(10us, window), [this, &environment] {
+    const size_t key_index = environment.random.DrawIndex(keys_.size());
+    for (NodeProcess& node : cluster_.nodes) AskNode(node, key_index);
+  });
+}
+
+void ReadProber::AskNode(NodeProcess& node, size_t key_index) {
+  const KeyState& state = keys_[key_index];
+  const GroupId group = cluster_.GetMap().GetGroupOfKey(state.key);
+  if (!node.IsRunning() || node.GetImage().FindGroup(group) == nullptr) return;
+  Bound bound = state.returned;
+  const ObjectRecord* committed = invariants_.GetLog(group).FindRecord(state.key);
+  if (committed != nullptr && committed->position.index > bound.index) {
+    bound = {committed->position.index, committed->kind == EntryKind::kDelete};
+  }
+  const ReadPath path = cluster_.environment.random.DrawOneOf(
+      {ReadPath::kPair, ReadPath::kPair, ReadPath::kPair, ReadPath::kPair, ReadPath::kConfirm, ReadPath::kPrimary});
+  questions_.push_back({key_index, path, bound});
+  node.DeliverMessage(kProber, ReadRequest{.header = {questions_.size() - 1, group}, .path = path, .key = state.key});
+}
+
+void ReadProber::HandleReply(const ReadReply& reply) {
+  if (reply.header.code != ReplyCode::kOk) return;
+  const Question& question = questions_.at(reply.header.tag);
+  KeyState& state = keys_[question.key_index];
+  const GroupId group = cluster_.GetMap().GetGroupOfKey(state.key);
+  if (cluster_.lost_groups.contains(group)) return;
+  Answer answer{reply, question.bound};
+  if (question.path == ReadPath::kPrimary) return CheckResult(state, reply, answer, answer);
+
+  const GroupRow* row = cluster_.etcd.FindRow(group, reply.header.row_version);
+  if (row == nullptr) throw Failure("{} names a row that does not exist", Describe(reply));
+  for (const Answer& other : state.answers) {
+    if (const ReadReply* result = DecidePairRead(*row, other.reply, reply)) CheckResult(state, *result, other, answer);
+    if (const ReadReply* result = DecidePairRead(*row, reply, other.reply)) CheckResult(state, *result, answer, other);
+  }
+  // Of two equal answers, the one that was asked for later is the stronger test.
+  std::erase_if(state.answers, [&](const Answer& other) {
+    return HaveSameContent(other.reply, reply) && other.bound.index <= answer.bound.index;
+  });
+  state.answers.push_back(std::move(answer));
+  if (state.answers.size() > kMaxAnswersPerKey) state.answers.pop_front();
+}
+
+void ReadProber::CheckResult(KeyState& state, const ReadReply& result, const Answer& first, const Answer& second) {
+  const GroupId group = cluster_.GetMap().GetGroupOfKey(state.key);
+  const Bound bound = first.bound.index < second.bound.index ? first.bound : second.bound;
+  const LogPosition position = result.record.position;
+  const bool is_absent = result.record.kind == EntryKind::kDelete;
+  const bool is_purged = is_absent && position.term == 0;
+  const bool is_current = is_purged ? invariants_.GetLog(group).HasDeleteAfter(state.key, bound.index)
+                                    : position.index >= bound.index;
+  if (!is_current && !(is_absent && bound.is_absent)) {
+    throw Failure("stale read: {} of G{} was at index {} before both {} and {} were asked for", state.key, group,
+                  bound.index, Describe(first.reply), Describe(second.reply));
+  }
+  if (is_purged || position.index <= state.returned.index) return;
+  state.returned = {position.index, is_absent};
+  invariants_.ClaimCommitted(group, position, "a read");
+}
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,161 @@
+#include "simulation/scenario.h"
+
+namespace kaskade::simulation {
+namespace {
+
+// Leaves `limit` at its default, or with equal probability draws a small one.
+template <typename T>
+void ShrinkLimit(Random& random, T& limit, double min, double max) {
+  if (random.DrawFlag(0.5)) limit = static_cast<T>(random.DrawScale(min, max));
+}
+
+void ShrinkTimer(Random& random, Duration& timer, Duration min) {
+  if (random.DrawFlag(0.5)) timer = random.DrawDuration(min, timer);
+}
+
+void DrawGroupOptions(Random& random, GroupOptions& group) {
+  ShrinkLimit(random, group.max_retained_bytes, 1, 5000);
+  if (random.DrawFlag(0.3)) ShrinkLimit(random, group.max_uncommitted_bytes, 1, 5000);
+  ShrinkLimit(random, group.max_message_bytes, 1, 2000);
+  if (random.DrawFlag(0.3)) ShrinkLimit(random, group.max_waiting_requests, 1, 16);
+  ShrinkLimit(random, group.catch_up_page_records, 1, 5);
+  ShrinkLimit(random, group.max_results, 1, 40);
+  ShrinkLimit(random, group.tombstone_retention, 1, 20);
+  if (random.DrawFlag(0.3)) group.result_retention = random.DrawDuration(100ms, 5s);
+  group.blob_expiry = random.DrawDuration(200ms, 2s);
+  group.sweep_interval = random.DrawDuration(20ms, 500ms);
+  ShrinkLimit(random, group.max_running_catch_ups, 1, 3);
+  ShrinkLimit(random, group.recovery_batch_objects, 1, 4);
+  ShrinkTimer(random, group.commit_notice_delay, 1ms);
+  ShrinkTimer(random, group.suspicion_delay, 5ms);
+  ShrinkTimer(random, group.resend_interval, 30ms);
+  ShrinkTimer(random, group.request_hold_time, 100ms);
+  ShrinkTimer(random, group.voter_change_timeout, 200ms);
+}
+
+void DrawNodeOptions(Random& random, NodeOptions& node) {
+  DrawGroupOptions(random, node.group);
+  ShrinkTimer(random, node.monitor_retry_interval, 30ms);
+  ShrinkTimer(random, node.status_check_interval, 5ms);
+  node.status_interval = random.DrawDuration(300ms, 1s);
+  ShrinkLimit(random, node.max_retained_delta_rows, 1, 20);
+  node.snapshot_timeout = 300ms;
+  node.slow_sync_time = random.DrawDuration(50ms, 200ms);
+  node.slow_disk_hold_time = random.DrawDuration(100ms, 1s);
+  node.stop_redirect_time = random.DrawDuration(1ms, 200ms);
+  node.stop_timeout = random.DrawDuration(100ms, 1s);
+  node.liveness.boot_timeout = random.DrawDuration(200ms, 1s);
+  node.liveness.min_rejoin_delay = 100ms;
+  node.liveness.max_rejoin_delay = 1s;
+  node.liveness.lag_half_life = 100ms;
+}
+
+void DrawMonitorOptions(Random& random, MonitorOptions& monitor) {
+  monitor.monitor_count = random.DrawOneOf({1, 1, 2, 3});
+  monitor.group_count = random.DrawOneOf({1, 1, 2, 2, 3, 5});
+  monitor.initial_settings.inline_limit = random.DrawOneOf({16, 64});
+  if (random.DrawFlag(0.2)) {
+    monitor.initial_settings.serial_steps = random.DrawFlag(0.3) ? uint32_t{kAllSerialSteps} : random.DrawInteger(1, kAllSerialSteps);
+  }
+  if (random.DrawFlag(0.2)) monitor.initial_settings.recovery_bytes_per_s = random.DrawInteger(5'000, 100'000);
+  monitor.boot_epoch_interval = random.DrawDuration(1ms, 50ms);
+  monitor.background_epoch_interval = random.DrawDuration(1ms, 100ms);
+  monitor.policy_interval = random.DrawDuration(20ms, 200ms);
+  ShrinkLimit(random, monitor.retained_epoch_count, 1, 20);
+  ShrinkLimit(random, monitor.retained_row_count, 1, 20);
+  monitor.sequence_save_interval = random.DrawDuration(50ms, 500ms);
+  monitor.cold_start_quiet_time = random.DrawDuration(10ms, 200ms);
+  monitor.cold_start_timeout = 500ms;
+  monitor.standby_publish_delay = random.DrawDuration(50ms, 1s);
+  monitor.eviction_delay = random.DrawDuration(5ms, 2s);
+  monitor.retarget_delay = monitor.eviction_delay + random.DrawDuration(10ms, 5s);
+  monitor.max_down_percent = random.DrawOneOf({10, 100});
+  monitor.probation = random.DrawDuration(10ms, 500ms);
+  monitor.max_probation = 1s;
+  monitor.flap_memory = random.DrawDuration(100ms, 5s);
+  monitor.flag_clear_delay = random.DrawDuration(20ms, 500ms);
+  ShrinkLimit(random, monitor.handoffs_per_node, 1, 3);
+  ShrinkLimit(random, monitor.retargets_per_epoch, 1, 3);
+  monitor.status_expiry = 3s;
+}
+
+void DrawClientOptions(Random& random, ClientCoreOptions& client) {
+  if (random.DrawFlag(0.3)) {
+    client.read_hedge_delay = {.initial = 1ms, .min = 100us, .max = 2ms};
+    client.write_hedge_delay = {.initial = 2ms, .min = 1ms, .max = 10ms};
+  }
+  ShrinkTimer(random, client.max_backoff, 20ms);
+  ShrinkTimer(random, client.resend_interval, 30ms);
+  ShrinkTimer(random, client.refusal_timeout, 200ms);
+  ShrinkTimer(random, client.lag_timeout, 10ms);
+  ShrinkLimit(random, client.hedge_burst, 1, 10);
+  ShrinkLimit(random, client.hot_group_window, 4, 64);
+  ShrinkLimit(random, client.list_request_burst, 1, 10);
+  client.chunk_size = random.DrawOneOf({64, 100, 512});
+  ShrinkLimit(random, client.window_chunks, 1, 4);
+}
+
+void DrawWorkload(Random& random, Scenario& scenario) {
+  scenario.client_count = random.DrawInteger(1, 3);
+  scenario.requests_per_client = random.DrawInteger(1, 3);
+  scenario.key_count = scenario.monitor.group_count * random.DrawOneOf({1, 2, 3, 6});
+  const uint32_t concurrency = scenario.client_count * scenario.requests_per_client;
+  scenario.request_gap = scenario.fault_time * concurrency / static_cast<int>(random.DrawScale(40, 600));
+  scenario.request_weights = {6, 1, 2, 4, 1, 1, 0.5};
+  for (double& weight : scenario.request_weights) weight *= random.DrawScale(0.2, 2);
+  scenario.conditional_probability = random.DrawOneOf({0.0, 0.2, 0.7});
+  scenario.blob_probability = random.DrawOneOf({0.0, 0.1, 0.6});
+  scenario.read_probe_probability = random.DrawOneOf({0.0, 0.0, 0.03, 0.2});
+}
+
+void DrawFaults(Random& random, Scenario& scenario) {
+  scenario.fault_gap = scenario.fault_time / static_cast<int>(random.DrawScale(3, 50));
+  scenario.max_fault_duration = std::min(scenario.fault_time, scenario.fault_gap * random.DrawOneOf({1, 3, 10}));
+  const double kind_probability = random.DrawOneOf({0.1, 0.3, 0.6});
+  const auto get_weight = [&](FaultKind kind) -> double& { return scenario.fault_weights[static_cast<size_t>(kind)]; };
+  for (double& weight : scenario.fault_weights) weight = random.DrawFlag(kind_probability) ? random.DrawScale(1, 5) : 0;
+  // Most protocol states are reached through a change of primary or of voters.
+  for (const FaultKind kind : {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kMarkDown, FaultKind::kRetarget}) {
+    if (random.DrawFlag(0.4)) get_weight(kind) = random.DrawScale(2, 15);
+  }
+  get_weight(FaultKind::kPowerLossEverywhere) *= 0.2;
+  if (random.DrawFlag(0.7)) get_weight(FaultKind::kDestroyVoters) = 0;
+
+  for (auto* probabilities : {&scenario.loss_probabilities, &scenario.delay_probabilities}) {
+    const double common = random.DrawFlag(0.4) ? random.DrawScale(0.002, 0.1) : 0;
+    const double special_fraction = random.DrawOneOf({0.0, 0.05, 0.2});
+    for (double& probability : *probabilities) {
+      probability = random.DrawFlag(special_fraction) ? random.DrawScale(0.05, 0.6) : common;
+    }
+  }
+  scenario.trigger_probability = random.DrawOneOf({0.0, 0.02, 0.1, 0.3});
+  scenario.etcd_failure_probability = random.DrawOneOf({0.0, 0.0, 0.02, 0.2});
+}
+
+}  // namespace
+
+Scenario DrawScenario(Random& random) {
+  Scenario scenario;
+  scenario.node_count = random.DrawOneOf({3, 4, 4, 5, 5, 6});
+  scenario.rack_count = random.DrawInteger(3, scenario.node_count);
+  DrawNodeOptions(random, scenario.node);
+  DrawMonitorOptions(random, scenario.monitor);
+  DrawClientOptions(random, scenario.client);
+  scenario.monitor.initial_node_count = scenario.node_count;
+  scenario.node.monitor_count = scenario.client.monitor_count = scenario.monitor.monitor_count;
+  scenario.store.late_callback_probability = random.DrawOneOf({0.0, 0.5, 1.0});
+  scenario.store.cache_miss_probability = random.DrawOneOf({0.0, 0.3, 1.0});
+
+  scenario.network_delay = random.DrawDuration(50us, 3ms);
+  scenario.sync_delay = random.DrawDuration(100us, 15ms);
+  scenario.etcd_delay = random.DrawDuration(100us, 10ms);
+  scenario.batch_probability = random.DrawOneOf({0.0, 0.3, 0.9});
+  scenario.encodes_messages = random.DrawFlag(0.1);
+
+  scenario.fault_time = random.DrawDuration(500ms, 4s);
+  DrawWorkload(random, scenario);
+  DrawFaults(random, scenario);
+  return scenario;
+}
+
+}  // namespace kaskade::simulation

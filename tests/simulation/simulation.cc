@@ -1,0 +1,134 @@
+#include "simulation/simulation.h"
+
+#include <memory>
+
+#include "base/check.h"
+#include "simulation/client_process.h"
+#include "simulation/convergence.h"
+#include "simulation/describe.h"
+#include "simulation/fault_injector.h"
+#include "simulation/read_prober.h"
+
+namespace kaskade::simulation {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 60s;
+
+class Simulation {
+ public:
+  Simulation(uint64_t seed, bool trace)
+      : environment_(seed, trace),
+        cluster_(environment_),
+        invariants_(cluster_),
+        history_(cluster_),
+        prober_(cluster_, invariants_, history_.GetKeys()) {}
+
+  Environment& GetEnvironment() { return environment_; }
+
+  void Run() {
+    KASKADE_TRACE(environment_, "SCENARIO {}", Describe(environment_.scenario));
+    StartCluster();
+    RunFaults();
+    KASKADE_TRACE(environment_, "FAULTS END");
+    WaitUntil("stuck request", [this] {
+      return std::ranges::all_of(clients_, &ClientProcess::IsIdle) ? Problem() : "it outlasts its timeout";
+    });
+    VerifyCluster();
+    invariants_.CheckClaims();
+    history_.Check(invariants_);
+  }
+
+ private:
+  using Problem = std::optional<std::string>;
+
+  void StartCluster() {
+    const Scenario& scenario = environment_.scenario;
+    for (NodeId node = 0; node < scenario.node_count; ++node) {
+      cluster_.nodes.emplace_back(environment_, cluster_.fabric, invariants_, node);
+    }
+    for (uint32_t index = 0; index < scenario.monitor.monitor_count; ++index) {
+      cluster_.monitors.emplace_back(environment_, cluster_.fabric, cluster_.etcd, index);
+    }
+    for (Process* process : cluster_.fabric.GetProcesses()) {
+      environment_.Schedule(environment_.random.DrawDuration(10us, 10ms), [process] { process->Start(); });
+    }
+    WaitUntil("no start", [this] { return cluster_.GetMap().groups.empty() ? "no groups" : Problem(); });
+  }
+
+  void RunFaults() {
+    environment_.fault_end_time = environment_.GetTime() + environment_.scenario.fault_time;
+    for (uint32_t index = 0; index < environment_.scenario.client_count; ++index) {
+      clients_.emplace_back(cluster_, history_, index, false).Start();
+    }
+    injector_.emplace(cluster_, invariants_);
+    environment_.RunUntil(environment_.fault_end_time);
+  }
+
+  void VerifyCluster() {
+    ClientProcess& verifier = clients_.emplace_back(cluster_, history_, clients_.size(), true);
+    const std::vector<std::string>& keys = history_.GetKeys();
+    if (!cluster_.lost_groups.empty()) {
+      // Payloads that are gone for good keep a group from being clean until they are overwritten.
+      history_.ForgetLostKeys();
+      RunRequests(verifier, RequestKind::kPut, [&](uint32_t key) {
+        return cluster_.lost_groups.contains(cluster_.GetMap().GetGroupOfKey(keys[key]));
+      });
+    }
+    // The cluster must become clean while it is idle, since requests could hide a lost wake-up.
+    WaitUntil("not clean", [this] { return FindUncleanState(cluster_, invariants_); });
+    for (const RequestKind kind : {RequestKind::kGet, RequestKind::kPut}) {
+      RunRequests(verifier, kind, [](uint32_t) { return true; });
+    }
+  }
+
+  // Runs one request for each key that `is_selected`, all of which must succeed.
+  void RunRequests(ClientProcess& client, RequestKind kind, const std::function<bool(uint32_t)>& is_selected) {
+    client.Start();
+    client.Run([&] {
+      for (uint32_t key = 0; key < history_.GetKeys().size(); ++key) {
+        if (!is_selected(key)) continue;
+        client.StartRequest(kind, key, [](const Status& status) {
+          if (!status.ok() && status.code() != StatusCode::kNotFound) throw Failure("not serving: {}", status.message());
+        });
+      }
+    });
+    WaitUntil("stuck request", [&] { return client.IsIdle() ? Problem() : "it outlasts its timeout"; });
+  }
+
+  void WaitUntil(std::string_view failure_kind, const std::function<Problem()>& find_problem) {
+    const TimePoint deadline = environment_.GetTime() + kRecoveryTimeout;
+    for (Duration step = 2ms; const Problem problem = find_problem(); step += step / 8) {
+      if (environment_.GetTime() >= deadline) throw Failure("{}, {}", failure_kind, *problem);
+      environment_.RunUntil(environment_.GetTime() + std::min<Duration>(step, 100ms));
+      step = std::min<Duration>(step, 100ms);
+    }
+  }
+
+  Environment environment_;
+  Cluster cluster_;
+  Invariants invariants_;
+  ClientHistory history_;
+  ReadProber prober_;
+  std::deque<ClientProcess> clients_;
+  std::optional<FaultInjector> injector_;
+};
+
+}  // namespace
+
+RunResult RunSimulation(uint64_t seed, bool trace) {
+  SetCheckFailureHandler([](const char* message) { throw Failure("{}", message); });
+  Simulation simulation(seed, trace);
+  RunResult result;
+  try {
+    simulation.Run();
+  } catch (const std::exception& error) {
+    result.failure = error.what();
+  }
+  Environment& environment = simulation.GetEnvironment();
+  result.event_count = environment.GetEventCount();
+  result.simulated_time = environment.GetTime().time_since_epoch();
+  result.digest = environment.random.DrawBits() ^ result.event_count;
+  return result;
+}
+
+}  // namespace kaskade::simulation
