@@ -63,7 +63,8 @@ void RunWorker(const CampaignOptions& options, SharedState& shared, size_t job) 
     shared.event_count += result.event_count;
     shared.simulated_us += ToMicroseconds(result.simulated_time);
     size_t name_index = 0;
-    for (auto& [name, count] : GetCoverageCounters()) shared.coverage.at(name_index++) += std::exchange(count, 0) > 0 ? 1 : 0;
+    for (auto& [name, count] : GetCoverageCounters())
+      shared.coverage.at(name_index++) += std::exchange(count, 0) > 0 ? 1 : 0;
   }
 }
 

@@ -21,8 +21,8 @@ struct CampaignResult {
   std::map<std::string, uint64_t> coverage;  // For each KASKADE_COVER name, the number of runs that reached it.
 };
 
-// Runs the seeds in child processes, so that a crash or a hang is reported as a failure of its seed. Every 64th seed runs
-// twice, and fails unless both runs are the same.
+// Runs the seeds in child processes, so that a crash or a hang is reported as a failure of its seed. Every 64th seed
+// runs twice, and fails unless both runs are the same.
 CampaignResult RunCampaign(const CampaignOptions& options);
 
 }  // namespace kaskade::simulation

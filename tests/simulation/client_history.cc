@@ -32,7 +32,8 @@ Outcome ToOutcome(StatusCode code) {
 
 }  // namespace
 
-ClientHistory::ClientHistory(Cluster& cluster) : cluster_(cluster), seen_values_(cluster.environment.scenario.key_count) {
+ClientHistory::ClientHistory(Cluster& cluster)
+    : cluster_(cluster), seen_values_(cluster.environment.scenario.key_count) {
   const uint32_t first_number = cluster.environment.random.DrawInteger(10, 60);
   for (uint32_t key = 0; key < seen_values_.size(); ++key) keys_.push_back(fmt::format("k{}", first_number + key));
 }
@@ -73,7 +74,8 @@ void ClientHistory::FinishRead(Operation operation, const Result<ObjectInfo>& in
   if (!info.ok()) return FinishOperation(operation, info.code(), {});
   operation.value = GetValueId(*info);
   const Bytes& payload = GetPayload(operation.value);
-  if (info->key != keys_[operation.key] || info->size != payload.size() || info->crc32c != ComputeCrc32c(payload.view())) {
+  if (info->key != keys_[operation.key] || info->size != payload.size() ||
+      info->crc32c != ComputeCrc32c(payload.view())) {
     throw Failure("wrong data: the description of value {} of {} differs from its put", operation.value, info->key);
   }
   FinishOperation(operation, StatusCode::kOk, info->version);
@@ -96,7 +98,8 @@ void ClientHistory::FinishList(Operation operation, const ListOptions& options, 
     const bool is_listed = next != page->objects.end() && next->key == key;
     FinishRead(operation, is_listed ? Result<ObjectInfo>(*next++) : Status(StatusCode::kNotFound, ""));
   }
-  if (next != page->objects.end() || page->objects.size() > options.limit || (page->truncated && page->objects.empty())) {
+  if (next != page->objects.end() || page->objects.size() > options.limit ||
+      (page->truncated && page->objects.empty())) {
     throw Failure("wrong listing: the page is out of order, out of range, too long, or truncated and empty");
   }
 }

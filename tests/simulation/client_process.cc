@@ -55,8 +55,9 @@ void ClientProcess::StartRequest(RequestKind kind, uint32_t key, DoneCallback do
   DoneCallback finish = [this, start_time = environment_.GetTime(), done = std::move(done)](const Status& status) {
     --pending_count_;
     const bool is_late = environment_.GetTime() >= start_time + kLongTimeout;
-    const bool is_impossible = status.code() == StatusCode::kInvalidArgument || status.code() == StatusCode::kCorrupted ||
-                               status.code() == StatusCode::kIoError || status.code() == StatusCode::kPermissionDenied;
+    const bool is_impossible = status.code() == StatusCode::kInvalidArgument ||
+                               status.code() == StatusCode::kCorrupted || status.code() == StatusCode::kIoError ||
+                               status.code() == StatusCode::kPermissionDenied;
     if ((is_late || is_impossible) && cluster_.lost_groups.empty()) {
       throw Failure("request {}: {}: {}", is_late ? "timeout" : "error", Describe(GetId()), status.message());
     }
@@ -104,12 +105,13 @@ void ClientProcess::StartPut(uint32_t key, bool is_streamed, DoneCallback done) 
   const uint32_t inline_limit = environment_.scenario.monitor.initial_settings.inline_limit;
   const bool is_large = random.DrawFlag(environment_.scenario.blob_probability);
   const size_t size = is_large ? random.DrawInteger(inline_limit + 1, 400) : random.DrawInteger(0, inline_limit);
-  Operation operation = history_.StartOperation({.value = history_.CreateValue(size), .key = key, .type = Operation::Type::kPut});
+  Operation operation =
+      history_.StartOperation({.value = history_.CreateValue(size), .key = key, .type = Operation::Type::kPut});
   PutOptions options{ClientHistory::MakeMetadata(operation.value), DrawCondition(operation)};
   const std::string& name = history_.GetKeys()[key];
   if (is_streamed) {
-    return ContinueUpload(transfers_.emplace_back(
-        Transfer{operation, std::move(done), std::move(options), core_->StartUpload(name)}));
+    return ContinueUpload(
+        transfers_.emplace_back(Transfer{operation, std::move(done), std::move(options), core_->StartUpload(name)}));
   }
   core_->Put(name, history_.GetPayload(operation.value), std::move(options),
              [this, operation, done = std::move(done)](const Result<Version>& result) {
@@ -142,10 +144,11 @@ void ClientProcess::FinishTransfer(Transfer& transfer, const Status& status) {
 void ClientProcess::StartDelete(uint32_t key, DoneCallback done) {
   Operation operation = history_.StartOperation({.key = key, .type = Operation::Type::kDelete});
   const Condition condition = DrawCondition(operation);
-  core_->Delete(history_.GetKeys()[key], condition, [this, operation, done = std::move(done)](const Result<Version>& result) {
-    history_.FinishWrite(operation, result);
-    done(result.status());
-  });
+  core_->Delete(history_.GetKeys()[key], condition,
+                [this, operation, done = std::move(done)](const Result<Version>& result) {
+                  history_.FinishWrite(operation, result);
+                  done(result.status());
+                });
 }
 
 void ClientProcess::StartGet(uint32_t key, bool is_streamed, DoneCallback done) {
@@ -159,9 +162,11 @@ void ClientProcess::StartGet(uint32_t key, bool is_streamed, DoneCallback done) 
       done(object.status());
     });
   }
-  Transfer& transfer = transfers_.emplace_back(Transfer{.operation = operation, .done = std::move(done), .range = range});
+  Transfer& transfer =
+      transfers_.emplace_back(Transfer{.operation = operation, .done = std::move(done), .range = range});
   core_->StartDownload(name, range, [this, &transfer](const Result<std::shared_ptr<Download>>& download) {
-    history_.FinishRead(transfer.operation, download.ok() ? Result<ObjectInfo>((*download)->GetInfo()) : download.status());
+    history_.FinishRead(transfer.operation,
+                        download.ok() ? Result<ObjectInfo>((*download)->GetInfo()) : download.status());
     if (!download.ok()) return FinishTransfer(transfer, download.status());
     transfer.download = *download;
     ContinueDownload(transfer);

@@ -15,12 +15,15 @@ namespace kaskade::simulation {
 
 // The processes of a run, and the damage that has been done to them.
 struct Cluster {
-  explicit Cluster(Environment& run_environment) : environment(run_environment), fabric(environment), etcd(environment) {}
+  explicit Cluster(Environment& run_environment)
+      : environment(run_environment), fabric(environment), etcd(environment) {}
 
   const ClusterMap& GetMap() const { return etcd.GetMap(); }
   // Returns what `member` holds durably of `group`, or held when it was destroyed. Returns null if it holds nothing.
   const MemoryGroup* FindDurableGroup(Member member, GroupId group) const;
-  bool IsIntact(Member member) const { return GetMap().GetMember(member.node) == member && !destroyed_disks.contains(member); }
+  bool IsIntact(Member member) const {
+    return GetMap().GetMember(member.node) == member && !destroyed_disks.contains(member);
+  }
 
   Environment& environment;
   Fabric fabric;

@@ -33,7 +33,8 @@ StatusCode CommittedLog::GetExpectedResult(const WriteRequest& request) const {
     case Condition::Kind::kAbsent:
       return is_present ? StatusCode::kConditionFailed : StatusCode::kOk;
     case Condition::Kind::kVersionEquals:
-      return is_present && current->position == request.condition.version ? StatusCode::kOk : StatusCode::kConditionFailed;
+      return is_present && current->position == request.condition.version ? StatusCode::kOk
+                                                                          : StatusCode::kConditionFailed;
     default:
       return StatusCode::kOk;
   }

@@ -22,9 +22,11 @@ Problem FindCopyProblem(const MemoryGroup& copy, const std::vector<ObjectRecord>
     const Bytes& payload = record.blob ? copy.blobs.at(*record.blob).data : object.payload.data;
     if (ComputeCrc32c(payload.view()) != record.crc32c) return "wrong payload: " + Describe(record);
   }
-  if (put_count != expected_puts.size()) return fmt::format("missing record: {} of {}", put_count, expected_puts.size());
+  if (put_count != expected_puts.size())
+    return fmt::format("missing record: {} of {}", put_count, expected_puts.size());
   for (const auto& [blob, payload] : copy.blobs) {
-    if (copy.FindBlobUser(blob) == nullptr) return fmt::format("leaked blob: r{:04x}.{}", blob.client & 0xFFFF, blob.sequence);
+    if (copy.FindBlobUser(blob) == nullptr)
+      return fmt::format("leaked blob: r{:04x}.{}", blob.client & 0xFFFF, blob.sequence);
   }
   return std::nullopt;
 }
@@ -52,7 +54,8 @@ Problem FindGroupProblem(const Cluster& cluster, GroupId group, const CommittedL
   for (const NodeId target : row.targets) {
     const MemoryGroup* copy = cluster.nodes[target].GetImage().FindGroup(group);
     if (copy == nullptr || copy->snapshot.applied != last) return fmt::format("lagging voter: n{}", target);
-    if (const Problem problem = FindCopyProblem(*copy, expected_puts)) return fmt::format("{} on n{}", *problem, target);
+    if (const Problem problem = FindCopyProblem(*copy, expected_puts))
+      return fmt::format("{} on n{}", *problem, target);
   }
   if (!row.past_members.empty()) return "past members remain:";
   for (const NodeProcess& node : cluster.nodes) {

@@ -80,7 +80,8 @@ std::string Describe(const LogEntry& entry) {
 std::string Describe(const GroupRow& row) {
   return fmt::format("(v{} t{} primary={} voters={} targets={} past={}{})", row.version, row.term,
                      DescribeValue(row.primary), DescribeElements(row.voters), DescribeElements(row.targets),
-                     DescribeElements(row.past_members), row.lineage != 0 ? fmt::format(" lineage={}", row.lineage) : "");
+                     DescribeElements(row.past_members),
+                     row.lineage != 0 ? fmt::format(" lineage={}", row.lineage) : "");
 }
 
 std::string Describe(const NodeRecord& record) {

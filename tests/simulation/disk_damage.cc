@@ -8,7 +8,8 @@ namespace kaskade::simulation {
 
 DiskDamage::DiskDamage(Cluster& cluster, const Invariants& invariants)
     : cluster_(cluster), invariants_(invariants), snapshots_(cluster.nodes.size()) {
-  if (cluster.environment.scenario.fault_weights[static_cast<size_t>(FaultKind::kRollBack)] > 0) TakeSnapshotsPeriodically();
+  if (cluster.environment.scenario.fault_weights[static_cast<size_t>(FaultKind::kRollBack)] > 0)
+    TakeSnapshotsPeriodically();
 }
 
 void DiskDamage::TakeSnapshotsPeriodically() {
@@ -21,7 +22,8 @@ void DiskDamage::TakeSnapshotsPeriodically() {
 
 bool DiskDamage::HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const {
   return std::ranges::any_of(cluster_.GetMap().groups[group].voters, [&](Member voter) {
-    return voter.node != lost_node && cluster_.IsIntact(voter) && HoldsPayload(cluster_.FindDurableGroup(voter, group), record);
+    return voter.node != lost_node && cluster_.IsIntact(voter) &&
+           HoldsPayload(cluster_.FindDurableGroup(voter, group), record);
   });
 }
 
@@ -30,7 +32,8 @@ bool DiskDamage::CanLoseDisk(const NodeProcess& node) const {
   for (const NodeProcess& other : cluster_.nodes) {
     const bool is_registered =
         cluster_.etcd.GetState().GetLedger(other.GetNodeId()).store_id == other.GetImage().identity.store_id;
-    if (!is_registered || other.GetImage().identity.store_id == 0 || !cluster_.IsIntact(map.GetMember(other.GetNodeId()))) {
+    if (!is_registered || other.GetImage().identity.store_id == 0 ||
+        !cluster_.IsIntact(map.GetMember(other.GetNodeId()))) {
       return false;
     }
   }

@@ -10,22 +10,22 @@ constexpr uint32_t kMaxTriggeredFaultCount = 40;
 // Returns the group whose peering, voter change, catch-up or blob transfer `message` is part of.
 std::optional<GroupId> FindWindowGroup(const Message& message) {
   using Found = std::optional<GroupId>;
-  return std::visit(
-      Overloaded{
-          [](const Report& report) -> Found { return report.header.group; },
-          [](const CatchUpReply& reply) -> Found { return reply.header.group; },
-          [](const BlobReply& reply) -> Found { return reply.header.group; },
-          [](const RecoveryRequest& request) -> Found { return request.group; },
-          [](const RowChangeBatch& batch) -> Found { return batch.requests.at(0).group; },
-          [](const Append& append) -> Found {
-            // A no-op starts a term or is a barrier.
-            const bool has_noop = std::ranges::any_of(
-                append.entries, [](const LogEntry& entry) { return entry.record.kind == EntryKind::kNoop; });
-            return has_noop ? Found(append.header.group) : std::nullopt;
-          },
-          [](const auto&) -> Found { return std::nullopt; },
-      },
-      message);
+  return std::visit(Overloaded{
+                        [](const Report& report) -> Found { return report.header.group; },
+                        [](const CatchUpReply& reply) -> Found { return reply.header.group; },
+                        [](const BlobReply& reply) -> Found { return reply.header.group; },
+                        [](const RecoveryRequest& request) -> Found { return request.group; },
+                        [](const RowChangeBatch& batch) -> Found { return batch.requests.at(0).group; },
+                        [](const Append& append) -> Found {
+                          // A no-op starts a term or is a barrier.
+                          const bool has_noop = std::ranges::any_of(append.entries, [](const LogEntry& entry) {
+                            return entry.record.kind == EntryKind::kNoop;
+                          });
+                          return has_noop ? Found(append.header.group) : std::nullopt;
+                        },
+                        [](const auto&) -> Found { return std::nullopt; },
+                    },
+                    message);
 }
 
 }  // namespace
@@ -68,8 +68,8 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
   if (!environment_.AreFaultsActive()) return;
   const auto kind = static_cast<FaultKind>(DrawWeightedIndex(random_, environment_.scenario.fault_weights));
   const Duration max_duration = environment_.scenario.max_fault_duration;
-  const TimePoint end_time = environment_.GetFaultEnd(
-      random_.DrawFlag(0.5) ? random_.DrawDuration(1ms, max_duration) : random_.AddJitter(max_duration / 2));
+  const TimePoint end_time = environment_.GetFaultEnd(random_.DrawFlag(0.5) ? random_.DrawDuration(1ms, max_duration)
+                                                                            : random_.AddJitter(max_duration / 2));
   const NodeId id = node.GetNodeId();
   KASKADE_TRACE(environment_, "FAULT #{} n{} G{} until {:.3f}", static_cast<int>(kind), id, group,
                 std::chrono::duration<double, std::milli>(end_time.time_since_epoch()).count());

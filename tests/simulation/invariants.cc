@@ -14,7 +14,8 @@ Invariants::Invariants(Cluster& cluster) : cluster_(cluster), logs_(cluster.envi
 
 void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) {
   if (IsLost(group)) {
-    const ObjectRecord& record = restarted_histories_.try_emplace({group, lineage, entry.index()}, entry.record).first->second;
+    const ObjectRecord& record =
+        restarted_histories_.try_emplace({group, lineage, entry.index()}, entry.record).first->second;
     if (record == entry.record) return;
     throw Failure("divergence: n{} applies {} to G{} of lineage {}, but {} is committed", node, Describe(entry), group,
                   lineage, Describe(record));
@@ -22,7 +23,8 @@ void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const Lo
   CommittedLog& log = logs_[group];
   if (entry.index() <= log.GetLastPosition().index) {
     const LogEntry& committed = log.GetEntries()[entry.index() - 1];
-    if (committed.record == entry.record && committed.request == entry.request && committed.result == entry.result) return;
+    if (committed.record == entry.record && committed.request == entry.request && committed.result == entry.result)
+      return;
     throw Failure("divergence: n{} applies {} to G{}, but {} is committed", node, Describe(entry), group,
                   Describe(committed));
   }
@@ -104,8 +106,10 @@ void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) c
   if (record.kind != EntryKind::kPut || IsLost(group)) return;
   if (cluster_.corrupted_versions.contains({group, record.position.index})) return;
   size_t count = 0;
-  for (const NodeProcess& node : cluster_.nodes) count += HoldsPayload(node.GetDurableImage().FindGroup(group), record) ? 1 : 0;
-  for (const auto& [member, image] : cluster_.destroyed_disks) count += HoldsPayload(image.FindGroup(group), record) ? 1 : 0;
+  for (const NodeProcess& node : cluster_.nodes)
+    count += HoldsPayload(node.GetDurableImage().FindGroup(group), record) ? 1 : 0;
+  for (const auto& [member, image] : cluster_.destroyed_disks)
+    count += HoldsPayload(image.FindGroup(group), record) ? 1 : 0;
   if (count < 2) {
     throw Failure("payload copies: committed {} of G{} is durable on {} disks", Describe(record), group, count);
   }

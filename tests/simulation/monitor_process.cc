@@ -16,7 +16,8 @@ void MonitorProcess::CallEtcd(Call call, Done done) {
   const Duration delay = random.AddJitter(environment_.scenario.etcd_delay);
   if (environment_.GetTime() < etcd_.unavailable_until ||
       (environment_.AreFaultsActive() && random.DrawFlag(environment_.scenario.etcd_failure_probability))) {
-    if (random.DrawFlag(0.5)) environment_.ScheduleAt(environment_.GetFaultEnd(random.DrawDuration(delay, 1s)), [call] { (void)call(); });
+    if (random.DrawFlag(0.5))
+      environment_.ScheduleAt(environment_.GetFaultEnd(random.DrawDuration(delay, 1s)), [call] { (void)call(); });
     return RunLater(random.DrawDuration(delay, 200ms), [done] { done(Status(StatusCode::kUnavailable, "timeout")); });
   }
   environment_.Schedule(delay, [this, delay, instance = GetInstance(), call, done] {

@@ -32,8 +32,9 @@ void ReadProber::HandleMessage(PeerId sender, PeerId receiver, const Message& me
   }
   // Probes follow the messages that change answers. Confirmations are left out, since probes cause them.
   const auto* append = std::get_if<Append>(&message);
-  const bool changes_answers = (append != nullptr && !append->entries.empty()) || std::holds_alternative<Report>(message) ||
-                               std::holds_alternative<MapUpdate>(message) || std::holds_alternative<WriteReply>(message);
+  const bool changes_answers = (append != nullptr && !append->entries.empty()) ||
+                               std::holds_alternative<Report>(message) || std::holds_alternative<MapUpdate>(message) ||
+                               std::holds_alternative<WriteReply>(message);
   Environment& environment = cluster_.environment;
   if (!changes_answers || sender.role == Role::kClient || !environment.AreFaultsActive() ||
       !environment.random.DrawFlag(environment.scenario.read_probe_probability)) {
@@ -90,8 +91,8 @@ void ReadProber::CheckResult(KeyState& state, const ReadReply& result, const Ans
   const LogPosition position = result.record.position;
   const bool is_absent = result.record.kind == EntryKind::kDelete;
   const bool is_purged = is_absent && position.term == 0;
-  const bool is_current = is_purged ? invariants_.GetLog(group).HasDeleteAfter(state.key, bound.index)
-                                    : position.index >= bound.index;
+  const bool is_current =
+      is_purged ? invariants_.GetLog(group).HasDeleteAfter(state.key, bound.index) : position.index >= bound.index;
   if (!is_current && !(is_absent && bound.is_absent)) {
     throw Failure("stale read: {} of G{} was at index {} before both {} and {} were asked for", state.key, group,
                   bound.index, Describe(first.reply), Describe(second.reply));

@@ -55,7 +55,8 @@ void DrawMonitorOptions(Random& random, MonitorOptions& monitor) {
   monitor.group_count = random.DrawOneOf({1, 1, 2, 2, 3, 5});
   monitor.initial_settings.inline_limit = random.DrawOneOf({16, 64});
   if (random.DrawFlag(0.2)) {
-    monitor.initial_settings.serial_steps = random.DrawFlag(0.3) ? uint32_t{kAllSerialSteps} : random.DrawInteger(1, kAllSerialSteps);
+    monitor.initial_settings.serial_steps =
+        random.DrawFlag(0.3) ? uint32_t{kAllSerialSteps} : random.DrawInteger(1, kAllSerialSteps);
   }
   if (random.DrawFlag(0.2)) monitor.initial_settings.recovery_bytes_per_s = random.DrawInteger(5'000, 100'000);
   monitor.boot_epoch_interval = random.DrawDuration(1ms, 50ms);
@@ -115,7 +116,8 @@ void DrawFaults(Random& random, Scenario& scenario) {
   const auto get_weight = [&](FaultKind kind) -> double& { return scenario.fault_weights[static_cast<size_t>(kind)]; };
   for (double& weight : scenario.fault_weights) weight = random.DrawFlag(kind_probability) ? random.DrawScale(1, 5) : 0;
   // Most protocol states are reached through a change of primary or of voters.
-  for (const FaultKind kind : {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kMarkDown, FaultKind::kRetarget}) {
+  for (const FaultKind kind :
+       {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kMarkDown, FaultKind::kRetarget}) {
     if (random.DrawFlag(0.4)) get_weight(kind) = random.DrawScale(2, 15);
   }
   get_weight(FaultKind::kPowerLossEverywhere) *= 0.2;

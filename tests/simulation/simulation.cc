@@ -88,7 +88,8 @@ class Simulation {
       for (uint32_t key = 0; key < history_.GetKeys().size(); ++key) {
         if (!is_selected(key)) continue;
         client.StartRequest(kind, key, [](const Status& status) {
-          if (!status.ok() && status.code() != StatusCode::kNotFound) throw Failure("not serving: {}", status.message());
+          if (!status.ok() && status.code() != StatusCode::kNotFound)
+            throw Failure("not serving: {}", status.message());
         });
       }
     });
