@@ -1,6 +1,9 @@
 #include "client/client_core.h"
 
+#include <sys/mman.h>
+
 #include <cstring>
+#include <memory>
 #include <utility>
 
 #include "base/instrumentation.h"
@@ -94,6 +97,17 @@ class DownloadHandle final : public Download {
   ObjectInfo info_;
   TransferHandle<DownloadOperation> handle_;
 };
+
+// Huge pages spare a large get most of its page faults (journal/client-transfers.md). The advice may be ignored.
+Bytes AllocateObjectBuffer(size_t size, char** memory) {
+  constexpr size_t kHugePageSize = size_t{2} << 20;
+  Bytes buffer = Bytes::Allocate(size, memory);
+  void* start = *memory;
+  if (std::align(kHugePageSize, kHugePageSize, start, size) != nullptr) {
+    ::madvise(start, size / kHugePageSize * kHugePageSize, MADV_HUGEPAGE);
+  }
+  return buffer;
+}
 
 // Reads the rest of `download` into `buffer`, which is filled up to `memory`.
 void CollectDownload(const std::shared_ptr<Download>& download, Bytes buffer, char* memory,
@@ -225,7 +239,7 @@ class ClientCoreImpl final : public ClientCore {
     if (!download.ok()) return done(download.status());
     outcome.data.reset();
     char* memory = nullptr;
-    Bytes buffer = Bytes::Allocate(size, &memory);
+    Bytes buffer = AllocateObjectBuffer(size, &memory);
     CollectDownload(*download, std::move(buffer), memory,
                     [=, this, outcome = std::move(outcome), done = std::move(done)](Result<Object> object) mutable {
                       const VoterSet& voters = context_->map.groups[outcome.group].voters;

@@ -8,12 +8,15 @@
 #include <vector>
 
 #include "base/status.h"
+#include "client/core_options.h"
+#include "client/object_codec.h"
 #include "kaskade/blocking.h"
 #include "kaskade/client.h"
 #include "kaskade/kaskade.h"
 
 struct kaskade_client {  // NOLINT(readability-identifier-naming)
   std::unique_ptr<kaskade::Client> client;
+  std::chrono::milliseconds timeout;
 };
 
 namespace kaskade {
@@ -24,6 +27,8 @@ static_assert(KASKADE_NOT_FOUND == static_cast<int>(StatusCode::kNotFound) &&
               KASKADE_CANCELLED == static_cast<int>(StatusCode::kCancelled));
 static_assert(KASKADE_IF_ABSENT == static_cast<int>(Condition::Kind::kAbsent) &&
               KASKADE_IF_VERSION == static_cast<int>(Condition::Kind::kVersionEquals));
+
+constexpr size_t kChunkSize = ClientCoreOptions().chunk_size;
 
 thread_local std::string last_error;
 
@@ -156,6 +161,31 @@ Result<PutOptions> ConvertPutOptions(const kaskade_put_options* options) {
   return converted;
 }
 
+Result<Version> UploadCopy(Client& client, const std::string& key, std::string_view data, const PutOptions& options) {
+  const std::shared_ptr<Upload> upload = client.StartUpload(key);
+  for (size_t offset = 0; offset < data.size(); offset += kChunkSize) {
+    const Bytes chunk = Bytes::Copy(data.substr(offset, kChunkSize));
+    KASKADE_RETURN_IF_ERROR(WaitForCallback<Status>([&](auto done) { upload->Write(chunk, std::move(done)); }));
+  }
+  return WaitForCallback<Result<Version>>([&](auto done) { upload->Finish(options, std::move(done)); });
+}
+
+// A connection to a stalled node may still refer to the payload after the put, so the client gets copies. A large
+// payload is copied chunk by chunk while it travels.
+Result<Version> PutObject(kaskade_client& client, std::string key, std::string_view data, const PutOptions& options) {
+  if (data.size() <= 2 * kChunkSize) {
+    return WaitForCallback<Result<Version>>(
+        [&](auto done) { client.client->Put(std::move(key), Bytes::Copy(data), options, std::move(done)); });
+  }
+  KASKADE_RETURN_IF_ERROR(EncodeMetadata(options.metadata).status());
+  const TimePoint deadline = std::chrono::steady_clock::now() + client.timeout;
+  while (true) {
+    Result<Version> version = UploadCopy(*client.client, key, data, options);
+    // Before the deadline, kUnavailable means that every staged copy was lost.
+    if (version.code() != StatusCode::kUnavailable || std::chrono::steady_clock::now() >= deadline) return version;
+  }
+}
+
 int DeleteObject(kaskade_client* client, const char* key, size_t key_size, Condition condition) {
   return RunCall([&] {
     KASKADE_RETURN_IF_ERROR(CheckClientAndKey(client, key, key_size));
@@ -178,9 +208,10 @@ int kaskade_open_with_timeout(const char* config_path, uint32_t timeout_ms, kask
   return RunCall([&] {
     KASKADE_RETURN_IF_ERROR(ClearOutput(client, "client"));
     KASKADE_RETURN_IF_ERROR(CheckPointer(config_path, "config_path"));
-    auto opened = Client::Open(config_path, {.timeout = std::chrono::milliseconds(timeout_ms)});
+    const std::chrono::milliseconds timeout(timeout_ms);
+    auto opened = Client::Open(config_path, {.timeout = timeout});
     if (!opened.ok()) return opened.status();
-    *client = new kaskade_client{*std::move(opened)};
+    *client = new kaskade_client{*std::move(opened), timeout};
     return Status();
   });
 }
@@ -198,11 +229,8 @@ int kaskade_put_with_options(kaskade_client* client, const char* key, size_t key
     KASKADE_RETURN_IF_ERROR(CheckBuffer(data, size, kMaxObjectSize, "data"));
     Result<PutOptions> put_options = ConvertPutOptions(options);
     if (!put_options.ok()) return put_options.status();
-    // A connection to a stalled node may still refer to the payload after the put, so it must be a copy.
-    Bytes payload = Bytes::Copy({static_cast<const char*>(data), size});
-    const auto written = WaitForCallback<Result<Version>>([&](auto done) {
-      client->client->Put(CopyText(key, key_size), std::move(payload), *std::move(put_options), std::move(done));
-    });
+    const Result<Version> written =
+        PutObject(*client, CopyText(key, key_size), {static_cast<const char*>(data), size}, *put_options);
     if (written.ok() && version != nullptr) *version = {written->term, written->index};
     return written.status();
   });
