@@ -1,6 +1,5 @@
 #include "config/config.h"
 
-#include <openssl/rand.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
@@ -177,7 +176,7 @@ toml::array MakeArray(const std::vector<std::string>& values) {
 
 Status GenerateKeyFile(const fs::path& path) {
   SecretKey key;
-  if (RAND_bytes(key.data(), key.size()) != 1) return MakeError(StatusCode::kIoError, "no random numbers for a key");
+  if (::getentropy(key.data(), key.size()) != 0) return MakeErrnoError("cannot generate a key");
   return ReplaceFile(path, fmt::format("{:02x}\n", fmt::join(key, "")), 0600);
 }
 

@@ -31,22 +31,22 @@ size_t AppendResponse(const char* data, size_t size, size_t count, void* respons
 EtcdClient::EtcdClient(EtcdCluster& cluster, std::stop_token stop_token)
     : cluster_(cluster),
       stop_token_(std::move(stop_token)),
-      curl_(curl_easy_init(), curl_easy_cleanup),
-      headers_(curl_slist_append(curl_slist_append(nullptr, "Expect:"), "Content-Type: application/json"),
-               curl_slist_free_all) {
+      curl_(library_.easy_init(), library_.easy_cleanup),
+      headers_(library_.slist_append(library_.slist_append(nullptr, "Expect:"), "Content-Type: application/json"),
+               library_.slist_free_all) {
   KASKADE_CHECK(curl_ != nullptr);
   CURL* curl = curl_.get();
-  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers_.get());
-  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, AppendResponse);
-  curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(curl, CURLOPT_PROXY, "");
-  curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
-  curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-  curl_easy_setopt(curl, CURLOPT_MAXAGE_CONN, 86400L);  // A failover should not wait for a TLS handshake.
+  library_.easy_setopt(curl, CURLOPT_HTTPHEADER, headers_.get());
+  library_.easy_setopt(curl, CURLOPT_WRITEFUNCTION, AppendResponse);
+  library_.easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+  library_.easy_setopt(curl, CURLOPT_PROXY, "");
+  library_.easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
+  library_.easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  library_.easy_setopt(curl, CURLOPT_MAXAGE_CONN, 86400L);  // A failover should not wait for a TLS handshake.
   const Config::Etcd& config = cluster.config;
-  if (!config.ca_file.empty()) curl_easy_setopt(curl, CURLOPT_CAINFO, config.ca_file.c_str());
-  if (!config.certificate_file.empty()) curl_easy_setopt(curl, CURLOPT_SSLCERT, config.certificate_file.c_str());
-  if (!config.key_file.empty()) curl_easy_setopt(curl, CURLOPT_SSLKEY, config.key_file.c_str());
+  if (!config.ca_file.empty()) library_.easy_setopt(curl, CURLOPT_CAINFO, config.ca_file.c_str());
+  if (!config.certificate_file.empty()) library_.easy_setopt(curl, CURLOPT_SSLCERT, config.certificate_file.c_str());
+  if (!config.key_file.empty()) library_.easy_setopt(curl, CURLOPT_SSLKEY, config.key_file.c_str());
 }
 
 Result<nlohmann::json> EtcdClient::Call(const std::string& method, const nlohmann::json& request, Access access) {
@@ -89,21 +89,21 @@ Result<nlohmann::json> EtcdClient::Post(const std::string& url, const std::strin
   std::string response;
   std::array<char, CURL_ERROR_SIZE> error = {};
   CURL* curl = curl_.get();
-  curl_easy_setopt(curl, CURLOPT_URL, url.c_str());
-  curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
-  curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(ToMicroseconds(timeout) / 1000));
-  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &response);
-  curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, error.data());
-  const CURLcode code = curl_easy_perform(curl);
-  curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, nullptr);
+  library_.easy_setopt(curl, CURLOPT_URL, url.c_str());
+  library_.easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
+  library_.easy_setopt(curl, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
+  library_.easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(ToMicroseconds(timeout) / 1000));
+  library_.easy_setopt(curl, CURLOPT_WRITEDATA, &response);
+  library_.easy_setopt(curl, CURLOPT_ERRORBUFFER, error.data());
+  const CURLcode code = library_.easy_perform(curl);
+  library_.easy_setopt(curl, CURLOPT_ERRORBUFFER, nullptr);
   if (code != CURLE_OK) {
-    return MakeError(StatusCode::kUnavailable, "{}", error[0] != '\0' ? error.data() : curl_easy_strerror(code));
+    return MakeError(StatusCode::kUnavailable, "{}", error[0] != '\0' ? error.data() : library_.easy_strerror(code));
   }
   std::this_thread::sleep_for(two_hops);
 
   long http_status = 0;
-  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &http_status);
+  library_.easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &http_status);
   nlohmann::json parsed = nlohmann::json::parse(response, nullptr, /*allow_exceptions=*/false);
   if (http_status == 200 && parsed.is_object()) return parsed;
   constexpr size_t kMaxQuotedSize = 200;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <curl/curl.h>
-
 #include <atomic>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
@@ -11,6 +9,7 @@
 #include "base/clock.h"
 #include "base/fault_switches.h"
 #include "config/config.h"
+#include "monitor_process/curl_library.h"
 
 namespace kaskade {
 
@@ -27,7 +26,7 @@ class EtcdClient {
  public:
   enum class Access : uint8_t { kRead, kWrite };
 
-  // `cluster` must outlive the client. Calls fail once `stop_token` is set.
+  // `cluster` must outlive the client. Calls fail once `stop_token` is set. Requires: LoadCurlLibrary succeeds.
   EtcdClient(EtcdCluster& cluster, std::stop_token stop_token);
 
   // Posts `request` to /v3/kv/`method`. A member that is slow or fails gets a short timeout and the request goes to the
@@ -39,6 +38,7 @@ class EtcdClient {
 
   EtcdCluster& cluster_;
   const std::stop_token stop_token_;
+  const CurlLibrary& library_ = *LoadCurlLibrary();
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
   const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_;
   Duration typical_latency_{};

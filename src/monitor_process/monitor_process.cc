@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "metrics/metrics_endpoint.h"
 #include "monitor/monitor.h"
+#include "monitor_process/curl_library.h"
 #include "monitor_process/etcd_epoch_store.h"
 #include "monitor_process/map_backup.h"
 #include "net/transport.h"
@@ -74,6 +75,7 @@ void WriteMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsWriter& 
 
 Status RunMonitorProcess(const Config& config, const MonitorProcessOptions& options) {
   KASKADE_RETURN_IF_ERROR(ValidateSettings(config, options));
+  KASKADE_RETURN_IF_ERROR(LoadCurlLibrary().status());
   const Result<std::unique_ptr<EventLoop>> created_loop = EventLoop::Create();
   KASKADE_RETURN_IF_ERROR(created_loop.status());
   EventLoop& loop = **created_loop;

@@ -1,8 +1,6 @@
 #include "net/authenticator.h"
 
-#include <openssl/core_names.h>
-#include <openssl/crypto.h>
-#include <openssl/evp.h>
+#include <nettle/memops.h>
 #include <sys/random.h>
 
 #include <algorithm>
@@ -83,8 +81,6 @@ Status MakeWrongKeyError(Role role) {
 }
 
 }  // namespace
-
-void Authenticator::ContextDeleter::operator()(EVP_MAC_CTX* context) const { EVP_MAC_CTX_free(context); }
 
 Result<Authenticator> Authenticator::Create(const Config& config, PeerId self) {
   Authenticator result;
@@ -220,15 +216,7 @@ Status Authenticator::LoadRoleKey(Role role, const char* setting, const std::fil
   if (path.empty()) return MakeError(StatusCode::kInvalidArgument, "the configuration lacks setting '{}'", setting);
   const Result<SecretKey> key = LoadKey(path);
   KASKADE_RETURN_IF_ERROR(key.status().AddContext(setting));
-  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
-  MacContext context(hmac ? EVP_MAC_CTX_new(hmac.get()) : nullptr);
-  std::string digest = "SHA256";
-  const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
-                              OSSL_PARAM_construct_end()};
-  if (!context || EVP_MAC_init(context.get(), key->data(), key->size(), parameters.data()) != 1) {
-    return MakeError(StatusCode::kIoError, "OpenSSL does not provide HMAC-SHA256");
-  }
-  GetContext(role) = std::move(context);
+  hmac_sha256_set_key(&GetContext(role).emplace(), key->size(), key->data());
   return {};
 }
 
@@ -238,19 +226,17 @@ Authenticator::MacContext& Authenticator::GetContext(Role role) {
 }
 
 std::string Authenticator::ComputeMac(Role role, std::initializer_list<std::string_view> parts) {
-  EVP_MAC_CTX* context = GetContext(role).get();
-  KASKADE_CHECK(context != nullptr && EVP_MAC_init(context, nullptr, 0, nullptr) == 1);
+  hmac_sha256_ctx& context = GetContext(role).value();
   for (const std::string_view part : parts) {
-    KASKADE_CHECK(EVP_MAC_update(context, reinterpret_cast<const unsigned char*>(part.data()), part.size()) == 1);
+    hmac_sha256_update(&context, part.size(), reinterpret_cast<const uint8_t*>(part.data()));
   }
   std::string mac(kMacSize, '\0');
-  size_t size = 0;
-  KASKADE_CHECK(EVP_MAC_final(context, reinterpret_cast<unsigned char*>(mac.data()), &size, mac.size()) == 1);
+  hmac_sha256_digest(&context, mac.size(), reinterpret_cast<uint8_t*>(mac.data()));  // Also resets `context`.
   return mac;
 }
 
 bool Authenticator::VerifyMac(std::string_view mac, Role role, std::initializer_list<std::string_view> parts) {
-  return mac.size() == kMacSize && CRYPTO_memcmp(mac.data(), ComputeMac(role, parts).data(), kMacSize) == 0;
+  return mac.size() == kMacSize && memeql_sec(mac.data(), ComputeMac(role, parts).data(), kMacSize) != 0;
 }
 
 }  // namespace kaskade

@@ -2,12 +2,11 @@
 
 // Authentication of connections and datagrams (docs/wire.md). No I/O after Create.
 
-#include <openssl/types.h>
+#include <nettle/hmac.h>
 
 #include <array>
 #include <cstdint>
 #include <initializer_list>
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -56,10 +55,7 @@ class Authenticator {
   Result<Datagram> OpenDatagram(std::string_view packet);
 
  private:
-  struct ContextDeleter {
-    void operator()(EVP_MAC_CTX* context) const;
-  };
-  using MacContext = std::unique_ptr<EVP_MAC_CTX, ContextDeleter>;
+  using MacContext = std::optional<hmac_sha256_ctx>;
 
   Status LoadRoleKey(Role role, const char* setting, const std::filesystem::path& path);
   MacContext& GetContext(Role role);
