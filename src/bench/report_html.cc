@@ -95,8 +95,8 @@ void DrawPanel(pugi::xml_node panel, const Json& report, const Scale& scale, dou
     AddText(panel, kLeftMargin - 6, scale.GetY(wait_ms) + 4, "end",
             exponent < 3 ? fmt::format("{:g} ms", wait_ms) : fmt::format("{:g} s", wait_ms / 1000));
   }
-  double tick_s = std::pow(10, std::floor(std::log10(duration_s / 2)));
-  if (duration_s / tick_s > 10) tick_s *= 2;
+  double tick_s = std::pow(10, std::floor(std::log10(duration_s)) - 1);
+  for (const double factor : {2.0, 2.5, 2.0}) tick_s *= duration_s / tick_s > 10 ? factor : 1;
   for (int tick = 0; tick * tick_s <= duration_s; ++tick) {
     AddText(panel, get_x(tick * tick_s), kBottom + 18, "middle", fmt::format("{:g} s", tick * tick_s));
   }
