@@ -131,6 +131,17 @@ TEST(DataServiceTest, LastVoterServesAgainOnceLearnerHasMetadata) {
   EXPECT_EQ(cluster.Read(1, "key"), "value");
 }
 
+TEST(DataServiceTest, PrimaryWithoutLiveVotersRequestsNoChange) {
+  ScriptedCluster cluster;
+  Put(cluster, "key", "value");
+  cluster.Crash(1);
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].evicted = true; });
+  const Epoch version = cluster.row().version;
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.row().version, version);
+}
+
 TEST(DataServiceTest, MovedGroupIsDeletedOnlyAfterItsPayloadsAreCopied) {
   ScriptedCluster cluster;
   Put(cluster, "key", "value");

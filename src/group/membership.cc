@@ -25,6 +25,8 @@ TimePoint Membership::Poll() {
       KASKADE_COVER("membership: release past members");
       return SendRequest({.group = replica_.group, .row_version = row.version, .clear_past_members = true});
     }
+    // Such a change would be aborted at once, and each abort costs an epoch.
+    if (CountLiveVoters(voters) < 2) return kNever;
     StartChange(voters);
   }
   if (!aborting_ && MustAbort()) {
@@ -116,15 +118,18 @@ void Membership::StartChange(const VoterSet& voters) {
   next_request_time_ = {};
 }
 
+size_t Membership::CountLiveVoters(const VoterSet& voters) const {
+  return std::count_if(voters.begin(), voters.end(), [&](Member voter) {
+    return voter == replica_.context.self || replica_.context.map.IsLive(voter);
+  });
+}
+
 bool Membership::MustAbort() const {
   const auto has_failed = [&](const AddedVoter& added) {
     const Progress* progress = replicator_.FindProgress(added.member);
     return !progress->live || progress->incarnation != added.incarnation;
   };
-  const auto live_count =
-      std::count_if(replica_.pending_voters.begin(), replica_.pending_voters.end(),
-                    [&](Member voter) { return voter == replica_.context.self || replica_.context.map.IsLive(voter); });
-  return replica_.now() >= change_deadline_ || live_count < 2 ||
+  return replica_.now() >= change_deadline_ || CountLiveVoters(replica_.pending_voters) < 2 ||
          std::any_of(added_voters_.begin(), added_voters_.end(), has_failed);
 }
 

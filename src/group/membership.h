@@ -27,6 +27,7 @@ class Membership {
   VoterSet ChooseVoters() const;
   bool IsPromotable(const Progress& progress) const;
   void StartChange(const VoterSet& voters);
+  size_t CountLiveVoters(const VoterSet& voters) const;
   bool MustAbort() const;
   bool IsReadyToSwap() const;
   bool AreVotersTheTargets() const;
