@@ -8,16 +8,18 @@ namespace kaskade {
 namespace {
 
 // Bounds on the work of one Poll, so that a failover never waits long behind it.
-constexpr size_t kMaxPeersPerPoll = 128;
+constexpr size_t kMaxPeersPerPoll = 32;
 constexpr size_t kMaxRowsPerPoll = 200000;
 constexpr size_t kLargeUpdateRows = 4096;
+constexpr Duration kLargeUpdateTransferTime = 1s;
 
 size_t CountRows(const MapDelta& delta) { return delta.rows.size() + delta.nodes.size(); }
 
 }  // namespace
 
-MapPublisher::MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, Network& network)
-    : options_(options), clock_(clock), map_(map), network_(network) {}
+MapPublisher::MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map,
+                           const Leadership& leadership, Network& network)
+    : options_(options), clock_(clock), map_(map), leadership_(leadership), network_(network) {}
 
 void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
   Subscriber& subscriber = subscribers_[peer];
@@ -37,24 +39,49 @@ void MapPublisher::HandleRequest(PeerId peer, Epoch known_epoch) {
 void MapPublisher::HandleDelta(const MapDelta& delta) {
   snapshot_.reset();
   RetainDelta(delta);
-  std::vector<bool> is_affected(map_.nodes.size());
-  for (const NodeChange& change : delta.nodes) is_affected[change.node] = true;
-  for (const RowChange& change : delta.rows) {
-    for (const Member voter : change.row.voters) is_affected[voter.node] = true;
-    for (const NodeId target : change.row.targets) is_affected[target] = true;
-  }
+  const Epoch settled_epoch = GetSettledEpoch();
   for (auto& [peer, subscriber] : subscribers_) {
     if (peer.role != Role::kNode) {
-      Schedule(peer, subscriber, clock_.now);
+      urgent_queue_.push_back(peer);
     } else if (is_leader_) {
-      const bool is_urgent = peer.id < is_affected.size() && is_affected[peer.id];
-      Schedule(peer, subscriber, is_urgent ? clock_.now : clock_.now + options_.unaffected_publish_delay);
-    } else if (subscriber.sent_epoch == delta.base_epoch) {
-      subscriber.sent_epoch = delta.epoch;  // The leader sends it.
-    } else {
-      Schedule(peer, subscriber, clock_.now + options_.standby_publish_delay);
+      // This also covers the shares of the other monitors, which may fail.
+      Schedule(peer, subscriber, clock_.now + options_.unaffected_publish_delay);
+    } else if (subscriber.due_time == kNever) {
+      subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
     }
   }
+  const std::vector<NodeId> affected_nodes = ListAffectedNodes(delta);
+  const bool is_shared = affected_nodes.size() > options_.shared_publish_threshold && delta.base_epoch != 0;
+  for (const NodeId node : affected_nodes) {
+    if (is_shared ? IsInShare(node) : is_leader_) urgent_queue_.push_back(MakeNodePeer(node));
+  }
+}
+
+std::vector<NodeId> MapPublisher::ListAffectedNodes(const MapDelta& delta) const {
+  std::vector<NodeId> nodes;
+  std::vector<bool> is_listed(map_.nodes.size());
+  const auto add_node = [&](NodeId node) {
+    if (!is_listed[node]) nodes.push_back(node);
+    is_listed[node] = true;
+  };
+  // A voter's report carries the row to the new primary, so a failover waits only for that voter.
+  for (const auto& [group, row] : delta.rows) {
+    for (const Member voter : row.voters) {
+      if (row.term == delta.epoch && voter != row.primary && map_.IsLive(voter)) add_node(voter.node);
+    }
+  }
+  for (const RowChange& change : delta.rows) add_node(change.row.primary.node);
+  for (const NodeChange& change : delta.nodes) add_node(change.node);
+  for (const RowChange& change : delta.rows) {
+    for (const Member voter : change.row.voters) add_node(voter.node);
+    for (const NodeId target : change.row.targets) add_node(target);
+  }
+  return nodes;
+}
+
+bool MapPublisher::IsInShare(NodeId node) const {
+  const uint32_t owner = node % options_.monitor_count;
+  return owner == options_.index || (is_leader_ && !leadership_.IsAlive(owner));
 }
 
 void MapPublisher::SetLeader(bool is_leader) {
@@ -64,21 +91,34 @@ void MapPublisher::SetLeader(bool is_leader) {
   // The previous leader may have failed while it published.
   const Epoch settled_epoch = GetSettledEpoch();
   for (auto& [peer, subscriber] : subscribers_) {
-    if (peer.role != Role::kNode) continue;
-    subscriber.sent_epoch = std::min(subscriber.sent_epoch, settled_epoch);
-    if (subscriber.sent_epoch < map_.epoch) Schedule(peer, subscriber, clock_.now + options_.unaffected_publish_delay);
+    if (peer.role != Role::kNode || subscriber.due_time != kNever) continue;
+    subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
+    if (subscriber.sent_epoch < map_.epoch) Schedule(peer, subscriber, clock_.now);
   }
+}
+
+std::map<PeerId, MapPublisher::Subscriber>::iterator MapPublisher::TakeDueSubscriber() {
+  while (!urgent_queue_.empty()) {
+    const auto found = subscribers_.find(urgent_queue_.front());
+    urgent_queue_.pop_front();
+    if (found != subscribers_.end()) return found;
+  }
+  while (!queue_.empty() && queue_.begin()->first <= clock_.now) {
+    const auto [due_time, peer] = queue_.extract(queue_.begin()).value();
+    const auto found = subscribers_.find(peer);
+    if (found != subscribers_.end() && found->second.due_time == due_time) return found;
+  }
+  return subscribers_.end();
 }
 
 TimePoint MapPublisher::Poll() {
   std::map<Epoch, std::vector<PeerId>> peers_by_epoch;
   size_t peer_count = 0;
   size_t row_count = 0;
-  while (!queue_.empty() && queue_.begin()->first <= clock_.now && peer_count < kMaxPeersPerPoll &&
-         row_count < kMaxRowsPerPoll) {
-    const auto [due_time, peer] = queue_.extract(queue_.begin()).value();
-    const auto found = subscribers_.find(peer);
-    if (found == subscribers_.end() || found->second.due_time != due_time) continue;
+  while (peer_count < kMaxPeersPerPoll && row_count < kMaxRowsPerPoll) {
+    const auto found = TakeDueSubscriber();
+    if (found == subscribers_.end()) break;
+    const PeerId peer = found->first;
     Subscriber& subscriber = found->second;
     subscriber.due_time = kNever;
     if (subscriber.sent_epoch >= map_.epoch) continue;
@@ -89,7 +129,7 @@ TimePoint MapPublisher::Poll() {
     const size_t update_rows = CountUpdateRows(subscriber.sent_epoch);
     if (update_rows >= kLargeUpdateRows) {
       subscriber.large_update_base = subscriber.sent_epoch;
-      subscriber.large_update_expiry = clock_.now + options_.standby_publish_delay;
+      subscriber.large_update_expiry = clock_.now + kLargeUpdateTransferTime;
     }
     ++peer_count;
     row_count += update_rows;
@@ -102,6 +142,7 @@ TimePoint MapPublisher::Poll() {
     spdlog::debug("sending epoch {} to {} peers, {} us after its commit", map_.epoch, peer_count,
                   ToMicroseconds(clock_.now - deltas_.back().time));
   }
+  if (!urgent_queue_.empty()) return clock_.now;
   return queue_.empty() ? kNever : std::max(queue_.begin()->first, clock_.now);
 }
 
@@ -128,7 +169,7 @@ void MapPublisher::RetainDelta(const MapDelta& delta) {
 Epoch MapPublisher::GetSettledEpoch() const {
   Epoch epoch = map_.epoch;
   for (auto retained = deltas_.rbegin(); retained != deltas_.rend(); ++retained) {
-    if (retained->time + options_.standby_publish_delay <= clock_.now || retained->delta.base_epoch == 0) break;
+    if (retained->time + options_.settle_time <= clock_.now || retained->delta.base_epoch == 0) break;
     epoch = retained->delta.base_epoch;
   }
   return epoch;

@@ -6,16 +6,19 @@
 #include <set>
 #include <utility>
 
+#include "monitor/leadership.h"
 #include "monitor/options.h"
 #include "wire/network.h"
 
 namespace kaskade {
 
-// Sends committed epochs to subscribers, a bounded amount in each Poll. Nodes subscribe at every monitor; the leader
-// pushes to them, and a standby only answers a subscription that shows the node to be behind.
+// Sends committed epochs to subscribers, a bounded amount in each Poll (journal/map-publication.md). Nodes subscribe at
+// every monitor. The leader sends every epoch to all of them; a standby helps with large epochs, and answers a
+// subscription that shows its sender to be behind.
 class MapPublisher {
  public:
-  MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, Network& network);
+  MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, const Leadership& leadership,
+               Network& network);
 
   void HandleSubscription(PeerId peer, Epoch known_epoch);
   void HandleRequest(PeerId peer, Epoch known_epoch);
@@ -43,9 +46,15 @@ class MapPublisher {
 
   using DeltaIterator = std::deque<RetainedDelta>::const_iterator;
 
+  // Returns the nodes that must act on `delta`, in the order in which they need it.
+  std::vector<NodeId> ListAffectedNodes(const MapDelta& delta) const;
+  // Whether this monitor sends a large epoch to `node` at once.
+  bool IsInShare(NodeId node) const;
+  // Returns the subscriber that is next in turn, or the end of `subscribers_` if none is due.
+  std::map<PeerId, Subscriber>::iterator TakeDueSubscriber();
   void Schedule(PeerId peer, Subscriber& subscriber, TimePoint time);
   void RetainDelta(const MapDelta& delta);
-  // Returns the epoch that was current `standby_publish_delay` ago.
+  // Returns the epoch that was current `settle_time` ago.
   Epoch GetSettledEpoch() const;
   // Returns the first delta of the update from `known_epoch`, or nothing if that update is a snapshot.
   std::optional<DeltaIterator> FindFirstDelta(Epoch known_epoch) const;
@@ -55,9 +64,11 @@ class MapPublisher {
   const MonitorOptions& options_;
   const Clock& clock_;
   const ClusterMap& map_;
+  const Leadership& leadership_;
   Network& network_;
   bool is_leader_ = false;
   std::map<PeerId, Subscriber> subscribers_;
+  std::deque<PeerId> urgent_queue_;  // Goes before `queue_`.
   // Ordered by due time. An entry whose time is not its subscriber's `due_time` is void.
   std::set<std::pair<TimePoint, PeerId>> queue_;
   std::deque<RetainedDelta> deltas_;

@@ -42,7 +42,7 @@ class MonitorImpl final : public Monitor {
         log_(options_, clock, network, store, [this](const EpochRecord& record) { HandleRecord(record); }),
         arbiter_(FailureArbiter::Create(options_.liveness, clock, GetMap(), network)),
         leadership_(options_, clock, network),
-        publisher_(options_, clock, GetMap(), network),
+        publisher_(options_, clock, GetMap(), leadership_, network),
         reports_(options_, clock, GetState()),
         sequences_(options_, clock, GetMap(), *arbiter_, store),
         boots_(options_, clock, GetState(), sequences_, network),

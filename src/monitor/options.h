@@ -40,9 +40,11 @@ struct MonitorOptions {
   Duration cold_start_timeout = 20s;
   Duration boot_request_expiry = 5s;     // A BootRequest that is not repeated is forgotten after this time.
   Duration duplicate_node_timeout = 5s;  // A boot is refused if the node stays up at another address for this time.
-  Duration standby_publish_delay = 1s;   // A standby sends deltas to a node that has lacked them for this time.
+  Duration settle_time = 500ms;          // A standby assumes that the leader has delivered an epoch after this time.
   // Nodes whose groups did not change get an epoch this much later, so that they do not compete with the failover.
-  Duration unaffected_publish_delay = 20ms;
+  Duration unaffected_publish_delay = 100ms;
+  // If an epoch affects more nodes than this, each monitor sends it to its share of them.
+  size_t shared_publish_threshold = 96;
 
   // Failure policy.
   Duration eviction_delay = 30s;

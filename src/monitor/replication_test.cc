@@ -75,11 +75,34 @@ TEST_F(ReplicationTest, ResolvesAnUnknownOutcomeByReading) {
 TEST_F(ReplicationTest, PublishesToAffectedNodesFirst) {
   const GroupRow row = map_.groups[0];
   cluster_.KillNode(row.primary.node);
-  cluster_.RunFor(100ms);
+  cluster_.RunFor(200ms);
   for (NodeId node = 0; node < 30; ++node) {
     if (Contains(row.targets, node)) continue;
     EXPECT_EQ(cluster_.nodes[node].map_epoch, 2);
     EXPECT_GT(cluster_.update_times[node], cluster_.update_times[row.voters[1].node]);
+  }
+}
+
+TEST(SharedPublicationTest, ReachesEveryNodeEvenIfAStandbyFailsToSendItsShare) {
+  for (const bool is_standby_silent : {false, true}) {
+    MonitorTestCluster cluster(30, 3, 600);
+    cluster.options.shared_publish_threshold = 5;
+    cluster.StartAll();
+    const auto count_updated_nodes = [&] { return std::ranges::count(cluster.nodes, 2, &ScriptedNode::map_epoch); };
+    cluster.is_reachable = [&](PeerId from, PeerId to) {
+      return !is_standby_silent || from != MakeMonitorPeer(2) || to.role != Role::kNode;
+    };
+    cluster.KillNode(0);
+    cluster.RunFor(20ms);
+    for (const GroupRow& row : cluster.map.groups) {
+      for (const Member voter : row.voters) {
+        if (row.term != 2 || voter.node == 0) continue;
+        EXPECT_EQ(cluster.nodes[voter.node].map_epoch, is_standby_silent && voter.node % 3 == 2 ? 1 : 2);
+      }
+    }
+    EXPECT_GT(count_updated_nodes(), 0);
+    cluster.RunFor(cluster.options.unaffected_publish_delay);
+    EXPECT_EQ(count_updated_nodes(), 29);
   }
 }
 
