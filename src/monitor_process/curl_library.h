@@ -6,7 +6,7 @@
 
 namespace kaskade {
 
-// The functions of libcurl, which is loaded on first use. Linking it would load its 25 dependencies into every node
+// The functions of libcurl, which is loaded on first use. Linking it would load its dependencies into every node
 // process (journal/process-footprint.md).
 struct CurlLibrary {
   decltype(&curl_easy_init) easy_init;
