@@ -121,7 +121,8 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
   if (auto* update = std::get_if<MapUpdate>(&message)) map_cache.HandleUpdate(sender, std::move(*update));
   if (sender.role != Role::kNode) return;
   const auto node = static_cast<NodeId>(sender.id);
-  health.RecordMessage(node);
+  health.RecordMessage(node,
+                       std::holds_alternative<PayloadReply>(message) || std::holds_alternative<StageReply>(message));
   std::visit(
       [&]<typename Reply>(Reply& reply) {
         if constexpr (requires(Operation& operation) { operation.HandleReply(std::move(reply)); }) {

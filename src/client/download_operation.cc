@@ -92,13 +92,16 @@ void DownloadOperation::SendRequests() {
   const Duration base_timeout = record_.blob ? context_.options.lag_timeout : 2 * context_.read_hedge_delay.GetDelay();
   const Duration timeout = base_timeout * (1 << std::min(round_count_, 8U));
   const auto is_in_flight = [](const Piece& piece) { return piece.tag != 0 && !piece.data; };
-  if (std::ranges::any_of(pieces_, is_in_flight) && IsDue(source_time_ + timeout)) {
+  const auto is_overdue = [&] {
+    return IsDue(context_.health.ComputeTransferDeadline(source_, source_time_, timeout));
+  };
+  if (std::ranges::any_of(pieces_, is_in_flight) && is_overdue()) {
     context_.health.RecordOverdue(source_, source_time_, GetRow());
     LeaveSource();
   }
   if (source_ == kNoNode && !ChooseSource()) return;
   if (std::ranges::none_of(pieces_, is_in_flight)) source_time_ = context_.clock.now;
-  IsDue(source_time_ + timeout);
+  is_overdue();  // Sets the timer.
   for (Piece& piece : pieces_) {
     if (piece.data || piece.tag != 0) continue;
     piece.tag = CreateTag();

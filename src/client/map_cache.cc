@@ -15,7 +15,7 @@ constexpr int kSnapshotTimeoutFactor = 20;
 }  // namespace
 
 MapCache::MapCache(const Clock& clock, Network& network, const ClientCoreOptions& options, ClusterMap& map,
-                   const NodeHealth& health, ClientRandom& random)
+                   NodeHealth& health, ClientRandom& random)
     : clock_(clock),
       network_(network),
       options_(options),
@@ -49,6 +49,7 @@ void MapCache::ApplyDelta(MapDelta& delta) {
   if (!map_.ApplyDelta(delta)) return;
   changed_ = true;
   for (const NodeChange& change : delta.nodes) {
+    if (!change.record.up) health_.RecordDownMark(change.node);
     if (change.record.address.empty()) continue;
     network_.SetAddress(MakeNodePeer(change.node), change.record.address);
     if (options_.client.connect_eagerly && change.record.up) network_.Connect(MakeNodePeer(change.node));

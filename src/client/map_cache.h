@@ -16,8 +16,8 @@ namespace kaskade {
 class MapCache {
  public:
   // Writes to `map`, which must start empty.
-  MapCache(const Clock& clock, Network& network, const ClientCoreOptions& options, ClusterMap& map,
-           const NodeHealth& health, ClientRandom& random);
+  MapCache(const Clock& clock, Network& network, const ClientCoreOptions& options, ClusterMap& map, NodeHealth& health,
+           ClientRandom& random);
 
   bool HasMap() const { return !map_.groups.empty(); }
 
@@ -58,7 +58,7 @@ class MapCache {
   Network& network_;
   const ClientCoreOptions& options_;
   ClusterMap& map_;
-  const NodeHealth& health_;
+  NodeHealth& health_;
   ClientRandom& random_;
 
   std::vector<MonitorState> monitors_;

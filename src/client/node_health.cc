@@ -21,15 +21,26 @@ bool NodeHealth::CheckSuspect(NodeId node, const GroupRow& row) {
   return true;
 }
 
-void NodeHealth::RecordMessage(NodeId node) {
+void NodeHealth::RecordMessage(NodeId node, bool is_transfer_reply) {
   NodeState* state = FindState(node);
   if (state == nullptr) return;
   state->last_message_time = clock_.now;
+  if (is_transfer_reply) state->last_transfer_time = clock_.now;
   SetSuspect(*state, false);
 }
 
 void NodeHealth::RecordDisconnect(NodeId node) {
-  if (NodeState* state = FindState(node)) SetSuspect(*state, true);
+  if (NodeState* state = FindState(node)) SetSuspect(*state, map_.GetNode(node).up);
+}
+
+void NodeHealth::RecordDownMark(NodeId node) {
+  if (NodeState* state = FindState(node)) SetSuspect(*state, false);
+}
+
+TimePoint NodeHealth::ComputeTransferDeadline(NodeId node, TimePoint wait_time, Duration timeout) const {
+  constexpr int kMaxExtensionFactor = 16;
+  const TimePoint reply_time = node < nodes_.size() ? nodes_[node].last_transfer_time : wait_time;
+  return std::clamp(reply_time, wait_time, wait_time + kMaxExtensionFactor * timeout) + timeout;
 }
 
 void NodeHealth::RecordOverdue(NodeId node, TimePoint send_time, const GroupRow& row) {

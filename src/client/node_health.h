@@ -24,10 +24,16 @@ class NodeHealth {
   // most once per probe interval, so that the breaker closes without risking a request.
   bool CheckSuspect(NodeId node, const GroupRow& row);
 
-  void RecordMessage(NodeId node);
+  void RecordMessage(NodeId node, bool is_transfer_reply);
   void RecordDisconnect(NodeId node);
+  // A node that the map marks down is avoided anyway, and no longer counts among the suspects.
+  void RecordDownMark(NodeId node);
   // Records that a request sent to `node` at `send_time` is overdue.
   void RecordOverdue(NodeId node, TimePoint send_time, const GroupRow& row);
+
+  // Returns when a transfer that has waited for `node` since `wait_time` is overdue. All transfers share a connection,
+  // so replies to the others extend `timeout`, up to a limit.
+  TimePoint ComputeTransferDeadline(NodeId node, TimePoint wait_time, Duration timeout) const;
 
   // Each new request earns a fraction of a hedge.
   void RecordRequest() { hedge_credit_ = std::min(hedge_credit_ + options_.hedge_percent, GetMaxCredit()); }
@@ -39,6 +45,7 @@ class NodeHealth {
  private:
   struct NodeState {
     TimePoint last_message_time = TimePoint::min();
+    TimePoint last_transfer_time = TimePoint::min();
     TimePoint next_probe_time = TimePoint::min();
     bool suspect = false;
   };

@@ -1,32 +1,27 @@
 #pragma once
 
 #include <algorithm>
-#include <chrono>
 
 #include "client/core_options.h"
 
 namespace kaskade {
 
-// Tracks the mean and the deviation of a latency, as TCP does (RFC 6298), and says when a reply is overdue.
+// Says when a reply is overdue: after twice the 75th percentile of recent latencies. Unlike a mean and a deviation, a
+// percentile ignores the minority of replies that waited for a commit or a failover (journal/client-hedging.md).
 class AdaptiveDelay {
  public:
-  explicit AdaptiveDelay(const AdaptiveDelayOptions& options)
-      : options_(options), mean_(options.initial / 2), delay_(options.initial) {}
+  explicit AdaptiveDelay(const AdaptiveDelayOptions& options) : options_(options), delay_(options.initial) {}
 
   Duration GetDelay() const { return delay_; }
 
+  // The steps up and down balance when a quarter of the samples exceeds half of the delay.
   void AddSample(Duration latency) {
-    // A reply that waited for a failover says little about the next one.
-    const Duration error = std::min(latency, 2 * delay_) - mean_;
-    mean_ += error / 16;
-    deviation_ += (std::chrono::abs(error) - deviation_) / 16;
-    delay_ = std::clamp(mean_ + std::max(mean_, 4 * deviation_), options_.min, options_.max);
+    const Duration step = delay_ / 64;
+    delay_ = std::clamp(2 * latency > delay_ ? delay_ + 3 * step : delay_ - step, options_.min, options_.max);
   }
 
  private:
   AdaptiveDelayOptions options_;
-  Duration mean_;
-  Duration deviation_{};
   Duration delay_;
 };
 

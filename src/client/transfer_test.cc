@@ -206,6 +206,18 @@ TEST_F(DownloadTest, FailsOverAtTheCurrentOffset) {
   EXPECT_EQ(served_size_, payload_.size());
 }
 
+TEST_F(DownloadTest, StaysWithASourceThatIsBusyWithOtherTransfers) {
+  StartGet();
+  TakeRequests<PayloadRequest>();
+  for (int step = 0; step < 8; ++step) {
+    AdvanceTime(options_.lag_timeout / 2);
+    Deliver(0, PayloadReply{});
+  }
+  EXPECT_THAT(TakeRequests<PayloadRequest>(), IsEmpty());
+  AdvanceTime(options_.lag_timeout + 1ms);
+  EXPECT_THAT(GetNodes(TakeRequests<PayloadRequest>()), ElementsAre(1, 1));
+}
+
 TEST_F(DownloadTest, FindsPayloadOnPastMember) {
   map_.groups[0].past_members = {MakeMember(5)};
   StartClient();

@@ -160,7 +160,7 @@ void UploadOperation::DropHolders() {
       const bool has_failed = holder.failure_count > 0 || context_.health.IsSuspect(holder.member.node);
       const Duration timeout = context_.options.lag_timeout * (is_last_spare ? kLastSpareFactor : 1);
       drop = !context_.map_cache.IsReachable(holder.member, row) || (has_failed && !is_last_spare) ||
-             IsDue(holder.progress_time + timeout);
+             IsDue(context_.health.ComputeTransferDeadline(holder.member.node, holder.progress_time, timeout));
       if (drop) context_.health.RecordOverdue(holder.member.node, holder.progress_time, row);
     } else if (!drop && window_offset_ == 0 && !holder.complete) {
       drop = !Contains(row.voters, holder.member);
@@ -195,9 +195,12 @@ void UploadOperation::MoveWindow() {
 
 void UploadOperation::SendChunks(Holder& holder) {
   if (IsIdle(holder) || chunked_size_ == 0) return;
-  if (holder.sent_size > holder.staged_size || holder.final_tag != 0) {
-    if (IsDue(holder.resend_time)) Rewind(holder);
-  }
+  const auto is_overdue = [&] {
+    const Duration timeout = context_.options.resend_interval * (2 << std::min(holder.failure_count, 2U));
+    return (holder.sent_size > holder.staged_size || holder.final_tag != 0) &&
+           IsDue(context_.health.ComputeTransferDeadline(holder.member.node, holder.wait_time, timeout));
+  };
+  if (is_overdue()) Rewind(holder);
   if (!IsDue(holder.next_send_time)) return;
   if (holder.tag == 0) {
     // Resume at the start of a chunk, and at the last one at the latest.
@@ -211,8 +214,7 @@ void UploadOperation::SendChunks(Holder& holder) {
                          .blob = blob_,
                          .offset = holder.sent_size,
                          .chunk = chunk};
-    if (holder.sent_size <= holder.staged_size)
-      holder.resend_time = context_.ComputeResendTime(holder.failure_count + 1);
+    if (holder.sent_size <= holder.staged_size) holder.wait_time = context_.clock.now;
     holder.sent_size += chunk.data.size();
     if (request_ && holder.sent_size == digest_.size) {
       request.header.tag = holder.final_tag = CreateTag();
@@ -220,7 +222,7 @@ void UploadOperation::SendChunks(Holder& holder) {
     }
     context_.network.Send(MakeNodePeer(holder.member.node), std::move(request));
   }
-  IsDue(holder.resend_time);
+  is_overdue();  // Sets the timer.
 }
 
 void UploadOperation::Rewind(Holder& holder) {
@@ -245,8 +247,7 @@ void UploadOperation::HandleReply(StageReply&& reply) {
     if (!holder->complete && staged_size <= holder->staged_size) return;
     holder->staged_size = holder->complete ? digest_.size : staged_size;
     holder->failure_count = 0;
-    holder->progress_time = progress_time_ = context_.clock.now;
-    holder->resend_time = context_.ComputeResendTime(1);
+    holder->progress_time = holder->wait_time = progress_time_ = context_.clock.now;
 
     if (deadline_ != kNever) deadline_ = context_.ComputeDeadline();
     return;

@@ -53,7 +53,7 @@ class UploadOperation final : public Operation {
     uint32_t failure_count = 0;  // Since its last progress.
     TimePoint progress_time;     // Of its last progress, or since when it has had chunks to acknowledge.
     TimePoint next_send_time = TimePoint::min();
-    TimePoint resend_time = kNever;
+    TimePoint wait_time;  // Since when it owes its next reply.
   };
 
   const GroupRow& GetRow() const { return context_.map.groups[group_]; }

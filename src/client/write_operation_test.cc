@@ -74,7 +74,7 @@ TEST_F(WriteTest, HedgeDelayFollowsLatency) {
     const auto sent = StartPut();
     AdvanceTime(100ms);
     const size_t hedge_count = TakeRequests<WriteRequest>().size();
-    EXPECT_TRUE(index < 20 || hedge_count == 0) << index;
+    EXPECT_TRUE(index < 30 || hedge_count == 0) << index;
     Reply(sent, ReplyCode::kOk);
   }
 }
