@@ -21,6 +21,7 @@ constexpr size_t kMaxWitnesses = 6;        // Kept for one suspect, each in anot
 constexpr size_t kMaxControlProbes = 3;    // Witnesses of one suspect that the monitor probes.
 constexpr size_t kRecruitedWitnesses = 2;  // Nodes asked at a time to probe a suspect that nobody has reported.
 constexpr size_t kMaxRecruitAttempts = 16;
+constexpr int kLagHalfLivesAfterPause = 8;
 
 enum class Verdict : uint8_t { kNone, kCrashed, kSilent, kPartitioned };
 constexpr std::array kVerdictNames = {"reachable again", "crashed", "silent", "partitioned"};
@@ -53,6 +54,7 @@ struct NodeState {
   Sequence durable_sequence = 0;
   Epoch heard_incarnation = 0;
   Duration lag{};
+  TimePoint lag_trusted_time;    // Until then `lag` reflects the pause for which it was marked down, and not load.
   std::vector<NodeId> suspects;  // Those of which it may be a witness.
   Duration rejoin_delay{};
   TimePoint rejoin_time;
@@ -159,6 +161,9 @@ class FailureArbiterImpl final : public FailureArbiter {
       state.rejoin_delay = std::clamp(2 * state.rejoin_delay, options_.min_rejoin_delay, options_.max_rejoin_delay);
       state.rejoin_time = now + state.rejoin_delay;
     }
+    if (record.up && state.evidence.incarnation == record.incarnation) {
+      state.lag_trusted_time = now + kLagHalfLivesAfterPause * options_.lag_half_life;
+    }
     state.evidence = {.incarnation = record.incarnation, .up = record.up, .heartbeat_time = now};
     WithdrawReports(node, {});
     suspects_.erase(node);
@@ -190,7 +195,7 @@ class FailureArbiterImpl final : public FailureArbiter {
       return;
     }
     evidence.disconnect_count = 0;
-    round_trip_time_.Record(std::min(*round_trip_time, options_.max_lag), GetTime());
+    round_trip_time_.Record(node, std::min(*round_trip_time, options_.max_lag), GetTime());
     if (Contains(failed_nodes_, node)) next_verdict_time_ = {};
   }
 
@@ -264,8 +269,9 @@ class FailureArbiterImpl final : public FailureArbiter {
       const Evidence& evidence = nodes_[node].evidence;
       if (!evidence.up) continue;
       if (LacksHeartbeats(evidence) || IsUnresponsive(node)) AddSuspect(node);
-      lags.push_back(nodes_[node].lag);
+      if (GetTime() >= nodes_[node].lag_trusted_time) lags.push_back(nodes_[node].lag);
     }
+    cluster_lag_ = {};
     if (lags.empty()) return;
     // The 90th percentile, and never the maximum of several: one lagging node stretches only its own timeout.
     const auto percentile = lags.begin() + static_cast<ptrdiff_t>((lags.size() - 1) * 9 / 10);
@@ -275,14 +281,16 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   void JudgeSuspects() {
     const TimePoint now = GetTime();
-    const Duration lag = std::max({lag_meter_.GetRecentLag(), round_trip_time_.GetValue(now), cluster_lag_});
+    const Duration lag = std::max({lag_meter_.GetRecentLag(), round_trip_time_.GetValue(kNoNode, now), cluster_lag_});
     failed_nodes_.clear();
     std::erase_if(suspects_, [&](NodeId node) {
       Evidence& evidence = nodes_[node].evidence;
       std::erase_if(evidence.witnesses, [&](const Witness& witness) {
         return witness.node >= nodes_.size() || now - witness.last_time > options_.evidence_lifetime + lag;
       });
-      return evidence.witnesses.empty() && !evidence.probe.IsOutstanding() && !LacksHeartbeats(evidence);
+      if (!evidence.witnesses.empty() || evidence.probe.IsOutstanding() || LacksHeartbeats(evidence)) return false;
+      evidence.verdict = Verdict::kNone;
+      return true;
     });
     for (const NodeId node : suspects_) {
       const Verdict verdict = JudgeNode(node, lag);
@@ -301,7 +309,7 @@ class FailureArbiterImpl final : public FailureArbiter {
         "round trip {}",
         node, kVerdictNames.at(static_cast<size_t>(evidence.verdict)), evidence.witnesses.size(),
         evidence.probe.GetSilence(now) / 1ms, nodes_[node].lag / 1ms, cluster_lag_ / 1ms,
-        lag_meter_.GetRecentLag() / 1ms, round_trip_time_.GetValue(now) / 1ms);
+        lag_meter_.GetRecentLag() / 1ms, round_trip_time_.GetValue(node, now) / 1ms);
   }
 
   // The answers to these control probes show that neither the witnesses of `node` nor this monitor are cut off.
@@ -335,13 +343,18 @@ class FailureArbiterImpl final : public FailureArbiter {
   Verdict JudgeNode(NodeId node, Duration shared_lag) const {
     const NodeState& state = nodes_[node];
     const Evidence& evidence = state.evidence;
-    Duration stretch = options_.lag_factor * std::max(shared_lag, state.lag);
+    Duration stretch =
+        options_.lag_factor * std::max({shared_lag, state.lag, round_trip_time_.GetValue(node, GetTime())});
     if (state.heard_incarnation != evidence.incarnation) stretch += options_.boot_timeout;
     if (HasCrashed(evidence)) {
       KASKADE_COVER("liveness.verdict_crashed");
       return Verdict::kCrashed;
     }
-    if (IsSilent(evidence, options_.probe_timeout + stretch)) {
+    // A timeout that stretches later does not undo the verdict; only an answer does.
+    const bool stays_silent = evidence.verdict == Verdict::kSilent &&
+                              evidence.probe.GetSilence(GetTime()) >= options_.probe_timeout &&
+                              !evidence.witnesses.empty();
+    if (stays_silent || IsSilent(evidence, options_.probe_timeout + stretch)) {
       KASKADE_COVER("liveness.verdict_silent");
       return Verdict::kSilent;
     }
@@ -388,7 +401,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   size_t up_count_ = 0;
   std::set<NodeId> suspects_;
   std::vector<NodeId> failed_nodes_;
-  DecayingMaximum round_trip_time_;
+  SharedMaximum round_trip_time_;
   Duration cluster_lag_{};
   NodeId recruit_cursor_ = 0;
 

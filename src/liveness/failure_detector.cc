@@ -18,7 +18,8 @@ FailureDetector::FailureDetector(const LivenessOptions& options, Identity identi
       network_(network),
       get_durable_sequence_(std::move(get_durable_sequence)),
       round_trip_time_(options.lag_half_life),
-      next_tick_time_(clock.now) {}
+      next_tick_time_(clock.now),
+      next_reception_check_time_(clock.now + options.idle_heartbeat_interval) {}
 
 void FailureDetector::SuspectNode(NodeId node) {
   Peer* peer = FindOrAddPeer(node);
@@ -134,9 +135,16 @@ void FailureDetector::RunTick() {
   SendHeartbeats();
   ReadHeartbeats();
   const TimePoint now = lag_meter_.GetRunningTime();
+  bool observes_any = false;
   for (auto& [node, peer] : peers_) {
+    observes_any |= peer.heartbeat_time.has_value();
     const bool overdue = peer.heartbeat_time && now - *peer.heartbeat_time >= options_.observer_timeout;
     if (overdue && !peer.probe.IsOutstanding()) SendProbe(node, peer);
+  }
+  // Without heartbeats to miss, only a probe shows an idle node that it cannot receive.
+  if (!observes_any && !observers_.empty() && now >= next_reception_check_time_) {
+    next_reception_check_time_ = now + options_.idle_heartbeat_interval;
+    SuspectNode(observers_.front());
   }
   if (!IsMarkedDown()) return;
   for (const NodeId observer : observers_) {

@@ -84,6 +84,7 @@ class FailureDetector {
   DecayingMaximum round_trip_time_;
 
   TimePoint next_tick_time_;
+  TimePoint next_reception_check_time_;
   TimePoint next_check_time_ = kNever;
   TimePoint next_monitor_heartbeat_time_;
   Sequence announced_sequence_ = 0;

@@ -50,10 +50,10 @@ class LivenessTest : public testing::TestWithParam<Shape> {
   LivenessTestCluster cluster_{GetParam().node_count, GetParam().rack_count};
 };
 
-TEST_P(LivenessTest, IdleClusterSendsOnlyDatagrams) {
+TEST_P(LivenessTest, IdleClusterSendsAlmostOnlyDatagrams) {
   cluster_.message_count = 0;
   cluster_.RunFor(10s);
-  EXPECT_EQ(cluster_.message_count, 0);
+  EXPECT_LE(cluster_.message_count, 2 * 10 * (GetParam().node_count / 10));  // Few nodes observe nobody.
   EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
 }
 
@@ -181,6 +181,26 @@ INSTANTIATE_TEST_SUITE_P(Shapes, LivenessTest, testing::Values(Shape{3, 1}, Shap
                          [](const auto& shape) {
                            return fmt::format("Nodes{}Racks{}", shape.param.node_count, shape.param.rack_count);
                          });
+
+TEST(IdleNodeTest, EveryNodeThatCannotReceiveIsDetected) {
+  LivenessTestCluster cluster(60, 6);
+  for (NodeId node = 0; node < 60; ++node) {
+    cluster.is_reachable = [node](PeerId, PeerId to) { return to != MakeNodePeer(node); };
+    EXPECT_LE(cluster.RunUntilMarked(node, false), 2s) << node;
+    cluster.is_reachable = [](PeerId, PeerId) { return true; };
+    cluster.RunUntilMarked(node, true);
+  }
+}
+
+TEST(RepeatedPauseTest, ResumedNodesDoNotStretchTimeoutsOfOthers) {
+  LivenessTestCluster cluster(24, 4);
+  for (NodeId node = 0; node < 12; ++node) {
+    cluster.GetNode(node).suspended_until = cluster.clock.now + 400ms;
+    for (NodeId receiver = 20; receiver < 24; ++receiver) cluster.SendHint(receiver, node);
+    EXPECT_LE(cluster.RunUntilMarked(node, false), 110ms) << node;
+    cluster.RunFor(1s);
+  }
+}
 
 TEST(RackFailureTest, CrashedRackIsOneEpoch) {
   LivenessTestCluster cluster(1200, 30);

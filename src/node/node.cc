@@ -64,7 +64,10 @@ class NodeImpl final : public Node, private ControlPlane {
   void HandleMessage(PeerId sender, Message&& message) override {
     if (exit_status_) return;
     if (sender.role == Role::kMonitor) disconnected_monitors_.erase(sender);
-    if (HandleControlMessage(sender, message)) return;
+    if (HandleControlMessage(sender, message)) {
+      control_deadline_ = {};
+      return;
+    }
     if (data_service_) {
       data_service_->HandleMessage(sender, std::move(message));
     } else if (std::optional<Message> refusal = MakeRefusal(message)) {
@@ -75,6 +78,7 @@ class NodeImpl final : public Node, private ControlPlane {
 
   void HandleDisconnect(PeerId peer, const Status& cause) override {
     if (exit_status_) return;
+    control_deadline_ = {};
     if (peer.role == Role::kMonitor) {
       HandleMonitorDisconnect(peer, cause);
       return;
@@ -88,13 +92,9 @@ class NodeImpl final : public Node, private ControlPlane {
   TimePoint Poll() override {
     if (exit_status_) return kNever;
     if (!detector_) return PollBoot();
-    TimePoint deadline = data_service_ ? data_service_->Poll() : kNever;
-    deadline = std::min(deadline, detector_->Poll());
-    map_follower_.ExpectEpoch(detector_->GetNewestEpoch());
-    deadline = std::min(deadline, map_follower_.Poll());
-    // The status has no timer of its own: the heartbeats wake an idle node often enough.
-    if (data_service_ && clock_.now >= next_status_check_time_) CheckStatus();
-    return stop_deadline_ ? std::min(deadline, PollStop()) : deadline;
+    const TimePoint data_deadline = data_service_ ? data_service_->Poll() : kNever;
+    if (clock_.now >= control_deadline_) control_deadline_ = PollControl();
+    return std::min(data_deadline, control_deadline_);
   }
 
   void RequestStop() override {
@@ -105,6 +105,7 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     stop_deadline_ = clock_.now + options_.stop_timeout;
     next_status_check_time_ = {};
+    control_deadline_ = {};
   }
 
   const std::optional<Status>& GetExitStatus() const override { return exit_status_; }
@@ -112,7 +113,11 @@ class NodeImpl final : public Node, private ControlPlane {
   DataService* GetDataService() override { return data_service_.get(); }
 
  private:
-  void SuspectNode(NodeId node) override { detector_->SuspectNode(node); }
+  void SuspectNode(NodeId node) override {
+    detector_->SuspectNode(node);
+    control_deadline_ = {};
+  }
+
   void SendToMonitors(Message message) override { network_.Multicast(monitors_, message); }
 
   // Returns false if `message` is for the data service.
@@ -166,6 +171,15 @@ class NodeImpl final : public Node, private ControlPlane {
                                .newest_term = FindNewestTerm(recovered_groups_)});
     next_boot_request_time_ = clock_.now + options_.monitor_retry_interval;
     return next_boot_request_time_;
+  }
+
+  TimePoint PollControl() {
+    TimePoint deadline = detector_->Poll();
+    map_follower_.ExpectEpoch(detector_->GetNewestEpoch());
+    deadline = std::min(deadline, map_follower_.Poll());
+    // The status has no timer of its own: the heartbeats wake an idle node often enough.
+    if (data_service_ && clock_.now >= next_status_check_time_) CheckStatus();
+    return stop_deadline_ ? std::min(deadline, PollStop()) : deadline;
   }
 
   void HandleBootReply(PeerId monitor, const BootReply& reply) {
@@ -280,6 +294,7 @@ class NodeImpl final : public Node, private ControlPlane {
   TimePoint status_time_;
   TimePoint next_status_check_time_;
   std::optional<TimePoint> stop_deadline_;
+  TimePoint control_deadline_;  // Until then a Poll for the data path touches none of the state above.
   std::optional<Status> exit_status_;
 };
 

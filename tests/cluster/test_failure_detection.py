@@ -78,8 +78,8 @@ def test_resumed_monitors_mark_no_node_down(cluster):
     assert [node["flap_count"] for node in get_nodes(cluster).values()] == [0] * 6
 
 
-def test_two_of_three_nodes_in_one_rack_go_silent(start_cluster):
-    cluster = start_cluster(nodes=3, racks=1)
+def test_two_of_three_nodes_go_silent(start_cluster):
+    cluster = start_cluster(nodes=3)
     for target in ("node:0", "node:1"):
         cluster.apply_fault("pause", target)
     wait_until_down(cluster, {0, 1})
