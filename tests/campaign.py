@@ -62,6 +62,8 @@ class Planner:
             self.plan_compound_fault,
             self.plan_compound_fault,
             self.plan_fault_during_peering,
+            self.plan_rotating_quorum,
+            self.plan_rotating_quorum,
             self.plan_monitor_quorum_loss,
             self.plan_cluster_power_loss,
             self.plan_flapping,
@@ -142,6 +144,27 @@ class Planner:
             fault = self.choose_fault(self.choose_node(), ["kill", "power-loss", "pause", "isolate"])
             faults.append(dataclasses.replace(fault, delay_s=round(self.random.uniform(0, 0.05), 3)))
         return self.plan_with_recovery(faults)
+
+    def plan_rotating_quorum(self) -> Iterator[Step]:
+        """Makes the members' logs diverge, and then lets each pair of racks serve without the third.
+
+        The other episodes end their faults so soon that peering nearly always hears from every member.
+        """
+        racks = [f"rack:{rack}" for rack in self.random.sample(range(self.rack_count), 3)]
+        absent = self.choose_fault(racks.pop(), ["kill", "power-loss", "pause", "isolate"])
+        yield absent
+        for _ in range(self.random.randint(2, 5)):
+            self.random.shuffle(racks)
+            # Writes reach only racks[1] for a while. Then one of the two returns, beside the outdated rack.
+            first = self.choose_fault(racks[0], ["kill", "power-loss", "pause", "isolate"])
+            yield dataclasses.replace(first, delay_s=round(self.random.uniform(0.3, 1.5), 3))
+            second = self.choose_fault(racks[1], ["kill", "power-loss", "pause", "isolate"])
+            yield dataclasses.replace(second, delay_s=round(self.random.uniform(0, 0.3), 3))
+            returning, next_absent = self.random.sample([first, second], 2)
+            for fault in self.random.sample([absent, returning], 2):
+                yield Step(round(self.random.uniform(0, 0.5), 3), RECOVERY_ACTIONS[fault.action], fault.target)
+            racks, absent = [absent.target, returning.target], next_absent
+        yield Step(1, RECOVERY_ACTIONS[absent.action], absent.target)
 
     def plan_monitor_quorum_loss(self) -> Iterator[Step]:
         monitors = self.random.sample(MONITOR_TARGETS, self.random.randint(2, 3))

@@ -23,8 +23,8 @@ Status LoadGenerator::OpenClients(const std::string& config_path, const ClientOp
   for (uint32_t index = 0; index < record_.client_count; ++index) {
     Result<std::unique_ptr<Client>> client = Client::Open(config_path, options);
     if (!client.ok()) return client.status();
-    workers_.push_back(
-        std::make_unique<LoadWorker>(std::move(*client), context_, record_.generator_index * kMaxClientCount + index));
+    workers_.push_back(std::make_unique<LoadWorker>(std::move(*client), options.timeout, context_,
+                                                    record_.generator_index * kMaxClientCount + index));
   }
   return {};
 }

@@ -16,13 +16,13 @@ constexpr uint64_t kMaxSleepNs = 100'000'000;  // Limits the delay in noticing a
 
 }  // namespace
 
-LoadWorker::LoadWorker(std::unique_ptr<Client> client, LoadContext& context, uint32_t writer)
+LoadWorker::LoadWorker(std::unique_ptr<Client> client, Duration timeout, LoadContext& context, uint32_t writer)
     : context_(context),
       random_(context.load.seed * 0x9E3779B97F4A7C15ULL + writer),
       zipf_(context.load.zipf_exponent),
       mix_(context.load.mix_weights.begin(), context.load.mix_weights.end()),
       size_classes_(context.load.size_weights.begin(), context.load.size_weights.end()),
-      runner_(*client, context.keys, context.load.sizes, writer,
+      runner_(*client, context.keys, context.load.sizes, writer, timeout,
               [this](const Sample& sample) { HandleCompletion(sample); }),
       client_(std::move(client)) {}
 

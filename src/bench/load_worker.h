@@ -28,8 +28,8 @@ struct LoadContext {
 // future that is ready when all its requests are complete; only then may the next one be called.
 class LoadWorker {
  public:
-  // `writer` is unique in the run. `context` must outlive this object.
-  LoadWorker(std::unique_ptr<Client> client, LoadContext& context, uint32_t writer);
+  // `timeout` is the client's, and `writer` is unique in the run. `context` must outlive this object.
+  LoadWorker(std::unique_ptr<Client> client, Duration timeout, LoadContext& context, uint32_t writer);
 
   // Puts (kPreload) or gets (kFinalRead) each of `keys`. Gives up on the rest when many requests have failed.
   std::future<void> RunBatch(Sample::Purpose purpose, std::vector<uint32_t> keys, uint32_t concurrency);

@@ -112,6 +112,7 @@ Result<MergedRun> MergeRecords(std::vector<RunRecord> records) {
       }
       merged.samples.push_back(sample);
     }
+    merged.restarted_transfer_count += other.restarted_transfer_count;
     merged.client_count += other.client_count;
     merged.usage.client_cpu_us += other.usage.client_cpu_us;
     merged.errors.insert(merged.errors.end(), other.errors.begin(), other.errors.end());

@@ -198,6 +198,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
       {"write_ms", all.waits.writes.FormatSummary()},
       {"faults", BuildFaultReports(workload, record)},
       {"failures_by_cause", failure_counts},
+      {"restarted_transfers", record.restarted_transfer_count},
       {"errors", ListErrors(record, check)},
       {"clean_at_end", !cluster.health.empty() && cluster.health.back().clean},
       {"normal_read_ms", normal.waits.reads.FormatSummary()},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/status.h"
 #include "bench/payload.h"
@@ -12,7 +13,6 @@ namespace {
 // Larger objects are streamed, so that making or verifying one does not delay the thread's other requests.
 constexpr uint64_t kMaxChunkSize = uint64_t{1} << 20;
 constexpr size_t kMaxErrorCount = 5;
-constexpr uint64_t kMaxDownloadRetryNs = 60'000'000'000;
 
 // The metadata holds the ValueId, so that a head, and a get of an object of any size, identify the put.
 PutOptions MakePutOptions(ValueId value) {
@@ -37,12 +37,13 @@ Operation::Outcome GetOutcome(const Operation& operation, StatusCode code) {
 }  // namespace
 
 RequestRunner::RequestRunner(Client& client, const KeySpace& keys, const std::vector<uint64_t>& sizes, uint32_t writer,
-                             std::function<void(const Sample&)> on_complete)
+                             Duration timeout, std::function<void(const Sample&)> on_complete)
     : client_(client),
       keys_(keys),
       sizes_(sizes),
       stream_gets_(std::ranges::max(sizes) > kMaxChunkSize),
       writer_(writer),
+      timeout_(timeout),
       on_complete_(std::move(on_complete)) {}
 
 void RequestRunner::Submit(Sample::Purpose purpose, Operation::Type type, uint32_t key, size_t size_class,
@@ -90,13 +91,25 @@ void RequestRunner::ContinueUpload(Sample& sample, const std::shared_ptr<Upload>
   const ValueId value = sample.operation.value;
   const uint64_t size = std::min(sizes_[GetSizeClass(value)] - offset, kMaxChunkSize);
   if (size == 0) {
-    upload->Finish(MakePutOptions(value),
-                   [this, &sample, upload](const Result<Version>& result) { CompleteWrite(sample, result); });
+    upload->Finish(MakePutOptions(value), [this, &sample, upload](const Result<Version>& result) {
+      result.ok() ? CompleteWrite(sample, result) : HandleUploadError(sample, result.status());
+    });
     return;
   }
   upload->Write(MakePayload(value, offset, size), [this, &sample, upload, end = offset + size](const Status& status) {
-    status.ok() ? ContinueUpload(sample, upload, end) : Complete(sample, status);
+    status.ok() ? ContinueUpload(sample, upload, end) : HandleUploadError(sample, status);
   });
+}
+
+// An upload whose staged copies are all lost starts again, as Client::Put does. It was not applied.
+void RequestRunner::HandleUploadError(Sample& sample, const Status& error) {
+  error.code() == StatusCode::kUnavailable&& BeginRestart(sample) ? StartPut(sample) : Complete(sample, error);
+}
+
+bool RequestRunner::BeginRestart(const Sample& sample) {
+  if (std::chrono::steady_clock::now() >= ToTimePoint(sample.operation.start_ns) + timeout_) return false;
+  ++restart_count_;
+  return true;
 }
 
 void RequestRunner::StartGet(Sample& sample) {
@@ -138,9 +151,7 @@ void RequestRunner::ContinueDownload(Sample& sample, const std::shared_ptr<Downl
 // A download whose version is gone starts again with the new version, as Client::Get does.
 void RequestRunner::HandleDownloadError(Sample& sample, const Status& error) {
   sample.operation.value = kNoValue;
-  const bool retry =
-      error.code() == StatusCode::kObjectChanged && ReadClockNs() - sample.operation.start_ns < kMaxDownloadRetryNs;
-  retry ? StartDownload(sample) : Complete(sample, error);
+  error.code() == StatusCode::kObjectChanged&& BeginRestart(sample) ? StartDownload(sample) : Complete(sample, error);
 }
 
 ValueId RequestRunner::IdentifyValue(const ObjectInfo& info) const {
@@ -171,6 +182,7 @@ void RequestRunner::Complete(Sample& sample, const Status& status) {
 void RequestRunner::MoveResults(RunRecord& record) {
   record.samples.insert(record.samples.end(), samples_.begin(), samples_.end());
   record.errors.insert(record.errors.end(), errors_.begin(), errors_.end());
+  record.restarted_transfer_count += std::exchange(restart_count_, 0);
   samples_.clear();
   errors_.clear();
 }

@@ -128,6 +128,7 @@ struct RunRecord {
   uint64_t load_end_ns = 0;
   ClusterRecord cluster;
   ResourceUsage usage;
+  uint64_t restarted_transfer_count = 0;
   std::vector<std::string> errors;  // Of the first failed requests.
   std::vector<ClockObservation> clock_observations;
   std::vector<Sample> samples;
