@@ -232,30 +232,46 @@ TEST(ConcurrencyTest, CompletionIsAtomicAgainstAbortNewPartsAndTheSweeper) {
     // Only the upload's record and the two parts remain.
     EXPECT_EQ(cluster.GetKeys(kUploadPrefix).size(), read == "NoSuchKey" ? 0 : 3);
     EXPECT_THAT(cluster.GetKeys(kUploadIndexPrefix), IsEmpty());
+    if (failure_rate == 0 && read == "NoSuchKey") {
+      EXPECT_THAT(cluster.GetKeys(kObjectPrefix), IsEmpty());
+    }
   });
   EXPECT_THAT(outcomes, testing::IsSupersetOf({"OK NoSuchUpload", "NoSuchUpload OK", "InvalidPart ", "OK "}));
 }
 
-TEST(ConcurrencyTest, DelayedCompletionNeverRefersToReclaimedParts) {
+TEST(ConcurrencyTest, DelayedCompletionAppliesOnceAndNeverRefersToReclaimedParts) {
   RunSeeds([&](TestCluster& cluster, double failure_rate, uint64_t /*seed*/) {
     FakeClient& client = cluster.client;
     const std::string upload_id = client.Run(cluster.first.PrepareUpload());
-    client.after_write = [&] { cluster.ExpectNoMissingPart(); };
+    std::set<Version> published_versions;
+    client.after_write = [&] {
+      cluster.ExpectNoMissingPart();
+      for (const std::string& key : cluster.GetKeys(kObjectPrefix)) {
+        const StoredObject object = StoredObject::Decode(client.objects.at(key).info);
+        if (!object.record.placeholder) published_versions.insert(object.version);
+      }
+    };
     const auto delete_and_reclaim = [&]() -> Task<> {
       for (int round = 0; round < 4; ++round) {
         co_await cluster.second.Delete();
         co_await cluster.second.Sweep(1, round < 2 ? 1h : 0h);
       }
     };
+    const auto delete_repeatedly = [&]() -> Task<> {
+      for (int round = 0; round < 8; ++round) co_await cluster.third.Delete();
+    };
     std::string completion;
     std::string reclamation;
+    std::string deletion;
     client.failure_rate = 2 * failure_rate;
     cluster.Start(cluster.first.Complete(upload_id), completion);
     cluster.Start(TestGateway::GetOutcome(delete_and_reclaim()), reclamation);
+    cluster.Start(TestGateway::GetOutcome(delete_repeatedly()), deletion);
     client.RunSteps();
     client.failure_rate = 0;
     client.Run(delete_and_reclaim());
     client.Run(cluster.second.Sweep(2));
+    EXPECT_LE(published_versions.size(), 1);
     EXPECT_THAT(cluster.GetKeys(""), ElementsAre(".s3/b/bucket", kSweepKey));
   });
 }
@@ -305,6 +321,18 @@ TEST(SweeperTest, KeepsThePartsOfAReplacedObjectForTheGracePeriod) {
   client.Run(cluster.second.Sweep(1));
   EXPECT_THAT(cluster.GetKeys(kUploadPrefix), IsEmpty());
   EXPECT_EQ(client.Run(cluster.first.Get()), "new");
+}
+
+TEST(SweeperTest, KeepsThePartsOfAnObjectWhoseUploadRecordWasLostOrRolledBack) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+  const Object open_record = client.objects.at(GetUploadKey(upload_id));
+  ASSERT_EQ(client.Run(cluster.first.Complete(upload_id)), kOk);
+  client.objects[GetUploadKey(upload_id)] = open_record;
+  client.Run(cluster.second.Sweep(3));
+  EXPECT_FALSE(client.objects.contains(GetUploadKey(upload_id)));
+  EXPECT_EQ(client.Run(cluster.first.Get()), "first,second");
 }
 
 TEST(SweeperTest, KeepsAnUploadUntilItsLifetimeEnds) {

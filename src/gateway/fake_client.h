@@ -54,7 +54,7 @@ class FakeClient final : public Client, public Executor {
   }
 
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override {
-    Write(std::move(done), [=, this]() -> Result<Version> {
+    Write(done, [=, this]() -> Result<Version> {
       if (!Holds(key, options.condition)) return Status(StatusCode::kConditionFailed, key);
       const Version version{1, ++last_index_};
       objects[key] = {{key, version, data.size(), 0, ReadSystemClock().unix_us, options.metadata}, data};
@@ -63,7 +63,7 @@ class FakeClient final : public Client, public Executor {
   }
 
   void Delete(std::string key, Condition condition, Callback<Result<Version>> done) override {
-    Write(std::move(done), [=, this]() -> Result<Version> {
+    Write(done, [=, this]() -> Result<Version> {
       if (!Holds(key, condition)) return Status(StatusCode::kConditionFailed, key);
       if (objects.erase(key) == 0) return Status(StatusCode::kNotFound, key);
       return Version{1, ++last_index_};
@@ -153,13 +153,13 @@ class FakeClient final : public Client, public Executor {
   };
 
   void AddStep(std::function<void()> step, bool delayed = false) {
-    const uint64_t max_delay = delayed || random_() % 16 == 0 ? 600 : 8;
+    const uint64_t max_delay = delayed || random_() % 16 == 0 ? uint64_t{16} << (random_() % 12) : 8;
     steps_.emplace(time_ + 1 + random_() % max_delay, std::move(step));
   }
 
   bool DrawFailure() { return std::bernoulli_distribution(failure_rate)(random_); }
 
-  void Write(Callback<Result<Version>> done, const std::function<Result<Version>()>& apply) {
+  void Write(const Callback<Result<Version>>& done, const std::function<Result<Version>()>& apply) {
     const bool fails = DrawFailure();
     if (fails) AddStep([done] { done(Status(StatusCode::kOutcomeUnknown, "injected")); });
     if (fails && random_() % 4 == 0) return;

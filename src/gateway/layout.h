@@ -86,6 +86,11 @@ struct PartRecord {
   Content content;
 };
 
+// Of the native object that holds a part's bytes.
+struct PartDataRecord {
+  std::string object_key;  // The native key of the object that the upload writes.
+};
+
 using Manifest = std::vector<PartRecord>;
 
 enum class UploadPhase : uint8_t {
@@ -97,6 +102,7 @@ enum class UploadPhase : uint8_t {
 
 struct UploadRecord {
   bool IsActive() const { return phase == UploadPhase::kOpen || phase == UploadPhase::kCompleting; }
+  std::string GetObjectKey() const { return bucket.GetObjectKey(key); }
 
   UploadPhase phase = UploadPhase::kOpen;
   BucketIdentity bucket;

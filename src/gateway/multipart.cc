@@ -46,8 +46,11 @@ void VerifyObject(const ObjectRecord& object, const CompletionRequest& request) 
     throw S3Error(kInvalidRequest, "x-amz-mp-object-size is {}, but the parts have {} bytes.", *request.size,
                   object.content.size);
   }
-  if (request.checksum_algorithm == Algorithm::kNone) return;
   const Checksum& checksum = object.content.checksum;
+  if (request.composite_checksum && *request.composite_checksum != checksum.composite) {
+    throw S3Error(kBadDigest, "x-amz-checksum-type differs from that of the upload.");
+  }
+  if (request.checksum_algorithm == Algorithm::kNone) return;
   if (request.checksum_algorithm != checksum.algorithm) {
     throw S3Error(kInvalidRequest, "The upload was not created with the checksum algorithm {}.",
                   GetAlgorithmName(request.checksum_algorithm));
@@ -113,7 +116,8 @@ Task<Content> MultipartStore::WritePart(const StoredUpload& upload, uint32_t num
   PartRecord part{number, EncodeHex(GenerateRandomBytes(8))};
   ContentWriter writer(storage_, GetPartDataKey(upload.id, part.data_id));
   part.content = co_await writer.Receive(source);
-  co_await writer.Commit(Metadata(), Condition());
+  const PartDataRecord data_record{upload.record.GetObjectKey()};
+  co_await writer.Commit(EncodeRecord(data_record), Condition());
   co_await storage_.Put(GetPartKey(upload.id, number), Bytes(), EncodeRecord(part));
   // If the upload ended meanwhile, the sweeper deletes both keys.
   std::optional<StoredUpload> current;
@@ -158,7 +162,7 @@ Task<> MultipartStore::BuildObject(StoredUpload& upload, const CompletionRequest
 
 Task<std::optional<Version>> MultipartStore::PrepareTarget(const UploadRecord& upload,
                                                            const WriteCondition& condition) {
-  const std::string native_key = upload.bucket.GetObjectKey(upload.key);
+  const std::string native_key = upload.GetObjectKey();
   const std::optional<StoredObject> current = co_await FindStoredObject(storage_, native_key);
   condition.Check(current);
   if (current) co_return current->version;
@@ -170,7 +174,7 @@ Task<std::optional<Version>> MultipartStore::PrepareTarget(const UploadRecord& u
 
 Task<std::optional<Version>> MultipartStore::PublishObject(StoredUpload& upload) {
   const UploadRecord& record = upload.record;
-  const std::string native_key = record.bucket.GetObjectKey(record.key);
+  const std::string native_key = record.GetObjectKey();
   std::optional<Version> version = co_await storage_.Put(native_key, upload.payload, EncodeRecord(record.object),
                                                          RequireVersion(record.replaced_version));
   if (!version) {
@@ -223,7 +227,11 @@ Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string 
     if (!replaced_version) continue;
     upload.record.replaced_version = *replaced_version;
     const bool started = co_await SetPhase(upload, UploadPhase::kCompleting);
-    if (!started) continue;
+    if (!started) {
+      const std::optional<StoredUpload> current = co_await Find(upload_id);
+      if (!current || !current->record.IsActive()) co_await DeletePlaceholder(upload.record);
+      continue;
+    }
 
     std::optional<Version> version;
     try {
@@ -256,11 +264,24 @@ Task<> MultipartStore::Abort(const ObjectName& name, std::string upload_id) {
 Task<bool> MultipartStore::Discard(StoredUpload upload) {
   // After an attempt to complete, an object may have referred to the parts for a while, and may still have readers.
   const bool may_have_readers = upload.record.replaced_version != Version();
+  const bool referenced = co_await IsReferenced(upload.record.GetObjectKey(), upload.id);
+  co_await DeletePlaceholder(upload.record);
   Task<bool> change = may_have_readers ? SetPhase(upload, UploadPhase::kReleased)
                                        : storage_.Delete(GetUploadKey(upload.id), RequireVersion(upload.version));
   const bool changed = co_await change;
-  if (changed) co_await DeleteRemains(upload, !may_have_readers);
+  if (changed) co_await DeleteRemains(upload, !may_have_readers && !referenced);
   co_return changed;
+}
+
+Task<bool> MultipartStore::IsReferenced(std::string object_key, std::string upload_id) {
+  const std::optional<StoredObject> object = co_await FindStoredObject(storage_, std::move(object_key));
+  co_return object && object->record.upload_id == upload_id;
+}
+
+Task<> MultipartStore::DeletePlaceholder(const UploadRecord& upload) {
+  const std::optional<StoredObject> object = co_await FindStoredObject(storage_, upload.GetObjectKey());
+  if (!object || !object->record.placeholder) co_return;
+  co_await storage_.Delete(upload.GetObjectKey(), RequireVersion(object->version));
 }
 
 // The sweeper deletes whatever this leaves, so a failure here is not that of the request.

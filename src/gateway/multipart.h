@@ -34,6 +34,7 @@ struct CompletionRequest {
   std::optional<uint64_t> size;
   Algorithm checksum_algorithm = Algorithm::kNone;
   std::string checksum;
+  std::optional<bool> composite_checksum;
 };
 
 // The life of a multipart upload (journal/s3-multipart.md). Any gateway may take any step, and may stop at any point.
@@ -56,7 +57,7 @@ class MultipartStore {
   Task<ObjectRecord> Complete(const ObjectName& name, std::string upload_id, const CompletionRequest& request);
   Task<> Abort(const ObjectName& name, std::string upload_id);
 
-  // The steps that the sweeper takes too. Those that return a bool return false if the upload changed meanwhile.
+  // The steps that the sweeper takes too. Discard and SetPhase return false if the upload changed meanwhile.
   Task<std::optional<StoredUpload>> Find(std::string upload_id);
   // Finishes another request's completion, or reopens the upload. Requires: phase kCompleting.
   Task<> ResumeCompletion(StoredUpload upload);
@@ -64,6 +65,9 @@ class MultipartStore {
   Task<bool> Discard(StoredUpload upload);
   // Also updates `upload`.
   Task<bool> SetPhase(StoredUpload& upload, UploadPhase phase);
+  Task<bool> IsReferenced(std::string object_key, std::string upload_id);
+  // Always safe: a completion that depends on the placeholder starts again.
+  Task<> DeletePlaceholder(const UploadRecord& upload);
 
  private:
   Task<StoredUpload> Get(const ObjectName& name, std::string upload_id);

@@ -60,6 +60,7 @@ CompletionRequest ParseCompletion(const S3Request& request, std::string_view doc
     completion.size = ParseUnsigned(*size);
     if (!completion.size) throw S3Error(kInvalidArgument, "x-amz-mp-object-size is not a number.");
   }
+  if (const auto type = request.FindHeader("x-amz-checksum-type")) completion.composite_checksum = *type == "COMPOSITE";
   StatedChecksum checksum = FindChecksumHeader(request);
   completion.checksum_algorithm = checksum.algorithm;
   completion.checksum = std::move(checksum.value);

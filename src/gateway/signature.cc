@@ -69,7 +69,9 @@ std::string ValidateTime(const S3Request& request, const SignatureFields& fields
   if (!time || *time < 0) throw S3Error(kAccessDenied, "The request needs a valid x-amz-date or Date.");
   const int64_t age = now_unix_s - *time;
   if (fields.presigned) {
-    const auto expiry = ParseUnsigned(request.FindParameter("X-Amz-Expires").value_or(""));
+    const std::string_view expiry_text = request.FindParameter("X-Amz-Expires").value_or("");
+    if (expiry_text.starts_with('-')) throw S3Error(kAccessDenied, "Request has expired");
+    const auto expiry = ParseUnsigned(expiry_text);
     if (!expiry || *expiry > kMaxExpirySeconds) {
       throw S3Error(kAuthorizationQueryParametersError, "X-Amz-Expires must be 0 to {}.", kMaxExpirySeconds);
     }

@@ -90,35 +90,31 @@ Task<std::optional<std::string>> Sweeper::SweepUploads(std::string cursor) {
 Task<> Sweeper::SweepUpload(std::string upload_id, std::span<const ObjectInfo> entries) {
   // The record is written before any part, so if it is absent after the listing, it is gone for ever.
   std::optional<StoredUpload> upload = co_await uploads_.Find(upload_id);
-  std::set<std::string> needed_keys = {GetUploadKey(upload_id)};
-  if (upload) {
-    const UploadRecord& record = upload->record;
-    if (record.phase == UploadPhase::kOpen) {
-      const bool alive = co_await IsBucketAlive(record.bucket);
-      if (alive && !HasElapsed(record.created_unix_us, options_.upload_lifetime)) co_return;
-      co_await DeletePlaceholder(record);
-      co_await uploads_.Discard(*upload);
-      co_return;
-    }
-    if (record.phase == UploadPhase::kCompleting) {
-      if (HasElapsed(upload->modified_unix_us, options_.interval)) co_await uploads_.ResumeCompletion(*upload);
-      co_return;
-    }
-    if (record.phase == UploadPhase::kCompleted) {
-      const auto object = co_await FindStoredObject(storage_, record.bucket.GetObjectKey(record.key));
-      if (!object || object->record.upload_id != upload_id) {
-        co_await uploads_.SetPhase(*upload, UploadPhase::kReleased);
-        co_return;
-      }
-      for (const PartRecord& part : DecodeManifest(upload->payload)) {
-        needed_keys.insert(GetPartDataKey(upload_id, part.data_id));
-      }
-    } else {
-      if (!HasElapsed(upload->modified_unix_us, options_.reader_grace_period)) co_return;
-      co_await DeletePlaceholder(record);
-      co_await storage_.Delete(GetUploadKey(upload_id));
-    }
+  if (!upload) co_return co_await DeleteParts(upload_id, entries);
+  const UploadRecord& record = upload->record;
+  if (record.phase == UploadPhase::kOpen) {
+    const bool alive = co_await IsBucketAlive(record.bucket);
+    if (!alive || HasElapsed(record.created_unix_us, options_.upload_lifetime)) co_await uploads_.Discard(*upload);
+  } else if (record.phase == UploadPhase::kCompleting) {
+    if (HasElapsed(upload->modified_unix_us, options_.interval)) co_await uploads_.ResumeCompletion(*upload);
+  } else if (record.phase == UploadPhase::kCompleted) {
+    co_await SweepCompletedUpload(*upload, entries);
+  } else if (HasElapsed(upload->modified_unix_us, options_.reader_grace_period)) {
+    co_await uploads_.DeletePlaceholder(record);
+    co_await storage_.Delete(GetUploadKey(upload_id));
+    co_await DeleteParts(upload_id, entries);
   }
+}
+
+Task<> Sweeper::SweepCompletedUpload(StoredUpload& upload, std::span<const ObjectInfo> entries) {
+  const bool referenced = co_await uploads_.IsReferenced(upload.record.GetObjectKey(), upload.id);
+  if (!referenced) {
+    co_await uploads_.SetPhase(upload, UploadPhase::kReleased);
+    co_return;
+  }
+  std::set<std::string> needed_keys = {GetUploadKey(upload.id)};
+  for (const PartRecord& part : DecodeManifest(upload.payload))
+    needed_keys.insert(GetPartDataKey(upload.id, part.data_id));
   std::vector<std::string> keys;
   for (const ObjectInfo& entry : entries) {
     if (!needed_keys.contains(entry.key)) keys.push_back(entry.key);
@@ -126,11 +122,19 @@ Task<> Sweeper::SweepUpload(std::string upload_id, std::span<const ObjectInfo> e
   co_await DeleteKeys(std::move(keys));
 }
 
-// Always safe: a completion that depends on the placeholder starts again.
-Task<> Sweeper::DeletePlaceholder(const UploadRecord& upload) {
-  const std::string native_key = upload.bucket.GetObjectKey(upload.key);
-  const std::optional<StoredObject> object = co_await FindStoredObject(storage_, native_key);
-  if (object && object->record.placeholder) co_await storage_.Delete(native_key, RequireVersion(object->version));
+Task<> Sweeper::DeleteParts(std::string upload_id, std::span<const ObjectInfo> entries) {
+  // The record is also absent if all its replicas were destroyed. That must not destroy an intact object.
+  const std::string data_prefix = GetPartDataKey(upload_id, "");
+  const auto data =
+      std::ranges::find_if(entries, [&](const auto& entry) { return entry.key.starts_with(data_prefix); });
+  if (data != entries.end()) {
+    std::string object_key = DecodeRecord<PartDataRecord>(*data).object_key;
+    const bool referenced = co_await uploads_.IsReferenced(std::move(object_key), upload_id);
+    if (referenced) co_return;
+  }
+  std::vector<std::string> keys;
+  for (const ObjectInfo& entry : entries) keys.push_back(entry.key);
+  co_await DeleteKeys(std::move(keys));
 }
 
 Task<std::optional<std::string>> Sweeper::SweepObjects(std::string cursor) {

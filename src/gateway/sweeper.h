@@ -41,7 +41,8 @@ class Sweeper {
 
   // `entries` are native objects of one upload, but maybe not all of them.
   Task<> SweepUpload(std::string upload_id, std::span<const ObjectInfo> entries);
-  Task<> DeletePlaceholder(const UploadRecord& upload);
+  Task<> SweepCompletedUpload(StoredUpload& upload, std::span<const ObjectInfo> entries);
+  Task<> DeleteParts(std::string upload_id, std::span<const ObjectInfo> entries);
   Task<bool> IsBucketAlive(const BucketIdentity& bucket);
   Task<> DeleteKeys(std::vector<std::string> keys);
 

@@ -39,7 +39,7 @@ struct TaskResult<void> {
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : TaskResult<T> {
+  struct promise_type : TaskResult<T> {  // NOLINT(readability-identifier-naming)
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> self) noexcept {
         return self.promise().caller;
@@ -77,7 +77,7 @@ class [[nodiscard]] Task {
 };
 
 struct DetachedTask {
-  struct promise_type {
+  struct promise_type {  // NOLINT(readability-identifier-naming)
     DetachedTask get_return_object() { return {}; }
     std::suspend_never initial_suspend() { return {}; }
     std::suspend_never final_suspend() noexcept { return {}; }

@@ -1,6 +1,7 @@
 """The S3 operations, through boto3."""
 
 import hashlib
+import io
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ from botocore.exceptions import ClientError
 from cluster.harness import wait_until
 from s3.endpoint import MIB, Endpoint, expect_error, find_free_port, generate_bytes, run_gateway
 
-UNUSUAL_KEYS = ["a b+c%20d", "/leading//double/", "../up/./x", "<&>\"'?#=;", "line\r\nbreak\t", " ", "日本語/🎬", "k" * 1024]
+UNUSUAL_KEYS = ["a b+c%20d", "/lead//double/", "../up/./x", "<&>\"'?#=;", "line\r\nbreak\t", " ", "日本語/🎬", "k" * 1024]
 
 
 def read_object(s3, bucket, key, **options):
@@ -182,6 +183,8 @@ def test_https_with_trailing_checksums_and_bounded_memory(s3_cluster, bucket, tm
             response = client.get_object(Bucket=bucket, Key="a", ChecksumMode="ENABLED")
             assert response["Body"].read() == data[:70_000]
             assert response[f"Checksum{algorithm}"] == stored[f"Checksum{algorithm}"]
+        client.upload_fileobj(io.BytesIO(data[:9 * MIB]), bucket, "multipart")
+        assert read_object(client, bucket, "multipart") == data[:9 * MIB]
         initial_peak = read_peak_memory()
         client.put_object(Bucket=bucket, Key="a", Body=data, ChecksumAlgorithm="CRC32")
         assert read_object(client, bucket, "a") == data

@@ -50,7 +50,8 @@ def test_chunked_body_is_stored_only_if_intact(endpoint, s3, bucket, signed, chu
     chunks = [generate_bytes(chunk_size, seed) for seed in range(3)]
     checksum, target = zlib.crc32(b"".join(chunks)), f"/{bucket}/a"
     assert_error(put_chunks(endpoint, target, chunks, checksum ^ 1, signed), 400, "BadDigest")
-    assert_error(put_chunks(endpoint, target, chunks, checksum, signed, lambda body: body[:-500]), 400, "IncompleteBody")
+    truncated = put_chunks(endpoint, target, chunks, checksum, signed, lambda body: body[:-500])
+    assert_error(truncated, 400, "IncompleteBody")
     changed = put_chunks(endpoint, target, chunks, checksum, signed, lambda body: body.replace(chunks[1], chunks[2]))
     assert_error(changed, *((403, "SignatureDoesNotMatch") if signed else (400, "BadDigest")))
     with expect_error("NoSuchKey"):
@@ -99,7 +100,7 @@ def test_unsigned_altered_and_expired_requests_are_refused(endpoint, s3, bucket)
     expiring_target = presign(1)
     time.sleep(1)
     assert_error(endpoint.send_request("GET", expiring_target, {}), 403, "AccessDenied")
-    assert_error(endpoint.send_request("GET", presign(600, ResponseContentType="a\r\nb: c"), {}), 400, "InvalidArgument")
+    assert_error(endpoint.send_request("GET", presign(600, ResponseContentType="a\r\nb"), {}), 400, "InvalidArgument")
 
 
 def test_unsupported_features_are_refused(s3, bucket):

@@ -42,11 +42,12 @@ def test_rclone(endpoint, tmp_path):
 def test_ffprobe_reads_a_multipart_clip_through_a_presigned_url(endpoint, bucket, tmp_path):
     # The index of this file is at its end, so ffprobe needs range requests.
     clip = tmp_path / "clip.mov"
-    endpoint.run_tool("ffmpeg", "-f", "lavfi", "-i", "testsrc=duration=2:size=320x240:rate=25", "-c:v", "rawvideo", clip)
+    endpoint.run_tool("ffmpeg", "-f", "lavfi", "-i", "testsrc=d=2:size=320x240:rate=25", "-c:v", "rawvideo", clip)
     endpoint.run_aws("s3", "cp", clip, f"s3://{bucket}/my clip.mov")
     assert endpoint.create_client().head_object(Bucket=bucket, Key="my clip.mov")["ETag"].endswith('-2"')
     url = endpoint.run_aws("s3", "presign", f"s3://{bucket}/my clip.mov").strip()
-    stream = json.loads(endpoint.run_tool("ffprobe", "-count_frames", "-show_streams", "-of", "json", url))["streams"][0]
+    report = endpoint.run_tool("ffprobe", "-count_frames", "-show_streams", "-of", "json", url)
+    stream = json.loads(report)["streams"][0]
     assert (stream["width"], stream["nb_read_frames"]) == (320, "50")
 
 
