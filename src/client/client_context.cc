@@ -13,22 +13,22 @@ Status MakeCancellation() { return {StatusCode::kCancelled, "the client was clos
 
 }  // namespace
 
-uint64_t Operation::CreateTag() { return (++context_.last_tag_serial_ << ClientContext::kSlotBits) | slot_; }
+uint64_t ClientOperation::CreateTag() { return (++context_.last_tag_serial_ << ClientContext::kSlotBits) | slot_; }
 
-bool Operation::IsDue(TimePoint time) {
+bool ClientOperation::IsDue(TimePoint time) {
   if (time <= context_.clock.now) return true;
   wake_time_ = std::min(wake_time_, time);
   return false;
 }
 
-void Operation::RefreshMapIfStuck(TimePoint progress_time) {
+void ClientOperation::RefreshMapIfStuck(TimePoint progress_time) {
   const Duration interval = context_.options.map_refresh_interval;
   if (!IsDue(progress_time + interval)) return;
   context_.map_cache.RequestRefresh();
   IsDue(context_.clock.now + interval);
 }
 
-void Operation::Stop() { context_.StopOperation(*this); }
+void ClientOperation::Stop() { context_.StopOperation(*this); }
 
 ClientContext::ClientContext(const Clock& driver_clock, Network& driver_network, const ClientCoreOptions& core_options,
                              uint64_t seed)
@@ -47,20 +47,20 @@ ClientContext::ClientContext(const Clock& driver_clock, Network& driver_network,
 }
 
 ClientContext::~ClientContext() {
-  for (const std::shared_ptr<Operation>& operation : slots_) {
+  for (const std::shared_ptr<ClientOperation>& operation : slots_) {
     if (!operation) continue;
     operation->unlink();
     operation->DropCallbacks();
   }
 }
 
-void ClientContext::StartOperation(std::shared_ptr<Operation> operation) {
+void ClientContext::StartOperation(std::shared_ptr<ClientOperation> operation) {
   if (free_slots_.empty()) {
     KASKADE_CHECK(slots_.size() < (size_t{1} << kSlotBits));
     free_slots_.push_back(static_cast<uint32_t>(slots_.size()));
     slots_.emplace_back();
   }
-  Operation& started = *operation;
+  ClientOperation& started = *operation;
   started.slot_ = free_slots_.back();
   free_slots_.pop_back();
   slots_[started.slot_] = std::move(operation);
@@ -69,22 +69,22 @@ void ClientContext::StartOperation(std::shared_ptr<Operation> operation) {
   AdvanceOperation(started);
 }
 
-void ClientContext::StopOperation(Operation& operation) {
+void ClientContext::StopOperation(ClientOperation& operation) {
   if (!operation.IsRunning()) return;
   operation.unlink();
   stopped_operations_.push_back(std::move(slots_[operation.slot_]));
-  free_slots_.push_back(std::exchange(operation.slot_, Operation::kNoSlot));
+  free_slots_.push_back(std::exchange(operation.slot_, ClientOperation::kNoSlot));
 }
 
 void ClientContext::DestroyStoppedOperations() {
   // A destructor may release the handle of a transfer, which stops another operation.
   while (!stopped_operations_.empty()) {
-    const std::shared_ptr<Operation> operation = std::move(stopped_operations_.back());
+    const std::shared_ptr<ClientOperation> operation = std::move(stopped_operations_.back());
     stopped_operations_.pop_back();
   }
 }
 
-void ClientContext::AdvanceOperation(Operation& operation) {
+void ClientContext::AdvanceOperation(ClientOperation& operation) {
   if (!operation.IsRunning() || cancelled_) return;
   operation.wake_time_ = kNever;
   if (map_cache.HasMap()) operation.Advance();
@@ -93,7 +93,7 @@ void ClientContext::AdvanceOperation(Operation& operation) {
   if (!operation.is_linked() || time != operation.expiry_time) timers_.SetTimer(operation, time);
 }
 
-void ClientContext::ExpireOrAdvance(Operation& operation) {
+void ClientContext::ExpireOrAdvance(ClientOperation& operation) {
   if (clock.now < operation.deadline_) return AdvanceOperation(operation);
   if (!map_cache.HasMap()) return operation.Fail(map_cache.GetBootstrapStatus());
   operation.Fail(MakeError(StatusCode::kUnavailable, "timeout after {} ms", options.client.timeout.count()));
@@ -103,7 +103,7 @@ template <typename Visit>
 void ClientContext::VisitOperations(Visit visit) {
   // NOLINTNEXTLINE(modernize-loop-convert): `visit` may grow `slots_`.
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
-    if (Operation* operation = slots_[slot].get()) visit(*operation);
+    if (ClientOperation* operation = slots_[slot].get()) visit(*operation);
   }
 }
 
@@ -112,7 +112,7 @@ void ClientContext::DispatchReply(NodeId sender, Reply&& reply) {
   map_cache.LearnEpoch(sender, reply.header.map_epoch);
   const uint64_t slot = reply.header.tag & ((uint64_t{1} << kSlotBits) - 1);
   if (slot >= slots_.size() || !slots_[slot] || cancelled_) return;
-  Operation& operation = *slots_[slot];
+  ClientOperation& operation = *slots_[slot];
   operation.HandleReply(std::forward<Reply>(reply));
   AdvanceOperation(operation);
 }
@@ -125,7 +125,7 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
                        std::holds_alternative<PayloadReply>(message) || std::holds_alternative<StageReply>(message));
   std::visit(
       [&]<typename Reply>(Reply& reply) {
-        if constexpr (requires(Operation& operation) { operation.HandleReply(std::move(reply)); }) {
+        if constexpr (requires(ClientOperation& operation) { operation.HandleReply(std::move(reply)); }) {
           DispatchReply(node, std::move(reply));
         }
       },
@@ -138,7 +138,7 @@ void ClientContext::HandleDisconnect(PeerId peer, const Status& cause) {
   if (peer.role != Role::kNode) return;
   const auto node = static_cast<NodeId>(peer.id);
   health.RecordDisconnect(node);
-  VisitOperations([&](Operation& operation) {
+  VisitOperations([&](ClientOperation& operation) {
     if (operation.HandleDisconnect(node)) AdvanceOperation(operation);
   });
 }
@@ -150,12 +150,12 @@ TimePoint ClientContext::Poll() {
   }
   if (map_cache.TakeChanged()) {
     const Status bootstrap_status = map_cache.GetBootstrapStatus();
-    VisitOperations([&](Operation& operation) {
+    VisitOperations([&](ClientOperation& operation) {
       if (bootstrap_status.code() == StatusCode::kPermissionDenied) return operation.Fail(bootstrap_status);
       AdvanceOperation(operation);
     });
   }
-  timers_.FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<Operation&>(timer)); });
+  timers_.FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<ClientOperation&>(timer)); });
   for (const auto& task : std::exchange(deferred_tasks_, {})) task();
   DestroyStoppedOperations();
   const TimePoint next_time = std::min(map_cache.Poll(), timers_.GetNextTime());
@@ -165,7 +165,7 @@ TimePoint ClientContext::Poll() {
 void ClientContext::CancelAll() {
   cancelled_ = true;
   while (free_slots_.size() < slots_.size() || !deferred_tasks_.empty()) {
-    VisitOperations([](Operation& operation) { operation.Fail(MakeCancellation()); });
+    VisitOperations([](ClientOperation& operation) { operation.Fail(MakeCancellation()); });
     for (const auto& task : std::exchange(deferred_tasks_, {})) task();
     DestroyStoppedOperations();
   }

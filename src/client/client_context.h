@@ -24,9 +24,9 @@ class ClientContext {
   ~ClientContext();
 
   // Runs `operation` until it stops.
-  void StartOperation(std::shared_ptr<Operation> operation);
+  void StartOperation(std::shared_ptr<ClientOperation> operation);
   // Advances `operation`, if it is running, after a change of its state.
-  void AdvanceOperation(Operation& operation);
+  void AdvanceOperation(ClientOperation& operation);
 
   // Runs `task` in the next Poll.
   void Defer(std::function<void()> task) { deferred_tasks_.push_back(std::move(task)); }
@@ -63,7 +63,7 @@ class ClientContext {
   uint64_t clock_offset_us = 0;  // Added to the wall clock, modulo 2^64, to get the time of the nodes (rule D).
 
  private:
-  friend class Operation;
+  friend class ClientOperation;
 
   struct ReadCounter {
     uint32_t window = 0;
@@ -75,8 +75,8 @@ class ClientContext {
 
   template <typename Reply>
   void DispatchReply(NodeId sender, Reply&& reply);
-  void ExpireOrAdvance(Operation& operation);
-  void StopOperation(Operation& operation);
+  void ExpireOrAdvance(ClientOperation& operation);
+  void StopOperation(ClientOperation& operation);
   void DestroyStoppedOperations();
   // Calls `visit` for each running operation; `visit` may start and stop operations.
   template <typename Visit>
@@ -90,9 +90,9 @@ class ClientContext {
   bool cancelled_ = false;
 
   TimerWheel timers_;
-  std::vector<std::shared_ptr<Operation>> slots_;
+  std::vector<std::shared_ptr<ClientOperation>> slots_;
   std::vector<uint32_t> free_slots_;
-  std::vector<std::shared_ptr<Operation>> stopped_operations_;
+  std::vector<std::shared_ptr<ClientOperation>> stopped_operations_;
   std::vector<std::function<void()>> deferred_tasks_;
 };
 

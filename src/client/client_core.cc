@@ -21,10 +21,10 @@ namespace {
 
 constexpr uint32_t kMaxListLimit = 10000;
 
-class MapWait final : public Operation {
+class MapWait final : public ClientOperation {
  public:
   MapWait(ClientContext& context, TimePoint deadline, Callback<Status> done)
-      : Operation(context, deadline), done_(std::move(done)) {}
+      : ClientOperation(context, deadline), done_(std::move(done)) {}
 
   bool HandleDisconnect(NodeId /*node*/) override { return false; }
   void Advance() override { Fail({}); }

@@ -11,7 +11,7 @@
 namespace kaskade {
 
 DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range)
-    : Operation(context, kNever),
+    : ClientOperation(context, kNever),
       key_(std::move(outcome.key)),
       group_(outcome.group),
       record_(std::move(outcome.record)),

@@ -11,7 +11,7 @@ namespace kaskade {
 
 // Fetches a range of one committed version, with a window of chunks in flight to one holder. If that holder fails, is
 // overdue or lacks the payload, the unanswered chunks go to the next.
-class DownloadOperation final : public Operation, public std::enable_shared_from_this<DownloadOperation> {
+class DownloadOperation final : public ClientOperation, public std::enable_shared_from_this<DownloadOperation> {
  public:
   // `range` must be clipped. `outcome.data`, if set, is the start of it.
   DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range);

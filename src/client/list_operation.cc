@@ -12,7 +12,7 @@
 namespace kaskade {
 
 ListOperation::ListOperation(ClientContext& context, ListOptions options, Callback<Result<ListPage>> done)
-    : Operation(context, context.ComputeDeadline()), options_(std::move(options)), done_(std::move(done)) {}
+    : ClientOperation(context, context.ComputeDeadline()), options_(std::move(options)), done_(std::move(done)) {}
 
 void ListOperation::Advance() {
   if (!std::exchange(started_, true)) {

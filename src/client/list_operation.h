@@ -13,7 +13,7 @@ namespace kaskade {
 //
 // Keys spread evenly over the groups, so a stream is asked for little more than its expected share of the page, and is
 // continued only if the page may still need its next keys. The groups of a stream that fails are assigned again.
-class ListOperation final : public Operation {
+class ListOperation final : public ClientOperation {
  public:
   // Requires: `options` is valid.
   ListOperation(ClientContext& context, ListOptions options, Callback<Result<ListPage>> done);

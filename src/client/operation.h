@@ -13,12 +13,12 @@ class ClientContext;
 
 // One request in progress. Operations are level-triggered: an event only updates their state, and Advance then sends
 // whatever that state calls for. So no order of events needs code of its own.
-class Operation : public Timer {
+class ClientOperation : public Timer {
  public:
-  Operation(ClientContext& context, TimePoint deadline) : context_(context), deadline_(deadline) {}
-  Operation(const Operation&) = delete;
-  Operation& operator=(const Operation&) = delete;
-  virtual ~Operation() = default;
+  ClientOperation(ClientContext& context, TimePoint deadline) : context_(context), deadline_(deadline) {}
+  ClientOperation(const ClientOperation&) = delete;
+  ClientOperation& operator=(const ClientOperation&) = delete;
+  virtual ~ClientOperation() = default;
 
   bool IsRunning() const { return slot_ != kNoSlot; }
 

@@ -15,7 +15,7 @@ constexpr uint32_t kRepliesPerBackoffStep = 6;
 }  // namespace
 
 ReadOperation::ReadOperation(ClientContext& context, TimePoint deadline, std::string key, ByteRange range)
-    : Operation(context, deadline), key_(std::move(key)), range_(range) {}
+    : ClientOperation(context, deadline), key_(std::move(key)), range_(range) {}
 
 void ReadOperation::Advance() {
   if (row_version_ == 0) {

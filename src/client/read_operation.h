@@ -23,7 +23,7 @@ struct ReadOutcome {
 //
 // It first asks two voters. If one of them is overdue or fails, or if their replies prove nothing, the read is
 // escalated: it keeps asking all voters until some pair of replies decides it.
-class ReadOperation : public Operation {
+class ReadOperation : public ClientOperation {
  public:
   // Requires: `key` is valid, and `range.length` is at most kMaxChunkSize.
   ReadOperation(ClientContext& context, TimePoint deadline, std::string key, ByteRange range);

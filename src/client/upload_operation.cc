@@ -34,7 +34,10 @@ void StartInlinePut(ClientContext& context, TimePoint deadline, WriteRequest&& r
 }
 
 UploadOperation::UploadOperation(ClientContext& context, std::string key)
-    : Operation(context, kNever), key_(std::move(key)), blob_(context.CreateRequestId()), error_(ValidateKey(key_)) {}
+    : ClientOperation(context, kNever),
+      key_(std::move(key)),
+      blob_(context.CreateRequestId()),
+      error_(ValidateKey(key_)) {}
 
 void UploadOperation::Write(Bytes data, Callback<Status> done) {
   if (request_ || write_done_) {

@@ -22,7 +22,7 @@ void StartInlinePut(ClientContext& context, TimePoint deadline, WriteRequest&& r
 //
 // A chunk is kept until every holder has acknowledged it, and at most a window of chunks is kept. A holder that keeps
 // the window from moving is dropped, so its failure never restarts the upload.
-class UploadOperation final : public Operation {
+class UploadOperation final : public ClientOperation {
  public:
   UploadOperation(ClientContext& context, std::string key);
 

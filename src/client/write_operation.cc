@@ -18,7 +18,7 @@ constexpr int kHoldTimeoutFactor = 4;
 
 WriteOperation::WriteOperation(ClientContext& context, TimePoint deadline, WriteRequest&& request,
                                Callback<Result<Version>>&& done)
-    : Operation(context, deadline), request_(std::move(request)), done_(std::move(done)) {}
+    : ClientOperation(context, deadline), request_(std::move(request)), done_(std::move(done)) {}
 
 void WriteOperation::Advance() {
   if (term_ == 0) {

@@ -12,7 +12,7 @@ namespace kaskade {
 // The write goes to the primary. If that is overdue or disconnected, the write also goes to the other voters in
 // succession order, which hold it and run it if they become the primary. A failure is reported as "not applied" only
 // if every attempt was answered as having no effect.
-class WriteOperation final : public Operation {
+class WriteOperation final : public ClientOperation {
  public:
   // The operation sets the header, timestamp, hold flag and timeout of `request`.
   WriteOperation(ClientContext& context, TimePoint deadline, WriteRequest&& request, Callback<Result<Version>>&& done);

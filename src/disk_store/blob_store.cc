@@ -22,7 +22,7 @@ BlobStore::BlobStore(StoreState& state) : state_(state), context_(state.context)
 }
 
 std::optional<uint64_t> BlobStore::FindCompleteSize(GroupId group_id, RequestId blob) const {
-  const GroupState* group = state_.FindGroup(group_id);
+  const GroupStorage* group = state_.FindGroup(group_id);
   if (group == nullptr || staged_blobs_.contains({group_id, blob})) return std::nullopt;
   if (const auto unused = group->unused_blobs.find(blob); unused != group->unused_blobs.end()) return unused->second;
   const RecordCounts& counts = group->records.counts();
@@ -43,7 +43,7 @@ uint64_t BlobStore::GetStagedSize(GroupId group, RequestId blob) const {
 
 std::vector<RequestId> BlobStore::ListUnusedBlobs(GroupId group_id) const {
   std::vector<RequestId> blobs;
-  const GroupState* group = state_.FindGroup(group_id);
+  const GroupStorage* group = state_.FindGroup(group_id);
   if (group == nullptr) return blobs;
   for (const auto& [blob, size] : group->unused_blobs) {
     if (!staged_blobs_.contains({group_id, blob})) blobs.push_back(blob);
@@ -142,7 +142,7 @@ void BlobStore::StartCompletion(const StagedKey& key, const StagedBlob& staged) 
 
 void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, Status status) {
   const std::vector<StatusCallback> waiters = std::exchange(staged_blobs_.at(key).waiters, {});
-  const GroupState* group = state_.FindGroup(key.first);
+  const GroupStorage* group = state_.FindGroup(key.first);
   if (group == nullptr || group->header.instance != instance) {
     context_.blob_writer.Submit([this, instance] {
       context_.RequireOk(context_.file_system.Remove(context_.layout.GetBlobDirectory(instance)));
@@ -164,7 +164,7 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
 
 void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
                          Store::ReadCallback done) {
-  const GroupState* group = state_.FindGroup(group_id);
+  const GroupStorage* group = state_.FindGroup(group_id);
   if (group == nullptr || staged_blobs_.contains({group_id, blob})) {
     return done(Status(StatusCode::kNotFound, "the blob is not stored"));
   }
@@ -190,13 +190,13 @@ void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* r
       [this, key, record_key, done = std::move(done)](Result<Chunk> chunk) {
         if (--read_counts_[key] == 0) read_counts_.erase(key);
         if (chunk.code() == StatusCode::kCorrupted) {
-          if (GroupState* owner = state_.FindInstance(key.instance)) DiscardDamagedBlob(*owner, key.id, record_key);
+          if (GroupStorage* owner = state_.FindInstance(key.instance)) DiscardDamagedBlob(*owner, key.id, record_key);
         }
         done(std::move(chunk));
       });
 }
 
-void BlobStore::DiscardDamagedBlob(GroupState& group, RequestId blob, std::optional<std::string> key) {
+void BlobStore::DiscardDamagedBlob(GroupStorage& group, RequestId blob, std::optional<std::string> key) {
   const GroupId id = group.header.id;
   const BlobKey blob_key{group.header.instance, blob};
   if (staged_blobs_.contains({id, blob})) return;  // A new copy is on its way.

@@ -30,7 +30,7 @@ class BlobStore {
                 Store::ReadCallback done);
 
   // Marks the blob's record as missing, and deletes the file. Without `key` it must search the group for the record.
-  void DiscardDamagedBlob(GroupState& group, RequestId blob, std::optional<std::string> key);
+  void DiscardDamagedBlob(GroupStorage& group, RequestId blob, std::optional<std::string> key);
   void DropStagedBlobs(GroupId group);
 
   // Deletes expired blobs. Returns the next deadline.

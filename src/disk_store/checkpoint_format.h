@@ -17,7 +17,7 @@ struct ResultChunk {
   LogIndex trimmed_through = 0;
 };
 
-struct GroupHeader {
+struct CheckpointedGroup {
   GroupId id = 0;
   GroupInstance instance = 0;
   GroupSnapshot snapshot;       // Without its results.
@@ -41,7 +41,7 @@ struct SavedBlob {
 };
 
 struct SavedGroup {
-  GroupHeader header;
+  CheckpointedGroup header;
   RecordCounts counts;
   std::vector<SavedTailEntry> tail;
   std::vector<SavedBlob> unused_blobs;
@@ -72,6 +72,6 @@ struct Checkpoint {
 };
 
 // No group has instance 0, so this key sorts first.
-inline std::string MakeCheckpointKey() { return MakeIndexKey(0, KeySpace::kResults); }
+inline std::string MakeCheckpointKey() { return MakeIndexKey(0, IndexKeySpace::kResults); }
 
 }  // namespace kaskade

@@ -48,7 +48,7 @@ void ResolvePredecessors(const RecordIndex& index, GroupInstance instance, std::
   for (KeyChange& change : changes) {
     if (change.predecessor != Predecessor::kUnknown) continue;
     change.predecessor = Predecessor::kAbsent;
-    keys.push_back(MakeIndexKey(instance, KeySpace::kByKey, change.record->key()));
+    keys.push_back(MakeIndexKey(instance, IndexKeySpace::kByKey, change.record->key()));
   }
   auto change = changes.begin();
   index.GetSorted(keys, [&](std::string_view value) {
@@ -61,13 +61,13 @@ void ResolvePredecessors(const RecordIndex& index, GroupInstance instance, std::
 }
 
 // Writes the key space kByIndex or kMissing.
-void WriteIndexOrder(GroupInstance instance, KeySpace space, const std::vector<KeyChange>& changes,
+void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vector<KeyChange>& changes,
                      RecordIndex::Update& update) {
   struct Item {
     std::pair<LogIndex, uint64_t> index_and_hash;
     const CachedRecord* record;  // Null for a deletion.
   };
-  const bool only_missing = space == KeySpace::kMissing;
+  const bool only_missing = space == IndexKeySpace::kMissing;
   std::vector<Item> items;
   for (const KeyChange& change : changes) {
     const CachedRecord& record = *change.record;
@@ -97,7 +97,7 @@ void WriteIndexOrder(GroupInstance instance, KeySpace space, const std::vector<K
 }
 
 void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes, RecordIndex::Update& update) {
-  std::string key = MakeIndexKey(instance, KeySpace::kByKey);
+  std::string key = MakeIndexKey(instance, IndexKeySpace::kByKey);
   const size_t prefix_size = key.size();
   std::string value;
   for (const KeyChange& change : changes) {
@@ -117,22 +117,22 @@ void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes
 void WriteGroup(const GroupChanges& group, const std::vector<KeyChange>& changes, Sequence sequence,
                 RecordIndex::Update& update) {
   for (const KeyChange& change : changes) change.record->PrefetchMemory();
-  WriteIndexOrder(group.instance, KeySpace::kByIndex, changes, update);
+  WriteIndexOrder(group.instance, IndexKeySpace::kByIndex, changes, update);
   WriteKeyOrder(group.instance, changes, update);
-  WriteIndexOrder(group.instance, KeySpace::kMissing, changes, update);
+  WriteIndexOrder(group.instance, IndexKeySpace::kMissing, changes, update);
   for (const Sequence chunk : group.dropped_result_chunks) {
-    update.Delete(MakeIndexKey(group.instance, KeySpace::kResults, chunk));
+    update.Delete(MakeIndexKey(group.instance, IndexKeySpace::kResults, chunk));
   }
   if (group.new_results.empty()) return;
-  update.Put(MakeIndexKey(group.instance, KeySpace::kResults, sequence), Encode(group.new_results));
+  update.Put(MakeIndexKey(group.instance, IndexKeySpace::kResults, sequence), Encode(group.new_results));
 }
 
 // `budget` bounds the work that the node's thread has with the results.
 void FindTombstones(const RecordIndex& index, GroupChanges& group, size_t& budget) {
   if (group.purged_through >= group.purge_horizon || budget == 0) return;
-  const std::string begin = MakeIndexKey(group.instance, KeySpace::kByIndex, group.purged_through + 1);
+  const std::string begin = MakeIndexKey(group.instance, IndexKeySpace::kByIndex, group.purged_through + 1);
   group.purged_through = group.purge_horizon;
-  index.Scan(begin, MakeIndexLimit(group.instance, KeySpace::kByIndex), [&](std::string_view value) {
+  index.Scan(begin, MakeIndexLimit(group.instance, IndexKeySpace::kByIndex), [&](std::string_view value) {
     const RecordView record = RecordView::ParseTrusted(value);
     if (record.position.index > group.purge_horizon) return false;
     if (record.kind != EntryKind::kDelete) return true;
@@ -157,7 +157,7 @@ void SyncSurvivorSegments(StoreContext& context, const std::vector<SegmentId>& s
 void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& job) {
   SyncSurvivorSegments(context, job.unsynced_segments);
   for (const GroupInstance instance : job.removed_instances) {
-    index.Scan(MakeIndexKey(instance, KeySpace::kByKey), MakeIndexLimit(instance, KeySpace::kByKey),
+    index.Scan(MakeIndexKey(instance, IndexKeySpace::kByKey), MakeIndexLimit(instance, IndexKeySpace::kByKey),
                [&](std::string_view value) {
                  CountDeadPayload(IndexedRecord::Parse(value), job);
                  return true;

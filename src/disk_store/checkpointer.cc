@@ -77,8 +77,8 @@ void Checkpointer::CaptureSegments(CheckpointJob& job) {
   }
 }
 
-void Checkpointer::CaptureGroup(GroupState& group, CheckpointJob& job) {
-  GroupHeader& header = group.header;
+void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
+  CheckpointedGroup& header = group.header;
   if (!group.new_results.empty()) {
     header.result_chunks.push_back({state_.sequence, group.new_results.back().position.index});
   }
@@ -108,8 +108,8 @@ void Checkpointer::FinishJob(CheckpointJob& job) {
   state_.context.maintenance.Submit([groups = std::move(job.groups)] {});
 }
 
-void Checkpointer::PurgeTombstones(GroupState& group, const GroupChanges& changes) {
-  GroupHeader& header = group.header;
+void Checkpointer::PurgeTombstones(GroupStorage& group, const GroupChanges& changes) {
+  CheckpointedGroup& header = group.header;
   const LogIndex horizon = header.snapshot.purge_horizon;
   header.purged_through = std::min({changes.purged_through, group.lowest_new_tombstone - 1, horizon});
   for (const RecordPointer& tombstone : changes.tombstones) {

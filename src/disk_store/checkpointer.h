@@ -27,9 +27,9 @@ class Checkpointer {
   bool HasChangesFor(uint64_t checkpoint_count) const;
   void StartJob();
   void CaptureSegments(CheckpointJob& job);
-  void CaptureGroup(GroupState& group, CheckpointJob& job);
+  void CaptureGroup(GroupStorage& group, CheckpointJob& job);
   void FinishJob(CheckpointJob& job);
-  void PurgeTombstones(GroupState& group, const GroupChanges& changes);
+  void PurgeTombstones(GroupStorage& group, const GroupChanges& changes);
 
   StoreState& state_;
   TimePoint deadline_ = kNever;

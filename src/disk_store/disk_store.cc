@@ -99,7 +99,7 @@ class JournaledStore final : public DiskStore {
 
   void ApplyEntry(GroupId group_id, const LogEntry& entry) override {
     const ObjectRecord& record = entry.record;
-    GroupState* group = state_.FindGroup(group_id);
+    GroupStorage* group = state_.FindGroup(group_id);
     KASKADE_CHECK(group != nullptr && !group->tail.empty() && group->tail.front().record->index == entry.index());
     bool replaces = record.ChangesKey();
     if (replaces && entry.index() <= group->records.counts().max_index) {
@@ -113,7 +113,7 @@ class JournaledStore final : public DiskStore {
 
   void InstallRecord(GroupId group_id, const ObjectRecord& record, bool replace_newer) override {
     KASKADE_CHECK(record.ChangesKey());
-    GroupState* group = state_.FindGroup(group_id);
+    GroupStorage* group = state_.FindGroup(group_id);
     if (group != nullptr && record.position.index <= group->records.counts().max_index) {
       const CachedRecord* current = group->records.Find(record.key);
       if (current != nullptr && (current->Parse().position == record.position ||
@@ -181,7 +181,7 @@ class JournaledStore final : public DiskStore {
   }
 
   bool IsCached(GroupId group_id, std::string_view key) const override {
-    const GroupState* group = state_.FindGroup(group_id);
+    const GroupStorage* group = state_.FindGroup(group_id);
     return group == nullptr || group->records.IsCached(key);
   }
 
@@ -210,7 +210,7 @@ class JournaledStore final : public DiskStore {
   }
 
   uint64_t GetMissingCount(GroupId group_id) const override {
-    const GroupState* group = state_.FindGroup(group_id);
+    const GroupStorage* group = state_.FindGroup(group_id);
     return group != nullptr ? group->records.counts().missing_count : 0;
   }
 
@@ -267,7 +267,7 @@ class JournaledStore final : public DiskStore {
     flush_.next_segment_bytes = state_.segments.total_bytes() + space_.reserve_bytes() / 16;
   }
 
-  void Commit(const Operation& operation, const Bytes& payload = {}) {
+  void Commit(const JournalOperation& operation, const Bytes& payload = {}) {
     flush_.has_new_calls = true;
     state_.Commit(operation, payload);
   }
@@ -291,7 +291,7 @@ class JournaledStore final : public DiskStore {
   template <typename Method, typename... Arguments>
   std::vector<ObjectRecord> Scan(GroupId group_id, size_t limit, Method scan, const Arguments&... arguments) {
     std::vector<ObjectRecord> records;
-    GroupState* group = state_.FindGroup(group_id);
+    GroupStorage* group = state_.FindGroup(group_id);
     if (group != nullptr && limit != 0) (group->records.*scan)(arguments..., MakeCollector(records, limit));
     return records;
   }

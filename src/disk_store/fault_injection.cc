@@ -50,7 +50,7 @@ Result<std::vector<FileRange>> ListPayloads(const Layout& layout) {
       const Result<ParsedBatch> batch = ReadBatch(**file, identity->journal_salt, position);
       if (!batch.ok()) break;
       position += batch->header.GetBatchSize();
-      for (const Operation& operation : batch->operations) {
+      for (const JournalOperation& operation : batch->operations) {
         if (operation.payload_size == 0) continue;
         payloads.push_back({(*file)->path(), GetOffset(operation.location), operation.payload_size});
       }

@@ -35,7 +35,7 @@ Status ReadCandidates(StoreContext& context, const File& victim, Location& posit
     const Result<ParsedBatch> batch = ReadBatch(victim, context.journal_salt, position);
     if (!batch.ok()) return batch.status();
     position += batch->header.GetBatchSize();
-    for (const Operation& operation : batch->operations) {
+    for (const JournalOperation& operation : batch->operations) {
       if (operation.payload_size == 0) continue;
       RecordView record{.position = {.index = operation.index}, .key = operation.data};
       if (operation.kind != OperationKind::kSurvivor) record = RecordView::ParseTrusted(operation.data);
@@ -65,7 +65,7 @@ Status CopySurvivors(StoreContext& context, const RecordIndex& index, const File
       continue;
     }
     KASKADE_RETURN_IF_ERROR(status);
-    Operation operation{
+    JournalOperation operation{
         .kind = OperationKind::kSurvivor, .group = candidate.group, .data = candidate.key, .index = candidate.index};
     batch.Add(operation, payload);
     candidate.new_location = operation.location;
@@ -184,7 +184,7 @@ void GarbageCollector::FinishStep(const std::shared_ptr<Step>& step) {
     state_.unsynced_survivor_segments.insert(GetSegment(survivor_end_));
   }
   for (Candidate& candidate : step->copying) {
-    GroupState* group = state_.FindGroup(candidate.group);
+    GroupStorage* group = state_.FindGroup(candidate.group);
     if (candidate.new_location == 0 || group == nullptr || group->header.instance != candidate.instance) continue;
     // Checkpoints share the step's thread, so none was committed since the step read this record.
     if (candidate.indexed_record) group->records.AddFromIndex(std::move(candidate.indexed_record));
@@ -200,7 +200,7 @@ void GarbageCollector::FinishStep(const std::shared_ptr<Step>& step) {
 
 void GarbageCollector::FilterCandidates(Step& step) const {
   std::erase_if(step.copying, [this](Candidate& candidate) {
-    GroupState* group = state_.FindGroup(candidate.group);
+    GroupStorage* group = state_.FindGroup(candidate.group);
     if (group == nullptr) return true;
     candidate.instance = group->header.instance;
     const CachedRecord* record = group->FindTailRecord(candidate.index);

@@ -13,7 +13,7 @@ namespace {
 
 // Calls `visit` with the fields that the operation's kind stores. Returns false for an unknown kind.
 template <typename Visitor>
-bool VisitStoredFields(Operation& operation, const Visitor& visit) {
+bool VisitStoredFields(JournalOperation& operation, const Visitor& visit) {
   const auto visit_all = [&](auto&... fields) {
     (visit(fields), ...);
     return true;
@@ -64,7 +64,7 @@ bool IsValidHeader(const BatchHeader& header, uint64_t salt, Location start) {
   return header.magic == BatchHeader::kMagic && header.header_crc == ComputeHeaderCrc(header, salt, start);
 }
 
-bool HasValidData(const Operation& operation) {
+bool HasValidData(const JournalOperation& operation) {
   if (operation.kind == OperationKind::kInstallSnapshot) return Decode<GroupSnapshot>(operation.data).has_value();
   if (operation.kind != OperationKind::kAppend && operation.kind != OperationKind::kSetRecord) return true;
   const auto record = RecordView::Parse(operation.data);
@@ -99,7 +99,7 @@ ObjectRecord RecordView::ToRecord() const {
   return {position, kind, std::string(key), size, crc32c, modified_unix_us, std::string(metadata), blob};
 }
 
-void BatchBuilder::Add(Operation& operation, const Bytes& payload) {
+void BatchBuilder::Add(JournalOperation& operation, const Bytes& payload) {
   operation.payload_size = static_cast<uint32_t>(payload.size());
   if (!payload.empty()) {
     operation.location = start_ + sizeof(BatchHeader) + header_.payload_bytes;
@@ -138,13 +138,13 @@ const Bytes& BatchBuilder::GetPayload(Location location) const {
   return payload->second;
 }
 
-std::optional<std::vector<Operation>> ParseOperations(const BatchHeader& header, Location start,
-                                                      std::string_view bytes) {
+std::optional<std::vector<JournalOperation>> ParseOperations(const BatchHeader& header, Location start,
+                                                             std::string_view bytes) {
   if (header.operation_count == 0 || header.operation_count > bytes.size()) return std::nullopt;
-  std::vector<Operation> operations(header.operation_count);
+  std::vector<JournalOperation> operations(header.operation_count);
   Decoder decoder(bytes);
   uint64_t payload_bytes = 0;
-  for (Operation& operation : operations) {
+  for (JournalOperation& operation : operations) {
     const bool known = VisitStoredFields(operation, [&]<typename T>(T& field) {
       if constexpr (std::is_same_v<T, std::string_view>) {
         field = decoder.ReadView();

@@ -50,7 +50,7 @@ enum class OperationKind : uint8_t {
 };
 
 // The union of the fields of all kinds. journal_format.cc lists those that each kind stores.
-struct Operation {
+struct JournalOperation {
   OperationKind kind = OperationKind::kAppend;
   GroupId group = 0;
   std::string_view data;  // An encoded record or snapshot, or a key.
@@ -87,7 +87,7 @@ class BatchBuilder {
   BatchBuilder(Location start, Sequence first_sequence) : start_(start), header_{.first_sequence = first_sequence} {}
 
   // Sets the payload size and location of `operation`, and adds it.
-  void Add(Operation& operation, const Bytes& payload);
+  void Add(JournalOperation& operation, const Bytes& payload);
   void Seal(uint64_t salt, Sequence durable_sequence);
   // Appends the bytes of the sealed batch to `parts`.
   void AppendParts(std::vector<std::string_view>& parts) const;
@@ -109,15 +109,15 @@ class BatchBuilder {
 struct ParsedBatch {
   BatchHeader header;
   Bytes buffer;  // The operations refer to it.
-  std::vector<Operation> operations;
+  std::vector<JournalOperation> operations;
 };
 
 // Reads the batch at `start` of the segment `file`. Yields kCorrupted if no valid batch is there.
 Result<ParsedBatch> ReadBatch(const File& file, uint64_t salt, Location start);
 
 // Parses the operations of the batch at `start`, and checks the records and snapshots in them.
-std::optional<std::vector<Operation>> ParseOperations(const BatchHeader& header, Location start,
-                                                      std::string_view bytes);
+std::optional<std::vector<JournalOperation>> ParseOperations(const BatchHeader& header, Location start,
+                                                             std::string_view bytes);
 
 // Returns the highest `durable_sequence` of the valid headers at any offset from `start` to the end of `file`.
 Result<Sequence> FindDurableSequence(const File& file, uint64_t salt, Location start);

@@ -22,11 +22,11 @@ void ParseInput(std::string_view input) {
   if (!operations) return;
 
   BatchBuilder builder(start, 1);
-  for (const Operation& parsed : *operations) {
+  for (const JournalOperation& parsed : *operations) {
     if (parsed.kind == OperationKind::kAppend || parsed.kind == OperationKind::kSetRecord) {
       KASKADE_CHECK(Decode<ObjectRecord>(parsed.data) == RecordView::ParseTrusted(parsed.data).ToRecord());
     }
-    Operation copy = parsed;
+    JournalOperation copy = parsed;
     builder.Add(copy, Bytes::FromString(std::string(parsed.payload_size, 'x')));
     KASKADE_CHECK(copy.location == parsed.location);
   }

@@ -35,7 +35,7 @@ void JournalWriter::Stop() {
   thread_.join();
 }
 
-void JournalWriter::Add(Operation& operation, const Bytes& payload) {
+void JournalWriter::Add(JournalOperation& operation, const Bytes& payload) {
   if (open_batch_ && (end() - open_batch_->start() >= kMaxBatchBytes || GetOffset(end()) >= segment_bytes_)) {
     SealBatch();
   }

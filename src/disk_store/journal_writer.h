@@ -25,7 +25,7 @@ class JournalWriter {
   void Stop();
 
   // Gives `operation` the next sequence and sets its payload's location.
-  void Add(Operation& operation, const Bytes& payload);
+  void Add(JournalOperation& operation, const Bytes& payload);
   Sequence RequestSync();
   // Passes the open batch to the sync thread if a sync is requested or the batch is old. Returns the next deadline.
   TimePoint Flush(TimePoint now);

@@ -5,7 +5,7 @@ namespace kaskade {
 constexpr size_t kMaxBatchSize = 64;
 
 void Prefetcher::Add(GroupId group_id, std::string_view key, std::function<void()> done) {
-  GroupState* group = state_.FindGroup(group_id);
+  GroupStorage* group = state_.FindGroup(group_id);
   if (group != nullptr && state_.context.is_in_memory) group->records.Find(key);
   if (group != nullptr && !group->records.IsCached(key)) {
     requests_.push_back({group_id, group->header.instance, std::string(key), std::move(done)});
@@ -31,7 +31,7 @@ void Prefetcher::Flush() {
 
 void Prefetcher::FinishRequests(std::vector<Request>& requests, Generation committed_generation) {
   for (Request& request : requests) {
-    GroupState* group = state_.FindGroup(request.group);
+    GroupStorage* group = state_.FindGroup(request.group);
     // After a checkpoint the record may be stale: a newer version may have been written, committed and evicted.
     if (committed_generation != state_.totals.committed_generation || group == nullptr ||
         group->header.instance != request.instance) {

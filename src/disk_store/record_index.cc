@@ -35,7 +35,7 @@ class PointLookupKeys : public rocksdb::SliceTransform {
   const char* Name() const override { return "kaskade.PointLookupKeys"; }
   rocksdb::Slice Transform(const rocksdb::Slice& key) const override { return key; }
   bool InDomain(const rocksdb::Slice& key) const override {
-    return key.size() > sizeof(GroupInstance) && key[sizeof(GroupInstance)] == static_cast<char>(KeySpace::kByKey);
+    return key.size() > sizeof(GroupInstance) && key[sizeof(GroupInstance)] == static_cast<char>(IndexKeySpace::kByKey);
   }
 };
 
@@ -73,7 +73,7 @@ void AppendBigEndian(uint64_t number, std::string& output) {
   output.append(reinterpret_cast<const char*>(&number), sizeof(number));
 }
 
-std::string MakeIndexKey(GroupInstance instance, KeySpace space, std::string_view suffix) {
+std::string MakeIndexKey(GroupInstance instance, IndexKeySpace space, std::string_view suffix) {
   std::string key;
   key.reserve(sizeof(instance) + 1 + std::max(suffix.size(), 2 * sizeof(uint64_t)));
   AppendBigEndian(instance, key);
@@ -82,13 +82,13 @@ std::string MakeIndexKey(GroupInstance instance, KeySpace space, std::string_vie
   return key;
 }
 
-std::string MakeIndexKey(GroupInstance instance, KeySpace space, uint64_t number) {
+std::string MakeIndexKey(GroupInstance instance, IndexKeySpace space, uint64_t number) {
   std::string key = MakeIndexKey(instance, space);
   AppendBigEndian(number, key);
   return key;
 }
 
-std::string MakeIndexLimit(GroupInstance instance, KeySpace space) {
+std::string MakeIndexLimit(GroupInstance instance, IndexKeySpace space) {
   std::string key = MakeIndexKey(instance, space);
   ++key.back();
   return key;
@@ -120,8 +120,8 @@ void RecordIndex::Update::Delete(std::string_view key) {
 
 void RecordIndex::Update::DeleteGroup(GroupInstance instance) {
   if (!status_.ok()) return;
-  RecordStatus(
-      writer_.DeleteRange(MakeIndexKey(instance, KeySpace::kByIndex), MakeIndexLimit(instance, KeySpace::kResults)));
+  RecordStatus(writer_.DeleteRange(MakeIndexKey(instance, IndexKeySpace::kByIndex),
+                                   MakeIndexLimit(instance, IndexKeySpace::kResults)));
 }
 
 void RecordIndex::Update::RecordStatus(const rocksdb::Status& status) {

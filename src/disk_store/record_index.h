@@ -21,7 +21,7 @@ class Status;
 namespace kaskade {
 
 // The second part of an index key, after the group instance.
-enum class KeySpace : char {
+enum class IndexKeySpace : char {
   kByIndex = 'I',  // By index, then by the key's hash: records of different lineages can share an index.
   kByKey = 'K',
   kMissing = 'M',
@@ -30,10 +30,10 @@ enum class KeySpace : char {
 
 // Appends an encoding that sorts numerically.
 void AppendBigEndian(uint64_t number, std::string& output);
-std::string MakeIndexKey(GroupInstance instance, KeySpace space, std::string_view suffix = {});
-std::string MakeIndexKey(GroupInstance instance, KeySpace space, uint64_t number);
+std::string MakeIndexKey(GroupInstance instance, IndexKeySpace space, std::string_view suffix = {});
+std::string MakeIndexKey(GroupInstance instance, IndexKeySpace space, uint64_t number);
 // The lowest key above all keys of the key space.
-std::string MakeIndexLimit(GroupInstance instance, KeySpace space);
+std::string MakeIndexLimit(GroupInstance instance, IndexKeySpace space);
 
 // The value in the key space kByKey.
 struct IndexedRecord {

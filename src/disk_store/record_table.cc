@@ -40,7 +40,7 @@ std::string GetPrefixLimit(std::string prefix) {
 }  // namespace
 
 RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key) {
-  const auto value = index.Get(MakeIndexKey(instance, KeySpace::kByKey, key));
+  const auto value = index.Get(MakeIndexKey(instance, IndexKeySpace::kByKey, key));
   if (!value) return CachedRecord::CreateAbsent(key);
   const IndexedRecord indexed = IndexedRecord::Parse(*value);
   return CachedRecord::Create(indexed.record, indexed.missing, indexed.location);
@@ -166,16 +166,16 @@ void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, st
 
 void RecordTable::ScanByIndex(LogIndex after_index, const Visitor& visit) {
   if (after_index >= counts_.max_index) return;
-  MergeScan<IndexOrder>(by_index_, after_index + 1, MakeIndexKey(instance_, KeySpace::kByIndex, after_index + 1),
-                        MakeIndexLimit(instance_, KeySpace::kByIndex), visit);
+  MergeScan<IndexOrder>(by_index_, after_index + 1, MakeIndexKey(instance_, IndexKeySpace::kByIndex, after_index + 1),
+                        MakeIndexLimit(instance_, IndexKeySpace::kByIndex), visit);
 }
 
 void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit) {
   if (counts_.missing_count == 0 || after_index >= counts_.max_index) return;
   const LogIndex first = std::max(after_index + 1, missing_lower_bound_);
   bool finds_lowest = first == std::max<LogIndex>(missing_lower_bound_, 1);
-  MergeScan<MissingOrder>(missing_, first, MakeIndexKey(instance_, KeySpace::kMissing, first),
-                          MakeIndexLimit(instance_, KeySpace::kMissing), [&](const RecordView& record) {
+  MergeScan<MissingOrder>(missing_, first, MakeIndexKey(instance_, IndexKeySpace::kMissing, first),
+                          MakeIndexLimit(instance_, IndexKeySpace::kMissing), [&](const RecordView& record) {
                             if (std::exchange(finds_lowest, false)) missing_lower_bound_ = record.position.index;
                             // Its repair follows, and then needs no lookup in the index.
                             if (!IsCached(record.key)) AddFromIndex(CachedRecord::Create(record, true, 0));
@@ -186,8 +186,8 @@ void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit) {
 void RecordTable::ScanByKey(std::string_view prefix, std::string_view first_key, const Visitor& visit) {
   const std::string_view first = std::max(prefix, first_key);
   if (!first.starts_with(prefix)) return;
-  MergeScan<KeyOrder>(by_key_, first, MakeIndexKey(instance_, KeySpace::kByKey, first),
-                      GetPrefixLimit(MakeIndexKey(instance_, KeySpace::kByKey, prefix)),
+  MergeScan<KeyOrder>(by_key_, first, MakeIndexKey(instance_, IndexKeySpace::kByKey, first),
+                      GetPrefixLimit(MakeIndexKey(instance_, IndexKeySpace::kByKey, prefix)),
                       [&](const RecordView& record) { return record.key.starts_with(prefix) && visit(record); });
 }
 

@@ -94,7 +94,7 @@ class Recovery {
     if (!status.ok()) return status.code() == StatusCode::kNotFound ? Status() : status;
     for (const SavedGroup& group : checkpoint_.groups) {
       for (const ResultChunk& chunk : group.header.result_chunks) {
-        status = ReadIndexValue(MakeIndexKey(group.header.instance, KeySpace::kResults, chunk.id),
+        status = ReadIndexValue(MakeIndexKey(group.header.instance, IndexKeySpace::kResults, chunk.id),
                                 result_chunks_[{group.header.instance, chunk.id}]);
         if (status.code() == StatusCode::kNotFound) return {StatusCode::kCorrupted, "the index lacks request results"};
         KASKADE_RETURN_IF_ERROR(status);
@@ -133,12 +133,12 @@ class Recovery {
     }
     end_ = start + batch->header.GetBatchSize();
     state_.segments.Extend(end_);
-    for (const Operation& operation : batch->operations) state_.Execute(operation);
+    for (const JournalOperation& operation : batch->operations) state_.Execute(operation);
     return {};
   }
 
   static Status VerifyPayloads(const File& file, const ParsedBatch& batch) {
-    for (const Operation& operation : batch.operations) {
+    for (const JournalOperation& operation : batch.operations) {
       if (operation.payload_size == 0) continue;
       const RecordView record = RecordView::ParseTrusted(operation.data);
       KASKADE_RETURN_IF_ERROR(ReadInlinePayload(file, operation.location, record.size, record.crc32c).status());
@@ -189,7 +189,7 @@ class Recovery {
     for (const auto& directory : *directories) {
       const std::optional<GroupInstance> instance = ParseBlobDirectory(directory);
       if (!instance) continue;
-      GroupState* group = state_.FindInstance(*instance);
+      GroupStorage* group = state_.FindInstance(*instance);
       // The previous process may have renamed a file without syncing its directory.
       KASKADE_RETURN_IF_ERROR(group != nullptr ? file_system_.SyncDirectory(directory)
                                                : file_system_.Remove(directory));
@@ -210,7 +210,7 @@ class Recovery {
   }
 
   // Finds the blobs whose registration was lost with a damaged part of the journal.
-  Status RegisterUnknownBlobs(GroupState& group) {
+  Status RegisterUnknownBlobs(GroupStorage& group) {
     std::set<RequestId> used_blobs;
     group.records.ScanByIndex(0, [&](const RecordView& record) {
       if (record.blob) used_blobs.insert(*record.blob);
@@ -233,8 +233,8 @@ class Recovery {
   }
 
   // A tail ends before its first damaged payload.
-  Status ExportGroup(GroupState& group, StoredGroup& stored) {
-    const GroupHeader& header = group.header;
+  Status ExportGroup(GroupStorage& group, StoredGroup& stored) {
+    const CheckpointedGroup& header = group.header;
     stored = {header.id, header.snapshot};
     std::vector<RequestResult>& results = stored.snapshot.results;
     for (const ResultChunk& chunk : header.result_chunks) {

@@ -12,8 +12,8 @@ struct Scrubber::StepResult {
   // Verifies about kStepBytes from `cursor`, and advances it.
   void Run(const Layout& layout, const RecordIndex& index) {
     const GroupInstance instance = cursor.instance;
-    index.Scan(MakeIndexKey(instance, KeySpace::kByKey, cursor.key), MakeIndexLimit(instance, KeySpace::kByKey),
-               [&](std::string_view value) {
+    index.Scan(MakeIndexKey(instance, IndexKeySpace::kByKey, cursor.key),
+               MakeIndexLimit(instance, IndexKeySpace::kByKey), [&](std::string_view value) {
                  const IndexedRecord indexed = IndexedRecord::Parse(value);
                  if (cursor.key != indexed.record.key) cursor = {instance, std::string(indexed.record.key)};
                  group_finished = charged_bytes < kStepBytes && VerifyRecord(layout, indexed);
@@ -89,7 +89,7 @@ void Scrubber::FinishStep(TimePoint start_time, const StepResult& result) {
   const uint64_t rate = std::max<uint64_t>(state_.context.options.scrub_bytes_per_second, 1);
   next_step_time_ = start_time + std::chrono::microseconds(result.charged_bytes * 1'000'000 / rate);
   state_.scrub_cursor = result.cursor;
-  GroupState* group = state_.FindInstance(result.cursor.instance);
+  GroupStorage* group = state_.FindInstance(result.cursor.instance);
   if (group == nullptr || result.group_finished) AdvanceToNextGroup(result.cursor.instance);
   if (group == nullptr) return;
   // What this pass finds is no reason for another pass.

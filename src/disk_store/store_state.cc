@@ -10,7 +10,7 @@
 namespace kaskade {
 namespace {
 
-void TrimResults(GroupState& group, LogIndex through_index) {
+void TrimResults(GroupStorage& group, LogIndex through_index) {
   std::erase_if(group.header.result_chunks, [&](ResultChunk& chunk) {
     chunk.trimmed_through = std::max(chunk.trimmed_through, through_index);
     if (chunk.last_index > through_index) return false;
@@ -23,7 +23,7 @@ void TrimResults(GroupState& group, LogIndex through_index) {
 
 }  // namespace
 
-CachedRecord* GroupState::FindTailRecord(LogIndex index) const {
+CachedRecord* GroupStorage::FindTailRecord(LogIndex index) const {
   const LogIndex applied_index = header.snapshot.applied.index;
   return index > applied_index && index - applied_index <= tail.size() ? tail[index - applied_index - 1].record.get()
                                                                        : nullptr;
@@ -43,7 +43,7 @@ void StoreState::LoadCheckpoint(const Checkpoint& checkpoint) {
   }
   for (const SavedBlob& blob : checkpoint.released_blobs) released_blobs[{blob.instance, blob.id}] = {blob.size};
   for (const SavedGroup& saved : checkpoint.groups) {
-    auto group = std::make_unique<GroupState>(index, totals, saved.header, saved.counts, saved.counts.max_index == 0);
+    auto group = std::make_unique<GroupStorage>(index, totals, saved.header, saved.counts, saved.counts.max_index == 0);
     for (const SavedTailEntry& entry : saved.tail) {
       group->tail.push_back(
           {CachedRecord::Create(RecordView::ParseTrusted(entry.record), entry.missing, entry.location), entry.request,
@@ -54,16 +54,16 @@ void StoreState::LoadCheckpoint(const Checkpoint& checkpoint) {
   }
 }
 
-void StoreState::Commit(Operation operation, const Bytes& payload) {
+void StoreState::Commit(JournalOperation operation, const Bytes& payload) {
   journal->Add(operation, payload);
   segments.Extend(journal->end());
   Execute(operation);
 }
 
-void StoreState::Execute(const Operation& operation) {
+void StoreState::Execute(const JournalOperation& operation) {
   ++sequence;
   payload_bytes_to_replay += operation.payload_size + operation.data.size();
-  GroupState& group = GetOrCreateGroup(operation.group);
+  GroupStorage& group = GetOrCreateGroup(operation.group);
   GroupSnapshot& snapshot = group.header.snapshot;
   const auto create_record = [&] {
     auto record = CachedRecord::Create(RecordView::ParseTrusted(operation.data), operation.missing, operation.location);
@@ -110,12 +110,12 @@ void StoreState::Execute(const Operation& operation) {
   FailCheck("the operation belongs in the journal", __FILE__, __LINE__);
 }
 
-GroupState* StoreState::FindGroup(GroupId id) const {
+GroupStorage* StoreState::FindGroup(GroupId id) const {
   const auto group = groups.find(id);
   return group == groups.end() ? nullptr : group->second.get();
 }
 
-GroupState* StoreState::FindInstance(GroupInstance instance) const {
+GroupStorage* StoreState::FindInstance(GroupInstance instance) const {
   for (const auto& [id, group] : groups) {
     if (group->header.instance == instance) return group.get();
   }
@@ -123,17 +123,18 @@ GroupState* StoreState::FindInstance(GroupInstance instance) const {
 }
 
 const CachedRecord* StoreState::FindRecord(GroupId id, std::string_view key) const {
-  GroupState* group = FindGroup(id);
+  GroupStorage* group = FindGroup(id);
   return group != nullptr ? group->records.Find(key) : nullptr;
 }
 
-GroupState& StoreState::GetOrCreateGroup(GroupId id) {
-  std::unique_ptr<GroupState>& group = groups[id];
-  if (!group) group = std::make_unique<GroupState>(index, totals, GroupHeader{id, sequence}, RecordCounts(), true);
+GroupStorage& StoreState::GetOrCreateGroup(GroupId id) {
+  std::unique_ptr<GroupStorage>& group = groups[id];
+  if (!group)
+    group = std::make_unique<GroupStorage>(index, totals, CheckpointedGroup{id, sequence}, RecordCounts(), true);
   return *group;
 }
 
-void StoreState::ApplyFirstEntry(GroupState& group, bool replaces, bool missing) {
+void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing) {
   KASKADE_CHECK(!group.tail.empty());
   TailEntry entry = std::move(group.tail.front());
   group.tail.pop_front();
@@ -157,7 +158,7 @@ void StoreState::ApplyFirstEntry(GroupState& group, bool replaces, bool missing)
   ReleaseBlob(group, *blob, std::nullopt);
 }
 
-void StoreState::SetRecord(GroupState& group, RecordPointer record) {
+void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   const CachedRecord& current = *record;
   const RecordPointer previous = group.records.Set(std::move(record));
   has_unknown_predecessors |= current.predecessor == CachedRecord::Predecessor::kUnknown;
@@ -177,14 +178,14 @@ void StoreState::SetRecord(GroupState& group, RecordPointer record) {
   }
 }
 
-void StoreState::TruncateTail(GroupState& group, LogIndex first_dropped_index) {
+void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index) {
   while (!group.tail.empty() && group.tail.back().record->index >= first_dropped_index) {
     RemoveLiveBytes(*group.tail.back().record);
     group.tail.pop_back();
   }
 }
 
-void StoreState::InstallSnapshot(GroupState& group, GroupSnapshot snapshot) {
+void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
   TruncateTail(group, 0);
   TrimResults(group, std::numeric_limits<LogIndex>::max());
   const std::vector<RequestResult> results = std::exchange(snapshot.results, {});
@@ -192,7 +193,7 @@ void StoreState::InstallSnapshot(GroupState& group, GroupSnapshot snapshot) {
   group.header.snapshot = std::move(snapshot);
 }
 
-void StoreState::DeleteGroup(GroupState& group) {
+void StoreState::DeleteGroup(GroupStorage& group) {
   const GroupInstance instance = group.header.instance;
   context.has_background_event = true;
   TruncateTail(group, 0);
@@ -201,7 +202,7 @@ void StoreState::DeleteGroup(GroupState& group) {
   groups.erase(GroupId{group.header.id});
 }
 
-void StoreState::ReleaseBlob(GroupState& group, RequestId blob, std::optional<uint64_t> used_size) {
+void StoreState::ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<uint64_t> used_size) {
   const auto unused = group.unused_blobs.extract(blob);
   if (unused || used_size) {
     released_blobs[{group.header.instance, blob}] = {used_size ? *used_size : unused.mapped(), sequence};
@@ -232,7 +233,7 @@ void StoreState::MarkMissing(GroupId id, std::string_view key, LogPosition posit
   Commit({.kind = OperationKind::kSetRecord, .group = id, .data = record->encoded(), .missing = true});
 }
 
-void StoreState::RelocatePayload(GroupState& group, std::string_view key, LogIndex log_index, Location from,
+void StoreState::RelocatePayload(GroupStorage& group, std::string_view key, LogIndex log_index, Location from,
                                  Location to) {
   if (CachedRecord* entry = group.FindTailRecord(log_index); entry != nullptr && entry->location == from) {
     RemoveLiveBytes(*entry);

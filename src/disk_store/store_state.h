@@ -22,14 +22,15 @@ struct TailEntry {
   StatusCode result = StatusCode::kOk;
 };
 
-struct GroupState {
-  GroupState(const RecordIndex& index, CacheTotals& totals, GroupHeader group_header, RecordCounts counts, bool is_new)
+struct GroupStorage {
+  GroupStorage(const RecordIndex& index, CacheTotals& totals, CheckpointedGroup group_header, RecordCounts counts,
+               bool is_new)
       : header(std::move(group_header)), records(index, totals, header.instance, counts, is_new) {}
 
   // Returns the tail's record at `index`, or null.
   CachedRecord* FindTailRecord(LogIndex index) const;
 
-  GroupHeader header;
+  CheckpointedGroup header;
   RecordTable records;
   std::deque<TailEntry> tail;
   std::map<RequestId, uint64_t> unused_blobs;  // Their sizes.
@@ -69,12 +70,12 @@ class StoreState {
 
   void LoadCheckpoint(const Checkpoint& checkpoint);
   // Runs the operation with the next sequence.
-  void Execute(const Operation& operation);
+  void Execute(const JournalOperation& operation);
   // Adds `operation` to the journal and runs it.
-  void Commit(Operation operation, const Bytes& payload = {});
+  void Commit(JournalOperation operation, const Bytes& payload = {});
 
-  GroupState* FindGroup(GroupId id) const;
-  GroupState* FindInstance(GroupInstance instance) const;
+  GroupStorage* FindGroup(GroupId id) const;
+  GroupStorage* FindInstance(GroupInstance instance) const;
   // Returns the key's put or tombstone, or null. May read the index.
   const CachedRecord* FindRecord(GroupId id, std::string_view key) const;
 
@@ -83,7 +84,7 @@ class StoreState {
   // Marks the key's payload as missing if its record is still at `position` and `location`.
   void MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location);
   // Points the key's record, or the tail entry at `index`, from the payload at `from` to its copy at `to`.
-  void RelocatePayload(GroupState& group, std::string_view key, LogIndex index, Location from, Location to);
+  void RelocatePayload(GroupStorage& group, std::string_view key, LogIndex index, Location from, Location to);
   // Evicts some records if the cache is over its limit.
   void TrimCache();
 
@@ -91,7 +92,7 @@ class StoreState {
   RecordIndex index;
   SegmentTable segments;
   CacheTotals totals;
-  boost::unordered_flat_map<GroupId, std::unique_ptr<GroupState>> groups;
+  boost::unordered_flat_map<GroupId, std::unique_ptr<GroupStorage>> groups;
   Sequence sequence = 0;
 
   std::map<BlobKey, ReleasedBlob> released_blobs;
@@ -112,14 +113,14 @@ class StoreState {
   std::unique_ptr<JournalWriter> journal;  // Null during replay.
 
  private:
-  GroupState& GetOrCreateGroup(GroupId id);
-  void ApplyFirstEntry(GroupState& group, bool replaces, bool missing);
-  void SetRecord(GroupState& group, RecordPointer record);
-  void TruncateTail(GroupState& group, LogIndex first_dropped_index);
-  void InstallSnapshot(GroupState& group, GroupSnapshot snapshot);
-  void DeleteGroup(GroupState& group);
+  GroupStorage& GetOrCreateGroup(GroupId id);
+  void ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing);
+  void SetRecord(GroupStorage& group, RecordPointer record);
+  void TruncateTail(GroupStorage& group, LogIndex first_dropped_index);
+  void InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot);
+  void DeleteGroup(GroupStorage& group);
   // `used_size` is set if a record was using the blob's file.
-  void ReleaseBlob(GroupState& group, RequestId blob, std::optional<uint64_t> used_size);
+  void ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<uint64_t> used_size);
   void AddLiveBytes(const CachedRecord& record);
   void RemoveLiveBytes(const CachedRecord& record);
 
