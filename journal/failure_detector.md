@@ -1,0 +1,31 @@
+# The failure detector: a short timeout without false verdicts
+
+## Problem
+
+For a node that goes silent, detection is most of the stall: peering and the first write take about 25 ms. Heartbeats alone cannot be
+fast and cheap at once, since the timeout is several periods and 1,000 nodes pay for every period while idle. A fixed short timeout
+marks healthy nodes down whenever the CPUs are oversubscribed, and each failover then adds load.
+
+## Design
+
+- **Traffic starts the clock.** A stall matters only if requests are waiting, and then an overdue request names the suspect within a
+  hedge delay. Heartbeats (200 ms) serve only idle clusters and rule O. 50 idle nodes used 1.2 ms of CPU a second each.
+- **Nodes report early, and the monitor holds the timeout.** Had the node waited a full timeout and the monitor then checked with
+  another, the two would add up. A node reports after 15 ms, and only the monitor waits 70 ms.
+- **The monitor probes the witness too.** That one control shows that the monitor is not cut off, that the witness is not, and how slow
+  the cluster is. So nodes need no logic for "am I the broken one": a node that cannot receive accuses its peers, is probed as their
+  witness, and is marked down itself.
+- **Observers are chosen by the sender.** Whoever receives heartbeats observes. No two nodes need to agree on a map for that.
+
+Not built: a separate thread that answers probes, which would tell a busy event loop from a dead process and allow a shorter timeout. It
+needs a second authenticated socket and a watchdog for a hung loop, the simulator would not run it, and it does not help against a
+descheduled virtual CPU.
+
+## What went wrong
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A starved monitor counted its lag twice: its running time stood still while it was late, and the timeout grew with the same lag. With delays up to 280 ms it gave no verdict in 20 s | Unit test with random descheduling | Only lag beyond the recent maximum stops the running time |
+| Pausing one of 24 nodes for 400 ms each second: the first four were marked down in 125 ms, and later ones not at all. Resumed nodes reported their pause as lag and filled the 90th percentile, and each unmarked one then added a long round trip to the shared maximum | A benchmark of the client | Nodes that were just marked up again are left out of the percentile, and the shared round trip is the second-highest of distinct nodes |
+| An idle node that could not receive was never marked down if it observed nobody, since it had no heartbeats to miss. With 3 random observers each, about 5% of nodes observe nobody | A cluster test that hung | Such a node probes one peer a second |
+| A verdict went silent, none, silent within 10 ms, because the timeout stretched after it had passed | The monitor's log in a benchmark | Only an answer or the loss of all witnesses ends a silent verdict |
