@@ -60,9 +60,9 @@ void Fabric::NotifyDisconnect(Process& closed, Process& receiver) {
   Link& link = GetLink(closed, receiver);
   link.last_arrival_time = std::max({environment_.GetTime() + environment_.scenario.network_delay,
                                      link.last_arrival_time, link.dropping_until, link.holding_until});
-  environment_.ScheduleAt(link.last_arrival_time, [this, &closed, &receiver, instance = receiver.GetInstance()] {
+  environment_.ScheduleAt(link.last_arrival_time, [this, &closed, id = closed.GetId(), &receiver, instance = receiver.GetInstance()] {
     GetLink(receiver, closed).is_refusal_pending = false;
-    if (receiver.GetInstance() == instance) receiver.DeliverDisconnect(closed.GetId());
+    if (receiver.GetInstance() == instance) receiver.DeliverDisconnect(id);
   });
 }
 
@@ -115,9 +115,9 @@ void Fabric::Send(Process& sender, PeerId peer, Message message) {
   if (!arrival_time) return;
   if (environment_.scenario.encodes_messages) message = EncodeAndDecode(message);
   const Link& link = GetLink(sender, *receiver);
-  environment_.ScheduleAt(*arrival_time, [&link, connection = link.connection, id = sender.GetId(), receiver,
+  environment_.ScheduleAt(*arrival_time, [&link, connection = link.connection, id = sender.GetId(), peer, receiver,
                                           message = std::move(message)]() mutable {
-    if (link.connection == connection) receiver->DeliverMessage(id, std::move(message));
+    if (link.connection == connection && receiver->GetId() == peer) receiver->DeliverMessage(id, std::move(message));
   });
 }
 

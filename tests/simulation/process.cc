@@ -6,6 +6,7 @@ namespace kaskade::simulation {
 namespace {
 
 constexpr Duration kUnixTimeAtStart = 1'800'000'000s;
+constexpr uint64_t kClientIdStep = 10;
 constexpr Duration kLoopTime = 5us;
 constexpr uint32_t kMaxImmediatePollCount = 2000;
 
@@ -16,6 +17,7 @@ Process::Process(Environment& environment, Fabric& fabric, PeerId id)
 
 void Process::Start() {
   if (IsRunning()) return;
+  if (id_.role == Role::kClient && instance_ != 0) id_.id += kClientIdStep;
   KASKADE_TRACE(environment_, "{} starts", Describe(id_));
   if (!std::exchange(has_power_, true)) fabric_.ResetConnections(*this, false);
   ++instance_;

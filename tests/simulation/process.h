@@ -15,6 +15,7 @@ class Process : public Network {
  public:
   Process(Environment& environment, Fabric& fabric, PeerId id);
 
+  // Each instance of a client has its own.
   PeerId GetId() const { return id_; }
   size_t GetIndex() const { return index_; }
   // Changes at each start and at each end.
@@ -70,7 +71,7 @@ class Process : public Network {
   void Resume();
 
   Fabric& fabric_;
-  const PeerId id_;
+  PeerId id_;
   const size_t index_;
   Actor* actor_ = nullptr;
   uint32_t instance_ = 0;

@@ -6,7 +6,7 @@
 namespace kaskade::simulation {
 namespace {
 
-constexpr PeerId kProber = {Role::kClient, 99};
+constexpr PeerId kProber = {Role::kClient, 9};
 constexpr size_t kMaxAnswersPerKey = 24;
 
 bool HaveSameContent(const ReadReply& left, const ReadReply& right) {

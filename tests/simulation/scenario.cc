@@ -78,6 +78,8 @@ void DrawMonitorOptions(Random& random, MonitorOptions& monitor) {
   ShrinkLimit(random, monitor.handoffs_per_node, 1, 3);
   ShrinkLimit(random, monitor.retargets_per_epoch, 1, 3);
   monitor.status_expiry = 3s;
+  monitor.join_delay = 100ms;
+  ShrinkTimer(random, monitor.store_read_interval, 100ms);
 }
 
 void DrawClientOptions(Random& random, ClientCoreOptions& client) {
@@ -143,6 +145,7 @@ Scenario DrawScenario(Random& random) {
   DrawNodeOptions(random, scenario.node);
   DrawMonitorOptions(random, scenario.monitor);
   DrawClientOptions(random, scenario.client);
+  scenario.monitor.liveness = scenario.node.liveness;
   scenario.monitor.initial_node_count = scenario.node_count;
   scenario.node.monitor_count = scenario.client.monitor_count = scenario.monitor.monitor_count;
   scenario.store.late_callback_probability = random.DrawOneOf({0.0, 0.5, 1.0});
