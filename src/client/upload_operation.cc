@@ -258,7 +258,11 @@ void UploadOperation::HandleReply(StageReply&& reply) {
   if (reply.header.code == ReplyCode::kInvalid) {
     return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused a chunk as invalid", holder->member.node));
   }
-  if (reply.header.code == ReplyCode::kPayloadMissing) holder->staged_size = staged_size;
+  // A node that has left the group has deleted the staged bytes. One that is booting replies without a row version.
+  const bool has_left = reply.header.code == ReplyCode::kNotServing && reply.header.row_version != 0 &&
+                        !Contains(GetRow().voters, holder->member);
+  if (has_left) KASKADE_COVER("client_upload_holder_left_group");
+  if (has_left || reply.header.code == ReplyCode::kPayloadMissing) holder->staged_size = staged_size;
 
   Rewind(*holder);
 }

@@ -190,14 +190,16 @@ bool WriteOperation::HandleDisconnect(NodeId node) {
 }
 
 void WriteOperation::Finish(const WriteReply& reply) {
+  // The record of an expiry has no timestamp, so once the group forgets it, it would run a delayed attempt.
+  if (reply.result == StatusCode::kCancelled) {
+    return Fail({StatusCode::kCancelled, "the uploaded payload expired before the write"});
+  }
   Stop();
   switch (reply.result) {
     case StatusCode::kOk:
       return done_(reply.position);
     case StatusCode::kNotFound:
       return done_(Status(reply.result, "no such key"));
-    case StatusCode::kCancelled:
-      return done_(Status(reply.result, "the uploaded payload expired before the write; not applied"));
     default:
       return done_(Status(reply.result, DescribeStatusCode(reply.result)));
   }

@@ -244,6 +244,8 @@ void Group::AdoptLineage() {
 void Group::HandleBlobRequest(const BlobRequest& request) {
   // A refusal that this member has yet to apply, and that the primary has forgotten, could release the blob.
   if (!replica_.HasHistory() || replica_.log.commit_index() < request.result_index) return;
+  // So could one that it applies again after a crash. The primary repeats the request.
+  if (replica_.log.durable_commit_index() < request.result_index) return replica_.log.RequestDurableCommitIndex();
   BlobSource source{replica_.group, request.blob, request.digest, {request.holders.begin(), request.holders.end()}};
   for (const Member voter : replica_.row.voters) {
     if (!Contains(source.nodes, voter.node)) source.nodes.push_back(voter.node);

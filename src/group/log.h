@@ -73,6 +73,8 @@ class GroupLog {
 
   // Has the store sync what was appended, and updates the durable indexes from the syncs that have completed.
   void Synchronize();
+  // Makes the next Synchronize also make the commit index durable, which otherwise waits for the next append.
+  void RequestDurableCommitIndex() { needs_sync_ = true; }
   bool IsAwaitingSync() const { return !pending_syncs_.empty(); }
 
  private:

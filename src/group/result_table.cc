@@ -32,7 +32,12 @@ bool ResultTable::Trim(size_t max_count, uint64_t oldest_unix_us) {
 
 void ResultTable::EnableLookup() {
   indexes_.emplace().reserve(results_.size());
+  last_repeated_index_ = 0;
   for (const RequestResult& result : results_) Register(result.request, result.position.index);
+}
+
+void ResultTable::Register(RequestId request, LogIndex index) {
+  if (!indexes_->try_emplace(request, index).second) last_repeated_index_ = index;
 }
 
 std::optional<LogIndex> ResultTable::FindIndex(RequestId request) const {

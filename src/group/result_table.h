@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <optional>
@@ -25,7 +26,7 @@ class ResultTable {
   // called for each request that enters the log. The first entry with a request's ID stands for it.
   void EnableLookup();
   void DisableLookup() { indexes_.reset(); }
-  void Register(RequestId request, LogIndex index) { indexes_->try_emplace(request, index); }
+  void Register(RequestId request, LogIndex index);
   std::optional<LogIndex> FindIndex(RequestId request) const;
   // Requires: `index` is committed and was returned by FindIndex.
   const RequestResult& GetResult(LogIndex index) const;
@@ -36,9 +37,13 @@ class ResultTable {
   // Results at or below the returned index may have been dropped.
   LogIndex GetTrimmedIndex() const { return results_.empty() ? 0 : results_.front().position.index - 1; }
 
+  // FindIndex may not know, now or later, of a refusal at or below the returned index.
+  LogIndex GetUntrackedIndex() const { return std::max(GetTrimmedIndex(), last_repeated_index_); }
+
  private:
   std::deque<RequestResult> results_;
   std::optional<boost::unordered_flat_map<RequestId, LogIndex>> indexes_;
+  LogIndex last_repeated_index_ = 0;  // Of the newest entry whose request ID an earlier entry stands for.
   uint64_t horizon_unix_us_ = 0;
   uint64_t newest_issued_unix_us_ = 0;
 };

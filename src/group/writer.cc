@@ -183,13 +183,8 @@ void Writer::Refuse(PeerId client, const RequestHeader& header, ReplyCode code) 
 void Writer::StartBlobWrite(PeerId client, WriteRequest&& request) {
   const auto [found, inserted] = blob_writes_.try_emplace(request.request);
   BlobWrite& write = found->second;
-  if (inserted) {
-    write.nonce = ++replica_.context.last_tag;
-    write.next_request_time = replica_.now();
-  } else {
-    // The retry takes the place of this attempt.
-    Refuse(write.client, write.request.header, ReplyCode::kInterrupted);
-  }
+  // The retry takes the place of the earlier attempt.
+  if (!inserted) Refuse(write.client, write.request.header, ReplyCode::kInterrupted);
   write.client = client;
   write.request = std::move(request);
   write.deadline = replica_.now() + 30 * replica_.options().request_hold_time;
@@ -198,6 +193,13 @@ void Writer::StartBlobWrite(PeerId client, WriteRequest&& request) {
 bool Writer::PollBlobWrite(BlobWrite& write) {
   const VoterSet& voters = replica_.row.voters;
   const VoterSet& pending_voters = replica_.pending_voters;
+  // Between two rows a member may have left the group, deleted the blob, and joined again.
+  if (std::exchange(write.row_version, replica_.row.version) != replica_.row.version) {
+    write.nonce = ++replica_.context.last_tag;
+    write.holders.clear();
+    write.failed_members.clear();
+    write.next_request_time = replica_.now();
+  }
   const size_t required_count = KASKADE_PLANTED_BUG("append_blob_with_one_holder") ? 1 : 2;
   if (CountMembers(voters, write.holders) >= required_count &&
       (pending_voters.empty() || CountMembers(pending_voters, write.holders) >= required_count)) {
@@ -239,7 +241,7 @@ void Writer::SendBlobRequests(BlobWrite& write) {
     if (Contains(write.holders, member) || Contains(write.failed_members, member)) continue;
     replica_.Send(member, BlobRequest{replica_.MakeHeader(replica_.GetIncarnation(member), /*with_row=*/true),
                                       write.request.request, write.request.digest, client_holders, write.nonce,
-                                      replica_.log.results().GetTrimmedIndex()});
+                                      replica_.log.results().GetUntrackedIndex()});
   }
   write.next_request_time = replica_.now() + replica_.options().suspicion_delay;
 }

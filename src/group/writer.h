@@ -36,6 +36,7 @@ class Writer {
   struct BlobWrite {
     PeerId client;
     WriteRequest request;
+    Epoch row_version = 0;  // Under which the members were asked.
     uint64_t nonce = 0;
     std::vector<Member> holders;
     std::vector<Member> failed_members;

@@ -32,7 +32,7 @@ struct Cluster {
   std::deque<MonitorProcess> monitors;
 
   std::map<Member, MemoryImage> destroyed_disks;
-  std::set<std::pair<GroupId, LogIndex>> corrupted_versions;
+  std::multiset<std::pair<GroupId, LogIndex>> corrupted_versions;
   // Groups that lost more copies than the fault model allows, so that acknowledged writes may be gone.
   std::set<GroupId> lost_groups;
 };

@@ -23,7 +23,8 @@ void DiskDamage::TakeSnapshotsPeriodically() {
 bool DiskDamage::HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const {
   return std::ranges::any_of(cluster_.GetMap().groups[group].voters, [&](Member voter) {
     return voter.node != lost_node && cluster_.IsIntact(voter) &&
-           HoldsPayload(cluster_.FindDurableGroup(voter, group), record);
+           HoldsPayload(cluster_.FindDurableGroup(voter, group), record) &&
+           HoldsPayload(cluster_.nodes[voter.node].GetImage().FindGroup(group), record);
   });
 }
 
@@ -89,6 +90,8 @@ void DiskDamage::CorruptPayload(NodeProcess& node, GroupId group) {
   if (!node.IsRunning() || log.GetRecords().empty() || cluster_.lost_groups.contains(group)) return;
   const ObjectRecord& record = *cluster_.environment.random.DrawElement(log.GetRecords()).second;
   if (record.kind != EntryKind::kPut || !HasOtherCopy(group, record, node.GetNodeId())) return;
+  // If all 3 voters had undetected damage, they would release the last good copy.
+  if (cluster_.corrupted_versions.count({group, record.position.index}) + 1 == kReplicaCount) return;
   if (!node.GetStore()->CorruptPayload(group, record.key)) return;
   KASKADE_TRACE(cluster_.environment, "FAULT n{} corrupts {}", node.GetNodeId(), record.key);
   cluster_.corrupted_versions.emplace(group, record.position.index);

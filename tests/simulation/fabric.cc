@@ -60,10 +60,11 @@ void Fabric::NotifyDisconnect(Process& closed, Process& receiver) {
   Link& link = GetLink(closed, receiver);
   link.last_arrival_time = std::max({environment_.GetTime() + environment_.scenario.network_delay,
                                      link.last_arrival_time, link.dropping_until, link.holding_until});
-  environment_.ScheduleAt(link.last_arrival_time, [this, &closed, id = closed.GetId(), &receiver, instance = receiver.GetInstance()] {
-    GetLink(receiver, closed).is_refusal_pending = false;
-    if (receiver.GetInstance() == instance) receiver.DeliverDisconnect(id);
-  });
+  environment_.ScheduleAt(link.last_arrival_time,
+                          [this, &closed, id = closed.GetId(), &receiver, instance = receiver.GetInstance()] {
+                            GetLink(receiver, closed).is_refusal_pending = false;
+                            if (receiver.GetInstance() == instance) receiver.DeliverDisconnect(id);
+                          });
 }
 
 void Fabric::ResetConnections(Process& process, bool loses_messages) {

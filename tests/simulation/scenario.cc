@@ -26,7 +26,7 @@ void DrawGroupOptions(Random& random, GroupOptions& group) {
   group.sweep_interval = random.DrawDuration(20ms, 500ms);
   ShrinkLimit(random, group.max_running_catch_ups, 1, 3);
   ShrinkLimit(random, group.recovery_batch_objects, 1, 4);
-  ShrinkTimer(random, group.commit_notice_delay, 1ms);
+  group.commit_notice_delay = random.DrawDuration(1ms, 500ms);
   ShrinkTimer(random, group.suspicion_delay, 5ms);
   ShrinkTimer(random, group.resend_interval, 30ms);
   ShrinkTimer(random, group.request_hold_time, 100ms);
@@ -67,7 +67,6 @@ void DrawMonitorOptions(Random& random, MonitorOptions& monitor) {
   monitor.sequence_save_interval = random.DrawDuration(50ms, 500ms);
   monitor.cold_start_quiet_time = random.DrawDuration(10ms, 200ms);
   monitor.cold_start_timeout = 500ms;
-  monitor.standby_publish_delay = random.DrawDuration(50ms, 1s);
   monitor.eviction_delay = random.DrawDuration(5ms, 2s);
   monitor.retarget_delay = monitor.eviction_delay + random.DrawDuration(10ms, 5s);
   monitor.max_down_percent = random.DrawOneOf({10, 100});

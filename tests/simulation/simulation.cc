@@ -13,6 +13,7 @@ namespace kaskade::simulation {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 60s;
+constexpr int kMaxAttemptCount = 3;
 
 class Simulation {
  public:
@@ -86,14 +87,22 @@ class Simulation {
     client.Start();
     client.Run([&] {
       for (uint32_t key = 0; key < history_.GetKeys().size(); ++key) {
-        if (!is_selected(key)) continue;
-        client.StartRequest(kind, key, [](const Status& status) {
-          if (!status.ok() && status.code() != StatusCode::kNotFound)
-            throw Failure("not serving: {}", status.message());
-        });
+        if (is_selected(key)) StartRequest(client, kind, key, kMaxAttemptCount);
       }
     });
     WaitUntil("stuck request", [&] { return client.IsIdle() ? Problem() : "it outlasts its timeout"; });
+  }
+
+  // With tiny limits, a group may forget a write or release its blob while a handoff or rule X delays it.
+  void StartRequest(ClientProcess& client, RequestKind kind, uint32_t key, int attempt_count) {
+    client.StartRequest(kind, key, [=, this, &client](const Status& status) {
+      if (status.ok() || status.code() == StatusCode::kNotFound) return;
+      const bool is_retryable = status.code() == StatusCode::kOutcomeUnknown || status.code() == StatusCode::kCancelled;
+      if (!is_retryable || attempt_count == 1) {
+        throw Failure("not serving: {}", status.message());
+      }
+      StartRequest(client, kind, key, attempt_count - 1);
+    });
   }
 
   void WaitUntil(std::string_view failure_kind, const std::function<Problem()>& find_problem) {
