@@ -276,6 +276,28 @@ TEST(ConcurrencyTest, DelayedCompletionAppliesOnceAndNeverRefersToReclaimedParts
   });
 }
 
+TEST(ConcurrencyTest, HelperChangesTheUploadBeforeItWritesTheObject) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+  std::optional<Version> started_version;
+  client.after_write = [&] {
+    const ObjectInfo& info = client.objects.at(GetUploadKey(upload_id)).info;
+    if (DecodeRecord<UploadRecord>(info).phase != UploadPhase::kCompleting) return;
+    started_version = info.version;
+    client.objects.erase(cluster.GetKeys(kObjectPrefix).at(0));  // The first gateway's write can no longer apply.
+    client.after_write = [] {};
+    client.failure_rate = 1;
+  };
+  ASSERT_EQ(client.Run(cluster.first.Complete(upload_id)), "InternalError");
+  client.failure_rate = 0;
+  std::vector<Version> versions;
+  client.after_write = [&] { versions.push_back(client.objects.at(GetUploadKey(upload_id)).info.version); };
+  client.Run(cluster.second.uploads.ResumeCompletion(client.Run(cluster.second.uploads.Find(upload_id)).value()));
+  EXPECT_GT(versions.at(0), started_version);
+  EXPECT_EQ(client.Run(cluster.third.Complete(upload_id)), kOk);
+}
+
 TEST(ConcurrencyTest, ExactlyOneOfSeveralConditionalWritesSucceeds) {
   std::set<std::string> winners;
   RunSeeds([&](TestCluster& cluster, double failure_rate, uint64_t seed) {
