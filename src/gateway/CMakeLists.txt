@@ -1,4 +1,4 @@
 find_package(CLI11 REQUIRED)
 find_package(pugixml REQUIRED)
-kaskade_add_module(gateway kaskade_client kaskade_metrics OpenSSL::SSL pugixml::pugixml
+kaskade_add_module(gateway kaskade_client kaskade_metrics OpenSSL::SSL PkgConfig::NETTLE pugixml::pugixml
                    TEST_DEPENDS CLI11::CLI11)

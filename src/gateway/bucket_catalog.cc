@@ -8,6 +8,8 @@ namespace kaskade::gateway {
 namespace {
 
 constexpr size_t kMaxCachedBuckets = 10'000;
+// While requests for one bucket overlap, reads of its record start at least this far apart (journal/s3-speed.md).
+constexpr Duration kMinReadInterval = 1ms;
 
 std::string GetBucketKey(std::string_view name) { return fmt::format("{}{}", kBucketPrefix, name); }
 
@@ -79,14 +81,14 @@ Task<std::optional<Bucket>> BucketCatalog::Find(std::string name) {
 Task<> BucketCatalog::ServeWaiters(std::string name, Entry& entry) {
   while (!entry.waiters.empty()) {
     const std::vector<Waiter*> waiters = std::exchange(entry.waiters, {});
-    const uint64_t start_unix_us = ReadSystemClock().unix_us;
+    const Clock start = ReadSystemClock();
     std::exception_ptr exception;
     try {
       const std::optional<ObjectInfo> info = co_await storage_.Head(GetBucketKey(name));
       entry.bucket.reset();
       if (info) {
         const auto record = DecodeRecord<BucketRecord>(*info);
-        entry.bucket = Bucket{{name, record.id}, record, info->version, start_unix_us};
+        entry.bucket = Bucket{{name, record.id}, record, info->version, start.unix_us};
       }
     } catch (...) {
       exception = std::current_exception();
@@ -96,6 +98,7 @@ Task<> BucketCatalog::ServeWaiters(std::string name, Entry& entry) {
       waiter->exception = exception;
       storage_.GetExecutor().Post(waiter->coroutine);
     }
+    if (waiters.size() + entry.waiters.size() > 1) co_await storage_.SleepUntil(start.now + kMinReadInterval);
   }
   entry.reading = false;
   if (!entry.bucket) entries_.erase(name);

@@ -283,10 +283,9 @@ TEST(ConcurrencyTest, HelperChangesTheUploadBeforeItWritesTheObject) {
   std::optional<Version> started_version;
   client.after_write = [&] {
     const ObjectInfo& info = client.objects.at(GetUploadKey(upload_id)).info;
-    if (DecodeRecord<UploadRecord>(info).phase != UploadPhase::kCompleting) return;
+    if (started_version || DecodeRecord<UploadRecord>(info).phase != UploadPhase::kCompleting) return;
     started_version = info.version;
     client.objects.erase(cluster.GetKeys(kObjectPrefix).at(0));  // The first gateway's write can no longer apply.
-    client.after_write = [] {};
     client.failure_rate = 1;
   };
   ASSERT_EQ(client.Run(cluster.first.Complete(upload_id)), "InternalError");

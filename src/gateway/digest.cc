@@ -1,8 +1,8 @@
 #include "gateway/digest.h"
 
 #include <isa-l/crc.h>
+#include <nettle/hmac.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include <boost/endian/conversion.hpp>
@@ -125,8 +125,11 @@ std::string ComputeDigest(Algorithm algorithm, std::string_view data) {
 
 std::string ComputeHmacSha256(std::string_view key, std::string_view data) {
   std::string digest(GetInfo(Algorithm::kSha256).digest_size, '\0');
-  KASKADE_CHECK(HMAC(GetOpenSslDigest(Algorithm::kSha256), key.data(), static_cast<int>(key.size()), GetBytes(data),
-                     data.size(), reinterpret_cast<uint8_t*>(digest.data()), nullptr) != nullptr);
+  // OpenSSL's HMAC allocates, and searches its providers under a lock, on each call.
+  hmac_sha256_ctx context;
+  hmac_sha256_set_key(&context, key.size(), GetBytes(key));
+  hmac_sha256_update(&context, data.size(), GetBytes(data));
+  hmac_sha256_digest(&context, digest.size(), reinterpret_cast<uint8_t*>(digest.data()));
   return digest;
 }
 

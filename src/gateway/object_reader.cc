@@ -5,7 +5,7 @@ namespace {
 
 // An object that was written this long before its bucket was last seen cannot be the write that lost a race against the
 // bucket's deletion, so reading it needs no check of the bucket. The margin covers the skew between clocks.
-constexpr uint64_t kSettledObjectAgeUs = 5 * kMicrosecondsPerSecond;
+constexpr uint64_t kSettledObjectAgeUs = kMicrosecondsPerSecond;
 
 }  // namespace
 

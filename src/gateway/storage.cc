@@ -119,4 +119,9 @@ Task<std::optional<Version>> Storage::FinishUpload(Upload& upload, Metadata meta
   co_return GetOptionalValue(co_await finish);
 }
 
+Task<> Storage::SleepUntil(std::chrono::steady_clock::time_point time) {
+  Completion<bool> timer(executor_, [&](const auto& done) { client_.Schedule(time, [done] { done(true); }); });
+  co_await timer;
+}
+
 }  // namespace kaskade::gateway

@@ -44,6 +44,8 @@ class Storage {
   Task<> WriteChunk(Upload& upload, Bytes data);
   Task<std::optional<Version>> FinishUpload(Upload& upload, Metadata metadata, Condition condition);
 
+  Task<> SleepUntil(std::chrono::steady_clock::time_point time);
+
  private:
   Client& client_;
   Executor& executor_;
