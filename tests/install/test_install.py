@@ -38,7 +38,7 @@ def test_installation_serves_through_a_failure(prefix_fixture, request, monkeypa
     monkeypatch.setattr(harness, "BINARY", prefix / "bin/kaskade")
     cluster = start_cluster(nodes=3)
     config = cluster.config_path
-    assert os.readlink(f"/proc/{cluster.get_pid('node-0')}/exe") == str(prefix / "bin/kaskade")
+    assert os.readlink(f"/proc/{cluster.get_pid('node-0')}/exe") == str(prefix / "bin/kaskade-node")
     assert run_program(tmp_path / "build/put_and_get", config, "clips/a", "first") == "first\n"
     cluster.apply_fault("kill", "node:0")
     assert run_program(tmp_path / "c", config, "clips/b", "second", LD_LIBRARY_PATH=prefix / "lib") == "second\n"
