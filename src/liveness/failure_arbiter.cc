@@ -209,6 +209,7 @@ class FailureArbiterImpl final : public FailureArbiter {
       if (!state.evidence.up || !AddWitness(state.evidence, reporter, suspicion.disconnected)) continue;
       nodes_[reporter].suspects.push_back(suspicion.node);
       AddSuspect(suspicion.node);
+      if (suspicion.disconnected) next_verdict_time_ = {};
     }
   }
 
@@ -362,7 +363,13 @@ class FailureArbiterImpl final : public FailureArbiter {
   }
 
   bool HasCrashed(const Evidence& evidence) const {
-    if (evidence.disconnect_count == 0) return false;
+    // A dying process closes its oldest connections, those to the monitors, last; so two fresh resets suffice.
+    if (evidence.disconnect_count == 0) {
+      return std::ranges::count_if(evidence.witnesses, [&](const Witness& witness) {
+               return witness.disconnected && nodes_[witness.node].evidence.up && !IsUnresponsive(witness.node) &&
+                      !evidence.probe.HasAnsweredProbeSentAfter(witness.first_time);
+             }) >= 2;
+    }
     const auto witness_count = std::ranges::count_if(evidence.witnesses, &Witness::disconnected);
     if (evidence.disconnect_count == 1) return witness_count >= 2;
     return witness_count >= 1 || (up_count_ == suspects_.size() && LacksHeartbeats(evidence));

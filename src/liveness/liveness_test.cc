@@ -64,6 +64,21 @@ TEST_P(LivenessTest, CrashNeedsNoTimeout) {
   EXPECT_THAT(cluster_.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
 }
 
+TEST_P(LivenessTest, CrashVerdictDoesNotWaitForResetOfMonitor) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) { return std::set{from, to} != std::set{kMonitor, kVictimPeer}; };
+  cluster_.Crash(kVictim);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 3ms);
+}
+
+TEST_P(LivenessTest, ResetsOfLiveNodeAtDifferentTimesAreNoCrash) {
+  for (const NodeId reporter : {0, 2}) {
+    cluster_.GetNode(reporter).Send(kMonitor, FailureReport{{{kVictim, 1, 0, true}}});
+    cluster_.RunFor(10ms);
+  }
+  cluster_.RunFor(5s);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
+}
+
 TEST_P(LivenessTest, CrashOfAllNodesIsDetectedWithoutWitnesses) {
   for (NodeId node = 0; node < GetParam().node_count; ++node) cluster_.Crash(node);
   cluster_.RunFor(4s);

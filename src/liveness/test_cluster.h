@@ -87,7 +87,8 @@ class LivenessTestCluster {
 
   void Crash(NodeId node) {
     GetNode(node).crashed = true;
-    in_flight_.push_back({kMonitor, {MakeNodePeer(node), std::nullopt}});
+    if (is_reachable(MakeNodePeer(node), kMonitor))
+      in_flight_.push_back({kMonitor, {MakeNodePeer(node), std::nullopt}});
     for (const auto& process : nodes_) in_flight_.push_back({process->self_, {MakeNodePeer(node), std::nullopt}});
   }
 
