@@ -1,7 +1,6 @@
 #include "cli/object_commands.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -10,13 +9,12 @@
 #include <optional>
 #include <vector>
 
-#include "base/file_descriptor.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "cli/input_file.h"
 #include "cli/object_format.h"
 #include "cli/output_file.h"
 #include "cli/progress_meter.h"
-#include "client/core_options.h"
 #include "client/object_codec.h"
 #include "kaskade/blocking.h"
 #include "kaskade/client.h"
@@ -29,6 +27,10 @@ constexpr int kMaxDownloadRestarts = 5;
 
 // The arguments of all object commands; each command declares those that it uses.
 struct Arguments {
+  std::chrono::milliseconds GetTimeout() const {
+    return std::chrono::ceil<std::chrono::milliseconds>(timeout_s * 1.0s);
+  }
+
   std::string key;
   std::string file;
   double timeout_s = ClientOptions().timeout / 1.0s;
@@ -79,44 +81,12 @@ Status ReportVersion(const Arguments& arguments, const Result<Version>& version)
   return {};
 }
 
-// Returns a whole chunk, so that the upload need not copy it, or less at the end of the input.
-Result<Bytes> ReadChunk(const FileDescriptor& input, const std::string& path) {
-  const size_t capacity = ClientCoreOptions().chunk_size;
-  char* memory = nullptr;
-  const Bytes chunk = Bytes::Allocate(capacity, &memory);
-  size_t size = 0;
-  while (size < capacity) {
-    const ssize_t count = ::read(input.get(), memory + size, capacity - size);
-    if (count < 0) return MakeErrnoError("cannot read {}", EscapeText(path));
-    if (count == 0) break;
-    size += count;
-  }
-  return chunk.Slice(0, size);
-}
-
 Status RunPut(Client& client, const Arguments& arguments) {
   const Result<PutOptions> options = ParsePutOptions(arguments);
   if (!options.ok()) return options.status();
-  const std::string& path = arguments.file;
-  const FileDescriptor input(path == "-" ? ::dup(STDIN_FILENO) : ::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat information{};
-  if (!input.is_open() || ::fstat(input.get(), &information) != 0) {
-    return MakeErrnoError("cannot read {}", EscapeText(path));
-  }
-  std::optional<uint64_t> size;
-  if (S_ISREG(information.st_mode)) size = information.st_size;
-  KASKADE_RETURN_IF_ERROR(ValidateObjectSize(size.value_or(0)));
-
-  const std::shared_ptr<Upload> upload = client.StartUpload(arguments.key);
-  ProgressMeter progress(size);
-  for (bool has_more = true; has_more;) {
-    const Result<Bytes> chunk = ReadChunk(input, path);
-    if (!chunk.ok()) return chunk.status();
-    has_more = chunk->size() == ClientCoreOptions().chunk_size;
-    KASKADE_RETURN_IF_ERROR(WaitForCallback<Status>([&](auto done) { upload->Write(*chunk, done); }));
-    progress.AddBytes(chunk->size());
-  }
-  return ReportVersion(arguments, WaitForCallback<Result<Version>>([&](auto done) { upload->Finish(*options, done); }));
+  const Result<std::unique_ptr<InputFile>> input = InputFile::Open(arguments.file);
+  if (!input.ok()) return input.status();
+  return ReportVersion(arguments, UploadFromSource(client, arguments.GetTimeout(), arguments.key, **input, *options));
 }
 
 Result<ObjectInfo> DownloadObject(Client& client, const Arguments& arguments, OutputFile& output) {
@@ -210,8 +180,8 @@ void AddObjectCommands(CommandLine& command_line) {
       if (takes_key) KASKADE_RETURN_IF_ERROR(ValidateKey(arguments->key));
       const Result<std::string> config_path = command_line.GetConfigPath();
       if (!config_path.ok()) return config_path.status();
-      const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(arguments->timeout_s * 1.0s);
-      const Result<std::unique_ptr<Client>> client = Client::Open(*config_path, {.timeout = timeout});
+
+      const Result<std::unique_ptr<Client>> client = Client::Open(*config_path, {.timeout = arguments->GetTimeout()});
       if (!client.ok()) return client.status();
       return run(**client, *arguments).AddContext(takes_key ? name + " " + EscapeText(arguments->key) : name);
     });

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <optional>
+#include <utility>
 
 #include "base/clock.h"
 
@@ -17,8 +18,10 @@ class ProgressMeter {
   explicit ProgressMeter(std::optional<uint64_t> total_size) : total_size_(total_size) {}
   ProgressMeter(const ProgressMeter&) = delete;
   ProgressMeter& operator=(const ProgressMeter&) = delete;
-  ~ProgressMeter() {
-    if (is_shown_) std::fputs("\r\033[K", stderr);
+  ~ProgressMeter() { EraseLine(); }
+
+  void EraseLine() {
+    if (std::exchange(is_shown_, false)) std::fputs("\r\033[K", stderr);
   }
 
   void AddBytes(uint64_t size) {

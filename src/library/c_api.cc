@@ -8,11 +8,10 @@
 #include <vector>
 
 #include "base/status.h"
-#include "client/core_options.h"
-#include "client/object_codec.h"
 #include "kaskade/blocking.h"
 #include "kaskade/client.h"
 #include "kaskade/kaskade.h"
+#include "library/blocking_upload.h"
 
 struct kaskade_client {  // NOLINT(readability-identifier-naming)
   std::unique_ptr<kaskade::Client> client;
@@ -27,8 +26,6 @@ static_assert(KASKADE_NOT_FOUND == static_cast<int>(StatusCode::kNotFound) &&
               KASKADE_CANCELLED == static_cast<int>(StatusCode::kCancelled));
 static_assert(KASKADE_IF_ABSENT == static_cast<int>(Condition::Kind::kAbsent) &&
               KASKADE_IF_VERSION == static_cast<int>(Condition::Kind::kVersionEquals));
-
-constexpr size_t kChunkSize = ClientCoreOptions().chunk_size;
 
 thread_local std::string last_error;
 
@@ -161,29 +158,35 @@ Result<PutOptions> ConvertPutOptions(const kaskade_put_options* options) {
   return converted;
 }
 
-Result<Version> UploadCopy(Client& client, const std::string& key, std::string_view data, const PutOptions& options) {
-  const std::shared_ptr<Upload> upload = client.StartUpload(key);
-  for (size_t offset = 0; offset < data.size(); offset += kChunkSize) {
-    const Bytes chunk = Bytes::Copy(data.substr(offset, kChunkSize));
-    KASKADE_RETURN_IF_ERROR(WaitForCallback<Status>([&](auto done) { upload->Write(chunk, std::move(done)); }));
+class MemorySource final : public PayloadSource {
+ public:
+  explicit MemorySource(std::string_view data) : data_(data) {}
+
+  Result<Bytes> ReadChunk() override {
+    Bytes chunk = Bytes::Copy(data_.substr(offset_, kChunkSize));
+    offset_ += chunk.size();
+    return chunk;
   }
-  return WaitForCallback<Result<Version>>([&](auto done) { upload->Finish(options, std::move(done)); });
-}
+
+  bool Rewind() override {
+    offset_ = 0;
+    return true;
+  }
+
+ private:
+  std::string_view data_;
+  size_t offset_ = 0;
+};
 
 // A connection to a stalled node may still refer to the payload after the put, so the client gets copies. A large
 // payload is copied chunk by chunk while it travels.
 Result<Version> PutObject(kaskade_client& client, std::string key, std::string_view data, const PutOptions& options) {
-  if (data.size() <= 2 * kChunkSize) {
+  if (data.size() <= 2 * PayloadSource::kChunkSize) {
     return WaitForCallback<Result<Version>>(
         [&](auto done) { client.client->Put(std::move(key), Bytes::Copy(data), options, std::move(done)); });
   }
-  KASKADE_RETURN_IF_ERROR(EncodeMetadata(options.metadata).status());
-  const TimePoint deadline = std::chrono::steady_clock::now() + client.timeout;
-  while (true) {
-    Result<Version> version = UploadCopy(*client.client, key, data, options);
-    // Before the deadline, kUnavailable means that every staged copy was lost.
-    if (version.code() != StatusCode::kUnavailable || std::chrono::steady_clock::now() >= deadline) return version;
-  }
+  MemorySource source(data);
+  return UploadFromSource(*client.client, client.timeout, key, source, options);
 }
 
 int DeleteObject(kaskade_client* client, const char* key, size_t key_size, Condition condition) {

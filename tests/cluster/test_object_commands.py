@@ -199,6 +199,23 @@ def test_transfers_survive_the_loss_of_the_primary(cluster, action):
     assert get.returncode == 0 and received == payload
 
 
+def test_put_of_a_file_starts_again_if_every_staged_copy_is_lost(cluster, tmp_path):
+    payload = make_payload(8 * MIB)
+    (tmp_path / "input").write_bytes(payload * 16)
+    voters = get_voters(cluster, "clip")
+    with open(tmp_path / "input", "rb") as source, start_command(cluster, "put", "clip", "-", stdin=source) as put:
+        while os.lseek(source.fileno(), 0, os.SEEK_CUR) < len(payload) and put.poll() is None:
+            pass
+        put.send_signal(signal.SIGSTOP)
+        try:
+            for action in ("power-loss", "restart"):
+                for node in voters:
+                    cluster.apply_fault(action, f"node:{node}")
+        finally:
+            put.send_signal(signal.SIGCONT)
+    assert put.returncode == 0 and cluster.get_object("clip") == payload * 16
+
+
 def test_unavailable_group_gives_errors_and_leaves_no_file(cluster, tmp_path):
     cluster.put_object("key", b"value")
     for node in get_voters(cluster, "key"):

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "cli/progress_meter.h"
+#include "library/blocking_upload.h"
+
+namespace kaskade {
+
+// The source of a put: a file, or standard input for "-". It shows the progress of reading.
+class InputFile final : public PayloadSource {
+ public:
+  // Refuses a regular file that exceeds the object size limit.
+  static Result<std::unique_ptr<InputFile>> Open(const std::string& path);
+
+  Result<Bytes> ReadChunk() override;
+  bool Rewind() override;
+
+ private:
+  InputFile() = default;
+
+  std::string path_;
+  FileDescriptor descriptor_;
+  off_t start_offset_ = 0;
+  std::optional<uint64_t> size_;  // Of a regular file, from `start_offset_`.
+  std::optional<ProgressMeter> progress_;
+};
+
+}  // namespace kaskade
