@@ -73,6 +73,18 @@ It was the wrong choice for clients. With 1,000 nodes each node is asleep and co
 it woke twice for it, while the few client threads are busy and warm anyway. Now a client holds its own output too. Between
 servers the receiver still holds; moving that to the sender would save only one of the two wake-ups of an append.
 
+The same commit took the allocations, the mutex and the timer entry out of each batch, because a profile of 1,000 nodes showed
+that on a cold core every page touched costs more than the instructions on it. 50 nodes, 1,000 groups, 2,000 ops/s, 1 ms
+delay, 8 ms syncs; old and new side by side, three times, on a machine with a load average near 100:
+
+| | Sleeps of the nodes' loop threads, for each operation | Node CPU, µs an operation |
+|---|---|---|
+| Before | 5.4, 6.0, 6.0 | 487, 547, 562 |
+| After | 3.8, 4.2, 4.1 | 404, 448, 473 |
+
+The two wake-ups that a pair read saves account for the first column. The second is only indicative: it mixes both changes,
+and unrelated commits lie between the two builds. The removal of the allocations was not measured by itself.
+
 ## One connection for each pair
 
 When the first map arrives, both ends of nearly every pair dial at the same moment.
