@@ -129,10 +129,12 @@ def test_node_serves_metrics(cluster, tmp_path):
         with contextlib.suppress(OSError), opener.open(f"http://{host}:10001/metrics", timeout=10) as response:
             lines = response.read().decode().splitlines()
             return lines if "kaskade_node_up 1" in lines else None
+        return None
 
     process = subprocess.Popen(command)
     try:
-        names = {line.split()[0] for line in wait_until(read_metrics_once_up, "node 6 is up")}
+        lines: list[str] = wait_until(read_metrics_once_up, "node 6 is up")
+        names = {line.split()[0] for line in lines}
         assert {"kaskade_store_used_bytes", "kaskade_node_peering_commit_seconds_total"} <= names
         process.terminate()
         assert process.wait(TIMEOUT_S) == 0
