@@ -1,5 +1,7 @@
 #include "disk_store/garbage_collector.h"
 
+#include <limits>
+
 #include "base/status.h"
 
 namespace kaskade {
@@ -147,10 +149,13 @@ std::optional<SegmentId> GarbageCollector::ChooseVictim() const {
     if (segment.collected || garbage_bytes * kMinGarbageDivisor < segment.size) continue;
     const uint64_t required_bytes = segment.live_bytes * 9 / 8 + 2 * state_.totals.change_bytes + kMinCheckpointBytes;
     if (segment.live_bytes != 0 && required_bytes > space_.GetDiskAvailableBytes()) continue;
-    double score = static_cast<double>(garbage_bytes) / static_cast<double>(segment.size);
+    // Space gained for each byte copied, weighted by age: a young segment will soon hold more garbage by itself.
+    const auto age = static_cast<double>(state_.segments.written_bytes() - segment.birth);
+
+    double score = static_cast<double>(garbage_bytes) / static_cast<double>(segment.live_bytes + 1) * age;
     if (id == GetSegment(state_.journal->end()) || id == GetSegment(survivor_end_)) {
       if (garbage_bytes < kMinGarbageBytes) continue;
-      score /= kMinGarbageDivisor;  // A segment that is still being written is the last choice.
+      score = std::numeric_limits<double>::min();  // A segment that is still being written is the last choice.
     }
     if (score > best_score) std::tie(victim, best_score) = std::pair(id, score);
   }

@@ -9,7 +9,7 @@
 
 namespace kaskade {
 
-// Copies the live payloads of the segments with the most garbage to survivor segments, in steps that alternate between
+// Copies the live payloads of old segments with much garbage to survivor segments, in steps that alternate between
 // the maintenance thread and the node's thread. Relocations are not journaled: the checkpoint that saves them is also
 // the one that deletes the victim.
 class GarbageCollector {

@@ -10,7 +10,10 @@ SegmentTable::SegmentTable(const Layout& layout) : layout_(layout), max_open_cou
 
 void SegmentTable::Extend(Location end) {
   Segment& segment = segments_[GetSegment(end)];
-  total_bytes_ += GetOffset(end) - std::exchange(segment.size, GetOffset(end));
+  if (segment.size == 0) segment.birth = written_bytes_;
+  const uint64_t new_bytes = GetOffset(end) - std::exchange(segment.size, GetOffset(end));
+  total_bytes_ += new_bytes;
+  written_bytes_ += new_bytes;
 }
 
 void SegmentTable::AddLiveBytes(SegmentId id, uint64_t bytes) {

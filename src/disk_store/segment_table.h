@@ -16,6 +16,7 @@ struct Segment {
   uint64_t size = 0;
   // An upper bound. It only guides garbage collection, which checks each payload before it drops a segment.
   uint64_t live_bytes = 0;
+  uint64_t birth = 0;          // SegmentTable::written_bytes when it was created or loaded.
   bool collected = false;      // Nothing refers to it any more. The next checkpoint deletes it.
   std::shared_ptr<File> file;  // Null unless it is open for reading.
 
@@ -41,6 +42,7 @@ class SegmentTable {
 
   const boost::unordered_flat_map<SegmentId, Segment>& segments() const { return segments_; }
   uint64_t total_bytes() const { return total_bytes_; }
+  uint64_t written_bytes() const { return written_bytes_; }
   uint64_t collected_bytes() const { return collected_bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
   uint64_t GetGarbageBytes() const { return total_bytes_ - std::min(total_bytes_, collected_bytes_ + live_bytes_); }
@@ -51,6 +53,7 @@ class SegmentTable {
   boost::unordered_flat_map<SegmentId, Segment> segments_;
   std::deque<SegmentId> open_order_;
   uint64_t total_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
   uint64_t collected_bytes_ = 0;
   uint64_t live_bytes_ = 0;
 };

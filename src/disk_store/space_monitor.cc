@@ -12,9 +12,9 @@ constexpr Duration kPollIntervalWhenShort = 100ms;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
-// 2% of a disk that the store fills, but little of a large disk that is nearly full of other data.
+// 1% of a disk that the store fills, but little of a large disk that is nearly full of other data.
 uint64_t ComputeReserveBytes(uint64_t capacity_bytes, uint64_t used_bytes) {
-  return std::max(kMebibyte, std::min(capacity_bytes / 50, 64 * kMebibyte + used_bytes / 50));
+  return std::max(kMebibyte, std::min(capacity_bytes / 100, 64 * kMebibyte + used_bytes / 100));
 }
 
 }  // namespace
@@ -67,7 +67,7 @@ void SpaceMonitor::MeasureSpace() {
 
   segment_bytes_ = context.options.segment_bytes;
   if (segment_bytes_ == 0) {
-    segment_bytes_ = std::clamp(std::min(used_bytes_ / 32, capacity_bytes / 512), 128 * kKibibyte, 128 * kMebibyte);
+    segment_bytes_ = std::clamp(std::min(used_bytes_ / 32, capacity_bytes / 1024), 128 * kKibibyte, 128 * kMebibyte);
   }
   state_.journal->set_segment_bytes(segment_bytes_);
   GrowReserveFile(disk.available_bytes);
@@ -79,7 +79,7 @@ void SpaceMonitor::UpdateSpaceState() {
   // Garbage collection frees this much for certain, because some segment then has its minimum share of garbage.
   const uint64_t total_bytes = state_.segments.total_bytes();
   const bool has_garbage =
-      total_bytes - std::min(total_bytes, state_.segments.live_bytes()) > reserve_bytes_ + total_bytes / 16;
+      total_bytes - std::min(total_bytes, state_.segments.live_bytes()) > reserve_bytes_ + total_bytes / 32;
   if (available_bytes_ < reserve_bytes_ / 2) {
     space_state_ = SpaceState::kExhausted;
   } else if (uses_reserve && (!has_garbage || space_state_ != SpaceState::kNormal)) {

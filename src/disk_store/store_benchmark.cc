@@ -15,12 +15,15 @@
 namespace kaskade {
 namespace {
 
+constexpr uint64_t kOverheadBytes = 270;  // What a new object adds to the journal and the index, besides its payload.
+
 struct Settings {
   std::string scenario;
   uint64_t object_count = 250'000;
   uint64_t operation_count = 1'000'000;
   uint64_t object_bytes = 4096;
   uint64_t batch_size = 32;
+  uint64_t writes_per_second = 0;  // 0 means no limit.
   GroupId group_count = 64;
   bool skewed = false;
   DiskStoreOptions store{.cluster_id = "benchmark"};
@@ -56,7 +59,7 @@ class Benchmark {
 
   void Run() {
     if (settings_.scenario == "full") {
-      settings_.store.capacity_bytes = settings_.object_count * settings_.object_bytes * 5 / 4;
+      settings_.store.capacity_bytes = settings_.object_count * (settings_.object_bytes + kOverheadBytes) * 5 / 4;
     }
     Open(settings_.store);
     if (settings_.scenario == "catch-up") return RunCatchUp();
@@ -128,8 +131,14 @@ class Benchmark {
   // Appends a batch, waits for its sync and applies it.
   void Write(std::string_view name, uint64_t count, const std::function<uint64_t(uint64_t)>& choose_object) {
     Measure(name, count, [&] {
+      const TimePoint first_time = std::chrono::steady_clock::now();
       std::vector<std::pair<GroupId, LogEntry>> batch;
       for (uint64_t number = 0; number < count; batch.clear()) {
+        if (settings_.writes_per_second != 0) {
+          const auto due_time =
+              first_time + std::chrono::microseconds(number * 1'000'000 / settings_.writes_per_second);
+          WaitUntil([&] { return std::chrono::steady_clock::now() >= due_time; });
+        }
         const double start_time = GetSeconds();
         refused_count_ += store_->GetSpaceState() != SpaceState::kNormal ? 1 : 0;
         WaitUntil([&] { return !store_->IsBacklogged() && store_->GetSpaceState() == SpaceState::kNormal; });
@@ -263,6 +272,7 @@ int RunBenchmark(int argument_count, char** arguments) {
   app.add_option("--operations", settings.operation_count)->check(CLI::PositiveNumber);
   app.add_option("--object-bytes", settings.object_bytes, "For blobs, a multiple of 1048576");
   app.add_option("--batch", settings.batch_size, "Writes for each sync")->check(CLI::PositiveNumber);
+  app.add_option("--rate", settings.writes_per_second, "Writes per second");
   app.add_option("--groups", settings.group_count)->check(CLI::PositiveNumber);
   app.add_option("--cache-bytes", settings.store.record_cache_bytes);
   app.add_option("--payload-cache-bytes", settings.store.payload_cache_bytes);
