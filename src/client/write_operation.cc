@@ -30,8 +30,11 @@ void WriteOperation::Advance() {
   if (IsDue(refusal_deadline_)) {
     // An attempt in flight is awaited, since its reply decides between "not applied" and an unknown outcome.
     const TimePoint reply_deadline = refusal_deadline_ + kHoldTimeoutFactor * context_.options.resend_interval;
-    if (unanswered_attempts_.empty() || IsDue(reply_deadline)) Fail(*refusal_);
-    return;
+    if (!unanswered_attempts_.empty() && !IsDue(reply_deadline)) return;
+    // The only holder of the payload may just be unreachable. Failing early helps only if the caller can start again.
+    const bool is_payload_missing = refusal_->code() == StatusCode::kUnavailable;
+    if (!is_payload_missing || !MayHaveEffect()) return Fail(*refusal_);
+    refusal_deadline_ = kNever;
   }
   const GroupRow& row = GetRow();
   if (term_ != row.term) StartTerm();

@@ -114,6 +114,21 @@ TEST_F(WriteTest, InterruptedAttemptMakesOutcomeUnknown) {
   EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
 }
 
+TEST_F(WriteTest, WriteOfUnknownOutcomeWaitsForTheHolderOfItsPayload) {
+  Reply(StartPut(), ReplyCode::kPayloadMissing);
+  EXPECT_LT(RefuseUntilDone(ReplyCode::kPayloadMissing), 2 * options_.refusal_timeout);
+  EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
+
+  Reply(StartPut(), ReplyCode::kInterrupted);
+  for (Duration elapsed = 0s; elapsed < 5 * options_.refusal_timeout; elapsed += 10ms) {
+    AdvanceTime(10ms);
+    for (const auto& sent : TakeRequests<WriteRequest>()) Reply(sent, ReplyCode::kPayloadMissing);
+  }
+  ASSERT_FALSE(result_);
+  RefuseUntilDone(ReplyCode::kOk);
+  EXPECT_TRUE(result_.value().ok());
+}
+
 TEST_F(WriteTest, LostAttemptMakesOutcomeUnknown) {
   StartPut();
   Disconnect(0);
