@@ -37,3 +37,19 @@ probe, because the monitor needs its own reset and two racks' anyway.
 
 The first version also sent control probes to the witnesses of a crashed node. A unit test (1,200 nodes, one rack crashes) counted 511
 messages against the expected 400 at most, and those probes are now skipped.
+
+## The monitor's own reset comes last
+
+The first rule needed the monitor's own reset as well as the observers'. With `workloads/failure-detection.json` (300 nodes, racks of 20)
+on a quiet 32-core machine, three runs:
+
+| Fault | Fault to map | Epochs |
+|---|---|---|
+| One node killed | 20.5, 20.6, 20.8 ms | 1 |
+| One node stopped gracefully (one message and the commit: the floor in practice) | 19.4, 16.9, 18.3 ms | 1 |
+| A rack killed | 94, 73, 78 ms | 3 each time, of 1 or 2, about 15, and 2 to 5 nodes |
+
+A trace of every report and reset at the leader, on a loaded machine, showed the observers' reports first: by 1 to 4 ms for one node, and
+by up to 70 ms in a rack. The likely cause is that the kernel closes a dying process's sockets from the highest descriptor down, and each
+reset wakes a peer that preempts it; the connections to the monitors are the oldest. Now two observers' resets suffice, provided that the
+node has answered no probe since either, so that unrelated resets of a live node do not add up.

@@ -29,3 +29,27 @@ descheduled virtual CPU.
 | Pausing one of 24 nodes for 400 ms each second: the first four were marked down in 125 ms, and later ones not at all. Resumed nodes reported their pause as lag and filled the 90th percentile, and each unmarked one then added a long round trip to the shared maximum | A benchmark of the client | Nodes that were just marked up again are left out of the percentile, and the shared round trip is the second-highest of distinct nodes |
 | An idle node that could not receive was never marked down if it observed nobody, since it had no heartbeats to miss. With 3 random observers each, about 5% of nodes observe nobody | A cluster test that hung | Such a node probes one peer a second |
 | A verdict went silent, none, silent within 10 ms, because the timeout stretched after it had passed | The monitor's log in a benchmark | Only an answer or the loss of all witnesses ends a silent verdict |
+
+## Measurements
+
+`workloads/failure-detection.json` (300 nodes, 1 ms delay, 8 ms syncs) on a quiet 32-core machine, three runs, before the last three fixes
+above. No run had a false down mark.
+
+| Fault | Fault to map, ms | Write stall p99, ms |
+|---|---|---|
+| Pause | 137, 127, 115 | 173, 156, 140 |
+| Power loss | 126, 136, 172 | 166, 179, 205 |
+| Cannot receive | 130, 130, 128 | 163, 157, 152 |
+| Cannot send | 134, 150, 133 | 161, 175, 159 |
+| Rack loses power | 189, 154, 158 | 220, 191, 185 |
+| The same, with the leading monitor | 273, 154, 167 | 319, 186, 189 |
+
+The monitor's log splits a typical 128 ms into 87 for its probe (70, and 4 times a round trip of about 4), 11 to 17 for the commit, and
+the remaining 25 to 30 for the client's hedge, the hint and the node's report. The 172 ms run had one round trip of 14 ms before it, which
+added 56 ms; that is the second reason for using the second-highest round trip.
+
+The timeout stayed at 70 ms. Each millisecond off it is one off the stall, but also off the longest unannounced pause that a healthy node
+survives, now about 100 ms, and no long run at a lower value was made.
+
+Overload, with 100 nodes, monitors, etcd and the generator confined to 6 cores of a machine that had a load average near 100: a closed loop
+completed 23,000 operations a second. 40 s at 80% of that, with 10 s at twice, gave no down mark, while reads waited up to 1.5 s.
