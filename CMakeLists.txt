@@ -17,6 +17,8 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-s
                     -ffunction-sections -fdata-sections)
 # GCC 12 reports false positives for std::string concatenation and std::optional (GCC bugs 105329 and 80635).
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+# Clang reports a deprecated call inside std::stable_sort of libstdc++ 12.
+add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 add_link_options(-fuse-ld=mold -Wl,--gc-sections -Wl,--as-needed)
 if(KASKADE_SIMULATION)
   add_compile_definitions(KASKADE_SIMULATION)
