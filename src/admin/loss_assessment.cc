@@ -22,7 +22,7 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
   std::map<NodeId, std::vector<GroupId>> groups_by_node;
   for (GroupId group = 0; group < map.groups.size(); ++group) {
     const GroupRow& row = map.groups[group];
-    if (remaining.CanEverPeer(row)) continue;
+    if (remaining.CanEverPeer(row) && !remaining.HasLostLineageSource(row)) continue;
     groups[group] = {group, row.version};
     for (const NodeId node : ListMemberNodes(row)) {
       if (Contains(lost_nodes, node)) continue;
@@ -43,10 +43,15 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
     }
   }
   for (auto& [group, lost] : groups) {
+    const GroupRow& row = map.groups[group];
+    const size_t reporter_count = std::ranges::count_if(lost.survivors, [&](const GroupInspection& copy) {
+      return Contains(row.voters, copy.member) && copy.lineage == row.lineage;
+    });
+    if (reporter_count + 1 >= row.voters.size()) continue;
     std::ranges::stable_sort(lost.survivors, std::greater(), [](const GroupInspection& copy) {
       return std::tuple(copy.lineage, copy.last.term, copy.last.index, ~copy.missing_count);
     });
-    lost.has_surviving_voter = !lost.survivors.empty() && Contains(map.groups[group].voters, lost.survivors[0].member);
+    lost.has_surviving_voter = reporter_count > 0 && Contains(row.voters, lost.survivors[0].member);
     assessment.groups.push_back(std::move(lost));
   }
   return assessment;

@@ -181,7 +181,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   void UpdatePeers() {
     std::vector<NodeId> peers;
     for (const GroupId group : groups_.ids()) {
-      const std::vector<NodeId> nodes = ListNodes(groups_.Find(group)->row());
+      const std::vector<NodeId> nodes = ListMemberNodes(groups_.Find(group)->row());
       peers.insert(peers.end(), nodes.begin(), nodes.end());
     }
     std::sort(peers.begin(), peers.end());

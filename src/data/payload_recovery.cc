@@ -134,7 +134,7 @@ void PayloadRecovery::StartBatch(GroupId group_id, std::vector<ObjectRecord> rec
   const GroupRow& row = group->row();
   // A past member's records are outdated, and the group is about to be deleted here.
   if (!group->replica().IsVoter() && !Contains(row.targets, context_.self.node)) return;
-  std::vector<NodeId> sources = ListNodes(row);
+  std::vector<NodeId> sources = ListMemberNodes(row);
   // Alternates between the voters, which ListNodes puts first.
   const auto voters_end = sources.begin() + static_cast<ptrdiff_t>(row.voters.size());
   std::rotate(sources.begin(), sources.begin() + static_cast<ptrdiff_t>(turn_ % row.voters.size()), voters_end);

@@ -18,17 +18,6 @@ size_t GetPayloadSize(const WriteRequest& request) { return request.payload ? re
 
 }  // namespace
 
-std::vector<NodeId> ListNodes(const GroupRow& row) {
-  std::vector<NodeId> nodes;
-  const auto add = [&](NodeId node) {
-    if (!Contains(nodes, node)) nodes.push_back(node);
-  };
-  for (const Member voter : row.voters) add(voter.node);
-  for (const Member member : row.past_members) add(member.node);
-  for (const NodeId target : row.targets) add(target);
-  return nodes;
-}
-
 Group::Group(NodeContext& context, StoredGroup stored, const GroupRow& row) : replica_(context, std::move(stored)) {
   replica_.row = row;
   StartTerm();

@@ -81,7 +81,4 @@ class Group {
   std::map<RequestId, TimePoint> blob_expiry_times_;  // Of the complete blobs that no record uses.
 };
 
-// Returns the nodes that `row` names, voters first, each once.
-std::vector<NodeId> ListNodes(const GroupRow& row);
-
 }  // namespace kaskade

@@ -10,8 +10,8 @@ std::vector<NodeId> ListMemberNodes(const GroupRow& row) {
     if (!Contains(nodes, node)) nodes.push_back(node);
   };
   for (const Member voter : row.voters) add_node(voter.node);
-  for (const NodeId target : row.targets) add_node(target);
   for (const Member member : row.past_members) add_node(member.node);
+  for (const NodeId target : row.targets) add_node(target);
   return nodes;
 }
 
@@ -22,6 +22,10 @@ const NodeRecord& ClusterMap::GetNode(NodeId node) const {
 
 bool ClusterMap::CanEverPeer(const GroupRow& row) const {
   return std::ranges::count_if(row.voters, [&](Member voter) { return GetMember(voter.node) != voter; }) <= 1;
+}
+
+bool ClusterMap::HasLostLineageSource(const GroupRow& row) const {
+  return Contains(row.voters, row.lineage_source) && GetMember(row.lineage_source.node) != row.lineage_source;
 }
 
 GroupId ClusterMap::GetGroupOfKey(std::string_view key) const {

@@ -52,7 +52,7 @@ struct GroupRow {
   bool operator==(const GroupRow&) const = default;
 };
 
-// Returns the nodes of the voters, targets and past members of `row`, each once and in that order.
+// Returns the nodes of the voters, past members and targets of `row`, each once and in that order.
 std::vector<NodeId> ListMemberNodes(const GroupRow& row);
 
 // The steps of classic peering, as bits of ClusterSettings::serial_steps.
@@ -114,6 +114,10 @@ struct ClusterMap {
 
   // Whether the stores of a blocking set of `row`'s voters still exist, up or not. If not, only rule X restarts it.
   bool CanEverPeer(const GroupRow& row) const;
+
+  // Whether the store from which rule X restarted `row` is gone while it is still a voter. The other voter may then
+  // never have received the history.
+  bool HasLostLineageSource(const GroupRow& row) const;
 
   // Group g owns the g-th of `groups.size()` equal ranges of HashKey. Requires: `groups` is not empty.
   GroupId GetGroupOfKey(std::string_view key) const;

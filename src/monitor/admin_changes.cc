@@ -65,8 +65,8 @@ Status DeclareLost(EpochBuilder& builder, const std::vector<Member>& lost,
   }
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
-    if (builder.CanEverPeer(row)) continue;
     const auto plan = plans.find(group);
+    if (builder.CanEverPeer(row) && (plan == plans.end() || !builder.HasLostLineageSource(row))) continue;
     if (plan == plans.end() || plan->second.row_version != row.version) {
       return MakeError(StatusCode::kConditionFailed, "group {} has changed since it was inspected; try again", group);
     }

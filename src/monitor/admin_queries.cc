@@ -74,6 +74,9 @@ std::string ExplainUnavailability(const ClusterView& view, GroupId group, const 
   if (!map.CanEverPeer(row)) {
     return "the stores of too many voters were replaced or rolled back; only `kaskade declare-lost` can restart it";
   }
+  if (map.HasLostLineageSource(row) && row.voters.size() == 2) {
+    return "the copy from which `kaskade declare-lost` restarted it is gone; if this lasts, run that command again";
+  }
   if (live_count + 1 < row.voters.size()) {
     return fmt::format(
         "peering needs {} of its {} voters, and {} can answer; it waits for node {} (if they are destroyed, see "

@@ -24,6 +24,7 @@ class EpochBuilder {
   // Whether `member` is the current store of its node, up or not.
   bool IsCurrent(Member member) const { return GetMember(member.node) == member; }
   bool CanEverPeer(const GroupRow& row) const { return next_.CanEverPeer(row); }
+  bool HasLostLineageSource(const GroupRow& row) const { return next_.HasLostLineageSource(row); }
   size_t CountLiveVoters(const GroupRow& row) const;
   const NodeLedger& GetLedger(NodeId node) const { return ledgers_.at(node); }
 

@@ -26,7 +26,7 @@ void EpochPlanner::HandleStatus(NodeId node) {
   const NodeRecord& record = state_.map.GetNode(node);
   if (status == nullptr) return;
   if (!record.up) {
-    has_return_request_ |= !status->stopping;
+    if (!status->stopping) returning_nodes_.insert(node);
   } else if (status->stopping || (status->slow && !record.slow) ||
              (status->space != SpaceState::kNormal && !record.full)) {
     has_urgent_status_ = true;
@@ -40,6 +40,7 @@ void EpochPlanner::HandleRowChangeRequest(NodeId sender, const RowChangeRequest&
 void EpochPlanner::HandleDelta(const MapDelta& delta) {
   node_policy_.HandleMapChange(state_.map);
   row_changes_.HandleDelta(delta);
+  for (const NodeChange& change : delta.nodes) returning_nodes_.erase(change.node);
   admitted_boots_.clear();
   next_judgement_time_ = clock_.now;
   next_background_time_ = clock_.now + options_.background_epoch_interval;
@@ -103,7 +104,8 @@ bool EpochPlanner::HasRequestedWork() const {
 std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   if (is_collecting_boots_) return std::nullopt;
   const bool is_urgent = std::exchange(has_urgent_status_, false) || !arbiter_.GetFailedNodes().empty();
-  const bool is_boot_due = (!admitted_boots_.empty() || has_return_request_) && clock_.now >= next_boot_epoch_time_;
+  const bool has_return = std::ranges::any_of(returning_nodes_, [&](NodeId node) { return arbiter_.MayMarkUp(node); });
+  const bool is_boot_due = (!admitted_boots_.empty() || has_return) && clock_.now >= next_boot_epoch_time_;
   // The serial baseline waits for these requests on its critical path, and must not be charged for the rate limit.
   const bool is_request_urgent = !row_changes_.IsEmpty() && (state_.map.settings.serial_steps & kRecordAtMonitor) != 0;
   const bool is_background_due =
@@ -115,7 +117,6 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   node_policy_.ApplyFailures(*builder);
   const bool has_failure = state_.map.epoch != 0 && builder->HasChanges();
   if (is_boot_due) {
-    has_return_request_ = false;
     next_boot_epoch_time_ = clock_.now + options_.boot_epoch_interval;
     node_policy_.ApplyReturns(*builder);
     node_policy_.ApplyBoots(*builder, admitted_boots_, is_cold_start_);

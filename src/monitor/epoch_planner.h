@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "monitor/boot_registry.h"
@@ -59,8 +60,8 @@ class EpochPlanner {
   bool is_cold_start_ = false;
   bool is_collecting_boots_ = false;
   bool is_warm_ = false;
-  bool has_urgent_status_ = false;  // A node may have asked to be marked down, slow or full.
-  bool has_return_request_ = false;
+  bool has_urgent_status_ = false;       // A node may have asked to be marked down, slow or full.
+  std::set<NodeId> returning_nodes_;     // They are marked down, but have sent a status since.
   std::optional<Epoch> balanced_epoch_;  // The latest in which the balancer found nothing to do.
   TimePoint start_time_;
   TimePoint next_judgement_time_;

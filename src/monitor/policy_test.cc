@@ -146,6 +146,19 @@ TEST_F(PolicyTest, MovesPrimariesOffStoppingSlowAndFullNodes) {
   EXPECT_FALSE(map_.nodes[1].slow);
 }
 
+TEST_F(PolicyTest, ADrainedPrimaryLeavesEvenIfItsSuccessorsAreFull) {
+  const GroupRow before = GetRow();
+  for (const size_t index : {1, 2}) cluster_.nodes[before.voters[index].node].status.space = SpaceState::kFull;
+  cluster_.RunFor(1s);
+  ASSERT_EQ(cluster_.CallMonitor({{"command", "change-membership"}, {"drained", {before.primary.node}}}).code,
+            StatusCode::kOk);
+  cluster_.RunFor(10s);
+  const GroupRow after = GetRow();
+  EXPECT_NE(after.primary, before.primary);
+  cluster_.RunFor(10s);
+  EXPECT_EQ(GetRow().term, after.term);
+}
+
 TEST_F(PolicyTest, NeverConcludesCleanFromStaleReports) {
   for (NodeId node = 1; node < 12; ++node) cluster_.nodes[node].reports_status = false;
   cluster_.StartNode(0);
@@ -214,6 +227,19 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
     EXPECT_TRUE(map_.IsLive(restarted.voters[1]));
   }
   ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
+
+  // The source is destroyed too, and the operator has found that the second voter lacks the history.
+  const GroupRow first_restart = GetRow();
+  cluster_.KillNode(first_restart.lineage_source.node);
+  cluster_.RunFor(1s);
+  request.update({{"nodes", {first_restart.lineage_source.node}}, {"groups", json::array()}});
+  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+    request["groups"].push_back(
+        {{"group", group}, {"row_version", map_.groups[group].version}, {"survivors", json::array()}});
+  }
+  ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
+  EXPECT_GT(GetRow().lineage, first_restart.lineage);
+
   cluster_.StartNode(lost[0]);
   cluster_.RunFor(2s);
   EXPECT_TRUE(map_.IsLive({lost[0], 2}));

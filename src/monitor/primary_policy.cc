@@ -9,9 +9,13 @@
 namespace kaskade {
 namespace {
 
-bool IsImpaired(const NodeRecord& record) { return record.slow || record.full; }
+// Higher is worse for a primary. A full disk still serves reads and deletes on time.
+int GetImpairment(const NodeRecord& record) {
+  if (record.slow) return 2;
+  return record.full ? 1 : 0;
+}
 
-// Lower is better. Voters of equal rank are taken in succession order, which is where clients park overdue writes.
+// Lower is better. Voters of equal rank are taken in succession order, as clients do for overdue writes.
 auto RankVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group, Member voter) {
   const NodeRecord& record = builder.GetNode(voter.node);
   const bool is_returning = record.incarnation == builder.GetEpoch() || !builder.GetBase().map.IsLive(voter);
@@ -28,16 +32,21 @@ Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, Gr
                                    [&](Member voter) { return RankVoter(builder, reports, group, voter); });
 }
 
-// Returns the first voter that is live, follows the log closely, and is neither slow nor full.
-std::optional<Member> FindHealthyVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
-  for (const Member voter : builder.GetRow(group).voters) {
+// Returns the least impaired voter that is better than the primary and follows the log closely.
+std::optional<Member> FindHealthierVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+  const GroupRow& row = builder.GetRow(group);
+  const NodeRecord& primary = builder.GetNode(row.primary.node);
+  Member best = row.primary;
+  for (const Member voter : row.voters) {
     const NodeRecord& record = builder.GetNode(voter.node);
-    if (!builder.IsLive(voter) || IsImpaired(record) || record.incarnation == builder.GetEpoch()) continue;
-    if (reports.FindHealth(group) == nullptr || reports.IsListed(group, &GroupHealth::current_voters, voter.node)) {
-      return voter;
-    }
+    if (!builder.IsLive(voter) || record.incarnation == builder.GetEpoch()) continue;
+    // A voter that is to leave the group cannot do so as its primary.
+    if (!primary.slow && !Contains(row.targets, voter.node)) continue;
+    if (reports.FindHealth(group) != nullptr && !reports.IsListed(group, &GroupHealth::current_voters, voter.node))
+      continue;
+    if (GetImpairment(record) < GetImpairment(builder.GetNode(best.node))) best = voter;
   }
-  return std::nullopt;
+  return best == row.primary ? std::nullopt : std::optional(best);
 }
 
 bool HasVoterChanged(const EpochBuilder& builder, const GroupRow& row) {
@@ -48,19 +57,33 @@ bool HasVoterChanged(const EpochBuilder& builder, const GroupRow& row) {
   });
 }
 
-// Returns the first target that may take over `group` and that its primary reported in `list`.
+// Returns the first of the least impaired targets that may take over `group` and that its primary reported in `list`.
 std::optional<Member> FindSuccessorTarget(const EpochBuilder& builder, const ReportTable& reports, GroupId group,
                                           TargetSet GroupHealth::* list) {
   const GroupRow& row = builder.GetRow(group);
+  std::optional<Member> best;
   for (const NodeId target : row.targets) {
     const Member member = builder.GetMember(target);
     const NodeRecord& record = builder.GetNode(target);
-    if (record.up && !record.slow && record.incarnation != builder.GetEpoch() && Contains(row.voters, member) &&
-        reports.IsListed(group, list, target)) {
-      return member;
-    }
+    if (!record.up || record.slow || record.incarnation == builder.GetEpoch() || !Contains(row.voters, member))
+      continue;
+    if (!reports.IsListed(group, list, target)) continue;
+    if (!best || GetImpairment(record) < GetImpairment(builder.GetNode(best->node))) best = member;
   }
-  return std::nullopt;
+  return best;
+}
+
+// Returns the voter that should take over `group` from its live primary now, if any.
+std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+  const GroupRow& row = builder.GetRow(group);
+  const std::optional<Member> complete = FindSuccessorTarget(builder, reports, group, &GroupHealth::complete_members);
+  if (!Contains(row.targets, row.primary.node)) {
+    return complete ? complete : FindSuccessorTarget(builder, reports, group, &GroupHealth::current_voters);
+  }
+  const NodeId preferred = row.targets[0];
+  const bool is_ready =
+      complete && complete->node == preferred && !builder.GetNode(preferred).full && !reports.IsOnProbation(preferred);
+  return is_ready ? complete : std::nullopt;
 }
 
 }  // namespace
@@ -76,8 +99,8 @@ void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports) {
       if (has_lost_term || builder.IsLive(best)) builder.StartTerm(group, best);
       continue;
     }
-    if (IsImpaired(primary)) {
-      if (const std::optional<Member> healthy = FindHealthyVoter(builder, reports, group)) {
+    if (GetImpairment(primary) > 0) {
+      if (const std::optional<Member> healthy = FindHealthierVoter(builder, reports, group)) {
         KASKADE_COVER("monitor: primary moved off a slow or full disk");
         builder.StartTerm(group, *healthy);
         continue;
@@ -92,15 +115,8 @@ void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const M
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     if (row.primary.node == row.targets[0] || builder.IsRowEdited(group) || builder.CountLiveVoters(row) < 2) continue;
-    std::optional<Member> successor = FindSuccessorTarget(builder, reports, group, &GroupHealth::complete_members);
-    if (!Contains(row.targets, row.primary.node)) {
-      if (!successor) successor = FindSuccessorTarget(builder, reports, group, &GroupHealth::current_voters);
-    } else if (successor && (successor->node != row.targets[0] || reports.IsOnProbation(successor->node))) {
-      continue;
-    }
-    // AppointPrimaries would move it straight back to a voter that has space.
-    if (!successor || (builder.GetNode(successor->node).full && FindHealthyVoter(builder, reports, group))) continue;
-    if (++handoff_counts[successor->node] > options.handoffs_per_node) continue;
+    const std::optional<Member> successor = ChooseHandoff(builder, reports, group);
+    if (!successor || ++handoff_counts[successor->node] > options.handoffs_per_node) continue;
     KASKADE_COVER("monitor: primary handed off");
     builder.StartTerm(group, *successor);
   }

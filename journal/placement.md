@@ -1,0 +1,52 @@
+# Placement: a stored table and one incremental balancer
+
+## Problem
+
+Replicas and primaries must be within 5% of even, or one group, with 3 copies in distinct racks, and a change of the cluster may
+move at most 1.2 times the minimum. At 1,000 nodes a node has 60 replicas and 20 primaries, so the tolerance is 3 replicas and
+1 primary.
+
+## Options
+
+- **Pseudo-random placement (CRUSH, rendezvous hashing).** Not built. A node's count is then binomial, with a standard deviation
+  of about sqrt(60) = 7.7 replicas, or 13%. It needs an exception table on top, and the map stores a row for each group anyway.
+- **A stored table with a greedy balancer.** Chosen. Shares come from dividing by weight with limits (a rack holds at most one
+  replica of each group). A slot that is empty or invalid goes to the legal node that is emptiest relative to its share, with
+  ties broken at random. Then replicas move directly from nodes above their share to nodes below it. The first placement is the
+  same code on empty slots.
+
+## Results
+
+Replicas moved over all steps of 500 groups, against the minimum (`map_test`):
+
+| Change | 12 nodes, 200 groups | 1,200 nodes, 20,000 groups |
+|---|---|---|
+| Add a node | 46 / 46 | 49 / 49 |
+| Replace a node | 50 / 50 | 50 / 50 |
+| Drain a node | 50 / 50 | 50 / 50 |
+| Add a rack | 120 / 120 | 1,920 / 1,920 |
+| Replace a rack | 150 / 150 | 2,000 / 2,000 |
+| Drain a rack | 150 / 150 | 2,000 / 2,000 |
+
+The first placement of 20,000 groups takes about 0.15 s on a loaded machine. It runs once, when nothing serves yet. That is as
+long as the leader timeout, and at 1,000 nodes a second monitor did compute it too and lost the compare-and-swap.
+
+New nodes wait 10 s for each other before they join. Nodes that joined one at a time would each take a share and hand part of it
+on to the next.
+
+## What failed: primaries
+
+The preferred primary is the first target, so balancing primaries only reorders targets. The test found two faults.
+
+1. A node's share of primaries was a third of its current replica count. That adds the two rounding errors: after a new rack at
+   300 nodes, one node led 14 groups where 15.15 was even. The share now comes from the weight. That fixed the 300-node case only.
+2. Swapping within one group while it helps stops at a local optimum, where a node is off by 1.02 to 1.13 and all its neighbors
+   are off in the same direction. The guess had been that with 40 neighbors this never happens; it happened in 3 of the 12 changes
+   at 1,000 and 1,200 nodes. A breadth-first search now shifts one primary along a chain of groups. It runs only if a node is out
+   of tolerance, at most 16 times an epoch.
+
+## Full disks
+
+A full node sheds all its groups and then has space, so it would take the same share and fill again. Each time that it fills,
+its weight drops to 80%, which converges. Restoring the weight when the disk is under half full was considered and rejected: a
+node that is being refilled is under half full for hours.
