@@ -9,7 +9,7 @@ All figures: 1,000 nodes in 25 racks on one 32-core machine that ran nothing els
 second plus the benchmark's probes, debug logging on.
 
 A send to an idle node cost the monitor about 33 µs (128 in 4.2 ms), mostly for waking it. During a rack failure the same batch
-took 5 to 27 ms, and the last node got the map 130 to 210 ms after the first commit. The batches also delayed the verdicts and
+took 5 to 27 ms, and in two failures the last node got the map 188 and 212 ms after the first commit. The batches also delayed the verdicts and
 the next commit, since they run on the same thread.
 
 ## Changes
@@ -31,10 +31,10 @@ The first two were not measured by themselves. Map to write, p99 in ms, for thre
 | Shared, 100 ms, monitors and etcd at nice -15 | 99 | 270 | 220 |
 
 **No variant is distinguishable from another here, and all miss the target of 60 ms.** The 2nd and 3rd kills came 2.8 s after a
-rack restart, whose probes were still running. A profile of the first showed why: the probes alone kept 55 to 65% of the machine
+rack restart, whose probes were still running. Profiles of two runs showed why: the probes alone kept 55 to 65% of the machine
 busy, and the failure took that to about 90% for 300 ms. The leader got only 30 to 60% of a core in that time, and 41% of its samples
 in such periods were in `send`. The guess that the monitors were the bottleneck was half right: raising their priority changed
-nothing, because the nodes then wait for a core instead.
+nothing, presumably because the nodes then wait for a core instead.
 
 Sharing stays on for a reason that one machine cannot show. A rack's epoch is about 28 KB, so 1,200 copies are 34 MB, or 27 ms
 of a 10 Gbit/s link. That is a calculation, not a measurement.

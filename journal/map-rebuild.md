@@ -19,6 +19,10 @@ Claims miss one case. Nodes do not store the map, so after a stop of everything 
 raises no term. Each monitor therefore keeps a backup file, whose epoch is a claim too. It began as an option, and became the
 default because without it that case silently returns to old voters.
 
+A review found that only the leader's backup counted. If that monitor had been dead for a while, its stale backup could be
+accepted. Beacons now claim the epoch of the backup too, and while the store is behind, the monitor that holds the newest epoch
+leads.
+
 ## Repairing it
 
 `rebuild-map` stores the newest map that it can find, 1,000,000 epochs later and with new terms. A voter change takes effect only

@@ -17,6 +17,8 @@ class MapRebuilder {
   MapRebuilder(const Clock& clock, EpochLog& log, const ReportTable& reports, Network& network);
 
   void SetBackup(EpochRecord snapshot);
+  // The newer of the monitor's state and its backup.
+  const MonitorState& GetNewestState() const;
   // Handles a node's answer to the MapRequest that Rebuild sends.
   void HandleUpdate(const MapUpdate& update);
 
@@ -25,7 +27,6 @@ class MapRebuilder {
   void Rebuild(bool force, EpochStore::DoneCallback done);
 
  private:
-  const MonitorState& GetNewestState() const;
   Status CheckNodesAgree(const ClusterMap& map) const;
   EpochRecord MakeSnapshot(const ClusterMap& map) const;
 

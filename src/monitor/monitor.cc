@@ -80,7 +80,7 @@ class MonitorImpl final : public Monitor {
     }
     const bool is_ready = is_started_ && sequences_.IsLoaded() && planner_.IsWarm();
     // The beacon interval is also the tick of all policy timers.
-    deadline = std::min(deadline, leadership_.SendBeacon({GetMap().epoch, is_ready && log_.IsStoreAvailable()}));
+    deadline = std::min(deadline, leadership_.SendBeacon(MakeBeacon(is_ready)));
     if (is_ready) planner_.JudgeBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
     if (is_leader_ && is_ready && log_.CanCommit()) CommitNextEpoch();
@@ -143,6 +143,13 @@ class MonitorImpl final : public Monitor {
     for (NodeId node = 0; node < GetMap().nodes.size(); ++node) {
       if (GetMap().nodes[node].up) network_.Send(MakeNodePeer(node), StatusRequest{GetMap().epoch});
     }
+  }
+
+  // While the store is behind, the monitor with the newest state must lead, since it is the one to refill the store.
+  MonitorBeacon MakeBeacon(bool is_ready) const {
+    const Epoch held_epoch = rebuilder_.GetNewestState().map.epoch;
+    const bool is_outdated = log_.IsStoreBehind() && held_epoch < log_.GetNewestEpoch();
+    return {held_epoch, is_ready && log_.IsStoreAvailable() && !is_outdated};
   }
 
   void UpdateLeadership(bool is_ready) {

@@ -157,6 +157,20 @@ TEST_F(ReplicationTest, RebuildsWithASilentNodeOnlyIfForced) {
   EXPECT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kOk);
 }
 
+TEST_F(ReplicationTest, RebuildsFromTheNewestBackupOfAnyMonitor) {
+  const TestStoreContents old_store = cluster_.store;
+  ASSERT_EQ(cluster_.CallMonitor({{"command", "throttle"}, {"bytes_per_s", 5}}).code, StatusCode::kOk);
+  const EpochRecord backup = cluster_.GetMonitor(2).GetState().MakeSnapshot();
+  cluster_.store = old_store;
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  cluster_.GetMonitor(2).SetBackup(backup);
+  for (NodeId node = 0; node < 30; ++node) cluster_.StartNode(node);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.store.head, old_store.head);
+  ASSERT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kOk);
+  EXPECT_EQ(cluster_.GetMonitor(0).GetMap().settings.recovery_bytes_per_s, 5);
+}
+
 TEST_F(ReplicationTest, PlacesNoNewGroupsOverStoresThatHoldTerms) {
   const EpochRecord backup = cluster_.GetMonitor(0).GetState().MakeSnapshot();
   cluster_.store = {};

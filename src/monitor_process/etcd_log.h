@@ -8,7 +8,7 @@
 
 namespace kaskade {
 
-// The operations of EpochStore on etcd's keys (docs/operations.md lists them). Blocking, for one thread.
+// The operations of EpochStore on etcd's keys (docs/formats.md). Blocking, for one thread.
 class EtcdLog {
  public:
   EtcdLog(EtcdCluster& cluster, const std::string& cluster_id, std::stop_token stop_token);

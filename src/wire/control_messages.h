@@ -69,7 +69,7 @@ struct StatusRequest {
 
 // Sent by each monitor to the others, several times within the leader timeout.
 struct MonitorBeacon {
-  Epoch epoch = 0;
+  Epoch epoch = 0;        // Of its map, or of its backup if that is newer.
   bool can_lead = false;  // It has loaded the map, and its store answers.
 };
 
