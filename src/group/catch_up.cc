@@ -34,10 +34,14 @@ void CatchUp::HandleReply(const CatchUpReply& reply) {
   if (reply.snapshot.purge_horizon > std::max(reply.after_index, rebuild_start_index_) &&
       !KASKADE_PLANTED_BUG("ignore_purge_horizon")) {
     KASKADE_COVER("catch-up: behind the purge horizon");
-    return StartRebuild();
+    needs_rebuild_ = true;
   }
+  // The tail may hold one of the two copies of a committed payload, so the pages that cover it come before the rebuild.
+  const bool is_past_tail = reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
+  if (IsRebuilding() && needs_rebuild_) return StartRebuild();
   if (IsRebuilding()) EraseUnlistedRecords(reply);
   for (const ObjectRecord& record : reply.records) InstallRecord(record);
+  if (needs_rebuild_ && is_past_tail) return StartRebuild();
   if (reply.is_last) return Finish(reply.snapshot);
   KASKADE_COVER("catch-up: several pages");
   if (!reply.records.empty()) cursor_ = reply.records.back().position.index;
@@ -81,6 +85,7 @@ void CatchUp::StartRebuild() {
     replica_.acknowledged = {};
   }
   cursor_ = previous_applied_ = rebuild_start_index_ = 0;
+  needs_rebuild_ = false;
 }
 
 void CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {

@@ -37,13 +37,14 @@ class CatchUp {
   const bool urgent_;
   bool running_ = false;
   bool done_ = false;
+  bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
   uint64_t tag_ = 0;  // Of the request in flight, or 0.
   TimePoint request_deadline_;
   LogIndex cursor_;
   LogIndex previous_applied_;
   // In a rebuild, the source's applied index at the first page: no record that was copied is deleted before it.
   LogIndex rebuild_start_index_ = 0;
-  std::vector<LogEntry> dropped_tail_;  // May hold the last copy of a committed payload.
+  std::vector<LogEntry> dropped_tail_;  // After rule X it may hold the last copy of a payload.
 };
 
 // Answers `request` from the applied state of `replica`.

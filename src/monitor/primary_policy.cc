@@ -93,7 +93,7 @@ void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports) {
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     const NodeRecord& primary = builder.GetNode(row.primary.node);
-    const bool has_lost_term = primary.incarnation > row.term && !KASKADE_PLANTED_BUG("monitor: resume a term");
+    const bool has_lost_term = primary.incarnation > row.term && !KASKADE_PLANTED_BUG("resume_term");
     if (has_lost_term || !builder.IsLive(row.primary)) {
       const Member best = FindBestVoter(builder, reports, group);
       if (has_lost_term || builder.IsLive(best)) builder.StartTerm(group, best);

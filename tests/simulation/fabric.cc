@@ -92,7 +92,7 @@ std::optional<TimePoint> Fabric::DrawArrivalTime(Link& link, const Message& mess
     if (random.DrawFlag(scenario.delay_probabilities[message.index()])) {
       return std::max(time, environment_.GetFaultEnd(random.DrawDuration(scenario.network_delay, 1s)));
     }
-    if (now < link.holding_maps_until && std::holds_alternative<MapUpdate>(message)) return link.holding_maps_until;
+    if (now < link.holding_type_until[message.index()]) return link.holding_type_until[message.index()];
   }
   return link.last_arrival_time = std::max(time, link.last_arrival_time);
 }
@@ -125,8 +125,8 @@ void Fabric::Send(Process& sender, PeerId peer, Message message) {
 void Fabric::SendDatagram(Process& sender, PeerId peer, const Message& message) {
   Process* receiver = FindProcess(peer);
   if (receiver == nullptr || !receiver->IsRunning()) return;
-  Link link = GetLink(sender, *receiver);
-  link.dropping_until = std::max(link.dropping_until, link.holding_until);
+  Link& link = GetLink(sender, *receiver);
+  if (environment_.GetTime() < link.holding_until) return;
   if (const std::optional<TimePoint> time = DrawArrivalTime(link, message)) {
     receiver->QueueDatagram(*time, {sender.GetId(), message});
   }

@@ -21,7 +21,7 @@ class Fabric {
   struct Link {
     TimePoint dropping_until;
     TimePoint holding_until;  // Messages arrive after this time, as TCP retransmits them.
-    TimePoint holding_maps_until;
+    std::array<TimePoint, kMessageTypeCount> holding_type_until{};  // Later messages of other types pass these.
     TimePoint last_arrival_time;
     uint32_t connection = 0;  // A message in flight is lost if this changes.
     bool is_open = false;
@@ -42,6 +42,12 @@ class Fabric {
   bool IsCongested(const Process& sender, PeerId peer) const;
 
   Link& GetLink(const Process& sender, const Process& receiver);
+  // Delays the messages of type `Body` that are sent to `receiver` before `time` until then.
+  template <typename Body>
+  void HoldMessages(const Process& receiver, TimePoint time) {
+    const size_t type = Message(Body()).index();
+    for (const Process* sender : processes_) GetLink(*sender, receiver).holding_type_until[type] = time;
+  }
   // Closes every connection of `process` and tells its peers.
   void ResetConnections(Process& process, bool loses_messages);
 

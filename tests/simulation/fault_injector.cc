@@ -59,8 +59,7 @@ void FaultInjector::HandleMessage(PeerId sender, PeerId receiver, const Message&
   if (!group || !random_.DrawFlag(environment_.scenario.trigger_probability)) return;
   ++triggered_fault_count_;
   const PeerId victim = receiver.role == Role::kNode && random_.DrawFlag(0.5) ? receiver : sender;
-  const Duration window = 4 * environment_.scenario.network_delay + 2 * environment_.scenario.sync_delay;
-  environment_.Schedule(random_.DrawDuration(10us, window),
+  environment_.Schedule(DrawProtocolDelay(2),
                         [this, victim, group] { InjectFault(cluster_.nodes.at(victim.id), *group); });
 }
 
@@ -97,6 +96,10 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
       return;
     case FaultKind::kDestroyVoters:
       return DestroyVoters(group, end_time);
+    case FaultKind::kCutOffFollowers:
+      return CutOffFollowers(group, end_time);
+    case FaultKind::kRestartBeforeReplies:
+      return RestartBeforeReplies(node, end_time);
     case FaultKind::kAppointPrimary:
       return editor_.AppointPrimary(group);
     case FaultKind::kMarkDown:
@@ -157,8 +160,36 @@ void FaultInjector::InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePo
   } else if (kind == FaultKind::kResetConnections) {
     cluster_.fabric.ResetConnections(random_.DrawFlag(0.7) ? node : *random_.DrawElement(processes), true);
   } else if (kind == FaultKind::kDelayMaps) {
-    for (const Process* sender : processes) cluster_.fabric.GetLink(*sender, node).holding_maps_until = end_time;
+    cluster_.fabric.HoldMessages<MapUpdate>(node, end_time);
   }
+}
+
+void FaultInjector::CutOffFollowers(GroupId group, TimePoint end_time) {
+  editor_.ReplaceTarget(group);
+  const TimePoint now = environment_.GetTime();
+  const bool restarts_follower = random_.DrawFlag(0.5);
+  const TimePoint cut_time = std::min(now + DrawProtocolDelay(10), end_time);
+  // A follower that restarts forgets the mark, and must get its map before the swap.
+  const TimePoint swap_time = restarts_follower ? cut_time + (end_time - cut_time) / 2 : cut_time;
+  for (const Process& monitor : cluster_.monitors) cluster_.fabric.HoldMessages<RowChangeBatch>(monitor, swap_time);
+  environment_.ScheduleAt(cut_time, [=, this] {
+    const GroupRow row = cluster_.GetMap().groups[group];
+    for (const Member voter : row.voters) {
+      if (voter == row.primary) continue;
+      NodeProcess& follower = cluster_.nodes[voter.node];
+      cluster_.fabric.HoldMessages<Append>(follower, end_time);
+      if (restarts_follower) KillUntil(follower, false, cut_time);
+      environment_.ScheduleAt(swap_time, [=, this, &follower] { cluster_.fabric.HoldMessages<MapUpdate>(follower, end_time); });
+    }
+  });
+}
+
+void FaultInjector::RestartBeforeReplies(NodeProcess& node, TimePoint end_time) {
+  cluster_.fabric.HoldMessages<CatchUpReply>(node, end_time);
+  cluster_.fabric.HoldMessages<RecoveryReply>(node, end_time);
+  cluster_.fabric.HoldMessages<PayloadReply>(node, end_time);
+  environment_.ScheduleAt(environment_.GetFaultEnd(DrawProtocolDelay(2)),
+                          [this, &node] { KillUntil(node, true, environment_.GetTime()); });
 }
 
 void FaultInjector::DestroyVoters(GroupId group, TimePoint end_time) {
@@ -184,6 +215,11 @@ void FaultInjector::CutLink(const Process& sender, const Process& receiver, bool
   Fabric::Link& link = cluster_.fabric.GetLink(sender, receiver);
   TimePoint& until = holds_messages ? link.holding_until : link.dropping_until;
   until = std::max(until, end_time);
+}
+
+Duration FaultInjector::DrawProtocolDelay(int step_count) {
+  const Duration limit = step_count * (2 * environment_.scenario.network_delay + environment_.scenario.sync_delay);
+  return random_.DrawFlag(0.5) ? random_.DrawDuration(10us, limit) : random_.AddJitter(limit / 2);
 }
 
 Process& FaultInjector::DrawProcess(Role role) {

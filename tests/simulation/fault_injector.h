@@ -18,12 +18,18 @@ class FaultInjector {
   // Injects a fault of a random kind that concerns `node` or `group`.
   void InjectFault(NodeProcess& node, GroupId group);
   void InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePoint end_time);
+  // Leaves the other voters on an old row while the primary changes its voters, which is what rule V's mark is for.
+  void CutOffFollowers(GroupId group, TimePoint end_time);
+  // Makes a new incarnation of `node` receive the replies that were meant for the current one.
+  void RestartBeforeReplies(NodeProcess& node, TimePoint end_time);
   void DestroyVoters(GroupId group, TimePoint end_time);
   void DeclareLostPeriodically(std::vector<Member> lost);
 
   void KillUntil(Process& process, bool is_power_loss, TimePoint end_time);
   void CutLink(const Process& sender, const Process& receiver, bool holds_messages, TimePoint end_time);
   Process& DrawProcess(Role role);
+  // Returns a time of up to `step_count` exchanges with a sync each.
+  Duration DrawProtocolDelay(int step_count);
 
   Cluster& cluster_;
   Environment& environment_;

@@ -41,10 +41,11 @@ bool CheckSeeds(const CampaignOptions& options, bool requires_coverage) {
   return result.failures.empty() && is_covered;
 }
 
-bool CatchPlantedBugs(CampaignOptions options) {
+bool CatchPlantedBugs(CampaignOptions options, const std::vector<std::string>& names) {
   options.max_failure_count = 1;
   bool are_all_caught = true;
   for (auto& [name, is_on] : GetPlantedBugSwitches()) {
+    if (!names.empty() && std::ranges::count(names, name) == 0) continue;
     is_on = true;
     const CampaignResult result = RunCampaign(options);
     is_on = false;
@@ -77,7 +78,7 @@ int RunCommandLine(int argc, char** argv) {
   std::optional<uint64_t> traced_seed;
   std::string planted_bug;
   bool requires_coverage = false;
-  bool catches_planted_bugs = false;
+  std::vector<std::string> bugs_to_catch;
   app.add_option("--first-seed", first_seed)->capture_default_str();
   app.add_option("--seed-count", seed_count)->capture_default_str();
   app.add_option("--seeds", options.seeds, "Run these seeds instead of a range");
@@ -86,17 +87,20 @@ int RunCommandLine(int argc, char** argv) {
   app.add_option("--trace", traced_seed, "Replay one seed and print all that happens");
   app.add_option("--plant", planted_bug, "Turn one planted bug on")->check(CLI::IsMember(GetPlantedBugSwitches()));
   app.add_flag("--require-coverage", requires_coverage, "Fail unless every KASKADE_COVER name is reached");
-  app.add_flag("--catch-planted-bugs", catches_planted_bugs, "Fail unless each planted bug makes a seed fail");
+  const CLI::Option* catch_option =
+      app.add_option("--catch-planted-bugs", bugs_to_catch, "Fail unless each of these, or of all, makes a seed fail")
+          ->expected(0, -1);
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(spdlog::level::off);
   if (!planted_bug.empty()) GetPlantedBugSwitches()[planted_bug] = true;
+  std::erase(bugs_to_catch, "");
   if (traced_seed) return TraceSeed(*traced_seed) ? 0 : 1;
   if (options.seeds.empty()) {
     options.seeds.resize(seed_count);
     std::iota(options.seeds.begin(), options.seeds.end(), first_seed);
   }
-  return (catches_planted_bugs ? CatchPlantedBugs(options) : CheckSeeds(options, requires_coverage)) ? 0 : 1;
+  return (*catch_option ? CatchPlantedBugs(options, bugs_to_catch) : CheckSeeds(options, requires_coverage)) ? 0 : 1;
 }
 
 }  // namespace

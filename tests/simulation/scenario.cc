@@ -118,7 +118,7 @@ void DrawFaults(Random& random, Scenario& scenario) {
   for (double& weight : scenario.fault_weights) weight = random.DrawFlag(kind_probability) ? random.DrawScale(1, 5) : 0;
   // Most protocol states are reached through a change of primary or of voters.
   for (const FaultKind kind :
-       {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kMarkDown, FaultKind::kRetarget}) {
+       {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kMarkDown, FaultKind::kRetarget, FaultKind::kCutOffFollowers}) {
     if (random.DrawFlag(0.4)) get_weight(kind) = random.DrawScale(2, 15);
   }
   get_weight(FaultKind::kPowerLossEverywhere) *= 0.2;

@@ -39,6 +39,8 @@ enum class FaultKind : uint8_t {
   kStepClock,
   kKillClient,
   kPowerLossEverywhere,
+  kCutOffFollowers,
+  kRestartBeforeReplies,
   kCount,
 };
 
