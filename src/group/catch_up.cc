@@ -37,7 +37,8 @@ void CatchUp::HandleReply(const CatchUpReply& reply) {
     needs_rebuild_ = true;
   }
   // The tail may hold one of the two copies of a committed payload, so the pages that cover it come before the rebuild.
-  const bool is_past_tail = reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
+  const bool is_past_tail =
+      reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
   if (IsRebuilding() && needs_rebuild_) return StartRebuild();
   if (IsRebuilding()) EraseUnlistedRecords(reply);
   for (const ObjectRecord& record : reply.records) InstallRecord(record);

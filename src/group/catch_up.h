@@ -38,7 +38,7 @@ class CatchUp {
   bool running_ = false;
   bool done_ = false;
   bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
-  uint64_t tag_ = 0;  // Of the request in flight, or 0.
+  uint64_t tag_ = 0;            // Of the request in flight, or 0.
   TimePoint request_deadline_;
   LogIndex cursor_;
   LogIndex previous_applied_;

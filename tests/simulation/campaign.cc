@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <atomic>
-#include <cstring>
+#include <csignal>
 #include <memory>
 #include <utility>
 
@@ -72,6 +73,7 @@ pid_t StartWorker(const CampaignOptions& options, SharedState& shared, size_t jo
   const pid_t pid = fork();
   KASKADE_CHECK(pid >= 0);
   if (pid != 0) return pid;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
   RunWorker(options, shared, job);
   _exit(0);
 }

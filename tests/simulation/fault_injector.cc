@@ -54,6 +54,12 @@ void FaultInjector::ScheduleRandomFault() {
 }
 
 void FaultInjector::HandleMessage(PeerId sender, PeerId receiver, const Message& message) {
+  const auto* batch = std::get_if<RowChangeBatch>(&message);
+  if (batch != nullptr && planned_cut_ && std::ranges::any_of(batch->requests, [&](const RowChangeRequest& request) {
+        return request.group == planned_cut_->group && !request.voters.empty();
+      })) {
+    environment_.Schedule({}, [this, cut = *std::exchange(planned_cut_, std::nullopt)] { CutOffFollowers(cut); });
+  }
   if (!environment_.AreFaultsActive() || triggered_fault_count_ == kMaxTriggeredFaultCount) return;
   const std::optional<GroupId> group = FindWindowGroup(message);
   if (!group || !random_.DrawFlag(environment_.scenario.trigger_probability)) return;
@@ -97,7 +103,7 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
     case FaultKind::kDestroyVoters:
       return DestroyVoters(group, end_time);
     case FaultKind::kCutOffFollowers:
-      return CutOffFollowers(group, end_time);
+      return PlanFollowerCut(group);
     case FaultKind::kRestartBeforeReplies:
       return RestartBeforeReplies(node, end_time);
     case FaultKind::kAppointPrimary:
@@ -164,24 +170,32 @@ void FaultInjector::InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePo
   }
 }
 
-void FaultInjector::CutOffFollowers(GroupId group, TimePoint end_time) {
+void FaultInjector::PlanFollowerCut(GroupId group) {
   editor_.ReplaceTarget(group);
-  const TimePoint now = environment_.GetTime();
-  const bool restarts_follower = random_.DrawFlag(0.5);
-  const TimePoint cut_time = std::min(now + DrawProtocolDelay(10), end_time);
-  // A follower that restarts forgets the mark, and must get its map before the swap.
-  const TimePoint swap_time = restarts_follower ? cut_time + (end_time - cut_time) / 2 : cut_time;
-  for (const Process& monitor : cluster_.monitors) cluster_.fabric.HoldMessages<RowChangeBatch>(monitor, swap_time);
-  environment_.ScheduleAt(cut_time, [=, this] {
-    const GroupRow row = cluster_.GetMap().groups[group];
-    for (const Member voter : row.voters) {
-      if (voter == row.primary) continue;
-      NodeProcess& follower = cluster_.nodes[voter.node];
-      cluster_.fabric.HoldMessages<Append>(follower, end_time);
-      if (restarts_follower) KillUntil(follower, false, cut_time);
-      environment_.ScheduleAt(swap_time, [=, this, &follower] { cluster_.fabric.HoldMessages<MapUpdate>(follower, end_time); });
-    }
-  });
+  FollowerCut cut{.group = group, .end_time = environment_.GetFaultEnd(random_.DrawDuration(200ms, 1s))};
+  if (random_.DrawFlag(0.4)) {
+    // A follower that restarts forgets the mark, and must get its map before the swap.
+    cut.swap_time = environment_.GetTime() + (cut.end_time - environment_.GetTime()) / 2;
+    for (const Process& monitor : cluster_.monitors)
+      cluster_.fabric.HoldMessages<RowChangeBatch>(monitor, *cut.swap_time);
+  } else if (random_.DrawFlag(0.5)) {
+    return environment_.Schedule(DrawProtocolDelay(2), [this, cut] { CutOffFollowers(cut); });
+  }
+  planned_cut_ = cut;
+}
+
+void FaultInjector::CutOffFollowers(const FollowerCut& cut) {
+  if (environment_.GetTime() >= cut.end_time) return;
+  const GroupRow row = cluster_.GetMap().groups[cut.group];
+  for (const Member voter : row.voters) {
+    if (voter == row.primary) continue;
+    NodeProcess& follower = cluster_.nodes[voter.node];
+    cluster_.fabric.HoldMessages<Append>(follower, cut.end_time);
+    if (cut.swap_time) KillUntil(follower, false, environment_.GetTime());
+    environment_.ScheduleAt(cut.swap_time.value_or(environment_.GetTime()), [this, cut, &follower] {
+      cluster_.fabric.HoldMessages<MapUpdate>(follower, cut.end_time);
+    });
+  }
 }
 
 void FaultInjector::RestartBeforeReplies(NodeProcess& node, TimePoint end_time) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "simulation/cluster.h"
 #include "simulation/disk_damage.h"
 #include "simulation/map_editor.h"
@@ -13,13 +15,21 @@ class FaultInjector {
   FaultInjector(Cluster& cluster, const Invariants& invariants);
 
  private:
+  struct FollowerCut {
+    GroupId group = 0;
+    std::optional<TimePoint> swap_time;  // If set, the followers restart, and the swap is delayed until this time.
+    TimePoint end_time;
+  };
+
   void ScheduleRandomFault();
   void HandleMessage(PeerId sender, PeerId receiver, const Message& message);
   // Injects a fault of a random kind that concerns `node` or `group`.
   void InjectFault(NodeProcess& node, GroupId group);
   void InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePoint end_time);
   // Leaves the other voters on an old row while the primary changes its voters, which is what rule V's mark is for.
-  void CutOffFollowers(GroupId group, TimePoint end_time);
+  // The cut starts before the mark is sent, or just when the primary asks for the swap.
+  void PlanFollowerCut(GroupId group);
+  void CutOffFollowers(const FollowerCut& cut);
   // Makes a new incarnation of `node` receive the replies that were meant for the current one.
   void RestartBeforeReplies(NodeProcess& node, TimePoint end_time);
   void DestroyVoters(GroupId group, TimePoint end_time);
@@ -36,6 +46,7 @@ class FaultInjector {
   Random& random_;
   DiskDamage damage_;
   MapEditor editor_;
+  std::optional<FollowerCut> planned_cut_;
   uint32_t triggered_fault_count_ = 0;
 };
 

@@ -67,7 +67,6 @@ void Invariants::HandleWriteReply(PeerId client, const WriteReply& reply) {
   const WriteRequest& request = requests_.at(requests_by_tag_.at({client, reply.header.tag}));
   const GroupId group = request.header.group;
   ClaimCommitted(group, reply.position, "an acknowledgement");
-  CheckEntryCopies(group, reply.position);
   const ObjectRecord* newest = logs_[group].FindRecord(request.key);
   if (newest != nullptr && newest->position.index > reply.position.index) return;
   CheckPayloadCopies(group, {.position = reply.position,
@@ -123,6 +122,7 @@ void Invariants::CheckAllPayloadsPeriodically() {
 }
 
 void Invariants::ClaimCommitted(GroupId group, LogPosition position, const char* claimant) {
+  CheckEntryCopies(group, position);
   if (logs_[group].FindEntry(position) == nullptr) claims_.push_back({group, position, claimant});
 }
 

@@ -18,7 +18,8 @@ class Invariants final : public StoreObserver {
 
   // It stops growing once the group is lost.
   const CommittedLog& GetLog(GroupId group) const { return logs_[group]; }
-  // Notes that somebody was told that the entry at `position` is committed. CheckClaims verifies that.
+  // Notes that somebody was told that the entry at `position` is committed. It must be on 2 voters now, and
+  // CheckClaims verifies that it stayed.
   void ClaimCommitted(GroupId group, LogPosition position, const char* claimant);
   // Requires: every entry that will ever be committed has been applied.
   void CheckClaims() const;

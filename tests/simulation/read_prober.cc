@@ -32,6 +32,9 @@ void ReadProber::HandleMessage(PeerId sender, PeerId receiver, const Message& me
   }
   // Probes follow the messages that change answers. Confirmations are left out, since probes cause them.
   const auto* append = std::get_if<Append>(&message);
+  if (append != nullptr && !append->entries.empty() && append->entries.back().record.ChangesKey()) {
+    written_key_index_ = std::ranges::find(keys_, append->entries.back().record.key, &KeyState::key) - keys_.begin();
+  }
   const bool changes_answers = (append != nullptr && !append->entries.empty()) ||
                                std::holds_alternative<Report>(message) || std::holds_alternative<MapUpdate>(message) ||
                                std::holds_alternative<WriteReply>(message);
@@ -42,7 +45,8 @@ void ReadProber::HandleMessage(PeerId sender, PeerId receiver, const Message& me
   }
   const Duration window = 2 * environment.scenario.network_delay + environment.scenario.sync_delay;
   environment.Schedule(environment.random.DrawDuration(10us, window), [this, &environment] {
-    const size_t key_index = environment.random.DrawIndex(keys_.size());
+    const size_t key_index =
+        environment.random.DrawFlag(0.7) ? written_key_index_ : environment.random.DrawIndex(keys_.size());
     for (NodeProcess& node : cluster_.nodes) AskNode(node, key_index);
   });
 }

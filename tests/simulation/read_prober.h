@@ -48,6 +48,7 @@ class ReadProber {
   Cluster& cluster_;
   Invariants& invariants_;
   std::vector<KeyState> keys_;
+  size_t written_key_index_ = 0;     // Of the latest append.
   std::vector<Question> questions_;  // By tag.
 };
 

@@ -107,7 +107,7 @@ void DrawWorkload(Random& random, Scenario& scenario) {
   for (double& weight : scenario.request_weights) weight *= random.DrawScale(0.2, 2);
   scenario.conditional_probability = random.DrawOneOf({0.0, 0.2, 0.7});
   scenario.blob_probability = random.DrawOneOf({0.0, 0.1, 0.6});
-  scenario.read_probe_probability = random.DrawOneOf({0.0, 0.0, 0.03, 0.2});
+  scenario.read_probe_probability = random.DrawOneOf({0.0, 0.03, 0.3});
 }
 
 void DrawFaults(Random& random, Scenario& scenario) {
@@ -117,8 +117,8 @@ void DrawFaults(Random& random, Scenario& scenario) {
   const auto get_weight = [&](FaultKind kind) -> double& { return scenario.fault_weights[static_cast<size_t>(kind)]; };
   for (double& weight : scenario.fault_weights) weight = random.DrawFlag(kind_probability) ? random.DrawScale(1, 5) : 0;
   // Most protocol states are reached through a change of primary or of voters.
-  for (const FaultKind kind :
-       {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kMarkDown, FaultKind::kRetarget, FaultKind::kCutOffFollowers}) {
+  for (const FaultKind kind : {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kMarkDown, FaultKind::kRetarget,
+                               FaultKind::kCutOffFollowers}) {
     if (random.DrawFlag(0.4)) get_weight(kind) = random.DrawScale(2, 15);
   }
   get_weight(FaultKind::kPowerLossEverywhere) *= 0.2;
