@@ -57,6 +57,7 @@ rocksdb::Options MakeOptions() {
   options.max_file_opening_threads = 1;
   options.write_buffer_size = size_t{64} << 10;
   options.allow_fallocate = false;
+  options.avoid_unnecessary_blocking_io = true;  // A read on the node's thread must never delete an obsolete file.
   options.max_manifest_file_size = uint64_t{1} << 20;
   options.bytes_per_sync = uint64_t{1} << 20;  // A large file must not delay journal syncs by one long writeback.
   options.info_log = std::make_shared<NullLogger>();

@@ -179,7 +179,7 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
 }
 
 void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index) {
-  while (!group.tail.empty() && group.tail.back().record->index >= first_dropped_index) {
+  while (!group.tail.empty() && group.header.snapshot.applied.index + group.tail.size() >= first_dropped_index) {
     RemoveLiveBytes(*group.tail.back().record);
     group.tail.pop_back();
   }
