@@ -49,6 +49,9 @@ class ClientContext {
 
   // Counts a read of `group`, and returns whether the group has so large a share that its primary needs relief.
   bool RecordRead(GroupId group);
+  // Records that a replica could not serve a read of the hot `group`, as happens while its key is being written. The
+  // next reads of the group then go to the primary.
+  void RecordReplicaMiss(GroupId group);
 
   const Clock& clock;
   Network& network;
@@ -69,6 +72,7 @@ class ClientContext {
     uint32_t window = 0;
     uint16_t count = 0;
     uint16_t previous_count = 0;
+    uint16_t primary_read_count = 0;  // Reads that must still go to the primary after a miss.
   };
 
   static constexpr int kSlotBits = 24;

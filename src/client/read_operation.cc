@@ -68,6 +68,7 @@ void ReadOperation::SendFirstRequests() {
   size_t first = std::ranges::find(healthy, primary, &Voter::member) - healthy.begin();
   if (context_.RecordRead(group_) || first == healthy.size()) first = context_.random.DrawIndex(healthy.size());
   const size_t second = (first + 1 + context_.random.DrawIndex(healthy.size() - 1)) % healthy.size();
+  if (healthy[first]->member != primary) payload_replica_ = healthy[first]->member.node;
   SendRequest(*healthy[first], ReadPath::kPair, true);
   SendRequest(*healthy[second], healthy[first]->member == primary ? ReadPath::kConfirm : ReadPath::kPair, false);
   hedge_time_ = context_.clock.now + context_.read_hedge_delay.GetDelay();
@@ -186,6 +187,9 @@ void ReadOperation::TryDecide(Voter& replied) {
 
 void ReadOperation::RequestRelayIfAhead(Voter& voter, const Voter& other) {
   if (voter.is_ahead || voter.reply->from_primary || !other.reply->record.ChangesKey()) return;
+  // While the primary works, replicas differ only for a moment.
+  const bool is_overdue = context_.clock.now - start_time_ >= context_.read_hedge_delay.GetDelay();
+  if (!is_overdue && !context_.health.IsSuspect(GetRow().primary.node)) return;
   voter.is_ahead = voter.reply->record.position.index > other.reply->record.position.index;
   if (voter.is_ahead) voter.next_send_time = TimePoint::min();
 }
@@ -227,6 +231,9 @@ void ReadOperation::Finish(ReadReply& winner) {
     outcome.data = TakeData(*voter.reply, winner.record);
     if (outcome.data) outcome.source = voter.member.node;
   }
+  const bool has_waited_for_commit = winner.from_primary && winner.chunk.has_value();
+  if (payload_replica_ != kNoNode && (escalated_ || !outcome.data || has_waited_for_commit))
+    context_.RecordReplicaMiss(group_);
   outcome.record = std::move(winner.record);
   Complete(std::move(outcome));
 }

@@ -59,7 +59,7 @@ class ReadOperation : public ClientOperation {
   void SendEscalatedRequests();
   void SendRequest(Voter& voter, ReadPath path, bool with_payload);
   void TryDecide(Voter& replied);
-  static void RequestRelayIfAhead(Voter& voter, const Voter& other);
+  void RequestRelayIfAhead(Voter& voter, const Voter& other);
   std::optional<Bytes> TakeData(ReadReply& reply, const ObjectRecord& record) const;
   void Finish(ReadReply& winner);
 
@@ -70,6 +70,7 @@ class ReadOperation : public ClientOperation {
   TimePoint start_time_;
   TimePoint hedge_time_ = kNever;
   bool escalated_ = false;
+  NodeId payload_replica_ = kNoNode;  // The replica that was first asked for the payload, if not the primary.
   boost::container::static_vector<Voter, kReplicaCount> voters_;
 };
 

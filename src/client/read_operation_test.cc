@@ -195,6 +195,23 @@ TEST_F(ReadTest, HotGroupIsServedByAllVoters) {
   EXPECT_THAT(payload_counts, testing::Each(testing::Gt(850)));
 }
 
+TEST_F(ReadTest, HotGroupThatIsBeingWrittenStaysWithThePrimary) {
+  constexpr int kReadCount = 3000;
+  int request_count = 0;
+  for (int index = 0; index < kReadCount; ++index) {
+    for (auto requests = StartGet(); !result_; requests = TakeRequests<ReadRequest>()) {
+      for (const auto& sent : requests) {
+        ++request_count;
+        ReadReply reply =
+            sent.node == 0 ? MakeReadReply(sent, record_, "value") : MakeReadReply(sent, MakeRecord(6, "newer"));
+        reply.committed = sent.node == 0;
+        Deliver(sent.node, reply);
+      }
+    }
+  }
+  EXPECT_LT(request_count, kReadCount * 203 / 100);
+}
+
 TEST_F(ReadTest, FailedNodeSpendsNoHedgeBudgetButOverloadDoes) {
   constexpr size_t kReadCount = 1000;
   options_.hot_group_window = 1 << 20;
