@@ -61,16 +61,51 @@ one sync. The backoff between repeated questions now doubles only every sixth re
 
 Twelve pauses on 24 nodes with 1 ms delay and 8 ms syncs, on a heavily loaded machine, worst read stall of each pause:
 
-| | Eleven or twelve pauses | Worst |
+| | The other eleven pauses | The worst pause |
 |---|---|---|
 | Without the relay | 23 to 32 ms | 254 ms |
 | With it | 26 to 31 ms | 38.5 ms |
 
-The split is rare, so one run each is weak evidence; the trace and the simulator's coverage probe are the stronger.
+The split is rare, so one run each is weak evidence of the gain. The cause is certain from the trace.
 
 What remains is inherent: a read of a key with a write in flight waits for that write's commit. The benchmark's probes
 write the keys that they read, and all held writes arrive at the new primary at once, so the floor of its read stall is one
 write latency and not one hedge delay.
+
+## Pair reads against primary reads
+
+On an otherwise idle 32-core machine. Stalls: 60 nodes, 1,200 groups, 1 ms delay, 8 ms syncs, 3,000 operations a second, two
+alternating runs. Throughput: 12 nodes, no injected delay, 8 clients, 4 KB reads with Zipf popularity, three alternating
+runs of one second.
+
+| | Pair | Primary |
+|---|---|---|
+| Read stall p99, crash | 10.3, 10.8 ms | 45.1, 44.9 ms |
+| Read stall p99, power loss | 25.8, 24.6 ms | 160, 161 ms |
+| Read latency p50 with the delays | 2.3 ms | 4.5 ms |
+| Node CPU for each operation in those runs | 191, 191 µs | 239, 249 µs |
+| Client CPU in those runs | 81, 81 µs | 67, 68 µs |
+| Reads a second | 1.65, 1.64, 1.67 million | 0.82, 0.64, 0.69 million |
+
+The guess was that primary reads, with batched confirmations, would win on throughput. They lose, probably because the
+hottest key's primary saturates (their p99 was 16 to 22 ms), while pair reads spread that key. Uniform keys were not
+measured. Pair reads cost the client a second message, which shows only at low rates. They are the default.
+
+## Hot groups
+
+A group with over half of an average node's share of a client's reads is read from all three voters. That backfires if the
+hot key is also written: replicas then rarely prove its newest entry, so the read escalates, and it even asked for relays.
+Now each such miss sends the group's next 64 reads to the primary, and a relay needs a suspect or overdue primary.
+Thousands of operations a second, in the throughput set-up above:
+
+| Reads | Before | After |
+|---|---|---|
+| 95% | 727, 580, 633 | 744, 752, 735 |
+| 83% | 451, 374, 455 | 504, 460, 434 |
+
+At 83% the gain is within the noise. Client CPU there is 14 to 16 µs an operation, against 4.8 µs for reads alone, although
+the core itself needs only 0.7 to 1.7 µs (`client_core_benchmark`). One client on 6 nodes ran the same mix at 3.2 to 5.4 µs on a
+loaded machine, so the likely cause is small batches while 8 clients wait for a saturated node. That was not profiled.
 
 ## Truthful outcomes
 

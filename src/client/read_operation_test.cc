@@ -187,8 +187,9 @@ TEST_F(ReadTest, HotGroupIsServedByAllVoters) {
   std::array<int, 3> payload_counts{};
   for (int index = 0; index < 3000; ++index) {
     for (const auto& sent : StartGet()) {
-      payload_counts.at(sent.node) += sent.request.length > 0 ? 1 : 0;
-      Deliver(sent.node, MakeReadReply(sent, record_, "value"));
+      const bool has_payload = sent.request.length > 0;
+      payload_counts.at(sent.node) += has_payload ? 1 : 0;
+      Deliver(sent.node, has_payload ? MakeReadReply(sent, record_, "value") : MakeReadReply(sent, record_));
     }
     ASSERT_EQ(GetPayload(), "value");
   }

@@ -1,0 +1,66 @@
+# Client: large transfers and the cost of each interface
+
+Figures are from an otherwise idle 32-core machine, with 12 nodes, data in `/dev/shm` and no injected delay, by
+`client_benchmark`. They are medians of one request at a time unless a rate is given.
+
+## Limit
+
+Loopback TCP moves 2.6 to 3.2 GB/s for each core on this machine, so 64 MiB takes 21 to 26 ms. A put sends three copies from
+one thread.
+
+## Page faults
+
+The first 64 MiB get took about 75 ms on a loaded machine, and its profile was led by page faults and page clearing in the
+result buffer, not by the network. The C API also copied the whole payload before a put. Three alternating runs, in ms:
+
+| 64 MiB | Before | After |
+|---|---|---|
+| C++ get; buffer on huge pages | 66.7, 58.8, 74.9 | 44.7, 46.7, 40.6 |
+| C get; the same | 62.2, 62.7, 92.1 | 42.3, 40.1, 45.8 |
+| C put; copied chunk by chunk | 130, 160, 204 | 119, 109, 121 |
+| C++ put; unchanged, shows the noise | 110, 297, 87 | 86, 102, 122 |
+
+The C API hands out the client's own buffer, through a registry that `kaskade_free` consults, so its get makes no extra
+copy. Its put must copy: a connection to a stalled voter may refer to the bytes long after the call has returned.
+
+A get is still at half of the limit. Each byte is received, checksummed three times (frame, chunk, whole object), and copied
+into cleared pages, all on one thread. Combining the chunk checksums would save one pass, about 2 ms of 42 at the measured
+CRC rate, and was not built. Receiving straight into the result would save more, but needs the transport to know the buffer.
+
+## Chunk size and window
+
+One run each, C++ client, in ms:
+
+| Chunk, window | 1 MiB put | 1 MiB get | 16 MiB put | 16 MiB get |
+|---|---|---|---|---|
+| 128 KiB, 32 | 2.85 | 1.28 | 21.1 | 7.8 |
+| 256 KiB, 16 | 3.01 | 1.15 | 25.2 | 7.5 |
+| 512 KiB, 4 | 3.60 | 1.58 | 28.4 | 8.3 |
+| 512 KiB, 16 | 3.71 | 1.57 | 20.7 | 8.9 |
+| 1 MiB, 8 | 3.10 | 1.31 | 20.0 | 10.7 |
+
+No setting wins by more than repeated runs differ. 512 KiB with 8 in flight stays: a get of up to one chunk takes one round
+trip, and a transfer holds 4 MiB.
+
+## Inline limit
+
+The same puts sent inline and as blobs, 32 in flight, one run each:
+
+| Size | As a blob | Inline |
+|---|---|---|
+| 32 KiB | 13,900/s | 25,100/s |
+| 128 KiB | 4,740/s | 9,080/s |
+| 512 KiB | 1,410/s | 3,240/s |
+
+The expected crossover near 128 KiB does not exist in memory-backed storage: inline is about twice as fast at every size.
+The limit stays at 128 KiB all the same, because of costs that this test cannot show. An inline payload sits in the node's
+one journal ahead of every small write, stays in the log in memory, and is copied by garbage collection. Those costs were not
+measured, so a higher limit may well be right; it needs a run of the clips workload on real disks.
+
+## Bugs
+
+| Bug | Found by |
+|---|---|
+| A node's staged size counts chunks that still wait for its disk. Trusting it let each reply release a whole window. | Reading the node's code |
+| A transfer queued behind the client's other transfers looked stalled, and would have been sent again elsewhere. | Review |
+| `put` of a regular file failed when every voter lost its staged bytes, although the file could be read again. | The fault campaign |
