@@ -21,7 +21,8 @@ default because without it that case silently returns to old voters.
 
 A review found that only the leader's backup counted. If that monitor had been dead for a while, its stale backup could be
 accepted. Beacons now claim the epoch of the backup too, and while the store is behind, the monitor that holds the newest epoch
-leads.
+leads. The new test then failed: the waiting boots made every standby take over from the "stalled" leader, and the wrong one
+won. A store that is behind now causes no takeover, and a monitor refuses to rebuild while another holds a newer map.
 
 ## Repairing it
 

@@ -60,6 +60,9 @@ void AdminService::RunCommand(Caller caller, const json& request) {
                  MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
   }
   if (command == "rebuild-map") {
+    if (view_.leadership.GetNewestPeerEpoch() > rebuilder_.GetNewestState().map.epoch) {
+      return Reply(caller, MakeError(StatusCode::kUnavailable, "another monitor holds a newer map"));
+    }
     RequestStatuses(view_.clock.now - view_.log.GetStoreLossTime());
     return rebuilder_.Rebuild(request.value("force", false),
                               [this, caller](const Status& status) { Reply(caller, status); });

@@ -1,5 +1,7 @@
 #include "monitor/leadership.h"
 
+#include <algorithm>
+
 namespace kaskade {
 
 Leadership::Leadership(const MonitorOptions& options, const Clock& clock, Network& network)
@@ -13,7 +15,7 @@ Leadership::Leadership(const MonitorOptions& options, const Clock& clock, Networ
 
 void Leadership::HandleBeacon(uint64_t index, const MonitorBeacon& beacon) {
   if (index >= peers_.size() || index == options_.index) return;
-  peers_[index] = {clock_.now + options_.leader_timeout, beacon.can_lead};
+  peers_[index] = {clock_.now + options_.leader_timeout, beacon.can_lead, beacon.epoch};
 }
 
 void Leadership::HandleDisconnect(uint64_t index) {
@@ -44,5 +46,13 @@ bool Leadership::ShouldLead(uint32_t last_committer) const {
 }
 
 bool Leadership::IsAlive(uint32_t index) const { return index < peers_.size() && clock_.now < peers_[index].expiry; }
+
+Epoch Leadership::GetNewestPeerEpoch() const {
+  Epoch epoch = 0;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (IsAlive(index)) epoch = std::max(epoch, peers_[index].epoch);
+  }
+  return epoch;
+}
 
 }  // namespace kaskade

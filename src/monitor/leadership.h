@@ -23,11 +23,14 @@ class Leadership {
   bool ShouldLead(uint32_t last_committer) const;
   // Whether monitor `index` has sent a beacon within the leader timeout.
   bool IsAlive(uint32_t index) const;
+  // The highest epoch in the latest beacons of the other monitors that are alive.
+  Epoch GetNewestPeerEpoch() const;
 
  private:
   struct Peer {
     TimePoint expiry;
     bool can_lead = true;
+    Epoch epoch = 0;
   };
 
   bool CanLead(uint32_t index) const { return IsAlive(index) && peers_[index].can_lead; }

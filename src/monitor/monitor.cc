@@ -148,12 +148,12 @@ class MonitorImpl final : public Monitor {
   // While the store is behind, the monitor with the newest state must lead, since it is the one to refill the store.
   MonitorBeacon MakeBeacon(bool is_ready) const {
     const Epoch held_epoch = rebuilder_.GetNewestState().map.epoch;
-    const bool is_outdated = log_.IsStoreBehind() && held_epoch < log_.GetNewestEpoch();
+    const bool is_outdated = log_.IsStoreBehind() && held_epoch < leadership_.GetNewestPeerEpoch();
     return {held_epoch, is_ready && log_.IsStoreAvailable() && !is_outdated};
   }
 
   void UpdateLeadership(bool is_ready) {
-    if (!is_ready || !planner_.HasRequestedWork()) {
+    if (!is_ready || log_.IsStoreBehind() || !planner_.HasRequestedWork()) {
       stalled_since_.reset();
     } else if (!stalled_since_) {
       stalled_since_ = clock_.now;
