@@ -2,13 +2,16 @@
 
 import base64
 import hashlib
+import os
+import signal
 import time
 import zlib
 from urllib.parse import urlsplit
 
 import pytest
 
-from s3.endpoint import MIB, Endpoint, expect_error, generate_bytes, run_gateway
+from cluster.harness import wait_until
+from s3.endpoint import MIB, Endpoint, expect_error, generate_bytes, is_listening, run_gateway
 
 
 def assert_error(response, status, code):
@@ -157,3 +160,15 @@ def test_connections_past_the_limit_are_refused(s3_cluster):
         assert (responses[0], responses[-1]) == (b"HTTP/1.1 403", b"HTTP/1.1 503")
         for connection in connections:
             connection.close()
+
+
+def test_running_request_finishes_after_sigterm(s3_cluster, s3, bucket):
+    with run_gateway(s3_cluster) as (other, pid), other.connect() as connection:
+        headers, _ = other.sign_request("PUT", f"/{bucket}/a", {"Content-Length": "4"})
+        connection.sendall(format_header("PUT", f"/{bucket}/a", {**headers, "Expect": "100-continue"}))
+        assert connection.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not is_listening(other.get_address()), "the listener to close")
+        connection.sendall(b"data")
+        assert read_until_closed(connection).startswith(b"HTTP/1.1 200")
+    assert s3.get_object(Bucket=bucket, Key="a")["Body"].read() == b"data"
