@@ -105,6 +105,7 @@ std::vector<std::string> ClusterLayout::BuildArguments(Component component) cons
   }
   if (component.kind == Component::Kind::kMonitor) {
     add_option("--index", std::to_string(component.index));
+    add_option("--map-backup-file", GetDirectory(component) / "map-backup");
   } else {
     add_option("--id", std::to_string(component.index));
     add_option("--address", GetAddress(component));
