@@ -144,8 +144,9 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
   const std::vector<StatusCallback> waiters = std::exchange(staged_blobs_.at(key).waiters, {});
   const GroupStorage* group = state_.FindGroup(key.first);
   if (group == nullptr || group->header.instance != instance) {
-    context_.blob_writer.Submit([this, instance] {
-      context_.RequireOk(context_.file_system.Remove(context_.layout.GetBlobDirectory(instance)));
+    // Only this file: the group's other blobs must stay until its deletion is durable.
+    context_.blob_writer.Submit([this, path = context_.layout.GetBlobPath(instance, key.second)] {
+      context_.RequireOk(context_.file_system.Remove(path));
     });
     status = {StatusCode::kCancelled, "the blob's group was deleted"};
   } else if (!status.ok()) {

@@ -90,6 +90,20 @@ TEST_F(BlobTest, RefusalDuringCompletionCancelsIt) {
   EXPECT_TRUE(WaitUntilNoBlobFiles());
 }
 
+TEST_F(BlobTest, UnsyncedGroupDeletionKeepsOtherBlobs) {
+  ASSERT_TRUE(store_.StoreBlob(0, {7, 7}, data_).ok());
+  ASSERT_TRUE(Stage(0, data_.size()).ok());
+  const Status status = store_.Await<Status>([&](auto done) {
+    store_->CompleteBlob(0, kBlob, data_.size(), crc32c_, done);
+    store_->DeleteGroup(0);
+  });
+  EXPECT_EQ(status.code(), StatusCode::kCancelled);
+  ASSERT_TRUE(store_.WaitUntil([&] { return !std::filesystem::exists(GetLayout().GetBlobPath(1, kBlob)); }, {}));
+  // On a slow machine a checkpoint may already have made the deletion durable.
+  const bool is_deletion_durable = store_->GetDurableSequence() == store_->RequestSync();
+  EXPECT_TRUE(is_deletion_durable || std::filesystem::exists(GetLayout().GetBlobPath(1, {7, 7})));
+}
+
 TEST_F(BlobTest, GroupDeletionDuringCompletionCancelsIt) {
   ASSERT_TRUE(Stage(0, data_.size()).ok());
   const Status status = store_.Await<Status>([&](auto done) {

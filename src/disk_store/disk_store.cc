@@ -55,11 +55,10 @@ class JournaledStore final : public DiskStore {
 
   // Most calls follow a read or a heartbeat, on cold CPU caches, and must touch only `flush_` and one more flag.
   TimePoint Flush(TimePoint now) override {
-    if (now >= flush_.next_time || context_.has_background_event) {
-      PollBackgroundWork(now);
-    } else if (!flush_.has_new_calls) {
-      return flush_.deadline;
-    } else if (state_.sequence >= flush_.next_sequence || state_.segments.total_bytes() >= flush_.next_segment_bytes) {
+    const bool is_due = now >= flush_.next_time || context_.has_background_event;
+    if (!is_due && !flush_.has_new_calls) return flush_.deadline;
+    if (is_due || state_.sequence >= flush_.next_sequence ||
+        state_.segments.total_bytes() >= flush_.next_segment_bytes) {
       PollBackgroundWork(now);
     }
     flush_.has_new_calls = false;

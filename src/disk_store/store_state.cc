@@ -253,7 +253,8 @@ void StoreState::TrimCache() {
   for (size_t round = 0; round < kMaxRoundCount && totals.memory_bytes > limit && !groups.empty(); ++round) {
     auto group = groups.find(eviction_group_);
     if (group == groups.end()) group = groups.begin();
-    if (group->second->records.Evict(kStepCount) && ++group == groups.end()) group = groups.begin();
+    if (group->second->records.Evict(kStepCount)) ++group;
+    if (group == groups.end()) group = groups.begin();
     eviction_group_ = group->first;
   }
 }
