@@ -53,3 +53,8 @@ A trace of every report and reset at the leader, on a loaded machine, showed the
 by up to 70 ms in a rack. The likely cause is that the kernel closes a dying process's sockets from the highest descriptor down, and each
 reset wakes a peer that preempts it; the connections to the monitors are the oldest. Now two observers' resets suffice, provided that the
 node has answered no probe since either, so that unrelated resets of a live node do not add up.
+
+Three runs afterwards: one node 19.1, 19.8 and 18.7 ms; a rack 41, 39 and 46 ms in 2 epochs, with a write stall of 67 to 77 ms at p99
+instead of 105 to 142. The gain is not this change's alone: between the two sets of runs, nodes also became cheaper per request and the
+monitors began to share the delivery of the map. One node stays about 4 ms above the 15 ms aimed for; a graceful stop, which needs no
+detection at all, takes 17 ms, so most of the rest is in the commit.

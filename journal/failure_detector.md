@@ -48,6 +48,11 @@ The monitor's log splits a typical 128 ms into 87 for its probe (70, and 4 times
 the remaining 25 to 30 for the client's hedge, the hint and the node's report. The 172 ms run had one round trip of 14 ms before it, which
 added 56 ms; that is the second reason for using the second-highest round trip.
 
+The host also withheld the virtual CPUs for 186, 45 and 4 s in all during these runs. After the fixes, with at most 2 s withheld and with
+other modules faster too, the four single-node cases took 119 to 128 ms to the map and stalled writes for 141 to 151 ms; a rack took 139
+to 144 ms. With the leading monitor it took 245 to 253 ms in all three runs, where two earlier runs had 154 and 167; the cause of that
+difference was not traced.
+
 The timeout stayed at 70 ms. Each millisecond off it is one off the stall, but also off the longest unannounced pause that a healthy node
 survives, now about 100 ms, and no long run at a lower value was made.
 
