@@ -57,6 +57,12 @@ The limit stays at 128 KiB all the same, because of costs that this test cannot 
 one journal ahead of every small write, stays in the log in memory, and is copied by garbage collection. Those costs were not
 measured, so a higher limit may well be right; it needs a run of the clips workload on real disks.
 
+## The command
+
+For small objects the command takes 14 ms or more against the library's 0.2 to 0.6. Nearly all of that is the start of the
+process: `kaskade --version` alone used 11 ms of CPU on a loaded machine, half in the kernel and 40% in the dynamic loader.
+Only a smaller or statically linked program would close that gap, and none was built.
+
 ## Bugs
 
 | Bug | Found by |
