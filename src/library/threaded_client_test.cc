@@ -103,7 +103,7 @@ TEST_F(ThreadedClientTest, ManyThreadsShareOneClient) {
 
 TEST_F(ThreadedClientTest, CallbackNeverRunsInsideItsCall) {
   bool has_returned = false;
-  EXPECT_TRUE(WaitForCallback<bool>([&](Callback<bool> done) {
+  EXPECT_TRUE(WaitForCallback<bool>([&](const Callback<bool>& done) {
     client_->Schedule(std::chrono::steady_clock::now() + 1ms, [&, done] {
       client_->Head("", [&, done](const Result<ObjectInfo>& info) { done(has_returned && !info.ok()); });
       has_returned = true;
