@@ -260,6 +260,7 @@ void UploadOperation::HandleReply(StageReply&& reply) {
   }
   // A node that has left the group has deleted the staged bytes. One that is booting replies without a row version.
   const bool has_left = reply.header.code == ReplyCode::kNotServing && reply.header.row_version != 0 &&
+                        !KASKADE_PLANTED_BUG("client_waits_for_former_holder") &&
                         !Contains(GetRow().voters, holder->member);
   if (has_left) KASKADE_COVER("client_upload_holder_left_group");
   if (has_left || reply.header.code == ReplyCode::kPayloadMissing) holder->staged_size = staged_size;

@@ -33,7 +33,7 @@ void WriteOperation::Advance() {
     if (!unanswered_attempts_.empty() && !IsDue(reply_deadline)) return;
     // The only holder of the payload may just be unreachable. Failing early helps only if the caller can start again.
     const bool is_payload_missing = refusal_->code() == StatusCode::kUnavailable;
-    if (!is_payload_missing || !MayHaveEffect()) return Fail(*refusal_);
+    if (!is_payload_missing || !MayHaveEffect() || !std::exchange(was_holder_down_, false)) return Fail(*refusal_);
     refusal_deadline_ = kNever;
   }
   const GroupRow& row = GetRow();
@@ -168,6 +168,7 @@ void WriteOperation::HandleRefusal(const WriteReply& reply, NodeId node) {
       break;
     case ReplyCode::kPayloadMissing:
       refusal_ = MakeError(StatusCode::kUnavailable, "no voter holds the uploaded payload");
+      for (const NodeId holder : request_.blob_holders) was_holder_down_ |= !context_.map.GetNode(holder).up;
       break;
     case ReplyCode::kBadChecksum:
       refusal_ = MakeError(StatusCode::kCorrupted, "the payload failed its checksum at node {}", node);
@@ -194,7 +195,7 @@ bool WriteOperation::HandleDisconnect(NodeId node) {
 
 void WriteOperation::Finish(const WriteReply& reply) {
   // The record of an expiry has no timestamp, so once the group forgets it, it would run a delayed attempt.
-  if (reply.result == StatusCode::kCancelled) {
+  if (reply.result == StatusCode::kCancelled && !KASKADE_PLANTED_BUG("client_trusts_blob_expiry")) {
     return Fail({StatusCode::kCancelled, "the uploaded payload expired before the write"});
   }
   Stop();

@@ -57,6 +57,7 @@ class WriteOperation final : public ClientOperation {
   size_t hedge_count_ = 0;  // How many voters after the primary get the write in this term.
   boost::container::small_vector<Target, kReplicaCount> targets_;
   boost::container::small_vector<Attempt, kReplicaCount> unanswered_attempts_;
+  bool was_holder_down_ = false;  // Since the refusals began. If not, the blob is gone for good.
   bool interrupted_ = false;
   TimePoint refusal_deadline_ = kNever;  // Set by the first refusal that retries may not cure.
   std::optional<Status> refusal_;

@@ -216,7 +216,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   void HandleGroupMessage(PeerId sender, const GroupHeader& header, Message& message) {
     if (sender != MakeNodePeer(header.sender.node) || header.group >= context_.map.groups.size()) return;
-    if (header.receiver_incarnation != context_.incarnation && !KASKADE_PLANTED_BUG("ignore_incarnation")) return;
+    if (header.receiver_incarnation != context_.incarnation) return;
     Group* group = groups_.Find(header.group);
     const Epoch known_version = (group != nullptr ? group->row() : context_.map.groups[header.group]).version;
     const bool has_newer_row = header.row && header.row->version > known_version;

@@ -39,7 +39,7 @@ void CatchUp::HandleReply(const CatchUpReply& reply) {
   // The tail may hold one of the two copies of a committed payload, so the pages that cover it come before the rebuild.
   const bool is_past_tail =
       reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
-  if (IsRebuilding() && needs_rebuild_) return StartRebuild();
+  if (needs_rebuild_ && (IsRebuilding() || KASKADE_PLANTED_BUG("rebuild_before_own_tail"))) return StartRebuild();
   if (IsRebuilding()) EraseUnlistedRecords(reply);
   for (const ObjectRecord& record : reply.records) InstallRecord(record);
   if (needs_rebuild_ && is_past_tail) return StartRebuild();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/instrumentation.h"
 
 namespace kaskade {
 
@@ -37,7 +38,8 @@ void ResultTable::EnableLookup() {
 }
 
 void ResultTable::Register(RequestId request, LogIndex index) {
-  if (!indexes_->try_emplace(request, index).second) last_repeated_index_ = index;
+  if (!indexes_->try_emplace(request, index).second && !KASKADE_PLANTED_BUG("forget_second_blob_release"))
+    last_repeated_index_ = index;
 }
 
 std::optional<LogIndex> ResultTable::FindIndex(RequestId request) const {

@@ -194,7 +194,9 @@ bool Writer::PollBlobWrite(BlobWrite& write) {
   const VoterSet& voters = replica_.row.voters;
   const VoterSet& pending_voters = replica_.pending_voters;
   // Between two rows a member may have left the group, deleted the blob, and joined again.
-  if (std::exchange(write.row_version, replica_.row.version) != replica_.row.version) {
+  const Epoch asked_version = std::exchange(write.row_version, replica_.row.version);
+  if (asked_version != replica_.row.version &&
+      (asked_version == 0 || !KASKADE_PLANTED_BUG("trust_former_blob_holder"))) {
     write.nonce = ++replica_.context.last_tag;
     write.holders.clear();
     write.failed_members.clear();

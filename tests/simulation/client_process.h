@@ -14,7 +14,8 @@ class ClientProcess final : public Process {
  public:
   using DoneCallback = std::function<void(const Status&)>;
 
-  // A client that `is_verifier` makes no requests by itself, and always has the long timeout.
+  // A client that `is_verifier` makes no requests by itself, has default options, and puts no blobs, since they may
+  // expire within milliseconds.
   ClientProcess(Cluster& cluster, ClientHistory& history, uint64_t id, bool is_verifier);
 
   bool IsIdle() const { return pending_count_ == 0; }

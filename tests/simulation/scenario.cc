@@ -110,19 +110,20 @@ void DrawWorkload(Random& random, Scenario& scenario) {
   scenario.read_probe_probability = random.DrawOneOf({0.0, 0.03, 0.3});
 }
 
+double& GetWeight(Scenario& scenario, FaultKind kind) { return scenario.fault_weights[static_cast<size_t>(kind)]; }
+
 void DrawFaults(Random& random, Scenario& scenario) {
   scenario.fault_gap = scenario.fault_time / static_cast<int>(random.DrawScale(3, 50));
   scenario.max_fault_duration = std::min(scenario.fault_time, scenario.fault_gap * random.DrawOneOf({1, 3, 10}));
   const double kind_probability = random.DrawOneOf({0.1, 0.3, 0.6});
-  const auto get_weight = [&](FaultKind kind) -> double& { return scenario.fault_weights[static_cast<size_t>(kind)]; };
   for (double& weight : scenario.fault_weights) weight = random.DrawFlag(kind_probability) ? random.DrawScale(1, 5) : 0;
   // Most protocol states are reached through a change of primary or of voters.
   for (const FaultKind kind : {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kMarkDown, FaultKind::kRetarget,
                                FaultKind::kCutOffFollowers}) {
-    if (random.DrawFlag(0.4)) get_weight(kind) = random.DrawScale(2, 15);
+    if (random.DrawFlag(0.4)) GetWeight(scenario, kind) = random.DrawScale(2, 15);
   }
-  get_weight(FaultKind::kPowerLossEverywhere) *= 0.2;
-  if (random.DrawFlag(0.7)) get_weight(FaultKind::kDestroyVoters) = 0;
+  GetWeight(scenario, FaultKind::kPowerLossEverywhere) *= 0.2;
+  if (random.DrawFlag(0.7)) GetWeight(scenario, FaultKind::kDestroyVoters) = 0;
 
   for (auto* probabilities : {&scenario.loss_probabilities, &scenario.delay_probabilities}) {
     const double common = random.DrawFlag(0.4) ? random.DrawScale(0.002, 0.1) : 0;
@@ -133,6 +134,37 @@ void DrawFaults(Random& random, Scenario& scenario) {
   }
   scenario.trigger_probability = random.DrawOneOf({0.0, 0.02, 0.1, 0.3});
   scenario.etcd_failure_probability = random.DrawOneOf({0.0, 0.0, 0.02, 0.2});
+}
+
+// Blobs expire, and their expiry is forgotten, while their writes are still on the way.
+void FocusOnBlobExpiry(Random& random, Scenario& scenario) {
+  scenario.blob_probability = 0.7;
+  scenario.node.group.blob_expiry = random.DrawDuration(5ms, 100ms);
+  scenario.node.group.sweep_interval = random.DrawDuration(5ms, 30ms);
+  scenario.node.group.max_results = random.DrawInteger(1, 4);
+  scenario.client.resend_interval = random.DrawDuration(30ms, 100ms);
+  scenario.delay_probabilities[Message(WriteRequest()).index()] = 0.5;
+  scenario.delay_probabilities[Message(StageRequest()).index()] = random.DrawScale(0.02, 0.5);
+}
+
+// Members leave and join again while a blob write waits for its holders.
+void FocusOnBlobHolders(Random& random, Scenario& scenario) {
+  scenario.blob_probability = 0.7;
+  scenario.monitor.background_epoch_interval = random.DrawDuration(1ms, 10ms);
+  scenario.node.group.suspicion_delay = 40ms;
+  scenario.loss_probabilities[Message(BlobReply()).index()] = random.DrawScale(0.6, 0.95);
+  GetWeight(scenario, FaultKind::kRetarget) = 40;
+}
+
+// Members return behind the purge horizon, with a tail that was committed without their knowledge.
+void FocusOnRebuilds(Random& random, Scenario& scenario) {
+  scenario.node.group.tombstone_retention = 1;
+  scenario.node.group.max_retained_bytes = 1;
+  scenario.node.group.sweep_interval = random.DrawDuration(5ms, 30ms);
+  scenario.node.group.commit_notice_delay = 500ms;
+  scenario.monitor.eviction_delay = 5ms;
+  scenario.loss_probabilities[Message(RecoveryReply()).index()] = 0.9;
+  GetWeight(scenario, FaultKind::kKill) = GetWeight(scenario, FaultKind::kMarkDown) = 20;
 }
 
 }  // namespace
@@ -159,6 +191,9 @@ Scenario DrawScenario(Random& random) {
   scenario.fault_time = random.DrawDuration(500ms, 4s);
   DrawWorkload(random, scenario);
   DrawFaults(random, scenario);
+  for (const auto focus : {FocusOnBlobExpiry, FocusOnBlobHolders, FocusOnRebuilds}) {
+    if (random.DrawFlag(0.1)) focus(random, scenario);
+  }
   return scenario;
 }
 

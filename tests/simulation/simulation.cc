@@ -93,12 +93,11 @@ class Simulation {
     WaitUntil("stuck request", [&] { return client.IsIdle() ? Problem() : "it outlasts its timeout"; });
   }
 
-  // With tiny limits, a group may forget a write or release its blob while a handoff or rule X delays it.
+  // With tiny limits, a group may forget a write while a handoff or rule X delays it.
   void StartRequest(ClientProcess& client, RequestKind kind, uint32_t key, int attempt_count) {
     client.StartRequest(kind, key, [=, this, &client](const Status& status) {
       if (status.ok() || status.code() == StatusCode::kNotFound) return;
-      const bool is_retryable = status.code() == StatusCode::kOutcomeUnknown || status.code() == StatusCode::kCancelled;
-      if (!is_retryable || attempt_count == 1) {
+      if (status.code() != StatusCode::kOutcomeUnknown || attempt_count == 1) {
         throw Failure("not serving: {}", status.message());
       }
       StartRequest(client, kind, key, attempt_count - 1);
