@@ -28,8 +28,10 @@ void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) 
 }
 
 void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
-  auto item = batches_.extract(reply.tag);
-  if (item.empty()) return;
+  const auto found = batches_.find(reply.tag);
+  // The batch of a blob has no sources, and no RecoveryRequest was sent for it.
+  if (found == batches_.end() || found->second.sources.empty()) return;
+  auto item = batches_.extract(found);
   Batch& batch = item.mapped();
   reply.payloads.resize(batch.records.size());
   std::vector<ObjectRecord> remaining;

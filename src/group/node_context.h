@@ -64,7 +64,8 @@ struct NodeContext {
   GroupHost& host;
   DataCounters counters;
   size_t running_catch_ups = 0;
-  uint64_t last_tag = 0;  // Source of tags and nonces that are unique within this incarnation.
+  // Source of tags and nonces. A late reply to an earlier incarnation must not match one.
+  uint64_t last_tag = incarnation << 40;
 };
 
 // Returns the header of a reply that is given under `row`.

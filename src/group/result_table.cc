@@ -34,12 +34,17 @@ bool ResultTable::Trim(size_t max_count, uint64_t oldest_unix_us) {
 void ResultTable::EnableLookup() {
   indexes_.emplace().reserve(results_.size());
   last_repeated_index_ = 0;
-  for (const RequestResult& result : results_) Register(result.request, result.position.index);
+  for (const RequestResult& result : results_) Register(result.request, result.position.index, result.result);
 }
 
-void ResultTable::Register(RequestId request, LogIndex index) {
-  if (!indexes_->try_emplace(request, index).second && !KASKADE_PLANTED_BUG("forget_second_blob_release"))
+void ResultTable::Register(RequestId request, LogIndex index, StatusCode result) {
+  const auto [found, inserted] = indexes_->try_emplace(request, index);
+  if (inserted) return;
+  if (result != StatusCode::kCancelled) {
+    found->second = index;
+  } else if (!KASKADE_PLANTED_BUG("forget_second_blob_release")) {
     last_repeated_index_ = index;
+  }
 }
 
 std::optional<LogIndex> ResultTable::FindIndex(RequestId request) const {

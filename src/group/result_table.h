@@ -23,10 +23,11 @@ class ResultTable {
   bool Trim(size_t max_count, uint64_t oldest_unix_us);
 
   // Only a primary looks requests up, so only it pays for the hash table. While the table is enabled, Register must be
-  // called for each request that enters the log. The first entry with a request's ID stands for it.
+  // called for each request that enters the log. A request's own entry stands for it, and otherwise the
+  // first release of its blob.
   void EnableLookup();
   void DisableLookup() { indexes_.reset(); }
-  void Register(RequestId request, LogIndex index);
+  void Register(RequestId request, LogIndex index, StatusCode result);
   std::optional<LogIndex> FindIndex(RequestId request) const;
   // Requires: `index` is committed and was returned by FindIndex.
   const RequestResult& GetResult(LogIndex index) const;

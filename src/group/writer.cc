@@ -17,8 +17,8 @@ Writer::Writer(Replica& replica, Replicator& replicator) : replica_(replica), re
   GroupLog& log = replica_.log;
   log.results().EnableLookup();
   for (LogIndex index = log.commit_index() + 1; index <= log.last().index; ++index) {
-    const RequestId request = log.GetEntry(index).request;
-    if (request != RequestId{}) log.results().Register(request, index);
+    const LogEntry& entry = log.GetEntry(index);
+    if (entry.request != RequestId{}) log.results().Register(entry.request, index, entry.result);
   }
 }
 
@@ -165,8 +165,9 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request) {
 
 LogPosition Writer::AppendRequest(LogEntry entry) {
   const RequestId request = entry.request;
+  const StatusCode result = entry.result;
   const LogPosition position = replicator_.Append(std::move(entry));
-  replica_.log.results().Register(request, position.index);
+  replica_.log.results().Register(request, position.index, result);
   return position;
 }
 
@@ -194,9 +195,7 @@ bool Writer::PollBlobWrite(BlobWrite& write) {
   const VoterSet& voters = replica_.row.voters;
   const VoterSet& pending_voters = replica_.pending_voters;
   // Between two rows a member may have left the group, deleted the blob, and joined again.
-  const Epoch asked_version = std::exchange(write.row_version, replica_.row.version);
-  if (asked_version != replica_.row.version &&
-      (asked_version == 0 || !KASKADE_PLANTED_BUG("trust_former_blob_holder"))) {
+  if (std::exchange(write.row_version, replica_.row.version) != replica_.row.version) {
     write.nonce = ++replica_.context.last_tag;
     write.holders.clear();
     write.failed_members.clear();
