@@ -12,6 +12,8 @@ beacons every 30 ms, a takeover after 150 ms of silence or at once on a connecti
 so two monitors that cannot hear each other cause no epochs. A standby also acts if a failure, boot or voter change has waited
 1.5 s without any epoch, which covers a leader that hears the monitors but not the nodes.
 
+After SIGSTOP of the leader, a standby led after 157, 146 and 159 ms (30 nodes, loaded machine).
+
 - A request that times out goes to the next member. The failure branch of the transaction reads the epoch's key, so a retry that
   finds its own value has succeeded, with no extra round trip.
 - Attempts time out after 75 ms, or 4 times the recent latency. With one of three members frozen, 9 commits on a loaded machine

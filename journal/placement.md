@@ -34,6 +34,17 @@ long as the leader timeout, and at 1,000 nodes a second monitor did compute it t
 New nodes wait 10 s for each other before they join. Nodes that joined one at a time would each take a share and hand part of it
 on to the next.
 
+On a running cluster (30 nodes in 5 racks, 500 groups, 2,000 operations a second, 1 ms and 8 ms injected), one run each, on a
+machine with a load average over 100, so only indicative:
+
+| During | Time to clean | Write p99, max | Read p99, max |
+|---|---|---|---|
+| Nothing | | 27, 54 ms | 19, 26 ms |
+| Draining a rack | 2.8 s | 68, 99 ms | 33, 77 ms |
+| Adding it again | 2.8 s | 41, 61 ms | 21, 46 ms |
+
+The drain is above the 50 ms and 30 ms that a rejoin may cost. It has not been measured on a quiet machine.
+
 ## What failed: primaries
 
 The preferred primary is the first target, so balancing primaries only reorders targets. The test found two faults.

@@ -45,7 +45,7 @@ class Deployment(Cluster):
         return subprocess.run(command.split(), cwd=self.directory, env=environment, check=True, capture_output=True)
 
     def run_etcdctl(self, arguments):
-        return self.run_tool(f"etcdctl --endpoints={self.etcd_url} --cacert=ca.pem --cert=tls.pem --key=tls.key {arguments}")
+        self.run_tool(f"etcdctl --endpoints={self.etcd_url} --cacert=ca.pem --cert=tls.pem --key=tls.key {arguments}")
 
     def create(self, group_count):
         request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
@@ -162,7 +162,7 @@ def test_replace_each_monitor_at_a_new_address(deployment):
             if index == 0:
                 deployment.config_path.write_text(deployment.config_path.read_text().replace(":9000", ":9010"))
             deployment.start_monitor(index)
-            wait_until(lambda: all(monitor["up"] for monitor in deployment.run_json("status")["monitors"]), "3 monitors")
+            wait_until(lambda: all(monitor["up"] for monitor in deployment.run_json("status")["monitors"]), "all up")
             deployment.restart_node(index)
         deployment.stop_processes("monitor-1", "monitor-2")
         deployment.restart_node(0)
