@@ -48,7 +48,7 @@ Result<std::vector<NodeId>> AdminSession::SelectNodes(const std::vector<std::str
   return kaskade::SelectNodes(*map, selectors);
 }
 
-void AdminSession::Print(const nlohmann::json& result, const std::string& text) const {
+void AdminSession::PrintResult(const nlohmann::json& result, const std::string& text) const {
   fmt::print("{}\n", prints_json ? FormatJson(result, 2) : text);
 }
 

@@ -24,7 +24,7 @@ struct AdminSession {
   // See SelectNodes.
   Result<std::vector<NodeId>> SelectNodes(const std::vector<std::string>& selectors) const;
   // Prints `result` if --json was given, and otherwise `text`.
-  void Print(const nlohmann::json& result, const std::string& text) const;
+  void PrintResult(const nlohmann::json& result, const std::string& text) const;
 };
 
 // Adds a command with the options --json and --timeout-s. With --json it prints an error as {"error": MESSAGE} too.

@@ -42,8 +42,8 @@ Status RunNodeCommand(const AdminSession& session, const NodeCommand& command, c
   Result<json> result = session.CallMonitor({{"command", command.request_command}, {command.request_field, *nodes}});
   KASKADE_RETURN_IF_ERROR(result.status());
   (*result)["nodes"] = *nodes;
-  session.Print(*result,
-                fmt::format("{} node{} {}", nodes->size(), nodes->size() == 1 ? "" : "s", command.success_text));
+  session.PrintResult(*result,
+                      fmt::format("{} node{} {}", nodes->size(), nodes->size() == 1 ? "" : "s", command.success_text));
   return {};
 }
 
@@ -56,14 +56,14 @@ Status ReplaceNodes(const AdminSession& session, const std::string& old_selector
       session.CallMonitor({{"command", "change-membership"}, {"added", *added}, {"drained", *drained}});
   KASKADE_RETURN_IF_ERROR(result.status());
   result->update({{"added", *added}, {"drained", *drained}});
-  session.Print(*result, "replacing; `kaskade wait-clean` returns when the old nodes are empty");
+  session.PrintResult(*result, "replacing; `kaskade wait-clean` returns when the old nodes are empty");
   return {};
 }
 
 Status ChangeSetting(const AdminSession& session, const json& request, const std::string& text) {
   const Result<json> result = session.CallMonitor(request);
   KASKADE_RETURN_IF_ERROR(result.status());
-  session.Print(*result, text);
+  session.PrintResult(*result, text);
   return {};
 }
 

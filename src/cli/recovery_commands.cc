@@ -73,7 +73,7 @@ Status DeclareLost(const AdminSession& session, const DeclareLostOptions& option
   KASKADE_RETURN_IF_ERROR(assessment.status());
   json result = DescribeLoss(*assessment);
   if (options.is_dry_run || (nodes->empty() && assessment->groups.empty())) {
-    session.Print(result, FormatLoss(*assessment));
+    session.PrintResult(result, FormatLoss(*assessment));
     return {};
   }
   fmt::print(stderr, "{}\n", FormatLoss(*assessment));
@@ -86,14 +86,14 @@ Status DeclareLost(const AdminSession& session, const DeclareLostOptions& option
   const Result<json> reply = session.CallMonitor(MakeDeclareLostRequest(*assessment));
   KASKADE_RETURN_IF_ERROR(reply.status());
   result.update(*reply);
-  session.Print(result, fmt::format("{} groups restart", assessment->groups.size()));
+  session.PrintResult(result, fmt::format("{} groups restart", assessment->groups.size()));
   return {};
 }
 
 Status RebuildMap(const AdminSession& session, bool force) {
   const Result<json> result = session.CallMonitor({{"command", "rebuild-map"}, {"force", force}});
   KASKADE_RETURN_IF_ERROR(result.status());
-  session.Print(*result, fmt::format("etcd holds the newest map, epoch {}", result->at("epoch").get<Epoch>()));
+  session.PrintResult(*result, fmt::format("etcd holds the newest map, epoch {}", result->at("epoch").get<Epoch>()));
   return {};
 }
 

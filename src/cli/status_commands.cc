@@ -107,13 +107,13 @@ Status ShowStatus(const AdminSession& session) {
     available_bytes += node.at("available_bytes").get<double>();
   }
   const char* summary = health.IsServing() ? "serving, but not clean" : "NOT SERVING ALL GROUPS";
-  session.Print(*status,
-                fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"
-                            "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available",
-                            health.IsClean() ? "clean" : summary, status->at("maintenance") ? ", in maintenance" : "",
-                            health.epoch, FormatMonitors(*status), health.up_node_count, health.node_count,
-                            FormatNodeConditions(status->at("nodes")), FormatGroups(*status, health),
-                            FormatRecovery(*status, health), used_bytes / kGibibyte, available_bytes / kGibibyte));
+  session.PrintResult(
+      *status, fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"
+                           "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available",
+                           health.IsClean() ? "clean" : summary, status->at("maintenance") ? ", in maintenance" : "",
+                           health.epoch, FormatMonitors(*status), health.up_node_count, health.node_count,
+                           FormatNodeConditions(status->at("nodes")), FormatGroups(*status, health),
+                           FormatRecovery(*status, health), used_bytes / kGibibyte, available_bytes / kGibibyte));
   return {};
 }
 
@@ -133,7 +133,7 @@ json DescribeRow(const ClusterMap& map, GroupId group) {
           {"past_members", list_nodes(row.past_members)}};
 }
 
-// Describes the place of `node` in `row` in one line.
+// Describes the role of `node` in `row` in one line.
 std::string FormatMember(const ClusterMap& map, const GroupRow& row, NodeId node) {
   const NodeRecord& record = map.GetNode(node);
   const Member member = map.GetMember(node);
@@ -153,7 +153,7 @@ Status LocateKey(const AdminSession& session, const std::string& key) {
   for (const NodeId node : ListMemberNodes(row)) text += "\n  " + FormatMember(*map, row, node);
   json result = DescribeRow(*map, group);
   result["key"] = key;
-  session.Print(result, text);
+  session.PrintResult(result, text);
   return {};
 }
 
@@ -190,14 +190,14 @@ Status ExplainGroup(const AdminSession& session, GroupId group) {
     }
     (*result)["members"].push_back(member);
   }
-  session.Print(*result, text);
+  session.PrintResult(*result, text);
   return {};
 }
 
 Status WaitUntilClean(const AdminSession& session) {
   const Result<ClusterHealth> health = session.client.WaitForHealth(&ClusterHealth::IsClean, session.timeout);
   KASKADE_RETURN_IF_ERROR(health.status());
-  session.Print(*health, fmt::format("all {} groups are clean at epoch {}", health->group_count, health->epoch));
+  session.PrintResult(*health, fmt::format("all {} groups are clean at epoch {}", health->group_count, health->epoch));
   return {};
 }
 

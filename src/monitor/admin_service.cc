@@ -29,49 +29,50 @@ void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, boo
   if (!is_leader) return;
   const Caller caller{sender, request.tag};
   if (!view_.log.IsLoaded()) {
-    return Reply(caller, MakeError(StatusCode::kUnavailable, "monitor {} has not loaded the map from etcd: {}",
-                                   view_.options.index, view_.log.GetStoreStatus().message()));
+    return SendReply(caller, MakeError(StatusCode::kUnavailable, "monitor {} has not loaded the map from etcd: {}",
+                                       view_.options.index, view_.log.GetStoreStatus().message()));
   }
   try {
     const auto limit_depth = [](int depth, json::parse_event_t, json&) { return depth < int{kMaxRequestDepth}; };
     RunCommand(caller, json::parse(request.json, limit_depth));
   } catch (const json::exception& error) {
-    Reply(caller, MakeError(StatusCode::kInvalidArgument, "malformed admin request: {}", error.what()));
+    SendReply(caller, MakeError(StatusCode::kInvalidArgument, "malformed admin request: {}", error.what()));
   }
 }
 
 void AdminService::RunCommand(Caller caller, const json& request) {
   const std::string command = request.at("command");
-  if (const Status status = ValidateNodes(request); !status.ok()) return Reply(caller, status);
+  if (const Status status = ValidateNodes(request); !status.ok()) return SendReply(caller, status);
   if (command == "health") {
     if (request.contains("max_status_age_us")) {
       RequestStatuses(std::chrono::microseconds(request.at("max_status_age_us").get<uint32_t>()));
     }
-    return Reply(caller, json(SummarizeHealth(view_)));
+    return SendReply(caller, json(SummarizeHealth(view_)));
   }
-  if (command == "status") return Reply(caller, DescribeCluster(view_));
-  if (command == "ok-to-stop") return Reply(caller, CheckOkToStop(view_, request.at("nodes")));
-  if (command == "safe-to-destroy") return Reply(caller, CheckSafeToDestroy(view_.GetMap(), request.at("nodes")));
+  if (command == "status") return SendReply(caller, DescribeCluster(view_));
+  if (command == "ok-to-stop") return SendReply(caller, CheckOkToStop(view_, request.at("nodes")));
+  if (command == "safe-to-destroy") return SendReply(caller, CheckSafeToDestroy(view_.GetMap(), request.at("nodes")));
   if (command == "explain") {
     const uint64_t group = request.at("group");
     const size_t group_count = view_.GetMap().groups.size();
-    if (group < group_count) return Reply(caller, ExplainGroup(view_, static_cast<GroupId>(group)));
-    return Reply(caller,
-                 MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
+    if (group < group_count) return SendReply(caller, ExplainGroup(view_, static_cast<GroupId>(group)));
+    return SendReply(caller,
+                     MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
   }
   if (command == "rebuild-map") {
     if (view_.leadership.GetNewestPeerEpoch() > rebuilder_.GetNewestState().map.epoch) {
-      return Reply(caller, MakeError(StatusCode::kUnavailable, "another monitor holds a newer map"));
+      return SendReply(caller, MakeError(StatusCode::kUnavailable, "another monitor holds a newer map"));
     }
     RequestStatuses(view_.clock.now - view_.log.GetStoreLossTime());
-    return rebuilder_.Rebuild(request.value("force", false),
-                              [this, caller](const Status& status) { Reply(caller, status); });
+    return rebuilder_.RebuildMap(request.value("force", false),
+                                 [this, caller](const Status& status) { SendReply(caller, status); });
   }
   Change change = ParseChange(command, request);
-  if (!change) return Reply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
+  if (!change)
+    return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
   // A queued change would take effect long after the operator was told that it had failed.
   if (view_.log.IsStoreBehind() || !view_.log.IsStoreAvailable() || view_.GetMap().epoch == 0) {
-    return Reply(caller, MakeError(StatusCode::kUnavailable, "the map cannot change now; see `kaskade status`"));
+    return SendReply(caller, MakeError(StatusCode::kUnavailable, "the map cannot change now; see `kaskade status`"));
   }
   const bool is_queued = std::ranges::any_of(
       changes_, [&](const auto& queued) { return queued.first.peer == caller.peer && queued.first.tag == caller.tag; });
@@ -136,11 +137,11 @@ EpochStore::DoneCallback AdminService::ApplyNextChange(EpochBuilder& builder) {
   const auto [caller, change] = std::move(changes_.front());
   changes_.pop_front();
   if (const Status status = change(builder); !status.ok() || !builder.HasChanges()) {
-    Reply(caller, status);
+    SendReply(caller, status);
     return {};
   }
   return [this, caller = caller](const Status& status) {
-    Reply(caller, status.ok() ? status : Status(StatusCode::kUnavailable, status.message()));
+    SendReply(caller, status.ok() ? status : Status(StatusCode::kUnavailable, status.message()));
   };
 }
 
@@ -155,12 +156,12 @@ void AdminService::RequestStatuses(Duration max_age) {
   network_.Multicast(peers, StatusRequest{map.epoch});
 }
 
-void AdminService::Reply(Caller caller, const Status& status) {
-  if (status.ok()) return Reply(caller, json{{"epoch", view_.GetMap().epoch}});
+void AdminService::SendReply(Caller caller, const Status& status) {
+  if (status.ok()) return SendReply(caller, json{{"epoch", view_.GetMap().epoch}});
   network_.Send(caller.peer, AdminReply{caller.tag, status.code(), status.message()});
 }
 
-void AdminService::Reply(Caller caller, const json& result) {
+void AdminService::SendReply(Caller caller, const json& result) {
   network_.Send(caller.peer, AdminReply{caller.tag, StatusCode::kOk, FormatJson(result)});
 }
 

@@ -37,8 +37,8 @@ class AdminService {
   Change ParseChange(const std::string& command, const nlohmann::json& request) const;
   Status ValidateNodes(const nlohmann::json& request) const;
   void RequestStatuses(Duration max_age);
-  void Reply(Caller caller, const Status& status);
-  void Reply(Caller caller, const nlohmann::json& result);
+  void SendReply(Caller caller, const Status& status);
+  void SendReply(Caller caller, const nlohmann::json& result);
 
   const ClusterView view_;
   MapRebuilder& rebuilder_;

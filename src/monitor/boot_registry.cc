@@ -51,7 +51,7 @@ std::vector<BootRequest> BootRegistry::JudgeRequests(bool is_leader) {
     const auto& [node, boot] = *entry;
     std::optional<BootReply> reply = JudgeRequest(boot);
     const bool is_finished = reply || clock_.now > boot.last_time + options_.boot_request_expiry;
-    // Only the leader condemns a store or a process. The other replies are harmless from any monitor.
+    // Only the leader sends kRolledBack or kRefused. The other replies are harmless from any monitor.
     if (reply && (is_leader || reply->outcome == BootReply::Outcome::kRegistered ||
                   reply->outcome == BootReply::Outcome::kConfirm)) {
       if (!reply->reason.empty()) spdlog::warn("boot of node {}: {}", node, reply->reason);

@@ -138,10 +138,10 @@ void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
   next_policy_time_ = clock_.now + options_.policy_interval;
   HandOffPrimaries(builder, reports_, options_);
   if (!node_policy_.IsStarting() && !builder.GetSettings().maintenance) RetargetLoneVoters(builder);
-  Rebalance(builder);
+  PlanTargetChanges(builder);
 }
 
-void EpochPlanner::Rebalance(EpochBuilder& builder) {
+void EpochPlanner::PlanTargetChanges(EpochBuilder& builder) {
   const bool is_unchanged = !builder.HasChanges();
   if (builder.GetGroupCount() == 0 || (is_unchanged && balanced_epoch_ == state_.map.epoch)) return;
   if (!RebalanceTargets(builder, options_) && is_unchanged) balanced_epoch_ = state_.map.epoch;
@@ -153,7 +153,7 @@ bool EpochPlanner::IsBalanced() {
   }
   if (balanced_epoch_ != state_.map.epoch) {
     EpochBuilder trial(state_);
-    Rebalance(trial);
+    PlanTargetChanges(trial);
   }
   return balanced_epoch_ == state_.map.epoch;
 }

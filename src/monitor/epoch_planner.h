@@ -44,7 +44,7 @@ class EpochPlanner {
   bool IsColdStart() const;
   bool HaveAllNodesAsked() const;
   void PlanBackgroundChanges(EpochBuilder& builder);
-  void Rebalance(EpochBuilder& builder);
+  void PlanTargetChanges(EpochBuilder& builder);
 
   const MonitorOptions& options_;
   const Clock& clock_;

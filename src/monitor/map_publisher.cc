@@ -26,14 +26,14 @@ void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
   subscriber.is_one_shot = false;
   if (known_epoch == subscriber.large_update_base && clock_.now < subscriber.large_update_expiry) return;
   subscriber.sent_epoch = known_epoch;
-  if (known_epoch < map_.epoch) Schedule(peer, subscriber, clock_.now);
+  if (known_epoch < map_.epoch) ScheduleUpdate(peer, subscriber, clock_.now);
 }
 
 void MapPublisher::HandleRequest(PeerId peer, Epoch known_epoch) {
   if (known_epoch >= map_.epoch) return network_.Send(peer, MapUpdate{});
   Subscriber& subscriber = subscribers_.try_emplace(peer, Subscriber{.is_one_shot = true}).first->second;
   subscriber.sent_epoch = known_epoch;
-  Schedule(peer, subscriber, clock_.now);
+  ScheduleUpdate(peer, subscriber, clock_.now);
 }
 
 void MapPublisher::HandleDelta(const MapDelta& delta) {
@@ -45,7 +45,7 @@ void MapPublisher::HandleDelta(const MapDelta& delta) {
       urgent_queue_.push_back(peer);
     } else if (is_leader_) {
       // This also covers the shares of the other monitors, which may fail.
-      Schedule(peer, subscriber, clock_.now + options_.unaffected_publish_delay);
+      ScheduleUpdate(peer, subscriber, clock_.now + options_.unaffected_publish_delay);
     } else if (subscriber.due_time == kNever) {
       subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
     }
@@ -93,7 +93,7 @@ void MapPublisher::SetLeader(bool is_leader) {
   for (auto& [peer, subscriber] : subscribers_) {
     if (peer.role != Role::kNode || subscriber.due_time != kNever) continue;
     subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
-    if (subscriber.sent_epoch < map_.epoch) Schedule(peer, subscriber, clock_.now);
+    if (subscriber.sent_epoch < map_.epoch) ScheduleUpdate(peer, subscriber, clock_.now);
   }
 }
 
@@ -123,7 +123,7 @@ TimePoint MapPublisher::Poll() {
     subscriber.due_time = kNever;
     if (subscriber.sent_epoch >= map_.epoch) continue;
     if (network_.IsCongested(peer)) {
-      Schedule(peer, subscriber, clock_.now + options_.beacon_interval);
+      ScheduleUpdate(peer, subscriber, clock_.now + options_.beacon_interval);
       continue;
     }
     const size_t update_rows = CountUpdateRows(subscriber.sent_epoch);
@@ -146,7 +146,7 @@ TimePoint MapPublisher::Poll() {
   return queue_.empty() ? kNever : std::max(queue_.begin()->first, clock_.now);
 }
 
-void MapPublisher::Schedule(PeerId peer, Subscriber& subscriber, TimePoint time) {
+void MapPublisher::ScheduleUpdate(PeerId peer, Subscriber& subscriber, TimePoint time) {
   if (time >= subscriber.due_time) return;
   subscriber.due_time = time;
   queue_.emplace(time, peer);

@@ -52,7 +52,7 @@ class MapPublisher {
   bool IsInShare(NodeId node) const;
   // Returns the subscriber that is next in turn, or the end of `subscribers_` if none is due.
   std::map<PeerId, Subscriber>::iterator TakeDueSubscriber();
-  void Schedule(PeerId peer, Subscriber& subscriber, TimePoint time);
+  void ScheduleUpdate(PeerId peer, Subscriber& subscriber, TimePoint time);
   void RetainDelta(const MapDelta& delta);
   // Returns the epoch that was current `settle_time` ago.
   Epoch GetSettledEpoch() const;

@@ -18,7 +18,7 @@ constexpr Duration kMaxStatusAge = 15s;
 MapRebuilder::MapRebuilder(const Clock& clock, EpochLog& log, const ReportTable& reports, Network& network)
     : clock_(clock), log_(log), reports_(reports), network_(network) {}
 
-void MapRebuilder::SetBackup(EpochRecord snapshot) { backup_.ApplyRecord(snapshot); }
+void MapRebuilder::SetBackup(const EpochRecord& snapshot) { backup_.ApplyRecord(snapshot); }
 
 void MapRebuilder::HandleUpdate(const MapUpdate& update) {
   if (!log_.IsStoreBehind()) return;
@@ -29,7 +29,7 @@ const MonitorState& MapRebuilder::GetNewestState() const {
   return backup_.map.epoch > log_.GetState().map.epoch ? backup_ : log_.GetState();
 }
 
-void MapRebuilder::Rebuild(bool force, EpochStore::DoneCallback done) {
+void MapRebuilder::RebuildMap(bool force, EpochStore::DoneCallback done) {
   if (log_.IsCommitting() || !log_.IsStoreAvailable()) {
     return done(MakeError(StatusCode::kUnavailable, "waiting for etcd"));
   }

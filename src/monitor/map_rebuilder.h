@@ -16,15 +16,15 @@ class MapRebuilder {
 
   MapRebuilder(const Clock& clock, EpochLog& log, const ReportTable& reports, Network& network);
 
-  void SetBackup(EpochRecord snapshot);
+  void SetBackup(const EpochRecord& snapshot);
   // The newer of the monitor's state and its backup.
   const MonitorState& GetNewestState() const;
-  // Handles a node's answer to the MapRequest that Rebuild sends.
+  // Handles a node's answer to the MapRequest that RebuildMap sends.
   void HandleUpdate(const MapUpdate& update);
 
   // Makes progress with the rebuild, and calls `done` now or after the commit. kUnavailable means: call it again.
   // Unless `force` is set, it refuses while some node that may hold a newer map is silent.
-  void Rebuild(bool force, EpochStore::DoneCallback done);
+  void RebuildMap(bool force, EpochStore::DoneCallback done);
 
  private:
   Status CheckNodesAgree(const ClusterMap& map) const;

@@ -93,9 +93,9 @@ class MonitorImpl final : public Monitor {
   GroupCounts CountGroups() const override { return reports_.CountGroups(); }
   ClusterHealth GetHealth() override { return SummarizeHealth(admin_.GetView()); }
 
-  void SetBackup(EpochRecord snapshot) override {
+  void SetBackup(const EpochRecord& snapshot) override {
     log_.HandleEpochClaim(snapshot.delta.epoch);
-    rebuilder_.SetBackup(std::move(snapshot));
+    rebuilder_.SetBackup(snapshot);
   }
 
  private:

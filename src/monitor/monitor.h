@@ -36,7 +36,7 @@ class Monitor : public Actor {
 
   // Hands over a snapshot that was saved outside the store. Call it before the first Poll. The monitor uses it only if
   // the store turns out to end before it.
-  virtual void SetBackup(EpochRecord snapshot) = 0;
+  virtual void SetBackup(const EpochRecord& snapshot) = 0;
 };
 
 }  // namespace kaskade

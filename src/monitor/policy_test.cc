@@ -188,11 +188,11 @@ TEST_F(PolicyTest, ChangesVotersOnlyForThePrimaryOfTheCurrentVersion) {
 
 TEST_F(PolicyTest, RaisesTheVersionWhenItRefusesAVoterChange) {
   const VoterSet voters = GetRow().voters;
-  NodeId stranger = 0;
-  while (Contains(GetRow().targets, stranger)) ++stranger;
-  for (const VoterSet& invalid :
-       {VoterSet{voters[0]}, VoterSet{voters[1], voters[2]}, VoterSet{voters[0], voters[0]},
-        VoterSet{voters[0], {voters[1].node, 9}}, VoterSet{voters[0], {stranger, 1}}, VoterSet{voters[0], {4000, 0}}}) {
+  NodeId non_target = 0;
+  while (Contains(GetRow().targets, non_target)) ++non_target;
+  for (const VoterSet& invalid : {VoterSet{voters[0]}, VoterSet{voters[1], voters[2]}, VoterSet{voters[0], voters[0]},
+                                  VoterSet{voters[0], {voters[1].node, 9}}, VoterSet{voters[0], {non_target, 1}},
+                                  VoterSet{voters[0], {4000, 0}}}) {
     const Epoch version = GetRow().version;
     RequestVoters(invalid);
     EXPECT_GT(GetRow().version, version);

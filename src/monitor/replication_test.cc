@@ -142,7 +142,7 @@ TEST_P(StoreLossTest, CommitsNothingUntilItIsRebuiltFromTheNewestMap) {
   cluster_.RunFor(3s);
   EXPECT_EQ(map_.groups[29].voters, voters);
   for (const GroupRow& rebuilt : map_.groups) EXPECT_GE(rebuilt.term, newest_epoch + MapRebuilder::kEpochGap);
-  // Nobody can vouch for the store of a node that was down, unless a monitor remembers it.
+  // The store ID of a node that was down is known only to a monitor that kept its state.
   EXPECT_TRUE(map_.IsLive({1, restarts_monitors ? 2U : 1U}));
   RestartNode(0);
   EXPECT_TRUE(map_.IsLive({0, 1}));

@@ -23,7 +23,7 @@ void SequenceTable::HandleStatus(NodeId node, const NodeStatus& status) {
 
 void SequenceTable::MergeEntry(NodeId node, const Entry& entry) {
   const NodeRecord& record = map_.GetNode(node);
-  // A sequence of an incarnation that this monitor does not know yet would condemn the boot of that very incarnation.
+  // A sequence of an incarnation that this monitor does not know yet would make its own boot look rolled back.
   if (node >= map_.nodes.size() || entry.generation != record.generation || entry.incarnation > record.incarnation) {
     return;
   }

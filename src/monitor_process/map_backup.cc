@@ -25,7 +25,7 @@ struct BackupFile {
 MapBackup::MapBackup(std::filesystem::path path, std::string cluster_id, Monitor& monitor)
     : path_(std::move(path)), cluster_id_(std::move(cluster_id)), monitor_(monitor) {}
 
-Status MapBackup::Load() {
+Status MapBackup::LoadFile() {
   if (std::error_code error; !std::filesystem::exists(path_, error)) return WriteSnapshot({});
   const Result<std::string> contents = ReadFile(path_, kMaxFileSize);
   KASKADE_RETURN_IF_ERROR(contents.status());
@@ -37,10 +37,10 @@ Status MapBackup::Load() {
     return MakeError(StatusCode::kInvalidArgument, "{} belongs to cluster {}", path_.string(),
                      EscapeText(file->cluster_id));
   }
-  Result<EpochRecord> snapshot = DecodeEpochRecord(file->record);
+  const Result<EpochRecord> snapshot = DecodeEpochRecord(file->record);
   KASKADE_RETURN_IF_ERROR(snapshot.status().AddContext(path_.string()));
   saved_epoch_ = snapshot->delta.epoch;
-  monitor_.SetBackup(*std::move(snapshot));
+  monitor_.SetBackup(*snapshot);
   return {};
 }
 
@@ -58,7 +58,7 @@ TimePoint MapBackup::Poll(TimePoint now) {
   return now + kWriteInterval;
 }
 
-Status MapBackup::Finish() {
+Status MapBackup::WriteFinalState() {
   thread_.reset();
   return monitor_.GetMap().epoch > saved_epoch_ ? WriteSnapshot(monitor_.GetState().MakeSnapshot()) : Status();
 }

@@ -16,11 +16,11 @@ class MapBackup {
   MapBackup(std::filesystem::path path, std::string cluster_id, Monitor& monitor);
 
   // Hands the file's snapshot to the monitor. Creates the file if it does not exist.
-  Status Load();
+  Status LoadFile();
   // Starts to write a newer state in the background, at most once a second. Returns when to call it again.
   TimePoint Poll(TimePoint now);
   // Writes the final state. No other call may follow.
-  Status Finish();
+  Status WriteFinalState();
 
  private:
   Status WriteSnapshot(const EpochRecord& snapshot);

@@ -93,7 +93,7 @@ Status RunMonitorProcess(const Config& config, const MonitorProcessOptions& opti
       Monitor::Create(MakeMonitorOptions(config, options.index), loop.GetClock(), **transport, store);
   (*transport)->Attach(*monitor);
   MapBackup backup(options.map_backup_file, config.cluster_id, *monitor);
-  KASKADE_RETURN_IF_ERROR(backup.Load().AddContext("--map-backup-file"));
+  KASKADE_RETURN_IF_ERROR(backup.LoadFile().AddContext("--map-backup-file"));
   loop.AddPoller([&] { return backup.Poll(loop.GetClock().now); });
   Result<std::unique_ptr<MetricsEndpoint>> metrics = std::unique_ptr<MetricsEndpoint>();
   if (!options.metrics_address.empty()) {
@@ -103,7 +103,7 @@ Status RunMonitorProcess(const Config& config, const MonitorProcessOptions& opti
   KASKADE_RETURN_IF_ERROR(metrics.status());
   spdlog::info("listening on {}", EscapeText(address));
   loop.Run();
-  return backup.Finish();
+  return backup.WriteFinalState();
 }
 
 }  // namespace kaskade
