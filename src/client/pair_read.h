@@ -24,7 +24,11 @@ inline const ReadReply* DecidePairRead(const GroupRow& row, const ReadReply& fir
     }
   }
   for (const ReadReply* reply : {&first, &second}) {
-    if (reply->from_primary && reply->record.ChangesKey()) return reply;
+    if (!reply->from_primary || !reply->record.ChangesKey()) continue;
+    // Before the primary commits an entry, only both replicas together can have shown it to a client.
+    const ReadReply& replica = reply == &first ? second : first;
+    const bool may_be_stale = reply->pending_index != 0 && replica.durable_index >= reply->pending_index;
+    return may_be_stale && !KASKADE_PLANTED_BUG("client_ignores_pending_index") ? nullptr : reply;
   }
   // A reply to kConfirm carries no entry.
   if (!first.record.ChangesKey() || !second.record.ChangesKey()) return nullptr;

@@ -146,7 +146,8 @@ void ReadOperation::SendRequest(Voter& voter, ReadPath path, bool with_payload) 
                                     .key = path == ReadPath::kConfirm ? std::string() : key_,
                                     .offset = with_payload ? range_.offset : 0,
                                     .length = with_payload ? static_cast<uint32_t>(range_.length) : 0,
-                                    .relay_tail = voter.is_ahead});
+                                    .relay_tail = voter.is_ahead,
+                                    .allow_pending = !escalated_});
 }
 
 void ReadOperation::HandleReply(ReadReply&& reply) {
@@ -180,9 +181,21 @@ void ReadOperation::TryDecide(Voter& replied) {
       return Finish(winner == &*replied.reply ? *replied.reply : *other.reply);
     }
     KASKADE_COVER("client_pair_is_undecided");
+    if (DiscardIfPending(replied)) return;
+    if (DiscardIfPending(other)) continue;
     RequestRelayIfAhead(replied, other);
     RequestRelayIfAhead(other, replied);
   }
+}
+
+// The primary is then asked again at once, and this time waits for the commit.
+bool ReadOperation::DiscardIfPending(Voter& voter) {
+  if (voter.reply->pending_index == 0) return false;
+  KASKADE_COVER("client_rereads_after_pending_entry");
+  voter.reply.reset();
+  voter.next_send_time = TimePoint::min();
+  escalated_ = true;
+  return true;
 }
 
 void ReadOperation::RequestRelayIfAhead(Voter& voter, const Voter& other) {

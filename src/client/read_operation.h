@@ -59,6 +59,7 @@ class ReadOperation : public ClientOperation {
   void SendEscalatedRequests();
   void SendRequest(Voter& voter, ReadPath path, bool with_payload);
   void TryDecide(Voter& replied);
+  bool DiscardIfPending(Voter& voter);
   void RequestRelayIfAhead(Voter& voter, const Voter& other);
   std::optional<Bytes> TakeData(ReadReply& reply, const ObjectRecord& record) const;
   void Finish(ReadReply& winner);

@@ -289,6 +289,16 @@ bool Group::Run(PeerId client, ReadRequest&& request) {
     AnswerRead(replica_, client, request, /*from_primary=*/primary_ != nullptr);
     return true;
   }
+  if (!confirm_term && request.allow_pending &&
+      replica_.context.store.GetStatistics().last_sync_time >= replica_.options().pending_read_sync_time) {
+    const LogIndex pending_index = replica_.log.FindOldestUncommitted(request.key);
+    // An inherited entry may have been committed, and read, in its own term.
+    if (pending_index > primary_->replicator.first_index() || KASKADE_PLANTED_BUG("read_past_inherited_entry")) {
+      KASKADE_COVER("group: answer a read beside an uncommitted write");
+      AnswerRead(replica_, client, request, /*from_primary=*/true, pending_index);
+      return true;
+    }
+  }
   // The other voter's payload is probably of an older version, so this saves the client a second round trip.
   if (!confirm_term && request.length == 0 && entry->payload) request.length = entry->payload->size();
   auto done = [this, client, request = std::move(request)](bool is_reached) mutable {

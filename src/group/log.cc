@@ -39,6 +39,22 @@ const LogEntry* GroupLog::FindUncommitted(std::string_view key) const {
   return found == uncommitted_keys_.end() ? nullptr : &GetEntry(found->second);
 }
 
+const LogEntry* GroupLog::FindDurableUncommitted(std::string_view key) const {
+  const LogEntry* newest = FindUncommitted(key);
+  if (newest == nullptr) return nullptr;
+  for (LogIndex index = std::min(newest->index(), durable_index_); index > commit_index_; --index) {
+    const LogEntry& entry = GetEntry(index);
+    if (entry.record.key == key && entry.record.ChangesKey()) return &entry;
+  }
+  return nullptr;
+}
+
+LogIndex GroupLog::FindOldestUncommitted(std::string_view key) const {
+  LogIndex index = commit_index_ + 1;
+  while (GetEntry(index).record.key != key) ++index;
+  return index;
+}
+
 std::vector<LogEntry> GroupLog::CopyEntriesAfter(LogIndex index) const {
   LogIndex end = index;
   for (size_t size = 0; end < last().index && size < context_.options.max_message_bytes;) {

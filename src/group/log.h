@@ -50,6 +50,10 @@ class GroupLog {
   bool Matches(LogPosition position) const { return position.index <= commit_index_ || Contains(position); }
   // Returns the newest uncommitted put or delete of `key`, or null.
   const LogEntry* FindUncommitted(std::string_view key) const;
+  // Like FindUncommitted, among the durable entries.
+  const LogEntry* FindDurableUncommitted(std::string_view key) const;
+  // Returns the index of the oldest uncommitted put or delete of `key`. Requires: there is one.
+  LogIndex FindOldestUncommitted(std::string_view key) const;
 
   // Returns the entries after `index`, as many as fit into a message.
   std::vector<LogEntry> CopyEntriesAfter(LogIndex index) const;

@@ -28,6 +28,9 @@ struct GroupOptions {
   // The next append carries the commit index. A sweep sends it alone if there was none for this time; no reply to a
   // client waits for that, and each notice wakes two nodes (journal/wake-ups.md).
   Duration commit_notice_delay = 3s;
+  // With syncs this slow, a primary answers a read at once although the key has an uncommitted write. With faster ones,
+  // waiting for the commit is cheaper than the second request that such an answer may need (journal/reads.md).
+  Duration pending_read_sync_time = 2ms;
   Duration suspicion_delay = 40ms;  // A member whose reply is overdue by this time is probed.
   Duration resend_interval = 200ms;
   Duration request_hold_time = 1s;  // How long a request may wait for peering, a failover or a quorum.

@@ -27,18 +27,22 @@ Store::ReadCallback MakeReplySender(NodeContext& context, PeerId client, ReadRep
 
 }  // namespace
 
-void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, bool from_primary) {
+void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, bool from_primary,
+                LogIndex pending_index) {
   NodeContext& context = replica.context;
   ++context.counters.reads;
   ReadReply reply{.header = replica.MakeReplyHeader(request.header),
                   .member = context.self,
-                  .pending_voters = replica.pending_voters};
+                  .pending_voters = replica.pending_voters,
+                  .pending_index = pending_index,
+                  // Catch-up may lower the durable index for a moment, but then raises the commit index.
+                  .durable_index = std::max(replica.log.durable_index(), replica.log.commit_index())};
   if (request.path == ReadPath::kConfirm) return context.network.Send(client, std::move(reply));
   reply.from_primary = from_primary;
 
   const LogEntry* entry = from_primary || KASKADE_PLANTED_BUG("read_only_applied_entries")
                               ? nullptr
-                              : replica.log.FindUncommitted(request.key);
+                              : replica.log.FindDurableUncommitted(request.key);
   std::optional<StoredObject> stored;
   if (entry != nullptr) {
     reply.record = entry->record;

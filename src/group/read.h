@@ -6,9 +6,10 @@
 
 namespace kaskade {
 
-// Rule R: sends this voter's answer to `request`. A primary answers from its applied state, so it calls this only after
-// the read's barrier. Any other voter answers with the newest entry that it has received.
-void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, bool from_primary);
+// Rule R: sends this voter's answer to `request`. A primary answers from its applied state, so it calls this after the
+// read's barrier, or else with the key's `pending_index`. A replica answers with its newest applied or durable entry.
+void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, bool from_primary,
+                LogIndex pending_index = 0);
 
 // Reads part of the inline payload of `key` at `position`, from the log or the store. Yields kNotFound if this member
 // lacks that version.

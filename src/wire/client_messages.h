@@ -46,8 +46,9 @@ struct ReplyHeader {
 enum class ReadPath : uint8_t {
   // The primary answers alone, after a commit quorum has confirmed its term. A kOk reply is final.
   kPrimary,
-  // One half of a pair read: any voter returns the newest entry that it has received. The primary replies only once
-  // that entry is committed, and if it had to wait it includes the start of an inline payload even for `length` 0.
+  // One half of a pair read: a replica returns the newest entry that it has applied or holds durably. The primary
+  // returns a committed entry: at once with `pending_index`, or after the key's newest entry is committed. If it had to
+  // wait it includes the start of an inline payload even for `length` 0.
   kPair,
   // The other half when the first goes to the primary: the voter returns no entry, only its row and pending voters.
   kConfirm,
@@ -62,17 +63,21 @@ struct ReadRequest {
   // Another voter lacks this voter's newest entry of `key`. Asks it to relay its log tail, so that a pair can prove the
   // entry although the primary failed between its sends.
   bool relay_tail = false;
+  bool allow_pending = false;  // The primary may answer with `pending_index` instead of waiting for a commit.
 };
 
 // A pair read needs kOk replies from two different members with equal `header.row_version`. Both must be in that row's
-// voters and in the `pending_voters` of either reply, if not empty. Then, if one reply is `from_primary`, its record is
-// the answer. Otherwise the answer is the record with the higher index, provided that a reply with its position is
-// `committed` or both replies have its position and are `acknowledged`. Otherwise the client must ask the primary.
+// voters and in the `pending_voters` of either reply, if not empty. If one reply is `from_primary`, its record is the
+// answer, unless the other's `durable_index` has reached its `pending_index`. Otherwise the answer is the record with
+// the higher index, provided that a reply with its position is `committed` or both replies have its position and are
+// `acknowledged`.
 struct ReadReply {
   ReplyHeader header;
   Member member;
   VoterSet pending_voters;
   bool from_primary = false;
+  LogIndex pending_index = 0;  // From the primary: the key's oldest uncommitted entry, or 0 if it waited or has none.
+  LogIndex durable_index = 0;  // From a replica: no entry that it ever acknowledged in this term is past this index.
   // Kind kPut or kDelete, with `key` left empty. An absent key is a kDelete with term 0 at the purge horizon.
   ObjectRecord record;
   bool committed = false;

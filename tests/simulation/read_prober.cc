@@ -12,7 +12,8 @@ constexpr size_t kMaxAnswersPerKey = 24;
 bool HaveSameContent(const ReadReply& left, const ReadReply& right) {
   const auto tie = [](const ReadReply& reply) {
     return std::tie(reply.member, reply.header.row_version, reply.pending_voters, reply.from_primary,
-                    reply.record.position, reply.record.kind, reply.committed, reply.acknowledged);
+                    reply.record.position, reply.record.kind, reply.committed, reply.acknowledged, reply.pending_index,
+                    reply.durable_index);
   };
   return tie(left) == tie(right);
 }
@@ -63,7 +64,10 @@ void ReadProber::AskNode(NodeProcess& node, size_t key_index) {
   const ReadPath path = cluster_.environment.random.DrawOneOf(
       {ReadPath::kPair, ReadPath::kPair, ReadPath::kPair, ReadPath::kPair, ReadPath::kConfirm, ReadPath::kPrimary});
   questions_.push_back({key_index, path, bound});
-  node.DeliverMessage(kProber, ReadRequest{.header = {questions_.size() - 1, group}, .path = path, .key = state.key});
+  node.DeliverMessage(kProber, ReadRequest{.header = {questions_.size() - 1, group},
+                                           .path = path,
+                                           .key = state.key,
+                                           .allow_pending = cluster_.environment.random.DrawFlag(0.5)});
 }
 
 void ReadProber::HandleReply(const ReadReply& reply) {

@@ -27,6 +27,7 @@ void DrawGroupOptions(Random& random, GroupOptions& group) {
   ShrinkLimit(random, group.max_running_catch_ups, 1, 3);
   ShrinkLimit(random, group.recovery_batch_objects, 1, 4);
   group.commit_notice_delay = random.DrawDuration(1ms, 500ms);
+  group.pending_read_sync_time = random.DrawFlag(0.7) ? 0ms : 1h;
   ShrinkTimer(random, group.suspicion_delay, 5ms);
   ShrinkTimer(random, group.resend_interval, 30ms);
   ShrinkTimer(random, group.request_hold_time, 100ms);
