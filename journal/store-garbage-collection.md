@@ -46,3 +46,7 @@ that step was replaced by two runs, with and without a restart.
 
 An index compaction may need as much temporary space as the index has, which is 4% of the data with 4 KB objects, and the reserve does
 not include it. On a nearly full disk of small objects, a compaction can therefore hit `ENOSPC` and delay syncs until it gives up.
+
+Latency misses its target too. At 15,000 writes a second on the quiet machine, the p99 of a batch is 2.6 to 2.7 ms against 0.5 to 0.6 ms
+without collection. The likely cause is the relocation steps of up to 512 payloads on the loop; smaller steps are untried. The benchmark
+ran 40 s of overwrites and no deletes, not 10 minutes of both.

@@ -48,3 +48,15 @@ deleting them would save the allocation and the free, and is the next thing to t
 
 In a 3-node cluster under the peak mix, on a loaded machine, the sync and maintenance threads took 4.9% and 2.8% of all samples against
 45.8% for the node loops. The store's largest function on the loop was the hash lookup, at 2.3%: cache misses.
+
+## 25 million objects
+
+One run on the quiet machine, 100 B objects, uniform keys, against 250,000 objects. Memory (546 MB) and restart (0.07 s, which depends on how
+much journal follows the last checkpoint) meet their targets. The cost does not: a create takes 8.4 µs against 2.3, mostly in
+compaction and the checkpoint's lookups, and an uncached read 10.5 µs against 2.1. Only overwrites, at 9.1 against 5.2, stay within twice.
+A read that misses the cache is one RocksDB get, so closing that gap needs a compact in-memory hash of all keys, which would give up
+memory that does not grow with the object count. I did not build it.
+
+At saturation the longest batch took 0.98 s. I guessed that a read on the loop was deleting a compacted file, and set
+`avoid_unnecessary_blocking_io`; the stall was 1.01 s before, so the guess was wrong. The next suspect, not verified, is the backlog rule:
+when checkpoints fall behind, writes wait for a job of 400,000 records to end.
