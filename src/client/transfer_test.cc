@@ -74,6 +74,23 @@ TEST_F(UploadTest, StreamsAnySplitOfAnySize) {
   }
 }
 
+TEST_F(UploadTest, WriteOfUnknownOutcomeWaitsForAHolderThatIsDown) {
+  StartPut();
+  Deliver(0, WriteReply{.header = MakeHeader(StageUntilWrite().header.tag, ReplyCode::kInterrupted)});
+  NodeChange holder{2, map_.nodes[2]};
+  holder.record.up = false;
+  Deliver(4, MapUpdate{{{.base_epoch = kEpoch, .epoch = kEpoch + 1, .nodes = {holder}}}});
+  const TimePoint return_time = clock_.now + 5 * options_.refusal_timeout;
+  while (!result_) {
+    AdvanceTime(10ms);
+    const ReplyCode code = clock_.now < return_time ? ReplyCode::kPayloadMissing : ReplyCode::kOk;
+    for (const auto& [node, write] : TakeRequests<WriteRequest>()) {
+      Deliver(node, WriteReply{.header = MakeHeader(write.header.tag, code)});
+    }
+  }
+  EXPECT_TRUE(result_->ok());
+}
+
 TEST_F(UploadTest, WindowBoundsUnacknowledgedBytes) {
   silent_nodes_ = {0, 1, 2};
   const std::shared_ptr<Upload> upload = client_->StartUpload("key");

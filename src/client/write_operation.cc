@@ -31,9 +31,11 @@ void WriteOperation::Advance() {
     // An attempt in flight is awaited, since its reply decides between "not applied" and an unknown outcome.
     const TimePoint reply_deadline = refusal_deadline_ + kHoldTimeoutFactor * context_.options.resend_interval;
     if (!unanswered_attempts_.empty() && !IsDue(reply_deadline)) return;
-    // The only holder of the payload may just be unreachable. Failing early helps only if the caller can start again.
-    const bool is_payload_missing = refusal_->code() == StatusCode::kUnavailable;
-    if (!is_payload_missing || !MayHaveEffect() || !std::exchange(was_holder_down_, false)) return Fail(*refusal_);
+    // Space may be freed, and the only holder of a payload may return. Then an early failure is useful only if it can
+    // say "not applied".
+    const bool is_transient = refusal_->code() == StatusCode::kNoSpace ||
+                              (refusal_->code() == StatusCode::kUnavailable && std::exchange(was_holder_down_, false));
+    if (!is_transient || !MayHaveEffect()) return Fail(*refusal_);
     refusal_deadline_ = kNever;
   }
   const GroupRow& row = GetRow();

@@ -114,19 +114,17 @@ TEST_F(WriteTest, InterruptedAttemptMakesOutcomeUnknown) {
   EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
 }
 
-TEST_F(WriteTest, WriteOfUnknownOutcomeWaitsForTheHolderOfItsPayload) {
-  Reply(StartPut(), ReplyCode::kPayloadMissing);
-  EXPECT_LT(RefuseUntilDone(ReplyCode::kPayloadMissing), 2 * options_.refusal_timeout);
-  EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
-
+TEST_F(WriteTest, WriteOfUnknownOutcomeWaitsForSpace) {
   Reply(StartPut(), ReplyCode::kInterrupted);
-  for (Duration elapsed = 0s; elapsed < 5 * options_.refusal_timeout; elapsed += 10ms) {
-    AdvanceTime(10ms);
-    for (const auto& sent : TakeRequests<WriteRequest>()) Reply(sent, ReplyCode::kPayloadMissing);
+  EXPECT_GT(RefuseUntilDone(ReplyCode::kNoSpace), 5 * options_.refusal_timeout);
+}
+
+TEST_F(WriteTest, WriteWhosePayloadIsGoneFailsEarly) {
+  for (const ReplyCode first_reply : {ReplyCode::kPayloadMissing, ReplyCode::kInterrupted}) {
+    Reply(StartPut(), first_reply);
+    EXPECT_LT(RefuseUntilDone(ReplyCode::kPayloadMissing), 2 * options_.refusal_timeout);
+    EXPECT_EQ(result_.value().code() == StatusCode::kOutcomeUnknown, first_reply == ReplyCode::kInterrupted);
   }
-  ASSERT_FALSE(result_);
-  RefuseUntilDone(ReplyCode::kOk);
-  EXPECT_TRUE(result_.value().ok());
 }
 
 TEST_F(WriteTest, LostAttemptMakesOutcomeUnknown) {
