@@ -46,6 +46,6 @@ timed out, or the cluster was not clean within 110 s, and the nodes did not answ
 starvation. The same 12 seeds passed at normal priority, which supports that reading but does not exclude a collapse
 under overload. Do not run the campaign at a lower priority than other work.
 
-In all, 122 rounds passed, with 5.2 million requests in 88 minutes of load, several at a time and on changing commits.
+In all, 128 rounds passed, with 5.4 million requests in 91 minutes of load, several at a time and on changing commits.
 9 of them ran under the address and undefined-behavior sanitizers. An uninterrupted hour on one commit has not been run.
 Changes to the planner change what a seed means.
