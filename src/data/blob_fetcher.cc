@@ -72,7 +72,9 @@ void BlobFetcher::Advance(TransferId id) {
     return store.CompleteBlob(source.group, source.blob, source.digest.size, source.digest.crc32c,
                               MakeStoreCallback(id, /*completes_blob=*/true));
   }
-  if (source.nodes.empty() || store.GetSpaceState() != SpaceState::kNormal) return Finish(id, false);
+  // If the staged bytes were dropped, the blob may have been released; the caller decides whether to start again.
+  if (staged_size < transfer.request_offset || source.nodes.empty() || store.GetSpaceState() != SpaceState::kNormal)
+    return Finish(id, false);
   transfer.request_tag = ++context_.last_tag;
   transfer.request_offset = staged_size;
   transfer.deadline = context_.clock.now + 2 * context_.options.request_hold_time;

@@ -254,7 +254,8 @@ void Group::ExpireBlobs() {
     const auto known = blob_expiry_times_.find(blob);
     TimePoint expiry_time = known != blob_expiry_times_.end() ? known->second : replica_.now() + options.blob_expiry;
     // A past member receives no entries; its blobs go with the group.
-    if (replica_.now() >= expiry_time && (primary_ || (follower_ && follower_->MayAnswerReads()))) {
+    const bool is_member = replica_.IsVoter() || Contains(replica_.row.targets, replica_.context.self.node);
+    if (replica_.now() >= expiry_time && is_member && (primary_ || (follower_ && follower_->MayAnswerReads()))) {
       const Member primary = replica_.row.primary;
       replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
       expiry_time = replica_.now() + options.blob_expiry;

@@ -42,7 +42,8 @@ class EpochStore {
   // Replaces the records through `snapshot.epoch` with `snapshot`, unless the stored snapshot is at least as new.
   virtual void Compact(StoredEpoch snapshot, DoneCallback done) = 0;
 
-  // Stores `value` under `monitor_index`, unless it is empty, and returns the values of all monitors.
+  // Stores `value` under `monitor_index`, unless it is empty, and returns the values of all monitors. It does not
+  // replace a stored value that no earlier call has returned, so a delayed call cannot undo a later one.
   virtual void ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) = 0;
 };
 

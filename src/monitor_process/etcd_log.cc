@@ -136,15 +136,24 @@ Status EtcdLog::Compact(const StoredEpoch& snapshot) {
 }
 
 Result<std::vector<std::string>> EtcdLog::ExchangeSequences(uint32_t monitor_index, const std::string& value) {
-  json operations = json::array();
-  if (!value.empty()) operations.push_back(MakePut(fmt::format("{}sequences/{}", prefix_, monitor_index), value));
-  operations.push_back(MakeGet(MakeRange(prefix_ + "sequences/", prefix_ + "sequences0")));
-  const Result<json> response = client_.Call("txn", {{"success", operations}}, value.empty() ? kRead : kWrite);
+  const std::string key = fmt::format("{}sequences/{}", prefix_, monitor_index);
+  const json get_all = MakeGet(MakeRange(prefix_ + "sequences/", prefix_ + "sequences0"));
+  json request = {{"success", json::array({get_all})}};
+  if (!value.empty()) {
+    // A put that timed out may arrive after a later one, and must not replace it.
+    json is_unchanged = MakeKey(key);
+    is_unchanged.update({{"target", "MOD"}, {"result", "LESS"}, {"mod_revision", exchange_revision_ + 1}});
+    request = {{"compare", json::array({is_unchanged})},
+               {"success", json::array({MakePut(key, value), get_all})},
+               {"failure", json::array({get_all})}};
+  }
+  const Result<json> response = client_.Call("txn", request, value.empty() ? kRead : kWrite);
   KASKADE_RETURN_IF_ERROR(response.status());
   std::vector<std::string> values;
-  for (const json& key_value : GetKeyValues(GetRangeResponse(*response, operations.size() - 1))) {
+  for (const json& key_value : GetKeyValues(GetRangeResponse(*response, response->at("responses").size() - 1))) {
     values.push_back(GetValue(key_value));
   }
+  exchange_revision_ = std::strtoull(response->at("header").at("revision").get<std::string>().c_str(), nullptr, 10);
   DiscardOldRevisions(response->at("header").at("revision"));
   return values;
 }

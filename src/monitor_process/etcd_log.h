@@ -29,6 +29,7 @@ class EtcdLog {
 
   EtcdClient client_;
   const std::string prefix_;
+  uint64_t exchange_revision_ = 0;  // Of etcd, at the latest ExchangeSequences that succeeded.
   std::string noted_revision_;
   TimePoint next_discard_time_;
 };

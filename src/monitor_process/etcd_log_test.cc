@@ -104,6 +104,14 @@ TEST_F(EtcdLogTest, ExchangesSequences) {
   EXPECT_EQ(*log_.ExchangeSequences(0, ""), (std::vector<std::string>{"a", "b"}));
 }
 
+TEST_F(EtcdLogTest, KeepsSequencesThatTheWriterHasNotSeen) {
+  EtcdLog delayed_writer(cluster_, "test", {});
+  ASSERT_TRUE(delayed_writer.ExchangeSequences(0, "").ok());
+  ASSERT_TRUE(log_.ExchangeSequences(0, "newer").ok());
+  EXPECT_EQ(*delayed_writer.ExchangeSequences(0, "older"), std::vector<std::string>{"newer"});
+  EXPECT_EQ(*delayed_writer.ExchangeSequences(0, "newest"), std::vector<std::string>{"newest"});
+}
+
 TEST_F(EtcdLogTest, CommitsWhileAnyOneMemberIsFrozen) {
   std::vector<StoredEpoch> records;
   for (const Process& member : members_) {

@@ -48,8 +48,10 @@ void Etcd::Compact(StoredEpoch snapshot) {
   if (replaced != records_.end()) *records_.erase(records_.begin(), replaced) = std::move(snapshot);
 }
 
-std::vector<std::string> Etcd::ExchangeSequences(uint32_t monitor_index, std::string value) {
-  if (!value.empty()) sequences_[monitor_index] = std::move(value);
+std::vector<std::string> Etcd::ExchangeSequences(uint32_t monitor_index, std::string value,
+                                                 const std::vector<std::string>& known_values) {
+  const bool is_known = !sequences_.contains(monitor_index) || Contains(known_values, sequences_[monitor_index]);
+  if (!value.empty() && is_known) sequences_[monitor_index] = std::move(value);
   std::vector<std::string> values;
   values.reserve(sequences_.size());
   for (const auto& [index, stored] : sequences_) values.push_back(stored);

@@ -30,7 +30,9 @@ class Etcd {
   Status Append(Epoch expected_head, StoredEpoch record);
   EpochRange Read(Epoch known_epoch) const;
   void Compact(StoredEpoch snapshot);
-  std::vector<std::string> ExchangeSequences(uint32_t monitor_index, std::string value);
+  // Replaces the stored value only if it is among `known_values`.
+  std::vector<std::string> ExchangeSequences(uint32_t monitor_index, std::string value,
+                                             const std::vector<std::string>& known_values);
 
   // Commits an epoch as a monitor with wrong beliefs would. Returns its notice for the monitors.
   EpochNotice CommitEpoch(const EpochBuilder& builder);

@@ -3,6 +3,7 @@
 namespace kaskade::simulation {
 
 Actor& MonitorProcess::CreateActor() {
+  known_sequences_.clear();
   MonitorOptions options = environment_.scenario.monitor;
   options.index = GetId().id;
   options.seed = environment_.random.DrawBits();
@@ -44,7 +45,11 @@ void MonitorProcess::Compact(StoredEpoch snapshot, DoneCallback done) {
 }
 
 void MonitorProcess::ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) {
-  CallEtcd([=, this] { return etcd_.ExchangeSequences(monitor_index, value); }, std::move(done));
+  CallEtcd([=, this, known = known_sequences_] { return etcd_.ExchangeSequences(monitor_index, value, known); },
+           [this, done = std::move(done)](const Result<std::vector<std::string>>& values) {
+             if (values.ok()) known_sequences_ = *values;
+             done(values);
+           });
 }
 
 }  // namespace kaskade::simulation

@@ -31,6 +31,7 @@ class MonitorProcess final : public Process, private EpochStore {
   void CallEtcd(Call call, Done done);
 
   Etcd& etcd_;
+  std::vector<std::string> known_sequences_;
   std::unique_ptr<Monitor> monitor_;
 };
 

@@ -13,7 +13,7 @@ bool HaveSameContent(const ReadReply& left, const ReadReply& right) {
   const auto tie = [](const ReadReply& reply) {
     return std::tie(reply.member, reply.header.row_version, reply.pending_voters, reply.from_primary,
                     reply.record.position, reply.record.kind, reply.committed, reply.acknowledged, reply.pending_index,
-                    reply.durable_index);
+                    reply.durable_index, reply.pending_index, reply.durable_index);
   };
   return tie(left) == tie(right);
 }

@@ -1,0 +1,55 @@
+# Bugs that the simulator found
+
+The group protocol, monitor and client had run on real processes for about 15 minutes without a violation before the
+simulator first ran. It found no fault in rules B, W, P, V and R, which had been modelled. The bugs below are in the
+unmodelled rules D, L, C and O, and in the client's transfers. A rate is failing seeds over seeds run, with the scenario of
+that time.
+
+| # | Bug | Found by | Rate | Fix | Kept under test by |
+|---|---|---|---|---|---|
+| 1 | A blob write was acknowledged with one copy. Two expiry records named the blob; the table indexed only the first, and dropped it. A voter confirmed the restaged blob, then applied the second record and deleted it. | Payload-copies invariant | 2 in 40,000 | A voter confirms only after applying every release that the primary no longer indexes | `forget_second_blob_release`, `result_table_test.cc` |
+| 2 | The same result after a crash: a voter would apply a release again, since its commit index was not durable. | Reading the code for 1 | Never seen | It syncs its commit index before it confirms | The invariant only |
+| 3 | A blob write was acknowledged with one copy. A holder confirmed, left the group, deleted it and joined again while the write waited. | Payload-copies invariant | 1 in 40,000 | Confirmations count for one row version | The invariant only |
+| 4 | A put that was reported as "expired, not applied" was applied later by a delayed attempt. An expiry record has no timestamp, so forgetting it does not raise the duplicate horizon. | Linearizability | 2 in 60,000 | The outcome is unknown if another attempt is open | `client_trusts_blob_expiry` |
+| 5 | A blob write was applied twice. An earlier expiry record stood for its request ID, so the write's own result was not indexed. | Exactly-once check | 1 in 15,000 | A request's own entry takes precedence | `result_table_test.cc` |
+| 6 | A rebuild dropped a durable log tail that held one of the two copies of a committed payload, keeping it only in memory. | Payload-copies invariant | 1 in 60,000 | Apply the pages that cover the tail first | `rebuild_before_own_tail` |
+| 7 | A node crashed with SIGSEGV. Tags restarted at 1 on each boot, and a late recovery reply matched the batch of a blob. | Crash of a worker | 1 in 15,000 | Tags include the incarnation; the reply is ignored for such a batch | The fault that delays replies across a restart |
+| 8 | A rolled-back disk kept its vote, so an entry was committed with one true copy. An etcd write of sequence numbers that had timed out can land after a newer one. | Entry-copies invariant | 1 in 100,000 | The write is conditional on the key's revision | `etcd_log_test.cc` |
+| 9 | Recovery never finished. A past member kept asking to expire a blob, and each release restarted a copy of that blob, which blocked the group's other payloads. | Convergence check | 1 in 100,000 | Past members do not ask; a copy whose bytes were dropped ends | The check only |
+| 10 | An upload waited until its deadline for a holder that had left the group. | Request timeout | 32 in 40,000 | Drop the holder | `client_waits_for_former_holder` |
+| 11 | The same for 20 s when that holder was the last spare and kept replying. | Request timeout | 1 in 15,000 | Drop it at once | The check only |
+| 12 | A write whose only blob was gone for good retried until its deadline. This came from a fix for a holder that was merely paused, and showed within minutes. | Request timeout | 76 in 25,000 | Keep retrying only while a holder is down | The check only |
+| 13 | After several refused rounds a download waited 38 s for one lost reply. | Request timeout | 1 in 30,000 | The timeout is at most 5 s | The check only |
+
+The cause of 8 was inferred from the trace and the code: the saved sequence was above the disk's when the disk was rolled
+back, and the restarted monitor still admitted it.
+
+Client histories showed only bug 4. The invariants over the disks show a lost copy at once, where a history needs a second
+failure and a read as well.
+
+## False alarms
+
+- Most of the first 186 failures in 20,000 seeds were the simulator's own: a restarted client kept its peer ID, and received
+  its predecessor's replies.
+- Corrupting a payload while the "other copy" existed only in a durable image that the running store had already replaced.
+- Undetected corruption of all 3 voters' copies, after which they release the good copy on a past member. No protocol can
+  know that without reading every payload, so a version is now corrupted at most twice.
+- With 1 to 4 retained results, a write that a handoff interrupts may rightly end with an unknown outcome.
+- A late boot request from before a rollback makes the monitor retire the same store a second time. That is safe.
+
+## Planted bugs that were hard to catch
+
+With random faults, 6 of 31 planted bugs survived 5,000 seeds.
+
+| Bug | What it took |
+|---|---|
+| `client_returns_unproven_entry` | A stronger check: an entry that a read returns must be on 2 voters at that moment. Seed 1 then caught it. |
+| `skip_mark` | A fault that cuts the followers off during a voter change: seed 626. With probes of the key just written: seed 17. |
+| `client_ignores_pending_voters` | That fault at a random time missed it in 3,000 seeds. Started by the swap request itself: seed 98. |
+| `read_before_first_append` | The same fault, with a restart of the followers before the swap: seed 434. |
+| `resume_term` | It was unreachable, since the monitor starts a new term at each boot. One switch now disables both guards. |
+| `ignore_incarnation` | Never caught, in 5,000 seeds and then 3,000 with an aimed fault. The switch was removed; the check stays. |
+
+Fixed bugs 1, 4 and 6, planted again, survived 7,000 seeds each. Three scenario focuses, each on a tenth of the seeds, brought
+them to seeds 1085, 1363 and 314, and their first 15,000 seeds found bugs 5, 7 and 11. Bug 3 survived 4,000 focused seeds too,
+so it has no planted form.
