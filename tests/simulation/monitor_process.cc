@@ -12,16 +12,17 @@ Actor& MonitorProcess::CreateActor() {
 }
 
 template <typename Call, typename Done>
-void MonitorProcess::CallEtcd(Call call, Done done) {
+void MonitorProcess::CallEtcd(const Call& call, Done done) {
   Random& random = environment_.random;
   const Duration delay = random.AddJitter(environment_.scenario.etcd_delay);
   if (environment_.GetTime() < etcd_.unavailable_until ||
       (environment_.AreFaultsActive() && random.DrawFlag(environment_.scenario.etcd_failure_probability))) {
     if (random.DrawFlag(0.5))
       environment_.ScheduleAt(environment_.GetFaultEnd(random.DrawDuration(delay, 1s)), [call] { (void)call(); });
-    return RunLater(random.DrawDuration(delay, 200ms), [done] { done(Status(StatusCode::kUnavailable, "timeout")); });
+    return RunLater(random.DrawDuration(delay, 200ms),
+                    [done = std::move(done)] { done(Status(StatusCode::kUnavailable, "timeout")); });
   }
-  environment_.Schedule(delay, [this, delay, instance = GetInstance(), call, done] {
+  environment_.Schedule(delay, [this, delay, instance = GetInstance(), call, done = std::move(done)] {
     auto result = call();
     if (GetInstance() == instance) RunLater(delay, [done, result = std::move(result)] { done(result); });
   });

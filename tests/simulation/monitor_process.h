@@ -28,7 +28,7 @@ class MonitorProcess final : public Process, private EpochStore {
 
   // Runs `call` at etcd and passes its result to `done`. A call that fails may still run, also much later.
   template <typename Call, typename Done>
-  void CallEtcd(Call call, Done done);
+  void CallEtcd(const Call& call, Done done);
 
   Etcd& etcd_;
   std::vector<std::string> known_sequences_;
