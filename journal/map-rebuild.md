@@ -37,8 +37,31 @@ instead would let a wiped disk vote.
 The repair is not automatic. An etcd that looks empty may be the wrong etcd, and two monitors that each refill another one would
 split the cluster.
 
+## A map that lacks voter changes
+
+The first version let `--force` accept any map. A backup lags by up to a second, and a snapshot by hours. With old voters, a group
+peers from stale or deleted copies, and the nodes that hold its newest writes delete it because their row omits them.
+
+- **Sync the backup before publishing a voter change.** Rejected. Every monitor publishes, so each would sync a whole map in front
+  of the next failover. Writing it before the commit instead saves voters that may never take effect. Neither helps a snapshot.
+- **Refuse a map that is older than the stores' terms.** Rejected. It is safe only until the operator has no other map, and a voter
+  change raises no term.
+- **Derive the voters from the logs.** Chosen. A booting node reports where each of its logs ends. A committed entry is in two logs,
+  and so in every log that ends at or after the shorter of them. The two highest logs of a group therefore hold all committed
+  entries, whoever the voters were. If they are not on voters, their holders become the voters, and all other holders become past
+  members, since they may have the only payloads. An absent voter stays a voter: its log may be the highest.
+
+Logs can be compared only while nobody writes. While nodes run, they also claim the newest row version that a peer has shown them.
+A write under newer voters needs two nodes with that row, so the rebuild refuses, even if forced, when a running node has seen one
+or when two nodes have restarted and forgotten.
+
+Still undetected: etcd restored from a snapshot, all backups lost, all nodes stopped, and no new term since the snapshot.
+
 ## Tests
 
 `tests/cluster/test_deployment.py` drains a node after a snapshot, and then replaces etcd with an empty one or with that snapshot:
 under verified load with the monitors alive, under verified load with the monitors and their backups lost too, and with the whole
 cluster stopped. All six cases end with the newer voters and no lost write.
+
+Two more cases move all groups to other nodes, two of them new, write there, kill everything, and rebuild from the backups or the
+snapshot of before.

@@ -114,7 +114,7 @@ void AddRecoveryCommands(CommandLine& command_line) {
       command_line, "rebuild-map",
       "Refill an etcd that was lost or restored, from the newest map that nodes or monitors hold",
       [force](const AdminSession& session) { return RebuildMap(session, *force); }, kDefaultRebuildTimeoutSeconds)
-      .add_flag("--force", *force, "Go on although some nodes cannot confirm that they saw no newer map");
+      .add_flag("--force", *force, "Treat silent nodes as destroyed; writes that only they hold are lost");
 }
 
 }  // namespace kaskade

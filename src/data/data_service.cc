@@ -95,6 +95,12 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
 
+  Epoch FindNewestRowVersion() const override {
+    Epoch version = 0;
+    for (const GroupId group : groups_.ids()) version = std::max(version, groups_.Find(group)->row().version);
+    return version;
+  }
+
   const std::vector<NodeId>& GetPeers() const override { return peers_; }
 
   InspectReply Inspect(const InspectRequest& request) override {

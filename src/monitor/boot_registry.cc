@@ -8,11 +8,9 @@
 #include "base/status.h"
 
 namespace kaskade {
-namespace {
 
-constexpr size_t kMaxNameSize = 255;
-
-Status ValidateRequest(const BootRequest& request) {
+Status ValidateBootRequest(const BootRequest& request) {
+  constexpr size_t kMaxNameSize = 255;
   if (request.node >= kMaxNodeCount) {
     return MakeError(StatusCode::kInvalidArgument, "node ID {} is not below {}", request.node, kMaxNodeCount);
   }
@@ -26,14 +24,12 @@ Status ValidateRequest(const BootRequest& request) {
   return {};
 }
 
-}  // namespace
-
 BootRegistry::BootRegistry(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
                            const SequenceTable& sequences, Network& network)
     : options_(options), clock_(clock), state_(state), sequences_(sequences), network_(network) {}
 
 void BootRegistry::HandleRequest(BootRequest&& request) {
-  if (const Status status = ValidateRequest(request); !status.ok()) {
+  if (const Status status = ValidateBootRequest(request); !status.ok()) {
     return network_.Send(MakeNodePeer(request.node),
                          BootReply{BootReply::Outcome::kRefused, request.boot_nonce, 0, status.message()});
   }

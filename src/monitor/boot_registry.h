@@ -12,6 +12,8 @@ namespace kaskade {
 
 inline constexpr NodeId kMaxNodeCount = 65536;
 
+Status ValidateBootRequest(const BootRequest& request);
+
 // Judges BootRequests by rules B and O, and keeps those that wait for an epoch.
 class BootRegistry {
  public:

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <map>
 
 #include "monitor/epoch_log.h"
 #include "monitor/report_table.h"
@@ -21,14 +21,25 @@ class MapRebuilder {
   const MonitorState& GetNewestState() const;
   // Handles a node's answer to the MapRequest that RebuildMap sends.
   void HandleUpdate(const MapUpdate& update);
+  void HandleBootRequest(const BootRequest& request);
 
   // Makes progress with the rebuild, and calls `done` now or after the commit. kUnavailable means: call it again.
-  // Unless `force` is set, it refuses while some node that may hold a newer map is silent.
+  // With `force`, the nodes that are silent count as destroyed; otherwise it waits for them.
   void RebuildMap(bool force, EpochStore::DoneCallback done);
 
  private:
-  Status CheckNodesAgree(const ClusterMap& map) const;
-  EpochRecord MakeSnapshot(const ClusterMap& map) const;
+  struct ReceivedBoot {
+    BootRequest request;
+    TimePoint time;
+  };
+
+  bool IsBooting(NodeId node) const;
+  bool IsRunning(NodeId node) const;
+  // Whether each node that is running or booting has had time to say so.
+  bool HasWaitedForNodes() const;
+  Status CheckRunningNodesAgree(const ClusterMap& map, bool force) const;
+  Status RecoverFromStores(MonitorState& state, bool force) const;
+  MonitorState AddLedgers(const ClusterMap& map) const;
 
   const Clock& clock_;
   EpochLog& log_;
@@ -36,6 +47,7 @@ class MapRebuilder {
   Network& network_;
   MonitorState backup_;
   ClusterMap fetched_map_;
+  std::map<NodeId, ReceivedBoot> boots_;  // The latest of each node while the store is behind.
 };
 
 }  // namespace kaskade

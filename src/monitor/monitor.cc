@@ -101,12 +101,13 @@ class MonitorImpl final : public Monitor {
  private:
   void HandleNodeMessage(NodeId node, Message&& message) {
     if (auto* status = std::get_if<NodeStatus>(&message)) {
-      log_.HandleEpochClaim(status->map_epoch);
+      log_.HandleEpochClaim(std::max(status->map_epoch, status->newest_row_version));
       sequences_.HandleStatus(node, *status);
       reports_.HandleStatus(node, std::move(*status));
       planner_.HandleStatus(node);
     } else if (auto* boot = std::get_if<BootRequest>(&message); boot != nullptr && boot->node == node) {
-      log_.HandleEpochClaim(boot->newest_term);
+      for (const StoredLog& log : boot->logs) log_.HandleEpochClaim(log.last.term);
+      rebuilder_.HandleBootRequest(*boot);
       boots_.HandleRequest(std::move(*boot));
     } else if (const auto* batch = std::get_if<RowChangeBatch>(&message)) {
       for (const RowChangeRequest& request : batch->requests) planner_.HandleRowChangeRequest(node, request);

@@ -154,6 +154,7 @@ TEST_F(ReplicationTest, RebuildsWithASilentNodeOnlyIfForced) {
   cluster_.RunFor(2s);
   EXPECT_TRUE(RebuildMap().json.ends_with("among them 7"));
   EXPECT_EQ(cluster_.store.head, 0);
+  cluster_.RunFor(3s);
   EXPECT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kOk);
 }
 
@@ -171,10 +172,31 @@ TEST_F(ReplicationTest, RebuildsFromTheNewestBackupOfAnyMonitor) {
   EXPECT_EQ(cluster_.GetMonitor(0).GetMap().settings.recovery_bytes_per_s, 5);
 }
 
+TEST_F(ReplicationTest, RefusesEvenAForcedRebuildWhileTwoRestartedNodesMayKnowNewerVoters) {
+  cluster_.store = {};
+  cluster_.RunFor(2s);
+  cluster_.StartNode(7);
+  cluster_.StartNode(8);
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(RebuildMap(/*force=*/true).json.starts_with("2 restarted nodes"));
+  EXPECT_EQ(cluster_.store.head, 0);
+}
+
+TEST_F(ReplicationTest, RefusesEvenAForcedRebuildWhileNoStoreHasReported) {
+  const EpochRecord backup = cluster_.GetMonitor(0).GetState().MakeSnapshot();
+  cluster_.store = {};
+  for (ScriptedNode& node : cluster_.nodes) node.is_running = false;
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  cluster_.GetMonitor(0).SetBackup(backup);
+  cluster_.RunFor(10s);
+  EXPECT_TRUE(RebuildMap(/*force=*/true).json.starts_with("30 nodes have not reported"));
+  EXPECT_EQ(cluster_.store.head, 0);
+}
+
 TEST_F(ReplicationTest, PlacesNoNewGroupsOverStoresThatHoldTerms) {
   const EpochRecord backup = cluster_.GetMonitor(0).GetState().MakeSnapshot();
   cluster_.store = {};
-  for (ScriptedNode& node : cluster_.nodes) node.boot.newest_term = 1;
+  for (const Member voter : map_.groups[0].voters) cluster_.nodes[voter.node].boot.logs = {{.last = {1, 1}}};
   cluster_.StartAll();
   EXPECT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kUnavailable);
   EXPECT_EQ(cluster_.store.head, 0);

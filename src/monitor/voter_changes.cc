@@ -21,6 +21,8 @@ void AddPastMember(GroupRow& row, Member member) {
   row.past_members.push_back(member);
 }
 
+}  // namespace
+
 void SetVoters(GroupRow& row, const VoterSet& voters) {
   for (const Member voter : row.voters) {
     if (!Contains(voters, voter)) AddPastMember(row, voter);
@@ -31,8 +33,6 @@ void SetVoters(GroupRow& row, const VoterSet& voters) {
                   [&](Member past) { return past.node == voter.node && past.generation <= voter.generation; });
   }
 }
-
-}  // namespace
 
 void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) {
   if (request.group >= map_.groups.size()) return;

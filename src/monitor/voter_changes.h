@@ -11,6 +11,9 @@
 
 namespace kaskade {
 
+// Replaces the voters of `row`. Removed voters become past members.
+void SetVoters(GroupRow& row, const VoterSet& voters);
+
 // Rule V: the requests of primaries that wait for an epoch, at most one for each group.
 class RowChangeQueue {
  public:

@@ -9,6 +9,7 @@
 
 #include "base/instrumentation.h"
 #include "base/status.h"
+#include "group/log.h"
 #include "liveness/failure_detector.h"
 #include "node/map_follower.h"
 #include "node/slow_disk_detector.h"
@@ -33,12 +34,13 @@ std::optional<Message> MakeRefusal(const Message& request) {
       request);
 }
 
-Epoch FindNewestTerm(const std::vector<StoredGroup>& groups) {
-  Epoch term = 0;
-  for (const StoredGroup& group : groups) {
-    term = std::max(term, group.tail.empty() ? group.snapshot.applied.term : group.tail.back().term());
+std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups) {
+  std::vector<StoredLog> logs;
+  for (const auto& [group, snapshot, tail] : groups) {
+    if (snapshot.lineage == kNoLineage) continue;
+    logs.push_back({group, snapshot.lineage, tail.empty() ? snapshot.applied : tail.back().record.position});
   }
-  return term;
+  return logs;
 }
 
 // Whether the monitors must learn of the difference at once.
@@ -168,7 +170,7 @@ class NodeImpl final : public Node, private ControlPlane {
                                .boot_nonce = boot_nonce_,
                                .durable_sequence = store_.GetDurableSequence(),
                                .confirmed_incarnation = confirmed_incarnation_,
-                               .newest_term = FindNewestTerm(recovered_groups_)});
+                               .logs = ListStoredLogs(recovered_groups_)});
     next_boot_request_time_ = clock_.now + options_.monitor_retry_interval;
     return next_boot_request_time_;
   }
@@ -254,6 +256,7 @@ class NodeImpl final : public Node, private ControlPlane {
     const bool awaits_mark = GetMap().GetNode(options_.id).up == status.stopping;
     const Duration interval = awaits_mark ? options_.monitor_retry_interval : options_.status_interval;
     if (sent_status_ && !DiffersInHealth(status, *sent_status_) && clock_.now < status_time_ + interval) return;
+    status.newest_row_version = data_service_->FindNewestRowVersion();
     SendToMonitors(status);
     sent_status_ = std::move(status);
     status_time_ = clock_.now;

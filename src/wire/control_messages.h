@@ -9,6 +9,13 @@
 
 namespace kaskade {
 
+// Where a store's log of a group ends.
+struct StoredLog {
+  GroupId group = 0;
+  Epoch lineage = 0;
+  LogPosition last;
+};
+
 // Sent to every monitor, and repeated until the node has a BootReply.
 struct BootRequest {
   NodeId node = 0;
@@ -20,7 +27,7 @@ struct BootRequest {
   uint64_t boot_nonce = 0;  // Random for each process; tells a repeated request from a rolled-back `boot_count`.
   Sequence durable_sequence = 0;
   Epoch confirmed_incarnation = 0;  // From the latest BootReply with kConfirm, or 0.
-  Epoch newest_term = 0;            // The highest in the store's logs. It shows a monitor that its map is too old.
+  std::vector<StoredLog> logs;      // For monitors that have lost epochs.
 };
 
 // A node ignores a reply with another `boot_nonce`, and every reply after the first with kRegistered.
@@ -60,6 +67,7 @@ struct NodeStatus {
   std::vector<GroupHealth> groups;  // All that it leads.
   uint64_t store_id = 0;            // As in its BootRequest; for monitors that have lost their map.
   uint64_t boot_count = 0;
+  Epoch newest_row_version = 0;  // Above `map_epoch` if a peer's message carried a newer row.
 };
 
 // Asks a node to send its NodeStatus now.

@@ -208,3 +208,37 @@ def test_rebuild_the_map_of_a_stopped_cluster_from_the_backups(deployment, resto
     deployment.run("rebuild-map")
     deployment.wait_until_clean()
     assert {key: deployment.get_object(key) for key in objects} == objects
+
+
+@pytest.mark.parametrize("source", ["old_backups", "old_snapshot"])
+def test_rebuild_the_map_from_one_that_lacks_voter_changes(deployment, source):
+    """The groups move to nodes 1, 6 and 8 and take writes there. The map that survives knows neither 6 nor 8."""
+    keys = [f"clip-{index}" for index in range(60)]
+    for key in keys:
+        deployment.put_object(key, b"old")
+    deployment.stop_processes(*MONITORS)
+    backups = {path: path.read_bytes() for path in deployment.directory.glob("monitor-*.map")}
+    deployment.run_etcdctl("snapshot save etcd.snapshot")
+    for index in range(3):
+        deployment.start_monitor(index)
+    for node in (6, 8):
+        deployment.start_node(node)
+    wait_until(lambda: sum(node["in"] for node in deployment.run_json("status")["nodes"]) == 8, "2 nodes join")
+    for node in (0, 2, 3, 4, 5):
+        deployment.run("drain", f"node:{node}")
+    deployment.wait_until_clean()
+    for key in keys:
+        deployment.put_object(key, key.encode())
+
+    deployment.stop_processes(*MONITORS, *NODES, "node-6", "node-8", signal_number=signal.SIGKILL)
+    deployment.replace_etcd(restores_snapshot=source == "old_snapshot")
+    for path, contents in backups.items():
+        path.write_bytes(contents) if source == "old_backups" else path.unlink()
+    deployment.start_servers()
+    deployment.wait_until_store_is_behind()
+    assert deployment.run("rebuild-map", "--timeout-s", 4, check=False).returncode != 0
+    for node in (6, 8):
+        deployment.start_node(node)
+    deployment.run("rebuild-map")
+    deployment.wait_until_clean()
+    assert [deployment.get_object(key).decode() for key in keys] == keys
