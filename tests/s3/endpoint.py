@@ -125,8 +125,10 @@ class Endpoint:
 
 
 @contextlib.contextmanager
-def run_gateway(cluster: Cluster, *options: object, ca_file: Optional[Path] = None) -> Iterator[tuple[Endpoint, int]]:
-    """Runs another gateway, yields its endpoint and its pid, and asserts that it stops cleanly."""
+def run_gateway(
+    cluster: Cluster, *options: object, ca_file: Optional[Path] = None, exit_code: int = 0
+) -> Iterator[tuple[Endpoint, int]]:
+    """Runs another gateway, yields its endpoint and its pid, and asserts that it ends with `exit_code`."""
     endpoint = Endpoint.from_cluster(cluster)
     address = f"{cluster.get_host()}:{find_free_port(cluster)}"
     endpoint.url, endpoint.ca_file = f"{'https' if ca_file else 'http'}://{address}", ca_file
@@ -137,10 +139,15 @@ def run_gateway(cluster: Cluster, *options: object, ca_file: Optional[Path] = No
         assert process.poll() is None
         yield endpoint, process.pid
         process.terminate()
-        assert process.wait(TIMEOUT_S) == 0
+        assert process.wait(TIMEOUT_S) == exit_code
     finally:
         process.kill()
         process.wait()
+
+
+def format_header(method: str, target: str, headers: dict[str, str]) -> bytes:
+    lines = [f"{method} {target} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items())]
+    return "\r\n".join([*lines, "", ""]).encode()
 
 
 def is_listening(address: tuple[str, int]) -> bool:

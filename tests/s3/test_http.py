@@ -11,16 +11,11 @@ from urllib.parse import urlsplit
 import pytest
 
 from cluster.harness import wait_until
-from s3.endpoint import MIB, Endpoint, expect_error, generate_bytes, is_listening, run_gateway
+from s3.endpoint import MIB, Endpoint, expect_error, format_header, generate_bytes, is_listening, run_gateway
 
 
 def assert_error(response, status, code):
     assert response[0] == status and f"<Code>{code}</Code>".encode() in response[1], response
-
-
-def format_header(method, target, headers):
-    lines = [f"{method} {target} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items())]
-    return "\r\n".join([*lines, "", ""]).encode()
 
 
 def read_until_closed(connection):
