@@ -48,7 +48,7 @@ void Follower::HandleAppend(Append& append) {
                              KASKADE_PLANTED_BUG("commit_past_matched_index") ? log.last().index : matched_index_));
   log.RaisePurgeHorizon(append.purge_horizon);
   log.Trim(append.retention_index);
-  if (MayAnswerReads() && matched_index_ >= append.commit_index) replica_.restarted = false;
+  if (FollowsPrimary() && matched_index_ >= append.commit_index) replica_.restarted = false;
   if (paused_) return SendReply(AppendReply::State::kCatchingUp);
   reply_due_ = reply_due_ || append.reply_now;
 }

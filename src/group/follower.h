@@ -22,12 +22,14 @@ class Follower {
   void Sweep();
   TimePoint Poll();
 
-  // Rule R: whether the log is a prefix of the primary's, and the member has seen the primary's pending mark.
-  bool MayAnswerReads() const { return accepted_append_ && replica_.log.last().term == replica_.row.term; }
+  // Rule R. A restarted member first regains the committed entries, which a rollback may have removed (rule O).
+  bool MayAnswerReads() const { return FollowsPrimary() && !replica_.restarted; }
   bool IsCatchingUp() const { return catch_up_.has_value(); }
   std::string Describe() const;
 
  private:
+  // Whether the log is a prefix of the primary's, and the member has seen the primary's pending mark.
+  bool FollowsPrimary() const { return accepted_append_ && replica_.log.last().term == replica_.row.term; }
   void HandleRelayedAppend(Append& append);
   // Removes the entries that the disk cannot take now. Returns whether there were none.
   bool FitEntriesToDisk(Append& append) const;

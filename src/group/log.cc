@@ -39,11 +39,12 @@ const LogEntry* GroupLog::FindUncommitted(std::string_view key) const {
   return found == uncommitted_keys_.end() ? nullptr : &GetEntry(found->second);
 }
 
-const LogEntry* GroupLog::FindDurableUncommitted(std::string_view key) const {
+const LogEntry* GroupLog::FindDurableOrInherited(std::string_view key, Epoch term) const {
   const LogEntry* newest = FindUncommitted(key);
   if (newest == nullptr) return nullptr;
-  for (LogIndex index = std::min(newest->index(), durable_index_); index > commit_index_; --index) {
+  for (LogIndex index = newest->index(); index > commit_index_; --index) {
     const LogEntry& entry = GetEntry(index);
+    if (index > durable_index_ && entry.term() >= term) continue;
     if (entry.record.key == key && entry.record.ChangesKey()) return &entry;
   }
   return nullptr;

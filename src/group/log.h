@@ -50,8 +50,9 @@ class GroupLog {
   bool Matches(LogPosition position) const { return position.index <= commit_index_ || Contains(position); }
   // Returns the newest uncommitted put or delete of `key`, or null.
   const LogEntry* FindUncommitted(std::string_view key) const;
-  // Like FindUncommitted, among the durable entries.
-  const LogEntry* FindDurableUncommitted(std::string_view key) const;
+  // Like FindUncommitted, among the entries that are durable or older than `term`. An older entry may have been
+  // committed with a copy on this disk that a rollback then removed.
+  const LogEntry* FindDurableOrInherited(std::string_view key, Epoch term) const;
   // Returns the index of the oldest uncommitted put or delete of `key`. Requires: there is one.
   LogIndex FindOldestUncommitted(std::string_view key) const;
 

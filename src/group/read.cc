@@ -42,7 +42,7 @@ void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, boo
 
   const LogEntry* entry = from_primary || KASKADE_PLANTED_BUG("read_only_applied_entries")
                               ? nullptr
-                              : replica.log.FindDurableUncommitted(request.key);
+                              : replica.log.FindDurableOrInherited(request.key, replica.row.term);
   std::optional<StoredObject> stored;
   if (entry != nullptr) {
     reply.record = entry->record;

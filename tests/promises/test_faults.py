@@ -313,3 +313,22 @@ def test_outage_past_eviction_and_tombstone_purge(record_load, generator):
             for action in ("kill", "wipe", "restart"):
                 apply_faults(cluster, action, node)
             cluster.wait_until_clean()
+
+
+@pytest.mark.parametrize("is_total_outage", [False, True])
+def test_reads_while_a_rolled_back_node_returns(record_load, generator, is_total_outage):
+    """Two replicas lack the latest writes, and receive them again while reads of those keys wait. Syncs are slow."""
+    with record_load(nodes=3, sync_delay_ms=20, groups=3) as (cluster, recorder):
+        stale_node, damaged_node = generator.sample(range(3), 2)
+        apply_faults(cluster, "kill", stale_node)
+        recorder.wait_for_writes(10)
+        apply_faults(cluster, "snapshot", damaged_node)
+        with concurrent.futures.ThreadPoolExecutor(24) as pool:
+            first_index = len(recorder.unique_keys)
+            list(pool.map(lambda _: recorder.create(recorder.client, 100_000), range(24)))
+            send_signal(cluster, signal.SIGKILL, damaged_node)
+            cluster.apply_fault("kill", "all" if is_total_outage else f"node:{damaged_node}")
+            apply_faults(cluster, "rollback", damaged_node)
+            reads = pool.map(lambda key: recorder.get(recorder.client, key), recorder.unique_keys[first_index:])
+            cluster.apply_fault("restart", "all")
+            list(reads)
