@@ -73,6 +73,7 @@ def test_bad_arguments_change_nothing(cluster):
     assert_refused(cluster, "declare-lost", "--yes", "node:1", message="node 1 is up")
     assert_refused(cluster, "explain", GROUP_COUNT, message="not below the group count 48")
     assert cluster.run("throttle", "fast", check=False).returncode != 0
+    assert b"is negative" in cluster.run("throttle", "-1", check=False).stderr
     assert cluster.run_json("rebuild-map")["epoch"] == epoch
 
 
