@@ -4,6 +4,7 @@
 #include <type_traits>
 
 #include "base/check.h"
+#include "base/instrumentation.h"
 #include "base/status.h"
 
 namespace kaskade {
@@ -66,12 +67,35 @@ void ClientContext::StartOperation(std::shared_ptr<ClientOperation> operation) {
   slots_[started.slot_] = std::move(operation);
   if (cancelled_) return;  // Poll fails it.
   health.RecordRequest();
+  if (started.NeedsAdmission()) {
+    started.ticket_ = admission_queue_.TryAdmit();
+    if (!started.ticket_) admission_queue_.Push(slots_[started.slot_]);
+  }
   AdvanceOperation(started);
+}
+
+void ClientContext::AdmitOperations() {
+  // Queued operations have no timer, since the timer wheel would revisit each of them several times a second.
+  const auto is_expired = [&](const auto& operation) { return operation->deadline_ <= clock.now; };
+  while (const auto expired = admission_queue_.PopOldestIf(is_expired)) {
+    if ((*expired)->IsRunning()) ExpireOrAdvance(**expired);
+  }
+  while (const auto admitted = admission_queue_.Pop()) {
+    const auto& [operation, ticket] = *admitted;
+    if (!operation->IsRunning()) {
+      admission_queue_.Release(ticket);
+      continue;
+    }
+    KASKADE_COVER("client_admits_queued_request");
+    operation->ticket_ = ticket;
+    AdvanceOperation(*operation);
+  }
 }
 
 void ClientContext::StopOperation(ClientOperation& operation) {
   if (!operation.IsRunning()) return;
   operation.unlink();
+  if (operation.ticket_) admission_queue_.Release(*operation.ticket_);
   stopped_operations_.push_back(std::move(slots_[operation.slot_]));
   free_slots_.push_back(std::exchange(operation.slot_, ClientOperation::kNoSlot));
 }
@@ -85,7 +109,7 @@ void ClientContext::DestroyStoppedOperations() {
 }
 
 void ClientContext::AdvanceOperation(ClientOperation& operation) {
-  if (!operation.IsRunning() || cancelled_) return;
+  if (!operation.IsRunning() || cancelled_ || !operation.ticket_) return;
   operation.wake_time_ = kNever;
   if (map_cache.HasMap()) operation.Advance();
   if (!operation.IsRunning()) return;
@@ -157,8 +181,9 @@ TimePoint ClientContext::Poll() {
   }
   timers_.FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<ClientOperation&>(timer)); });
   for (const auto& task : std::exchange(deferred_tasks_, {})) task();
+  AdmitOperations();
   DestroyStoppedOperations();
-  const TimePoint next_time = std::min(map_cache.Poll(), timers_.GetNextTime());
+  const TimePoint next_time = std::min({map_cache.Poll(), timers_.GetNextTime(), admission_queue_.GetNextTime()});
   return deferred_tasks_.empty() ? next_time : clock.now;
 }
 

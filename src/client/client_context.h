@@ -80,6 +80,7 @@ class ClientContext {
   template <typename Reply>
   void DispatchReply(NodeId sender, Reply&& reply);
   void ExpireOrAdvance(ClientOperation& operation);
+  void AdmitOperations();
   void StopOperation(ClientOperation& operation);
   void DestroyStoppedOperations();
   // Calls `visit` for each running operation; `visit` may start and stop operations.
@@ -94,6 +95,7 @@ class ClientContext {
   bool cancelled_ = false;
 
   TimerWheel timers_;
+  OperationQueue admission_queue_{clock, options};
   std::vector<std::shared_ptr<ClientOperation>> slots_;
   std::vector<uint32_t> free_slots_;
   std::vector<std::shared_ptr<ClientOperation>> stopped_operations_;

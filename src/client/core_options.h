@@ -28,6 +28,11 @@ struct ClientCoreOptions {
   Duration resend_interval = 400ms;  // Before an unanswered attempt is repeated; doubles up to 8 times this value.
   Duration refusal_timeout = 4s;  // How long a write is retried while it is refused for lack of space or of its blob.
 
+  // Reads and writes beyond this number wait in the client. See AdmissionQueue.
+  uint32_t max_running_requests = 4096;
+  uint32_t max_running_backlog = 192;
+  Duration backlog_age = 100ms;
+
   uint32_t hedge_percent = 10;  // Hedges that requests earn, apart from those caused by failed nodes.
   uint32_t hedge_burst = 200;
   Duration probe_interval = 100ms;  // Between pings to a suspect node, and between hints about it.

@@ -4,12 +4,16 @@
 #include <cstdint>
 #include <memory>
 
+#include "client/admission_queue.h"
 #include "client/timer_wheel.h"
 #include "wire/client_messages.h"
 
 namespace kaskade {
 
 class ClientContext;
+class ClientOperation;
+
+using OperationQueue = AdmissionQueue<std::shared_ptr<ClientOperation>>;
 
 // One request in progress. Operations are level-triggered: an event only updates their state, and Advance then sends
 // whatever that state calls for. So no order of events needs code of its own.
@@ -37,6 +41,9 @@ class ClientOperation : public Timer {
   // Completes the operation with `cause`: its deadline passed, or the client is closing. Must call Stop.
   virtual void Fail(const Status& cause) = 0;
 
+  // Whether it waits in the AdmissionQueue before its first Advance. Transfers and listings have their own limits.
+  virtual bool NeedsAdmission() const { return false; }
+
   // Breaks the reference cycle of a callback that owns the operation's handle.
   virtual void DropCallbacks() {}
 
@@ -63,6 +70,7 @@ class ClientOperation : public Timer {
 
   uint32_t slot_ = kNoSlot;
   TimePoint wake_time_ = kNever;
+  std::optional<OperationQueue::Ticket> ticket_ = OperationQueue::Ticket{};  // Unset while it is queued.
 };
 
 }  // namespace kaskade

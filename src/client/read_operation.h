@@ -30,6 +30,7 @@ class ReadOperation : public ClientOperation {
 
   void HandleReply(ReadReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
+  bool NeedsAdmission() const override { return true; }
   void Advance() override;
   void Fail(const Status& cause) override;
 

@@ -19,6 +19,7 @@ class WriteOperation final : public ClientOperation {
 
   void HandleReply(WriteReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
+  bool NeedsAdmission() const override { return true; }
   void Advance() override;
   void Fail(const Status& cause) override;
 
