@@ -30,6 +30,9 @@
 #ifndef PAIR_READS
 #define PAIR_READS 0
 #endif
+#ifndef PENDING_READS
+#define PENDING_READS 0 /* With PAIR_READS: the primary may answer with `pending_index`. */
+#endif
 #ifndef PRIMARY_READS
 #define PRIMARY_READS 0
 #endif
@@ -65,6 +68,7 @@ byte writes[TERMS];            /* Set of the indexes that are writes of the key,
 byte entry_version[8 * TERMS]; /* The primary's row version when it appended the entry. */
 byte pending_voters[ROWS];
 byte barrier[ROWS];
+byte committed[TERMS];         /* With PENDING_READS: the highest index that the primary has committed by count. */
 
 /* What the members have sent. */
 byte acknowledged[TERMS * NODES]; /* The highest index of the term's own entries. */
@@ -154,7 +158,7 @@ inline decide(position) {
 #define IS_QUORUM(set, node) (HAS_PAIR(set, VOTERS(node)) && (MARK(node) == 0 || HAS_PAIR(set, MARK(node))))
 #endif
 
-/* Rule W. The primary of `term`, if it still leads, commits all that it can. Sooner is never safer. */
+/* Rule W. The primary of `term`, if it still leads, commits all that it can. */
 inline commit_entries(term) {
   if
   :: HAS(leading, primary[term]) && TERM(primary[term]) == term ->
@@ -162,11 +166,19 @@ inline commit_entries(term) {
        entry = POSITION(term, entry_index);
        find_holders(entry);
        if
-       :: IS_QUORUM(holders, primary[term]) -> decide(entry)
+       :: IS_QUORUM(holders, primary[term]) -> decide(entry); committed[term] = PENDING_READS * entry_index
        :: else
        fi
      }
      skip
+  :: else
+  fi
+}
+
+/* Sooner is never safer, except for an answer with `pending_index`. With those, the commit is a step of its own. */
+inline commit_eagerly(term) {
+  if
+  :: !PENDING_READS -> commit_entries(term)
   :: else
   fi
 }
@@ -219,12 +231,15 @@ inline forget_dead_state() {
 inline learn_row(node, new_version) {
   if
   :: row_term[new_version] != TERM(node) -> leave_term(node); version[node] = new_version; send_report(node)
-  :: else -> version[node] = new_version; commit_entries(TERM(node))
+  :: else -> version[node] = new_version; commit_eagerly(TERM(node))
   fi;
   forget_dead_state()
 }
 
-/* Rule W. An append that ends at index `length` carries a row and a mark at least as new as its last entry. */
+/*
+ * Rule W. An append that ends at index `length` carries a row and a mark at least as new as its last entry. A relayed
+ * append is such an append too, to a member in `accepted`.
+ */
 #ifdef DROP_FENCING
 #define APPEND_TERM(node) (TERM(node) * HAS(peered, TERM(node)))
 #else
@@ -260,7 +275,7 @@ inline sync_and_acknowledge(node) {
   :: MAY_ACKNOWLEDGE(node) ->
      other_term = APPEND_TERM(node);
      acknowledged[other_term * NODES + node] = INDEX_OF(last[node]);
-     commit_entries(other_term);
+     commit_eagerly(other_term);
      forget_dead_state()
   :: else
   fi
@@ -361,6 +376,7 @@ active [NODES] proctype Member() {
        marked[version[node]] = marked[version[node]] | BIT(node)
      }
   :: d_step { durable[node] != last[node] || MAY_ACKNOWLEDGE(node) -> sync_and_acknowledge(node) }
+  :: d_step { PENDING_READS && HAS(leading, node) -> commit_entries(TERM(node)) }
   :: atomic {
        MAY_PEER(node) ->
        select (set : 0 .. BIT(NODES) - 1);
@@ -402,6 +418,9 @@ active [NODES] proctype Member() {
        primary[row_term[newest_version]] = node
      }
   READ_OPTIONS
+#if PENDING_READS
+  OPTIONS(MAY_REPLY_PENDING, reply_with_pending_index)
+#endif
   od
 }
 #undef node

@@ -17,9 +17,10 @@ byte read_term;
 byte read_version; /* With `read_mark`, from the first reply. */
 byte read_mark;
 byte read_set;     /* The members that have replied or confirmed. */
+byte read_index;   /* With PENDING_READS: the first reply's `durable_index` or `pending_index`. */
 bit read_committed, read_acknowledged;
 
-hidden byte reply_entry, reply_committed, reply_acknowledged, pair;
+hidden byte reply_entry, reply_index, visible, reply_committed, reply_acknowledged, pair;
 
 inline start_read(state, node) {
   read_state = state;
@@ -33,7 +34,7 @@ inline start_read(state, node) {
 inline reset_read() {
   read_state = IDLE;
   read_floor = 0; read_node = 0; read_entry = 0; read_term = 0; read_version = 0; read_mark = 0; read_set = 0;
-  read_committed = 0; read_acknowledged = 0
+  read_index = 0; read_committed = 0; read_acknowledged = 0
 }
 
 /* Safety property 2: a read returns nothing older than what any client saw before it started. */
@@ -64,8 +65,29 @@ inline record_row(node) {
   read_set = BIT(node)
 }
 
-inline make_reply(node) {
-  find_newest_write(last[node]);
+/* visible = the longer of `visible` and the longest prefix that the log of `node` shares with `log`. */
+inline extend_visible(node, log) {
+  for (entry_index : INDEX_OF(visible) + 1 .. INDEX_OF(last[node])) {
+    find_prefix(last[node], entry_index);
+    entry = cursor;
+    check_contains(log, entry);
+    visible = (result -> entry : visible)
+  }
+  skip
+}
+
+/* A replica shows its durable entries and, with `has_applied`, the committed ones that it has only received. */
+inline make_reply(node, has_applied) {
+  visible = 0;
+#ifndef DROP_DURABLE_ANSWER
+  extend_visible(node, durable[node]);
+#endif
+  if
+  :: has_applied -> extend_visible(node, decided)
+  :: else
+  fi;
+  reply_index = PENDING_READS * INDEX_OF(visible);
+  find_newest_write(visible);
   reply_entry = cursor;
   check_contains(decided, reply_entry);
   reply_committed = result;
@@ -85,11 +107,17 @@ inline check_pair(node) {
 #endif
 }
 
-inline finish_pair_read(node) {
-  make_reply(node);
+#ifdef DROP_PENDING_INDEX_CHECK
+#define IS_BELOW_PENDING(durable_index, pending_index) true
+#else
+#define IS_BELOW_PENDING(durable_index, pending_index) (pending_index == 0 || durable_index < pending_index)
+#endif
+
+inline finish_pair_read(node, has_applied) {
+  make_reply(node, has_applied);
   check_pair(node);
   if
-  :: result && read_state == PRIMARY_REPLIED -> return_entry(read_entry)
+  :: result && read_state == PRIMARY_REPLIED && IS_BELOW_PENDING(reply_index, read_index) -> return_entry(read_entry)
   :: result && read_state == VOTER_REPLIED ->
      chosen = (INDEX_OF(reply_entry) > INDEX_OF(read_entry) -> reply_entry : read_entry);
      /* Of two entries at one index, the client may take the one that is known to be committed. */
@@ -128,6 +156,43 @@ inline reply_from_primary(node) {
   fi
 }
 
+/*
+ * The primary replies at once with the write before index `pending`, where it takes the key's oldest uncommitted write
+ * to be. That may be any write that it has not committed by count, if all earlier ones are committed.
+ */
+#ifdef DROP_OWN_TERM_PENDING
+#define FIRST_PENDING_INDEX(node) 1
+#else
+#define FIRST_PENDING_INDEX(node) (INDEX_OF(base[TERM(node)]) + 1)
+#endif
+#define MAY_REPLY_PENDING(node, pending)                                                                \
+  (HAS(leading, node) && (read_state == IDLE || (read_state == VOTER_REPLIED && read_node != node)) && \
+   pending > committed[TERM(node)] && pending >= FIRST_PENDING_INDEX(node) && pending <= INDEX_OF(last[node]))
+inline reply_with_pending_index(node, pending) {
+  find_prefix(last[node], pending);
+  entry = cursor;
+  find_prefix(last[node], pending - 1);
+  candidate = cursor;
+  find_newest_write(candidate);
+  reply_entry = cursor;
+  check_contains(decided, reply_entry);
+  result = result && HAS(writes[TERM_OF(entry)], pending);
+  if
+  :: result && read_state == IDLE ->
+     start_read(PRIMARY_REPLIED, node); record_row(node);
+     read_entry = reply_entry; read_index = pending;
+     prune_read(last[node])
+  :: result && read_state == VOTER_REPLIED ->
+     check_pair(node);
+     if
+     :: result && IS_BELOW_PENDING(read_index, pending) -> return_entry(reply_entry)
+     :: else
+     fi;
+     reset_read()
+  :: else
+  fi
+}
+
 inline finish_primary_read(node) {
   check_contains(decided, read_entry);
   if
@@ -148,20 +213,24 @@ inline finish_primary_read(node) {
 #define IS_CONFIRMED(node) IS_QUORUM(read_set, node)
 #endif
 
-/*
- * A primary read here does not wait for the term's no-op. The product does, and so answers in a subset of these cases.
- */
-#define READ_OPTIONS                                                                                                  \
+#define REPLICA_OPTIONS(has_applied)                                                                                  \
   :: d_step {                                                                                                         \
        read_state == IDLE && MAY_ANSWER(node) ->                                                                      \
-       start_read(VOTER_REPLIED, node); record_row(node); make_reply(node);                                           \
+       start_read(VOTER_REPLIED, node); record_row(node); make_reply(node, has_applied);                              \
+       read_entry = reply_entry; read_index = reply_index;                                                            \
        read_committed = reply_committed; read_acknowledged = reply_acknowledged;                                      \
        prune_read(term_last[TERM(node)])                                                                              \
      }                                                                                                                \
   :: d_step {                                                                                                         \
        (read_state == VOTER_REPLIED || read_state == PRIMARY_REPLIED) && read_node != node && MAY_ANSWER(node) ->     \
-       finish_pair_read(node)                                                                                         \
-     }                                                                                                                \
+       finish_pair_read(node, has_applied)                                                                            \
+     }
+
+/*
+ * A primary read here does not wait for the term's no-op. The product does, and so answers in a subset of these cases.
+ */
+#define READ_OPTIONS                                                                                                  \
+  REPLICA_OPTIONS(false) REPLICA_OPTIONS(true)                                                                        \
   :: d_step {                                                                                                         \
        PAIR_READS && read_state == IDLE && HAS(leading, node) -> start_read(PRIMARY_WAITS, node);                     \
        read_term = TERM(node); prune_read(last[node])                                                                 \
@@ -169,7 +238,7 @@ inline finish_primary_read(node) {
   :: d_step {                                                                                                         \
        read_state == VOTER_REPLIED && read_node != node && HAS(leading, node) ->                                      \
        read_state = PRIMARY_WAITS; read_node = node; read_term = TERM(node);                                          \
-       find_newest_write(last[node]); read_entry = cursor; read_committed = 0; read_acknowledged = 0                  \
+       find_newest_write(last[node]); read_entry = cursor; read_index = 0; read_committed = 0; read_acknowledged = 0  \
      }                                                                                                                \
   :: d_step { read_state == PRIMARY_WAITS && read_set == 0 && read_node != node && MAY_ANSWER(node) ->                \
               record_row(node) }                                                                                      \
