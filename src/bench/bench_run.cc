@@ -94,6 +94,8 @@ Status BenchRun::OpenCluster() {
   }
   ClusterOptions cluster = workload_.cluster;
   cluster.serial_steps = options_.serial_steps.value_or(0);
+  cluster.read_lease_ms = options_.read_lease_ms.value_or(0);
+  cluster.stand_in_voters = options_.stand_in_voters.value_or(cluster.stand_in_voters);
   cluster.disposable = true;
   for (const ScheduledFault& scheduled : workload_.faults) {
     KASKADE_RETURN_IF_ERROR(ValidateTarget(scheduled.fault.target, cluster.node_count.value_or(kMaxLocalNodeCount),
@@ -116,6 +118,12 @@ Status BenchRun::ObserveCluster(LoadGenerator& generator) {
   const ClusterMap map = observer_->CopyMap();
   if (options_.serial_steps.value_or(map.settings.serial_steps) != map.settings.serial_steps) {
     return MakeError(StatusCode::kInvalidArgument, "the existing cluster has another peering mode; start a new one");
+  }
+  if (options_.read_lease_ms && *options_.read_lease_ms * 1000 != map.settings.read_lease_us) {
+    return MakeError(StatusCode::kInvalidArgument, "the existing cluster has another read_lease_ms; start a new one");
+  }
+  if (options_.stand_in_voters.value_or(config->stand_in_voters) != config->stand_in_voters) {
+    return MakeError(StatusCode::kInvalidArgument, "the existing cluster has another stand_in_voters; start a new one");
   }
   prober_.emplace(generator, workload_.probes, map, workload_.load.seed);
   // A running cluster's processes are left alone unless the workload has faults.

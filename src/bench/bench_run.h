@@ -19,6 +19,8 @@ struct RunOptions {
   std::string directory;    // For a cluster that the run starts,
   std::string config_path;  // unless this names a running one.
   std::optional<uint8_t> serial_steps;
+  std::optional<uint32_t> read_lease_ms;
+  std::optional<bool> stand_in_voters;
   ClientOptions client;
   std::optional<uint32_t> client_count;  // By default chosen from the rate and the number of cores.
   FaultSource fault_source = FaultSource::kInject;

@@ -36,6 +36,7 @@ void ReadCluster(JsonReader& reader, ClusterOptions& cluster) {
   cluster.sync_delay_us = ReadDelay(reader, "sync_delay_ms");
   cluster.network_delay_us = ReadDelay(reader, "network_delay_ms");
   cluster.capacity_bytes = reader.ReadInteger("capacity_bytes", 1, UINT64_MAX);
+  cluster.eviction_delay_ms = reader.ReadInteger("eviction_delay_ms", 1, 60'000).value_or(0);
 }
 
 void ReadSizes(JsonReader& reader, Load& load) {

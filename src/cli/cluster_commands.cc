@@ -45,6 +45,16 @@ void AddStartCommand(CommandLine& command_line, CLI::App& parent) {
   command.add_option("--sync-delay-ms", arguments->sync_delay_ms, "Delay injected into every sync (default 0)");
   command.add_option("--network-delay-ms", arguments->network_delay_ms, "One-way delay of every message (default 0)");
   command.add_option("--capacity-bytes", options.capacity_bytes, "Disk size of each node (default: the file system's)");
+  command.add_option("--read-lease-ms", options.read_lease_ms, "Read lease of a new cluster (default 0: none)")
+      ->check(CLI::Range(0, 60'000));
+  command
+      .add_option("--stand-in-voters", options.stand_in_voters,
+                  "Whether a new cluster replaces evicted voters by stand-ins")
+      ->capture_default_str();
+  command
+      .add_option("--eviction-delay-ms", options.eviction_delay_ms,
+                  "Down time after which a new cluster drops a voter (default 30000)")
+      ->check(CLI::Range(1, 60'000));
   command.add_flag("--s3", options.with_gateway, "Also start an S3 gateway, and write DIR/s3.env");
 }
 

@@ -130,6 +130,7 @@ json DescribeRow(const ClusterMap& map, GroupId group) {
           {"primary", row.primary.node},
           {"voters", list_nodes(row.voters)},
           {"targets", std::vector<NodeId>(row.targets.begin(), row.targets.end())},
+          {"stand_in", row.stand_in == kNoNode ? nlohmann::json() : nlohmann::json(row.stand_in)},
           {"past_members", list_nodes(row.past_members)}};
 }
 
@@ -137,10 +138,10 @@ json DescribeRow(const ClusterMap& map, GroupId group) {
 std::string FormatMember(const ClusterMap& map, const GroupRow& row, NodeId node) {
   const NodeRecord& record = map.GetNode(node);
   const Member member = map.GetMember(node);
-  const char* role = Contains(row.targets, node) ? "learner" : "past member";
+  const char* role = Contains(row.targets, node) || node == row.stand_in ? "learner" : "past member";
   if (Contains(row.voters, member)) role = row.primary == member ? "primary" : "voter";
-  return fmt::format("node {}: {}, {}, rack {}, {}", node, role, record.up ? "up" : "down", EscapeText(record.rack),
-                     EscapeText(record.address));
+  return fmt::format("node {}: {}{}, {}, rack {}, {}", node, role, node == row.stand_in ? " (stand-in)" : "",
+                     record.up ? "up" : "down", EscapeText(record.rack), EscapeText(record.address));
 }
 
 Status LocateKey(const AdminSession& session, const std::string& key) {

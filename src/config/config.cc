@@ -70,6 +70,13 @@ class TableReader {
     value = static_cast<T>(number);
   }
 
+  void ReadBoolean(const std::string& name, bool& value) {
+    const toml::node* node = FindSetting(name);
+    if (node == nullptr) return;
+    if (!node->is_boolean()) return Fail(*node, name, "must be true or false");
+    value = node->ref<bool>();
+  }
+
   void ReadMilliseconds(const std::string& name, uint32_t& microseconds) {
     const toml::node* node = FindSetting(name);
     if (node == nullptr) return;
@@ -132,6 +139,8 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
   root.ReadPath("cluster_key_file", config.cluster_key_file);
   root.ReadInteger("group_count", config.group_count, kMaxGroupCount);
   root.ReadInteger("initial_node_count", config.initial_node_count, kMaxNodeCount);
+  root.ReadMilliseconds("read_lease_ms", config.read_lease_us);
+  root.ReadBoolean("stand_in_voters", config.stand_in_voters);
   if (auto etcd = root.OpenTable("etcd")) {
     etcd->ReadStrings("endpoints", config.etcd.endpoints, ValidateUrl);
     etcd->ReadPath("ca_file", config.etcd.ca_file);
@@ -144,6 +153,7 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
     reader->ReadMilliseconds("network_delay_ms", injection.network_delay_us);
     reader->ReadMilliseconds("sync_delay_ms", injection.sync_delay_us);
     reader->ReadInteger<uint8_t>("serial_steps", injection.serial_steps, UINT8_MAX);
+    reader->ReadMilliseconds("eviction_delay_ms", injection.eviction_delay_us);
     reader->RejectUnknownSettings();
   }
   root.RejectUnknownSettings();
@@ -203,7 +213,9 @@ Status SaveConfig(const Config& config, const fs::path& path) {
   toml::table root{{"cluster_id", config.cluster_id},
                    {"monitors", MakeArray(config.monitors)},
                    {"group_count", config.group_count},
-                   {"initial_node_count", config.initial_node_count}};
+                   {"initial_node_count", config.initial_node_count},
+                   {"read_lease_ms", config.read_lease_us / 1000.0},
+                   {"stand_in_voters", config.stand_in_voters}};
   InsertPath(root, "client_key_file", config.client_key_file, directory);
   InsertPath(root, "admin_key_file", config.admin_key_file, directory);
   InsertPath(root, "cluster_key_file", config.cluster_key_file, directory);
@@ -215,7 +227,8 @@ Status SaveConfig(const Config& config, const fs::path& path) {
   if (config.injection) {
     root.insert("injection", toml::table{{"network_delay_ms", config.injection->network_delay_us / 1000.0},
                                          {"sync_delay_ms", config.injection->sync_delay_us / 1000.0},
-                                         {"serial_steps", config.injection->serial_steps}});
+                                         {"serial_steps", config.injection->serial_steps},
+                                         {"eviction_delay_ms", config.injection->eviction_delay_us / 1000.0}});
   }
   std::ostringstream text;
   text << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';

@@ -28,6 +28,9 @@ struct Config {
   uint32_t group_count = 0;
   uint32_t initial_node_count = 0;
 
+  uint32_t read_lease_us = 0;    // ClusterSettings::read_lease_us of a new cluster.
+  bool stand_in_voters = false;  // MonitorOptions::stand_in_voters.
+
   struct Etcd {
     std::vector<std::string> endpoints;  // "http://host:port" or "https://host:port".
     std::filesystem::path ca_file;
@@ -39,7 +42,8 @@ struct Config {
   struct Injection {
     uint32_t network_delay_us = 0;
     uint32_t sync_delay_us = 0;
-    uint8_t serial_steps = 0;  // The initial ClusterSettings::serial_steps.
+    uint8_t serial_steps = 0;        // The initial ClusterSettings::serial_steps.
+    uint32_t eviction_delay_us = 0;  // Replaces MonitorOptions::eviction_delay, unless 0.
   };
   std::optional<Injection> injection;
 };

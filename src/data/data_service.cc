@@ -21,7 +21,8 @@ concept GroupMessage = std::same_as<decltype(Body::header), GroupHeader>;
 
 bool NamesNode(const GroupRow& row, NodeId node) {
   const auto is_node = [&](Member member) { return member.node == node; };
-  return Contains(row.targets, node) || std::any_of(row.voters.begin(), row.voters.end(), is_node) ||
+  return Contains(row.targets, node) || row.stand_in == node ||
+         std::any_of(row.voters.begin(), row.voters.end(), is_node) ||
          std::any_of(row.past_members.begin(), row.past_members.end(), is_node);
 }
 

@@ -12,9 +12,17 @@ namespace {
 
 constexpr Duration kBacklogPollInterval = 5ms;
 
+// Whether `node` is the stand-in of `row`, and 2 targets keep the payloads available without it.
+bool IsMetadataOnly(const ClusterMap& map, const GroupRow& row, NodeId node) {
+  return row.stand_in == node && std::ranges::count_if(row.voters, [&](Member voter) {
+                                   return map.IsLive(voter) && Contains(row.targets, voter.node);
+                                 }) >= 2;
+}
+
 }  // namespace
 
 void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) {
+  if (IsMetadataOnly(context_.map, groups_.Find(group)->row(), context_.self.node)) return;
   if (urgent_record != nullptr) {
     std::vector<ObjectRecord>& records = urgent_records_[group];
     if (records.size() < context_.options.recovery_batch_objects && !Contains(records, *urgent_record)) {

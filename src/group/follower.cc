@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "group/read_lease.h"
 
 namespace kaskade {
 namespace {
@@ -22,6 +23,7 @@ void Follower::HandleAppend(Append& append) {
   if (append.header.row_version > replica_.row.version || !AreConsecutive(append.previous, append.entries)) return;
   if (append.header.sender != replica_.row.primary) return HandleRelayedAppend(append);
   primary_incarnation_ = append.header.sender_incarnation;
+  if (append.confirmation > confirmation_) replica_.lease_grant_time = kNever;
   confirmation_ = std::max(confirmation_, append.confirmation);
   if (append.header.row_version == replica_.row.version && !append.pending_voters.empty()) {
     replica_.pending_voters = append.pending_voters;
@@ -180,13 +182,15 @@ void Follower::SendReply(AppendReply::State state, LogIndex rejected_index) {
 
 void Follower::SendReport(const ReportRequest& request) {
   const GroupLog& log = replica_.log;
-  Report report{.header = replica_.MakeHeader(request.header.sender_incarnation, /*with_row=*/true),
-                .has_history = replica_.HasHistory(),
-                .last = log.last(),
-                .commit_index = log.commit_index(),
-                .acknowledged = replica_.acknowledged,
-                .restarted = replica_.restarted,
-                .round = request.round};
+  Report report{
+      .header = replica_.MakeHeader(request.header.sender_incarnation, /*with_row=*/true),
+      .has_history = replica_.HasHistory(),
+      .last = log.last(),
+      .commit_index = log.commit_index(),
+      .acknowledged = replica_.acknowledged,
+      .restarted = replica_.restarted,
+      .round = request.round,
+      .remaining_lease_us = ToMicroseconds(std::chrono::ceil<std::chrono::microseconds>(GetRemainingLease(replica_)))};
   LogIndex tail_after = replica_.HasSerialStep(kFetchLog) ? log.last().index : log.FindTailStart();
   if (request.tail_after) tail_after = std::clamp(*request.tail_after, log.base().index, log.last().index);
   report.tail_previous = log.GetPosition(tail_after);

@@ -121,6 +121,7 @@ void Group::Sweep() {
 }
 
 TimePoint Group::Poll() {
+  replica_.lease_grant_time = std::min(replica_.lease_grant_time, replica_.now());
   Store& store = replica_.context.store;
   if (replica_.has_unsynced_repairs && store.GetMissingCount(replica_.group) == 0) {
     replica_.has_unsynced_repairs = false;

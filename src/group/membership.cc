@@ -81,8 +81,12 @@ VoterSet Membership::ChooseVoters() const {
   };
   choose(
       [&](const Progress& progress) { return is_live_voter(progress) && Contains(row.targets, progress.member.node); });
-  choose([&](const Progress& progress) { return !Contains(row.voters, progress.member) && IsPromotable(progress); });
+  const auto is_promotable = [&](const Progress& progress) {
+    return !Contains(row.voters, progress.member) && IsPromotable(progress);
+  };
+  choose([&](const Progress& progress) { return is_promotable(progress) && progress.member.node != row.stand_in; });
   choose(is_live_voter);
+  choose(is_promotable);
   choose([&](const Progress& progress) {
     const NodeRecord& record = map.GetNode(progress.member.node);
     // A map that is older than the row may not know the voter's generation yet.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "group/read_lease.h"
 
 namespace kaskade {
 
@@ -38,9 +39,15 @@ void Peering::HandleCatchUpReply(const CatchUpReply& reply) {
 
 TimePoint Peering::Poll() {
   if (!replica_.IsGateOpen()) return kNever;
-  if (step_ == Step::kAdoptLog && AdoptLog()) EnterStep(Step::kQueryMissing);
+  if (step_ == Step::kAdoptLog && AdoptLog()) {
+    lease_expiry_time_ = ComputeLeaseExpiry(replica_, reports_);
+    EnterStep(Step::kQueryMissing);
+  }
   if (step_ == Step::kQueryMissing && QueryMissing()) EnterStep(Step::kRecordAtMonitor);
-  if (step_ == Step::kRecordAtMonitor && RecordAtMonitor()) {
+  if (step_ == Step::kRecordAtMonitor && RecordAtMonitor()) EnterStep(Step::kAwaitLeaseExpiry);
+  if (step_ == Step::kAwaitLeaseExpiry) {
+    // Without the term's first entry no voter answers a read, nothing commits and the voters stay the same.
+    if (replica_.now() < lease_expiry_time_) return lease_expiry_time_;
     step_ = Step::kDone;
     DataCounters& counters = replica_.context.counters;
     counters.peering_report_us += ToMicroseconds(blocking_set_time_.value_or(start_time_) - start_time_);
@@ -53,6 +60,7 @@ TimePoint Peering::Poll() {
 std::string Peering::Describe() const {
   if (catch_up_) return fmt::format("primary, peering: catching up from node {}", catch_up_->source().node);
   if (step_ == Step::kRecordAtMonitor) return "primary, peering: waiting for the monitor";
+  if (step_ == Step::kAwaitLeaseExpiry) return "primary, peering: waiting for a read lease to expire";
   std::vector<NodeId> silent_nodes;
   for (const Member voter : replica_.row.voters) {
     if (voter != replica_.context.self && FindReport(voter) == nullptr) silent_nodes.push_back(voter.node);

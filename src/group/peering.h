@@ -24,7 +24,7 @@ class Peering {
   std::string Describe() const;
 
  private:
-  enum class Step : uint8_t { kAdoptLog, kQueryMissing, kRecordAtMonitor, kDone };
+  enum class Step : uint8_t { kAdoptLog, kQueryMissing, kRecordAtMonitor, kAwaitLeaseExpiry, kDone };
 
   // Each returns whether its step is complete, and otherwise sends what is due.
   bool AdoptLog();
@@ -49,6 +49,7 @@ class Peering {
   uint32_t step_first_round_ = 0;
   bool has_sent_ = false;
   TimePoint next_request_time_;
+  TimePoint lease_expiry_time_;
   Epoch recorded_row_version_ = 0;
   std::optional<CatchUp> catch_up_;
 };

@@ -11,13 +11,17 @@ void ReadBarriers::Add(LogIndex index, bool confirm_term, Callback done) {
   Barrier barrier{index, 0, replica_.now() + replica_.options().request_hold_time, std::move(done)};
   if (confirm_term && !KASKADE_PLANTED_BUG("read_without_confirmation")) {
     barrier.index = std::max(index, replicator_.first_index());
-    barrier.confirmation = replicator_.RequestConfirmation();
+    barrier.needs_lease_check = replica_.context.map.settings.read_lease_us != 0;
+    if (!barrier.needs_lease_check) barrier.confirmation = replicator_.RequestConfirmation();
   }
   barriers_.push_back(std::move(barrier));
 }
 
 TimePoint ReadBarriers::Poll() {
   if (barriers_.empty()) return kNever;
+  for (Barrier& barrier : barriers_) {
+    if (std::exchange(barrier.needs_lease_check, false)) barrier.confirmation = lease_.AdmitRead();
+  }
   const uint64_t confirmation = replicator_.GetConfirmation();
   std::erase_if(barriers_, [&](const Barrier& barrier) {
     const bool is_reached = barrier.index <= replica_.log.commit_index() && barrier.confirmation <= confirmation;

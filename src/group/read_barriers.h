@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "group/read_lease.h"
 #include "group/replica.h"
 #include "group/replicator.h"
 
@@ -14,10 +15,11 @@ class ReadBarriers {
   // Gets true if the applied state may now be read, and false if the term ended or the wait timed out.
   using Callback = std::function<void(bool)>;
 
-  ReadBarriers(Replica& replica, Replicator& replicator) : replica_(replica), replicator_(replicator) {}
+  ReadBarriers(Replica& replica, Replicator& replicator)
+      : replica_(replica), replicator_(replicator), lease_(replica, replicator) {}
 
   // Waits until `index` is committed. With `confirm_term`, also for the term's first entry and for a commit quorum to
-  // confirm the term after this call.
+  // confirm the term after this call, unless a read lease holds.
   void Add(LogIndex index, bool confirm_term, Callback done);
   TimePoint Poll();
   void Interrupt();
@@ -28,10 +30,12 @@ class ReadBarriers {
     uint64_t confirmation = 0;
     TimePoint deadline;
     Callback done;
+    bool needs_lease_check = false;
   };
 
   Replica& replica_;
   Replicator& replicator_;
+  ReadLease lease_;
   std::vector<Barrier> barriers_;  // In deadline order.
 };
 

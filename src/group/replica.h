@@ -53,6 +53,9 @@ struct Replica {
   Sequence gate_sequence = 0;         // The member takes no part in peering until this is durable.
   bool has_unsynced_repairs = false;  // Repairs are synced only once the missing set is empty.
   Sequence repair_sequence = 0;       // Covers the repairs before that.
+  // When it last confirmed a term, which a previous incarnation may have done just before this one started. kNever
+  // stands for the time of the next Poll.
+  TimePoint lease_grant_time = kNever;
 };
 
 }  // namespace kaskade

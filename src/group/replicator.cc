@@ -103,6 +103,7 @@ void Replicator::UpdateMembers() {
                                                                      replica_.row.voters.end());
   expected.insert(expected.end(), replica_.pending_voters.begin(), replica_.pending_voters.end());
   for (const NodeId target : replica_.row.targets) expected.push_back(map.GetMember(target));
+  if (replica_.row.stand_in != kNoNode) expected.push_back(map.GetMember(replica_.row.stand_in));
 
   std::erase_if(members_, [&](const Progress& progress) { return !Contains(expected, progress.member); });
   for (const Member member : expected) {

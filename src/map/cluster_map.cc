@@ -12,6 +12,7 @@ std::vector<NodeId> ListMemberNodes(const GroupRow& row) {
   for (const Member voter : row.voters) add_node(voter.node);
   for (const Member member : row.past_members) add_node(member.node);
   for (const NodeId target : row.targets) add_node(target);
+  if (row.stand_in != kNoNode) add_node(row.stand_in);
   return nodes;
 }
 

@@ -48,11 +48,14 @@ struct GroupRow {
   // Rule X: the epoch in which an operator last restarted the history from the copy on `lineage_source`, or 0.
   Epoch lineage = 0;
   Member lineage_source;
+  // An extra learner that becomes a voter in place of an evicted target. It copies the metadata and takes new writes,
+  // but pulls no payloads while 2 targets are live voters.
+  NodeId stand_in = kNoNode;
 
   bool operator==(const GroupRow&) const = default;
 };
 
-// Returns the nodes of the voters, past members and targets of `row`, each once and in that order.
+// Returns the nodes of the voters, past members, targets and stand-in of `row`, each once and in that order.
 std::vector<NodeId> ListMemberNodes(const GroupRow& row);
 
 // The steps of classic peering, as bits of ClusterSettings::serial_steps.
@@ -73,6 +76,11 @@ struct ClusterSettings {
   uint32_t inline_limit = 128 * 1024;  // Larger payloads are staged as blobs (rule L).
   uint64_t recovery_bytes_per_s = 0;   // Limit for what one node pulls; 0 leaves the rate to the node's pacing.
   bool maintenance = false;            // No data moves because of down nodes.
+  // If not 0, a primary answers primary reads alone for this time after a quorum confirmed its term, which saves one
+  // round trip and 2 to 4 messages a read. Off by default: every new primary must wait out the lease, and safety then
+  // depends on clock rates. Turn it on where failover time matters less than the cost of reads (journal/reads.md).
+  // Fixed for the life of a cluster.
+  uint32_t read_lease_us = 0;
 
   bool operator==(const ClusterSettings&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "monitor/primary_policy.h"
+#include "monitor/stand_in_policy.h"
 #include "monitor/target_policy.h"
 
 namespace kaskade {
@@ -137,7 +138,9 @@ void EpochPlanner::FinishEpoch(EpochBuilder& builder) { AppointPrimaries(builder
 void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
   next_policy_time_ = clock_.now + options_.policy_interval;
   HandOffPrimaries(builder, reports_, options_);
-  if (!node_policy_.IsStarting() && !builder.GetSettings().maintenance) RetargetLoneVoters(builder);
+  const bool may_move_data = !node_policy_.IsStarting() && !builder.GetSettings().maintenance;
+  if (may_move_data) RetargetLoneVoters(builder);
+  UpdateStandIns(builder, may_move_data && options_.stand_in_voters);
   PlanTargetChanges(builder);
 }
 

@@ -75,6 +75,7 @@ std::vector<NodeId> MapPublisher::ListAffectedNodes(const MapDelta& delta) const
   for (const RowChange& change : delta.rows) {
     for (const Member voter : change.row.voters) add_node(voter.node);
     for (const NodeId target : change.row.targets) add_node(target);
+    if (change.row.stand_in != kNoNode) add_node(change.row.stand_in);
   }
   return nodes;
 }

@@ -48,6 +48,7 @@ struct MonitorOptions {
 
   // Failure policy.
   Duration eviction_delay = 30s;
+  bool stand_in_voters = false;
   Duration join_delay = 10s;  // New nodes that boot within this time of each other get their groups in one step.
   Duration retarget_delay = 15min;
   uint32_t max_down_percent = 10;  // With more nodes down than this and than one, no data moves because of them.

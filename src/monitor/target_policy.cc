@@ -73,8 +73,25 @@ bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options) {
   return !changed.empty();
 }
 
-void RetargetLoneVoters(EpochBuilder& builder) {
+NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId replaced) {
   const std::vector<NodeRecord>& nodes = builder.GetNodes();
+  const GroupRow& row = builder.GetRow(group);
+  const auto count_rack_conflicts = [&](NodeId node) {
+    return std::ranges::count_if(
+        row.targets, [&](NodeId target) { return target != replaced && nodes[target].rack == nodes[node].rack; });
+  };
+  NodeId best = kNoNode;
+  for (size_t step = 0; step < nodes.size() && (best == kNoNode || count_rack_conflicts(best) > 0); ++step) {
+    const auto node = static_cast<NodeId>((group + step) % nodes.size());
+    if (!nodes[node].up || !nodes[node].in || nodes[node].full || node == row.primary.node ||
+        Contains(row.targets, node))
+      continue;
+    if (best == kNoNode || count_rack_conflicts(node) < count_rack_conflicts(best)) best = node;
+  }
+  return best;
+}
+
+void RetargetLoneVoters(EpochBuilder& builder) {
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     if (!HasLoneVoter(builder, row)) continue;
@@ -83,16 +100,7 @@ void RetargetLoneVoters(EpochBuilder& builder) {
       return std::tuple(target == row.primary.node, Contains(row.voters, builder.GetMember(target)));
     });
     const size_t slot = replaced - row.targets.begin();
-    const auto count_rack_conflicts = [&](NodeId node) {
-      return std::ranges::count_if(
-          row.targets, [&](NodeId target) { return target != *replaced && nodes[target].rack == nodes[node].rack; });
-    };
-    NodeId best = kNoNode;
-    for (size_t step = 0; step < nodes.size() && (best == kNoNode || count_rack_conflicts(best) > 0); ++step) {
-      const auto node = static_cast<NodeId>((group + step) % nodes.size());
-      if (!nodes[node].up || !nodes[node].in || nodes[node].full || node == row.primary.node) continue;
-      if (best == kNoNode || count_rack_conflicts(node) < count_rack_conflicts(best)) best = node;
-    }
+    const NodeId best = ChooseSubstitute(builder, group, *replaced);
     if (best == kNoNode) continue;
     KASKADE_COVER("monitor: lone voter retargeted");
     builder.EditRow(group).targets[slot] = best;

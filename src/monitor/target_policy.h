@@ -16,6 +16,10 @@ void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options);
 // Moves some targets toward the placement that the nodes' weights and flags ask for. Returns whether it moved any.
 bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options);
 
+// Returns a node that can take the place of the target `replaced`, in a rack of no other target if possible, or
+// kNoNode.
+NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId replaced);
+
 // Gives a live target to each group that can peer but has no second live member, and so cannot serve.
 void RetargetLoneVoters(EpochBuilder& builder);
 

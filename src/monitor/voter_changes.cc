@@ -10,7 +10,8 @@ namespace {
 
 bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const VoterSet& voters) {
   return voters.size() >= 2 && Contains(voters, row.primary) && std::ranges::all_of(voters, [&](Member voter) {
-           const bool may_be_added = builder.IsCurrent(voter) && Contains(row.targets, voter.node);
+           const bool may_be_added =
+               builder.IsCurrent(voter) && (Contains(row.targets, voter.node) || voter.node == row.stand_in);
            return std::ranges::count(voters, voter) == 1 && (Contains(row.voters, voter) || may_be_added);
          });
 }

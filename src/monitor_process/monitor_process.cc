@@ -32,12 +32,17 @@ Status ValidateSettings(const Config& config, const MonitorProcessOptions& optio
 }
 
 MonitorOptions MakeMonitorOptions(const Config& config, uint32_t index) {
-  return {.index = index,
-          .monitor_count = static_cast<uint32_t>(config.monitors.size()),
-          .group_count = config.group_count,
-          .initial_node_count = config.initial_node_count,
-          .initial_settings = {.serial_steps = config.injection.value_or(Config::Injection()).serial_steps},
-          .seed = std::random_device()()};
+  const Config::Injection injection = config.injection.value_or(Config::Injection());
+  MonitorOptions options{
+      .index = index,
+      .monitor_count = static_cast<uint32_t>(config.monitors.size()),
+      .group_count = config.group_count,
+      .initial_node_count = config.initial_node_count,
+      .initial_settings = {.serial_steps = injection.serial_steps, .read_lease_us = config.read_lease_us},
+      .seed = std::random_device()(),
+      .stand_in_voters = config.stand_in_voters};
+  if (injection.eviction_delay_us != 0) options.eviction_delay = std::chrono::microseconds(injection.eviction_delay_us);
+  return options;
 }
 
 void WriteMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsWriter& writer) {

@@ -153,6 +153,8 @@ class EpollLoop final : public EventLoop {
     for (const auto& task : current_tasks_) task();
     current_tasks_.clear();
 
+    // Read leases need a time that is later than every message of the batch.
+    clock_ = ReadSystemClock();
     TimePoint deadline = kNever;
     for (const auto& poller : pollers_) deadline = std::min(deadline, poller());
     return timers_.empty() ? deadline : std::min(deadline, timers_.begin()->first);

@@ -71,7 +71,10 @@ Status PlanCluster(const fs::path& directory, const ClusterOptions& options, Clu
             .cluster_key_file = directory / "cluster.key",
             .group_count = options.group_count.value_or(layout.node_count * kDefaultGroupsPerNode),
             .initial_node_count = layout.node_count,
-            .injection = Config::Injection{.serial_steps = options.serial_steps}};
+            .read_lease_us = options.read_lease_ms * 1000,
+            .stand_in_voters = options.stand_in_voters,
+            .injection = Config::Injection{.serial_steps = options.serial_steps,
+                                           .eviction_delay_us = options.eviction_delay_ms * 1000}};
   for (uint32_t index = 0; index < kLocalMonitorCount; ++index) {
     config.monitors.push_back(layout.GetAddress({kMonitor, index}));
     config.etcd.endpoints.push_back("http://" + layout.GetAddress({kEtcd, index}));

@@ -21,7 +21,12 @@ struct ClusterOptions {
   std::optional<uint32_t> sync_delay_us;
   std::optional<uint32_t> network_delay_us;
   std::optional<uint64_t> capacity_bytes;
-  uint8_t serial_steps = 0;  // For a new cluster.
+  // For a new cluster; see Config.
+  uint8_t serial_steps = 0;
+  uint32_t read_lease_ms = 0;
+  uint32_t eviction_delay_ms = 0;
+  bool stand_in_voters = false;
+
   bool with_gateway = false;
   // Replaces a stopped cluster in the directory if that one was disposable too.
   bool disposable = false;

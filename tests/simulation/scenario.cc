@@ -60,6 +60,7 @@ void DrawMonitorOptions(Random& random, MonitorOptions& monitor) {
         random.DrawFlag(0.3) ? uint32_t{kAllSerialSteps} : random.DrawInteger(1, kAllSerialSteps);
   }
   if (random.DrawFlag(0.2)) monitor.initial_settings.recovery_bytes_per_s = random.DrawInteger(5'000, 100'000);
+  monitor.stand_in_voters = random.DrawFlag(0.4);
   monitor.boot_epoch_interval = random.DrawDuration(1ms, 50ms);
   monitor.background_epoch_interval = random.DrawDuration(1ms, 100ms);
   monitor.policy_interval = random.DrawDuration(20ms, 200ms);
@@ -170,6 +171,19 @@ void FocusOnRebuilds(Random& random, Scenario& scenario) {
   GetWeight(scenario, FaultKind::kKill) = GetWeight(scenario, FaultKind::kMarkDown) = 20;
 }
 
+// Primaries hold read leases, and learn late that they were deposed.
+void FocusOnReadLeases(Random& random, Scenario& scenario) {
+  scenario.monitor.initial_settings.read_lease_us = ToMicroseconds(random.DrawDuration(100ms, 1s));
+  scenario.read_probe_probability = 0.3;
+  scenario.request_gap /= 2;
+  for (const Message& notice : {Message(RowNotice()), Message(ReportRequest()), Message(Append())}) {
+    scenario.delay_probabilities[notice.index()] = random.DrawScale(0.05, 0.6);
+  }
+  for (const FaultKind kind : {FaultKind::kAppointPrimary, FaultKind::kIsolate, FaultKind::kDelayMaps}) {
+    GetWeight(scenario, kind) = kind == FaultKind::kAppointPrimary ? 60 : 20;
+  }
+}
+
 }  // namespace
 
 Scenario DrawScenario(Random& random) {
@@ -194,7 +208,7 @@ Scenario DrawScenario(Random& random) {
   scenario.fault_time = random.DrawDuration(500ms, 4s);
   DrawWorkload(random, scenario);
   DrawFaults(random, scenario);
-  for (const auto focus : {FocusOnBlobExpiry, FocusOnBlobHolders, FocusOnRebuilds}) {
+  for (const auto focus : {FocusOnBlobExpiry, FocusOnBlobHolders, FocusOnRebuilds, FocusOnReadLeases}) {
     if (random.DrawFlag(0.1)) focus(random, scenario);
   }
   return scenario;
