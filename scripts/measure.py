@@ -18,12 +18,16 @@ def apply_override(workload: dict[str, Any], override: str) -> None:
 
 
 def format_report(report: dict[str, Any]) -> str:
-    text = (f"{report['completed_ops_per_s']:.0f} ops/s, node {report['node_cpu_us_per_op']:.1f} us, "
-            f"client {report['client_cpu_us_per_op']:.1f} us, {report['node_rss_max_mb']:.0f} MB")
+    text = f"{report['completed_ops_per_s']:.0f} ops/s, {report['node_rss_max_mb']:.0f} MB"
+    if report["completed_ops_per_s"]:
+        text += f", node {report['node_cpu_us_per_op']:.1f} us, client {report['client_cpu_us_per_op']:.1f} us"
     for kind, rate_field in (("read", "read_bytes_per_s"), ("write", "written_bytes_per_s")):
         if report[rate_field]:
             wait_ms = report[f"{kind}_ms"]
             text += f", {kind} {wait_ms['p50']:.2f}/{wait_ms['p99']:.2f} ms {report[rate_field] / 1e6:.0f} MB/s"
+    for fault in report["faults"]:
+        if fault["recovery_bytes"] and fault["time_to_clean_s"]:
+            text += f", recovered {fault['recovery_bytes'] / 1e6:.0f} MB in {fault['time_to_clean_s']:.2f} s"
     return text + f", {report['failed_requests']} failed"
 
 
