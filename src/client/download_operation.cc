@@ -22,7 +22,8 @@ DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outco
       progress_time_(context.clock.now) {
   if (!outcome.data || outcome.data->empty()) return;
   const ByteRange first_range{.offset = next_offset_, .length = outcome.data->size()};
-  pieces_.push_back({.range = first_range, .data = std::move(outcome.data)});
+  const uint32_t crc32c = ComputeCrc32c(outcome.data->view());
+  pieces_.push_back({.range = first_range, .data = std::move(outcome.data), .crc32c = crc32c});
   next_offset_ += first_range.length;
 }
 
@@ -74,13 +75,10 @@ void DownloadOperation::DeliverData() {
   Bytes data;
   if (consumes_ && !pieces_.empty()) {
     data = *std::move(pieces_.front().data);
+    delivered_crc32c_ = CombineCrc32c(delivered_crc32c_, pieces_.front().crc32c, data.size());
     pieces_.pop_front();
-    // A payload of one piece was compared with the record's checksum on arrival.
-    if (is_whole_object_ && data.size() != record_.size) {
-      delivered_crc32c_ = ComputeCrc32c(data.view(), delivered_crc32c_);
-      if (pieces_.empty() && next_offset_ == end_offset_ && delivered_crc32c_ != record_.crc32c) {
-        return Fail({StatusCode::kCorrupted, "the object does not match its checksum"});
-      }
+    if (is_whole_object_ && pieces_.empty() && next_offset_ == end_offset_ && delivered_crc32c_ != record_.crc32c) {
+      return Fail({StatusCode::kCorrupted, "the object does not match its checksum"});
     }
   }
   deadline_ = kNever;
@@ -175,6 +173,7 @@ void DownloadOperation::HandleReply(PayloadReply&& reply) {
     return;
   }
   piece->data = std::move(reply.chunk.data);
+  piece->crc32c = reply.chunk.crc32c;
   progress_time_ = context_.clock.now;
   if (tag != piece->tag) return;
   source_time_ = context_.clock.now;

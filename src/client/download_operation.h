@@ -35,6 +35,7 @@ class DownloadOperation final : public ClientOperation, public std::enable_share
     uint64_t first_tag = 0;  // The request to an earlier source, whose late reply is as good as any.
     uint64_t tag = 0;        // The request to `source_`, if any.
     std::optional<Bytes> data;
+    uint32_t crc32c = 0;  // Of `data`.
   };
 
   const GroupRow& GetRow() const { return context_.map.groups[group_]; }

@@ -192,7 +192,7 @@ void UploadOperation::MoveWindow() {
     Bytes data = TakePendingBytes(std::min<uint64_t>(chunk_size, GetPendingSize()));
     chunked_size_ += data.size();
     const uint32_t crc32c = ComputeCrc32c(data.view());
-    digest_.crc32c = chunked_size_ == data.size() ? crc32c : ComputeCrc32c(data.view(), digest_.crc32c);
+    digest_.crc32c = CombineCrc32c(digest_.crc32c, crc32c, data.size());
     window_.push_back({.data = std::move(data), .crc32c = crc32c});
   }
 }

@@ -72,7 +72,8 @@ void BlobStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, const
   const uint64_t skipped_size = std::min<uint64_t>(staged.size - offset, chunk.data.size());
   const Bytes data = chunk.data.Slice(skipped_size, chunk.data.size() - skipped_size);
   staged.size += data.size();
-  staged.crc32c = ComputeCrc32c(data.view(), staged.crc32c);
+  staged.crc32c = skipped_size == 0 ? CombineCrc32c(staged.crc32c, chunk.crc32c, data.size())
+                                    : ComputeCrc32c(data.view(), staged.crc32c);
   unwritten_bytes_ += data.size();
   // An empty append still waits for the earlier ones, which hold this chunk's bytes.
   context_.RunInBackground(
