@@ -3,6 +3,7 @@
 // The binary encoding of all wire and disk structures (docs/formats.md). A struct is its fields in declaration order,
 // so a change to the fields of an encoded struct changes the format.
 
+#include <array>
 #include <boost/pfr/core.hpp>
 #include <concepts>
 #include <cstdint>
@@ -15,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/records.h"
 #include "kaskade/bytes.h"
 
 namespace kaskade {
@@ -29,6 +31,7 @@ class Encoder {
   struct Reference {
     size_t offset = 0;
     Bytes bytes;
+    std::optional<uint32_t> crc32c;  // Of `bytes`, if they are a Chunk's.
   };
 
   static constexpr size_t kMinReferenceSize = size_t{16} * 1024;
@@ -37,54 +40,83 @@ class Encoder {
   explicit Encoder(std::string& output, std::vector<Reference>* references = nullptr)
       : output_(output), references_(references) {}
 
+  template <typename T>
+  void Write(const T& value) {
+    Flush(Buffer(buffer_.data(), value));
+  }
+
+ private:
+  static constexpr size_t kMaxVarintSize = 10;
+
+  // Small fields collect in `buffer_`, because a string checks and stores its size for each byte. Each function takes
+  // the end of the buffered bytes, and returns their new end.
+
+  char* Flush(const char* end) {
+    output_.append(buffer_.data(), end - buffer_.data());
+    return buffer_.data();
+  }
+
+  size_t GetFreeSize(const char* end) const { return buffer_.data() + buffer_.size() - end; }
+
+  char* BufferBytes(char* end, std::string_view bytes) {
+    if (bytes.size() <= GetFreeSize(end)) return end + bytes.copy(end, bytes.size());
+    end = Flush(end);
+    output_.append(bytes);
+    return end;
+  }
+
   template <std::unsigned_integral T>
-  void Write(T value) {
+  char* Buffer(char* end, T value) {
+    if (GetFreeSize(end) < kMaxVarintSize) [[unlikely]] {
+      end = Flush(end);
+    }
     uint64_t rest = value;
-    for (; rest >= 0x80; rest >>= 7) output_.push_back(static_cast<char>(rest | 0x80));
-    output_.push_back(static_cast<char>(rest));
+    for (; rest >= 0x80; rest >>= 7) *end++ = static_cast<char>(rest | 0x80);
+    *end++ = static_cast<char>(rest);
+    return end;
   }
 
   template <typename T>
     requires std::is_enum_v<T>
-  void Write(T value) {
-    Write(static_cast<std::underlying_type_t<T>>(value));
+  char* Buffer(char* end, T value) {
+    return Buffer(end, static_cast<std::underlying_type_t<T>>(value));
   }
 
-  void Write(const std::string& value) {
-    Write(value.size());
-    output_.append(value);
+  char* Buffer(char* end, const std::string& value) { return BufferBytes(Buffer(end, value.size()), value); }
+
+  char* Buffer(char* end, const Bytes& value, std::optional<uint32_t> crc32c = std::nullopt) {
+    end = Buffer(end, value.size());
+    if (references_ == nullptr || value.size() < kMinReferenceSize) return BufferBytes(end, value.view());
+    end = Flush(end);
+    references_->push_back({output_.size(), value, crc32c});
+    return end;
   }
 
-  void Write(const Bytes& value) {
-    Write(value.size());
-    if (references_ != nullptr && value.size() >= kMinReferenceSize) {
-      references_->push_back({output_.size(), value});
-    } else {
-      output_.append(value.view());
-    }
-  }
+  char* Buffer(char* end, const Chunk& chunk) { return Buffer(Buffer(end, chunk.data, chunk.crc32c), chunk.crc32c); }
 
   template <typename T>
-  void Write(const std::optional<T>& value) {
-    Write(value.has_value());
-    if (value) Write(*value);
+  char* Buffer(char* end, const std::optional<T>& value) {
+    end = Buffer(end, value.has_value());
+    return value ? Buffer(end, *value) : end;
   }
 
   template <EncodedAsSequence T>
-  void Write(const T& values) {
-    Write(values.size());
-    for (const auto& value : values) Write(value);
+  char* Buffer(char* end, const T& values) {
+    end = Buffer(end, values.size());
+    for (const auto& value : values) end = Buffer(end, value);
+    return end;
   }
 
   template <typename T>
     requires std::is_aggregate_v<T>
-  void Write(const T& value) {
-    boost::pfr::for_each_field(value, [this](const auto& field) { this->Write(field); });
+  char* Buffer(char* end, const T& value) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { end = this->Buffer(end, field); });
+    return end;
   }
 
- private:
   std::string& output_;
   std::vector<Reference>* references_;
+  std::array<char, 256> buffer_;
 };
 
 // Reads values from untrusted bytes. After malformed input ok() is false and the values read are unspecified. Enum

@@ -70,7 +70,8 @@ struct GroupSnapshot {
   bool operator==(const GroupSnapshot&) const = default;
 };
 
-// Bytes of an object with their checksum.
+// Bytes of an object with their checksum. The checksum of a frame is derived from it, so a wrong one closes the
+// connection.
 struct Chunk {
   Bytes data;
   uint32_t crc32c = 0;

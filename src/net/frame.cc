@@ -113,7 +113,8 @@ void FrameQueue::AppendMessage(const Message& message, BufferPool& pool) {
   uint32_t crc32c = 0;
   for (const Encoder::Reference& reference : references) {
     crc32c = ComputeCrc32c(encoded.substr(offset, reference.offset - offset), crc32c);
-    crc32c = ComputeCrc32c(reference.bytes.view(), crc32c);
+    crc32c = reference.crc32c ? CombineCrc32c(crc32c, *reference.crc32c, reference.bytes.size())
+                              : ComputeCrc32c(reference.bytes.view(), crc32c);
     body_size += reference.bytes.size();
     offset = reference.offset;
   }

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "config/address.h"
 #include "net/frame.h"
 #include "net/message_rules.h"
@@ -44,7 +45,10 @@ double MeasureCpuUs(const std::function<void()>& action) {
 }
 
 Message MakeRequest() { return ReadRequest{.key = "clips/0123456789abcdef"}; }
-Message MakeReply(size_t size) { return ReadReply{.chunk = Chunk{Bytes::FromString(std::string(size, 'x'))}}; }
+Message MakeReply(size_t size) {
+  const Bytes payload = Bytes::FromString(std::string(size, 'x'));
+  return ReadReply{.chunk = Chunk{payload, ComputeCrc32c(payload.view())}};
+}
 
 // Answers each message with `response`.
 struct Responder : Actor {

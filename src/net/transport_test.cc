@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <random>
 
+#include "base/checksum.h"
 #include "net/authenticator.h"
 #include "net/frame.h"
 #include "net/socket.h"
@@ -190,7 +191,8 @@ TEST_P(TransportPathTest, SmallMessageOvertakesBulkMessages) {
   Deliver(*client, kNode0, *node, StageRequest{});
   EXPECT_EQ(node->messages[0].sender, node->messages[1].sender);
   const Bytes payload = MakePayload(kMaxChunkSize);
-  for (int count = 0; count < 40; ++count) client->transport->Send(kNode0, StageRequest{.chunk = {payload}});
+  for (int count = 0; count < 40; ++count)
+    client->transport->Send(kNode0, StageRequest{.chunk = {payload, ComputeCrc32c(payload.view())}});
   EXPECT_TRUE(client->transport->IsCongested(kNode0));
   client->transport->Send(kNode0, MapRequest{});
   ASSERT_TRUE(RunUntil([&] { return node->messages.size() == 43; }));
@@ -370,7 +372,8 @@ TEST_F(TransportTest, RefusesRepeatedHandshake) {
 
 TEST_F(TransportTest, StopsReadingFromClientThatDoesNotRead) {
   const auto node = Start(kNode0);
-  node->reply = ReadReply{.chunk = Chunk{MakePayload(kMaxChunkSize)}};
+  const Bytes payload = MakePayload(kMaxChunkSize);
+  node->reply = ReadReply{.chunk = Chunk{payload, ComputeCrc32c(payload.view())}};
   const auto client = Start(kClient);
   Deliver(*client, kNode0, *node);
   client->switches->drop_incoming = true;
@@ -388,7 +391,8 @@ TEST_F(TransportTest, StopsReadingFromClientThatDoesNotRead) {
 TEST_F(TransportTest, BoundsTheQueueOfAnUnresponsivePeer) {
   const auto client = Start(kClient);
   const Bytes payload = MakePayload(kMaxChunkSize);
-  for (int count = 0; count < 257; ++count) client->transport->Send(kNode0, StageRequest{.chunk = {payload}});
+  for (int count = 0; count < 257; ++count)
+    client->transport->Send(kNode0, StageRequest{.chunk = {payload, ComputeCrc32c(payload.view())}});
   EXPECT_FALSE(client->transport->IsCongested(kNode0));
   EXPECT_THAT(WaitForDisconnect(*client).message(), HasSubstr("bytes are queued"));
 }
