@@ -70,6 +70,23 @@ TEST(DataServiceTest, ReplicaFailureAndRejoinCauseNoPeering) {
   EXPECT_EQ(cluster.GetCounter(2, "recovered_payload_bytes"), 5);
 }
 
+TEST(DataServiceTest, AppendToAnEarlierIncarnationIsDropped) {
+  ScriptedCluster cluster;
+  cluster.SendRequest(0, cluster.MakePut("key", "value"));
+  cluster.RunFor(kMessage);  // The appends are now in flight.
+  cluster.Crash(0);
+  cluster.Crash(2);
+  cluster.Restart(2);
+  cluster.RunFor(20ms);
+  const auto answers_pair_read = [&](NodeId node) {
+    cluster.SendRequest(node, ReadRequest{{1, 0, 0}, ReadPath::kPair, "key", 0, 0});
+    const std::optional<ReadReply> reply = cluster.AwaitReply<ReadReply>();
+    return reply && reply->header.code == ReplyCode::kOk;
+  };
+  EXPECT_TRUE(answers_pair_read(1));
+  EXPECT_FALSE(answers_pair_read(2));
+}
+
 TEST(DataServiceTest, RetryAfterFailoverIsAppliedOnce) {
   ScriptedCluster cluster;
   const WriteRequest request = cluster.MakePut("key", "first");
