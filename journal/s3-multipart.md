@@ -30,8 +30,8 @@ That argument fails for a new key: "absent" can become true again. The sequence 
 completes the upload, a client deletes the object, the parts are reclaimed, the write arrives. So a completion of a new
 key first writes a placeholder that S3 requests do not see, and is conditional on its version. It costs one write.
 
-A helper also raises the version of the upload's record before it writes. Otherwise the first gateway cannot tell "my
-write never applied" from "a helper applied it and a client deleted it", and would apply it a second time. In that case
+A gateway that finishes another's completion also raises the version of the upload's record before it writes. Otherwise the first gateway cannot tell "my
+write never applied" from "another gateway applied it and a client deleted it", and would apply it a second time. In that case
 it now answers InternalError.
 
 ## Reclaiming
@@ -52,7 +52,7 @@ It passed on its first run, which proved little, so clauses were removed in turn
 | The placeholder | not caught | seed 2 |
 | An abort finishes a running completion first | seed 333 | seed 145 |
 | Deleting the placeholder after losing to an abort | seed 12 | seed 0 |
-| The helper raises the record's version | not caught | not caught; a scripted test now covers it |
+| The second gateway raises the record's version | not caught | not caught; a scripted test now covers it |
 
 The first delays were too short for a whole reclamation to fit inside one.
 

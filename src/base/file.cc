@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <array>
+#include <fstream>
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
@@ -23,6 +24,11 @@ Result<std::string> ReadFile(const fs::path& path, size_t max_size) {
     contents.append(buffer.data(), size);
   }
   return MakeError(StatusCode::kInvalidArgument, "{} is larger than {} bytes", path.string(), max_size);
+}
+
+Status WriteFile(const fs::path& path, std::string_view contents) {
+  if (std::ofstream(path, std::ios::binary) << contents << std::flush) return {};
+  return MakeErrnoError("cannot write {}", path.string());
 }
 
 Status ReplaceFile(const fs::path& path, std::string_view contents, mode_t mode) {

@@ -9,7 +9,6 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "bench/merge.h"
-#include "bench/output_file.h"
 #include "bench/report.h"
 #include "bench/report_html.h"
 #include "bench/report_text.h"
@@ -62,10 +61,9 @@ Status Evaluate(std::vector<RunRecord> records, const OutputPaths& outputs) {
   fmt::print("{}", FormatReport(report));
 
   if (!outputs.json.empty()) {
-    KASKADE_RETURN_IF_ERROR(
-        WriteOutputFile(outputs.json, report.dump(1, ' ', false, Json::error_handler_t::replace) + "\n"));
+    KASKADE_RETURN_IF_ERROR(WriteFile(outputs.json, report.dump(1, ' ', false, Json::error_handler_t::replace) + "\n"));
   }
-  if (!outputs.html.empty()) KASKADE_RETURN_IF_ERROR(WriteOutputFile(outputs.html, RenderPage(report)));
+  if (!outputs.html.empty()) KASKADE_RETURN_IF_ERROR(WriteFile(outputs.html, RenderPage(report)));
   if (!outputs.history.empty()) KASKADE_RETURN_IF_ERROR(WriteHistoryFile(outputs.history, run->history));
   if (!check.violations.empty()) {
     return MakeError(StatusCode::kCorrupted, "{} keys have a violation", check.violations.size());
@@ -123,7 +121,7 @@ Status PlotBench(const std::vector<std::string>& report_paths, const std::string
       return MakeError(StatusCode::kInvalidArgument, "{} is not a report of bench: {}", path, EscapeText(error.what()));
     }
   }
-  return WriteOutputFile(svg_path, RenderPlot(reports));
+  return WriteFile(svg_path, RenderPlot(reports));
 }
 
 }  // namespace kaskade

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/bench_run.h"
+#include "bench/workload_run.h"
 
 namespace kaskade {
 

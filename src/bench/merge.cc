@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "base/file.h"
 #include "base/status.h"
-#include "bench/output_file.h"
 
 namespace kaskade {
 namespace {
@@ -68,7 +67,7 @@ Status SaveRecord(const std::filesystem::path& path, const RunRecord& record) {
   std::string contents(kRecordMagic);
   Encoder(contents).Write(record);
   contents += fmt::format("{:08x}", ComputeCrc32c(contents));
-  return WriteOutputFile(path, contents);
+  return WriteFile(path, contents);
 }
 
 Result<RunRecord> LoadRecord(const std::filesystem::path& path) {

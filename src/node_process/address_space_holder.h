@@ -13,7 +13,7 @@ namespace kaskade {
 // Makes the sockets of this process close at once when it is killed.
 //
 // Linux frees a dying process's memory before it closes its descriptors, so peers learn of a crash later the more
-// memory it used (journal/crash_detection.md). This object owns a sleeping child process that shares the memory and no
+// memory it used (journal/crash-detection.md). This object owns a sleeping child process that shares the memory and no
 // descriptor. The memory is then freed by the child, which exits after this process has closed its descriptors.
 class AddressSpaceHolder {
  public:

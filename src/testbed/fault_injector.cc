@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/fault_switches.h"
+#include "base/file.h"
 #include "base/status.h"
 #include "disk_store/fault_injection.h"
 
@@ -74,10 +75,7 @@ Status SetSwitches(const ClusterLayout& layout, const Fault& fault, std::span<co
 Status CutPower(const ClusterLayout& layout, std::span<const Component> components, uint64_t seed) {
   SendSignal(layout, components, SIGSTOP);
   for (const Component component : components) {
-    const fs::path path = layout.GetPowerLossFile(component);
-    if (!(std::ofstream(path) << seed + component.index << '\n' << std::flush)) {
-      return MakeErrnoError("cannot write {}", path.string());
-    }
+    KASKADE_RETURN_IF_ERROR(WriteFile(layout.GetPowerLossFile(component), fmt::format("{}\n", seed + component.index)));
   }
   return {};
 }

@@ -16,6 +16,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "base/file.h"
 #include "base/status.h"
 
 namespace kaskade {
@@ -109,10 +110,8 @@ Result<Process> Process::Spawn(const std::vector<std::string>& arguments, const 
   if (errno != 0) return MakeErrnoError("cannot start {} in {}", arguments[0], directory.string());
   Process process(pid);
   if (!process.descriptor_.is_open() ||
-      !(std::ofstream(directory / "identity") << ComputeIdentity(pid, directory) << '\n'
-                                              << std::flush) ||
-      !(std::ofstream(directory / "pid") << pid << '\n'
-                                         << std::flush)) {
+      !WriteFile(directory / "identity", ComputeIdentity(pid, directory) + "\n").ok() ||
+      !WriteFile(directory / "pid", fmt::format("{}\n", pid)).ok()) {
     const Status error = MakeErrnoError("cannot record the process of {}", directory.string());
     ::kill(pid, SIGKILL);  // An unreaped child keeps its PID.
     return error;

@@ -1,4 +1,4 @@
-#include "bench/bench_run.h"
+#include "bench/workload_run.h"
 
 #include <algorithm>
 #include <cmath>
@@ -35,9 +35,9 @@ uint32_t ChooseClientCount(const Workload& workload, uint32_t generator_count) {
 }
 
 // One generator's run. Generator 0 also observes the cluster, and runs the faults and their probes.
-class BenchRun {
+class WorkloadRun {
  public:
-  BenchRun(const Workload& workload, const RunOptions& options) : workload_(workload), options_(options) {}
+  WorkloadRun(const Workload& workload, const RunOptions& options) : workload_(workload), options_(options) {}
 
   Status Run(RunRecord& record);
   void HandleSignal(int signal);
@@ -66,20 +66,20 @@ class BenchRun {
   std::optional<FaultDriver> faults_;
 };
 
-void BenchRun::HandleSignal(int signal) {
+void WorkloadRun::HandleSignal(int signal) {
   if (signal == SIGINT && load_running_.exchange(false)) return;
   PrintProgress("interrupted");
   StopOwnCluster();
   std::_Exit(128 + signal);
 }
 
-void BenchRun::StopOwnCluster() {
+void WorkloadRun::StopOwnCluster() {
   const Result<ClusterLayout> layout = ClusterLayout::Load(options_.directory);
   if (!owns_cluster_ || !layout.ok()) return;
   if (const Status status = StopCluster(*layout, /*graceful=*/false); !status.ok()) PrintProgress(status.message());
 }
 
-Status BenchRun::OpenCluster() {
+Status WorkloadRun::OpenCluster() {
   if (!options_.config_path.empty()) {
     config_path_ = options_.config_path;
     const Result<ClusterLayout> layout = ClusterLayout::Load(fs::absolute(config_path_).parent_path());
@@ -111,7 +111,7 @@ Status BenchRun::OpenCluster() {
   return {};
 }
 
-Status BenchRun::ObserveCluster(LoadGenerator& generator) {
+Status WorkloadRun::ObserveCluster(LoadGenerator& generator) {
   const Result<Config> config = LoadConfig(config_path_);
   if (!config.ok()) return config.status();
   KASKADE_RETURN_IF_ERROR(observer_.emplace().Connect(*config, /*shared_clock=*/layout_.has_value()));
@@ -131,7 +131,7 @@ Status BenchRun::ObserveCluster(LoadGenerator& generator) {
   return faults_.emplace(workload_, inject ? &*layout_ : nullptr, *observer_, *prober_).Validate();
 }
 
-Result<uint64_t> BenchRun::ChooseLoadStart() {
+Result<uint64_t> WorkloadRun::ChooseLoadStart() {
   uint64_t start_ns = ReadClockNs() + kSettleTimeNs;
   if (options_.start_unix_s) {
     const double delay_s = *options_.start_unix_s - static_cast<double>(ReadSystemClock().unix_us) / 1e6;
@@ -148,7 +148,7 @@ Result<uint64_t> BenchRun::ChooseLoadStart() {
   return agreed_ns;
 }
 
-void BenchRun::RunLoad(RunRecord& record, LoadGenerator& generator, uint64_t start_ns) {
+void WorkloadRun::RunLoad(RunRecord& record, LoadGenerator& generator, uint64_t start_ns) {
   generator.StartLoad(start_ns);
   if (observer_) {
     observer_->StartRecording(*prober_, options_.fault_source == FaultSource::kMap);
@@ -171,7 +171,7 @@ void BenchRun::RunLoad(RunRecord& record, LoadGenerator& generator, uint64_t sta
   load_running_ = false;
 }
 
-Status BenchRun::SettleCluster() {
+Status WorkloadRun::SettleCluster() {
   KASKADE_RETURN_IF_ERROR(faults_->GetStatus());
   faults_->CheckAllProcesses();
   KASKADE_RETURN_IF_ERROR(faults_->RestoreQuorums());
@@ -181,11 +181,11 @@ Status BenchRun::SettleCluster() {
   return {};
 }
 
-Status BenchRun::WaitForOtherGenerators(Rendezvous::Stage stage) {
+Status WorkloadRun::WaitForOtherGenerators(Rendezvous::Stage stage) {
   return rendezvous_ ? rendezvous_->WaitForAll(stage) : Status();
 }
 
-Status BenchRun::RunStages(RunRecord& record, LoadGenerator& generator) {
+Status WorkloadRun::RunStages(RunRecord& record, LoadGenerator& generator) {
   if (options_.generator_count > 1) KASKADE_RETURN_IF_ERROR(rendezvous_.emplace().Join(config_path_, record));
   if (options_.generator_index == 0) KASKADE_RETURN_IF_ERROR(ObserveCluster(generator));
   KASKADE_RETURN_IF_ERROR(generator.OpenClients(config_path_, options_.client));
@@ -210,7 +210,7 @@ Status BenchRun::RunStages(RunRecord& record, LoadGenerator& generator) {
   return {};
 }
 
-Status BenchRun::Run(RunRecord& record) {
+Status WorkloadRun::Run(RunRecord& record) {
   KASKADE_RETURN_IF_ERROR(OpenCluster());
   // A new cluster gets the same keys for the same seed. An existing one may hold those of earlier runs.
   const bool is_new = owns_cluster_ && layout_->disposable;
@@ -238,7 +238,7 @@ Result<RunRecord> RunWorkload(const Workload& workload, const RunOptions& option
                    .primary_reads = options.client.read_policy == ReadPolicy::kPrimary};
   Status status;
   {
-    BenchRun run(workload, options);
+    WorkloadRun run(workload, options);
     const std::jthread signal_thread = StartPeriodicThread(50ms, [&] {
       const timespec no_wait{};
       if (const int signal = sigtimedwait(&signals, nullptr, &no_wait); signal > 0) run.HandleSignal(signal);
