@@ -100,6 +100,8 @@ TimePoint PayloadRecovery::Poll() {
 }
 
 size_t PayloadRecovery::GetWindow() {
+  // Metadata comes first: until a group has it, new writes have only 2 copies.
+  if (context_.running_catch_ups != 0) return 1;
   // Every node with client traffic is a primary or a witness of reads, or appends entries.
   const uint64_t request_count = context_.counters.reads + context_.counters.appended_entries;
   if (std::exchange(seen_request_count_, request_count) != request_count) {

@@ -347,7 +347,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     Duration stretch =
         options_.lag_factor * std::max({shared_lag, state.lag, round_trip_time_.GetValue(node, GetTime())});
     if (state.heard_incarnation != evidence.incarnation) stretch += options_.boot_timeout;
-    if (HasCrashed(evidence)) {
+    if (HasCrashed(node)) {
       KASKADE_COVER("liveness.verdict_crashed");
       return Verdict::kCrashed;
     }
@@ -362,11 +362,17 @@ class FailureArbiterImpl final : public FailureArbiter {
     return IsPartitioned(evidence, options_.partition_timeout + stretch) ? Verdict::kPartitioned : Verdict::kNone;
   }
 
-  bool HasCrashed(const Evidence& evidence) const {
+  // Connections that timed out on one side of a partition are reset when it heals, although both ends live.
+  bool MayHaveStaleConnections(NodeId node) const { return GetTime() < nodes_[node].lag_trusted_time; }
+
+  bool HasCrashed(NodeId node) const {
+    const Evidence& evidence = nodes_[node].evidence;
+    if (MayHaveStaleConnections(node) && evidence.disconnect_count < 2) return false;
     // A dying process closes its oldest connections, those to the monitors, last; so two fresh resets suffice.
     if (evidence.disconnect_count == 0) {
       return std::ranges::count_if(evidence.witnesses, [&](const Witness& witness) {
                return witness.disconnected && nodes_[witness.node].evidence.up && !IsUnresponsive(witness.node) &&
+                      !MayHaveStaleConnections(witness.node) &&
                       !evidence.probe.HasAnsweredProbeSentAfter(witness.first_time);
              }) >= 2;
     }

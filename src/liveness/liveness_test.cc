@@ -217,6 +217,17 @@ TEST(RepeatedPauseTest, ResumedNodesDoNotStretchTimeoutsOfOthers) {
   }
 }
 
+TEST(HealedPartitionTest, ResetsOfStaleConnectionsAreNoCrash) {
+  LivenessTestCluster cluster(24, 4);
+  cluster.GetNode(kVictim).suspended_until = cluster.clock.now + 3s;
+  cluster.RunUntilMarked(kVictim, false);
+  cluster.RunUntilMarked(kVictim, true);
+  cluster.RunFor(1s);
+  for (NodeId node = 0; node < 24; ++node) cluster.GetNode(node).detector->HandleDisconnect(kVictim);
+  cluster.RunFor(2s);
+  EXPECT_THAT(cluster.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
+}
+
 TEST(RackFailureTest, CrashedRackIsOneEpoch) {
   LivenessTestCluster cluster(1200, 30);
   for (NodeId node = 0; node < 1200; node += 30) cluster.Crash(node);
