@@ -1,0 +1,81 @@
+# The promise check
+
+The benchmark, its history checker and the simulator were written together with the product, so they can share its mistakes.
+`tests/promises` is a second recorder and checker, written from the documents alone. It drives `libkaskade.so`, the command and
+boto3 against real processes. All figures here come from a loaded 32-core machine.
+
+## Method
+
+Nine threads share three clients with timeouts of 60 s, 700 ms and 150 ms. The short ones produce "not applied" and "outcome
+unknown". Twelve hot keys get every kind of request, with objects from 0 B to 3 MB. Three keys change only by compare-and-swap.
+All other keys are written once, because on a hot key the next write would hide a lost one. A listing counts as a read of every key
+in its range. Each run ends by listing and reading every key.
+
+The checker searches for a linearization of each key without using versions, and checks the versions separately. It rejects 12
+doctored records, one or more for each promise, and agrees with plain enumeration on 10,000 random small histories.
+
+| Promise | How it was checked |
+|---|---|
+| Acknowledged means durable on 2 replicas | Power loss of everything with 15 ms syncs, and one disk wiped before the restart |
+| Linearizable; a value that was read never vanishes | Every record: node, rack and monitor faults, overlapping signals, random faults on 3 to 6 nodes, a drain of all old nodes under faults |
+| No answer with fewer than 2 live replicas | Two of three nodes killed, paused or without power: no request within that interval is answered |
+| A retry is applied once | Linearizability, and one version for each value |
+| "Not applied" is true | No refused put is ever read, and no refused delete is needed to explain a record |
+| Conditional writes | Part of the model: if-absent, if-version, and S3's `If-Match` and `If-None-Match` |
+| A listing omits nothing | Paged listings during every fault |
+| Damaged bytes are never served | `corrupt` with another copy gone; flipped, zeroed, truncated and deleted files; all 3 copies damaged |
+| An old or empty disk neither votes nor answers | Wipe or rollback of one of two holders, with the other down, up, or returning too; an outage past eviction and the tombstone purge |
+| Full disks | Code 6, reads go on, and writes resume |
+| An open client needs no monitor | All monitors killed; also a client that was idle while all data moved |
+| Streams | A killed `put` changes nothing; 32 MiB up and down through failures |
+| S3 read-after-write | The same records through boto3, multipart included, with the gateway killed |
+| Serving within 1 s | One run, not a test: 12 nodes, 8 ms syncs, 1 ms delay, 5 kinds of failure and return. The longest of 27,586 waits was 258 ms. |
+| Names, report fields, clear errors | By following the README and the client, S3 and test bed pages, with about 90 wrong inputs |
+
+Not checked here: a retry after its result has left the duplicate table, wrong clocks, `declare-lost` and `rebuild-map`.
+
+## Findings
+
+**1. Stale reads after a short rollback, with the other holder up. Fixed.** One run in about 270 read "no such key" 370 ms after
+the put's acknowledgement, with all three nodes up. Only that one read was wrong, which pointed at the read path and not at
+peering. A scenario with slow syncs and reads that wait for the restart then failed 19 of 30 runs, and 0 of 30 after the fix.
+
+A pair read assumes that one of any two voters still has each committed entry. A rollback that the monitors miss breaks that
+for the pair of the rolled-back replica and one that had been down. Peering already allowed for this; reads did not.
+
+- In the same term, a restarted replica answered after its first append, before it had reached the primary's commit index. It now
+  answers only when it has.
+- In a new term, both replicas had the entry again but had not synced it, and a replica's answer left out unsynced entries. It now
+  includes those of older terms.
+
+The two changes were measured only together. The simulator could not find this, since it rolls back only what the monitors detect.
+
+**2. A short rollback with the other holder down loses acknowledged writes. Open, by design.** C is down, A and B acknowledge,
+both die, A is rolled back, and A and C return first.
+
+| Writes between the snapshot and the crash | Runs with lost writes |
+|---|---|
+| 5 puts | 4 of 6 |
+| 5 puts, then 100 ms of load | 2 of 6 |
+| 5 puts, then 250 ms of load | 0 of 6 |
+| 3 s of load while all monitors are down | 6 of 6 |
+
+No live process can tell this from a power loss of A. Only waiting for B closes it, and then 2 live replicas would not serve
+after any double failure. The README promised more than this, and now names the limit. The test of this case leaves 1 s.
+
+**3. `kaskade throttle -1`** set a limit of 2^64 − 1. It is now refused. Every other wrong input got a clear error or was harmless.
+
+Two false alarms were mine. The search applied an S3 delete of an absent key at once, as if it were a read; the enumeration test
+now includes that request. And a put succeeded on full disks, which may reuse the space that they free; the test now writes until
+it gets code 6.
+
+## Review of tests that were narrowed
+
+| Change | Verdict |
+|---|---|
+| The simulator corrupts a version at most twice | Sound: three damaged copies are a loss of every replica. A real cluster shows that they are never served. |
+| A rolled-back store may be retired twice | Accepted. It would hide a needless retirement of such a store only, which costs a refill and no answer. |
+| The final puts were all inline | Too wide: nothing showed that a group takes blobs after its faults. They use blobs again wherever the expiry is 1 s or more; 20,000 seeds pass. |
+| A final request has 3 attempts | Accepted: only an unknown outcome is retried. With 1 attempt and blobs everywhere 40 of 9,419 seeds fail; the 3 printed were a forgotten result and expired blobs, under the tiny limits. |
+| The planted bug `ignore_incarnation` was removed | That left the check without a test. `AppendToAnEarlierIncarnationIsDropped` now fails without it. |
+| `bench` restarts a streamed transfer | Sound: `Put` and `Get` do the same, the wait includes the restart, wrong bytes are recorded first, and the report counts it. |
