@@ -107,6 +107,20 @@ TEST_F(DamageTest, ScrubFindsEveryDamagedPayloadWithoutReads) {
   EXPECT_FALSE(ReopenRenewsStoreId());
 }
 
+TEST_F(DamageTest, ScrubAfterDamageAlsoChecksEntriesThatWereNotYetApplied) {
+  Reopen();
+  WriteSyncedPuts(1, 2);
+  const LogEntry entry = MakePut(3, "unapplied", MakePayload(3, 3000));
+  store_->AppendEntry(0, entry);
+  store_.Sync();
+  ASSERT_EQ(*CorruptStoredObjects(options_.directory, 1), 3);
+  ASSERT_EQ(store_.Read(0, "key-1").code(), StatusCode::kCorrupted);
+  // The store's clock stays far below the scrub interval.
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetMissingCount(0) == 2; }, 5ms));
+  store_->ApplyEntry(0, entry);
+  EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetMissingCount(0) == 3; }, 5ms));
+}
+
 TEST_F(DamageTest, DamagedBlobBecomesMissingAndCanBeStagedAgain) {
   Reopen();
   const Bytes data = MakePayload(1, 200'000);

@@ -5,6 +5,7 @@ namespace {
 
 constexpr uint32_t kStepBytes = uint32_t{1} << 20;
 constexpr uint64_t kMinChargedBytes = 4096;  // A small payload costs a whole disk read.
+constexpr Duration kTailPollInterval = 1s;
 
 }  // namespace
 
@@ -49,7 +50,11 @@ TimePoint Scrubber::Poll(TimePoint now) {
   if (running_) return kNever;
   if (state_.scrub_cursor.instance == 0) {
     next_pass_time_ = std::min(next_pass_time_, now + context.options.scrub_interval);
-    if (now < next_pass_time_ && !state_.damage_suspected) return next_pass_time_;
+    if (HaveSuspectTailsBeenApplied()) next_pass_time_ = now;
+    if (now < next_pass_time_ && !state_.damage_suspected) {
+      return suspect_tails_.empty() ? next_pass_time_ : std::min(next_pass_time_, now + kTailPollInterval);
+    }
+    if (state_.damage_suspected) RecordSuspectTails();
     next_pass_time_ = kNever;
     state_.damage_suspected = false;
     AdvanceToNextGroup(0);
@@ -71,6 +76,21 @@ TimePoint Scrubber::Poll(TimePoint now) {
       },
       [this, now](const StepResult& result) { FinishStep(now, result); });
   return kNever;
+}
+
+void Scrubber::RecordSuspectTails() {
+  for (const auto& [id, group] : state_.groups) {
+    if (!group->tail.empty()) suspect_tails_[id] = group->header.snapshot.applied.index + group->tail.size();
+  }
+}
+
+bool Scrubber::HaveSuspectTailsBeenApplied() {
+  const size_t applied_count = std::erase_if(suspect_tails_, [&](const auto& tail) {
+    const auto group = state_.groups.find(tail.first);
+    return group == state_.groups.end() || group->second->tail.empty() ||
+           group->second->header.snapshot.applied.index >= tail.second;
+  });
+  return applied_count > 0 && suspect_tails_.empty();
 }
 
 void Scrubber::AdvanceToNextGroup(GroupInstance instance) {
