@@ -65,6 +65,11 @@ after any double failure. The README promised more than this, and now names the 
 
 **3. `kaskade throttle -1`** set a limit of 2^64 − 1. It is now refused. Every other wrong input got a clear error or was harmless.
 
+**4. One damaged payload can cost a node all its votes. Open; no wrong answer.** If the payload is in a log's tail, the store
+gets a new ID at its next start. With another node down, every shared group is then unavailable until that node returns, although
+2 nodes are up. Meanwhile its primaries start and abort a voter change every 5 s, which costs 2 epochs each time. This stopped 4 of
+15 runs of the corruption scenario, which now lets the damaged node rejoin before it kills the other.
+
 Two false alarms were mine. The search applied an S3 delete of an absent key at once, as if it were a read; the enumeration test
 now includes that request. And a put succeeded on full disks, which may reuse the space that they free; the test now writes until
 it gets code 6.

@@ -102,11 +102,11 @@ def test_corruption_and_loss_of_a_good_copy(record_load, generator):
     with record_load(nodes=3) as (cluster, recorder):
         corrupted_node, wiped_node = generator.sample(range(3), 2)
         recorder.wait_for_writes(300)
-        cluster.wait_until_clean()
-        apply_faults(cluster, "kill", wiped_node)
         cluster.apply_fault("corrupt", f"node:{corrupted_node}", seed=generator.randrange(2**31))
         apply_faults(cluster, "kill", corrupted_node)  # Empties its caches.
         apply_faults(cluster, "restart", corrupted_node)
+        cluster.wait_until_clean()  # Damage in a log's tail makes the node a new member, which cannot vote before this.
+        apply_faults(cluster, "kill", wiped_node)
         recorder.read_all_keys()
         apply_faults(cluster, "wipe", wiped_node)
         apply_faults(cluster, "restart", wiped_node)
