@@ -30,14 +30,14 @@ doctored records, one or more for each promise, and agrees with plain enumeratio
 | Streams | A killed `put` changes nothing; 32 MiB up and down through failures |
 | S3 read-after-write | The same records through boto3, multipart included, with the gateway killed |
 | Serving within 1 s | One run, not a test: 12 nodes, 8 ms syncs, 1 ms delay, 5 kinds of failure and return. The longest of 27,586 waits was 258 ms. |
-| Names, report fields, clear errors | By following the README and the client, S3 and test bed pages, with about 90 wrong inputs |
+| Names, report fields, clear errors | By following the README and the client, S3 and test bed pages, with several dozen wrong inputs |
 
 Not checked here: a retry after its result has left the duplicate table, wrong clocks, `declare-lost` and `rebuild-map`.
 
 ## Findings
 
-**1. Stale reads after a short rollback, with the other holder up. Fixed.** One run in about 270 read "no such key" 370 ms after
-the put's acknowledgement, with all three nodes up. Only that one read was wrong, which pointed at the read path and not at
+**1. Stale reads after a short rollback, with the other holder up. Fixed.** One of some 300 runs read "no such key" 370 ms after
+the put's acknowledgement, with all three nodes up. Only that one key was affected, which pointed at the read path and not at
 peering. A scenario with slow syncs and reads that wait for the restart then failed 19 of 30 runs, and 0 of 30 after the fix.
 
 A pair read assumes that one of any two voters still has each committed entry. A rollback that the monitors miss breaks that
