@@ -52,6 +52,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
     for (const RowChange& change : delta.rows) rows_changed = ApplyMapRow(change.group) || rows_changed;
     if (rows_changed) UpdatePeers();
     for (const NodeChange& change : delta.nodes) {
+      // After a partition its connections are in TCP's backoff.
+      if (change.node == context_.self.node && change.record.up) ConnectToPeers();
       if (!std::binary_search(peers_.begin(), peers_.end(), change.node)) continue;
       if (change.record.up) context_.network.Connect(MakeNodePeer(change.node));
       ForEachGroupOf(change.node, [](Group& group) { group.HandleNodeChange(); });
@@ -215,7 +217,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
       groups_.Wake(group);
     }
     // A failover must not wait for a connection between two replicas that have never talked.
-    if (!std::exchange(lost_connections_, false)) return;
+    if (std::exchange(lost_connections_, false)) ConnectToPeers();
+  }
+
+  void ConnectToPeers() {
     for (const NodeId peer : peers_) {
       if (context_.map.GetNode(peer).up) context_.network.Connect(MakeNodePeer(peer));
     }

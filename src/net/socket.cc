@@ -118,6 +118,14 @@ TimePoint GetArrivalTime(const msghdr& header, const Clock& clock) {
   return clock.now - std::max(age, -kMaxClockStep);
 }
 
+bool IsTcpBackingOff(int socket) {
+  tcp_info information{};
+  socklen_t size = sizeof(information);
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &information, &size);
+  // The first timeout is 1 s for a SYN, and 200 ms otherwise.
+  return information.tcpi_retransmits >= (information.tcpi_state == TCP_SYN_SENT ? 1 : 2);
+}
+
 void RaiseDescriptorLimit() {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

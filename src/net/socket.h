@@ -38,6 +38,10 @@ Result<FileDescriptor> ListenTcp(const std::string& address, bool timestamps);
 Result<FileDescriptor> ConnectTcp(const SocketAddress& address, bool timestamps);
 Result<FileDescriptor> BindUdp(const std::string& address, bool timestamps);
 
+// Whether TCP has retransmitted repeatedly without an answer, and so may stay silent for seconds after the path is
+// back.
+bool IsTcpBackingOff(int socket);
+
 // The ancillary data of a recvmsg call on a socket with timestamps.
 struct alignas(cmsghdr) TimestampBuffer {
   std::array<char, CMSG_SPACE(sizeof(timespec))> bytes;

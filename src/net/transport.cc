@@ -138,7 +138,13 @@ class SocketTransport final : public Transport {
   }
 
   void Connect(PeerId id) override {
-    if (IsServerRole(id.role) && id != self_) QueueDial(id, Channel::kControl, GetPeer(id).GetLink(Channel::kControl));
+    if (!IsServerRole(id.role) || id == self_) return;
+    Peer& peer = GetPeer(id);
+    for (Link& link : peer.links) {
+      if (link.session == nullptr || !IsTcpBackingOff(link.session->GetSocket())) continue;
+      FailLink(id, link, {StatusCode::kUnavailable, "the connection stalled"});
+    }
+    QueueDial(id, Channel::kControl, peer.GetLink(Channel::kControl));
   }
 
   void Send(PeerId id, Message message) override {

@@ -38,7 +38,7 @@ class Network {
   // Sets the "host:port" of a node. The driver knows the monitors' addresses.
   virtual void SetAddress(PeerId peer, const std::string& address) = 0;
 
-  // Opens a connection ahead of its first use, unless one is open or opening.
+  // Opens a connection ahead of its first use, unless one is open or opening. Replaces one that has stalled.
   virtual void Connect(PeerId peer) = 0;
 
   // Queues `message`, connecting first if necessary. Messages usually arrive in order, but may be lost or reordered.

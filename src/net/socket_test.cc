@@ -1,0 +1,28 @@
+#include "net/socket.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+#include <vector>
+
+#include "net/test_address.h"
+
+namespace kaskade {
+namespace {
+
+TEST(SocketTest, UnansweredSynCountsAsBackoff) {
+  const std::string address = GetTestAddress(0);
+  const Result<FileDescriptor> listener = ListenTcp(address, false);
+  ASSERT_TRUE(listener.ok());
+  ASSERT_EQ(::listen(listener->get(), 0), 0);  // The kernel drops SYNs once one connection waits to be accepted.
+  const Result<SocketAddress> resolved = ResolveAddress(address);
+  const Result<FileDescriptor> established = ConnectTcp(*resolved, false);
+  std::this_thread::sleep_for(100ms);
+  const Result<FileDescriptor> unanswered = ConnectTcp(*resolved, false);
+  for (int count = 0; count < 300 && !IsTcpBackingOff(unanswered->get()); ++count) std::this_thread::sleep_for(100ms);
+  EXPECT_TRUE(IsTcpBackingOff(unanswered->get()));
+  EXPECT_FALSE(IsTcpBackingOff(established->get()));
+}
+
+}  // namespace
+}  // namespace kaskade
