@@ -76,9 +76,10 @@ inline extend_visible(node, log) {
   skip
 }
 
-/* A replica shows its durable entries and, with `has_applied`, the committed ones that it has only received. */
+/* A replica shows its durable and inherited entries and, with `has_applied`, the other committed ones. */
 inline make_reply(node, has_applied) {
   visible = 0;
+  extend_visible(node, base[TERM(node)]);
 #ifndef DROP_DURABLE_ANSWER
   extend_visible(node, durable[node]);
 #endif

@@ -140,7 +140,7 @@ void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
   HandOffPrimaries(builder, reports_, options_);
   const bool may_move_data = !node_policy_.IsStarting() && !builder.GetSettings().maintenance;
   if (may_move_data) RetargetLoneVoters(builder);
-  UpdateStandIns(builder, may_move_data && options_.stand_in_voters);
+  UpdateStandIns(builder, options_, may_move_data);
   PlanTargetChanges(builder);
 }
 

@@ -48,7 +48,9 @@ struct MonitorOptions {
 
   // Failure policy.
   Duration eviction_delay = 30s;
-  bool stand_in_voters = false;
+  // A group with an evicted target gets a metadata-only third voter, so that a second failure costs a failover and not
+  // a catch-up. Turn it off only to save the metadata copy after each eviction (journal/third-voter.md).
+  bool stand_in_voters = true;
   Duration join_delay = 10s;  // New nodes that boot within this time of each other get their groups in one step.
   Duration retarget_delay = 15min;
   uint32_t max_down_percent = 10;  // With more nodes down than this and than one, no data moves because of them.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "monitor/node_policy.h"
 #include "monitor/target_policy.h"
 
 namespace kaskade {
@@ -17,7 +18,11 @@ bool IsStandInUseful(const EpochBuilder& builder, const GroupRow& row, bool has_
 
 }  // namespace
 
-void UpdateStandIns(EpochBuilder& builder, bool may_assign) {
+void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool may_move_data) {
+  const std::vector<NodeRecord>& nodes = builder.GetNodes();
+  const size_t in_count = std::ranges::count_if(nodes, &NodeRecord::in);
+  const size_t down_count = std::ranges::count_if(nodes, [](const NodeRecord& node) { return node.in && !node.up; });
+  const bool may_assign = options.stand_in_voters && may_move_data && !IsMassFailure(options, down_count, in_count);
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     const auto evicted =

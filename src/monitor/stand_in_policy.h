@@ -1,10 +1,12 @@
 #pragma once
 
 #include "monitor/epoch_builder.h"
+#include "monitor/options.h"
 
 namespace kaskade {
 
-// Sets GroupRow::stand_in of each group with an evicted target if `may_assign`, and clears it once it is of no use.
-void UpdateStandIns(EpochBuilder& builder, bool may_assign);
+// Sets GroupRow::stand_in of each group with an evicted target, if `may_move_data` and few nodes are down. Clears it
+// once it is of no use.
+void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool may_move_data);
 
 }  // namespace kaskade

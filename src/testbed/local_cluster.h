@@ -25,7 +25,7 @@ struct ClusterOptions {
   uint8_t serial_steps = 0;
   uint32_t read_lease_ms = 0;
   uint32_t eviction_delay_ms = 0;
-  bool stand_in_voters = false;
+  bool stand_in_voters = true;
 
   bool with_gateway = false;
   // Replaces a stopped cluster in the directory if that one was disposable too.

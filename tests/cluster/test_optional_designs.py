@@ -28,7 +28,7 @@ def test_read_lease_delays_the_next_term_and_reads_stay_linearizable(start_clust
 
 
 def test_stand_in_votes_without_old_payloads_and_leaves_when_the_node_returns(start_cluster):
-    cluster = start_cluster(groups=1, stand_in_voters="true", eviction_delay_ms=500)
+    cluster = start_cluster(groups=1, eviction_delay_ms=500)
     cluster.put_object("old", b"old payload")
     targets = cluster.run_json("locate", "old")["targets"]
 

@@ -60,7 +60,7 @@ void DrawMonitorOptions(Random& random, MonitorOptions& monitor) {
         random.DrawFlag(0.3) ? uint32_t{kAllSerialSteps} : random.DrawInteger(1, kAllSerialSteps);
   }
   if (random.DrawFlag(0.2)) monitor.initial_settings.recovery_bytes_per_s = random.DrawInteger(5'000, 100'000);
-  monitor.stand_in_voters = random.DrawFlag(0.4);
+  monitor.stand_in_voters = random.DrawFlag(0.7);
   monitor.boot_epoch_interval = random.DrawDuration(1ms, 50ms);
   monitor.background_epoch_interval = random.DrawDuration(1ms, 100ms);
   monitor.policy_interval = random.DrawDuration(20ms, 200ms);
