@@ -43,6 +43,17 @@ TEST(DataServiceTest, WriteTakesTwoRoundTripsAndOneSync) {
   EXPECT_EQ(cluster.Read(0, "key"), "value");
 }
 
+TEST(DataServiceTest, TimestampMayLeadByTheHoldTimeDespiteShortResultRetention) {
+  const GroupOptions options{.result_retention = 100ms};
+  ScriptedCluster cluster(options);
+  WriteRequest request = cluster.MakePut("key", "value");
+  request.issued_unix_us += ToMicroseconds(options.request_hold_time);
+  EXPECT_EQ(cluster.Write(0, request).header.code, ReplyCode::kOk);
+  request = cluster.MakePut("key", "value");
+  request.issued_unix_us += ToMicroseconds(1h);
+  EXPECT_EQ(cluster.Write(0, request).header.code, ReplyCode::kStaleRequest);
+}
+
 TEST(DataServiceTest, FailoverTakesOneMessageAndOneWrite) {
   // The report, the append, its sync, the acknowledgement and the reply.
   EXPECT_EQ(MeasureFailover(0), 4 * kMessage + kSync);

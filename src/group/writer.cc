@@ -98,9 +98,9 @@ bool Writer::HandleDuplicate(PeerId client, const WriteRequest& request) {
   }
   // A timestamp far in the future would become the horizon, and make every other client's request stale.
   const uint64_t now_us = std::max(replica_.context.clock.unix_us, results.newest_issued_unix_us() + 1);
-  if (!is_forgotten && request.issued_unix_us <= now_us + ToMicroseconds(replica_.options().result_retention) / 2) {
-    return false;
-  }
+  // `now_us` stands still while this clock is behind, and a client may wait for a held attempt before it retries.
+  const Duration max_lead = std::max(replica_.options().result_retention / 2, 2 * replica_.options().request_hold_time);
+  if (!is_forgotten && request.issued_unix_us <= now_us + ToMicroseconds(max_lead)) return false;
   KASKADE_COVER("writer: stale request");
   replica_.context.network.Send(client,
                                 WriteReply{.header = replica_.MakeReplyHeader(request.header, ReplyCode::kStaleRequest),
