@@ -1,0 +1,80 @@
+# CPU for each small operation
+
+## Problem
+
+The targets for 4 KB objects, in CPU time of all nodes, are 15 µs on the 5:1 mix, 48 µs a write and 8.5 µs a read, and
+1.08 million operations a second on 32 cores that also run the generator. The mix took about 20 µs, at 650,000 a second.
+
+Unless stated otherwise, figures are from an otherwise idle 32-core virtual machine, by `scripts/measure.py` on
+`workloads/peak-*.json` with 3 s of load on 200,000 objects. The host has other tenants: the same build gave 600,000 and
+732,000 operations a second within two minutes. Differences under 10% are therefore not established.
+
+## Floor
+
+From the machine's measured costs: a fully batched loopback message costs about 0.15 µs on each side, or 0.6 µs with 4 KB.
+The store alone takes 7 µs for a create, and 1.4 to 3 µs for a read.
+
+| | Messages on nodes | Store | Floor | Measured |
+|---|---|---|---|---|
+| Read | 3 small ends, 1 large | 1.4 to 3 µs | 2.5 to 4 µs | 7.6 to 8.7 µs |
+| Write | 5 small ends, 5 large | 3 × 7 µs | 25 µs | 49.5 to 52.7 µs |
+| Mix | | | 6 to 7.5 µs | 19.5 to 21.1 µs |
+
+The measured read and write alone add up to 15.5 µs on the mix. The mix costs 4 µs more, probably because its batches of
+each kind are smaller.
+
+## Profile
+
+Share of node CPU on the mix (6 nodes, loaded machine): `sendto` 16%, `pwritev` 11%, `pread` 10%, `recvfrom` 4%. In user
+space: `malloc` and `free` 7%, the record table 7%, encoding 3%, `memcpy` 3% and CRC 2.5%. No other function reaches 2%.
+Trivial functions such as `Group::Admit` rank high, which points to cache misses, not instructions.
+
+The first guess was that the hot key's primary saturates. On this workload that is wrong: uniform keys give the same rate
+(639,000 to 718,000 against 634,000 to 692,000), and the 12 loop threads together used 12.0 cores, so all were busy.
+
+## Tried
+
+| Change | Without, node µs | With, node µs | Kept |
+|---|---|---|---|
+| Encode small fields into a buffer, and append it once | 24.4, 22.0, 28.8 | 21.8, 20.9, 20.9 | Yes |
+| jemalloc, preloaded in nodes and generator | 22.0, 18.7, 21.8, 20.9, 20.9 | 19.3, 18.5, 21.3, 20.0, 21.0 | No |
+| jemalloc on transparent huge pages | 22.0, 18.7 | 21.6, 18.2 | No |
+| glibc's heap on transparent huge pages | 22.0, 18.7 | 18.2, 18.4 | No |
+| Link-time optimization | 22.0, 18.7, 19.7 | 19.6, 19.2 | No |
+| 7 generator threads instead of 10 | 21.8, 20.9, 20.9 | 19.8, 20.6, 19.7 | An option |
+
+- The encoder's "without" runs of 24.4 and 28.8 were disturbed: the first followed the machine's start, and during the other
+  the host withheld 42 s of CPU. The clean pair shows 5%, and the profile predicts at most 3%. Against the tag `baseline` the
+  whole tree shows no gain (23.4, 19.5, 18.9 against 21.1, 19.5, 20.2), so even that is unproven.
+- jemalloc's median gain over five pairs is 2%, for 12 to 20 MB more on each loaded node. An earlier series had shown 8%
+  ([transport.md](transport.md)). That is too little for one more dependency.
+- The run of 22.0 was the first on a fresh machine, and flatters every variant beside it.
+- Fewer generator threads make larger batches. They also cut the client's own cost from 13.5–14.2 to 9.7–10.3 µs.
+
+Not built: mapping the journal segments, which would remove most of the 10% in `pread`, but turns a disk error into SIGBUS and
+a page cache miss into a stall of the loop. `-O3` was not tried.
+
+## One event loop against several
+
+A node with two loops would split its groups between them, which is close to two nodes. With 7 generator threads:
+
+| Loops | Concurrency | Thousand ops/s | Node µs |
+|---|---|---|---|
+| 12 | 2,048 | 703, 762, 646 | 19.4, 18.3, 20.9 |
+| 16 (8 generator threads) | 2,048 | 754 | 23.1 |
+| 20 | 6,000 | 853 | 23.9 |
+| 24 | 4,096 | 887, 942, 853 | 25.1, 24.1, 26.4 |
+
+Twice the loops give 26% more throughput, and each operation costs 30% more: every batch is split over more connections.
+One loop stays. It serves about 60,000 operations a second of the mix, and a machine with spare cores can run more nodes.
+
+## Open: too many requests in flight lower the throughput
+
+| Concurrency on 12 nodes | Thousand ops/s | Read p99, ms | Write p99, ms | Largest node, MB |
+|---|---|---|---|---|
+| 2,048 | 690, 642, 689 | 9 to 11 | 15 to 18 | 82 to 87 |
+| 4,096 | 679 | 29 | 52 | 114 |
+| 8,192 | 475, and 553 with 10 generator threads | 247, 139 | 606, 528 | 248, 289 |
+
+No request failed. The medians stay below 7 ms while the p99 and one node's memory grow, so the queue is at one node. The cause
+was not profiled. Hedges and repeated writes, which add work to a node that is behind, are the suspects.
