@@ -25,7 +25,7 @@ def format_report(report: dict[str, Any]) -> str:
         if report[rate_field]:
             wait_ms = report[f"{kind}_ms"]
             text += f", {kind} {wait_ms['p50']:.2f}/{wait_ms['p99']:.2f} ms {report[rate_field] / 1e6:.0f} MB/s"
-    for fault in report["faults"]:
+    for fault in report["faults"][-1:]:
         if fault["recovery_bytes"] and fault["time_to_clean_s"]:
             text += f", recovered {fault['recovery_bytes'] / 1e6:.0f} MB in {fault['time_to_clean_s']:.2f} s"
     return text + f", {report['failed_requests']} failed"
