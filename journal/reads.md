@@ -82,7 +82,7 @@ The p99 is now two round trips. Primary and leased reads cannot use the rule, si
 
 ## Checks
 
-The Spin model covers both halves ([model_checking.md](model_checking.md)). One simulator seed in ten has a lease, and the planted
+The Spin model covers both halves ([model-checking.md](model-checking.md)). One simulator seed in ten has a lease, and the planted
 bugs `skip_lease_wait` and `lease_never_expires` give stale reads. With ordinary faults they took 9,204 and 6,627 seeds, since a deposed
 primary normally hears of its successor at once. With long leases, frequent appointments and delayed notices, `skip_lease_wait` fails 1
 seed in about 300.
