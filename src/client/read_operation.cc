@@ -120,11 +120,23 @@ void ReadOperation::SendEscalatedRequests() {
     } else if (has_primary_reply) {
       if (IsDue(voter.next_send_time)) SendRequest(voter, ReadPath::kConfirm, false);
     } else if ((voter.path == ReadPath::kConfirm && (voter.tag != 0 || voter.reply)) || IsDue(voter.next_send_time)) {
+      if (DeferRepeatedRequest(voter)) continue;
       const bool with_payload = voter.asked_for_payload || (needs_payload && IsHealthy(voter));
       needs_payload = needs_payload && !with_payload;
       SendRequest(voter, ReadPath::kPair, with_payload);
     }
   }
+}
+
+// Asking a replica again while the primary's reply is pending is a hedge. Without the budget, reads that wait for a
+// slow commit would keep the replicas too busy to acknowledge it (journal/cpu-per-operation.md).
+bool ReadOperation::DeferRepeatedRequest(Voter& replica) {
+  const auto primary = std::ranges::find(voters_, GetRow().primary, &Voter::member);
+  if (!replica.reply || replica.path != ReadPath::kPair || primary == voters_.end() || primary->tag == 0) return false;
+  const Duration age = context_.clock.now - start_time_;
+  if (age >= context_.options.resend_interval || context_.health.TryHedge(primary->member.node)) return false;
+  replica.next_send_time = context_.clock.now + std::max(age / 2, context_.options.min_backoff);
+  return !IsDue(replica.next_send_time);
 }
 
 void ReadOperation::SendRequest(Voter& voter, ReadPath path, bool with_payload) {

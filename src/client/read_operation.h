@@ -58,6 +58,7 @@ class ReadOperation : public ClientOperation {
   void SendFirstRequests();
   bool ShouldEscalate();
   void SendEscalatedRequests();
+  bool DeferRepeatedRequest(Voter& replica);
   void SendRequest(Voter& voter, ReadPath path, bool with_payload);
   void TryDecide(Voter& replied);
   bool DiscardIfPending(Voter& voter);

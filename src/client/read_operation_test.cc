@@ -230,6 +230,27 @@ TEST_F(ReadTest, FailedNodeSpendsNoHedgeBudgetButOverloadDoes) {
   }
 }
 
+TEST_F(ReadTest, RepeatedReplicaRequestsNeedHedgeBudgetWhilePrimaryIsPending) {
+  options_.hedge_burst = 1;
+  StartClient();
+  const auto first = StartGet();
+  AdvanceTime(1ms);
+  Deliver(first[1].node, MakeReadReply(first[1]));
+  Deliver(0, ReadReply{});  // Any message keeps the primary from becoming a suspect.
+  AdvanceTime(15ms);
+  const auto hedges = TakeRequests<ReadRequest>();
+  ASSERT_THAT(GetNodes(hedges), ElementsAre(1, 2));
+  for (const auto& sent : hedges) {
+    ReadReply reply = MakeReadReply(sent, record_);
+    reply.committed = false;
+    Deliver(sent.node, reply);
+  }
+  AdvanceTime(options_.resend_interval / 2);
+  EXPECT_THAT(TakeRequests<ReadRequest>(), IsEmpty());
+  AdvanceTime(options_.resend_interval);
+  EXPECT_THAT(GetNodes(TakeRequests<ReadRequest>()), ElementsAre(0, 1, 2));
+}
+
 TEST_F(ReadTest, TimesOutWithBoundedRetries) {
   StartGet();
   AdvanceTime(options_.client.timeout - 1ms);
