@@ -68,7 +68,7 @@ A node with two loops would split its groups between them, which is close to two
 Twice the loops give 26% more throughput, and each operation costs 30% more: every batch is split over more connections.
 One loop stays. It serves about 60,000 operations a second of the mix, and a machine with spare cores can run more nodes.
 
-## Open: too many requests in flight lower the throughput
+## Too many requests in flight lowered the throughput
 
 | Concurrency on 12 nodes | Thousand ops/s | Read p99, ms | Write p99, ms | Largest node, MB |
 |---|---|---|---|---|
@@ -76,5 +76,21 @@ One loop stays. It serves about 60,000 operations a second of the mix, and a mac
 | 4,096 | 679 | 29 | 52 | 114 |
 | 8,192 | 475, and 553 with 10 generator threads | 247, 139 | 606, 528 | 248, 289 |
 
-No request failed. The medians stay below 7 ms while the p99 and one node's memory grow, so the queue is at one node. The cause
-was not profiled. Hedges and repeated writes, which add work to a node that is behind, are the suspects.
+No request failed, but the work for each grew: payload copies led the profile of three of six nodes, as many as a group has
+voters. A read of a hot key waits at the primary for a commit, and is hedged once, within the budget. From then on it asked both
+replicas again every few milliseconds, one for the payload, at no charge. That delays the acknowledgements that the commit needs,
+so more reads wait. The mechanism was inferred from the code and the profile; the requests were not counted.
+
+Now each such repetition costs a hedge while the primary's reply is pending. It stays free if the primary is a suspect, or the read
+is older than the resend interval. Alternating runs of builds that differ only in this:
+
+| Thousand ops/s (node µs) | Before | After |
+|---|---|---|
+| 12 nodes, 8,192 in flight | 616 (21.9), 314 (38.0), 318 (36.2) | 609 (22.5), 624 (22.0), 659 (20.9) |
+| 12 nodes, 2,048 in flight | 826 (17.1), 778 (18.4), 752 (18.9) | 746 (18.7), 717 (19.4), 812 (17.5) |
+| 6 nodes on 12 cores, 8,192 in flight, loaded machine | 181 (32.8), 224 (28.3), 197 (31.1) | 282 (23.1), 316 (21.0), 316 (21.1) |
+
+The collapse did not occur in every run before, and in none after. At 2,048 the ranges overlap, with a median 4% lower after. The
+rate at 8,192 is still about a sixth below that at 2,048, with a read p99 of 137 to 164 ms; that rest was not profiled. In one
+run on 18 nodes, on a loaded machine, the read stall p99 after a pause, a kill and a power loss was 7, 5 and 10 ms, against 12, 20
+and 26 ms before, so no harm to stalls showed.
