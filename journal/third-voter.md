@@ -15,7 +15,7 @@ A voter with a missing set already votes without its payloads, so the protocol n
   "clean" and for releasing past members would need an exception. With the targets unchanged, none does.
 - The stand-in pulls payloads after all once fewer than 2 targets are live voters, since they then have one live copy.
 - The flag stays until a target has replaced the voter. Clearing it when the node returns would start a useless copy.
-- There is one stand-in for each group, and none is assigned in maintenance or with over 10% of the nodes down.
+- There is one stand-in for each group, and none is assigned in maintenance, for a whole rack, or with over 10% of the nodes down.
 
 ## Measurements
 
@@ -47,7 +47,7 @@ The guess was that small groups would gain nothing. They gain 0.6 s, probably be
 On by default. It costs 67 bytes of traffic for each object of a node that stays down for 30 s, which is 1.6% of a 4 KB object,
 and it restores the third copy of new writes. It makes the second stall an ordinary failover at both sizes.
 
-Not measured: the loss of a rack, where all nodes would copy metadata at once (hence the 10% limit), and the extra round trip of a
+Not measured: the loss of a rack, where all nodes would copy metadata at once (hence the exceptions), and the extra round trip of a
 read of an old object that asks the stand-in for the payload.
 
 ## Checks

@@ -21,7 +21,7 @@ struct ClientCoreOptions {
   uint32_t monitor_count = 3;
 
   Duration timer_resolution = 500us;  // Timers fire at most this late.
-  AdaptiveDelayOptions read_hedge_delay = {.initial = 10ms, .min = 3ms, .max = 15ms};
+  AdaptiveDelayOptions read_hedge_delay = {.initial = 10ms, .min = 3ms, .max = 1s};
   AdaptiveDelayOptions write_hedge_delay = {.initial = 40ms, .min = 15ms, .max = 1s};
   Duration min_backoff = 2ms;  // Before a refused attempt is repeated; doubles each time.
   Duration max_backoff = 250ms;
@@ -35,6 +35,7 @@ struct ClientCoreOptions {
 
   uint32_t hedge_percent = 10;  // Hedges that requests earn, apart from those caused by failed nodes.
   uint32_t hedge_burst = 200;
+  Duration hint_delay = 15ms;       // From the first ping to a suspect node to the first hint about it.
   Duration probe_interval = 100ms;  // Between pings to a suspect node, and between hints about it.
 
   Duration map_refresh_interval = 100ms;  // While a request is older than this, the client polls for a newer map.

@@ -1,6 +1,9 @@
 #include "client/node_health.h"
 
 #include <algorithm>
+#include <map>
+#include <string_view>
+#include <utility>
 
 #include "base/instrumentation.h"
 
@@ -10,9 +13,11 @@ bool NodeHealth::CheckSuspect(NodeId node, const GroupRow& row) {
   if (!IsSuspect(node)) return false;
   NodeState& state = nodes_[node];
   if (clock_.now < state.next_probe_time || !map_.GetNode(node).up) return true;
-  state.next_probe_time = clock_.now + options_.probe_interval;
+  // A node that is only slow answers the first ping, and then costs the other nodes no probes.
+  const bool is_first_ping = !std::exchange(state.was_pinged, true);
+  state.next_probe_time = clock_.now + (is_first_ping ? options_.hint_delay : options_.probe_interval);
   network_.Send(MakeNodePeer(node), MapRequest{.known_epoch = map_.epoch});
-  if (!AreSuspectsFew()) return true;
+  if (is_first_ping || !AreSuspectsFew()) return true;
   for (const Member& voter : row.voters) {
     if (!map_.IsLive(voter) || IsSuspect(voter.node)) continue;
     KASKADE_COVER("client_sends_suspicion_hint");
@@ -57,8 +62,16 @@ bool NodeHealth::TryHedge(NodeId node) {
   return true;
 }
 
-// With three racks, the least that placement needs, one rack is a third of the nodes.
-bool NodeHealth::AreSuspectsFew() const { return suspect_count_ <= (map_.nodes.size() + 2) / 3; }
+// More suspects than a failed rack explains mean that the cluster is overloaded.
+bool NodeHealth::AreSuspectsFew() {
+  if (std::exchange(counted_node_count_, map_.nodes.size()) != map_.nodes.size()) {
+    std::map<std::string_view, size_t> rack_sizes;
+    size_t largest_size = 0;
+    for (const NodeRecord& record : map_.nodes) largest_size = std::max(largest_size, ++rack_sizes[record.rack]);
+    max_few_count_ = std::min(largest_size + largest_size / 2, (map_.nodes.size() + 2) / 3);
+  }
+  return suspect_count_ <= max_few_count_;
+}
 
 NodeHealth::NodeState* NodeHealth::FindState(NodeId node) {
   if (node >= nodes_.size()) nodes_.resize(std::max(nodes_.size(), map_.nodes.size()));
@@ -68,6 +81,7 @@ NodeHealth::NodeState* NodeHealth::FindState(NodeId node) {
 void NodeHealth::SetSuspect(NodeState& state, bool suspect) {
   if (state.suspect == suspect) return;
   state.suspect = suspect;
+  state.was_pinged = false;
   suspect_count_ = suspect ? suspect_count_ + 1 : suspect_count_ - 1;
 }
 

@@ -48,12 +48,13 @@ class NodeHealth {
     TimePoint last_transfer_time = TimePoint::min();
     TimePoint next_probe_time = TimePoint::min();
     bool suspect = false;
+    bool was_pinged = false;  // Since it became suspect.
   };
 
   static constexpr uint64_t kHedgeCost = 100;
 
   uint64_t GetMaxCredit() const { return options_.hedge_burst * kHedgeCost; }
-  bool AreSuspectsFew() const;
+  bool AreSuspectsFew();
   // Returns null for a node that the map does not know.
   NodeState* FindState(NodeId node);
   void SetSuspect(NodeState& state, bool suspect);
@@ -64,6 +65,8 @@ class NodeHealth {
   const ClusterMap& map_;
   std::vector<NodeState> nodes_;
   size_t suspect_count_ = 0;
+  size_t max_few_count_ = 0;       // See AreSuspectsFew.
+  size_t counted_node_count_ = 0;  // The size of the map from which `max_few_count_` was computed.
   uint64_t hedge_credit_;
 };
 

@@ -47,7 +47,7 @@ TEST_F(ReadTest, ReportsTombstoneAsNotFound) {
 TEST_F(ReadTest, SilentPrimaryCostsOneHedgeDelayAndIsThenAvoided) {
   const auto first = StartGet();
   Deliver(first[1].node, MakeReadReply(first[1]));
-  AdvanceTime(options_.read_hedge_delay.max);
+  AdvanceTime(options_.read_hedge_delay.initial + 2 * options_.timer_resolution);
   const auto hedges = TakeRequests<ReadRequest>();
   ASSERT_THAT(GetNodes(hedges), ElementsAre(1, 2));
   EXPECT_NE(hedges[0].request.length == 0, hedges[1].request.length == 0);
@@ -55,9 +55,12 @@ TEST_F(ReadTest, SilentPrimaryCostsOneHedgeDelayAndIsThenAvoided) {
     Deliver(sent.node, sent.request.length > 0 ? MakeReadReply(sent, record_, "value") : MakeReadReply(sent, record_));
   }
   EXPECT_EQ(GetPayload(), "value");
-  EXPECT_THAT(GetNodes(TakeRequests<SuspicionHint>()), ElementsAre(1, 2));
+  EXPECT_THAT(TakeRequests<SuspicionHint>(), IsEmpty());
   EXPECT_THAT(GetNodes(TakeRequests<MapRequest>()), ElementsAre(0));
 
+  AdvanceTime(options_.hint_delay);
+  EXPECT_THAT(GetNodes(StartGet()), ElementsAre(1, 2));
+  EXPECT_THAT(GetNodes(TakeRequests<SuspicionHint>()), ElementsAre(1, 2));
   EXPECT_THAT(GetNodes(StartGet()), ElementsAre(1, 2));
   EXPECT_THAT(TakeRequests<SuspicionHint>(), IsEmpty());
   Deliver(0, MapUpdate{});

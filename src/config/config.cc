@@ -141,6 +141,7 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
   root.ReadInteger("initial_node_count", config.initial_node_count, kMaxNodeCount);
   root.ReadMilliseconds("read_lease_ms", config.read_lease_us);
   root.ReadBoolean("stand_in_voters", config.stand_in_voters);
+  root.ReadBoolean("wait_for_all_voters", config.wait_for_all_voters);
   if (auto etcd = root.OpenTable("etcd")) {
     etcd->ReadStrings("endpoints", config.etcd.endpoints, ValidateUrl);
     etcd->ReadPath("ca_file", config.etcd.ca_file);
@@ -215,7 +216,8 @@ Status SaveConfig(const Config& config, const fs::path& path) {
                    {"group_count", config.group_count},
                    {"initial_node_count", config.initial_node_count},
                    {"read_lease_ms", config.read_lease_us / 1000.0},
-                   {"stand_in_voters", config.stand_in_voters}};
+                   {"stand_in_voters", config.stand_in_voters},
+                   {"wait_for_all_voters", config.wait_for_all_voters}};
   InsertPath(root, "client_key_file", config.client_key_file, directory);
   InsertPath(root, "admin_key_file", config.admin_key_file, directory);
   InsertPath(root, "cluster_key_file", config.cluster_key_file, directory);

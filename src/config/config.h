@@ -28,8 +28,9 @@ struct Config {
   uint32_t group_count = 0;
   uint32_t initial_node_count = 0;
 
-  uint32_t read_lease_us = 0;   // ClusterSettings::read_lease_us of a new cluster.
-  bool stand_in_voters = true;  // MonitorOptions::stand_in_voters.
+  uint32_t read_lease_us = 0;        // ClusterSettings::read_lease_us of a new cluster.
+  bool stand_in_voters = true;       // MonitorOptions::stand_in_voters.
+  bool wait_for_all_voters = false;  // GroupOptions::wait_for_all_voters.
 
   struct Etcd {
     std::vector<std::string> endpoints;  // "http://host:port" or "https://host:port".

@@ -66,6 +66,9 @@ class ScriptedCluster {
     CommitEpoch([&](ClusterMap& map) { map.nodes[node].up = false; });
   }
 
+  // Replaces the disk of a crashed node, without the monitor noticing.
+  void RollBack(NodeId node, MemoryImage image) { disks_[node] = std::move(image); }
+
   void Restart(NodeId node) {
     CommitEpoch([&](ClusterMap& map) {
       map.nodes[node] = {.generation = 1, .incarnation = map.epoch, .up = true, .in = true};

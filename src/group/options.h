@@ -34,6 +34,11 @@ struct GroupOptions {
   Duration suspicion_delay = 40ms;  // A member whose reply is overdue by this time is probed.
   Duration resend_interval = 200ms;
   Duration request_hold_time = 1s;  // How long a request may wait for peering, a failover or a quorum.
+  // Rule O: a restarted voter counts in peering only once all other voters have reported, even those that are down.
+  // That protects against a disk that loses synced writes too recent for the monitors to know. Off by default: a group
+  // then stays unavailable after a power cut until all its voters are back. Turn it on for disks that may lie about
+  // syncs (journal/rollback.md).
+  bool wait_for_all_voters = false;
   Duration voter_change_timeout = 5s;
   Duration sweep_interval = 1s;  // Between checks of all groups for expiry, missing payloads and lost notices.
 };

@@ -151,19 +151,20 @@ bool Peering::HasBlockingSet() const {
   const NodeContext& context = replica_.context;
   size_t report_count = 0;
   size_t restarted_count = 0;
-  bool awaits_live_voter = false;
+  bool awaits_voter = false;
   for (const Member voter : replica_.row.voters) {
     const Report* report = FindReport(voter);
     if (voter == context.self ? replica_.HasHistory() : report != nullptr) {
       ++report_count;
       if (report != nullptr ? report->restarted : replica_.restarted) ++restarted_count;
-    } else if (voter != context.self && context.map.IsLive(voter) && !Contains(voters_without_history_, voter)) {
-      awaits_live_voter = true;
+    } else if (voter != context.self && !Contains(voters_without_history_, voter)) {
+      const bool may_return = context.map.GetMember(voter.node) == voter;
+      awaits_voter |= context.options.wait_for_all_voters ? may_return : context.map.IsLive(voter);
     }
   }
   if (KASKADE_PLANTED_BUG("peer_on_too_few_reports")) return report_count > 0;
   // Rule O: a restarted member may have lost writes undetectably, so a live voter's report is worth waiting for.
-  return report_count - (awaits_live_voter ? restarted_count : 0) + 1 >= replica_.row.voters.size();
+  return report_count - (awaits_voter ? restarted_count : 0) + 1 >= replica_.row.voters.size();
 }
 
 void Peering::FetchTail(Report& best) {

@@ -293,12 +293,28 @@ class FailureArbiterImpl final : public FailureArbiter {
       evidence.verdict = Verdict::kNone;
       return true;
     });
+    std::set<uint32_t> domains;
     for (const NodeId node : suspects_) {
       const Verdict verdict = JudgeNode(node, lag);
       SendProbeIfDue(node, options_.probe_interval);
       if (verdict != Verdict::kCrashed) ProbeWitnesses(node);
       if (std::exchange(nodes_[node].evidence.verdict, verdict) != verdict) LogVerdict(node);
       if (verdict != Verdict::kNone) failed_nodes_.push_back(node);
+      if (nodes_[node].evidence.probe.GetSilence(now) >= options_.probe_timeout / 2 + lag)
+        domains.insert(nodes_[node].domain);
+    }
+    for (const uint32_t domain : domains) SuspectDomain(domain);
+  }
+
+  // Racks fail as a whole, so one silent node is a reason to probe its neighbours before any request misses them.
+  void SuspectDomain(uint32_t domain) {
+    TimePoint& next_time = next_domain_probe_times_[domain];
+    if (GetTime() < next_time) return;
+    next_time = GetTime() + options_.evidence_lifetime;
+    for (NodeId node = 0; node < nodes_.size(); ++node) {
+      if (nodes_[node].domain != domain || !nodes_[node].evidence.up) continue;
+      SendProbeIfDue(node, options_.probe_interval);
+      suspects_.insert(node);
     }
   }
 
@@ -417,6 +433,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   SharedMaximum round_trip_time_;
   Duration cluster_lag_{};
   NodeId recruit_cursor_ = 0;
+  std::map<uint32_t, TimePoint> next_domain_probe_times_;
 
   TimePoint next_read_time_;
   TimePoint next_sweep_time_;

@@ -26,7 +26,10 @@ void FailureDetector::SuspectNode(NodeId node) {
   if (peer == nullptr || peer->probe.IsOutstanding() || !IsProbeDue(*peer)) return;
   const TimePoint now = lag_meter_.GetRunningTime();
   if (probe_budget_time_ >= now + options_.probe_burst * options_.probe_refill_time) return;
-  probe_budget_time_ = std::max(probe_budget_time_, now) + options_.probe_refill_time;
+  // On an overloaded machine most requests are overdue, and probing their nodes would add to the load.
+  const int64_t cost = 1 + options_.lag_factor * lag_meter_.GetRecentLag() / options_.report_delay;
+  probe_budget_time_ = std::max(probe_budget_time_, now) +
+                       std::min<int64_t>(cost, 2 * options_.probe_burst) * options_.probe_refill_time;
   SendProbe(node, *peer);
 }
 

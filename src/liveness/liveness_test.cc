@@ -238,6 +238,14 @@ TEST(RackFailureTest, CrashedRackIsOneEpoch) {
   EXPECT_LE(cluster.message_count, 40 * 10);
 }
 
+TEST(RackFailureTest, OneSuspectRevealsTheWholeSilentRack) {
+  LivenessTestCluster cluster(240, 6);
+  for (NodeId node = 0; node < 240; node += 6) cluster.GetNode(node).suspended_until = kNever;
+  cluster.SendHint(1, 0);
+  cluster.RunFor(200ms);
+  EXPECT_EQ(cluster.down_mark_counts.size(), 40);
+}
+
 TEST(RackFailureTest, SmallerSideOfPartitionIsMarkedDown) {
   LivenessTestCluster cluster(80, 8);
   const auto is_inside = [](PeerId peer) { return peer.id % 8 < 2; };

@@ -16,8 +16,8 @@ struct LivenessOptions {
 
   Duration probe_interval = 50ms;  // The least time between probes of one peer.
   // Suspicions from the data path trigger at most `probe_burst` probes at once, and then one per `probe_refill_time`.
-  int probe_burst = 48;
-  Duration probe_refill_time = 20ms;
+  int probe_burst = 8;
+  Duration probe_refill_time = 50ms;
   Duration report_delay = 15ms;        // A node reports a peer that leaves a probe unanswered for this time.
   Duration report_interval = 200ms;    // Unanswered probes and unchanged reports are repeated after this time.
   Duration evidence_lifetime = 700ms;  // A report, or a down node's answer, counts for this time.

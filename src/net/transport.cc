@@ -19,7 +19,7 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr size_t kMaxHandshakeCount = 4096;  // Beyond this, an accepted connection ends the oldest handshake.
-constexpr Duration kMinBackoff = 2ms;
+constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 50ms;
 constexpr Duration kDeniedBackoff = 250ms;
 constexpr Duration kWarningInterval = 1s;

@@ -17,6 +17,8 @@
 namespace kaskade {
 namespace {
 
+constexpr size_t kLargeDeltaRowCount = 200;
+
 // Returns the reply of a node that does not serve yet, or nothing if `request` needs none.
 std::optional<Message> MakeRefusal(const Message& request) {
   const auto make_header = [](uint64_t tag) { return ReplyHeader{.tag = tag, .code = ReplyCode::kNotServing}; };
@@ -224,6 +226,12 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     if (data_service_) {
       data_service_->HandleMapDelta(delta);
+      // During a large failover every node's health changes several times, and nothing urgent depends on that.
+      if (delta.rows.size() >= kLargeDeltaRowCount && !stop_deadline_) {
+        next_status_check_time_ = std::max(
+            next_status_check_time_,
+            std::min(clock_.now + 4 * options_.status_check_interval, status_time_ + 2 * options_.status_interval));
+      }
       return;
     }
     generation_ = record.generation;

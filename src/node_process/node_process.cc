@@ -33,6 +33,7 @@ class NodeProcess final : private Actor {
                                                 .listen_address = options_.node.address,
                                                 .fault_switches = fault_switches_};
     KASKADE_RETURN_IF_ERROR(MoveValue(Transport::Create(*loop_, config_, transport_options), transport_));
+    options_.node.group.wait_for_all_voters = config_.wait_for_all_voters;
     options_.node.monitor_count = static_cast<uint32_t>(config_.monitors.size());
     std::random_device random;
     options_.node.seed = std::uniform_int_distribution<uint64_t>()(random);

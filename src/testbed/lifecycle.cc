@@ -14,7 +14,8 @@
 namespace kaskade {
 namespace {
 
-constexpr int kNodeNiceIncrement = 5;
+constexpr int kNodeNiceIncrement = 19;
+constexpr uint32_t kMaxNodesPerCoreAtNormalPriority = 8;
 
 namespace fs = std::filesystem;
 
@@ -76,7 +77,8 @@ Status StartComponents(const ClusterLayout& layout, std::span<const Component> c
     Result<Process> process = Process::Spawn(layout.BuildArguments(component), layout.GetDirectory(component));
     if (!process.ok()) return process.status();
     // Monitors and clients would have machines of their own, so they should not queue behind hundreds of nodes.
-    if (component.kind == Component::Kind::kNode) process->LowerPriority(kNodeNiceIncrement);
+    const bool is_crowded = layout.node_count > kMaxNodesPerCoreAtNormalPriority * std::thread::hardware_concurrency();
+    if (component.kind == Component::Kind::kNode && is_crowded) process->LowerPriority(kNodeNiceIncrement);
     started.push_back({component, std::move(*process)});
   }
   return {};
