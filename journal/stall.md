@@ -1,0 +1,77 @@
+# The stall: what is in it, and what was taken out
+
+## Floors
+
+With 1 ms messages and 8 ms syncs. A sync often waits for the one in progress, which adds up to 8 ms.
+
+| Step | Floor | Measured, 300 nodes |
+|---|---|---|
+| Crash to map: the reset, then a commit | 11 ms | 20 ms |
+| Silence to map: a hedge, a probe by a voter, a probe by the monitor, a commit | set by the timeouts | 122 ms |
+| Map to write: delivery, report, append, sync, acknowledgement, reply | 13 to 21 ms | p50 20 ms, p99 24 to 27 ms (60 nodes) |
+
+So map to write is at its floor, and what is left of the write stall is detection.
+
+## Each serial step by itself, on real processes
+
+60 nodes, 1,000 groups, 1,500 operations a second plus probes; three node kills in a run, of which the median counts; one run on each of three
+8-core machines. Map to write, p50 and p99 in ms:
+
+| Steps | Machine 1 | Machine 2 | Machine 3 |
+|---|---|---|---|
+| None (pipelined) | 20.1, 23.6 | 21.4, 25.9 | 21.9, 24.0 |
+| Peer on every change | 20.9, 26.3 | 23.2, 26.1 | 30.0, 35.3 |
+| Query info | 21.4, 24.7 | 24.3, 27.9 | 22.8, 27.0 |
+| Fetch the log | 20.4, 27.2 | 21.2, 25.3 | 22.3, 24.9 |
+| Query missing sets | 21.9, 26.1 | 21.9, 23.8 | 21.6, 26.6 |
+| Sync the map | 33.8, 38.1 | 36.4, 40.9 | 34.6, 40.9 |
+| Activate | 37.4, 39.6 | 37.6, 44.6 | 42.0, 48.0 |
+| Record at the monitor | 55.0, 58.7 | 58.1, 64.5 | 60.9, 70.7 |
+| All (`--peering serial`) | 82.9, 90.2 | 87.0, 95.9 | 94.7, 116.1 |
+
+The exchanges cost almost nothing, partly because logs rarely differ and the fetch and the query are then skipped, as in Ceph. The three steps that
+write something down are the stall. Recording at the monitor cost 35 ms where the count in `peering.md` says 12; probably the requests of the
+groups arrive apart, and most wait for a commit in progress. With all steps, a *rejoin* stalls writes for 94 to 114 ms against 35 to 46 ms.
+
+## Slopes
+
+Map to write p50 in ms, the median of the same three machines:
+
+| One-way delay, with 8 ms syncs | 0 | 1 | 2 | 4 | Slope |
+|---|---|---|---|---|---|
+| Pipelined | 17.0 | 21.4 | 25.3 | 35.8 | 4.7 messages |
+| Serial | 67.1 | 87.0 | 109.6 | 142.3 | 19 messages |
+
+| Sync, with 1 ms delay | 0 | 4 | 8 | 16 | Slope |
+|---|---|---|---|---|---|
+| Pipelined | 8.3 | 13.5 | 21.4 | 31.4 | 1.4 syncs |
+| Serial | 35.6 | 62.0 | 87.0 | 139.3 | 6.5 syncs |
+
+The design has 5 messages (map, report, append, acknowledgement, reply) and 1 sync. The other 0.4 sync is the wait for the one in progress.
+
+## A rack on one machine
+
+1,000 nodes on 32 cores at 40,000 operations a second use 60% of the machine, and the probes of a rack fault add 30,000 operations a second. Any
+extra message then adds to every wait. Write stall p99 for a rack kill, one run each; the workloads were shortened in different ways:
+
+| State | Write stall | Read stall |
+|---|---|---|
+| The generator starves (`wake-ups.md`) | 3,513 ms | 3,519 ms |
+| Nodes at nice +19 | 606, 782 ms | 512, 786 ms |
+| The read hedge delay may exceed 15 ms; a node sends 8 probes at once instead of 48 | 375 ms | 326 ms |
+| Hints only after an unanswered ping; hedges are free only for a rack's worth of suspects; probes cost more on a lagging node; fewer redials and status reports | 227, 254 ms | 172, 200 ms |
+
+The profile of the transient showed no hot spot. Counting messages by type did: in the 100 ms after the kill there were 4,800 probes, 1,400 hints,
+2,300 connection attempts and 50% more read requests, nearly all about *healthy* nodes that were merely slow. Each defence against a silent node was
+a positive feedback under a shared CPU. The changes of the last row were not measured apart.
+
+Fewer probes from the nodes slow the detection of a silent rack, so the monitor now probes the whole rack of one silent node. Its own probes to all
+40 nodes then start within 50 ms of the fault. A silent rack 6 s after a rack restart still took 500 ms to the map: the timeouts were stretched by the
+round trips of that restart, which halve every 2 s.
+
+On separate machines (`scale.md`) map to write for a rack was 19 ms in the last run, so what remains here is mostly the shared machine.
+
+## Catch-up before payloads
+
+After a long outage, payload recovery of the first groups competed with the metadata of the others on the same event loop. Limiting recovery to one
+request while any catch-up runs took the time to current metadata from 12.9 s to 11.7 s on the same machine, and the time to clean from 24.8 to 28.3 s.
