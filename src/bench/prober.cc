@@ -11,6 +11,8 @@ constexpr size_t kMaxDenseGroupCount = 100;
 constexpr double kDenseIntervalMs = 5;
 constexpr size_t kSampledGroupCount = 300;
 constexpr double kSampledIntervalMs = 20;
+constexpr double kNewPrimaryIntervalMs = 12;
+constexpr uint64_t kNewPrimaryProbeCount = 4;
 
 }  // namespace
 
@@ -71,7 +73,9 @@ bool Prober::ProbeNewPrimary(GroupId group) {
   const uint64_t now_ns = ReadClockNs();
   if (now_ns >= generator_.GetLoadEndNs()) return false;
   if (now_ns < groups_[group].affected_until_ns) return now_ns < groups_[group].probed_until_ns;
-  generator_.ProbeGroup(group, keys_[group], now_ns, ToNanoseconds(kSampledIntervalMs / 1000), now_ns + 1);
+  // The first probe may overtake the map, and then the old primary acknowledges it.
+  const uint64_t interval_ns = ToNanoseconds(kNewPrimaryIntervalMs / 1000);
+  generator_.ProbeGroup(group, keys_[group], now_ns, interval_ns, now_ns + kNewPrimaryProbeCount * interval_ns);
   return true;
 }
 

@@ -133,7 +133,11 @@ void Process::LowerPriority(int increment) const {
   ::setpriority(PRIO_PROCESS, pid_, ::getpriority(PRIO_PROCESS, 0) + increment);
 }
 
-void Process::SendSignal(int signal) const { ::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal, nullptr, 0); }
+void Process::SendSignal(int signal) const {
+  // A process needs CPU time to die. Only root can undo LowerPriority; for others the crash just takes longer.
+  if (signal == SIGKILL && !HasExited()) ::setpriority(PRIO_PGRP, pid_, ::getpriority(PRIO_PROCESS, 0));
+  ::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal, nullptr, 0);
+}
 
 bool Process::WaitForExit(TimePoint deadline) const {
   pollfd request{.fd = descriptor_.get(), .events = POLLIN};
