@@ -32,7 +32,10 @@ Only the last was built.
 | Within twice the normal p99 after | 12 s | 14 s |
 
 The target was 5 s, and is missed: while the backlog drains, its 192 requests for each client keep the nodes saturated. A smaller backlog window
-would lower that wait, but on a cluster 4 times as fast the backlog would then outlive its 60 s deadline. A window that follows the measured
-latency is the next thing to try.
+would lower that wait, but on a cluster 4 times as fast the backlog would then outlive its 60 s deadline.
+
+**A backlog window that follows the latency** was built and reverted (the commit "Size the backlog's window by the measured read latency"). It shrank
+while the reads' 75th percentile was over 1.5 times its minimum. On three machines, latency was normal again after 6, 10 and 15 s, but throughput during
+the overload fell to 75 to 97% of saturation, and the longest waits grew from 19 to 23 s to at least 29 to 45 s, close to the deadline.
 
 The first measurement of the new queue showed no gain. Its generator shared the 4 cores of the nodes, and lagged by seconds itself.

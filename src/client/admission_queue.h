@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <deque>
 #include <optional>
@@ -37,7 +36,8 @@ class AdmissionQueue {
   std::optional<std::pair<Request, Ticket>> Pop() {
     if (queue_.empty()) return std::nullopt;
     const TimePoint backlog_time = clock_.now - options_.backlog_age;
-    if (queue_.front().time <= backlog_time && CountRunning(true) < backlog_window_) return PopOldest(true);
+    if (queue_.front().time <= backlog_time && CountRunning(true) < options_.max_running_backlog)
+      return PopOldest(true);
     if (CountRunning(false) >= options_.max_running_requests) return std::nullopt;
     if (arrival_time_ <= backlog_time) return PopOldest(false);  // There are no new requests to protect.
     if (queue_.back().time <= backlog_time) return std::nullopt;
@@ -51,17 +51,6 @@ class AdmissionQueue {
   std::optional<Request> PopOldestIf(Predicate predicate) {
     if (queue_.empty() || !predicate(queue_.front().request)) return std::nullopt;
     return TakeOldest();
-  }
-
-  // Sizes the backlog's window so that `latency`, a typical figure for current reads, stays near its recent minimum.
-  void AdaptBacklogWindow(Duration latency) {
-    if (clock_.now < adaptation_time_) return;
-    adaptation_time_ = clock_.now + options_.backlog_age / 2;
-    // The minimum doubles in about 2 minutes, so that it follows a network that has become slower.
-    min_latency_ = std::min(latency, min_latency_ + min_latency_ / 3400);
-    const size_t limit = options_.max_running_backlog;
-    backlog_window_ = 2 * latency > 3 * min_latency_ ? std::max(3 * backlog_window_ / 4, (limit + 15) / 16)
-                                                     : std::min(backlog_window_ + backlog_window_ / 16 + 1, limit);
   }
 
   void Release(Ticket ticket) {
@@ -104,9 +93,6 @@ class AdmissionQueue {
   const ClientCoreOptions& options_;
   std::deque<Item> queue_;
   std::array<std::array<size_t, 2>, 2> running_{};  // By the parity of the period, and by `is_backlog`.
-  size_t backlog_window_ = options_.max_running_backlog;
-  Duration min_latency_ = 1h;
-  TimePoint adaptation_time_;
   int64_t period_ = 0;
   TimePoint period_end_;
   TimePoint arrival_time_;

@@ -50,26 +50,6 @@ TEST_F(AdmissionQueueTest, GivesTheWholeWindowToTheBacklogWithoutNewRequests) {
   EXPECT_EQ(PopAll(), (std::vector{1, 2, 3}));
 }
 
-TEST(BacklogWindowTest, ShrinksWhileLatencyIsHighAndGrowsBack) {
-  Clock clock{TimePoint(1h)};
-  const ClientCoreOptions options{.max_running_requests = 0, .max_running_backlog = 32};
-  AdmissionQueue<int> queue(clock, options);
-  for (int request = 0; request < 100; ++request) queue.Push(request);
-  const auto count_admitted = [&](Duration latency) {
-    for (int step = 0; step < 40; ++step) {
-      clock.now += options.backlog_age;
-      queue.AdaptBacklogWindow(latency);
-    }
-    std::vector<AdmissionQueue<int>::Ticket> tickets;
-    while (const auto popped = queue.Pop()) tickets.push_back(popped->second);
-    for (const auto ticket : tickets) queue.Release(ticket);
-    return tickets.size();
-  };
-  EXPECT_EQ(count_admitted(4ms), 32);
-  EXPECT_EQ(count_admitted(40ms), 2);
-  EXPECT_EQ(count_admitted(4ms), 32);
-}
-
 TEST_F(AdmissionQueueTest, StuckRequestsStopCounting) {
   clock_.now += options_.resend_interval;
   EXPECT_FALSE(queue_.TryAdmit());

@@ -75,7 +75,6 @@ void ClientContext::StartOperation(std::shared_ptr<ClientOperation> operation) {
 }
 
 void ClientContext::AdmitOperations() {
-  admission_queue_.AdaptBacklogWindow(read_hedge_delay.GetDelay());
   // Queued operations have no timer, since the timer wheel would revisit each of them several times a second.
   const auto is_expired = [&](const auto& operation) { return operation->deadline_ <= clock.now; };
   while (const auto expired = admission_queue_.PopOldestIf(is_expired)) {
