@@ -14,7 +14,7 @@ pugixml parses request XML, but not its references: it would end a key at `&#0;`
 
 ## ceph/s3-tests
 
-The first selection rule matched the word "Tagging" in a shared helper, and so left out 13 multipart tests. I corrected
+The first selection rule matched the word "Tagging" in a shared function, and so left out 13 multipart tests. I corrected
 it before the first run.
 
 | Run | Passed of 261 | Change |
