@@ -63,12 +63,16 @@ both die, A is rolled back, and A and C return first.
 No live process can tell this from a power loss of A. Only waiting for B closes it, and then 2 live replicas would not serve
 after any double failure. The README promised more than this, and now names the limit. The test of this case leaves 1 s.
 
+`wait_for_all_voters` makes that trade (`rollback.md`). Its scenario takes the last row of the table: all monitors are down from
+before the snapshot, and it asserts that A keeps its generation and that nothing is answered until B returns. With the setting,
+24 of 24 runs passed. Without it, and without the assertion of an outage, 6 of 6 failed with 45 to 64 violations.
+
 **3. `kaskade throttle -1`** set a limit of 2^64 − 1. It is now refused. Every other wrong input got a clear error or was harmless.
 
 **4. One damaged payload can cost a node all its votes. Open; no wrong answer.** If the payload is in a log's tail, the store
 gets a new ID at its next start. With another node down, every shared group is then unavailable until that node returns, although
 2 nodes are up. Meanwhile its primaries start and abort a voter change every 5 s, which costs 2 epochs each time. This stopped 4 of
-15 runs of the corruption scenario, which now lets the damaged node rejoin before it kills the other.
+15 runs of the corruption scenario, which now expects that outage when the node's generation has risen, and then ends it.
 
 Two false alarms were mine. The search applied an S3 delete of an absent key at once, as if it were a read; the enumeration test
 now includes that request. And a put succeeded on full disks, which may reuse the space that they free; the test now writes until
@@ -84,3 +88,26 @@ it gets code 6.
 | A final request has 3 attempts | Accepted: only an unknown outcome is retried. With 1 attempt and blobs everywhere 40 of 9,419 seeds fail; the 3 printed were a forgotten result and expired blobs, under the tiny limits. |
 | The planted bug `ignore_incarnation` was removed | That left the check without a test. `AppendToAnEarlierIncarnationIsDropped` now fails without it. |
 | `bench` restarts a streamed transfer | Sound: `Put` and `Get` do the same, the wait includes the restart, wrong bytes are recorded first, and the report counts it. |
+| The corruption scenario waited for a clean cluster before it killed the other node | The diagnosis is right, but the change was too wide. The scrub and the reads could repair the damage while all 3 nodes were up, so no run was sure to read damaged data with a good copy gone. The original order is back. Only a run in which the node becomes a new member (2 of 24) restarts the other, after checking that 1 voter answers nothing. |
+| `RebuildsWithASilentNodeOnlyIfForced` waits 3 s more | Sound: a forced rebuild now waits 3 s for booting nodes, and the test keeps both the refusal and the success. No test shows that a forced rebuild is refused within those 3 s. |
+| `PlacesNoNewGroupsOverStoresThatHoldTerms` gives a log to 3 nodes, not a term to all 30 | Sound: the field was replaced, the assertions are the same, and the monitor must now refuse on less evidence. |
+| `SilentPrimaryCostsOneHedgeDelayAndIsThenAvoided` | As strict: the hedge is due after 11 ms instead of 15, and the test checks no hint before `hint_delay`, one after it, and no repetition. The product did give up a bound: after a period of slow replies a read may wait up to 1 s for its hedge. No test covers that limit. |
+
+## The repetition after the last changes
+
+Stand-in voters, the admission queue and the detector's changes came after the first check. A second reader, who wrote neither the
+product nor the scenarios, ran seeds 100 to 102 of every scenario, the long outage included. The test counts include the
+checker's own tests.
+
+| Commit | Tests passed | Recorded runs | Operations | Violations |
+|---|---|---|---|---|
+| `f378c40` | 99 of 99 | 51 | 352,654 | 0 |
+| `8aab9bb`, with the two changed scenarios | 102 of 102 | 54 | 358,257 | 0 |
+
+Those runs reach neither of two changes, so each got a check of its own:
+
+- **Stand-ins.** The only outage past eviction has 3 nodes, so no node can stand in. A new scenario on 4 nodes waits for the
+  stand-ins, fails a second node, reads every key and then cuts all power. 24 of 24 runs passed at `8aab9bb`, with 129,685 operations.
+- **The admission queue.** Nine threads never fill it. One run of `kaskade bench`, and so not of the independent checker, kept 8,000
+  requests outstanding on one client through a kill, a power loss and two restarts: 0 violations and 0 failures in 1,477,789 requests.
+  The longest wait was 6.5 s. While the queue stays full, its oldest requests get only the small window.

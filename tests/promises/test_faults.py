@@ -371,3 +371,23 @@ def test_reads_while_a_rolled_back_node_returns(record_load, generator, is_total
             reads = pool.map(lambda key: recorder.get(recorder.client, key), recorder.unique_keys[first_index:])
             cluster.apply_fault("restart", "all")
             list(reads)
+
+
+def test_stand_in_voter_is_one_of_the_last_two_copies(record_load, generator):
+    """A stand-in has no old payloads. It serves with one original voter, and takes part in a total power loss."""
+    with record_load(nodes=4, racks=4, eviction_delay_ms=500) as (cluster, recorder):
+        evicted_node, second_node = generator.sample(range(4), 2)
+        recorder.wait_for_writes(150)
+        apply_faults(cluster, "kill", evicted_node)
+
+        def have_three_live_voters():
+            rows = [cluster.run_json("explain", group) for group in range(12)]
+            return all(len(set(row["voters"]) - {evicted_node}) == 3 for row in rows)
+
+        wait_until(have_three_live_voters, "every group has a stand-in voter or its 3 targets")
+        recorder.wait_for_writes()
+        apply_faults(cluster, generator.choice(("kill", "power-loss")), second_node)
+        recorder.wait_for_writes()
+        recorder.read_all_keys()
+        cluster.apply_fault("power-loss", "all")
+        cluster.apply_fault("restart", "all")
