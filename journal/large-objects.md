@@ -29,3 +29,9 @@ Releasing an abandoned blob is a race with a late write of it. A member may not 
 remaining hole was a member that has not yet applied a release which the primary has already forgotten: it would confirm the blob and
 delete it later. The primary's question therefore carries the index through which it may have forgotten results, and a member behind
 that index does not answer.
+
+## A lost blob with an unknown outcome
+
+One round of the campaign on real processes (seed 11006) ended with a failed put. An attempt had been interrupted, so it might have been applied, and
+then no voter could supply the blob. The client could neither start again under a new ID nor say "not applied". It now asks the primary to commit a refusal
+under the request's ID and timestamp. Either an earlier attempt is in the log and its result comes back, or none ever will be, and the upload starts again.

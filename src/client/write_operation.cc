@@ -31,11 +31,14 @@ void WriteOperation::Advance() {
     // An attempt in flight is awaited, since its reply decides between "not applied" and an unknown outcome.
     const TimePoint reply_deadline = refusal_deadline_ + kHoldTimeoutFactor * context_.options.resend_interval;
     if (!unanswered_attempts_.empty() && !IsDue(reply_deadline)) return;
-    // Space may be freed, and the only holder of a payload may return. Then an early failure is useful only if it can
-    // say "not applied".
-    const bool is_transient = refusal_->code() == StatusCode::kNoSpace ||
-                              (refusal_->code() == StatusCode::kUnavailable && std::exchange(was_holder_down_, false));
-    if (!is_transient || !MayHaveEffect()) return Fail(*refusal_);
+    // Space may be freed, and the only holder of a payload may return. So an early failure is useful only if it can say
+    // "not applied". For a payload that is lost, the group settles that.
+    const bool is_payload_missing = refusal_->code() == StatusCode::kUnavailable;
+    if (!MayHaveEffect() || (!is_payload_missing && refusal_->code() != StatusCode::kNoSpace)) return Fail(*refusal_);
+    if (is_payload_missing && !std::exchange(was_holder_down_, false)) {
+      KASKADE_COVER("client_abandons_write");
+      request_.abandon = true;
+    }
     refusal_deadline_ = kNever;
   }
   const GroupRow& row = GetRow();

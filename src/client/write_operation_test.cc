@@ -25,7 +25,11 @@ class WriteTest : public ClientFixture {
     const TimePoint start_time = clock_.now;
     while (!result_) {
       AdvanceTime(1ms);
-      for (const auto& sent : TakeRequests<WriteRequest>()) Reply(sent, code);
+      for (const auto& sent : TakeRequests<WriteRequest>()) {
+        if (!sent.request.abandon) Reply(sent, code);
+        if (sent.request.abandon)
+          Deliver(sent.node, WriteReply{MakeHeader(sent.request.header.tag), StatusCode::kUnavailable});
+      }
     }
     return clock_.now - start_time;
   }
@@ -123,7 +127,7 @@ TEST_F(WriteTest, WriteWhosePayloadIsGoneFailsEarly) {
   for (const ReplyCode first_reply : {ReplyCode::kPayloadMissing, ReplyCode::kInterrupted}) {
     Reply(StartPut(), first_reply);
     EXPECT_LT(RefuseUntilDone(ReplyCode::kPayloadMissing), 2 * options_.refusal_timeout);
-    EXPECT_EQ(result_.value().code() == StatusCode::kOutcomeUnknown, first_reply == ReplyCode::kInterrupted);
+    EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
   }
 }
 

@@ -237,6 +237,22 @@ TEST(DataServiceTest, WaitingForAllVotersSurvivesAnUndetectedRollback) {
   EXPECT_EQ(cluster.Read(0, "key"), "value");
 }
 
+TEST(DataServiceTest, AbandonedWriteIsNotAppliedLaterAndAnAppliedOneStays) {
+  ScriptedCluster cluster;
+  WriteRequest late = cluster.MakePut("key", "late");
+  late.abandon = true;
+  EXPECT_EQ(cluster.Write(0, late).result, StatusCode::kUnavailable);
+  late.abandon = false;
+  EXPECT_EQ(cluster.Write(0, late).result, StatusCode::kUnavailable);
+  EXPECT_EQ(cluster.Read(0, "key"), "absent");
+
+  WriteRequest applied = cluster.MakePut("key", "applied");
+  const LogPosition position = cluster.Write(0, applied).position;
+  applied.abandon = true;
+  EXPECT_EQ(cluster.Write(0, applied).position, position);
+  EXPECT_EQ(cluster.Read(0, "key"), "applied");
+}
+
 TEST(DataServiceTest, MalformedWritesAreRefused) {
   ScriptedCluster cluster;
   EXPECT_EQ(cluster.Write(0, cluster.MakePut(std::string(kMaxKeySize + 1, 'k'), "")).header.code, ReplyCode::kInvalid);

@@ -26,7 +26,8 @@ void Writer::HandleWrite(PeerId client, WriteRequest&& request) {
   if (HandleDuplicate(client, request)) return;
   if (const ReplyCode code = CheckAdmission(request); code != ReplyCode::kOk)
     return Refuse(client, request.header, code);
-  if (request.kind == EntryKind::kPut && !request.payload) return StartBlobWrite(client, std::move(request));
+  if (request.kind == EntryKind::kPut && !request.payload && !request.abandon)
+    return StartBlobWrite(client, std::move(request));
   AppendWrite(client, std::move(request));
 }
 
@@ -144,7 +145,7 @@ StatusCode Writer::EvaluateCondition(const WriteRequest& request) const {
 
 void Writer::AppendWrite(PeerId client, WriteRequest&& request) {
   ++replica_.context.counters.writes;
-  const StatusCode result = EvaluateCondition(request);
+  const StatusCode result = request.abandon ? StatusCode::kUnavailable : EvaluateCondition(request);
   LogEntry entry{.record = {.kind = EntryKind::kRefusal},
                  .request = request.request,
                  .issued_unix_us = request.issued_unix_us,

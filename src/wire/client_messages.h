@@ -142,11 +142,15 @@ struct WriteRequest {
   // for a second. It runs the write if it becomes the primary, and otherwise replies kNotServing.
   bool hold = false;
   uint32_t timeout_ms = 0;  // The node refuses the write if it could not start it in this time; 0 means no limit.
+  // Unless an earlier attempt is in the log, commits the result kUnavailable instead of the write. That settles the
+  // outcome of a write whose blob is lost.
+  bool abandon = false;
 };
 
 struct WriteReply {
   ReplyHeader header;
-  // With code kOk, the committed outcome: kOk, kNotFound, kConditionFailed, or kCancelled if the staged blob expired.
+  // With code kOk, the committed outcome: kOk, kNotFound, kConditionFailed, kUnavailable if abandoned, or kCancelled if
+  // the staged blob expired.
   StatusCode result = StatusCode::kOk;
   LogPosition position;
   uint64_t suggested_unix_us = 0;  // With kStaleRequest.
