@@ -35,3 +35,6 @@ that index does not answer.
 One round of the campaign on real processes (seed 11006) ended with a failed put. An attempt had been interrupted, so it might have been applied, and
 then no voter could supply the blob. The client could neither start again under a new ID nor say "not applied". It now asks the primary to commit a refusal
 under the request's ID and timestamp. Either an earlier attempt is in the log and its result comes back, or none ever will be, and the upload starts again.
+
+With that, simulator seed 26795 restarted one upload for ever: its last step waited in the client's admission queue for longer than that seed's blob expiry.
+That step now bypasses the queue, since the expensive part is already done.

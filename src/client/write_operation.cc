@@ -209,6 +209,9 @@ void WriteOperation::Finish(const WriteReply& reply) {
       return done_(reply.position);
     case StatusCode::kNotFound:
       return done_(Status(reply.result, "no such key"));
+    case StatusCode::kUnavailable:
+      return done_(MakeError(reply.result, "write in group {}: no voter holds the uploaded payload; not applied",
+                             request_.header.group));
     default:
       return done_(Status(reply.result, DescribeStatusCode(reply.result)));
   }

@@ -19,7 +19,8 @@ class WriteOperation final : public ClientOperation {
 
   void HandleReply(WriteReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
-  bool NeedsAdmission() const override { return true; }
+  // The last step of an upload must not wait while its staged blob ages.
+  bool NeedsAdmission() const override { return request_.kind != EntryKind::kPut || request_.payload.has_value(); }
   void Advance() override;
   void Fail(const Status& cause) override;
 
