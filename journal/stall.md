@@ -69,6 +69,13 @@ Fewer probes from the nodes slow the detection of a silent rack, so the monitor 
 40 nodes then start within 50 ms of the fault. A silent rack 6 s after a rack restart still took 500 ms to the map: the timeouts were stretched by the
 round trips of that restart, which halve every 2 s.
 
+The full-length workload then gave 289 ms. Two more runs gave 428 and 399 ms after one more change: the test bed restores a node's priority before it kills
+it, so that it dies promptly. That took the time to the map from 130 ms to 102 and 83 ms, and may have made the stall worse by concentrating the work; one
+run against two does not settle it.
+
+One of these runs reported 4,686 ms from map to write although no write waited over 514 ms. Primaries were handed back in that window, and each got a single
+probe, which could reach the old primary before the map did. With 4 probes the figure did not recur.
+
 On separate machines (`scale.md`) map to write for a rack was 19 ms in the last run, so what remains here is mostly the shared machine.
 
 ## Catch-up before payloads
