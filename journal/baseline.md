@@ -1,3 +1,45 @@
 # The baseline
 
 The tag `baseline` marks the first commit that ran the main job end to end. Later versions are measured against it.
+It is commit `d3caba18d4824fe7959d7a0990710d57db809ca9`.
+
+## Against commit 0950645
+
+The two commits ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine, with data in `/dev/shm`. Each run
+was the workload of "Node failures at 1,000 nodes" in docs/performance.md, and then the load of `workloads/peak-mix.json` for 6 s. Cells list
+runs 1, 2 and 3. The host withheld 15 s of CPU during the baseline's first run, and under 2 s during each other run. No run had a violation,
+a failed request or a false down mark.
+
+| 1,000 nodes; ms, and p99 except for fault to map | `baseline` | 0950645 |
+|---|---|---|
+| Kill: fault to map | 22, 20, 23 | 20, 19, 19 |
+| Kill: map to write | 24, 24, 23 | 22, 24, 27 |
+| Kill: write stall | 49, 48, 52 | 46, 48, 49 |
+| Kill: read stall | 13, 26, 17 | 24, 19, 27 |
+| Power loss: fault to map | 158, 119, 120 | 127, 126, 127 |
+| Power loss: map to write | 34, 24, 25 | 25, 25, 25 |
+| Power loss: write stall | 193, 144, 146 | 153, 153, 152 |
+| Power loss: read stall | 28, 26, 26 | 25, 26, 41 |
+| Stop: fault to map | 18, 18, 21 | 17, 19, 18 |
+| Stop: map to write | 31, 26, 25 | 27, 26, 28 |
+| Stop: write stall | 44, 35, 52 | 46, 67, 41 |
+| Stop: read stall | 48, 20, 41 | 25, 26, 30 |
+| Worst of 3 restarts: write stall | 34, 45, 30 | 36, 52, 41 |
+| Worst of 3 restarts: read stall | 64, 29, 29 | 27, 34, 31 |
+| Writes before the first fault | 18.6, 18.4, 18.3 | 18.3, 18.3, 18.3 |
+| Writes to unaffected groups, worst fault | 20.6, 19.1, 19.1 | 19.1, 19.2, 19.2 |
+| Reads before the first fault | 16.3, 16.1, 16.1 | 4.3, 4.4, 4.4 |
+| Generator lag | 0.65, 0.26, 0.27 | 0.25, 0.25, 0.25 |
+
+| Cost | `baseline` | 0950645 |
+|---|---|---|
+| 1,000 nodes: start, s | 4.9, 3.5, 3.8 | 3.1, 3.1, 3.1 |
+| 1,000 nodes: node CPU for each operation, µs | 326, 289, 287 | 282, 282, 284 |
+| 1,000 nodes: mean memory of a node, MB | 17.2, 17.0, 17.1 | 17.2, 17.2, 17.2 |
+| Peak mix: thousand operations a second | 730, 730, 716 | 802, 739, 751 |
+| Peak mix: node CPU for each operation, µs | 19.1, 18.6, 19.3 | 17.3, 18.7, 18.3 |
+
+The one large gain is the read p99 without faults, which fell to 27% of the baseline's. The start is about a fifth shorter. The medians of
+CPU and peak rate moved by 3 to 4%, which is less than the peak rate varies between runs. The stalls did not improve. A power loss reaches the
+map about 7 ms later than in the baseline's two undisturbed runs, and the worst write stall of a restart was higher in each pair of runs;
+neither has been diagnosed.
