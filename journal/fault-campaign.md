@@ -47,5 +47,14 @@ starvation. The same 12 seeds passed at normal priority, which supports that rea
 under overload. Do not run the campaign at a lower priority than other work.
 
 In all, 128 rounds passed, with 5.4 million requests in 91 minutes of load, several at a time and on changing commits.
-9 of them ran under the address and undefined-behavior sanitizers. An uninterrupted hour on one commit has not been run.
+9 of them ran under the address and undefined-behavior sanitizers.
 Changes to the planner change what a seed means.
+
+## On single commits
+
+Each on an 8-core machine of its own:
+
+| Commit | Run | Result |
+|---|---|---|
+| 80a7761 | One uninterrupted hour, from seed 1000 | 51 rounds passed |
+| f378c40, with stand-in voters | Six machines for 11 minutes each | 54 rounds passed. Seed 11006 failed with one put of unknown outcome (`large-objects.md`). |
