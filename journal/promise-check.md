@@ -111,3 +111,7 @@ Those runs reach neither of two changes, so each got a check of its own:
 - **The admission queue.** Nine threads never fill it. One run of `kaskade bench`, and so not of the independent checker, kept 8,000
   requests outstanding on one client through a kill, a power loss and two restarts: 0 violations and 0 failures in 1,477,789 requests.
   The longest wait was 6.5 s. While the queue stays full, its oldest requests get only the small window.
+
+## After the last two client fixes
+
+At 51cf522, with seeds 200 to 202 and the long outage, all 75 tests of that run passed. That commit also passed 100,000 simulator seeds.
