@@ -33,6 +33,10 @@ struct DiskStoreOptions {
   // Called on any thread; must not return. If it is empty, the store logs `message` and exits with status 1.
   std::function<void(StoreFailure failure, const std::string& message)> on_failure;
 
+  // Runs the journal's writes and syncs off the node's thread, one at a time and in order. Called on any thread. If it
+  // is empty, the store starts a thread for them.
+  std::function<void(std::function<void()>)> post_blocking;
+
   // Fault injection.
   Duration sync_delay{};                          // Added to every sync.
   std::shared_ptr<FaultSwitches> fault_switches;  // May be null.

@@ -1,9 +1,6 @@
 #include "disk_store/journal_writer.h"
 
-#include <pthread.h>
-
 #include <algorithm>
-#include <future>
 
 #include "base/status.h"
 
@@ -21,18 +18,13 @@ JournalWriter::JournalWriter(StoreContext& context, std::shared_ptr<File> sync_m
       submitted_sequence_(sequence),
       sealed_end_(end),
       sync_mark_(std::move(sync_mark)),
-      written_{sequence, end},
-      thread_([this] { RunSyncThread(); }) {}
+      written_{sequence, end} {}
 
 void JournalWriter::Stop() {
-  if (!thread_.joinable()) return;
+  const std::lock_guard lock(disk_access_->mutex);
+  if (std::exchange(disk_access_->is_stopped, true)) return;
   SubmitBatch(sequence_ > submitted_sequence_);
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  condition_.notify_one();
-  thread_.join();
+  FinishWork();
 }
 
 void JournalWriter::Add(JournalOperation& operation, const Bytes& payload) {
@@ -79,29 +71,24 @@ void JournalWriter::SubmitBatch(bool sync) {
     open_batch_deadline_ = kNever;
   }
   if (sync) submitted_sequence_ = sequence_;
-  {
-    const std::lock_guard lock(mutex_);
-    if (batch != nullptr) work_.batches.push_back(batch);
-    work_.sync |= sync;
-  }
-  condition_.notify_one();
+  std::unique_lock lock(mutex_);
+  if (batch != nullptr) work_.batches.push_back(batch);
+  work_.sync |= sync;
+  PostStep(std::move(lock));
 }
 
 void JournalWriter::RunAfterSync(std::function<void()> task) {
-  {
-    const std::lock_guard lock(mutex_);
-    work_.tasks.push_back(std::move(task));
-    work_.sync = true;
-  }
-  condition_.notify_one();
+  std::unique_lock lock(mutex_);
+  work_.tasks.push_back(std::move(task));
+  work_.sync = true;
+  PostStep(std::move(lock));
 }
 
 void JournalWriter::SyncAndWait() {
   if (durable_sequence_ == sequence_) return;
-  SealBatch();
-  const auto synced = std::make_shared<std::promise<void>>();
-  RunAfterSync([synced] { synced->set_value(); });
-  synced->get_future().wait();
+  const std::lock_guard lock(disk_access_->mutex);
+  SubmitBatch(true);
+  FinishWork();
   HandleProgress(sequence_, sequence_, {});
 }
 
@@ -132,28 +119,48 @@ void JournalWriter::HandleProgress(Sequence written, Sequence durable, Duration 
   while (!pending_syncs_.empty() && pending_syncs_.front().first <= durable) pending_syncs_.pop_front();
 }
 
-void JournalWriter::RunSyncThread() {
-  ::pthread_setname_np(::pthread_self(), "store-sync");
-  Work work;
-  while (true) {
-    {
-      std::unique_lock lock(mutex_);
-      condition_.wait(lock, [this] { return stopping_ || work_.sync || !work_.batches.empty(); });
-      std::swap(work, work_);
-    }
-    if (!work.sync && work.batches.empty()) return;
-    const TimePoint start_time = std::chrono::steady_clock::now();
-    if (!WriteBatches(work.batches)) return;
-    if (work.sync) SyncFiles();
-    const Duration sync_time = std::chrono::steady_clock::now() - start_time;
-    context_.PostWithoutEvent([this, written = written_.sequence, synced = work.sync, sync_time] {
-      HandleProgress(written, synced ? written : 0, sync_time);
-    });
-    for (const auto& task : work.tasks) task();
-    work.batches.clear();
-    work.tasks.clear();
-    work.sync = false;
+void JournalWriter::PostStep(std::unique_lock<std::mutex> lock) {
+  if (std::exchange(is_step_posted_, true)) return;
+  lock.unlock();
+  context_.PostBlocking([this, access = disk_access_] {
+    const std::lock_guard disk_lock(access->mutex);
+    if (!access->is_stopped) RunStep();
+  });
+}
+
+// The tasks of a sync are a step of their own, so that the node's thread learns of the sync before they run.
+void JournalWriter::RunStep() {
+  const bool runs_tasks = !current_work_.tasks.empty();
+  std::unique_lock lock(mutex_);
+  is_step_posted_ = false;
+  if (!runs_tasks) std::swap(current_work_, work_);
+  lock.unlock();
+  if (runs_tasks) {
+    for (const auto& task : std::exchange(current_work_.tasks, {})) task();
+  } else {
+    WriteCurrentWork();
+    if (current_work_.tasks.empty()) return;
   }
+  PostStep(std::unique_lock(mutex_));
+}
+
+void JournalWriter::FinishWork() {
+  if (!current_work_.tasks.empty()) RunStep();
+  RunStep();
+  if (!current_work_.tasks.empty()) RunStep();
+}
+
+void JournalWriter::WriteCurrentWork() {
+  const bool sync = std::exchange(current_work_.sync, false);
+  if (!sync && current_work_.batches.empty()) return;
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  has_failed_ = has_failed_ || !WriteBatches(current_work_.batches);
+  current_work_.batches.clear();
+  if (has_failed_) return current_work_.tasks.clear();
+  if (sync) SyncFiles();
+  const Duration sync_time = std::chrono::steady_clock::now() - start_time;
+  context_.PostWithoutEvent(
+      [this, written = written_.sequence, sync, sync_time] { HandleProgress(written, sync ? written : 0, sync_time); });
 }
 
 bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches) {

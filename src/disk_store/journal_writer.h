@@ -1,12 +1,10 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "disk_store/journal_format.h"
@@ -14,14 +12,15 @@
 
 namespace kaskade {
 
-// Collects operations into batches on the node's thread, and writes and syncs them on the sync thread.
+// Collects operations into batches on the node's thread, and writes and syncs them in blocking tasks, whose
+// thread is called the sync thread here.
 class JournalWriter {
  public:
   // Continues a journal that is durable through `sequence`, and whose next batch belongs at `end`.
   JournalWriter(StoreContext& context, std::shared_ptr<File> sync_mark, Location end, Sequence sequence);
   ~JournalWriter() { Stop(); }
 
-  // Makes all operations durable and ends the sync thread. Later tasks are dropped.
+  // Makes all operations durable. Later tasks are dropped.
   void Stop();
 
   // Gives `operation` the next sequence and sets its payload's location.
@@ -60,10 +59,23 @@ class JournalWriter {
     bool sync = false;
   };
 
+  // Outlives this object in the tasks that are still queued.
+  struct DiskAccess {
+    std::mutex mutex;  // Its holder is the sync thread.
+    bool is_stopped = false;
+  };
+
   void SubmitBatch(bool sync);
   void HandleProgress(Sequence written, Sequence durable, Duration sync_time);
 
-  void RunSyncThread();
+  // Requires: `lock` holds `mutex_`.
+  void PostStep(std::unique_lock<std::mutex> lock);
+
+  // The following functions run on the sync thread.
+  void RunStep();
+  // Runs the steps of all work submitted so far.
+  void FinishWork();
+  void WriteCurrentWork();
   // Returns false if the store closed on a full disk.
   bool WriteBatches(const std::vector<const BatchBuilder*>& batches);
   void SyncFiles();
@@ -85,11 +97,14 @@ class JournalWriter {
   Duration last_sync_time_{};
 
   std::mutex mutex_;
-  std::condition_variable condition_;
   Work work_;
-  bool stopping_ = false;
+  bool is_step_posted_ = false;
+
+  const std::shared_ptr<DiskAccess> disk_access_ = std::make_shared<DiskAccess>();
 
   // Used by the sync thread.
+  Work current_work_;
+  bool has_failed_ = false;  // A batch was not written, so no later one may be.
   const std::shared_ptr<File> sync_mark_;
   SyncMark written_;
   SegmentId file_segment_ = 0;
@@ -97,8 +112,6 @@ class JournalWriter {
   std::vector<std::shared_ptr<File>> unsynced_files_;
   bool directory_unsynced_ = false;
   std::vector<std::string_view> parts_;
-
-  std::thread thread_;
 };
 
 }  // namespace kaskade

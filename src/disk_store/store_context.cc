@@ -32,6 +32,11 @@ void StoreContext::PostWithoutEvent(std::function<void()> task) {
   });
 }
 
+void StoreContext::PostBlocking(std::function<void()> task) {
+  if (options.post_blocking) return options.post_blocking(std::move(task));
+  own_sync_thread_.Submit(std::move(task));
+}
+
 void StoreContext::DelaySync() const {
   const uint32_t switched_us = options.fault_switches ? options.fault_switches->sync_delay_us.load() : 0;
   std::this_thread::sleep_for(switched_us != 0 ? std::chrono::microseconds(switched_us) : options.sync_delay);

@@ -23,6 +23,9 @@ class StoreContext {
   // The same for the frequent tasks that do not affect background work.
   void PostWithoutEvent(std::function<void()> task);
 
+  // Runs `task` on the sync thread.
+  void PostBlocking(std::function<void()> task);
+
   // Runs `work` on `pool`, then `done` with its result on the node's thread.
   template <typename Work, typename Done>
   void RunInBackground(WorkerPool& pool, Work work, Done done) {
@@ -63,6 +66,7 @@ class StoreContext {
  private:
   const DiskStore::PostFunction post_;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  WorkerPool own_sync_thread_{"store-sync", 1};  // Unused if the driver runs the blocking tasks.
 };
 
 }  // namespace kaskade

@@ -42,7 +42,7 @@ SocketStream::SocketStream(LoopExecutor& executor, FileDescriptor socket, const 
   if (!status.ok()) throw std::runtime_error(status.message());
 }
 
-SocketStream::~SocketStream() { executor_.GetLoop().UnwatchDescriptor(socket_.get(), *this); }
+SocketStream::~SocketStream() { executor_.GetLoop().UnwatchDescriptor(socket_.get()); }
 
 void SocketStream::HandleEvents(uint32_t events) {
   if ((events & (EPOLLERR | EPOLLHUP)) != 0) events |= EPOLLIN | EPOLLOUT | EPOLLRDHUP;

@@ -30,7 +30,7 @@ class Scrape final : public DescriptorHandler {
   Scrape(EventLoop& loop, FileDescriptor socket, const MetricsEndpoint::Collector& collector,
          std::function<void()> on_end)
       : loop_(loop), socket_(std::move(socket)), collector_(collector), on_end_(std::move(on_end)) {}
-  ~Scrape() override { loop_.UnwatchDescriptor(socket_.get(), *this); }
+  ~Scrape() override { loop_.UnwatchDescriptor(socket_.get()); }
 
   Status Start() { return loop_.WatchDescriptor(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLET, *this); }
 

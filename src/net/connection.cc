@@ -30,7 +30,7 @@ Status Connection::Open(FileDescriptor socket) {
 
 void Connection::Close() {
   if (!socket_.is_open()) return;
-  scheduler_.loop_.UnwatchDescriptor(socket_.get(), *this);
+  scheduler_.loop_.UnwatchDescriptor(socket_.get());
   if (scheduler_.injection_.DropsOutgoing()) scheduler_.lingering_sockets_.push_back(std::move(socket_));
   socket_ = {};
   read_hook_.unlink();

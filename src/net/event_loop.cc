@@ -4,14 +4,15 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
+#include <sys/timerfd.h>
 
 #include <array>
 #include <atomic>
+#include <condition_variable>
 #include <csignal>
 #include <list>
 #include <map>
 #include <mutex>
-#include <span>
 #include <thread>
 #include <vector>
 
@@ -44,20 +45,34 @@ class SignalWatcher final : public DescriptorHandler {
   std::function<void()> handler_;
 };
 
-// One system call for each batch: epoll_pwait2 takes the timeout in nanoseconds, so timers need no timerfd. The eventfd
-// is edge-triggered and never read, and is written only while the loop sleeps.
+// Batches run one at a time, on whichever thread fetched the events. With two threads, both wait in epoll while the
+// loop is mostly idle, and the kernel wakes one for each event. That thread runs the batch, then the blocking task that
+// the batch posted, and then the batch that handles its result, so neither step wakes another thread. On a busy loop
+// one thread keeps the batches and its cache, and the other only runs blocking tasks (journal/wake-ups.md).
+//
+// The eventfd and the timerfd are edge-triggered and never read.
 class EpollLoop final : public EventLoop {
  public:
-  EpollLoop(FileDescriptor epoll, FileDescriptor wake_event)
-      : epoll_(std::move(epoll)), wake_event_(std::move(wake_event)) {}
+  EpollLoop(Mode mode, FileDescriptor epoll, FileDescriptor wake_event, FileDescriptor timer)
+      : mode_(mode), epoll_(std::move(epoll)), wake_event_(std::move(wake_event)), timer_(std::move(timer)) {}
 
   const Clock& GetClock() const override { return clock_; }
 
   void Post(std::function<void()> task) override {
-    // The write stays under the lock, because the task may cause the loop's destruction.
+    // The wake-up stays under the lock, because the task may cause the loop's destruction.
     const std::lock_guard lock(mutex_);
     posted_tasks_.push_back(std::move(task));
-    NotifyLoop();
+    if (blocking_thread_id_ != std::this_thread::get_id()) WakePoller();
+  }
+
+  void PostBlocking(std::function<void()> task) override {
+    KASKADE_CHECK(mode_ == Mode::kWithBlockingTasks);
+    std::unique_lock lock(mutex_);
+    blocking_tasks_.push_back(std::move(task));
+    if (blocking_thread_id_ != std::thread::id()) return;
+    if (!has_spare_thread_) return WakePoller();
+    lock.unlock();
+    spare_condition_.notify_one();
   }
 
   void Schedule(TimePoint time, std::function<void()> task) override { timers_.emplace(time, std::move(task)); }
@@ -72,78 +87,143 @@ class EpollLoop final : public EventLoop {
   }
 
   Status WatchDescriptor(int descriptor, uint32_t events, DescriptorHandler& handler) override {
-    epoll_event event{.events = events, .data = {.ptr = &handler}};
+    const uint64_t token = (++watch_count_ << 32) | static_cast<uint32_t>(descriptor);
+    epoll_event event{.events = events, .data = {.u64 = token}};
     if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) return MakeErrnoError("epoll_ctl failed");
+    if (descriptor >= std::ssize(watches_)) watches_.resize(descriptor + 1);
+    watches_[descriptor] = {token, &handler};
     return {};
   }
 
-  void UnwatchDescriptor(int descriptor, const DescriptorHandler& handler) override {
+  void UnwatchDescriptor(int descriptor) override {
     ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
-    for (epoll_event& event : current_events_) {
-      if (event.data.ptr == &handler) event.data.ptr = nullptr;
-    }
+    if (descriptor < std::ssize(watches_)) watches_[descriptor] = {};
   }
 
   void Run() override {
-    thread_id_ = std::this_thread::get_id();
-    ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
-    for (TimePoint deadline = TimePoint::min(); WaitForEvents(deadline);) deadline = RunBatch();
-    thread_id_ = std::thread::id();
+    std::unique_lock lock(mutex_);
+    is_batch_due_ = true;
+    if (mode_ == Mode::kSingleThread) {
+      ServeEvents(lock);
+      stop_requested_ = false;
+      return;
+    }
+    // The caller only waits, so that it can return while a blocking task still runs.
+    for (std::jthread& thread : threads_) {
+      thread = std::jthread([this] {
+        std::unique_lock thread_lock(mutex_);
+        ServeEvents(thread_lock);
+        stop_condition_.notify_one();
+        spare_condition_.notify_one();
+        ::eventfd_write(wake_event_.get(), 1);
+      });
+    }
+    stop_condition_.wait(lock, [this] { return stop_requested_ && !is_in_batch_; });
   }
 
   void Stop() override {
     const std::lock_guard lock(mutex_);
     stop_requested_ = true;
-    NotifyLoop();
+    WakePoller();
   }
 
-  bool IsLoopThread() const override { return thread_id_ == std::this_thread::get_id(); }
+  bool IsLoopThread() const override { return batch_thread_id_ == std::this_thread::get_id(); }
 
  private:
-  static constexpr uint64_t kTimerSlackNs = 1000;  // The kernel's default makes every timer up to 50 us late.
+  static constexpr uint64_t kTimerSlackNs = 1000;  // The kernel's default makes every sleep up to 50 us late.
+  // A loop that has waited this long is idle, and its state is not worth keeping in one core's cache.
+  static constexpr Duration kMinIdleTime = 100us;
 
-  // Requires: `mutex_` is locked.
-  void NotifyLoop() {
-    notified_ = true;
-    if (sleeping_.exchange(false)) ::eventfd_write(wake_event_.get(), 1);
+  // An event that was fetched before its descriptor was unwatched no longer matches `token`.
+  struct Watch {
+    uint64_t token = 0;
+    DescriptorHandler* handler = nullptr;
+  };
+
+  using Lock = std::unique_lock<std::mutex>;
+
+  // All functions with a Lock parameter, and the next two, require that `mutex_` is locked.
+  bool HasWork() const { return is_batch_due_ || !posted_tasks_.empty() || !fetched_events_.empty(); }
+
+  // A thread that is in a batch looks for work afterwards by itself.
+  void WakePoller() {
+    if (is_in_batch_ || polling_count_ == 0 || std::exchange(is_wake_pending_, true)) return;
+    ::eventfd_write(wake_event_.get(), 1);
   }
 
-  // Fills `current_events_` and `current_tasks_`. Returns false if the loop must stop.
-  bool WaitForEvents(TimePoint deadline) {
-    const TimePoint now = std::chrono::steady_clock::now();
-    // Either this thread sees `notified_`, or the notifying thread sees `sleeping_`.
-    sleeping_ = deadline > now;
-    const bool was_notified = notified_;
-    if (was_notified) {
-      sleeping_ = false;
-      const std::lock_guard lock(mutex_);
-      if (std::exchange(stop_requested_, false)) return false;
+  void ServeEvents(Lock& lock) {
+    ::prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+    bool is_spare = false;
+    while (!stop_requested_) {
+      const bool is_other_serving = is_in_batch_ || polling_count_ > 0;
+      if (is_other_serving && !blocking_tasks_.empty() && blocking_thread_id_ == std::thread::id()) {
+        RunBlockingTask(lock);
+        is_spare = is_in_batch_ || std::chrono::steady_clock::now() < batch_end_time_ + kMinIdleTime;
+        if (is_spare && HasWork()) WakePoller();
+        if (!is_spare && HasWork()) RunBatch(lock);
+      } else if (is_other_serving && is_spare) {
+        has_spare_thread_ = true;
+        spare_condition_.wait(lock);
+        has_spare_thread_ = false;
+      } else {
+        FetchEvents(lock);
+        is_spare = is_in_batch_;
+        if (!is_spare) RunBatch(lock);
+      }
     }
-    const bool may_sleep = deadline > now && !was_notified;
+  }
 
-    const Duration timeout = may_sleep ? deadline - now : Duration::zero();
-    const timespec interval{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s) / 1ns};
-    const int event_count = ::epoll_pwait2(epoll_.get(), events_.data(), static_cast<int>(events_.size()),
-                                           may_sleep && deadline == kNever ? nullptr : &interval, nullptr);
+  void FetchEvents(Lock& lock) {
+    const int timeout_ms = HasWork() ? 0 : -1;
+    ++polling_count_;
+    lock.unlock();
+    std::array<epoll_event, 256> events;
+    const int event_count = ::epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()), timeout_ms);
     KASKADE_CHECK(event_count >= 0 || errno == EINTR);
-    current_events_ = std::span(events_).first(std::max(event_count, 0));
+    lock.lock();
+    --polling_count_;
+    is_wake_pending_ = false;
+    fetched_events_.insert(fetched_events_.end(), events.begin(), events.begin() + std::max(event_count, 0));
+  }
 
-    sleeping_ = false;
-    if (notified_) {
-      const std::lock_guard lock(mutex_);
-      notified_ = stop_requested_;
-      current_tasks_.swap(posted_tasks_);
+  void RunBlockingTask(Lock& lock) {
+    if (HasWork()) WakePoller();
+    {
+      const std::function<void()> task = std::move(blocking_tasks_.front());
+      blocking_tasks_.erase(blocking_tasks_.begin());
+      blocking_thread_id_ = std::this_thread::get_id();
+      lock.unlock();
+      task();
     }
-    return true;
+    lock.lock();
+    blocking_thread_id_ = {};
+  }
+
+  void RunBatch(Lock& lock) {
+    if (stop_requested_ && mode_ == Mode::kWithBlockingTasks) return;  // Run may have returned.
+    is_in_batch_ = true;
+    current_events_.swap(fetched_events_);
+    current_tasks_.swap(posted_tasks_);
+    lock.unlock();
+    batch_thread_id_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+    const TimePoint deadline = CallHandlers();
+    if (deadline > clock_.now) SetTimer(deadline);
+    batch_thread_id_.store({}, std::memory_order_relaxed);
+    lock.lock();
+    is_in_batch_ = false;
+    is_batch_due_ = deadline <= clock_.now;
+    batch_end_time_ = clock_.now;
   }
 
   // Returns the time of the next batch.
-  TimePoint RunBatch() {
+  TimePoint CallHandlers() {
     clock_ = ReadSystemClock();
     for (const epoll_event& event : current_events_) {
-      if (event.data.ptr != nullptr) static_cast<DescriptorHandler*>(event.data.ptr)->HandleEvents(event.events);
+      const auto descriptor = static_cast<uint32_t>(event.data.u64);
+      if (descriptor >= watches_.size() || watches_[descriptor].token != event.data.u64) continue;
+      watches_[descriptor].handler->HandleEvents(event.events);
     }
-    current_events_ = {};
+    current_events_.clear();
     for (const auto& handler : input_handlers_) handler();
 
     // Timers that these tasks schedule run in a later batch, so that they cannot starve the descriptors.
@@ -160,11 +240,25 @@ class EpollLoop final : public EventLoop {
     return timers_.empty() ? deadline : std::min(deadline, timers_.begin()->first);
   }
 
+  void SetTimer(TimePoint deadline) {
+    if (std::exchange(timer_deadline_, deadline) == deadline) return;
+    const Duration time = deadline == kNever ? Duration::zero() : deadline.time_since_epoch();  // Zero disarms it.
+    const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s) / 1ns}};
+    KASKADE_CHECK(::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+  }
+
+  const Mode mode_;
   const FileDescriptor epoll_;
   const FileDescriptor wake_event_;
+  const FileDescriptor timer_;
+
+  // Used by the thread that is in a batch.
   Clock clock_ = ReadSystemClock();
-  std::atomic<std::thread::id> thread_id_;
-  std::span<epoll_event> current_events_;
+  std::atomic<std::thread::id> batch_thread_id_;
+  TimePoint timer_deadline_ = kNever;
+  std::vector<Watch> watches_;  // Indexed by descriptor.
+  uint64_t watch_count_ = 0;
+  std::vector<epoll_event> current_events_;
   std::vector<std::function<void()>> current_tasks_;
   std::multimap<TimePoint, std::function<void()>> timers_;
   // Lists, because a running function may add another.
@@ -172,30 +266,38 @@ class EpollLoop final : public EventLoop {
   std::list<std::function<TimePoint()>> pollers_;
   std::list<SignalWatcher> signal_watchers_;
 
-  std::atomic<bool> sleeping_ = false;
-  std::atomic<bool> notified_ = false;  // A task is posted, or a stop requested. Changed under `mutex_`.
-  std::mutex mutex_;                    // Guards the next two members.
+  std::mutex mutex_;  // Guards the members of this block.
+  std::vector<epoll_event> fetched_events_;
   std::vector<std::function<void()>> posted_tasks_;
+  std::vector<std::function<void()>> blocking_tasks_;
+  std::thread::id blocking_thread_id_;  // Of the thread that runs a blocking task, if any.
+  TimePoint batch_end_time_;
+  int polling_count_ = 0;
+  bool is_in_batch_ = false;
+  bool is_batch_due_ = false;
+  bool is_wake_pending_ = false;
+  bool has_spare_thread_ = false;  // It waits for `spare_condition_`.
   bool stop_requested_ = false;
 
-  std::array<epoll_event, 256> events_{};
+  std::condition_variable spare_condition_;
+  std::condition_variable stop_condition_;
+  std::array<std::jthread, 2> threads_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<EventLoop>> EventLoop::Create() {
+Result<std::unique_ptr<EventLoop>> EventLoop::Create(Mode mode) {
   FileDescriptor epoll(::epoll_create1(EPOLL_CLOEXEC));
   FileDescriptor wake_event(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
-  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
-  if (!epoll.is_open() || !wake_event.is_open() ||
-      ::epoll_ctl(epoll.get(), EPOLL_CTL_ADD, wake_event.get(), &event) != 0) {
+  FileDescriptor timer(::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = UINT64_MAX}};
+  if (!epoll.is_open() || !wake_event.is_open() || !timer.is_open() ||
+      ::epoll_ctl(epoll.get(), EPOLL_CTL_ADD, wake_event.get(), &event) != 0 ||
+      ::epoll_ctl(epoll.get(), EPOLL_CTL_ADD, timer.get(), &event) != 0) {
     return MakeErrnoError("cannot create an event loop");
   }
-  const timespec no_wait{};
-  if (::epoll_pwait2(epoll.get(), &event, 1, &no_wait, nullptr) < 0) {
-    return MakeErrnoError("epoll_pwait2 failed (it needs Linux 5.11 or newer)");
-  }
-  return std::unique_ptr<EventLoop>(std::make_unique<EpollLoop>(std::move(epoll), std::move(wake_event)));
+  return std::unique_ptr<EventLoop>(
+      std::make_unique<EpollLoop>(mode, std::move(epoll), std::move(wake_event), std::move(timer)));
 }
 
 }  // namespace kaskade

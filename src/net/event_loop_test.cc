@@ -95,13 +95,78 @@ TEST(EventLoopTest, DropsPendingEventsOfAnUnwatchedDescriptor) {
   for (Handler& handler : handlers) {
     handler.on_event = [&] {
       ++call_count;
-      for (const Handler& other : handlers) loop->UnwatchDescriptor(other.event.get(), other);
+      for (const Handler& other : handlers) loop->UnwatchDescriptor(other.event.get());
       loop->Stop();
     };
     ASSERT_TRUE(loop->WatchDescriptor(handler.event.get(), EPOLLIN, handler).ok());
   }
   loop->Run();
   EXPECT_EQ(call_count, 1);
+}
+
+TEST(EventLoopTest, RunsBatchesWhileABlockingTaskWaits) {
+  const auto loop = *EventLoop::Create(EventLoop::Mode::kWithBlockingTasks);
+  std::promise<void> timer_fired;
+  std::string order;
+  loop->Schedule(loop->GetClock().now + 5ms, [&] {
+    // Both threads wait in epoll by now, so this thread runs the task and the other one must take the timer.
+    loop->PostBlocking([&] {
+      EXPECT_FALSE(loop->IsLoopThread());
+      timer_fired.get_future().wait();
+      loop->Post([&] {
+        order += 'b';
+        loop->Stop();
+      });
+    });
+    loop->Schedule(loop->GetClock().now + 2ms, [&] {
+      order += 'a';
+      timer_fired.set_value();
+    });
+  });
+  loop->Run();
+  EXPECT_EQ(order, "ab");
+}
+
+TEST(EventLoopTest, KeepsBatchesAndBlockingTasksSerialAndInOrder) {
+  constexpr int kTaskCount = 3000;
+  const auto loop = *EventLoop::Create(EventLoop::Mode::kWithBlockingTasks);
+  // Neither counter is atomic, so that the thread sanitizer finds overlapping batches or tasks.
+  int blocking_count = 0;
+  int completed_count = 0;
+  const auto run_task = [&](int index) {
+    EXPECT_EQ(blocking_count++, index);
+    if (index % 7 == 0) std::this_thread::sleep_for(150us);
+    loop->Post([&, index] {
+      EXPECT_TRUE(loop->IsLoopThread());
+      EXPECT_EQ(completed_count++, index);
+      if (completed_count == kTaskCount) loop->Stop();
+    });
+  };
+  const std::jthread producer([&] {
+    for (int index = 0; index < kTaskCount; ++index) {
+      const auto post_task = [&, index] { loop->PostBlocking([&, index] { run_task(index); }); };
+      loop->Post(post_task);
+      if (index % 5 == 0) std::this_thread::sleep_for(index % 3 * 100us);
+    }
+  });
+  loop->Run();
+  EXPECT_EQ(completed_count, kTaskCount);
+}
+
+TEST(EventLoopTest, StopsWhileABlockingTaskFromAnotherThreadRuns) {
+  std::promise<void> has_returned;
+  std::atomic<bool> has_task_ended = false;
+  const auto loop = *EventLoop::Create(EventLoop::Mode::kWithBlockingTasks);
+  const std::jthread poster([&] {
+    std::this_thread::sleep_for(2ms);
+    loop->PostBlocking([&, returned = has_returned.get_future().share()] {
+      loop->Stop();
+      has_task_ended = returned.wait_for(60s) == std::future_status::timeout;
+    });
+  });
+  loop->Run();
+  EXPECT_FALSE(has_task_ended);
+  has_returned.set_value();
 }
 
 }  // namespace

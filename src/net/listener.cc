@@ -20,7 +20,7 @@ Listener::Listener(EventLoop& loop, FileDescriptor socket, std::function<void(Fi
   WatchSocket();
 }
 
-Listener::~Listener() { loop_.UnwatchDescriptor(socket_.get(), *this); }
+Listener::~Listener() { loop_.UnwatchDescriptor(socket_.get()); }
 
 void Listener::HandleEvents(uint32_t /*events*/) {
   for (int count = 0; count < kMaxAcceptsPerBatch; ++count) {
@@ -32,7 +32,7 @@ void Listener::HandleEvents(uint32_t /*events*/) {
     if (errno != EMFILE && errno != ENFILE && errno != ENOBUFS && errno != ENOMEM) return;
     // The socket stays readable, so the loop would spin until a descriptor is free.
     spdlog::warn("{}", MakeErrnoError("cannot accept a connection").message());
-    loop_.UnwatchDescriptor(socket_.get(), *this);
+    loop_.UnwatchDescriptor(socket_.get());
     loop_.Schedule(loop_.GetClock().now + kExhaustionPause, [this, lifetime = std::weak_ptr(lifetime_)] {
       if (!lifetime.expired()) WatchSocket();
     });

@@ -25,7 +25,7 @@ class NodeProcess final : private Actor {
 
   Status Run() {
     KASKADE_RETURN_IF_ERROR(MoveValue(AddressSpaceHolder::Create(), address_space_holder_));
-    KASKADE_RETURN_IF_ERROR(MoveValue(EventLoop::Create(), loop_));
+    KASKADE_RETURN_IF_ERROR(MoveValue(EventLoop::Create(EventLoop::Mode::kWithBlockingTasks), loop_));
     for (const int signal : {SIGTERM, SIGINT}) loop_->WatchSignal(signal, [this] { RequestStop(); });
     KASKADE_RETURN_IF_ERROR(MapFaultFile());
     KASKADE_RETURN_IF_ERROR(OpenStore());
@@ -68,6 +68,7 @@ class NodeProcess final : private Actor {
                                       .capacity_bytes = options_.capacity_bytes,
                                       .fault_switches = fault_switches_};
     if (config_.injection) store_options.sync_delay = std::chrono::microseconds(config_.injection->sync_delay_us);
+    store_options.post_blocking = [this](std::function<void()> task) { loop_->PostBlocking(std::move(task)); };
     const auto post = [this](std::function<void()> task) { loop_->Post(std::move(task)); };
     return MoveValue(DiskStore::Open(std::move(store_options), post), store_);
   }
