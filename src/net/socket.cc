@@ -1,9 +1,12 @@
 #include "net/socket.h"
 
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <cstring>
 #include <memory>
 
@@ -17,6 +20,7 @@ namespace {
 constexpr int kUnacknowledgedTimeoutMs = 5000;
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr rlim_t kReservedDescriptorCount = 16384;
 constexpr int kListenBacklog = 65535;            // The kernel caps it at net.core.somaxconn.
 constexpr int kUdpReceiveBufferSize = 16 << 20;  // The kernel caps it at net.core.rmem_max.
 
@@ -131,6 +135,10 @@ void RaiseDescriptorLimit() {
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+  // The table never shrinks, so it suffices to open one high descriptor for a moment.
+  const FileDescriptor original(::eventfd(0, EFD_CLOEXEC));
+  const auto highest = static_cast<int>(std::min(limit.rlim_max, kReservedDescriptorCount) - 1);
+  const FileDescriptor duplicate(::fcntl(original.get(), F_DUPFD_CLOEXEC, highest));
 }
 
 }  // namespace kaskade

@@ -51,7 +51,9 @@ struct alignas(cmsghdr) TimestampBuffer {
 // kernel's wall-clock time.
 TimePoint GetArrivalTime(const msghdr& header, const Clock& clock);
 
-// Raises the soft limit of open files to the hard limit.
+// Raises the soft limit of open files to the hard limit, and allocates the kernel's descriptor table for 16,384 of
+// them. Each growth of that table blocks a process with several threads for an RCU grace period of 10 to 30 ms, so call
+// this before starting threads if possible (journal/descriptor-table.md).
 void RaiseDescriptorLimit();
 
 }  // namespace kaskade

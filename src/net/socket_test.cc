@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <fstream>
 #include <thread>
 #include <vector>
 
@@ -22,6 +24,16 @@ TEST(SocketTest, UnansweredSynCountsAsBackoff) {
   for (int count = 0; count < 300 && !IsTcpBackingOff(unanswered->get()); ++count) std::this_thread::sleep_for(100ms);
   EXPECT_TRUE(IsTcpBackingOff(unanswered->get()));
   EXPECT_FALSE(IsTcpBackingOff(established->get()));
+}
+
+TEST(SocketTest, DescriptorTableIsAllocatedInAdvance) {
+  RaiseDescriptorLimit();
+  std::ifstream status("/proc/self/status");
+  std::string field;
+  while (status >> field && field != "FDSize:") continue;
+  int64_t table_size = 0;
+  status >> table_size;
+  EXPECT_GE(table_size, std::min<int64_t>(::sysconf(_SC_OPEN_MAX), 16384));
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "disk_store/disk_store.h"
 #include "metrics/metrics_endpoint.h"
+#include "net/socket.h"
 #include "net/transport.h"
 #include "node/node.h"
 #include "node_process/address_space_holder.h"
@@ -25,6 +26,7 @@ class NodeProcess final : private Actor {
 
   Status Run() {
     KASKADE_RETURN_IF_ERROR(MoveValue(AddressSpaceHolder::Create(), address_space_holder_));
+    RaiseDescriptorLimit();
     KASKADE_RETURN_IF_ERROR(MoveValue(EventLoop::Create(EventLoop::Mode::kWithBlockingTasks), loop_));
     for (const int signal : {SIGTERM, SIGINT}) loop_->WatchSignal(signal, [this] { RequestStop(); });
     KASKADE_RETURN_IF_ERROR(MapFaultFile());
