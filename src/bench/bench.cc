@@ -91,6 +91,7 @@ Status RunBench(const std::string& workload_path, const RunOptions& options, con
   record->workload_text = *text;
   if (!outputs.record.empty()) KASKADE_RETURN_IF_ERROR(SaveRecord(outputs.record, *record));
   if (options.generator_count > 1) {
+    fmt::print("This generator: {}\n", FormatGeneratorReport(BuildGeneratorReport(*workload, *record)));
     fmt::print("Wrote {}. Check and report the run with: kaskade bench-merge RECORD...\n", outputs.record);
     return {};
   }

@@ -166,6 +166,19 @@ void AssignGroups(RunRecord& record) {
   for (Sample& sample : record.samples) sample.group = map.GetGroupOfKey(keys.GetName(sample.operation.key));
 }
 
+Json BuildGeneratorReport(const Workload& workload, const RunRecord& record) {
+  const IntervalSummary all(workload.load, record, record.load_start_ns, record.load_end_ns);
+  Histogram lag;
+  for (const Sample& sample : record.samples) {
+    if (sample.IsMeasured()) lag.Add(sample.operation.start_ns - sample.GetScheduledNs());
+  }
+  return {{"failed_requests", std::ranges::count_if(record.samples, &Sample::HasFailed)},
+          {"completed_ops_per_s", FormatRatio(all.completed_count, all.seconds)},
+          {"generator_lag_p99_ms", ToMilliseconds(lag.GetQuantileNs(0.99))},
+          {"read_ms", all.waits.reads.FormatSummary()},
+          {"write_ms", all.waits.writes.FormatSummary()}};
+}
+
 Json BuildReport(const Workload& workload, const RunRecord& record, const CheckReport& check) {
   const IntervalSummary all(workload.load, record, record.load_start_ns, record.load_end_ns);
   const IntervalSummary normal(workload.load, record, record.load_start_ns, FindFirstDisturbance(workload, record));

@@ -49,6 +49,11 @@ std::string AlignColumns(const std::vector<std::vector<std::string>>& rows) {
 
 }  // namespace
 
+std::string FormatGeneratorReport(const Json& report) {
+  return FormatFields(report, "{} requests/s, {} failed; p50/p99/max in ms: read {}, write {}; lag p99 {} ms",
+                      "completed_ops_per_s", "failed_requests", "read_ms", "write_ms", "generator_lag_p99_ms");
+}
+
 std::string FormatTitle(const Json& report) {
   return FormatFields(report, "{}: {} nodes, {} groups, {} peering, {} reads", "name", "nodes", "groups", "peering",
                       "read_policy");

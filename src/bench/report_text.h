@@ -16,4 +16,7 @@ std::vector<std::vector<std::string>> FormatStallTable(const nlohmann::ordered_j
 // Returns all of the above, for a terminal.
 std::string FormatReport(const nlohmann::ordered_json& report);
 
+// Returns one line for a report of BuildGeneratorReport.
+std::string FormatGeneratorReport(const nlohmann::ordered_json& report);
+
 }  // namespace kaskade

@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 
 // Between the preload and the load, so that the first does not disturb the second.
 constexpr uint64_t kSettleTimeNs = 300'000'000;
+// Requests that each client keeps in flight during the preload and the final read, unless the cluster is local.
+constexpr uint32_t kRemoteBatchWindow = 128;
 
 void PrintProgress(const std::string& message) { fmt::print(stderr, "bench: {}\n", message); }
 
@@ -189,7 +191,8 @@ Status WorkloadRun::RunStages(RunRecord& record, LoadGenerator& generator) {
   if (options_.generator_count > 1) KASKADE_RETURN_IF_ERROR(rendezvous_.emplace().Join(config_path_, record));
   if (options_.generator_index == 0) KASKADE_RETURN_IF_ERROR(ObserveCluster(generator));
   KASKADE_RETURN_IF_ERROR(generator.OpenClients(config_path_, options_.client));
-  const uint32_t batch_concurrency = std::max(256U, 2 * (layout_ ? layout_->node_count : 0));
+  const uint32_t batch_concurrency =
+      layout_ ? std::max(256U, 2 * layout_->node_count) : kRemoteBatchWindow * record.client_count;
   KASKADE_RETURN_IF_ERROR(generator.Preload(batch_concurrency));
 
   const Result<uint64_t> start_ns = ChooseLoadStart();
