@@ -26,12 +26,27 @@ class WriteTest : public ClientFixture {
     while (!result_) {
       AdvanceTime(1ms);
       for (const auto& sent : TakeRequests<WriteRequest>()) {
-        if (!sent.request.abandon) Reply(sent, code);
-        if (sent.request.abandon)
-          Deliver(sent.node, WriteReply{MakeHeader(sent.request.header.tag), StatusCode::kUnavailable});
+        EXPECT_FALSE(sent.request.abandon);
+        Reply(sent, code);
       }
     }
     return clock_.now - start_time;
+  }
+
+  // Interrupts a put and refuses its retries with kPayloadMissing. Returns the attempt that abandons it, if one comes
+  // in time.
+  std::optional<SentRequest<WriteRequest>> RefuseUntilAbandoned() {
+    const auto first = StartPut();
+    Reply(first, ReplyCode::kInterrupted);
+    for (const TimePoint end_time = clock_.now + 2 * options_.refusal_timeout; clock_.now < end_time && !result_;) {
+      AdvanceTime(1ms);
+      for (const auto& sent : TakeRequests<WriteRequest>()) {
+        EXPECT_EQ(sent.request.request, first.request.request);
+        if (sent.request.abandon) return sent;
+        Reply(sent, ReplyCode::kPayloadMissing);
+      }
+    }
+    return std::nullopt;
   }
 
   std::optional<Result<Version>> result_;
@@ -124,11 +139,24 @@ TEST_F(WriteTest, WriteOfUnknownOutcomeWaitsForSpace) {
 }
 
 TEST_F(WriteTest, WriteWhosePayloadIsGoneFailsEarly) {
-  for (const ReplyCode first_reply : {ReplyCode::kPayloadMissing, ReplyCode::kInterrupted}) {
-    Reply(StartPut(), first_reply);
-    EXPECT_LT(RefuseUntilDone(ReplyCode::kPayloadMissing), 2 * options_.refusal_timeout);
-    EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
+  Reply(StartPut(), ReplyCode::kPayloadMissing);
+  EXPECT_LT(RefuseUntilDone(ReplyCode::kPayloadMissing), 2 * options_.refusal_timeout);
+  EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
+}
+
+TEST_F(WriteTest, AbandonedWriteHasTheOutcomeThatTheGroupCommitted) {
+  for (const StatusCode committed_result : {StatusCode::kUnavailable, StatusCode::kOk}) {
+    const auto abandoning = RefuseUntilAbandoned();
+    ASSERT_TRUE(abandoning && !result_);
+    Deliver(abandoning->node, WriteReply{MakeHeader(abandoning->request.header.tag), committed_result});
+    EXPECT_EQ(result_.value().code(), committed_result);
   }
+}
+
+TEST_F(WriteTest, AbandonedWriteWithoutReplyHasUnknownOutcome) {
+  ASSERT_TRUE(RefuseUntilAbandoned());
+  while (!result_) AdvanceTime(100ms);
+  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
 }
 
 TEST_F(WriteTest, LostAttemptMakesOutcomeUnknown) {
