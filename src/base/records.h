@@ -41,9 +41,11 @@ struct LogEntry {
   RequestId request;                    // Zero for kNoop.
   uint64_t issued_unix_us = 0;          // The client's timestamp of the request (rule D).
   StatusCode result = StatusCode::kOk;  // Not kOk for kRefusal.
-  // Set only if `record.HasInlinePayload()`. Only a committed entry may lack its inline payload.
+  // Set only if `record.HasInlinePayload()`. An entry lacks its inline payload only if it is committed, or if the
+  // payload was damaged on disk (rule O).
   std::optional<Bytes> payload;
 
+  bool LacksPayload() const { return !payload && record.HasInlinePayload() && record.size != 0; }
   LogIndex index() const { return record.position.index; }
   Epoch term() const { return record.position.term; }
 };

@@ -8,12 +8,6 @@ namespace {
 constexpr Duration kMessage = ScriptedCluster::kNetworkDelay;
 constexpr Duration kSync = ScriptedCluster::kSyncDelay;
 
-void Put(ScriptedCluster& cluster, const std::string& key, const std::string& value) {
-  const WriteReply reply = cluster.Write(cluster.row().primary.node, cluster.MakePut(key, value));
-  ASSERT_EQ(reply.header.code, ReplyCode::kOk);
-  ASSERT_EQ(reply.result, StatusCode::kOk);
-}
-
 // Returns the time from the map change to the reply to a write that waits at the successor.
 Duration MeasureFailover(uint8_t serial_steps) {
   ScriptedCluster cluster({}, serial_steps);
@@ -168,6 +162,20 @@ TEST(DataServiceTest, PrimaryWithoutLiveVotersRequestsNoChange) {
   const Epoch version = cluster.row().version;
   cluster.RunFor(1s);
   EXPECT_EQ(cluster.row().version, version);
+}
+
+TEST(DataServiceTest, PrimaryWithoutLiveBlockingSetRequestsNoChange) {
+  ScriptedCluster cluster;
+  Put(cluster, "key", "value");
+  cluster.Crash(1);
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  const Epoch version = cluster.row().version;
+  cluster.RunFor(3 * GroupOptions().voter_change_timeout);
+  EXPECT_EQ(cluster.row().version, version);
+  cluster.Restart(1);
+  cluster.RunFor(1s);
+  EXPECT_TRUE(Contains(cluster.row().voters, Member{3, 1}));
 }
 
 TEST(DataServiceTest, MovedGroupIsDeletedOnlyAfterItsPayloadsAreCopied) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <gtest/gtest.h>
+
 #include <algorithm>
 #include <map>
 #include <memory>
@@ -68,6 +70,14 @@ class ScriptedCluster {
 
   // Replaces the disk of a crashed node, without the monitor noticing.
   void RollBack(NodeId node, MemoryImage image) { disks_[node] = std::move(image); }
+
+  // Damages the payload of the last unapplied put on the disk of a crashed node.
+  void DamageTail(NodeId node) {
+    std::deque<LogEntry>& tail = disks_.at(node).groups.at(0).tail;
+    const auto put = std::find_if(tail.rbegin(), tail.rend(), [](const LogEntry& entry) { return entry.payload; });
+    ASSERT_NE(put, tail.rend());
+    put->payload.reset();
+  }
 
   void Restart(NodeId node) {
     CommitEpoch([&](ClusterMap& map) {
@@ -227,5 +237,11 @@ class ScriptedCluster {
   std::vector<Message> replies_;
   uint64_t last_tag_ = 0;
 };
+
+inline void Put(ScriptedCluster& cluster, const std::string& key, const std::string& value) {
+  const WriteReply reply = cluster.Write(cluster.row().primary.node, cluster.MakePut(key, value));
+  ASSERT_EQ(reply.header.code, ReplyCode::kOk);
+  ASSERT_EQ(reply.result, StatusCode::kOk);
+}
 
 }  // namespace kaskade

@@ -57,15 +57,29 @@ TEST_F(DamageTest, DamagedAppliedPayloadOnlyBecomesMissing) {
   EXPECT_EQ(store_.Read(0, "key-3")->data, MakePayload(3, 500));
 }
 
-TEST_F(DamageTest, DamagedTailPayloadRenewsStoreIdOnce) {
+TEST_F(DamageTest, DamagedTailPayloadCostsOnlyThatPayloadAndCanBeRepaired) {
   Reopen();
   for (LogIndex index = 1; index <= 5; ++index) store_->AppendEntry(0, MakePut(index, "key", MakePayload(index, 500)));
   store_.Sync();
   DamageBytes(MakePayload(3, 500).view());
-  EXPECT_TRUE(ReopenRenewsStoreId());
-  EXPECT_EQ(store_->TakeRecoveredGroups().at(0).tail.size(), 2);
-  EXPECT_FALSE(ReopenRenewsStoreId());
-  EXPECT_EQ(store_->TakeRecoveredGroups().at(0).tail.size(), 2);
+  const auto reopen_and_list_damaged_indexes = [&] {
+    EXPECT_FALSE(ReopenRenewsStoreId());
+    const std::vector<LogEntry> tail = store_->TakeRecoveredGroups().at(0).tail;
+    EXPECT_EQ(tail.size(), 5);
+    std::vector<LogIndex> indexes;
+    for (const LogEntry& entry : tail) {
+      if (entry.LacksPayload()) indexes.push_back(entry.index());
+      EXPECT_TRUE(!entry.payload || *entry.payload == MakePayload(entry.index(), 500));
+    }
+    return indexes;
+  };
+  EXPECT_THAT(reopen_and_list_damaged_indexes(), testing::ElementsAre(3));
+  EXPECT_THAT(reopen_and_list_damaged_indexes(), testing::ElementsAre(3));
+  store_->RepairTailEntry(0, MakePut(3, "key", MakePayload(3, 500)));
+  store_.Sync();
+  EXPECT_THAT(reopen_and_list_damaged_indexes(), testing::IsEmpty());
+  for (LogIndex index = 1; index <= 3; ++index) store_->ApplyEntry(0, MakePut(index, "key", MakePayload(index, 500)));
+  EXPECT_EQ(store_.Read(0, "key")->data, MakePayload(3, 500));
 }
 
 TEST_F(DamageTest, DamagedLastSyncedBatchRenewsStoreId) {
@@ -163,19 +177,15 @@ TEST_F(DamageTest, FailedSyncEndsProcess) {
   EXPECT_EXIT(write_with_failing_sync(), testing::ExitedWithCode(1), "failure 0: injected sync failure");
 }
 
-// Whether `actual` is `expected`, except that each group may lack the end of its tail.
-bool EqualsWithShorterTails(std::string_view actual, const std::string& expected) {
+// Whether `actual` is `expected`, except that tail entries may lack their payloads.
+bool EqualsWithDamagedTails(std::string_view actual, const std::string& expected) {
   std::istringstream lines(expected);
-  std::string shortened_tail;
   for (std::string line; std::getline(lines, line);) {
-    const std::string group_and_kind = line.substr(0, line.find(' ', line.find(' ') + 1));
-    if (group_and_kind != shortened_tail && actual.starts_with(line + '\n')) {
-      actual.remove_prefix(line.size() + 1);
-    } else if (group_and_kind.ends_with(": tail")) {
-      shortened_tail = group_and_kind;
-    } else {
-      return false;
-    }
+    const size_t payload_offset =
+        line.find(": tail ") != std::string::npos ? line.rfind(" payload ") : std::string::npos;
+    if (!actual.starts_with(line + '\n')) line = line.substr(0, payload_offset) + " payload none";
+    if (!actual.starts_with(line + '\n')) return false;
+    actual.remove_prefix(line.size() + 1);
   }
   return actual.empty();
 }
@@ -231,11 +241,11 @@ TEST_F(DamageTest, AnyDamageKeepsStateOrRenewsStoreId) {
     }
     const uint64_t new_store_id = store_->GetIdentity().store_id;
     if (new_store_id == store_id) {
-      ASSERT_EQ(state, workload.DescribeModel(false));
+      ASSERT_PRED2(EqualsWithDamagedTails, state, workload.DescribeModel(false));
     } else {
       ++renewal_count;
       ASSERT_TRUE(std::ranges::any_of(states, [&](const std::string& old) {
-        return EqualsWithShorterTails(state, old);
+        return EqualsWithDamagedTails(state, old);
       })) << state;
     }
     VerifyPayloads(store_);

@@ -155,6 +155,11 @@ class JournaledStore final : public DiskStore {
     Commit({.kind = OperationKind::kSetRecord, .group = group, .data = record.encoded}, payload);
   }
 
+  void RepairTailEntry(GroupId group, const LogEntry& entry) override {
+    KASKADE_CHECK(entry.payload && entry.payload->size() == entry.record.size);
+    Commit({.kind = OperationKind::kSetTailRecord, .group = group, .data = EncodeRecord(entry.record)}, *entry.payload);
+  }
+
   void DeleteGroup(GroupId group) override {
     blobs_.DropStagedBlobs(group);
     if (state_.FindGroup(group) != nullptr) Commit({.kind = OperationKind::kDeleteGroup, .group = group});

@@ -26,6 +26,7 @@ bool VisitStoredFields(JournalOperation& operation, const Visitor& visit) {
     case OperationKind::kApply:
       return visit_all(operation.replaces, operation.missing);
     case OperationKind::kSetRecord:
+    case OperationKind::kSetTailRecord:
       return visit_all(operation.data, operation.missing, operation.payload_size);
     case OperationKind::kInstallSnapshot:
       return visit_all(operation.data);
@@ -66,7 +67,10 @@ bool IsValidHeader(const BatchHeader& header, uint64_t salt, Location start) {
 
 bool HasValidData(const JournalOperation& operation) {
   if (operation.kind == OperationKind::kInstallSnapshot) return Decode<GroupSnapshot>(operation.data).has_value();
-  if (operation.kind != OperationKind::kAppend && operation.kind != OperationKind::kSetRecord) return true;
+  if (operation.kind != OperationKind::kAppend && operation.kind != OperationKind::kSetRecord &&
+      operation.kind != OperationKind::kSetTailRecord) {
+    return true;
+  }
   const auto record = RecordView::Parse(operation.data);
   return record && (operation.payload_size == 0 || operation.payload_size == record->size);
 }

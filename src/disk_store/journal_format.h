@@ -43,10 +43,11 @@ enum class OperationKind : uint8_t {
   kTrimResults = 5,
   kPurgeTombstones = 6,
   kDeleteGroup = 7,
-  kTruncateTail = 8,
+  kTruncateTail = 8,  // Only in journals of release 0.1.0.
   kRegisterBlob = 9,
   kReleaseBlob = 10,
   kSurvivor = 11,  // Only in survivor segments.
+  kSetTailRecord = 12,
 };
 
 // The union of the fields of all kinds. journal_format.cc lists those that each kind stores.

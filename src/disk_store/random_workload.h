@@ -85,6 +85,7 @@ class RandomWorkload {
     const MemoryGroup& state = GetModelGroup(group);
     const uint64_t choice = Draw(1000);
     if (choice < 400) return Append(group, state);
+    if (choice < 410) return RepairTail(group, state);
     if (choice < 800) return Apply(group, state);
     if (choice < 860) return Install(group);
     if (choice < 920) return Repair(group);
@@ -194,6 +195,14 @@ class RandomWorkload {
   }
 
   void StageBlob(GroupId group) { StoreBlob(group, staged_blobs_[group].emplace_back(RequestId{1, ++next_number_})); }
+
+  void RepairTail(GroupId group, const MemoryGroup& state) {
+    const auto damaged = std::ranges::find_if(state.tail, &LogEntry::LacksPayload);
+    if (damaged == state.tail.end()) return Apply(group, state);
+    LogEntry entry = *damaged;
+    entry.payload = MakeRecordPayload(entry.record);
+    Call(&Store::RepairTailEntry, group, entry);
+  }
 
   void Append(GroupId group, const MemoryGroup& state) {
     const uint64_t kept_count = Draw(20) == 0 ? Draw(state.tail.size() + 1) : state.tail.size();

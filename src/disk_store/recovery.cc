@@ -232,7 +232,6 @@ class Recovery {
     return {};
   }
 
-  // A tail ends before its first damaged payload.
   Status ExportGroup(GroupStorage& group, StoredGroup& stored) {
     const CheckpointedGroup& header = group.header;
     stored = {header.id, header.snapshot};
@@ -249,13 +248,16 @@ class Recovery {
       LogEntry entry{record.ToRecord(), tail_entry.request, tail_entry.issued_unix_us, tail_entry.result};
       if (entry.record.HasInlinePayload() && !tail_entry.record->missing) {
         const Result<Bytes> payload = ReadInlinePayload(layout_, tail_entry.record->location, record);
-        if (payload.code() == StatusCode::kCorrupted) {
-          KASKADE_RETURN_IF_ERROR(ReportDamage(payload.status().message()));
-          state_.Commit({.kind = OperationKind::kTruncateTail, .group = header.id, .index = record.position.index});
-          break;
+        if (payload.ok()) {
+          entry.payload = *payload;
+        } else if (payload.code() == StatusCode::kCorrupted) {
+          spdlog::warn("store: the payload of unapplied index {} in group {} is damaged", entry.index(), header.id);
+          state_.damage_suspected = true;
+          state_.Commit(
+              {.kind = OperationKind::kSetTailRecord, .group = header.id, .data = record.encoded, .missing = true});
+        } else {
+          return payload.status();
         }
-        if (!payload.ok()) return payload.status();
-        entry.payload = *payload;
       }
       stored.tail.push_back(std::move(entry));
     }

@@ -83,6 +83,15 @@ void StoreState::Execute(const JournalOperation& operation) {
       return ApplyFirstEntry(group, operation.replaces, operation.missing);
     case OperationKind::kSetRecord:
       return SetRecord(group, create_record());
+    case OperationKind::kSetTailRecord: {
+      RecordPointer record = create_record();
+      const CachedRecord* previous = group.FindTailRecord(record->index);
+      KASKADE_CHECK(previous != nullptr);
+      RemoveLiveBytes(*previous);
+      TailEntry& entry = group.tail[record->index - snapshot.applied.index - 1];
+      entry.record = std::move(record);
+      return;
+    }
     case OperationKind::kInstallSnapshot: {
       GroupSnapshot installed;
       Decoder(operation.data).Read(installed);

@@ -41,6 +41,14 @@ void Follower::HandleAppend(Append& append) {
     return SendReply(AppendReply::State::kMismatched, append.previous.index);
   }
 
+  const LogEntry* damaged = log.FindDamagedAfter(std::max(matched_index_, append.commit_index));
+  if (damaged != nullptr && damaged->index() <= append.previous.index &&
+      !KASKADE_PLANTED_BUG("acknowledge_damaged_entry")) {
+    KASKADE_COVER("follower: request a damaged entry again");
+    return SendReply(AppendReply::State::kMismatched, append.previous.index);
+  }
+
+  replica_.RepairTail(append.entries);
   paused_ = !FitEntriesToDisk(append);
   log.Merge(append.entries);
   accepted_append_ = true;
@@ -57,7 +65,7 @@ void Follower::HandleAppend(Append& append) {
 
 void Follower::RelayTail() {
   const GroupLog& log = replica_.log;
-  if (std::exchange(relayed_index_, log.last().index) == log.last().index) return;
+  if (log.FindDamagedAfter(0) != nullptr || std::exchange(relayed_index_, log.last().index) == log.last().index) return;
   const LogIndex tail_after = log.FindTailStart();
   for (const Member voter : replica_.row.voters) {
     if (voter == replica_.context.self || voter == replica_.row.primary) continue;
@@ -75,6 +83,7 @@ void Follower::HandleRelayedAppend(Append& append) {
   GroupLog& log = replica_.log;
   if (append.header.row_version != replica_.row.version || !Contains(replica_.row.voters, append.header.sender)) return;
   if (!MayAnswerReads() || catch_up_ || paused_ || !CanStorePayloads() || !log.Matches(append.previous)) return;
+  if (log.FindDamagedAfter(0) != nullptr) return;
   if (append.previous.index + append.entries.size() > log.last().index)
     KASKADE_COVER("follower: accept relayed entries");
   if (!append.pending_voters.empty()) replica_.pending_voters = append.pending_voters;
@@ -156,16 +165,18 @@ bool Follower::CanStorePayloads() const {
 LogIndex Follower::GetDurableMatchedIndex() const {
   const GroupLog& log = replica_.log;
   if (!replica_.HasHistory()) return 0;
-  return std::min(log.durable_index(), std::max(matched_index_, log.commit_index()));
+  return std::min(log.durable_index(), std::max(replica_.IsGateOpen() ? matched_index_ : 0, log.commit_index()));
 }
 
 void Follower::SendReply(AppendReply::State state, LogIndex rejected_index) {
   const GroupLog& log = replica_.log;
   const bool has_history = replica_.HasHistory();
+  // The primary sends the entries after `last`, which repairs a damaged one.
+  const LogEntry* damaged = log.FindDamagedAfter(matched_index_);
   last_reply_ = {.header = replica_.MakeHeader(primary_incarnation_),
                  .state = state,
                  .durable_index = GetDurableMatchedIndex(),
-                 .last = log.last(),
+                 .last = damaged != nullptr ? log.GetPosition(damaged->index() - 1) : log.last(),
                  .rejected_index = rejected_index,
                  .commit_index = has_history ? log.commit_index() : 0,
                  .durable_commit_index = has_history ? log.durable_commit_index() : 0,

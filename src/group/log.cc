@@ -56,6 +56,28 @@ LogIndex GroupLog::FindOldestUncommitted(std::string_view key) const {
   return index;
 }
 
+const LogEntry* GroupLog::FindDamagedAfter(LogIndex index) const {
+  for (index = std::max(index, commit_index_) + 1; index <= damage_limit_ && index <= last().index; ++index) {
+    if (GetEntry(index).LacksPayload()) return &GetEntry(index);
+  }
+  return nullptr;
+}
+
+bool GroupLog::RepairEntries(std::span<const LogEntry> entries) {
+  if (damage_limit_ <= commit_index_) return false;
+  bool has_repaired = false;
+  for (const LogEntry& entry : entries) {
+    if (!entry.payload || entry.index() <= commit_index_ || !Contains(entry.record.position)) continue;
+    LogEntry& own_entry = entries_[entry.index() - base_.index - 1];
+    if (!own_entry.LacksPayload()) continue;
+    own_entry.payload = entry.payload;
+    uncommitted_bytes_ += entry.payload->size();
+    context_.store.RepairTailEntry(group_, own_entry);
+    has_repaired = true;
+  }
+  return has_repaired;
+}
+
 std::vector<LogEntry> GroupLog::CopyEntriesAfter(LogIndex index) const {
   LogIndex end = index;
   for (size_t size = 0; end < last().index && size < context_.options.max_message_bytes;) {
@@ -176,6 +198,7 @@ void GroupLog::PushEntry(LogEntry entry) {
 
 void GroupLog::TrackUncommitted(const LogEntry& entry) {
   uncommitted_bytes_ += EstimateSize(entry);
+  if (entry.LacksPayload()) damage_limit_ = std::max(damage_limit_, entry.index());
   if (!entry.record.ChangesKey()) return;
   const auto [found, inserted] = uncommitted_keys_.try_emplace(entry.record.key, entry.index());
   if (inserted) return;

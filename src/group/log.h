@@ -56,6 +56,13 @@ class GroupLog {
   // Returns the index of the oldest uncommitted put or delete of `key`. Requires: there is one.
   LogIndex FindOldestUncommitted(std::string_view key) const;
 
+  // Rule O. Returns the first uncommitted entry after `index` that lacks its payload, or null.
+  const LogEntry* FindDamagedAfter(LogIndex index) const;
+  // Takes from `entries` the payloads that uncommitted entries lack. Returns whether there were any.
+  bool RepairEntries(std::span<const LogEntry> entries);
+  // Drops the entries after `index`, which cannot be committed. The store keeps them until the next Append.
+  void TruncateAfter(LogIndex index);
+
   // Returns the entries after `index`, as many as fit into a message.
   std::vector<LogEntry> CopyEntriesAfter(LogIndex index) const;
   // Returns the lowest index after which all entries fit into a message.
@@ -93,7 +100,6 @@ class GroupLog {
 
   void PushEntry(LogEntry entry);
   void TrackUncommitted(const LogEntry& entry);
-  void TruncateAfter(LogIndex index);
   void LoadSnapshot(const GroupSnapshot& snapshot);
   void TrimResults(uint64_t oldest_unix_us);
 
@@ -108,6 +114,7 @@ class GroupLog {
   LogIndex durable_index_ = 0;
   LogIndex durable_commit_index_ = 0;
   LogIndex purge_horizon_ = 0;
+  LogIndex damage_limit_ = 0;  // No entry after this index lacks its payload.
   Epoch lineage_ = 0;
   size_t uncommitted_bytes_ = 0;
   size_t retained_bytes_ = 0;

@@ -25,8 +25,9 @@ TimePoint Membership::Poll() {
       KASKADE_COVER("membership: release past members");
       return SendRequest({.group = replica_.group, .row_version = row.version, .clear_past_members = true});
     }
-    // Such a change would be aborted at once, and each abort costs an epoch.
-    if (CountLiveVoters(voters) < 2) return kNever;
+    // Such a change could only be aborted, and each abort costs an epoch: it needs a pair of V' and a blocking set of
+    // V.
+    if (CountLiveVoters(voters) < 2 || CountLiveVoters(row.voters) + 1 < row.voters.size()) return kNever;
     StartChange(voters);
   }
   if (!aborting_ && MustAbort()) {

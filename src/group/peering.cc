@@ -39,7 +39,8 @@ void Peering::HandleCatchUpReply(const CatchUpReply& reply) {
 
 TimePoint Peering::Poll() {
   if (!replica_.IsGateOpen()) return kNever;
-  if (step_ == Step::kAdoptLog && AdoptLog()) {
+  if (step_ == Step::kAdoptLog && AdoptLog()) EnterStep(Step::kRepairTail);
+  if (step_ == Step::kRepairTail && RepairTail()) {
     lease_expiry_time_ = ComputeLeaseExpiry(replica_, reports_);
     EnterStep(Step::kQueryMissing);
   }
@@ -62,6 +63,11 @@ std::string Peering::Describe() const {
   if (step_ == Step::kRecordAtMonitor) return "primary, peering: waiting for the monitor";
   if (step_ == Step::kAwaitLeaseExpiry) return "primary, peering: waiting for a read lease to expire";
   std::vector<NodeId> silent_nodes;
+  if (!awaited_holders_.empty()) {
+    for (const Member voter : awaited_holders_) silent_nodes.push_back(voter.node);
+    return fmt::format("primary, peering: waiting for node {}, which may hold the payload of a damaged entry",
+                       fmt::join(silent_nodes, " or "));
+  }
   for (const Member voter : replica_.row.voters) {
     if (voter != replica_.context.self && FindReport(voter) == nullptr) silent_nodes.push_back(voter.node);
   }
@@ -89,10 +95,7 @@ bool Peering::AdoptLog() {
         (KASKADE_PLANTED_BUG("adopt_longest_log") ? best->last.index <= log.last().index : best->last <= log.last());
     if (replica_.HasHistory() && !own_log_is_best && log.Matches(best->tail_previous)) {
       KASKADE_COVER("peering: adopt another member's tail");
-      const LogIndex tail_end = best->tail_previous.index + best->tail.size();
-      log.Merge(best->tail);
-      best->tail.clear();
-      if (tail_end > log.commit_index()) best->tail_previous = log.GetPosition(tail_end);
+      if (!MergeTail(*best)) return false;
     }
     if (replica_.HasHistory() && (own_log_is_best || log.Matches(best->last))) {
       CommitProvenEntries();
@@ -120,6 +123,53 @@ bool Peering::AdoptLog() {
   }
   if (is_first_request) next_request_time_ = replica_.now() + replica_.options().suspicion_delay;
   return false;
+}
+
+// A damaged entry is judged before it is copied, so that a later peering does not take this log for a second holder.
+bool Peering::MergeTail(Report& best) {
+  GroupLog& log = replica_.log;
+  replica_.RepairTail(best.tail);
+  for (size_t count = 0; count < best.tail.size(); ++count) {
+    LogEntry& entry = best.tail[count];
+    if (!entry.LacksPayload() || log.Matches(entry.record.position)) continue;
+    const DamageVerdict::Action action = ResolveDamagedEntry(entry);
+    if (action == DamageVerdict::Action::kWait) return false;
+    if (action == DamageVerdict::Action::kKeep) continue;
+    best.last = count == 0 ? best.tail_previous : best.tail[count - 1].record.position;
+    best.tail.resize(count);
+  }
+  const LogIndex tail_end = best.tail_previous.index + best.tail.size();
+  log.Merge(best.tail);
+  best.tail.clear();
+  if (tail_end > log.commit_index()) best.tail_previous = log.GetPosition(tail_end);
+  return true;
+}
+
+bool Peering::RepairTail() {
+  GroupLog& log = replica_.log;
+  if (log.FindDamagedAfter(repaired_index_) != nullptr) CommitProvenEntries();  // By reports that arrived since.
+  while (const LogEntry* damaged = log.FindDamagedAfter(repaired_index_)) {
+    LogEntry entry = *damaged;
+    const DamageVerdict::Action action = ResolveDamagedEntry(entry);
+    if (action == DamageVerdict::Action::kWait) return false;
+    if (action == DamageVerdict::Action::kDrop) log.TruncateAfter(entry.index() - 1);
+    replica_.RepairTail({&entry, 1});
+    repaired_index_ = entry.index();
+  }
+  return true;
+}
+
+DamageVerdict::Action Peering::ResolveDamagedEntry(LogEntry& entry) {
+  DamageVerdict verdict = JudgeDamagedEntry(replica_, reports_, voters_without_history_, entry.record.position);
+  entry.payload = std::move(verdict.payload);
+  awaited_holders_ = verdict.awaited_voters;
+  if (awaited_holders_.empty() || !StartRound()) return verdict.action;
+  for (const Member voter : awaited_holders_) {
+    if (!replica_.context.map.IsLive(voter)) continue;
+    replica_.Send(voter, ReportRequest{replica_.MakeHeader(replica_.GetIncarnation(voter), /*with_row=*/true),
+                                       entry.index() - 1, round_});
+  }
+  return verdict.action;
 }
 
 bool Peering::QueryMissing() {
@@ -158,8 +208,7 @@ bool Peering::HasBlockingSet() const {
       ++report_count;
       if (report != nullptr ? report->restarted : replica_.restarted) ++restarted_count;
     } else if (voter != context.self && !Contains(voters_without_history_, voter)) {
-      const bool may_return = context.map.GetMember(voter.node) == voter;
-      awaits_voter |= context.options.wait_for_all_voters ? may_return : context.map.IsLive(voter);
+      awaits_voter |= context.options.wait_for_all_voters ? replica_.MayReturn(voter) : context.map.IsLive(voter);
     }
   }
   if (KASKADE_PLANTED_BUG("peer_on_too_few_reports")) return report_count > 0;

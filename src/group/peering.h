@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "group/catch_up.h"
+#include "group/damaged_entry.h"
 #include "group/replica.h"
 
 namespace kaskade {
@@ -24,14 +25,19 @@ class Peering {
   std::string Describe() const;
 
  private:
-  enum class Step : uint8_t { kAdoptLog, kQueryMissing, kRecordAtMonitor, kAwaitLeaseExpiry, kDone };
+  enum class Step : uint8_t { kAdoptLog, kRepairTail, kQueryMissing, kRecordAtMonitor, kAwaitLeaseExpiry, kDone };
 
   // Each returns whether its step is complete, and otherwise sends what is due.
   bool AdoptLog();
+  bool RepairTail();
   bool QueryMissing();
   bool RecordAtMonitor();
 
   bool HasBlockingSet() const;
+  // Merges the tail of `best`, and shortens it if it ends in a damaged entry. Returns false if it must wait.
+  bool MergeTail(Report& best);
+  // Calls JudgeDamagedEntry, and asks for the tails that it lacks.
+  DamageVerdict::Action ResolveDamagedEntry(LogEntry& entry);
   void FetchTail(Report& best);
   void CommitProvenEntries();
   const Report* FindReport(Member member) const;
@@ -51,6 +57,8 @@ class Peering {
   TimePoint next_request_time_;
   TimePoint lease_expiry_time_;
   Epoch recorded_row_version_ = 0;
+  LogIndex repaired_index_ = 0;  // RepairTail has dealt with the entries through this index.
+  VoterSet awaited_holders_;     // The voters that may hold the payload of a damaged entry.
   std::optional<CatchUp> catch_up_;
 };
 

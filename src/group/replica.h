@@ -22,12 +22,19 @@ struct Replica {
   bool HasHistory() const { return log.lineage() == row.lineage; }
   bool IsGateOpen() const { return context.store.GetDurableSequence() >= gate_sequence; }
   bool HasSerialStep(SerialStep step) const { return (context.map.settings.serial_steps & step) != 0; }
+  // False once the map shows that the store of `member` was replaced or declared lost.
+  bool MayReturn(Member member) const { return context.map.GetNode(member.node).generation <= member.generation; }
   Epoch GetIncarnation(Member member) const { return context.map.GetNode(member.node).incarnation; }
 
   // Counts a repair that is not yet durable as missing, because past members delete their copies once this is 0.
   uint64_t GetMissingCount() const {
     const uint64_t count = context.store.GetMissingCount(group);
     return count == 0 && (has_unsynced_repairs || context.store.GetDurableSequence() < repair_sequence) ? 1 : count;
+  }
+
+  // Rule O: takes from `entries` the payloads that were damaged here, and closes the gate until they are durable.
+  void RepairTail(std::span<const LogEntry> entries) {
+    if (log.RepairEntries(entries)) gate_sequence = context.store.RequestSync();
   }
 
   GroupHeader MakeHeader(Epoch receiver_incarnation, bool with_row = false) const {
@@ -50,7 +57,7 @@ struct Replica {
   VoterSet pending_voters;            // Rule V: the mark of `row.version`, or empty.
   LogPosition acknowledged;           // The newest index that counted as durable here, and the term in which it did.
   bool restarted = true;              // Rule O: not caught up with any primary since boot.
-  Sequence gate_sequence = 0;         // The member takes no part in peering until this is durable.
+  Sequence gate_sequence = 0;         // The member neither peers nor acknowledges until this is durable.
   bool has_unsynced_repairs = false;  // Repairs are synced only once the missing set is empty.
   Sequence repair_sequence = 0;       // Covers the repairs before that.
   // When it last confirmed a term, which a previous incarnation may have done just before this one started. kNever

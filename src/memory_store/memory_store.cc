@@ -211,6 +211,15 @@ void MemoryStore::RepairPayload(GroupId group, std::string_view key, LogPosition
   Mutate(group, [object](MemoryGroup& state) { state.SetObject(object); });
 }
 
+void MemoryStore::RepairTailEntry(GroupId group, const LogEntry& entry) {
+  KASKADE_CHECK(entry.payload && ComputeCrc32c(entry.payload->view()) == entry.record.crc32c);
+  Mutate(group, [entry](MemoryGroup& state) {
+    LogEntry& damaged = state.tail.at(entry.index() - state.snapshot.applied.index - 1);
+    KASKADE_CHECK(damaged.record == entry.record && damaged.LacksPayload());
+    damaged.payload = entry.payload;
+  });
+}
+
 void MemoryStore::DeleteGroup(GroupId group) {
   for (const auto& [key, object] : GetGroup(group).objects) RetainPayload(group, key);
   image_.groups.erase(group);

@@ -66,6 +66,7 @@ class MemoryStore : public Store {
   void TrimResults(GroupId group, LogIndex through_index, uint64_t result_horizon_unix_us) override;
   void PurgeTombstones(GroupId group, LogIndex purge_horizon) override;
   void RepairPayload(GroupId group, std::string_view key, LogPosition position, const Bytes& payload) override;
+  void RepairTailEntry(GroupId group, const LogEntry& entry) override;
   void DeleteGroup(GroupId group) override;
 
   Sequence RequestSync() override { return requested_sequence_ = image_.sequence; }

@@ -27,7 +27,7 @@ struct StoredObject {
 struct StoredGroup {
   GroupId group = 0;
   GroupSnapshot snapshot;
-  std::vector<LogEntry> tail;  // The entries after `snapshot.applied`, with their payloads.
+  std::vector<LogEntry> tail;  // The entries after `snapshot.applied`, with those payloads that are undamaged.
 };
 
 struct StoreStatistics {
@@ -90,6 +90,10 @@ class Store {
   // Clears the missing flag of `key` if its record is at `position`. `payload` is the verified inline payload; for a
   // blob it is empty, and the call does nothing unless the blob is complete.
   virtual void RepairPayload(GroupId group, std::string_view key, LogPosition position, const Bytes& payload) = 0;
+
+  // Gives the tail's entry at `entry.index()` the verified payload of `entry`. Requires: it is that entry, and lacks
+  // it.
+  virtual void RepairTailEntry(GroupId group, const LogEntry& entry) = 0;
 
   // Deletes everything that the store holds for `group`, staged blobs included.
   virtual void DeleteGroup(GroupId group) = 0;

@@ -130,25 +130,43 @@ def test_wait_for_all_voters_survives_an_undetected_rollback(record_load, genera
 
 def test_corruption_and_loss_of_a_good_copy(record_load, generator):
     with record_load(nodes=3) as (cluster, recorder):
-        corrupted_node, wiped_node = generator.sample(range(3), 2)
+        corrupted_node, wiped_node, intact_node = generator.sample(range(3), 3)
         recorder.wait_for_writes(300)
         cluster.wait_until_clean()
         apply_faults(cluster, "kill", wiped_node)
-        cluster.apply_fault("corrupt", f"node:{corrupted_node}", seed=generator.randrange(2**31))
+        for _ in range(10):  # Most payloads in the journal have been overwritten, and are never read.
+            cluster.apply_fault("corrupt", f"node:{corrupted_node}", seed=generator.randrange(2**31))
         apply_faults(cluster, "kill", corrupted_node)  # Empties its caches.
-        incarnation = cluster.get_node_status(corrupted_node)["incarnation"]
         apply_faults(cluster, "restart", corrupted_node)
-        wait_until(lambda: cluster.get_node_status(corrupted_node)["incarnation"] > incarnation, "the node has booted")
-        if cluster.get_node_status(corrupted_node)["generation"] > 1:
-            print("damage in a log's tail made the node a new member, so only 1 voter is live")
-            with recorder.expect_outage():
-                time.sleep(0.6)
-            apply_faults(cluster, "restart", wiped_node)
-            cluster.wait_until_clean()
-            apply_faults(cluster, "kill", wiped_node)
+        recorder.wait_for_writes()
+        apply_faults(cluster, "kill", intact_node)  # Makes the corrupted node the primary, which supplies the payloads.
+        cluster.wait_for_node(intact_node, up=False)
+        apply_faults(cluster, "restart", intact_node)
         recorder.read_all_keys()
+        assert cluster.get_node_status(corrupted_node)["generation"] == 1, "damaged payloads made the node a new member"
+        assert "is now missing" in (cluster.directory / f"node-{corrupted_node}/log").read_text(), "no damage was read"
         apply_faults(cluster, "wipe", wiped_node)
         apply_faults(cluster, "restart", wiped_node)
+
+
+def test_damaged_log_tail_with_another_node_down(start_cluster, generator):
+    """A killed node has not durably applied its last write. That payload is damaged, and only 2 nodes are up."""
+    cluster = start_cluster(nodes=3, groups=4)
+    down_node, damaged_node, intact_node = generator.sample(range(3), 3)
+    apply_faults(cluster, "kill", down_node)
+    for round_index, killed_nodes in enumerate(([damaged_node], [damaged_node, intact_node])):
+        payload = create_payload(f"tail{round_index}:3000")
+        cluster.put_object("key", payload)
+        apply_faults(cluster, "power-loss", *killed_nodes)
+        (path,) = (cluster.directory / f"node-{damaged_node}/data/segments").iterdir()
+        path.write_bytes(path.read_bytes().replace(payload[:2000], payload[1999::-1]))
+        apply_faults(cluster, "restart", *killed_nodes)
+        assert cluster.get_object("key") == payload
+        log_text = (cluster.directory / f"node-{damaged_node}/log").read_text()
+        assert log_text.count("the payload of unapplied index") == round_index + 1
+        assert cluster.get_node_status(damaged_node)["generation"] == 1
+    apply_faults(cluster, "restart", down_node)
+    cluster.wait_until_clean()
 
 
 def test_full_disks(record_load, generator):

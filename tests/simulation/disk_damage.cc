@@ -47,13 +47,16 @@ bool DiskDamage::CanLoseDisk(const NodeProcess& node) const {
     for (const auto& [key, record] : log.GetRecords()) {
       if (record->kind == EntryKind::kPut && !HasOtherCopy(group, *record, node.GetNodeId())) return false;
     }
-    // An entry that is not yet committed may have lost its other blob to earlier damage.
+    // An entry that is not yet committed may have lost its other payload to earlier damage.
     for (const NodeProcess& holder : cluster_.nodes) {
-      const MemoryGroup* stored = holder.GetImage().FindGroup(group);
-      if (stored == nullptr || cluster_.destroyed_disks.empty()) continue;
-      for (const LogEntry& entry : stored->tail) {
-        const bool is_pending_blob = entry.record.blob && entry.index() > log.GetLastPosition().index;
-        if (is_pending_blob && !HasOtherCopy(group, entry.record, node.GetNodeId())) return false;
+      for (const MemoryImage* image : {&holder.GetImage(), &holder.GetDurableImage()}) {
+        const MemoryGroup* stored = image->FindGroup(group);
+        if (stored == nullptr) continue;
+        for (const LogEntry& entry : stored->tail) {
+          if (entry.index() <= log.GetLastPosition().index) continue;
+          const bool may_be_damaged = entry.record.blob ? !cluster_.destroyed_disks.empty() : entry.LacksPayload();
+          if (may_be_damaged && !HasOtherCopy(group, entry.record, node.GetNodeId())) return false;
+        }
       }
     }
   }
@@ -95,6 +98,26 @@ void DiskDamage::CorruptPayload(NodeProcess& node, GroupId group) {
   if (!node.GetStore()->CorruptPayload(group, record.key)) return;
   KASKADE_TRACE(cluster_.environment, "FAULT n{} corrupts {}", node.GetNodeId(), record.key);
   cluster_.corrupted_versions.emplace(group, record.position.index);
+}
+
+void DiskDamage::CorruptTail(NodeProcess& node, GroupId group) {
+  const auto is_intact = [&](Member voter) { return cluster_.IsIntact(voter); };
+  MemoryImage image = node.GetImage();
+  const auto stored = image.groups.find(group);
+  if (stored == image.groups.end() || cluster_.lost_groups.contains(group) ||
+      !std::ranges::all_of(cluster_.GetMap().groups[group].voters, is_intact)) {
+    return;
+  }
+  for (LogEntry& entry : stored->second.tail) {
+    if (!entry.payload || entry.record.size == 0 || cluster_.environment.random.DrawFlag(0.3)) continue;
+    if (cluster_.corrupted_versions.contains({group, entry.index()})) continue;
+    const bool is_committed = invariants_.GetLog(group).FindEntry(entry.record.position) != nullptr;
+    if (is_committed && !HasOtherCopy(group, entry.record, node.GetNodeId())) continue;
+    KASKADE_TRACE(cluster_.environment, "FAULT n{} corrupts the unapplied {}", node.GetNodeId(), Describe(entry));
+    entry.payload.reset();
+    cluster_.corrupted_versions.emplace(group, entry.index());
+  }
+  node.ReplaceDisk(std::move(image));
 }
 
 std::vector<Member> DiskDamage::DestroyVoters(GroupId group) {

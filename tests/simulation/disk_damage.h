@@ -16,6 +16,8 @@ class DiskDamage {
   bool Wipe(NodeProcess& node);
   bool RollBack(NodeProcess& node);
   void CorruptPayload(NodeProcess& node, GroupId group);
+  // Damages payloads of unapplied entries. Requires: `node` is not running.
+  void CorruptTail(NodeProcess& node, GroupId group);
   // Kills and wipes at least two voters of `group`, and returns them.
   std::vector<Member> DestroyVoters(GroupId group);
 

@@ -96,6 +96,9 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
       return environment_.ScheduleAt(end_time, [&node] { node.SetBacklogged(false); });
     case FaultKind::kCorruptPayload:
       return damage_.CorruptPayload(node, group);
+    case FaultKind::kCorruptTail:
+      KillUntil(node, random_.DrawFlag(0.5), end_time);
+      return damage_.CorruptTail(node, group);
     case FaultKind::kWipe:
     case FaultKind::kRollBack:
       if (kind == FaultKind::kWipe ? damage_.Wipe(node) : damage_.RollBack(node)) KillUntil(node, false, end_time);

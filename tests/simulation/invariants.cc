@@ -108,13 +108,12 @@ void Invariants::CheckEntryCopies(GroupId group, LogPosition position) const {
 
 void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) const {
   if (record.kind != EntryKind::kPut || IsLost(group)) return;
-  if (cluster_.corrupted_versions.contains({group, record.position.index})) return;
   size_t count = 0;
   for (const NodeProcess& node : cluster_.nodes)
     count += HoldsPayload(node.GetDurableImage().FindGroup(group), record) ? 1 : 0;
   for (const auto& [member, image] : cluster_.destroyed_disks)
     count += HoldsPayload(image.FindGroup(group), record) ? 1 : 0;
-  if (count < 2) {
+  if (count + cluster_.corrupted_versions.count({group, record.position.index}) < 2) {
     throw Failure("payload copies: committed {} of G{} is durable on {} disks", Describe(record), group, count);
   }
 }

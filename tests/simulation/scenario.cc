@@ -171,6 +171,15 @@ void FocusOnRebuilds(Random& random, Scenario& scenario) {
   GetWeight(scenario, FaultKind::kKill) = GetWeight(scenario, FaultKind::kMarkDown) = 20;
 }
 
+// Nodes die with entries that few others hold, and return with damaged payloads in their log tails.
+void FocusOnDamagedTails(Random& random, Scenario& scenario) {
+  scenario.blob_probability = 0.05;
+  scenario.request_gap /= 3;
+  scenario.delay_probabilities[Message(Append()).index()] = random.DrawScale(0.05, 0.6);
+  scenario.loss_probabilities[Message(Append()).index()] = random.DrawScale(0.05, 0.5);
+  GetWeight(scenario, FaultKind::kCorruptTail) = 60;
+}
+
 // Primaries hold read leases, and learn late that they were deposed.
 void FocusOnReadLeases(Random& random, Scenario& scenario) {
   scenario.monitor.initial_settings.read_lease_us = ToMicroseconds(random.DrawDuration(100ms, 1s));
@@ -208,7 +217,8 @@ Scenario DrawScenario(Random& random) {
   scenario.fault_time = random.DrawDuration(500ms, 4s);
   DrawWorkload(random, scenario);
   DrawFaults(random, scenario);
-  for (const auto focus : {FocusOnBlobExpiry, FocusOnBlobHolders, FocusOnRebuilds, FocusOnReadLeases}) {
+  for (const auto focus :
+       {FocusOnBlobExpiry, FocusOnBlobHolders, FocusOnRebuilds, FocusOnDamagedTails, FocusOnReadLeases}) {
     if (random.DrawFlag(0.1)) focus(random, scenario);
   }
   return scenario;

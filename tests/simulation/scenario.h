@@ -27,6 +27,7 @@ enum class FaultKind : uint8_t {
   kFullDisk,
   kBacklog,
   kCorruptPayload,
+  kCorruptTail,
   kWipe,
   kRollBack,
   kDestroyVoters,

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "group/replica.h"
+
+namespace kaskade {
+
+// Rule O: what a peering primary does with an entry of the adopted log whose payload was damaged on disk.
+struct DamageVerdict {
+  enum class Action : uint8_t {
+    kKeep,  // It has a `payload` again, is committed, or may be committed although no voter can supply its payload.
+    kDrop,  // Fewer than 2 voters hold it, so neither it nor any later entry is committed.
+    kWait,  // One of the `awaited_voters` may hold it.
+  };
+
+  Action action = Action::kWait;
+  std::optional<Bytes> payload;
+  VoterSet awaited_voters;  // They have not reported, or their reported tail does not cover the entry.
+};
+
+// Judges the entry at `position` by the log of `replica` and by the `reports` of the other voters.
+DamageVerdict JudgeDamagedEntry(const Replica& replica, const std::vector<Report>& reports,
+                                const VoterSet& voters_without_history, LogPosition position);
+
+}  // namespace kaskade
