@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "base/records.h"
 #include "kaskade/bytes.h"
 
@@ -37,8 +38,9 @@ class Encoder {
   static constexpr size_t kMinReferenceSize = size_t{16} * 1024;
 
   // If `references` is not null, it receives Bytes values of kMinReferenceSize or more, for a gathering write.
-  explicit Encoder(std::string& output, std::vector<Reference>* references = nullptr)
-      : output_(output), references_(references) {}
+  // The bytes of the Chunk at `attachment`, if any, are left out.
+  explicit Encoder(std::string& output, std::vector<Reference>* references = nullptr, const Chunk* attachment = nullptr)
+      : output_(output), references_(references), attachment_(attachment) {}
 
   template <typename T>
   void Write(const T& value) {
@@ -92,7 +94,11 @@ class Encoder {
     return end;
   }
 
-  char* Buffer(char* end, const Chunk& chunk) { return Buffer(Buffer(end, chunk.data, chunk.crc32c), chunk.crc32c); }
+  char* Buffer(char* end, const Chunk& chunk) {
+    if (&chunk == attachment_) return Buffer(Buffer(end, chunk.size()), chunk.crc32c);
+    KASKADE_CHECK(!chunk.extent);
+    return Buffer(Buffer(end, chunk.data, chunk.crc32c), chunk.crc32c);
+  }
 
   template <typename T>
   char* Buffer(char* end, const std::optional<T>& value) {
@@ -116,6 +122,7 @@ class Encoder {
 
   std::string& output_;
   std::vector<Reference>* references_;
+  const Chunk* attachment_;
   std::array<char, 256> buffer_;
 };
 
@@ -124,9 +131,12 @@ class Encoder {
 class Decoder {
  public:
   // If `owner` is not null it must contain `input`; large Bytes values then share its memory instead of being copied.
-  explicit Decoder(std::string_view input, const Bytes* owner = nullptr) : input_(input), owner_(owner) {}
+  // If `attachment` is not null, it holds the bytes of the first Chunk.
+  explicit Decoder(std::string_view input, const Bytes* owner = nullptr, const Bytes* attachment = nullptr)
+      : input_(input), owner_(owner), attachment_(attachment) {}
 
   bool ok() const { return ok_; }
+  bool HasUnusedAttachment() const { return attachment_ != nullptr; }
   std::string_view remaining() const { return input_; }
 
   template <std::unsigned_integral T>
@@ -158,6 +168,18 @@ class Decoder {
     const std::string_view view = ReadView();
     const bool share = owner_ != nullptr && view.size() >= Encoder::kMinReferenceSize;
     value = share ? owner_->Slice(view.data() - owner_->data(), view.size()) : Bytes::Copy(view);
+  }
+
+  void Read(Chunk& chunk) {
+    if (attachment_ == nullptr) {
+      Read(chunk.data);
+    } else {
+      size_t size = 0;
+      Read(size);
+      chunk.data = *std::exchange(attachment_, nullptr);
+      if (size != chunk.data.size()) Fail();
+    }
+    Read(chunk.crc32c);
   }
 
   template <typename T>
@@ -204,6 +226,7 @@ class Decoder {
 
   std::string_view input_;
   const Bytes* owner_;
+  const Bytes* attachment_;
   bool ok_ = true;
 };
 

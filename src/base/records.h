@@ -3,6 +3,7 @@
 // What a group replicates and stores. These structs are part of both the wire and the disk format.
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -72,11 +73,24 @@ struct GroupSnapshot {
   bool operator==(const GroupSnapshot&) const = default;
 };
 
-// Bytes of an object with their checksum. The checksum of a frame is derived from it, so a wrong one closes the
-// connection.
+// Bytes in an open file, which the transport sends from the page cache without a copy.
+struct FileExtent {
+  int descriptor = -1;  // Open as long as this object exists.
+  uint64_t offset = 0;
+  size_t size = 0;
+};
+
+// Bytes of an object with their checksum. A frame's checksum does not cover a chunk of kMinAttachmentSize bytes or
+// more, so the receiver must verify it. For a smaller one, a wrong `crc32c` may close the connection.
 struct Chunk {
+  static constexpr size_t kMinAttachmentSize = size_t{64} << 10;
+
+  size_t size() const { return extent ? extent->size : data.size(); }
+
   Bytes data;
   uint32_t crc32c = 0;
+  // At the sender only, instead of `data`. It has at least kMinAttachmentSize bytes.
+  std::shared_ptr<const FileExtent> extent;
 };
 
 enum class SpaceState : uint8_t {

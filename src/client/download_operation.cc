@@ -61,7 +61,9 @@ void DownloadOperation::Advance() {
   const bool was_idle = std::ranges::all_of(pieces_, [](const Piece& piece) { return piece.data.has_value(); });
   if (was_idle) progress_time_ = context_.clock.now;
   while (pieces_.size() < context_.options.window_chunks && next_offset_ < end_offset_) {
-    const uint64_t length = std::min<uint64_t>(context_.options.chunk_size, end_offset_ - next_offset_);
+    // Nodes send aligned ranges without copying them.
+    const uint64_t chunk_size = context_.options.chunk_size;
+    const uint64_t length = std::min(chunk_size - next_offset_ % chunk_size, end_offset_ - next_offset_);
     pieces_.push_back({.range = {.offset = next_offset_, .length = length}});
     next_offset_ += length;
   }
@@ -169,7 +171,12 @@ void DownloadOperation::HandleReply(PayloadReply&& reply) {
   if (tag == 0 || piece == pieces_.end() || piece->data) return;
   if (reply.header.row) context_.map_cache.LearnRow(group_, std::move(*reply.header.row));
   if (reply.header.code != ReplyCode::kOk || !IsChunkValid(reply.chunk, record_, piece->range)) {
-    if (tag == piece->tag) LeaveSource();
+    if (tag != piece->tag) return;
+    if (reply.header.code == ReplyCode::kOk && record_.blob) {
+      context_.network.Send(MakeNodePeer(source_),
+                            DamageReport{group_, *record_.blob, piece->range.offset, piece->range.length});
+    }
+    LeaveSource();
     return;
   }
   piece->data = std::move(reply.chunk.data);

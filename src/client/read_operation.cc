@@ -254,7 +254,12 @@ void ReadOperation::Finish(ReadReply& winner) {
   for (Voter& voter : voters_) {
     if (outcome.data || !voter.reply) continue;
     outcome.data = TakeData(*voter.reply, winner.record);
-    if (outcome.data) outcome.source = voter.member.node;
+    if (outcome.data) {
+      outcome.source = voter.member.node;
+    } else if (winner.record.blob && voter.reply->chunk && voter.reply->record.position == winner.record.position) {
+      context_.network.Send(MakeNodePeer(voter.member.node),
+                            DamageReport{group_, *winner.record.blob, range_.offset, range_.length});
+    }
   }
   const bool has_waited_for_commit = winner.from_primary && winner.chunk.has_value();
   if (payload_replica_ != kNoNode && (escalated_ || !outcome.data || has_waited_for_commit))

@@ -244,6 +244,20 @@ TEST_F(DownloadTest, FindsPayloadOnPastMember) {
   EXPECT_EQ((*result_)->data.view(), payload_);
 }
 
+TEST_F(DownloadTest, DamagedChunksAreReportedToTheirSourceAndNeverReturned) {
+  StartGet();
+  const auto [node, request] = TakeRequests<PayloadRequest>().at(0);
+  Chunk chunk = MakeChunk(payload_.substr(request.offset, request.length));
+  chunk.data = Bytes::FromString(std::string(request.length, 'x'));
+  Deliver(node, PayloadReply{MakeHeader(request.header.tag), chunk});
+  const auto reports = TakeRequests<DamageReport>();
+  ASSERT_THAT(GetNodes(reports), ElementsAre(node));
+  EXPECT_EQ(reports[0].request.blob, record_.blob);
+  EXPECT_EQ(reports[0].request.offset, request.offset);
+  while (!result_) ServeChunks();
+  EXPECT_EQ((*result_)->data.view(), payload_);
+}
+
 TEST_F(DownloadTest, WrongWholeChecksumIsRetriedElsewhereAndNeverReturned) {
   copies_[0][100] ^= 1;
   StartGet();

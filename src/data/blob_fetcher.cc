@@ -30,7 +30,10 @@ void BlobFetcher::HandleReply(PayloadReply&& reply) {
   Transfer& transfer = found->second;
   const BlobSource& source = transfer.source;
   const Chunk& chunk = reply.chunk;
-  if (reply.header.code != ReplyCode::kOk || chunk.data.empty() || ComputeCrc32c(chunk.data.view()) != chunk.crc32c) {
+  if (reply.header.code != ReplyCode::kOk || chunk.data.empty()) return SkipSource(id);
+  if (ComputeCrc32c(chunk.data.view()) != chunk.crc32c) {
+    context_.network.Send(MakeNodePeer(source.nodes.front()),
+                          DamageReport{source.group, source.blob, transfer.request_offset, chunk.size()});
     return SkipSource(id);
   }
   transfer.request_tag = 0;

@@ -66,6 +66,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
                    [&](WriteRequest& request) { HandleRequest<WriteReply>(sender, request); },
                    [&](StageRequest& request) { payload_server_.HandleStage(sender, std::move(request)); },
                    [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
+                   [&](DamageReport& report) { payload_server_.HandleDamageReport(report); },
                    [&](PayloadReply& reply) { blob_fetcher_.HandleReply(std::move(reply)); },
                    [&](ListRequest& request) { ServeListing(context_, groups_, sender, std::move(request)); },
                    [&](RecoveryRequest& request) { payload_server_.HandleRecoveryRequest(sender, std::move(request)); },

@@ -228,6 +228,30 @@ TEST(DataServiceTest, BlobOnOneVoterIsCopiedBeforeItsEntryIsAppended) {
   EXPECT_EQ(cluster.Read(0, "key"), "large value");
 }
 
+TEST(DataServiceTest, DamagedBlobIsNotCopiedAndIsRepairedAtItsSource) {
+  ScriptedCluster cluster;
+  WriteRequest request = cluster.MakePut("key", "large value");
+  const Chunk chunk{std::exchange(request.payload, {}).value_or(Bytes()), request.digest.crc32c};
+  for (const NodeId node : {0, 1, 2}) {
+    cluster.SendRequest(node, StageRequest{request.header, request.request, 0, chunk, request.digest});
+    ASSERT_TRUE(cluster.AwaitReply<StageReply>());
+  }
+  request.blob_holders = {0, 1, 2};
+  ASSERT_EQ(cluster.Write(0, request).header.code, ReplyCode::kOk);
+  cluster.RunFor(5s);
+  ASSERT_TRUE(cluster.GetStore(0).CorruptPayload(0, "key"));
+  ASSERT_TRUE(cluster.GetStore(1).CorruptPayload(0, "key"));
+  // Node 0 repairs itself after a client's report. In one of two rounds it asks node 1 first, and reports to it.
+  for (int round = 0; round < 2; ++round) {
+    cluster.SendRequest(0, DamageReport{0, request.request, 0, chunk.size()});
+    cluster.RunFor(3s);
+    EXPECT_EQ(cluster.Read(0, "key"), "large value");
+    ASSERT_TRUE(cluster.GetStore(0).CorruptPayload(0, "key"));
+  }
+  EXPECT_EQ(cluster.GetCounter(0, "recovered_payload_bytes"), 2 * chunk.size());
+  EXPECT_EQ(cluster.GetCounter(1, "recovered_payload_bytes"), chunk.size());
+}
+
 TEST(DataServiceTest, WaitingForAllVotersSurvivesAnUndetectedRollback) {
   ScriptedCluster cluster({.wait_for_all_voters = true});
   cluster.Crash(2);

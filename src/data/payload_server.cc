@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/checksum.h"
+#include "base/instrumentation.h"
 #include "group/read.h"
 
 namespace kaskade {
@@ -65,12 +66,21 @@ void PayloadServer::HandlePayloadRequest(PeerId sender, const PayloadRequest& re
     return context_.network.Send(sender, PayloadReply{groups_.MakeReplyHeader(request.header, ReplyCode::kInvalid)});
   }
   if (groups_.Find(group_id) == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
-  if (request.blob) return context_.store.ReadBlob(group_id, *request.blob, request.offset, request.length, send_reply);
+  if (request.blob) {
+    return ReadBlobFor(context_, sender, group_id, *request.blob, nullptr, request.offset, request.length, send_reply);
+  }
   RunWhenCached(context_.store, group_id, request.key, [this, request, send_reply] {
     Group* group = groups_.Find(request.header.group);
     if (group == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
     ReadInlinePayload(group->replica(), request.key, request.position, request.offset, request.length, send_reply);
   });
+}
+
+void PayloadServer::HandleDamageReport(const DamageReport& report) {
+  if (groups_.Find(report.group) == nullptr) return;
+  KASKADE_COVER("payload server: verify a blob after a damage report");
+  const auto length = static_cast<uint32_t>(std::min<uint64_t>(report.length, kMaxChunkSize));
+  context_.store.ReadBlob(report.group, report.blob, report.offset, length, [](const Result<Chunk>& /*chunk*/) {});
 }
 
 void PayloadServer::HandleRecoveryRequest(PeerId sender, RecoveryRequest&& request) {

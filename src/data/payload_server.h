@@ -12,6 +12,7 @@ class PayloadServer {
 
   void HandleStage(PeerId client, StageRequest&& request);
   void HandlePayloadRequest(PeerId sender, const PayloadRequest& request);
+  void HandleDamageReport(const DamageReport& report);
   void HandleRecoveryRequest(PeerId sender, RecoveryRequest&& request);
 
  private:

@@ -11,7 +11,7 @@
 
 namespace kaskade {
 
-// Writes one blob file from start to end.
+// Writes one blob file from start to end. Whole blocks in page-aligned memory bypass the page cache.
 class BlobFileWriter {
  public:
   BlobFileWriter(FileSystem& file_system, std::filesystem::path path, RequestId id)
@@ -25,12 +25,13 @@ class BlobFileWriter {
   const std::filesystem::path& path() const { return path_; }
 
  private:
-  Status WriteAtEnd(std::string_view data);
+  Status WriteAt(uint64_t offset, std::string_view data, bool direct);
 
   FileSystem& file_system_;
   const std::filesystem::path path_;
   const RequestId id_;
   std::shared_ptr<File> file_;
+  bool is_direct_ = false;
   Status status_;
   uint64_t size_ = 0;
   std::vector<uint32_t> block_crcs_;
@@ -39,8 +40,39 @@ class BlobFileWriter {
 // Returns the size of the blob in a file of `file_size` bytes.
 uint64_t GetBlobSize(uint64_t file_size);
 
-// Reads and verifies a range, clipped to the blob's size. Yields kNotFound if the file does not exist, and kCorrupted
-// if a block fails its checksum or the size is not `expected_size`.
+// An open blob file with its block checksums. Ranges are clipped to the blob's size. Thread-safe.
+class BlobFileReader {
+ public:
+  // Yields kNotFound if the file does not exist, and kCorrupted if the size is not `expected_size`.
+  static Result<std::shared_ptr<BlobFileReader>> Open(const std::filesystem::path& path, RequestId id,
+                                                      std::optional<uint64_t> expected_size);
+
+  BlobFileReader(std::shared_ptr<File> file, RequestId id);
+  BlobFileReader(const BlobFileReader&) = delete;
+  BlobFileReader& operator=(const BlobFileReader&) = delete;
+  ~BlobFileReader();
+
+  // Yields kCorrupted if a block fails its checksum.
+  Result<Chunk> ReadVerified(uint64_t offset, uint32_t length) const;
+  // Like ReadVerified, but a large range of whole blocks is only loaded into the page cache, and returned as a file
+  // extent with the checksum that its block checksums yield.
+  Result<Chunk> ReadUnverified(uint64_t offset, uint32_t length) const;
+  // Returns the file extent that ReadUnverified would, if the page cache holds it. Never waits for the disk.
+  std::optional<Chunk> FindCachedExtent(uint64_t offset, uint32_t length) const;
+
+ private:
+  // Returns the clipped length, or 0 if the range cannot be a file extent.
+  size_t GetExtentSize(uint64_t offset, uint32_t length) const;
+  Chunk MakeExtent(uint64_t offset, size_t size) const;
+
+  const std::shared_ptr<File> file_;
+  const RequestId id_;
+  const uint64_t size_;
+  void* const mapping_;  // Only for mincore. It may be MAP_FAILED.
+  std::vector<uint32_t> block_crcs_;
+};
+
+// Opens the file for one call of ReadVerified.
 Result<Chunk> ReadBlobFile(const std::filesystem::path& path, RequestId id, std::optional<uint64_t> expected_size,
                            uint64_t offset, uint32_t length);
 

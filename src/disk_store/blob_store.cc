@@ -1,5 +1,6 @@
 #include "disk_store/blob_store.h"
 
+#include <atomic>
 #include <set>
 
 #include "base/checksum.h"
@@ -9,6 +10,8 @@ namespace kaskade {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+constexpr Duration kCloseInterval = 1s;
+constexpr size_t kMaxOpenFileCount = 1024;
 
 Status MakeSizeError(uint64_t stored_size, uint64_t size, uint32_t crc32c) {
   return MakeError(StatusCode::kCorrupted, "the staged blob of {} bytes does not match size {} and crc32c {:08x}",
@@ -76,23 +79,23 @@ void BlobStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, const
                                     : ComputeCrc32c(data.view(), staged.crc32c);
   unwritten_bytes_ += data.size();
   // An empty append still waits for the earlier ones, which hold this chunk's bytes.
-  context_.RunInBackground(
-      context_.blob_writer, [writer = staged.writer, data] { return writer->Append(data.view()); },
-      [this, key, writer = staged.writer.get(), size = data.size(), done = std::move(done)](const Status& status) {
-        unwritten_bytes_ -= size;
-        if (status.code() != StatusCode::kNoSpace) context_.RequireOk(status);
-        const auto current = staged_blobs_.find(key);
-        if (!status.ok() && current != staged_blobs_.end() && current->second.writer.get() == writer) {
-          DropStagedBlob(key);
-        }
-        done(status);
-      });
+  auto finish = [this, key, writer = staged.writer.get(), size = data.size(),
+                 done = std::move(done)](const Status& status) {
+    unwritten_bytes_ -= size;
+    if (status.code() != StatusCode::kNoSpace) context_.RequireOk(status);
+    const auto current = staged_blobs_.find(key);
+    if (!status.ok() && current != staged_blobs_.end() && current->second.writer.get() == writer) DropStagedBlob(key);
+    done(status);
+  };
+  context_.blob_writers.Submit(blob, [this, writer = staged.writer, data, finish = std::move(finish)]() mutable {
+    context_.Post([status = writer->Append(data.view()), finish = std::move(finish)] { finish(status); });
+  });
 }
 
 void BlobStore::DropStagedBlob(const StagedKey& key) {
   const auto staged = staged_blobs_.find(key);
   if (staged == staged_blobs_.end() || !staged->second.waiters.empty()) return;
-  context_.blob_writer.Submit([this, writer = std::move(staged->second.writer)] {
+  context_.blob_writers.Submit(key.second, [this, writer = std::move(staged->second.writer)] {
     context_.RequireOk(context_.file_system.Remove(writer->path()));
   });
   staged_blobs_.erase(staged);
@@ -125,20 +128,36 @@ void BlobStore::StartCompletion(const StagedKey& key, const StagedBlob& staged) 
       {.kind = OperationKind::kRegisterBlob, .group = key.first, .request = key.second, .blob_size = staged.size});
   state_.journal->SealBatch();
   const GroupInstance instance = state_.FindGroup(key.first)->header.instance;
-  const auto report = [this, key, instance](const Status& status) {
-    context_.Post([this, key, instance, status] { FinishCompletion(key, instance, status); });
+  // The file and the journal are synced in parallel, and count as one injected sync delay. The later one continues.
+  struct Completion {
+    std::atomic<int> pending_sync_count = 2;
+    Status file_status;
   };
-  const auto publish_file = [this, key, instance, from = staged.writer->path()]() -> Status {
-    const std::filesystem::path path = context_.layout.GetBlobPath(instance, key.second);
-    KASKADE_RETURN_IF_ERROR(context_.file_system.CreateDirectory(path.parent_path()));
-    KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(from, path));
-    return context_.file_system.SyncDirectory(path.parent_path());
+  const auto completion = std::make_shared<Completion>();
+  const auto publish_file = [this, key, instance, completion, path = staged.writer->path()] {
+    const Status& file_status = completion->file_status;
+    context_.Post(
+        [this, key, instance, status = file_status.ok() ? PublishFile(path, {instance, key.second}) : file_status] {
+          FinishCompletion(key, instance, status);
+        });
   };
-  // The file's sync and the journal's count as one injected sync delay.
-  context_.blob_writer.Submit([this, writer = staged.writer, report, publish_file] {
-    if (const Status status = writer->Finish(); !status.ok()) return report(status);
-    state_.journal->RunAfterSync([report, publish_file] { report(publish_file()); });
+  state_.journal->RunAfterSync([this, key, completion, publish_file] {
+    if (--completion->pending_sync_count == 0) context_.blob_writers.Submit(key.second, publish_file);
   });
+  context_.blob_writers.Submit(key.second, [writer = staged.writer, completion, publish_file] {
+    completion->file_status = writer->Finish();
+    if (--completion->pending_sync_count == 0) publish_file();
+  });
+}
+
+Status BlobStore::PublishFile(const std::filesystem::path& staged_path, BlobKey key) {
+  const std::filesystem::path path = context_.layout.GetBlobPath(key.instance, key.id);
+  {
+    const std::lock_guard lock(directory_mutex_);
+    KASKADE_RETURN_IF_ERROR(context_.file_system.CreateDirectory(path.parent_path()));
+  }
+  KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(staged_path, path));
+  return context_.file_system.SyncDirectory(path.parent_path());
 }
 
 void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, Status status) {
@@ -146,7 +165,7 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
   const GroupStorage* group = state_.FindGroup(key.first);
   if (group == nullptr || group->header.instance != instance) {
     // Only this file: the group's other blobs must stay until its deletion is durable.
-    context_.blob_writer.Submit([this, path = context_.layout.GetBlobPath(instance, key.second)] {
+    context_.blob_writers.Submit(key.second, [this, path = context_.layout.GetBlobPath(instance, key.second)] {
       context_.RequireOk(context_.file_system.Remove(path));
     });
     status = {StatusCode::kCancelled, "the blob's group was deleted"};
@@ -165,7 +184,7 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
 }
 
 void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
-                         Store::ReadCallback done) {
+                         Verifier verifier, Store::ReadCallback done) {
   const GroupStorage* group = state_.FindGroup(group_id);
   if (group == nullptr || staged_blobs_.contains({group_id, blob})) {
     return done(Status(StatusCode::kNotFound, "the blob is not stored"));
@@ -179,17 +198,28 @@ void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* r
     if (released->second.removing && record == nullptr) return done(Status(StatusCode::kNotFound, "the blob expired"));
     released->second.deadline = kNever;
   }
+  std::shared_ptr<BlobFileReader> reader;
+  if (const auto open = open_files_.find(key); open != open_files_.end() && verifier == Verifier::kReceiver) {
+    reader = open->second;
+    if (std::optional<Chunk> chunk = reader->FindCachedExtent(offset, length)) return done(*std::move(chunk));
+  }
   ++read_counts_[key];
+  using Outcome = std::pair<Result<Chunk>, std::shared_ptr<BlobFileReader>>;
   context_.RunInBackground(
-      context_.readers,
-      [this, key, size, offset, length]() -> Result<Chunk> {
-        Result<Chunk> chunk =
-            ReadBlobFile(context_.layout.GetBlobPath(key.instance, key.id), key.id, size, offset, length);
-        if (chunk.code() == StatusCode::kNotFound && size)
-          return Status(StatusCode::kCorrupted, chunk.status().message());
-        return chunk;
+      context_.blob_readers,
+      [this, key, size, offset, length, verifier, reader]() -> Outcome {
+        if (reader) return {reader->ReadUnverified(offset, length), nullptr};
+        const auto opened = BlobFileReader::Open(context_.layout.GetBlobPath(key.instance, key.id), key.id, size);
+        if (opened.code() == StatusCode::kNotFound && size) {
+          return {Status(StatusCode::kCorrupted, opened.status().message()), nullptr};
+        }
+        if (!opened.ok()) return {opened.status(), nullptr};
+        if (verifier == Verifier::kStore) return {(*opened)->ReadVerified(offset, length), nullptr};
+        return {(*opened)->ReadUnverified(offset, length), *opened};
       },
-      [this, key, record_key, done = std::move(done)](Result<Chunk> chunk) {
+      [this, key, record_key, done = std::move(done)](Outcome outcome) {
+        auto& [chunk, opened] = outcome;
+        if (opened && open_files_.size() < kMaxOpenFileCount) open_files_.emplace(key, std::move(opened));
         if (--read_counts_[key] == 0) read_counts_.erase(key);
         if (chunk.code() == StatusCode::kCorrupted) {
           if (GroupStorage* owner = state_.FindInstance(key.instance)) DiscardDamagedBlob(*owner, key.id, record_key);
@@ -216,13 +246,18 @@ void BlobStore::DiscardDamagedBlob(GroupStorage& group, RequestId blob, std::opt
   }
   // At once, so that no crash can leave the damaged file to be taken for a later copy of the blob.
   const auto released = state_.released_blobs.find(blob_key);
-  if (released != state_.released_blobs.end() && !released->second.removing) RemoveFiles({blob_key});
+  if (released != state_.released_blobs.end() && !released->second.removing) RemoveFile(blob_key);
 }
 
 TimePoint BlobStore::Poll(TimePoint now, bool space_is_short) {
-  if (staged_blobs_.empty() && state_.released_blobs.empty()) return kNever;
+  if (staged_blobs_.empty() && state_.released_blobs.empty() && open_files_.empty()) return kNever;
   if (now < next_poll_time_) return next_poll_time_;
   next_poll_time_ = now + kPollInterval;
+  if (now >= next_close_time_ && !open_files_.empty()) {
+    next_close_time_ = now + kCloseInterval;
+    // Closing a deleted file frees its blocks, which may wait for the disk.
+    context_.blob_readers.Submit([files = std::exchange(open_files_, {})] {});
+  }
 
   for (auto staged = staged_blobs_.begin(); staged != staged_blobs_.end();) {
     auto& [key, blob] = *staged++;
@@ -233,43 +268,31 @@ TimePoint BlobStore::Poll(TimePoint now, bool space_is_short) {
   for (const auto& [key, staged] : staged_blobs_) {
     if (!staged.waiters.empty()) completing.insert(key.second);
   }
-  std::vector<BlobKey> expired;
   for (auto& [key, blob] : state_.released_blobs) {
     blob.deadline = std::min(blob.deadline, now + context_.options.blob_retention);
     if (blob.removing || (now < blob.deadline && !space_is_short)) continue;
     if (blob.sequence > state_.journal->durable_sequence()) {
       state_.journal->RequestSync();
     } else if (!read_counts_.contains(key) && !completing.contains(key.id)) {
-      expired.push_back(key);
+      RemoveFile(key);
     }
   }
-  if (!expired.empty()) RemoveFiles(std::move(expired));
   return next_poll_time_;
 }
 
-// The blob thread keeps the order, so the removal precedes the renaming of any later copy.
-void BlobStore::RemoveFiles(std::vector<BlobKey> keys) {
-  for (const BlobKey& key : keys) state_.released_blobs.at(key).removing = true;
-  context_.RunInBackground(
-      context_.blob_writer,
-      [this, keys = std::move(keys)] {
-        std::set<GroupInstance> instances;
-        for (const BlobKey& key : keys) {
-          context_.RequireOk(context_.file_system.Remove(context_.layout.GetBlobPath(key.instance, key.id)));
-          instances.insert(key.instance);
-        }
-        for (const GroupInstance instance : instances) {
-          const Status status = context_.file_system.SyncDirectory(context_.layout.GetBlobDirectory(instance));
-          if (status.code() != StatusCode::kNotFound) context_.RequireOk(status);
-        }
-        return keys;
-      },
-      [this](const std::vector<BlobKey>& removed) {
-        for (const BlobKey& key : removed) {
-          const auto blob = state_.released_blobs.find(key);
-          if (blob != state_.released_blobs.end() && blob->second.removing) state_.released_blobs.erase(blob);
-        }
-      });
+// The tasks of one blob keep their order, so the removal precedes the renaming of any later copy.
+void BlobStore::RemoveFile(BlobKey key) {
+  state_.released_blobs.at(key).removing = true;
+  open_files_.erase(key);
+  context_.blob_writers.Submit(key.id, [this, key] {
+    context_.RequireOk(context_.file_system.Remove(context_.layout.GetBlobPath(key.instance, key.id)));
+    const Status status = context_.file_system.SyncDirectory(context_.layout.GetBlobDirectory(key.instance));
+    if (status.code() != StatusCode::kNotFound) context_.RequireOk(status);
+    context_.Post([this, key] {
+      const auto blob = state_.released_blobs.find(key);
+      if (blob != state_.released_blobs.end() && blob->second.removing) state_.released_blobs.erase(blob);
+    });
+  });
 }
 
 uint64_t BlobStore::CountStoredBytes() const {

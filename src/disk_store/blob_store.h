@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -17,6 +18,7 @@ namespace kaskade {
 class BlobStore {
  public:
   using StatusCallback = std::function<void(Status)>;
+  enum class Verifier : uint8_t { kStore, kReceiver };
 
   explicit BlobStore(StoreState& state);
 
@@ -27,7 +29,7 @@ class BlobStore {
   std::vector<RequestId> ListUnusedBlobs(GroupId group) const;
   // `record` is the record that uses the blob, or null if the caller does not know it.
   void ReadBlob(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
-                Store::ReadCallback done);
+                Verifier verifier, Store::ReadCallback done);
 
   // Marks the blob's record as missing, and deletes the file. Without `key` it must search the group for the record.
   void DiscardDamagedBlob(GroupStorage& group, RequestId blob, std::optional<std::string> key);
@@ -41,7 +43,7 @@ class BlobStore {
 
  private:
   struct StagedBlob {
-    std::shared_ptr<BlobFileWriter> writer;  // Used on the blob thread.
+    std::shared_ptr<BlobFileWriter> writer;  // Used by the blob's tasks in `blob_writers`.
     uint64_t size = 0;
     uint32_t crc32c = 0;
     TimePoint deadline = kNever;          // Set by Poll after each use.
@@ -56,7 +58,9 @@ class BlobStore {
   void DropStagedBlob(const StagedKey& key);
   void StartCompletion(const StagedKey& key, const StagedBlob& staged);
   void FinishCompletion(const StagedKey& key, GroupInstance instance, Status status);
-  void RemoveFiles(std::vector<BlobKey> keys);
+  // Gives the staged file its final name. Runs in `blob_writers`.
+  Status PublishFile(const std::filesystem::path& staged_path, BlobKey key);
+  void RemoveFile(BlobKey key);
 
   StoreState& state_;
   StoreContext& context_;
@@ -64,7 +68,11 @@ class BlobStore {
   uint64_t next_staging_number_ = 0;
   uint64_t unwritten_bytes_ = 0;
   std::map<BlobKey, size_t> read_counts_;
+  // Spares later chunks of a transfer the open and the read pool. Poll empties it.
+  std::map<BlobKey, std::shared_ptr<BlobFileReader>> open_files_;
+  TimePoint next_close_time_;
   TimePoint next_poll_time_;
+  std::mutex directory_mutex_;  // A directory must not be used until its creator has made it durable.
 };
 
 }  // namespace kaskade

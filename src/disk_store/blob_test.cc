@@ -50,6 +50,38 @@ TEST_F(BlobTest, OverlappingSendersStageOneBlob) {
   }
 }
 
+TEST_F(BlobTest, AlignedAndUnalignedChunksYieldExtentsWithTheChecksumsOfTheirBytes) {
+  constexpr size_t kSize = 7 * 65536 + 123;
+  const std::shared_ptr<char> memory(static_cast<char*>(std::aligned_alloc(4096, 8 * 65536)), std::free);
+  MakePayload(2, kSize).view().copy(memory.get(), kSize);
+  const Bytes data(memory, kSize);
+  uint64_t staged_size = 0;
+  for (const size_t size : {2 * 65536, 65536 + 5, 65536 - 5, 3 * 65536 + 123}) {
+    store_->StageChunk(0, kBlob, staged_size, MakeChunk(data.Slice(staged_size, size)), [](const Status&) {});
+    staged_size += size;
+  }
+  const uint32_t crc32c = ComputeCrc32c(data.view());
+  ASSERT_TRUE(store_.Await<Status>([&](auto done) { store_->CompleteBlob(0, kBlob, kSize, crc32c, done); }).ok());
+  EXPECT_EQ(ReadBlob(0, UINT32_MAX)->data, data);
+
+  const std::vector<std::tuple<uint64_t, uint32_t, bool>> cases = {
+      {0, 1 << 20, true}, {65536, 131072, true}, {6 * 65536, 1 << 20, true}, {7 * 65536, 65536, false},
+      {1, 131072, false}, {0, 70'000, false},    {8 * 65536, 65536, false}};
+  for (const auto& [offset, length, is_extent] : cases) {
+    const Chunk chunk = *store_.Await<Result<Chunk>>(
+        [&](auto done) { store_->ReadBlobUnverified(0, kBlob, nullptr, offset, length, done); });
+    const std::string_view expected = data.view().substr(std::min<size_t>(offset, kSize), length);
+    std::string bytes(chunk.data.view());
+    ASSERT_EQ(chunk.extent != nullptr, is_extent) << offset;
+    if (is_extent) {
+      bytes.resize(chunk.size());
+      ASSERT_EQ(::pread(chunk.extent->descriptor, bytes.data(), bytes.size(), chunk.extent->offset), bytes.size());
+    }
+    EXPECT_TRUE(bytes == expected) << offset;
+    EXPECT_EQ(chunk.crc32c, ComputeCrc32c(expected)) << offset;
+  }
+}
+
 TEST_F(BlobTest, WrongChecksumDeletesIncompleteBlob) {
   ASSERT_TRUE(Stage(0, data_.size()).ok());
   EXPECT_EQ(Complete(crc32c_ + 1).code(), StatusCode::kCorrupted);

@@ -39,7 +39,8 @@ class JournaledStore final : public DiskStore {
   ~JournaledStore() override {
     context_.closing = true;
     if (state_.journal) state_.journal->Stop();
-    for (WorkerPool* pool : {&context_.maintenance, &context_.blob_writer, &context_.readers}) pool->Stop();
+    context_.blob_writers.Stop();
+    for (WorkerPool* pool : {&context_.maintenance, &context_.blob_readers, &context_.readers}) pool->Stop();
   }
 
   Status Recover() {
@@ -222,12 +223,19 @@ class JournaledStore final : public DiskStore {
                    ReadCallback done) override {
     const ObjectRecord& record = object.record;
     KASKADE_CHECK(record.kind == EntryKind::kPut && !object.missing);
-    if (record.blob) return blobs_.ReadBlob(group, *record.blob, &record, offset, length, std::move(done));
+    if (record.blob)
+      return blobs_.ReadBlob(group, *record.blob, &record, offset, length, BlobStore::Verifier::kStore,
+                             std::move(done));
     payload_reader_.Read(group, object, offset, length, std::move(done));
   }
 
   void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) override {
-    blobs_.ReadBlob(group, blob, nullptr, offset, length, std::move(done));
+    blobs_.ReadBlob(group, blob, nullptr, offset, length, BlobStore::Verifier::kStore, std::move(done));
+  }
+
+  void ReadBlobUnverified(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
+                          ReadCallback done) override {
+    blobs_.ReadBlob(group, blob, record, offset, length, BlobStore::Verifier::kReceiver, std::move(done));
   }
 
   void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,

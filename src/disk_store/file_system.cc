@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
@@ -22,6 +23,10 @@ Status MakeFileError(std::string_view action, const std::filesystem::path& path,
   return MakeError(code, "cannot {} {}: {}", action, path.string(), std::generic_category().message(error));
 }
 
+Status MakeUnreadableError(const std::filesystem::path& path, uint64_t offset) {
+  return MakeError(StatusCode::kCorrupted, "{} has no readable data at {}", path.string(), offset);
+}
+
 Result<std::shared_ptr<File>> OpenWithFlags(const std::filesystem::path& path, int flags) {
   FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC, 0600));
   if (!descriptor.is_open()) return MakeFileError("open", path);
@@ -39,7 +44,7 @@ Status File::Read(uint64_t offset, std::span<char> output) const {
     const ssize_t size = ::pread(descriptor(), output.data(), output.size(), static_cast<off_t>(offset));
     if (size < 0 && errno == EINTR) continue;
     if (size < 0 && errno != EIO) return MakeFileError("read", path_);
-    if (size <= 0) return MakeError(StatusCode::kCorrupted, "{} has no readable data at {}", path_.string(), offset);
+    if (size <= 0) return MakeUnreadableError(path_, offset);
     output = output.subspan(size);
     offset += size;
   }
@@ -49,6 +54,24 @@ Status File::Read(uint64_t offset, std::span<char> output) const {
 bool File::ReadIfCached(uint64_t offset, std::span<char> output) const {
   const iovec vector{output.data(), output.size()};
   return ::preadv2(descriptor(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(output);
+}
+
+Status File::LoadIntoCache(uint64_t offset, size_t size) const {
+  // Unlike readahead(2), this waits for the disk and reports its errors. It copies nothing.
+  static const int sink = ::open("/dev/null", O_WRONLY | O_CLOEXEC);
+  for (auto position = static_cast<off_t>(offset); size > 0;) {
+    const ssize_t loaded_size = ::sendfile(sink, descriptor(), &position, size);
+    if (loaded_size < 0 && errno == EINTR) continue;
+    if (loaded_size < 0 && errno != EIO) return MakeFileError("read", path_);
+    if (loaded_size <= 0) return MakeUnreadableError(path_, position);
+    size -= loaded_size;
+  }
+  return {};
+}
+
+bool File::SetDirect(bool direct) const {
+  const int flags = ::fcntl(descriptor(), F_GETFL) & ~O_DIRECT;
+  return ::fcntl(descriptor(), F_SETFL, flags | (direct ? O_DIRECT : 0)) == 0 && direct;
 }
 
 uint64_t File::GetSize() const {

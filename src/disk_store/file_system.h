@@ -26,7 +26,11 @@ class File {
   Status Read(uint64_t offset, std::span<char> output) const;
   // Fills `output` and returns true if the page cache holds the whole range.
   bool ReadIfCached(uint64_t offset, std::span<char> output) const;
+  // Loads the range into the page cache. The errors are those of Read.
+  Status LoadIntoCache(uint64_t offset, size_t size) const;
   uint64_t GetSize() const;
+  // Sets whether I/O bypasses the page cache, and returns whether it now does. Some file systems cannot.
+  bool SetDirect(bool direct) const;
 
   const std::filesystem::path& path() const { return path_; }
   int descriptor() const { return descriptor_.get(); }

@@ -8,6 +8,7 @@
 #include "disk_store/file_system.h"
 #include "disk_store/identity_file.h"
 #include "disk_store/layout.h"
+#include "disk_store/ordered_pool.h"
 #include "disk_store/worker_pool.h"
 
 namespace kaskade {
@@ -60,7 +61,8 @@ class StoreContext {
   std::atomic<uint64_t> reserve_file_bytes = 0;
 
   WorkerPool readers{"store-read", 2};
-  WorkerPool blob_writer{"store-blob", 1};
+  WorkerPool blob_readers{"blob-read", 4};  // Apart from `readers`, so that no small read waits for a large one.
+  OrderedPool blob_writers{"blob-write", 8};
   WorkerPool maintenance{"store-maintain", 1};  // Checkpoints, garbage collection and scrub, which never overlap.
 
  private:

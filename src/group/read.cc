@@ -58,23 +58,32 @@ void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, boo
   if (request.length == 0 || reply.record.kind != EntryKind::kPut)
     return context.network.Send(client, std::move(reply));
 
-  if (stored && !stored->missing) {
+  const bool is_stored = stored && !stored->missing;
+  if (is_stored && !reply.record.blob) {
     return context.store.ReadPayload(replica.group, *stored, request.offset, request.length,
                                      MakeReplySender(context, client, std::move(reply)));
   }
-  if (stored) {
+  if (stored && !is_stored) {
     KASKADE_COVER("read: payload is missing");
     context.host.RecoverPayloads(replica.group, &stored->record);
   }
   if (const std::optional<RequestId> blob = reply.record.blob) {
-    return context.store.ReadBlob(replica.group, *blob, request.offset, request.length,
-                                  MakeReplySender(context, client, std::move(reply)));
+    return ReadBlobFor(context, client, replica.group, *blob, is_stored ? &stored->record : nullptr, request.offset,
+                       request.length, MakeReplySender(context, client, std::move(reply)));
   }
   if (entry != nullptr && entry->payload) {
     ++context.counters.payload_reads;
     reply.chunk = SliceChunk(*entry->payload, entry->record.crc32c, request.offset, request.length);
   }
   context.network.Send(client, std::move(reply));
+}
+
+void ReadBlobFor(NodeContext& context, PeerId receiver, GroupId group, RequestId blob, const ObjectRecord* record,
+                 uint64_t offset, uint32_t length, Store::ReadCallback done) {
+  if (context.network.AcceptsAttachments(receiver)) {
+    return context.store.ReadBlobUnverified(group, blob, record, offset, length, std::move(done));
+  }
+  context.store.ReadBlob(group, blob, offset, length, std::move(done));
 }
 
 void ReadInlinePayload(Replica& replica, std::string_view key, LogPosition position, uint64_t offset, uint32_t length,

@@ -16,4 +16,9 @@ void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, boo
 void ReadInlinePayload(Replica& replica, std::string_view key, LogPosition position, uint64_t offset, uint32_t length,
                        Store::ReadCallback done);
 
+// Reads a chunk to send to `receiver`, and leaves its verification to `receiver` if that can report damage. See
+// Store::ReadBlobUnverified.
+void ReadBlobFor(NodeContext& context, PeerId receiver, GroupId group, RequestId blob, const ObjectRecord* record,
+                 uint64_t offset, uint32_t length, Store::ReadCallback done);
+
 }  // namespace kaskade

@@ -338,6 +338,18 @@ void MemoryStore::ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint3
   }
 }
 
+void MemoryStore::ReadBlobUnverified(GroupId group, RequestId blob, const ObjectRecord* /*record*/, uint64_t offset,
+                                     uint32_t length, ReadCallback done) {
+  const MemoryPayload* stored = FindBlob(group, blob);
+  if (stored == nullptr || !stored->is_corrupt || length == 0 || offset >= stored->data.size()) {
+    return ReadBlob(group, blob, offset, length, std::move(done));
+  }
+  std::string data(stored->data.view().substr(offset, length));
+  const uint32_t crc32c = ComputeCrc32c(data);
+  data.back() ^= 1;
+  RunCallback([chunk = Chunk{Bytes::FromString(std::move(data)), crc32c}, done = std::move(done)] { done(chunk); });
+}
+
 void MemoryStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
                              std::function<void(Status)> done) {
   const uint64_t staged_size = GetStagedSize(group, blob);

@@ -86,6 +86,8 @@ class MemoryStore : public Store {
 
   void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                    ReadCallback done) override;
+  void ReadBlobUnverified(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
+                          ReadCallback done) override;
   void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) override;
 
   void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,

@@ -16,7 +16,7 @@ namespace {
 constexpr std::string_view kMagic = "KASKADE";
 constexpr uint32_t kMinVersion = 1;
 constexpr uint32_t kMaxVersion = 1;
-constexpr uint64_t kFeatures = 0;
+constexpr uint64_t kFeatures = kAttachmentFeature;
 constexpr size_t kMacSize = 32;
 constexpr size_t kNonceSize = 16;
 

@@ -19,6 +19,9 @@ namespace kaskade {
 
 inline constexpr size_t kMaxHandshakeFrameSize = 1024;
 
+// Bits of Handshake::features.
+inline constexpr uint64_t kAttachmentFeature = 1;  // Frames with attachments, and DamageReport.
+
 // The state of one connection's three-frame handshake, and its outcome.
 struct Handshake {
   PeerId peer;

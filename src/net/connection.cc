@@ -1,6 +1,7 @@
 #include "net/connection.h"
 
 #include <sys/epoll.h>
+#include <sys/sendfile.h>
 
 #include <algorithm>
 #include <functional>
@@ -66,7 +67,9 @@ size_t Connection::ReadSocket() {
   const bool has_delay = policy_.delays_input && scheduler_.injection_.HasDelay();
   const std::span<char> missing = has_delay ? std::span<char>() : reader_.GetMissingBody();
   const size_t direct_size = std::min(missing.size(), kMaxTransferSize);
-  size_t buffer_size = direct_size > kLargeFrameReadAhead ? kLargeFrameReadAhead : kReadBufferSize;
+  const bool expects_large_frame =
+      direct_size > kLargeFrameReadAhead || (policy_.channel == Channel::kBulk && !has_delay);
+  size_t buffer_size = expects_large_frame ? kLargeFrameReadAhead : kReadBufferSize;
   if (direct_size < missing.size()) buffer_size = 0;
   char* buffer = scheduler_.read_buffer_.get();
 
@@ -100,19 +103,39 @@ size_t Connection::ReadSocket() {
   } else {
     reader_.CommitBytes(std::min(size, direct_size));
     DeliverBytes({buffer, size - std::min(size, direct_size)});
+    if (wake_up_size_ > 1 || reader_.IsInsideFrame()) UpdateWakeUpSize();
   }
   ScheduleRead();
   return size;
 }
 
+// Without this, each packet of a large frame would wake the process.
+void Connection::UpdateWakeUpSize() {
+  const size_t missing_size = std::min(reader_.GetMissingBody().size(), kMaxTransferSize);
+  const int size = missing_size >= Chunk::kMinAttachmentSize ? static_cast<int>(missing_size) : 1;
+  if (!socket_.is_open() || std::exchange(wake_up_size_, size) == size) return;
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, &size, sizeof(size));
+}
+
+ssize_t Connection::SendOutput(size_t max_size) {
+  if (const std::optional<FileExtent> extent = output_.GetLeadingExtent()) {
+    auto offset = static_cast<off_t>(extent->offset);
+    const ssize_t size = ::sendfile(socket_.get(), extent->descriptor, &offset, std::min(extent->size, max_size));
+    if (size == 0) errno = EIO;  // The file was truncated.
+    return size == 0 ? -1 : size;
+  }
+  std::array<iovec, kMaxVectorCount> storage;
+  const std::span<iovec> vectors = output_.GatherBytes(storage, max_size);
+  // The header of a file extent shares its packet.
+  const int flags = MSG_NOSIGNAL | (vectors.size() == 1 && vectors[0].iov_len < max_size ? MSG_MORE : 0);
+  const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return vectors.size() == 1 ? ::send(socket_.get(), vectors[0].iov_base, vectors[0].iov_len, flags)
+                             : ::sendmsg(socket_.get(), &header, flags);
+}
+
 size_t Connection::WriteSocket() {
   if (ReleaseOutput() == 0) return 0;
-  std::array<iovec, kMaxVectorCount> storage;
-  const std::span<iovec> vectors = output_.GatherBytes(storage, std::min(released_size_, kMaxTransferSize));
-  const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  const ssize_t size = vectors.size() == 1
-                           ? ::send(socket_.get(), vectors[0].iov_base, vectors[0].iov_len, MSG_NOSIGNAL)
-                           : ::sendmsg(socket_.get(), &header, MSG_NOSIGNAL);
+  const ssize_t size = SendOutput(std::min(released_size_, kMaxTransferSize));
   if (size >= 0) {
     output_.ConsumeBytes(size, scheduler_.pool_);
     released_size_ -= size;
@@ -142,7 +165,8 @@ size_t Connection::ReleaseOutput() {
 
 void Connection::DeliverBytes(std::string_view bytes) {
   do {
-    const Result<std::optional<Frame>> frame = reader_.ReadFrame(bytes, policy_.max_frame_size);
+    const Result<std::optional<Frame>> frame =
+        reader_.ReadFrame(bytes, policy_.max_frame_size, *scheduler_.attachment_pool_);
     if (!frame.ok()) return HandleFailure(frame.status());
     if (!frame->has_value()) return;
     if (const Status status = HandleFrame(**frame); !status.ok()) return HandleFailure(status);
@@ -177,6 +201,7 @@ TimePoint ConnectionScheduler::WriteConnections() {
   }
 
   TimePoint deadline = delayed_input_.empty() ? kNever : delayed_input_.front().due_time;
+  deadline = std::min(deadline, attachment_pool_->TrimMemory(clock_.now));
   if (!delayed_output_.empty()) deadline = std::min(deadline, delayed_output_.front().due_time);
   const auto add_work = [&](bool is_blocked) {
     deadline = std::min(deadline, clock_.now + (is_blocked ? NetworkInjection::kSwitchCheckInterval : 0s));

@@ -61,6 +61,9 @@ class Connection : public std::enable_shared_from_this<Connection>, private Desc
   // Each makes one system call, and returns the number of bytes that it moved.
   size_t ReadSocket();
   size_t WriteSocket();
+  void UpdateWakeUpSize();
+  // Returns the result of the system call, with errno.
+  ssize_t SendOutput(size_t max_size);
   // Returns how many leading bytes of the output may be written now, and starts the delay of new bytes.
   size_t ReleaseOutput();
   void DeliverBytes(std::string_view bytes);
@@ -77,7 +80,8 @@ class Connection : public std::enable_shared_from_this<Connection>, private Desc
   size_t released_size_ = 0;  // The output starts with these bytes, whose delay is over,
   size_t held_size_ = 0;      // and continues with these, whose delay has started.
   TimePoint last_due_time_;
-  int error_ = 0;  // The first errno of the socket.
+  int error_ = 0;         // The first errno of the socket.
+  int wake_up_size_ = 1;  // SO_RCVLOWAT.
   bool readable_ = false;
   bool writable_ = true;
   bool hung_up_ = false;  // Input ends, so a short read does not mean that nothing is left to report.
@@ -128,6 +132,7 @@ class ConnectionScheduler {
   const NetworkInjection injection_;
   std::unique_ptr<char[]> read_buffer_;
   BufferPool pool_;
+  const std::shared_ptr<AttachmentPool> attachment_pool_ = std::make_shared<AttachmentPool>();
   ChannelQueues<&Connection::read_hook_> read_queues_;
   ChannelQueues<&Connection::write_hook_> write_queues_;
   std::vector<DelayedInput> delayed_input_;        // In order of `due_time`.

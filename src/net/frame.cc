@@ -1,6 +1,7 @@
 #include "net/frame.h"
 
 #include <algorithm>
+#include <boost/endian/buffers.hpp>
 #include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
@@ -12,6 +13,10 @@ namespace {
 
 constexpr size_t kMaxPoolCapacity = size_t{2} << 20;
 constexpr size_t kMaxTailSize = size_t{256} << 10;  // Bounds the bytes that are copied when the tail grows.
+
+// In a header's size: the body ends with the size of an attachment, which follows it.
+constexpr uint32_t kAttachmentFlag = uint32_t{1} << 31;
+static_assert(kMaxChunkSize <= AttachmentPool::kMaxBufferSize);
 
 uint32_t LoadUint32(const char* source) {
   return boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(source));
@@ -47,10 +52,12 @@ Bytes MakeMessageFrame(const Message& message) {
   return MakeFrame(body);
 }
 
-Result<std::optional<Frame>> FrameReader::ReadFrame(std::string_view& input, size_t max_body_size) {
+Result<std::optional<Frame>> FrameReader::ReadFrame(std::string_view& input, size_t max_body_size,
+                                                    AttachmentPool& pool) {
+  if (!attachment_.empty()) return ReadAttachment(input);
   header_size_ += MoveBytes(input, std::span(header_).subspan(header_size_));
   if (header_size_ < kFrameHeaderSize) return std::optional<Frame>();
-  const size_t body_size = LoadUint32(header_.data());
+  const size_t body_size = LoadUint32(header_.data()) & ~kAttachmentFlag;
   if (body_size == 0 || body_size > max_body_size) {
     return MakeError(StatusCode::kCorrupted, "frame size {} is outside the range from 1 to {} bytes", body_size,
                      max_body_size);
@@ -71,11 +78,37 @@ Result<std::optional<Frame>> FrameReader::ReadFrame(std::string_view& input, siz
     frame.owner = std::exchange(body_, {});
     frame.body = frame.owner.view();
   }
-  header_size_ = 0;
   if (ComputeCrc32c(frame.body) != LoadUint32(header_.data() + 4)) {
     return MakeError(StatusCode::kCorrupted, "frame of {} bytes fails its CRC32C check", body_size);
   }
+  if ((LoadUint32(header_.data()) & kAttachmentFlag) != 0) {
+    KASKADE_RETURN_IF_ERROR(StartAttachment(frame.body, max_body_size - body_size, pool));
+    return ReadAttachment(input);
+  }
+  header_size_ = 0;
   return std::optional(std::move(frame));
+}
+
+Status FrameReader::StartAttachment(std::string_view body, size_t max_size, AttachmentPool& pool) {
+  max_size = std::min<size_t>(max_size, kMaxChunkSize);
+  const size_t message_size = body.size() - std::min(body.size(), sizeof(uint32_t));
+  const size_t size = message_size == 0 ? 0 : LoadUint32(body.data() + message_size);
+  if (size < Chunk::kMinAttachmentSize || size > max_size) {
+    return MakeError(StatusCode::kCorrupted, "attachment size {} is outside the range from {} to {} bytes", size,
+                     Chunk::kMinAttachmentSize, max_size);
+  }
+  body_ = Bytes::Copy(body.substr(0, message_size));
+  char* memory = nullptr;
+  attachment_ = pool.AllocateBuffer(size, &memory);
+  missing_body_ = {memory, size};
+  return {};
+}
+
+std::optional<Frame> FrameReader::ReadAttachment(std::string_view& input) {
+  CommitBytes(MoveBytes(input, missing_body_));
+  if (!missing_body_.empty()) return std::nullopt;
+  header_size_ = 0;
+  return Frame{body_.view(), std::exchange(body_, {}), std::exchange(attachment_, {})};
 }
 
 std::string BufferPool::AcquireBuffer() {
@@ -98,14 +131,18 @@ void FrameQueue::AppendFrame(const Bytes& frame) {
   AppendSegment(frame);
 }
 
-void FrameQueue::AppendMessage(const Message& message, BufferPool& pool) {
+void FrameQueue::AppendMessage(const Message& message, BufferPool& pool, const Chunk* attachment) {
   if (tail_.size() >= kMaxTailSize) SealTail();
   if (tail_.capacity() <= std::string().capacity() && tail_.empty()) tail_ = pool.AcquireBuffer();
   const size_t header_offset = tail_.size();
   tail_.append(kFrameHeaderSize, '\0');
   std::vector<Encoder::Reference> references;
-  Encoder encoder(tail_, &references);
+  Encoder encoder(tail_, &references, attachment);
   EncodeMessage(message, encoder);
+  if (attachment != nullptr) {
+    const boost::endian::little_uint32_buf_t size(static_cast<uint32_t>(attachment->size()));
+    tail_.append(reinterpret_cast<const char*>(size.data()), sizeof(size));
+  }
 
   const std::string_view encoded = tail_;
   size_t offset = header_offset + kFrameHeaderSize;
@@ -118,6 +155,7 @@ void FrameQueue::AppendMessage(const Message& message, BufferPool& pool) {
     body_size += reference.bytes.size();
     offset = reference.offset;
   }
+  if (attachment != nullptr) body_size |= kAttachmentFlag;
   StoreHeader(&tail_[header_offset], body_size, ComputeCrc32c(encoded.substr(offset), crc32c));
 
   offset = 0;
@@ -127,6 +165,10 @@ void FrameQueue::AppendMessage(const Message& message, BufferPool& pool) {
     offset = reference.offset;
   }
   if (offset > 0) tail_.erase(0, offset);
+  if (attachment == nullptr) return;
+  AppendSegment(Bytes::Copy(tail_));
+  tail_.clear();
+  AppendSegment(attachment->data, attachment->extent);
 }
 
 void FrameQueue::AppendQueue(FrameQueue& other) {
@@ -144,28 +186,37 @@ std::span<iovec> FrameQueue::GatherBytes(std::span<iovec> vectors, size_t max_si
     max_size -= vectors[count++].iov_len;
     return true;
   };
-  if (std::ranges::all_of(segments_, add_vector, &Bytes::view)) add_vector(tail_);
+  const auto add_segment = [&](const Segment& segment) {
+    return !segment.extent && add_vector(segment.bytes.view().substr(segment.consumed_size));
+  };
+  if (std::ranges::all_of(segments_, add_segment)) add_vector(tail_);
   return vectors.first(count);
+}
+
+std::optional<FileExtent> FrameQueue::GetLeadingExtent() const {
+  if (segments_.empty() || !segments_.front().extent) return std::nullopt;
+  const Segment& segment = segments_.front();
+  return FileExtent{segment.extent->descriptor, segment.extent->offset + segment.consumed_size,
+                    segment.GetRemainingSize()};
 }
 
 void FrameQueue::ConsumeBytes(size_t size, BufferPool& pool) {
   while (size > 0 && !segments_.empty()) {
-    Bytes& segment = segments_.front();
-    const size_t consumed_size = std::min(size, segment.size());
+    Segment& segment = segments_.front();
+    const size_t consumed_size = std::min(size, segment.GetRemainingSize());
     size -= consumed_size;
     segments_size_ -= consumed_size;
-    segment = segment.Slice(consumed_size, segment.size() - consumed_size);
-    if (segment.empty()) segments_.pop_front();
+    segment.consumed_size += consumed_size;
+    if (segment.GetRemainingSize() == 0) segments_.pop_front();
   }
   if (size == 0 && !tail_.empty()) return;
   AppendSegment(Bytes::Copy(std::string_view(tail_).substr(size)));
   pool.ReleaseBuffer(std::exchange(tail_, {}));
 }
 
-void FrameQueue::AppendSegment(Bytes segment) {
-  if (segment.empty()) return;
-  segments_size_ += segment.size();
-  segments_.push_back(std::move(segment));
+void FrameQueue::AppendSegment(Bytes bytes, std::shared_ptr<const FileExtent> extent) {
+  if (bytes.empty() && !extent) return;
+  segments_size_ += segments_.emplace_back(Segment{std::move(bytes), std::move(extent)}).GetRemainingSize();
 }
 
 void FrameQueue::SealTail() {

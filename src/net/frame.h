@@ -15,6 +15,7 @@
 
 #include "kaskade/bytes.h"
 #include "kaskade/status.h"
+#include "net/attachment_pool.h"
 #include "wire/message.h"
 
 namespace kaskade {
@@ -23,7 +24,8 @@ inline constexpr size_t kFrameHeaderSize = 8;
 
 struct Frame {
   std::string_view body;
-  Bytes owner;  // Contains `body`, unless `body` points into the reader's input.
+  Bytes owner;       // Contains `body`, unless `body` points into the reader's input.
+  Bytes attachment;  // Empty, or bytes that follow the body and that no checksum has verified.
 };
 
 // Both return a header and a body.
@@ -34,20 +36,25 @@ Bytes MakeMessageFrame(const Message& message);
 class FrameReader {
  public:
   // Consumes `input` through the end of the next frame and returns that frame, or consumes all of it and returns
-  // nothing. After an error the stream is unusable.
-  Result<std::optional<Frame>> ReadFrame(std::string_view& input, size_t max_body_size);
+  // nothing. After an error the stream is unusable. `max_body_size` includes the attachment.
+  Result<std::optional<Frame>> ReadFrame(std::string_view& input, size_t max_body_size, AttachmentPool& pool);
 
-  // Returns the missing part of an incomplete frame's body, which the caller may fill directly. It must then call
-  // CommitBytes and ReadFrame.
+  // Returns the missing part of an incomplete frame's body or attachment, which the caller may fill directly. It must
+  // then call CommitBytes and ReadFrame.
   std::span<char> GetMissingBody() const { return missing_body_; }
   void CommitBytes(size_t size) { missing_body_ = missing_body_.subspan(size); }
 
   bool IsInsideFrame() const { return header_size_ > 0; }
 
  private:
+  // Keeps the message in the verified `body`, which ends with the size of the attachment.
+  Status StartAttachment(std::string_view body, size_t max_size, AttachmentPool& pool);
+  std::optional<Frame> ReadAttachment(std::string_view& input);
+
   std::array<char, kFrameHeaderSize> header_{};
   size_t header_size_ = 0;
   Bytes body_;
+  Bytes attachment_;
   std::span<char> missing_body_;
 };
 
@@ -69,22 +76,34 @@ class FrameQueue {
   // `frame` is a result of MakeFrame or MakeMessageFrame.
   void AppendFrame(const Bytes& frame);
 
-  void AppendMessage(const Message& message, BufferPool& pool);
+  // `attachment` is null, or the chunk inside `message`, of at least Chunk::kMinAttachmentSize bytes.
+  void AppendMessage(const Message& message, BufferPool& pool, const Chunk* attachment = nullptr);
   // Moves all of `other` to the end of this queue.
   void AppendQueue(FrameQueue& other);
 
-  // Describes at most `max_size` leading bytes in `vectors`, and returns the part of `vectors` that it used.
+  // Describes at most `max_size` leading bytes in `vectors`, and returns the part of `vectors` that it used. It stops
+  // before the first file extent.
   std::span<iovec> GatherBytes(std::span<iovec> vectors, size_t max_size) const;
+  // Returns the unconsumed part of the file extent at the front, if there is one.
+  std::optional<FileExtent> GetLeadingExtent() const;
   void ConsumeBytes(size_t size, BufferPool& pool);
 
   size_t size() const { return segments_size_ + tail_.size(); }
   bool empty() const { return size() == 0; }
 
  private:
-  void AppendSegment(Bytes segment);
+  struct Segment {
+    Bytes bytes;
+    std::shared_ptr<const FileExtent> extent;  // Instead of `bytes`.
+    size_t consumed_size = 0;
+
+    size_t GetRemainingSize() const { return (extent ? extent->size : bytes.size()) - consumed_size; }
+  };
+
+  void AppendSegment(Bytes bytes, std::shared_ptr<const FileExtent> extent = nullptr);
   void SealTail();
 
-  std::list<Bytes> segments_;
+  std::list<Segment> segments_;
   size_t segments_size_ = 0;
   std::string tail_;  // Follows `segments_`.
 };

@@ -17,10 +17,11 @@ constexpr size_t kMaxBodySize = size_t{1} << 16;
 // Returns the bodies of the frames before the first error, reading `stream` in pieces of `piece_size` bytes.
 std::vector<std::string> ReadBodies(std::string_view stream, size_t piece_size) {
   std::vector<std::string> bodies;
+  static const auto pool = std::make_shared<AttachmentPool>();
   FrameReader reader;
   for (size_t offset = 0; offset < stream.size(); offset += piece_size) {
     for (std::string_view piece = stream.substr(offset, piece_size); !piece.empty();) {
-      const Result<std::optional<Frame>> frame = reader.ReadFrame(piece, kMaxBodySize);
+      const Result<std::optional<Frame>> frame = reader.ReadFrame(piece, 4 * kMaxBodySize, *pool);
       if (!frame.ok()) return bodies;
       if (frame->has_value()) bodies.emplace_back((*frame)->body);
     }
@@ -38,6 +39,7 @@ void CheckFraming(std::string_view input) {
 void CheckMessage(std::string_view input) {
   const Bytes owner = Bytes::Copy(input);
   std::ignore = DecodePermittedMessage(owner.view(), &owner, Role::kClient, Role::kNode);
+  std::ignore = DecodeMessage(owner.view(), &owner, /*attachment=*/&owner);
   const std::optional<Message> message = DecodeMessage(owner.view(), &owner);
   if (!message) return;
   const Bytes frame = MakeMessageFrame(*message);

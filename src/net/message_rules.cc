@@ -44,7 +44,7 @@ template <typename T>
 constexpr Routes GetRoutes() {
   if (kIsOneOf<T, ReadRequest, StageRequest, WriteRequest, ListRequest>) return kClientToNode;
   if (kIsOneOf<T, ReadReply, StageReply, WriteReply, ListReply>) return kNodeToClient;
-  if (kIsOneOf<T, PayloadRequest>) return kClientToNode | kNodeToNode;
+  if (kIsOneOf<T, PayloadRequest, DamageReport>) return kClientToNode | kNodeToNode;
   if (kIsOneOf<T, PayloadReply>) return kNodeToClient | kNodeToNode;
   if (kIsOneOf<T, SuspicionHint>) return kClientToNode | kNodeToNode | kMonitorToNode;
   if (kIsOneOf<T, MapRequest>) return kClientToNode | kClientToMonitor | kServerToServer;
@@ -102,7 +102,8 @@ Channel GetChannel(const Message& message) { return kRules[message.index()].chan
 
 size_t GetMaxMessageSize(Role sender) { return sender == Role::kClient ? size_t{4} << 20 : size_t{64} << 20; }
 
-Result<Message> DecodePermittedMessage(std::string_view input, const Bytes* owner, Role sender, Role receiver) {
+Result<Message> DecodePermittedMessage(std::string_view input, const Bytes* owner, Role sender, Role receiver,
+                                       const Bytes* attachment) {
   size_t type = kTypeCount;
   Decoder(input).Read(type);
   if (type >= kTypeCount) return MakeError(StatusCode::kCorrupted, "unknown message type {}", type);
@@ -110,7 +111,7 @@ Result<Message> DecodePermittedMessage(std::string_view input, const Bytes* owne
     return MakeError(StatusCode::kInvalidArgument, "role {} may not send {} to role {}", GetRoleName(sender),
                      GetTypeName(type), GetRoleName(receiver));
   }
-  std::optional<Message> message = DecodeMessage(input, owner);
+  std::optional<Message> message = DecodeMessage(input, owner, attachment);
   if (!message) return MakeError(StatusCode::kCorrupted, "malformed {} of {} bytes", GetTypeName(type), input.size());
   return std::move(*message);
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <csignal>
 #include <list>
 
 #include "base/check.h"
@@ -33,6 +34,13 @@ struct PeerIdHash {
   size_t operator()(PeerId peer) const { return (peer.id * 4) + static_cast<size_t>(peer.role); }
 };
 
+const Chunk* FindChunk(const Message& message) {
+  if (const auto* read = std::get_if<ReadReply>(&message)) return read->chunk ? &*read->chunk : nullptr;
+  if (const auto* payload = std::get_if<PayloadReply>(&message)) return &payload->chunk;
+  if (const auto* stage = std::get_if<StageRequest>(&message)) return &stage->chunk;
+  return nullptr;
+}
+
 class SocketTransport;
 struct Link;
 
@@ -60,6 +68,7 @@ class Session final : public Connection {
 // One channel to one peer, across reconnections.
 struct Link {
   bool IsEstablished() const { return session != nullptr && session->state == Session::State::kEstablished; }
+  bool AcceptsAttachments() const { return IsEstablished() && (session->handshake.features & kAttachmentFeature) != 0; }
   size_t GetQueuedSize() const { return IsEstablished() ? session->GetOutputSize() : waiting_frames.size(); }
 
   Session* session = nullptr;
@@ -149,8 +158,15 @@ class SocketTransport final : public Transport {
 
   void Send(PeerId id, Message message) override {
     if (id == self_) return messages_to_self_.push_back(std::move(message));
-    FrameQueue* queue = PrepareQueue(id, GetChannel(message));
-    if (queue != nullptr) queue->AppendMessage(message, scheduler_.GetBufferPool());
+    const Channel channel = GetChannel(message);
+    FrameQueue* queue = PrepareQueue(id, channel);
+    if (queue == nullptr) return;
+    const Chunk* chunk = FindChunk(message);
+    const bool has_attachment = chunk != nullptr && chunk->size() >= Chunk::kMinAttachmentSize &&
+                                FindPeer(id)->GetLink(channel).AcceptsAttachments();
+    // The connection that asked for the extent has failed.
+    if (!has_attachment && chunk != nullptr && chunk->extent) return;
+    queue->AppendMessage(message, scheduler_.GetBufferPool(), has_attachment ? chunk : nullptr);
   }
 
   void Multicast(const std::vector<PeerId>& ids, const Message& message) override {
@@ -168,6 +184,11 @@ class SocketTransport final : public Transport {
     const Peer* peer = FindPeer(id);
     return peer != nullptr && (peer->links[0].GetQueuedSize() > kCongestionSizes[0] ||
                                peer->links[1].GetQueuedSize() > kCongestionSizes[1]);
+  }
+
+  bool AcceptsAttachments(PeerId id) const override {
+    const Peer* peer = FindPeer(id);
+    return peer != nullptr && std::ranges::any_of(peer->links, &Link::AcceptsAttachments);
   }
 
   void SendDatagram(PeerId id, const Message& message) override {
@@ -269,7 +290,8 @@ class SocketTransport final : public Transport {
 
   Status DeliverMessage(PeerId sender, const Frame& frame) {
     Result<Message> message =
-        DecodePermittedMessage(frame.body, frame.owner.empty() ? nullptr : &frame.owner, sender.role, self_.role);
+        DecodePermittedMessage(frame.body, frame.owner.empty() ? nullptr : &frame.owner, sender.role, self_.role,
+                               frame.attachment.empty() ? nullptr : &frame.attachment);
     if (!message.ok()) return message.status();
     // The actor learns of the end of an old connection before it gets a message from its successor.
     DeliverDisconnects();
@@ -477,6 +499,8 @@ void Session::HandleFailure(const Status& cause) { transport_.FailSession(*this,
 Result<std::unique_ptr<Transport>> Transport::Create(EventLoop& loop, const Config& config,
                                                      const TransportOptions& options) {
   RaiseDescriptorLimit();
+  // Only nodes call sendfile, which has no MSG_NOSIGNAL.
+  if (options.self.role == Role::kNode) std::signal(SIGPIPE, SIG_IGN);
   Result<Authenticator> authenticator = Authenticator::Create(config, options.self);
   KASKADE_RETURN_IF_ERROR(authenticator.status());
   NetworkInjection injection;

@@ -101,7 +101,7 @@ struct AsioResponder {
       KASKADE_CHECK(!error);
       const Role sender = role == Role::kNode ? Role::kClient : Role::kNode;
       for (std::string_view bytes(input.data(), size); !bytes.empty();) {
-        const std::optional<Frame> frame = *reader.ReadFrame(bytes, GetMaxMessageSize(sender));
+        const std::optional<Frame> frame = *reader.ReadFrame(bytes, GetMaxMessageSize(sender), *attachment_pool);
         if (!frame) break;
         KASKADE_CHECK(
             DecodePermittedMessage(frame->body, frame->owner.empty() ? nullptr : &frame->owner, sender, role).ok());
@@ -135,6 +135,7 @@ struct AsioResponder {
   Message response;
   std::vector<char> input = std::vector<char>(size_t{256} << 10);
   FrameReader reader;
+  std::shared_ptr<AttachmentPool> attachment_pool = std::make_shared<AttachmentPool>();
   FrameQueue output;
   BufferPool pool;
   bool waits_to_write = false;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <poll.h>
+#include <sys/mman.h>
 
 #include <filesystem>
 #include <random>
@@ -153,6 +154,14 @@ class TransportTest : public testing::Test {
     return std::string(kaskade::MakeMessageFrame(message).view());
   }
 
+  // Returns the frame of a MapRequest that announces an attachment of `size` bytes.
+  static std::string MakeAttachmentHeader(uint32_t size) {
+    std::string frame = MakeFrame(MakeMessageFrame(MapRequest{}).substr(kFrameHeaderSize) +
+                                  std::string(reinterpret_cast<const char*>(&size), sizeof(size)));
+    frame[3] = '\x80';
+    return frame;
+  }
+
   static ptrdiff_t CountDescriptors() {
     return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
   }
@@ -182,6 +191,34 @@ TEST_P(TransportPathTest, DeliversMessagesOfAllSizesInOrder) {
   for (size_t index = 0; index < payloads.size(); ++index) {
     EXPECT_TRUE(std::get<WriteRequest>(node->messages[index].message).payload == payloads[index]) << index;
   }
+}
+
+TEST_P(TransportPathTest, DeliversAttachmentsFromMemoryAndFilesWithoutVerifyingThem) {
+  const auto sender = Start(kNode1);
+  const auto receiver = Start(kNode0);
+  Deliver(*sender, kNode0, *receiver, PayloadReply{});
+  ASSERT_TRUE(sender->transport->AcceptsAttachments(kNode0));
+  const Bytes payload = MakePayload(kMaxChunkSize + 100);
+  const FileDescriptor file(::memfd_create("payload", 0));
+  ASSERT_EQ(::write(file.get(), payload.data(), payload.size()), payload.size());
+  const std::vector<size_t> sizes = {kMaxChunkSize, Chunk::kMinAttachmentSize, 300'001, kMaxChunkSize, 70'000};
+  for (const size_t size : sizes) {
+    const auto extent = std::make_shared<FileExtent>(FileExtent{file.get(), 100, size});
+    sender->transport->Send(kNode0, PayloadReply{.chunk = {.crc32c = 7, .extent = extent}});
+    sender->transport->Send(kNode0, PayloadReply{.chunk = {payload.Slice(100, size), 7}});
+  }
+  sender->transport->Send(kNode0, PayloadReply{});
+  ASSERT_TRUE(RunUntil([&] { return receiver->messages.size() == 2 + 2 * sizes.size(); }));
+  for (size_t index = 0; index < 2 * sizes.size(); ++index) {
+    const Chunk& chunk = std::get<PayloadReply>(receiver->messages[index + 1].message).chunk;
+    EXPECT_TRUE(chunk.data == payload.Slice(100, sizes[index / 2])) << index;
+    EXPECT_EQ(chunk.crc32c, 7);
+    EXPECT_EQ(reinterpret_cast<uintptr_t>(chunk.data.data()) % 4096, 0);
+  }
+
+  const auto past_end = std::make_shared<FileExtent>(FileExtent{file.get(), kMaxChunkSize, kMaxChunkSize});
+  sender->transport->Send(kNode0, PayloadReply{.chunk = {.extent = past_end}});
+  EXPECT_THAT(WaitForDisconnect(*receiver).message(), HasSubstr("truncated frame"));
 }
 
 TEST_P(TransportPathTest, SmallMessageOvertakesBulkMessages) {
@@ -333,8 +370,12 @@ TEST_F(TransportTest, NamesMalformedTruncatedAndOversizedFrames) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {damaged, "CRC32C"},
       {MakeMessageFrame(ReadRequest{}).substr(0, 10), "truncated frame"},
-      {std::string(8, '\xff'), "frame size 4294967295"},
+      {std::string(8, '\xff'), "frame size 2147483647"},
       {std::string(8, '\0'), "frame size 0"},
+      {MakeAttachmentHeader(kMaxChunkSize + 1), "attachment size 1048577"},
+      {MakeAttachmentHeader(0), "attachment size 0"},
+      {MakeAttachmentHeader(100'000) + "bytes", "truncated frame"},
+      {MakeAttachmentHeader(65'536) + std::string(65'536, 'x'), "malformed kaskade::MapRequest"},
       {MakeFrame("\x7f"), "unknown message type 127"},
       {MakeFrame(std::string(2, '\0')), "malformed kaskade::ReadRequest"}};
   for (const auto& [bytes, expected] : cases) {

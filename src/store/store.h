@@ -136,6 +136,10 @@ class Store {
   // Reads a complete blob, or yields kNotFound. The blob of a replaced record stays readable for some seconds, and
   // longer while it is being read, unless space is short.
   virtual void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) = 0;
+  // Like ReadBlob, but only for sending: the chunk may be a file extent, and is then not verified. A receiver whose
+  // check fails must ask for a ReadBlob. `record` is the applied record that uses the blob, or null if it is not known.
+  virtual void ReadBlobUnverified(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset,
+                                  uint32_t length, ReadCallback done) = 0;
 
   // Blobs. A complete blob is durable, and stays until a refusal or the replacement of its record is durably applied.
   // The store may delete an incomplete blob at a restart, or when it has been idle for minutes.

@@ -101,6 +101,15 @@ struct PayloadReply {
   Chunk chunk;
 };
 
+// A node sends a blob's bytes unread, with their stored checksum. A receiver whose check fails has the node verify the
+// range, and so repair the blob if it is damaged. There is no reply.
+struct DamageReport {
+  GroupId group = 0;
+  RequestId blob;
+  uint64_t offset = 0;
+  uint64_t length = 0;  // Only the first kMaxChunkSize bytes are verified.
+};
+
 // The size and CRC32C of a whole blob.
 struct BlobDigest {
   uint64_t size = 0;

@@ -26,7 +26,9 @@ using Message = std::variant<
     // control_messages.h
     BootRequest, BootReply, MapSubscription, NodeStatus, StatusRequest, MonitorBeacon, EpochNotice,
     // liveness_messages.h
-    Heartbeat, Probe, ProbeReply, FailureReport>;
+    Heartbeat, Probe, ProbeReply, FailureReport,
+    // Unknown to release 0.1.0.
+    DamageReport>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

@@ -9,17 +9,17 @@ void EncodeMessage(const Message& message, Encoder& encoder) {
   std::visit([&](const auto& body) { encoder.Write(body); }, message);
 }
 
-std::optional<Message> DecodeMessage(std::string_view input, const Bytes* owner) {
+std::optional<Message> DecodeMessage(std::string_view input, const Bytes* owner, const Bytes* attachment) {
   constexpr size_t kTypeCount = std::variant_size_v<Message>;
   std::optional<Message> message;
-  Decoder decoder(input, owner);
+  Decoder decoder(input, owner, attachment);
   size_t type = kTypeCount;
   decoder.Read(type);
   if (type >= kTypeCount) return message;
   boost::mp11::mp_with_index<kTypeCount>(type, [&](auto index) {
     decoder.Read(std::get<index.value>(message.emplace(std::in_place_index<index.value>)));
   });
-  if (!decoder.ok() || !decoder.remaining().empty()) message.reset();
+  if (!decoder.ok() || !decoder.remaining().empty() || decoder.HasUnusedAttachment()) message.reset();
   return message;
 }
 

@@ -11,8 +11,9 @@ namespace kaskade {
 // Writes the type number and the fields of `message`.
 void EncodeMessage(const Message& message, Encoder& encoder);
 
-// Returns nothing if `input` is not exactly one message. See Decoder for `owner`.
-std::optional<Message> DecodeMessage(std::string_view input, const Bytes* owner = nullptr);
+// Returns nothing if `input` is not exactly one message. See Decoder for `owner` and `attachment`.
+std::optional<Message> DecodeMessage(std::string_view input, const Bytes* owner = nullptr,
+                                     const Bytes* attachment = nullptr);
 
 // Returns the size that EncodeMessage writes. It costs as much as encoding.
 size_t MeasureMessage(const Message& message);

@@ -36,7 +36,7 @@ std::string DescribeValue(const T& value) {
     return fmt::format("{:.4g}", std::chrono::duration<double, std::milli>(value));
   } else if constexpr (std::is_same_v<T, std::string>) {
     return fmt::format("{:?}", value);
-  } else if constexpr (std::is_same_v<T, Bytes>) {
+  } else if constexpr (std::is_same_v<T, Bytes> || std::is_same_v<T, Chunk>) {
     return fmt::format("<{} B>", value.size());
   } else if constexpr (std::is_same_v<T, Member>) {
     return value.node == kNoNode ? "-" : fmt::format("n{}g{}", value.node, value.generation);
