@@ -36,8 +36,15 @@ class CrashingFileSystem : public FileSystem {
     return FileSystem::Write(file, offset, parts);
   }
 
+  Status Resize(const File& file, uint64_t size) override {
+    const auto lock = SaveImage("resize", file.path());
+    if (size < file.GetSize()) unsynced_truncations_[file.path()] = file.GetSize();
+    return FileSystem::Resize(file, size);
+  }
+
   Status Sync(const File& file) override {
     const auto lock = SaveImage("sync", file.path());
+    unsynced_truncations_.erase(file.path());
     unsynced_offsets_.erase(file.path());
     return {};
   }
@@ -86,6 +93,9 @@ class CrashingFileSystem : public FileSystem {
         EXPECT_TRUE(DamageUnsyncedBytes(copy, offset, random_).ok());
       }
     }
+    for (const auto& [file, old_size] : unsynced_truncations_) {
+      if (fs::exists(map_path(file)) && random_() % 2 == 0) fs::resize_file(map_path(file), old_size);
+    }
     for (const fs::path& file : unsynced_names_) {
       if (random_() % 2 == 0) fs::remove(map_path(file));
     }
@@ -111,6 +121,7 @@ class CrashingFileSystem : public FileSystem {
   std::mutex mutex_;
   std::mt19937_64 random_;
   std::map<fs::path, uint64_t> unsynced_offsets_;
+  std::map<fs::path, uint64_t> unsynced_truncations_;  // To the previous size.
   std::set<fs::path> unsynced_names_;
   std::map<fs::path, fs::path> unsynced_removals_;  // To a link that keeps the content.
   std::vector<CrashImage> images_;
@@ -124,6 +135,7 @@ TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
   const auto file_system = std::make_shared<CrashingFileSystem>(options_.directory, seed);
   options_.file_system = file_system;
   options_.segment_bytes = 4 << 10;
+  if (GetParam() % 2 == 1) options_.prewrite_bytes = 3 << 10;
   Reopen();
   const uint64_t store_id = store_->GetIdentity().store_id;
   RandomWorkload workload(store_, seed);

@@ -9,6 +9,8 @@ namespace kaskade {
 constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
 // Operations that nobody waits for, such as applies, usually share the write of the next requested sync.
 constexpr Duration kMaxBatchAge = 1s;
+constexpr uint64_t kDefaultPrewriteBytes = uint64_t{256} << 10;
+constexpr Duration kMinPrewriteTimePerByte = 200ns;  // 5 MB/s.
 
 JournalWriter::JournalWriter(StoreContext& context, std::shared_ptr<File> sync_mark, Location end, Sequence sequence)
     : context_(context),
@@ -166,13 +168,15 @@ void JournalWriter::WriteCurrentWork() {
 bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches) {
   for (auto batch = batches.begin(); batch != batches.end();) {
     const Location start = (*batch)->start();
+    const Location previous_end = written_.end;
     parts_.clear();
     for (; batch != batches.end() && GetSegment((*batch)->start()) == GetSegment(start); ++batch) {
       (*batch)->AppendParts(parts_);
       written_ = {(*batch)->last_sequence(), (*batch)->end()};
     }
-    const bool written = context_.RetryWhileDiskFull([this, start]() -> Status {
+    const bool written = context_.RetryWhileDiskFull([this, start, previous_end]() -> Status {
       if (file_segment_ != GetSegment(start)) {
+        KASKADE_RETURN_IF_ERROR(RemoveZeros(previous_end));
         const auto file = context_.file_system.CreateFile(context_.layout.GetSegmentPath(GetSegment(start)));
         if (!file.ok()) return file.status();
         file_ = *file;
@@ -182,9 +186,36 @@ bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches
       return context_.file_system.Write(*file_, GetOffset(start), parts_);
     });
     if (!written) return false;
-    if (unsynced_files_.empty() || unsynced_files_.back() != file_) unsynced_files_.push_back(file_);
+    MarkFileUnsynced();
   }
+  if (!batches.empty() && written_.end >= prewrite_end_) PrewriteZeros();
   return true;
+}
+
+void JournalWriter::MarkFileUnsynced() {
+  if (unsynced_files_.empty() || unsynced_files_.back() != file_) unsynced_files_.push_back(file_);
+}
+
+// A sync that neither extends the file nor allocates a block takes less than half the time (journal/sync-latency.md).
+// A journal that grows fast shares each sync among many writes, and needs the bandwidth.
+void JournalWriter::PrewriteZeros() {
+  const uint64_t size = context_.options.prewrite_bytes.value_or(context_.is_in_memory ? 0 : kDefaultPrewriteBytes);
+  if (size == 0) return;
+  prewrite_end_ = written_.end + size;
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (now < std::exchange(prewrite_time_, now) + size * kMinPrewriteTimePerByte) return;
+  has_zeros_ = true;
+  // After a failure, such as on a full disk, the batches extend the file as usual.
+  std::ignore = context_.file_system.WriteBytes(*file_, GetOffset(written_.end), std::string(size, '\0'));
+}
+
+// Replay ends at the first zeros, so they must be gone before a batch of the next segment counts as durable.
+Status JournalWriter::RemoveZeros(Location end) {
+  if (!has_zeros_) return {};
+  KASKADE_RETURN_IF_ERROR(context_.file_system.Resize(*file_, GetOffset(end)));
+  has_zeros_ = false;
+  MarkFileUnsynced();
+  return {};
 }
 
 void JournalWriter::SyncFiles() {

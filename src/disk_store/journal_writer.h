@@ -78,6 +78,10 @@ class JournalWriter {
   void WriteCurrentWork();
   // Returns false if the store closed on a full disk.
   bool WriteBatches(const std::vector<const BatchBuilder*>& batches);
+  void MarkFileUnsynced();
+  void PrewriteZeros();
+  // Truncates `file_`, whose last batch ends at `end`.
+  Status RemoveZeros(Location end);
   void SyncFiles();
 
   StoreContext& context_;
@@ -111,6 +115,9 @@ class JournalWriter {
   std::shared_ptr<File> file_;
   std::vector<std::shared_ptr<File>> unsynced_files_;
   bool directory_unsynced_ = false;
+  bool has_zeros_ = false;     // `file_` may be longer than its batches.
+  Location prewrite_end_ = 0;  // PrewriteZeros runs again when the batches reach this location.
+  TimePoint prewrite_time_;    // When it last ran.
   std::vector<std::string_view> parts_;
 };
 
