@@ -5,7 +5,10 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "base/prefetch.h"
 #include "base/status.h"
+#include "client/read_operation.h"
+#include "client/write_operation.h"
 
 namespace kaskade {
 namespace {
@@ -131,14 +134,28 @@ void ClientContext::VisitOperations(Visit visit) {
   }
 }
 
+ClientOperation* ClientContext::FindOperation(uint64_t tag) const {
+  const uint64_t slot = tag & ((uint64_t{1} << kSlotBits) - 1);
+  return slot < slots_.size() ? slots_[slot].get() : nullptr;
+}
+
+void ClientContext::PrefetchMessages(std::span<const ReceivedMessage> messages) const {
+  for (const ReceivedMessage& received : messages) {
+    if (const auto* read = std::get_if<ReadReply>(&received.message)) {
+      if (const auto* operation = FindOperation(read->header.tag)) PrefetchBytes(operation, sizeof(ReadOperation));
+    } else if (const auto* write = std::get_if<WriteReply>(&received.message)) {
+      if (const auto* operation = FindOperation(write->header.tag)) PrefetchBytes(operation, sizeof(WriteOperation));
+    }
+  }
+}
+
 template <typename Reply>
 void ClientContext::DispatchReply(NodeId sender, Reply&& reply) {
   map_cache.LearnEpoch(sender, reply.header.map_epoch);
-  const uint64_t slot = reply.header.tag & ((uint64_t{1} << kSlotBits) - 1);
-  if (slot >= slots_.size() || !slots_[slot] || cancelled_) return;
-  ClientOperation& operation = *slots_[slot];
-  operation.HandleReply(std::forward<Reply>(reply));
-  AdvanceOperation(operation);
+  ClientOperation* operation = FindOperation(reply.header.tag);
+  if (operation == nullptr || cancelled_) return;
+  operation->HandleReply(std::forward<Reply>(reply));
+  AdvanceOperation(*operation);
 }
 
 void ClientContext::HandleMessage(PeerId sender, Message&& message) {

@@ -36,9 +36,13 @@ class ClientContext {
   }
 
   void HandleMessage(PeerId sender, Message&& message);
+  void PrefetchMessages(std::span<const ReceivedMessage> messages) const;
   void HandleDisconnect(PeerId peer, const Status& cause);
   TimePoint Poll();
   void CancelAll();
+
+  uint64_t GetStartedCount() const { return read_count_ + last_request_sequence_; }
+  size_t GetRunningCount() const { return slots_.size() - free_slots_.size(); }
 
   TimePoint ComputeDeadline() const { return clock.now + options.client.timeout; }
   RequestId CreateRequestId() { return {.client = client_id_, .sequence = ++last_request_sequence_}; }
@@ -77,6 +81,8 @@ class ClientContext {
 
   static constexpr int kSlotBits = 24;
 
+  // Returns the running operation in the slot of `tag`, or null.
+  ClientOperation* FindOperation(uint64_t tag) const;
   template <typename Reply>
   void DispatchReply(NodeId sender, Reply&& reply);
   void ExpireOrAdvance(ClientOperation& operation);

@@ -127,8 +127,13 @@ class ClientCoreImpl final : public ClientCore {
       : context_(std::make_shared<ClientContext>(clock, network, options, seed)) {}
 
   void HandleMessage(PeerId sender, Message&& message) override { context_->HandleMessage(sender, std::move(message)); }
+  void PrefetchMessages(std::span<const ReceivedMessage> messages) const override {
+    context_->PrefetchMessages(messages);
+  }
   void HandleDisconnect(PeerId peer, const Status& cause) override { context_->HandleDisconnect(peer, cause); }
   TimePoint Poll() override { return context_->Poll(); }
+  uint64_t GetStartedCount() const override { return context_->GetStartedCount(); }
+  size_t GetRunningCount() const override { return context_->GetRunningCount(); }
   void CancelAll() override { context_->CancelAll(); }
 
   void WaitForMap(Duration timeout, Callback<Status> done) override {

@@ -31,6 +31,10 @@ class ClientCore : public Actor {
   virtual std::shared_ptr<Upload> StartUpload(std::string key) = 0;
   virtual void StartDownload(std::string key, ByteRange range, Callback<Result<std::shared_ptr<Download>>> done) = 0;
 
+  // The reads and writes since construction, and the requests of any kind that are not complete.
+  virtual uint64_t GetStartedCount() const = 0;
+  virtual size_t GetRunningCount() const = 0;
+
   // Completes all pending requests, and all later ones, with kCancelled or kOutcomeUnknown.
   virtual void CancelAll() = 0;
 };

@@ -44,7 +44,7 @@ void ReadOperation::UpdateVoters() {
     voter.request_count = std::min(voter.request_count, 1U);
   }
   for (const Member& member : row.voters) {
-    if (std::ranges::find(voters_, member, &Voter::member) == voters_.end()) voters_.emplace_back().member = member;
+    if (std::ranges::find(voters_, member, &Voter::member) == voters_.end()) voters_.emplace_back(member);
   }
 }
 

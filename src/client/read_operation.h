@@ -40,6 +40,8 @@ class ReadOperation : public ClientOperation {
 
  private:
   struct Voter {
+    explicit Voter(Member voter) : member(voter) {}  // An aggregate would also zero the storage of `reply`.
+
     Member member;
     uint64_t tag = 0;  // Of the latest request, while it is unanswered.
     ReadPath path = ReadPath::kPair;

@@ -7,6 +7,7 @@
 #include "data/blob_fetcher.h"
 #include "data/group_table.h"
 #include "data/listing.h"
+#include "data/message_prefetch.h"
 #include "data/payload_recovery.h"
 #include "data/payload_server.h"
 
@@ -75,6 +76,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
                      if constexpr (GroupMessage<Body>) HandleGroupMessage(sender, body.header, message);
                    }},
         message);
+  }
+
+  void PrefetchMessages(std::span<const ReceivedMessage> messages) const override {
+    PrefetchMessageState(groups_, context_.store, messages);
   }
 
   void HandleDisconnect(PeerId peer, const Status& /*cause*/) override {

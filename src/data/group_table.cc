@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace kaskade {
 namespace {
 
@@ -26,6 +28,13 @@ void GroupTable::Remove(GroupId group) {
   UpdateHealth(group, *FindSlot(group), std::nullopt);
   slots_.erase(group);
   std::erase(ids_, group);
+}
+
+const Group* GroupTable::PrefetchGroup(GroupId group) const {
+  const Slot* slot = FindSlot(group);
+  if (slot == nullptr) return nullptr;
+  PrefetchObject(*slot);
+  return &slot->group;
 }
 
 ReplyHeader GroupTable::MakeReplyHeader(const RequestHeader& request, ReplyCode code) const {

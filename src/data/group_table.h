@@ -22,6 +22,8 @@ class GroupTable {
     const auto found = slots_.find(group);
     return found == slots_.end() ? nullptr : &found->second->group;
   }
+  // Like Find, and starts to load the group into the CPU's cache.
+  const Group* PrefetchGroup(GroupId group) const;
   // In ascending order.
   const std::vector<GroupId>& ids() const { return ids_; }
 

@@ -4,6 +4,7 @@
 #include <boost/intrusive_ptr.hpp>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "disk_store/journal_format.h"
 
 namespace kaskade {
@@ -37,10 +38,7 @@ class CachedRecord {
   bool IsMissingOrBlob() const { return missing || has_blob; }
   // Includes the allocator's header and the hash table's slot.
   size_t GetMemoryBytes() const { return sizeof(CachedRecord) + encoded_size_ + 40; }
-  void PrefetchMemory() const {
-    __builtin_prefetch(this);
-    __builtin_prefetch(reinterpret_cast<const char*>(this + 1) + 32);
-  }
+  void PrefetchMemory() const { PrefetchBytes(this, sizeof(*this) + 72); }  // A typical encoded size.
 
   LogIndex index = 0;
   Location location = 0;

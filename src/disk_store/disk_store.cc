@@ -8,6 +8,7 @@
 #include "disk_store/blob_store.h"
 #include "disk_store/checkpointer.h"
 #include "disk_store/garbage_collector.h"
+#include "disk_store/memory_prefetch.h"
 #include "disk_store/payload_reader.h"
 #include "disk_store/prefetcher.h"
 #include "disk_store/recovery.h"
@@ -193,6 +194,10 @@ class JournaledStore final : public DiskStore {
   void Prefetch(GroupId group, std::string_view key, std::function<void()> done) override {
     flush_.has_new_calls = true;
     prefetcher_.Add(group, key, std::move(done));
+  }
+
+  void PrefetchMemory(std::span<const KeyAccess> accesses) const override {
+    PrefetchStoreMemory(state_, payload_reader_.cache(), accesses);
   }
 
   std::optional<StoredObject> Lookup(GroupId group, std::string_view key) override {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace kaskade {
 namespace {
 
@@ -13,13 +15,27 @@ uint64_t HashLocation(Location location) { return location * 0x9E3779B97F4A7C15;
 
 }  // namespace
 
-PayloadCache::Slot& PayloadCache::GetSlot(Location location) {
-  return slots_[(HashLocation(location) >> 32) * slots_.size() >> 32];
+size_t PayloadCache::GetSlotIndex(Location location) const {
+  return (HashLocation(location) >> 32) * slots_.size() >> 32;
+}
+
+void PayloadCache::PrefetchSlot(Location location) const {
+  if (!slots_.empty()) PrefetchObject(slots_[GetSlotIndex(location)]);
+}
+
+void PayloadCache::PrefetchPayload(Location location) const {
+  // The reference count precedes the bytes. Once a copy has started, the CPU's own prefetcher takes over.
+  constexpr size_t kControlBlockSize = 32;
+  constexpr size_t kPrefixSize = 512;
+  if (slots_.empty()) return;
+  const Slot& slot = slots_[GetSlotIndex(location)];
+  if (slot.location == location && !slot.payload.empty())
+    PrefetchBytes(slot.payload.data() - kControlBlockSize, kPrefixSize);
 }
 
 const Bytes* PayloadCache::Find(Location location) {
   if (slots_.empty()) return nullptr;
-  Slot& slot = GetSlot(location);
+  Slot& slot = slots_[GetSlotIndex(location)];
   if (slot.location != location) return nullptr;
   slot.hit_count = std::min(slot.hit_count + 1, kMaxHitCount);
   return &slot.payload;
@@ -28,7 +44,7 @@ const Bytes* PayloadCache::Find(Location location) {
 void PayloadCache::Offer(Location location, const Bytes& payload) {
   if (slots_.empty() && ++miss_count_ == max_bytes_ / kBytesPerSlot) slots_.resize(miss_count_);
   if (slots_.empty()) return;
-  Slot& slot = GetSlot(location);
+  Slot& slot = slots_[GetSlotIndex(location)];
   const auto tag = static_cast<uint32_t>(HashLocation(location) >> 16);
   const bool is_repeated = std::exchange(slot.last_missed_tag, tag) == tag;
   if (slot.hit_count > 0) {

@@ -19,6 +19,9 @@ class PayloadCache {
   const Bytes* Find(Location location);
   // Reports a miss.
   void Offer(Location location, const Bytes& payload);
+  // Hints to the CPU's cache before a Find, in this order.
+  void PrefetchSlot(Location location) const;
+  void PrefetchPayload(Location location) const;
 
  private:
   struct Slot {
@@ -28,7 +31,7 @@ class PayloadCache {
     Bytes payload;
   };
 
-  Slot& GetSlot(Location location);
+  size_t GetSlotIndex(Location location) const;
 
   const uint64_t max_bytes_;
   uint64_t bytes_ = 0;

@@ -14,6 +14,7 @@ class PayloadReader {
 
   // The contract is that of Store::ReadPayload.
   void Read(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length, Store::ReadCallback done);
+  const PayloadCache& cache() const { return cache_; }
 
  private:
   Result<Chunk> FinishRead(GroupId group, const StoredObject& object, Result<Bytes> payload, uint64_t offset,

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "disk_store/cached_record.h"
 #include "disk_store/record_index.h"
 
@@ -51,6 +52,13 @@ class RecordTable {
 
   // Returns the key's put or tombstone, or null. The pointer is valid until the next Set or Evict.
   const CachedRecord* Find(std::string_view key);
+  // For PrefetchStoreMemory. FindByHash accesses no record, so it may return that of another key.
+  static size_t ComputeHash(std::string_view key) { return SlotFunctions()(key); }
+  void PrefetchForFind() const { PrefetchBytes(&records_, sizeof(records_) + sizeof(complete_)); }
+  const CachedRecord* FindByHash(size_t hash) const {
+    const auto slot = records_.find(hash);
+    return slot == records_.end() ? nullptr : slot->record.get();
+  }
   // Caches `record` unless its key is cached. Requires: no checkpoint was committed since it was read from the index.
   void AddFromIndex(RecordPointer record);
   // Makes `record` its key's newest version. Returns the previous one, or null if it is absent or unknown.
@@ -81,6 +89,8 @@ class RecordTable {
   struct SlotFunctions {
     using is_transparent = void;
     size_t operator()(std::string_view key) const { return std::hash<std::string_view>()(key); }
+    size_t operator()(size_t hash) const { return hash; }
+    bool operator()(size_t hash, const Slot& slot) const { return hash == slot.hash; }
     size_t operator()(const Slot& slot) const { return slot.hash; }
     bool operator()(std::string_view key, const Slot& slot) const { return key == slot.record->key(); }
     bool operator()(const Slot& left, const Slot& right) const {

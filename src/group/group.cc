@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "base/prefetch.h"
 #include "group/read.h"
 
 namespace kaskade {
@@ -184,6 +185,17 @@ GroupInspection Group::Inspect() const {
     }
   }
   return inspection;
+}
+
+void Group::PrefetchForRead() const {
+  if (primary_) PrefetchBytes(primary_.get(), 1);
+  if (follower_) PrefetchBytes(follower_.get(), 1);
+}
+
+void Group::PrefetchForChange() const {
+  if (primary_) PrefetchObject(*primary_);
+  if (follower_) PrefetchObject(*follower_);
+  replica_.log.PrefetchEnds();
 }
 
 void Group::StartTerm() {

@@ -43,7 +43,11 @@ class Group {
   // Returns nothing unless this member is the primary.
   std::optional<GroupHealth> GetHealth() const;
   GroupInspection Inspect() const;
+  // Each starts to load what the group points to into the CPU's cache.
+  void PrefetchForRead() const;
+  void PrefetchForChange() const;
   Replica& replica() { return replica_; }
+  const Replica& replica() const { return replica_; }
   const GroupRow& row() const { return replica_.row; }
 
  private:

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "base/prefetch.h"
 
 namespace kaskade {
 
@@ -190,8 +191,19 @@ void GroupLog::Synchronize() {
   }
 }
 
+void GroupLog::PrefetchEnds() const {
+  if (!entries_.empty()) {
+    PrefetchObject(entries_.front());
+    PrefetchObject(entries_.back());
+  }
+  PrefetchBytes(entries_.end().get_cur(), sizeof(LogEntry));
+  if (!pending_syncs_.empty()) PrefetchObject(pending_syncs_.front());
+  if (!results_.results().empty()) PrefetchBytes(&results_.results().back(), 2 * sizeof(RequestResult));
+}
+
 void GroupLog::PushEntry(LogEntry entry) {
   KASKADE_CHECK(entry.index() == last().index + 1);
+  last_ = entry.record.position;
   entries_.push_back(std::move(entry));
   TrackUncommitted(entries_.back());
 }
@@ -211,7 +223,8 @@ void GroupLog::TruncateAfter(LogIndex index) {
   KASKADE_CHECK(index >= commit_index_);
   uncommitted_keys_.clear();
   uncommitted_bytes_ = 0;
-  while (last().index > index) entries_.pop_back();
+  while (base_.index + entries_.size() > index) entries_.pop_back();
+  last_ = GetPosition(index);
   for (LogIndex kept = commit_index_ + 1; kept <= index; ++kept) TrackUncommitted(GetEntry(kept));
   durable_index_ = std::min(durable_index_, index);
   for (PendingSync& sync : pending_syncs_) sync.last_index = std::min(sync.last_index, index);
@@ -221,7 +234,7 @@ void GroupLog::LoadSnapshot(const GroupSnapshot& snapshot) {
   uncommitted_keys_.clear();
   entries_.clear();
   uncommitted_bytes_ = retained_bytes_ = 0;
-  base_ = snapshot.applied;
+  base_ = last_ = snapshot.applied;
   commit_index_ = snapshot.applied.index;
   purge_horizon_ = snapshot.purge_horizon;
   lineage_ = snapshot.lineage;

@@ -29,7 +29,7 @@ class GroupLog {
   GroupLog& operator=(const GroupLog&) = delete;
 
   LogPosition base() const { return base_; }
-  LogPosition last() const { return entries_.empty() ? base_ : entries_.back().record.position; }
+  LogPosition last() const { return last_; }
   LogIndex commit_index() const { return commit_index_; }
   LogIndex durable_index() const { return durable_index_; }
   LogIndex durable_commit_index() const { return durable_commit_index_; }
@@ -87,6 +87,8 @@ class GroupLog {
   void Synchronize();
   // Makes the next Synchronize also make the commit index durable, which otherwise waits for the next append.
   void RequestDurableCommitIndex() { needs_sync_ = true; }
+  // Starts to load what appends, commits and trims access into the CPU's cache.
+  void PrefetchEnds() const;
   bool IsAwaitingSync() const { return !pending_syncs_.empty(); }
 
  private:
@@ -106,6 +108,7 @@ class GroupLog {
   NodeContext& context_;
   const GroupId group_;
   LogPosition base_;
+  LogPosition last_;  // Of the last entry, or the base. A copy, because most reads would miss the cache for it.
   boost::container::deque<LogEntry, void, BlockSize> entries_;
   boost::unordered_flat_map<std::string_view, LogIndex> uncommitted_keys_;  // Each view is of that entry's key.
   ResultTable results_;

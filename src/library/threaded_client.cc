@@ -14,6 +14,7 @@
 #include "client/client_core.h"
 #include "kaskade/blocking.h"
 #include "kaskade/client.h"
+#include "library/batch_pacer.h"
 #include "library/client_loop.h"
 #include "net/transport.h"
 
@@ -36,6 +37,10 @@ class ClientThread {
         transport_(std::move(transport)),
         core_(ClientCore::Create(loop_->GetClock(), *transport_, options, DrawSeed())) {
     transport_->Attach(*core_);
+    loop_->AddPoller([this] {
+      WaitForNextBatch();
+      return kNever;
+    });
     // The thread inherits a full signal mask, so that the program's signals go to the program's threads.
     sigset_t all_signals;
     sigset_t previous_signals;
@@ -86,11 +91,22 @@ class ClientThread {
   }
 
  private:
+  // Runs after the output of a batch is written.
+  void WaitForNextBatch() {
+    const TimePoint now = loop_->GetClock().now;
+    const Duration interval = pacer_.UpdateInterval(now, core_->GetStartedCount(), core_->GetRunningCount());
+    if (interval == Duration::zero()) return;
+    std::this_thread::sleep_until(batch_start_time_ + interval);
+    batch_start_time_ = std::chrono::steady_clock::now();
+  }
+
   static inline thread_local const ClientThread* current_thread = nullptr;
 
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<ClientCore> core_;
+  BatchPacer pacer_;
+  TimePoint batch_start_time_;
   std::thread thread_;
   std::mutex close_mutex_;
   bool closed_ = false;

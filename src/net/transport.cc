@@ -30,6 +30,9 @@ constexpr Duration kWarningInterval = 1s;
 constexpr std::array<size_t, 2> kCongestionSizes{size_t{4} << 20, size_t{32} << 20};
 constexpr size_t kMaxQueuedSize = size_t{256} << 20;
 
+constexpr size_t kMaxInboxSize = size_t{128} << 10;  // Payloads must still be in the CPU's cache for their handlers.
+constexpr size_t kMinPrefetchCount = 4;              // The misses of fewer messages hardly overlap.
+
 struct PeerIdHash {
   size_t operator()(PeerId peer) const { return (peer.id * 4) + static_cast<size_t>(peer.role); }
 };
@@ -271,6 +274,7 @@ class SocketTransport final : public Transport {
   void ServeInput() {
     DeliverDisconnects();
     scheduler_.ReadConnections();
+    DeliverInbox();
     for (Message& message : std::exchange(messages_to_self_, {})) actor_->HandleMessage(self_, std::move(message));
     while (!handshakes_.empty() && handshakes_.front()->handshake_deadline <= clock_.now) {
       FailSession(*handshakes_.front(),
@@ -295,8 +299,17 @@ class SocketTransport final : public Transport {
     if (!message.ok()) return message.status();
     // The actor learns of the end of an old connection before it gets a message from its successor.
     DeliverDisconnects();
-    actor_->HandleMessage(sender, std::move(*message));
+    inbox_.push_back({sender, std::move(*message)});
+    inbox_size_ += frame.body.size();
+    if (inbox_.size() == kMaxMessageBatchSize || inbox_size_ >= kMaxInboxSize) DeliverInbox();
     return {};
+  }
+
+  void DeliverInbox() {
+    if (inbox_.size() >= kMinPrefetchCount) actor_->PrefetchMessages(inbox_);
+    for (ReceivedMessage& received : inbox_) actor_->HandleMessage(received.sender, std::move(received.message));
+    inbox_.clear();
+    inbox_size_ = 0;
   }
 
   void ReportDisconnect(PeerId id, const Status& cause) {
@@ -306,6 +319,7 @@ class SocketTransport final : public Transport {
 
   void DeliverDisconnects() {
     if (disconnects_.empty()) return;
+    DeliverInbox();
     for (const auto& [id, cause] : std::exchange(disconnects_, {})) {
       const Peer* peer = IsServerRole(id.role) ? nullptr : FindPeer(id);
       if (peer != nullptr && peer->links[0].session == nullptr && peer->links[1].session == nullptr) peers_.erase(id);
@@ -484,6 +498,8 @@ class SocketTransport final : public Transport {
   std::list<std::shared_ptr<Session>> handshakes_;  // In deadline order.
   std::list<std::shared_ptr<Session>> established_;
   std::vector<std::pair<PeerId, Channel>> dial_queue_;
+  std::vector<ReceivedMessage> inbox_;  // Decoded and not yet delivered. Empty outside ServeInput.
+  size_t inbox_size_ = 0;               // Of their frames.
   std::vector<Disconnect> disconnects_;
   std::vector<Message> messages_to_self_;
   TimePoint next_warning_time_;

@@ -80,6 +80,10 @@ class NodeImpl final : public Node, private ControlPlane {
     }
   }
 
+  void PrefetchMessages(std::span<const ReceivedMessage> messages) const override {
+    if (data_service_) data_service_->PrefetchMessages(messages);
+  }
+
   void HandleDisconnect(PeerId peer, const Status& cause) override {
     if (exit_status_) return;
     control_deadline_ = {};

@@ -87,6 +87,7 @@ class NodeProcess final : private Actor {
   }
 
   void HandleMessage(PeerId sender, Message&& message) override { node_->HandleMessage(sender, std::move(message)); }
+  void PrefetchMessages(std::span<const ReceivedMessage> messages) const override { node_->PrefetchMessages(messages); }
   void HandleDisconnect(PeerId peer, const Status& cause) override { node_->HandleDisconnect(peer, cause); }
 
   TimePoint Poll() override {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,6 +24,17 @@ struct StoredObject {
   bool missing = false;   // A put whose payload this store lacks.
   uint64_t location = 0;  // Private to the store. Valid until control returns to the driver.
 };
+
+// A coming use of a key, for Store::PrefetchMemory.
+struct KeyAccess {
+  enum class Kind : uint8_t { kRead, kAppend, kApply };
+
+  GroupId group = 0;
+  std::string_view key;  // Empty if the use needs no record.
+  Kind kind = Kind::kRead;
+};
+
+inline constexpr size_t kMaxKeyAccessCount = 64;
 
 struct StoredGroup {
   GroupId group = 0;
@@ -114,6 +126,8 @@ class Store {
   virtual bool IsCached(GroupId group, std::string_view key) const = 0;
   // Loads the key's record, or its absence, into the cache in the background.
   virtual void Prefetch(GroupId group, std::string_view key, std::function<void()> done) = 0;
+  // A hint that loads what `accesses` will touch into the CPU's cache. Requires: at most kMaxKeyAccessCount.
+  virtual void PrefetchMemory(std::span<const KeyAccess> /*accesses*/) const {}
   // Returns the key's put or tombstone.
   virtual std::optional<StoredObject> Lookup(GroupId group, std::string_view key) = 0;
 

@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,13 @@ struct Datagram {
   PeerId sender;
   Message message;
 };
+
+struct ReceivedMessage {
+  PeerId sender;
+  Message message;
+};
+
+inline constexpr size_t kMaxMessageBatchSize = 32;  // Of Actor::PrefetchMessages.
 
 // No call blocks or calls back into the Actor.
 class Network {
@@ -67,6 +75,9 @@ class Actor {
   virtual ~Actor() = default;
 
   virtual void HandleMessage(PeerId sender, Message&& message) = 0;
+
+  // Announces the next calls of HandleMessage, so that their cache misses can overlap. Must change no state.
+  virtual void PrefetchMessages(std::span<const ReceivedMessage> /*messages*/) const {}
 
   // A connection to `peer` was reset or could not be opened; messages may have been lost. `cause` is kPermissionDenied
   // if authentication failed.

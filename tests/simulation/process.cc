@@ -68,7 +68,10 @@ void Process::RunLater(Duration delay, Task task) {
 }
 
 void Process::DeliverMessage(PeerId sender, Message message) {
-  Run([this, sender, message = std::move(message)]() mutable { actor_->HandleMessage(sender, std::move(message)); });
+  Run([this, received = ReceivedMessage{sender, std::move(message)}]() mutable {
+    actor_->PrefetchMessages({&received, 1});
+    actor_->HandleMessage(received.sender, std::move(received.message));
+  });
 }
 
 void Process::DeliverDisconnect(PeerId peer) {

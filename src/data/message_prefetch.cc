@@ -1,0 +1,69 @@
+#include "data/message_prefetch.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+
+#include "base/prefetch.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxCommittedEntryCount = 4;  // Of one message.
+
+// A group that a message will change.
+struct ChangedGroup {
+  const Group* group = nullptr;
+  LogIndex commit_index = 0;  // What the message may commit.
+};
+
+template <typename Vector>
+void PushIfRoom(Vector& values, const typename Vector::value_type& value) {
+  if (values.size() < values.capacity()) values.push_back(value);
+}
+
+template <typename Visit>
+void VisitCommittedEntries(const ChangedGroup& changed, Visit visit) {
+  const GroupLog& log = changed.group->replica().log;
+  const LogIndex end = std::min({changed.commit_index, log.last().index, log.commit_index() + kMaxCommittedEntryCount});
+  for (LogIndex index = log.commit_index() + 1; index <= end; ++index) visit(log.GetEntry(index));
+}
+
+}  // namespace
+
+// Each loop reads only memory that an earlier loop has requested.
+void PrefetchMessageState(const GroupTable& groups, const Store& store, std::span<const ReceivedMessage> messages) {
+  boost::container::static_vector<const Group*, kMaxMessageBatchSize> read_groups;
+  boost::container::static_vector<ChangedGroup, kMaxMessageBatchSize> changed_groups;
+  boost::container::static_vector<KeyAccess, kMaxKeyAccessCount> accesses;
+  const auto add_change = [&](GroupId group_id, LogIndex commit_index) {
+    if (const Group* group = groups.PrefetchGroup(group_id)) PushIfRoom(changed_groups, {group, commit_index});
+  };
+  for (const ReceivedMessage& received : messages) {
+    if (const auto* read = std::get_if<ReadRequest>(&received.message)) {
+      if (const Group* group = groups.PrefetchGroup(read->header.group)) PushIfRoom(read_groups, group);
+      if (!read->key.empty()) PushIfRoom(accesses, {read->header.group, read->key, KeyAccess::Kind::kRead});
+    } else if (const auto* write = std::get_if<WriteRequest>(&received.message)) {
+      add_change(write->header.group, 0);
+      PushIfRoom(accesses, {write->header.group, write->key, KeyAccess::Kind::kAppend});
+    } else if (const auto* append = std::get_if<Append>(&received.message)) {
+      add_change(append->header.group, append->commit_index);
+      PushIfRoom(accesses, {append->header.group, {}, KeyAccess::Kind::kAppend});
+    } else if (const auto* reply = std::get_if<AppendReply>(&received.message)) {
+      add_change(reply->header.group, reply->durable_index);
+    }
+  }
+  for (const Group* group : read_groups) group->PrefetchForRead();
+  for (const ChangedGroup& changed : changed_groups) changed.group->PrefetchForChange();
+  for (const ChangedGroup& changed : changed_groups) {
+    VisitCommittedEntries(changed, [](const LogEntry& entry) { PrefetchObject(entry); });
+  }
+  for (const ChangedGroup& changed : changed_groups) {
+    VisitCommittedEntries(changed, [&](const LogEntry& entry) {
+      PrefetchBytes(entry.record.key.data(), entry.record.key.size());
+      PushIfRoom(accesses, {changed.group->replica().group, entry.record.key, KeyAccess::Kind::kApply});
+    });
+  }
+  store.PrefetchMemory({accesses.data(), accesses.size()});
+}
+
+}  // namespace kaskade
