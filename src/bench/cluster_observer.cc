@@ -10,7 +10,9 @@ namespace {
 
 constexpr Duration kPollPause = 100ms;
 constexpr Duration kPollTimeout = 300ms;
-constexpr Duration kRecoveryPausePerNode = 1ms;
+// Counters are read from a few nodes at a time, since waking 1,000 at once would stall a machine that runs them all.
+constexpr size_t kRecoveryPollNodeCount = 25;
+constexpr Duration kRecoveryPollPause = 25ms;
 // An inferred fault is dated this long before its first map change, and includes the changes up to this long after it.
 constexpr uint64_t kInferenceMarginNs = 1'000'000'000;
 
@@ -47,14 +49,14 @@ void ClusterObserver::StartRecording(Prober& prober, bool infer_faults) {
   record_.faults_inferred = infer_faults;
   pollers_.push_back(StartPeriodicThread(kPollPause, [this] { PollHealth(); }));
   pollers_.push_back(StartPeriodicThread(kPollPause, [this] { PollCatchUp(); }));
-  pollers_.push_back(
-      StartPeriodicThread(kPollPause + kRecoveryPausePerNode * map_.nodes.size(), [this] { PollRecoveryBytes(); }));
+  pollers_.push_back(StartPeriodicThread(kRecoveryPollPause, [this] { PollRecoveryBytes(kRecoveryPollNodeCount); }));
 }
 
 ClusterRecord ClusterObserver::FinishRecording() {
   pollers_.clear();
   PollCatchUp();
-  PollRecoveryBytes();
+  next_polled_node_ = 0;
+  PollRecoveryBytes(SIZE_MAX);
   const std::lock_guard lock(mutex_);
   prober_ = nullptr;
   std::ranges::stable_sort(record_.faults, {}, &FaultRecord::planned_ns);
@@ -144,12 +146,14 @@ void ClusterObserver::PollHealth() {
   record_.health.push_back({ReadClockNs(), health->IsClean()});
 }
 
-void ClusterObserver::PollRecoveryBytes() {
+void ClusterObserver::PollRecoveryBytes(size_t node_count) {
   std::map<NodeId, std::vector<GroupId>> requests;
   std::map<NodeId, Epoch> incarnations;
   {
     const std::lock_guard lock(mutex_);
-    for (NodeId node = 0; node < map_.nodes.size(); ++node) {
+    if (next_polled_node_ >= map_.nodes.size()) next_polled_node_ = 0;
+    while (next_polled_node_ < map_.nodes.size() && requests.size() < node_count) {
+      const NodeId node = next_polled_node_++;
       if (!map_.nodes[node].up) continue;
       requests[node] = {};
       incarnations[node] = map_.nodes[node].incarnation;

@@ -41,7 +41,8 @@ class ClusterObserver {
   void RecordChanges(const MapDelta& delta);
   void InferFault(const NodeEvent& event);
   void PollHealth();
-  void PollRecoveryBytes();
+  // Reads the counters of the next `node_count` nodes.
+  void PollRecoveryBytes(size_t node_count);
   void PollCatchUp();
   CatchUpGoals QueryGoals(const FaultRecord& fault);
   bool HasReachedGoals(const FaultRecord& fault, const CatchUpGoals& goals);
@@ -56,6 +57,7 @@ class ClusterObserver {
   // Each belongs to the thread that polls it.
   std::map<std::pair<NodeId, Epoch>, uint64_t> recovery_bytes_;  // By node and incarnation.
   std::map<size_t, CatchUpGoals> catch_up_goals_;                // By index into the record's faults.
+  NodeId next_polled_node_ = 0;
   size_t next_fault_index_ = 0;
 
   std::unique_ptr<AdminClient> admin_;

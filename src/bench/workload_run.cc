@@ -10,6 +10,7 @@
 #include "bench/periodic_thread.h"
 #include "bench/rendezvous.h"
 #include "bench/resource_meter.h"
+#include "testbed/core_partition.h"
 #include "testbed/fault_injector.h"
 
 namespace kaskade {
@@ -190,7 +191,10 @@ Status WorkloadRun::WaitForOtherGenerators(Rendezvous::Stage stage) {
 Status WorkloadRun::RunStages(RunRecord& record, LoadGenerator& generator) {
   if (options_.generator_count > 1) KASKADE_RETURN_IF_ERROR(rendezvous_.emplace().Join(config_path_, record));
   if (options_.generator_index == 0) KASKADE_RETURN_IF_ERROR(ObserveCluster(generator));
-  KASKADE_RETURN_IF_ERROR(generator.OpenClients(config_path_, options_.client));
+  {
+    const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForClients(layout_.value_or(ClusterLayout()));
+    KASKADE_RETURN_IF_ERROR(generator.OpenClients(config_path_, options_.client));
+  }
   const uint32_t batch_concurrency =
       layout_ ? std::max(256U, 2 * layout_->node_count) : kRemoteBatchWindow * record.client_count;
   KASKADE_RETURN_IF_ERROR(generator.Preload(batch_concurrency));

@@ -30,6 +30,9 @@ int RunChild(void* pipe_output) {
   syscall(SYS_prctl, PR_SET_NAME, "kaskade-memory");
   syscall(SYS_dup3, reinterpret_cast<intptr_t>(pipe_output), STDIN_FILENO, 0);
   if (syscall(SYS_close_range, STDIN_FILENO + 1, ~0U, 0) != 0) return 1;
+  // Freeing the memory should not delay other nodes on this machine.
+  const sched_param parameters{};
+  syscall(SYS_sched_setscheduler, 0, SCHED_IDLE, &parameters);
   char byte = 0;
   syscall(SYS_read, STDIN_FILENO, &byte, 1);
   return 0;

@@ -10,14 +10,19 @@
 #include "base/fault_switches.h"
 #include "base/status.h"
 #include "disk_store/fault_injection.h"
+#include "testbed/core_partition.h"
 
 namespace kaskade {
 namespace {
 
 constexpr int kNodeNiceIncrement = 19;
-constexpr uint32_t kMaxNodesPerCoreAtNormalPriority = 8;
 
 namespace fs = std::filesystem;
+
+Result<Process> SpawnComponent(const ClusterLayout& layout, Component component) {
+  const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForComponent(layout, component);
+  return Process::Spawn(layout.BuildArguments(component), layout.GetDirectory(component));
+}
 
 Status ProbePort(const ClusterLayout& layout, Component component) {
   sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(layout.GetPort(component))};
@@ -74,11 +79,11 @@ Status StartComponents(const ClusterLayout& layout, std::span<const Component> c
       running->SendSignal(SIGCONT);
       continue;
     }
-    Result<Process> process = Process::Spawn(layout.BuildArguments(component), layout.GetDirectory(component));
+    Result<Process> process = SpawnComponent(layout, component);
     if (!process.ok()) return process.status();
     // Monitors and clients would have machines of their own, so they should not queue behind hundreds of nodes.
-    const bool is_crowded = layout.node_count > kMaxNodesPerCoreAtNormalPriority * std::thread::hardware_concurrency();
-    if (component.kind == Component::Kind::kNode && is_crowded) process->LowerPriority(kNodeNiceIncrement);
+    if (component.kind == Component::Kind::kNode && IsMachineCrowded(layout))
+      process->LowerPriority(kNodeNiceIncrement);
     started.push_back({component, std::move(*process)});
   }
   return {};
