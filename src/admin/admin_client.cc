@@ -108,7 +108,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   }
 
   void HandleUpdate(PeerId sender, const MapUpdate& update) {
-    for (const MapDelta& delta : update.deltas) {
+    for (const MapDelta& delta : DecodeDeltas(update)) {
       if (delta.epoch <= map_.epoch) continue;
       std::unique_lock lock(mutex_);
       if (!map_.ApplyDelta(delta)) return transport_->Send(sender, MapSubscription{map_.epoch});

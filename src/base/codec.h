@@ -25,6 +25,11 @@ namespace kaskade {
 template <typename T>
 concept EncodedAsSequence = requires(T& sequence) { sequence.emplace_back(); };
 
+// The rest of the input, without a length. It must be the last field of the outermost value.
+struct TrailingBytes {
+  Bytes bytes;
+};
+
 // Appends encoded values to a string.
 class Encoder {
  public:
@@ -87,7 +92,12 @@ class Encoder {
   char* Buffer(char* end, const std::string& value) { return BufferBytes(Buffer(end, value.size()), value); }
 
   char* Buffer(char* end, const Bytes& value, std::optional<uint32_t> crc32c = std::nullopt) {
-    end = Buffer(end, value.size());
+    return BufferOrReference(Buffer(end, value.size()), value, crc32c);
+  }
+
+  char* Buffer(char* end, const TrailingBytes& value) { return BufferOrReference(end, value.bytes, std::nullopt); }
+
+  char* BufferOrReference(char* end, const Bytes& value, std::optional<uint32_t> crc32c) {
     if (references_ == nullptr || value.size() < kMinReferenceSize) return BufferBytes(end, value.view());
     end = Flush(end);
     references_->push_back({output_.size(), value, crc32c});
@@ -164,11 +174,9 @@ class Decoder {
 
   void Read(std::string& value) { value = ReadView(); }
 
-  void Read(Bytes& value) {
-    const std::string_view view = ReadView();
-    const bool share = owner_ != nullptr && view.size() >= Encoder::kMinReferenceSize;
-    value = share ? owner_->Slice(view.data() - owner_->data(), view.size()) : Bytes::Copy(view);
-  }
+  void Read(Bytes& value) { value = ShareOrCopy(ReadView()); }
+
+  void Read(TrailingBytes& value) { value.bytes = ShareOrCopy(std::exchange(input_, {})); }
 
   void Read(Chunk& chunk) {
     if (attachment_ == nullptr) {
@@ -219,6 +227,11 @@ class Decoder {
   }
 
  private:
+  Bytes ShareOrCopy(std::string_view view) const {
+    const bool share = owner_ != nullptr && view.size() >= Encoder::kMinReferenceSize;
+    return share ? owner_->Slice(view.data() - owner_->data(), view.size()) : Bytes::Copy(view);
+  }
+
   void Fail() {
     ok_ = false;
     input_ = {};

@@ -32,7 +32,7 @@ Status MapCache::GetBootstrapStatus() const {
 }
 
 void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
-  for (MapDelta& delta : update.deltas) ApplyDelta(delta);
+  for (MapDelta& delta : DecodeDeltas(update)) ApplyDelta(delta);
   if (sender == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
   if (!HasMap() && sender.role == Role::kMonitor && sender.id < monitors_.size()) {
     monitors_[sender.id] = {.next_request_time = clock_.now + options_.map_refresh_interval};

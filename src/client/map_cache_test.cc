@@ -16,7 +16,7 @@ TEST_F(MapCacheTest, AsksAllMonitorsAndHoldsRequestsUntilTheMapArrives) {
   client_->Put("key", Bytes::Copy("value"), {}, StoreIn(result));
   EXPECT_THAT(GetNodes(TakeRequests<MapRequest>(Role::kMonitor)), ElementsAre(0, 1, 2));
   EXPECT_THAT(network_.messages, IsEmpty());
-  client_->HandleMessage(MakeMonitorPeer(2), MapUpdate{.deltas = {map_.MakeSnapshot()}});
+  client_->HandleMessage(MakeMonitorPeer(2), MakeMapUpdate({map_.MakeSnapshot()}));
   EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(0));
 }
 

@@ -55,6 +55,14 @@ void NodeHealth::RecordOverdue(NodeId node, TimePoint send_time, const GroupRow&
   CheckSuspect(node, row);
 }
 
+void NodeHealth::RecordOverdueRead(NodeId node, TimePoint send_time) {
+  NodeState* state = FindState(node);
+  if (state == nullptr || state->last_message_time > send_time || state->suspect) return;
+  SetSuspect(*state, true);
+  state->was_pinged = true;
+  state->next_probe_time = clock_.now + options_.hint_delay;
+}
+
 bool NodeHealth::TryHedge(NodeId node) {
   if (IsSuspect(node) && AreSuspectsFew()) return true;
   if (hedge_credit_ < kHedgeCost) return false;

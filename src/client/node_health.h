@@ -30,6 +30,8 @@ class NodeHealth {
   void RecordDownMark(NodeId node);
   // Records that a request sent to `node` at `send_time` is overdue.
   void RecordOverdue(NodeId node, TimePoint send_time, const GroupRow& row);
+  // The same for a read, which serves as the first ping, since a node answers it about as soon.
+  void RecordOverdueRead(NodeId node, TimePoint send_time);
 
   // Returns when a transfer that has waited for `node` since `wait_time` is overdue. All transfers share a connection,
   // so replies to the others extend `timeout`, up to a limit.

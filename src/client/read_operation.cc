@@ -81,7 +81,7 @@ bool ReadOperation::ShouldEscalate() {
   for (const Voter& voter : voters_) {
     if (voter.tag == 0) continue;
     overdue_node = voter.member.node;
-    context_.health.RecordOverdue(overdue_node, voter.send_time, GetRow());
+    context_.health.RecordOverdueRead(overdue_node, voter.send_time);
   }
   const Duration age = context_.clock.now - start_time_;
   if (age >= context_.options.resend_interval || context_.health.TryHedge(overdue_node)) {

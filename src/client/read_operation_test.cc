@@ -56,10 +56,11 @@ TEST_F(ReadTest, SilentPrimaryCostsOneHedgeDelayAndIsThenAvoided) {
   }
   EXPECT_EQ(GetPayload(), "value");
   EXPECT_THAT(TakeRequests<SuspicionHint>(), IsEmpty());
-  EXPECT_THAT(GetNodes(TakeRequests<MapRequest>()), ElementsAre(0));
+  EXPECT_THAT(TakeRequests<MapRequest>(), IsEmpty());
 
   AdvanceTime(options_.hint_delay);
   EXPECT_THAT(GetNodes(StartGet()), ElementsAre(1, 2));
+  EXPECT_THAT(GetNodes(TakeRequests<MapRequest>()), ElementsAre(0));
   EXPECT_THAT(GetNodes(TakeRequests<SuspicionHint>()), ElementsAre(1, 2));
   EXPECT_THAT(GetNodes(StartGet()), ElementsAre(1, 2));
   EXPECT_THAT(TakeRequests<SuspicionHint>(), IsEmpty());

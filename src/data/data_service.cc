@@ -20,13 +20,6 @@ constexpr size_t kMaxEncodedMetadataSize = 2 * kMaxMetadataSize;
 template <typename Body>
 concept GroupMessage = std::same_as<decltype(Body::header), GroupHeader>;
 
-bool NamesNode(const GroupRow& row, NodeId node) {
-  const auto is_node = [&](Member member) { return member.node == node; };
-  return Contains(row.targets, node) || row.stand_in == node ||
-         std::any_of(row.voters.begin(), row.voters.end(), is_node) ||
-         std::any_of(row.past_members.begin(), row.past_members.end(), is_node);
-}
-
 class DataServiceImpl final : public DataService, private GroupHost {
  public:
   DataServiceImpl(const GroupOptions& options, Member self, Epoch incarnation, const Clock& clock,

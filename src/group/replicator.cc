@@ -95,6 +95,13 @@ void Replicator::HandleDisconnect(NodeId node) {
   for (Progress& progress : members_) {
     if (progress.member.node == node) progress.probing = true;
   }
+  // The member has probably crashed. While another voter follows, reconnecting at once would only add to the failover.
+  const bool has_quorum = std::ranges::any_of(members_, [this](const Progress& progress) {
+    return progress.live && !progress.probing && Contains(replica_.row.voters, progress.member);
+  });
+  for (Progress& progress : members_) {
+    if (has_quorum && progress.member.node == node) progress.send_time = replica_.now();
+  }
 }
 
 void Replicator::UpdateMembers() {

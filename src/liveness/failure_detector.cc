@@ -25,6 +25,7 @@ void FailureDetector::SuspectNode(NodeId node) {
   Peer* peer = FindOrAddPeer(node);
   if (peer == nullptr || peer->probe.IsOutstanding() || !IsProbeDue(*peer)) return;
   const TimePoint now = lag_meter_.GetRunningTime();
+  if (now < peer->reset_expiry_time) return;
   if (probe_budget_time_ >= now + options_.probe_burst * options_.probe_refill_time) return;
   // On an overloaded machine most requests are overdue, and probing their nodes would add to the load.
   const int64_t cost = 1 + options_.lag_factor * lag_meter_.GetRecentLag() / options_.report_delay;
@@ -58,16 +59,19 @@ void FailureDetector::HandleProbeReply(NodeId sender, const ProbeReply& reply) {
 
 void FailureDetector::HandleDisconnect(NodeId node) {
   // Only observers react, so that a crash causes a constant number of reports.
-  const auto found = peers_.find(node);
-  if (found == peers_.end()) return;
-  Peer& peer = found->second;
+  Peer* found = FindOrAddPeer(node);
+  if (found == nullptr) return;
+  Peer& peer = *found;
+  // Refused connections do not extend the time, in case the observers have failed too.
+  const TimePoint now = lag_meter_.GetRunningTime();
+  if (now > peer.reset_expiry_time + options_.observer_timeout) peer.reset_expiry_time = now + options_.report_interval;
   if (peer.disconnected || (!peer.heartbeat_time && !peer.probe.IsOutstanding())) return;
   ReadHeartbeats();  // The report carries the last sequence that the peer sent.
   peer.disconnected = true;
   peer.reported = true;
   SendProbe(node, peer);
   report_changed_ = true;
-  next_check_time_ = lag_meter_.GetRunningTime();
+  next_check_time_ = now;
   if (peer.heartbeat_time) report_time_ = {};
 }
 

@@ -51,6 +51,7 @@ class FailureDetector {
     Sequence durable_sequence = 0;
     std::optional<TimePoint> heartbeat_time;  // Set while this node observes the peer.
     ProbeState probe;
+    TimePoint reset_expiry_time;  // Until then the data path's suspicions are left to the peer's observers.
     bool disconnected = false;
     bool reported = false;
   };

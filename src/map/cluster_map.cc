@@ -16,6 +16,13 @@ std::vector<NodeId> ListMemberNodes(const GroupRow& row) {
   return nodes;
 }
 
+bool NamesNode(const GroupRow& row, NodeId node) {
+  const auto is_node = [&](Member member) { return member.node == node; };
+  return Contains(row.targets, node) || row.stand_in == node ||
+         std::any_of(row.voters.begin(), row.voters.end(), is_node) ||
+         std::any_of(row.past_members.begin(), row.past_members.end(), is_node);
+}
+
 const NodeRecord& ClusterMap::GetNode(NodeId node) const {
   static const NodeRecord kUnused;
   return node < nodes.size() ? nodes[node] : kUnused;

@@ -57,6 +57,8 @@ struct GroupRow {
 
 // Returns the nodes of the voters, past members, targets and stand-in of `row`, each once and in that order.
 std::vector<NodeId> ListMemberNodes(const GroupRow& row);
+// Returns whether `node` is one of those.
+bool NamesNode(const GroupRow& row, NodeId node);
 
 // The steps of classic peering, as bits of ClusterSettings::serial_steps.
 enum SerialStep : uint8_t {

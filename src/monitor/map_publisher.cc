@@ -158,11 +158,12 @@ void MapPublisher::RetainDelta(const MapDelta& delta) {
     deltas_.clear();
     retained_row_count_ = 0;
   }
-  deltas_.push_back({clock_.now, delta});
+  deltas_.push_back(
+      {clock_.now, delta.base_epoch, delta.commit_unix_us, CountRows(delta), Bytes::FromString(Encode(delta))});
   retained_row_count_ += CountRows(delta);
   while (deltas_.size() > 1 &&
          (deltas_.size() > options_.retained_epoch_count || retained_row_count_ > options_.retained_row_count)) {
-    retained_row_count_ -= CountRows(deltas_.front().delta);
+    retained_row_count_ -= deltas_.front().row_count;
     deltas_.pop_front();
   }
 }
@@ -170,8 +171,8 @@ void MapPublisher::RetainDelta(const MapDelta& delta) {
 Epoch MapPublisher::GetSettledEpoch() const {
   Epoch epoch = map_.epoch;
   for (auto retained = deltas_.rbegin(); retained != deltas_.rend(); ++retained) {
-    if (retained->time + options_.settle_time <= clock_.now || retained->delta.base_epoch == 0) break;
-    epoch = retained->delta.base_epoch;
+    if (retained->time + options_.settle_time <= clock_.now || retained->base_epoch == 0) break;
+    epoch = retained->base_epoch;
   }
   return epoch;
 }
@@ -181,9 +182,9 @@ std::optional<MapPublisher::DeltaIterator> MapPublisher::FindFirstDelta(Epoch kn
   size_t row_count = 0;
   for (auto retained = deltas_.end(); known_epoch != 0 && retained != deltas_.begin();) {
     --retained;
-    row_count += CountRows(retained->delta);
+    row_count += retained->row_count;
     if (row_count > std::max(snapshot_rows, kLargeUpdateRows)) break;
-    if (retained->delta.base_epoch == known_epoch) return retained;
+    if (retained->base_epoch == known_epoch) return retained;
   }
   return std::nullopt;
 }
@@ -192,21 +193,20 @@ size_t MapPublisher::CountUpdateRows(Epoch known_epoch) const {
   const std::optional<DeltaIterator> first = FindFirstDelta(known_epoch);
   if (!first) return map_.groups.size() + map_.nodes.size();
   size_t row_count = 0;
-  for (auto retained = *first; retained != deltas_.end(); ++retained) row_count += CountRows(retained->delta);
+  for (auto retained = *first; retained != deltas_.end(); ++retained) row_count += retained->row_count;
   return row_count;
 }
 
 void MapPublisher::SendUpdate(Epoch known_epoch, const std::vector<PeerId>& peers) {
   if (const std::optional<DeltaIterator> first = FindFirstDelta(known_epoch)) {
-    MapUpdate update;
-    for (auto retained = *first; retained != deltas_.end(); ++retained) update.deltas.push_back(retained->delta);
-    return network_.Multicast(peers, std::move(update));
+    std::vector<Bytes> encodings;
+    for (auto retained = *first; retained != deltas_.end(); ++retained) encodings.push_back(retained->encoding);
+    return network_.Multicast(peers, JoinEncodedDeltas(encodings));
   }
   if (!snapshot_) {
-    MapUpdate update;
-    update.deltas.push_back(map_.MakeSnapshot());
-    update.deltas[0].commit_unix_us = deltas_.back().delta.commit_unix_us;
-    snapshot_ = std::move(update);
+    std::vector<MapDelta> snapshot{map_.MakeSnapshot()};
+    snapshot[0].commit_unix_us = deltas_.back().commit_unix_us;
+    snapshot_ = MakeMapUpdate(snapshot);
   }
   network_.Multicast(peers, *snapshot_);
 }

@@ -41,7 +41,10 @@ class MapPublisher {
 
   struct RetainedDelta {
     TimePoint time;
-    MapDelta delta;
+    Epoch base_epoch = 0;
+    uint64_t commit_unix_us = 0;
+    size_t row_count = 0;
+    Bytes encoding;
   };
 
   using DeltaIterator = std::deque<RetainedDelta>::const_iterator;

@@ -33,7 +33,7 @@ void MapRebuilder::SetBackup(const EpochRecord& snapshot) { backup_.ApplyRecord(
 
 void MapRebuilder::HandleUpdate(const MapUpdate& update) {
   if (!log_.IsStoreBehind()) return;
-  for (const MapDelta& delta : update.deltas) fetched_map_.ApplyDelta(delta);
+  for (const MapDelta& delta : DecodeDeltas(update)) fetched_map_.ApplyDelta(delta);
 }
 
 void MapRebuilder::HandleBootRequest(const BootRequest& request) {

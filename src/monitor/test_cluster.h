@@ -269,14 +269,14 @@ class MonitorTestCluster {
     if (const auto* probe = std::get_if<Probe>(&message)) {
       SendToMonitors(peer, ProbeReply{probe->nonce, MakeHeartbeat(scripted), /*may_rejoin=*/true});
     } else if (const auto* update = std::get_if<MapUpdate>(&message)) {
-      for (const MapDelta& delta : update->deltas) {
+      for (const MapDelta& delta : DecodeDeltas(*update)) {
         if (delta.epoch <= scripted.map_epoch || delta.base_epoch > scripted.map_epoch) continue;
         map.ApplyDelta(delta);
         scripted.map_epoch = delta.epoch;
         update_times[node] = clock.now;
       }
     } else if (std::holds_alternative<MapRequest>(message)) {
-      SendToMonitors(peer, MapUpdate{{map.MakeSnapshot()}});
+      SendToMonitors(peer, MakeMapUpdate({map.MakeSnapshot()}));
     } else if (const auto* reply = std::get_if<BootReply>(&message)) {
       scripted.last_reply = *reply;
       if (reply->boot_nonce == scripted.boot.boot_nonce && scripted.status.incarnation == 0)

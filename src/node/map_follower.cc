@@ -6,11 +6,6 @@
 #include "base/instrumentation.h"
 
 namespace kaskade {
-namespace {
-
-size_t GetDeltaSize(const MapDelta& delta) { return 1 + delta.nodes.size() + delta.rows.size(); }
-
-}  // namespace
 
 MapFollower::MapFollower(const NodeOptions& options, const Clock& clock, Network& network,
                          std::function<void(const MapDelta&)> handle_delta)
@@ -34,7 +29,14 @@ void MapFollower::ExpectEpoch(Epoch epoch) {
 }
 
 void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
-  for (MapDelta& delta : update.deltas) {
+  const RowFilter is_urgent = [this](const MapDelta& delta, const RowChange& change) {
+    return delta.epoch > map_.epoch && (delta.base_epoch == 0 || change.group >= is_own_group_.size() ||
+                                        is_own_group_[change.group] || NamesNode(change.row, options_.id));
+  };
+  for (Bytes& input = update.encoded_deltas.bytes; !input.empty();) {
+    std::optional<DecodedDelta> decoded = TakeDelta(input, is_urgent);
+    if (!decoded) return;
+    const MapDelta& delta = decoded->delta;
     if (delta.epoch <= map_.epoch) continue;
     if (!map_.ApplyDelta(delta)) {
       KASKADE_COVER("node.map_gap");
@@ -46,9 +48,11 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
     for (const NodeChange& change : delta.nodes) {
       if (!change.record.address.empty()) network_.SetAddress(MakeNodePeer(change.node), change.record.address);
     }
+    is_own_group_.resize(map_.groups.size());
+    for (const auto& [group, row] : delta.rows) is_own_group_[group] = NamesNode(row, options_.id);
     RestartFetchTimer();
     handle_delta_(delta);
-    RetainDelta(std::move(delta));
+    RetainDelta(std::move(*decoded));
   }
 }
 
@@ -61,6 +65,8 @@ void MapFollower::HandleMonitorDisconnect(uint32_t monitor_index) {
 }
 
 TimePoint MapFollower::Poll() {
+  // This needs no timer of its own: the heartbeats wake an idle node often enough.
+  if (clock_.now >= foreign_rows_time_) ApplyAllForeignRows();
   if (!started_) return kNever;
   if (fetch_deadline_ != kNever) {
     if (clock_.now >= fetch_deadline_) {
@@ -78,13 +84,16 @@ TimePoint MapFollower::Poll() {
   return std::ranges::min(next_subscription_times_);
 }
 
-MapUpdate MapFollower::MakeUpdate(Epoch known_epoch) const {
+MapUpdate MapFollower::MakeUpdate(Epoch known_epoch) {
   if (known_epoch >= map_.epoch) return {};
-  const auto first = std::ranges::find(recent_deltas_, known_epoch, &MapDelta::base_epoch);
-  if (first != recent_deltas_.end()) return {.deltas = {first, recent_deltas_.end()}};
-  MapUpdate update;
-  update.deltas.push_back(map_.MakeSnapshot());
-  return update;
+  std::vector<Bytes> encodings;
+  for (auto retained = std::ranges::find(recent_deltas_, known_epoch, &RetainedDelta::base_epoch);
+       retained != recent_deltas_.end(); ++retained) {
+    encodings.push_back(retained->encoding);
+  }
+  if (!encodings.empty()) return JoinEncodedDeltas(encodings);
+  ApplyAllForeignRows();
+  return MakeMapUpdate({map_.MakeSnapshot()});
 }
 
 void MapFollower::Subscribe(uint32_t monitor_index) {
@@ -92,18 +101,42 @@ void MapFollower::Subscribe(uint32_t monitor_index) {
   next_subscription_times_[monitor_index] = clock_.now + options_.status_interval;
 }
 
-void MapFollower::RetainDelta(MapDelta&& delta) {
+void MapFollower::RetainDelta(DecodedDelta&& decoded) {
+  const MapDelta& delta = decoded.delta;
   if (delta.base_epoch == 0) {
     recent_deltas_.clear();
     retained_size_ = 0;
     return;
   }
-  retained_size_ += GetDeltaSize(delta);
-  recent_deltas_.push_back(std::move(delta));
+  const bool has_unapplied_rows = delta.rows.size() < decoded.row_count;
+  if (has_unapplied_rows && foreign_rows_time_ == kNever) {
+    foreign_rows_time_ = clock_.now + options_.foreign_row_delay +
+                         options_.foreign_row_delay * static_cast<int>(options_.seed % 1024) / 1024;
+  }
+  recent_deltas_.push_back(
+      {delta.base_epoch, 1 + delta.nodes.size() + decoded.row_count, std::move(decoded.encoding), has_unapplied_rows});
+  retained_size_ += recent_deltas_.back().size;
   while (retained_size_ > options_.max_retained_delta_rows) {
-    retained_size_ -= GetDeltaSize(recent_deltas_.front());
+    ApplyForeignRows(recent_deltas_.front());
+    retained_size_ -= recent_deltas_.front().size;
     recent_deltas_.pop_front();
   }
+}
+
+void MapFollower::ApplyForeignRows(RetainedDelta& retained) {
+  if (!std::exchange(retained.has_unapplied_rows, false)) return;
+  KASKADE_COVER("node.foreign_rows_applied");
+  Bytes input = retained.encoding;
+  TakeDelta(input, [this](const MapDelta& /*delta*/, const RowChange& change) {
+    GroupRow& row = map_.groups[change.group];
+    if (change.row.version > row.version) row = change.row;
+    return false;
+  });
+}
+
+void MapFollower::ApplyAllForeignRows() {
+  for (RetainedDelta& retained : recent_deltas_) ApplyForeignRows(retained);
+  foreign_rows_time_ = kNever;
 }
 
 void MapFollower::RestartFetchTimer() {

@@ -14,9 +14,12 @@ namespace kaskade {
 //
 // It subscribes to every monitor, so that the loss of one delays no epoch, but asks only one at a time for epochs that
 // it is known to lack, since the answer may be a snapshot.
+//
+// Of a delta it applies at once only the rows that name this node or did before, so that a rack's failure costs each
+// node a few rows and not thousands. The map's other rows may be older than its epoch for a while.
 class MapFollower {
  public:
-  // Calls `handle_delta` after each delta that it applies.
+  // Calls `handle_delta` after each delta that it applies, with the rows that concern this node.
   MapFollower(const NodeOptions& options, const Clock& clock, Network& network,
               std::function<void(const MapDelta&)> handle_delta);
 
@@ -32,11 +35,20 @@ class MapFollower {
 
   const ClusterMap& GetMap() const { return map_; }
   // Returns the answer to a MapRequest.
-  MapUpdate MakeUpdate(Epoch known_epoch) const;
+  MapUpdate MakeUpdate(Epoch known_epoch);
 
  private:
+  struct RetainedDelta {
+    Epoch base_epoch = 0;
+    size_t size = 0;  // In rows and nodes.
+    Bytes encoding;
+    bool has_unapplied_rows = false;
+  };
+
   void Subscribe(uint32_t monitor_index);
-  void RetainDelta(MapDelta&& delta);
+  void RetainDelta(DecodedDelta&& decoded);
+  void ApplyForeignRows(RetainedDelta& retained);
+  void ApplyAllForeignRows();
   void RestartFetchTimer();
 
   const NodeOptions& options_;
@@ -45,8 +57,10 @@ class MapFollower {
   const std::function<void(const MapDelta&)> handle_delta_;
 
   ClusterMap map_;
-  std::deque<MapDelta> recent_deltas_;  // Consecutive, and ending at `map_.epoch`.
+  std::deque<RetainedDelta> recent_deltas_;  // Consecutive, and ending at `map_.epoch`.
   size_t retained_size_ = 0;
+  std::vector<bool> is_own_group_;  // By group: whether its row names this node.
+  TimePoint foreign_rows_time_ = kNever;
 
   bool started_ = false;
   std::vector<TimePoint> next_subscription_times_;  // By monitor.

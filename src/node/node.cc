@@ -17,8 +17,6 @@
 namespace kaskade {
 namespace {
 
-constexpr size_t kLargeDeltaRowCount = 200;
-
 // Returns the reply of a node that does not serve yet, or nothing if `request` needs none.
 std::optional<Message> MakeRefusal(const Message& request) {
   const auto make_header = [](uint64_t tag) { return ReplyHeader{.tag = tag, .code = ReplyCode::kNotServing}; };
@@ -92,6 +90,7 @@ class NodeImpl final : public Node, private ControlPlane {
       return;
     }
     if (peer.role == Role::kNode && detector_ && cause.code() == StatusCode::kIoError) {
+      PostponeStatus();
       detector_->HandleDisconnect(static_cast<NodeId>(peer.id));
     }
     if (data_service_) data_service_->HandleDisconnect(peer, cause);
@@ -230,12 +229,7 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     if (data_service_) {
       data_service_->HandleMapDelta(delta);
-      // During a large failover every node's health changes several times, and nothing urgent depends on that.
-      if (delta.rows.size() >= kLargeDeltaRowCount && !stop_deadline_) {
-        next_status_check_time_ = std::max(
-            next_status_check_time_,
-            std::min(clock_.now + 4 * options_.status_check_interval, status_time_ + 2 * options_.status_interval));
-      }
+      if (delta.nodes.size() > 1) PostponeStatus();
       return;
     }
     generation_ = record.generation;
@@ -259,7 +253,16 @@ class NodeImpl final : public Node, private ControlPlane {
             .boot_count = identity.boot_count};
   }
 
+  // During a failover the health of a node's groups changes several times, and nothing urgent depends on that.
+  void PostponeStatus() {
+    if (stop_deadline_ || !GetMap().GetNode(options_.id).up) return;
+    const TimePoint latest_time = status_check_time_ + 8 * options_.status_check_interval;
+    next_status_check_time_ =
+        std::max(next_status_check_time_, std::min(clock_.now + 4 * options_.status_check_interval, latest_time));
+  }
+
   void CheckStatus() {
+    status_check_time_ = clock_.now;
     next_status_check_time_ = clock_.now + options_.status_check_interval;
     slow_disk_detector_.AddSample(store_.GetStatistics(), store_.GetDurableSequence(), detector_->GetRecentLag(),
                                   clock_.now);
@@ -307,6 +310,7 @@ class NodeImpl final : public Node, private ControlPlane {
 
   std::optional<NodeStatus> sent_status_;
   TimePoint status_time_;
+  TimePoint status_check_time_;
   TimePoint next_status_check_time_;
   std::optional<TimePoint> stop_deadline_;
   TimePoint control_deadline_;  // Until then a Poll for the data path touches none of the state above.

@@ -59,12 +59,12 @@ class NodeTest : public testing::Test, private Network {
     const Member other = {1, 1};
     const GroupRow row = {.version = 1, .term = 1, .primary = other, .voters = {other, {2, 1}}, .targets = {1, 2}};
     const ClusterMap map = {.epoch = epoch, .nodes = {MakeRecord(), MakeRecord(), MakeRecord()}, .groups = {row}};
-    Deliver(MakeMonitorPeer(0), MapUpdate{{map.MakeSnapshot()}});
+    Deliver(MakeMonitorPeer(0), MakeMapUpdate({map.MakeSnapshot()}));
   }
 
   void DeliverOwnRecord(const NodeRecord& record) {
     const Epoch epoch = node_->GetMap().epoch;
-    Deliver(MakeMonitorPeer(0), MapUpdate{{{.base_epoch = epoch, .epoch = epoch + 1, .nodes = {{kSelf, record}}}}});
+    Deliver(MakeMonitorPeer(0), MakeMapUpdate({{.base_epoch = epoch, .epoch = epoch + 1, .nodes = {{kSelf, record}}}}));
   }
 
   void MarkDown() {
@@ -157,7 +157,7 @@ TEST_F(NodeTest, SubscribesAgainAfterGapOrDisconnect) {
   node_->HandleDisconnect(MakeMonitorPeer(2), {StatusCode::kIoError, "reset"});
   RunFor(options_.monitor_retry_interval);
   EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(2)), SizeIs(1));
-  Deliver(MakeMonitorPeer(1), MapUpdate{{{.base_epoch = kIncarnation + 1, .epoch = kIncarnation + 2}}});
+  Deliver(MakeMonitorPeer(1), MakeMapUpdate({{.base_epoch = kIncarnation + 1, .epoch = kIncarnation + 2}}));
   EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(1)), SizeIs(1));
 }
 
@@ -176,9 +176,52 @@ TEST_F(NodeTest, ServesRetainedDeltasOrSnapshot) {
   }
   const auto updates = TakeSent<MapUpdate>(kClient);
   ASSERT_THAT(updates, SizeIs(3));
-  EXPECT_THAT(updates[0].deltas, ElementsAre(testing::Field(&MapDelta::base_epoch, 0)));
-  EXPECT_THAT(updates[1].deltas, SizeIs(3));
-  EXPECT_THAT(updates[2].deltas, IsEmpty());
+  EXPECT_THAT(DecodeDeltas(updates[0]), ElementsAre(testing::Field(&MapDelta::base_epoch, 0)));
+  EXPECT_THAT(DecodeDeltas(updates[1]), SizeIs(3));
+  EXPECT_THAT(DecodeDeltas(updates[2]), IsEmpty());
+}
+
+class ForeignRowTest : public NodeTest {
+ protected:
+  // Changes the row of group 0 in the next epoch, and returns it.
+  GroupRow DeliverRow(const TargetSet& targets) {
+    const Epoch epoch = node_->GetMap().epoch;
+    GroupRow row = GetRow();
+    row.version = epoch + 1;
+    row.targets = targets;
+    Deliver(MakeMonitorPeer(0), MakeMapUpdate({{.base_epoch = epoch, .epoch = epoch + 1, .rows = {{0, row}}}}));
+    return row;
+  }
+
+  const GroupRow& GetRow() const { return node_->GetMap().groups[0]; }
+};
+
+TEST_F(ForeignRowTest, AreAppliedLaterButServedAtOnce) {
+  Boot();
+  const GroupRow row = DeliverRow({2, 1});
+  EXPECT_NE(GetRow(), row);
+  Deliver(kClient, MapRequest{kIncarnation});
+  EXPECT_EQ(DecodeDeltas(TakeSent<MapUpdate>(kClient).at(0)).at(0).rows.at(0).row, row);
+  RunFor(2 * options_.foreign_row_delay + options_.liveness.heartbeat_interval);
+  EXPECT_EQ(GetRow(), row);
+}
+
+TEST_F(ForeignRowTest, AreInSnapshots) {
+  Boot();
+  const GroupRow row = DeliverRow({2, 1});
+  Deliver(kClient, MapRequest{0});
+  EXPECT_EQ(DecodeDeltas(TakeSent<MapUpdate>(kClient).at(0)).at(0).rows.at(0).row, row);
+}
+
+TEST_F(ForeignRowTest, NeverReplaceRowsThatAddOrRemoveThisNode) {
+  Boot();
+  DeliverRow({2, 1});
+  const GroupRow joined_row = DeliverRow({1, 2, kSelf});
+  EXPECT_EQ(GetRow(), joined_row);
+  const GroupRow left_row = DeliverRow({1, 2});
+  EXPECT_EQ(GetRow(), left_row);
+  RunFor(3 * options_.foreign_row_delay);
+  EXPECT_EQ(GetRow(), left_row);
 }
 
 TEST_F(NodeTest, ExitsIfAnotherProcessTakesItsId) {

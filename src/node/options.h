@@ -24,7 +24,9 @@ struct NodeOptions {
   Duration status_check_interval = 100ms;   // The least time between checks for a change of its status.
   Duration status_interval = 5s;            // An unchanged status is repeated after this time.
   Duration snapshot_timeout = 2s;           // It asks another monitor if the first map with groups takes this long.
-  size_t max_retained_delta_rows = 8192;    // Bounds the deltas that it keeps for clients.
+  size_t max_retained_delta_rows = 16384;   // Bounds the deltas that it keeps for clients.
+  // The rows of other nodes' groups are applied after a random time between this and twice this.
+  Duration foreign_row_delay = 1s;
 
   // The disk is slow once a sync takes `slow_sync_time` and `slow_sync_factor` times as long as usual, and until no
   // sync has for `slow_disk_hold_time`.

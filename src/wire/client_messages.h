@@ -8,6 +8,7 @@
 
 #include "base/records.h"
 #include "map/cluster_map.h"
+#include "wire/map_update.h"
 
 namespace kaskade {
 
@@ -188,11 +189,6 @@ struct SuspicionHint {
 // Asks a node or a monitor for a MapUpdate that continues from `known_epoch`.
 struct MapRequest {
   Epoch known_epoch = 0;
-};
-
-// Consecutive deltas, or a snapshot. Empty if the sender has nothing newer.
-struct MapUpdate {
-  std::vector<MapDelta> deltas;
 };
 
 }  // namespace kaskade

@@ -40,6 +40,7 @@ void DrawNodeOptions(Random& random, NodeOptions& node) {
   ShrinkTimer(random, node.status_check_interval, 5ms);
   node.status_interval = random.DrawDuration(300ms, 1s);
   ShrinkLimit(random, node.max_retained_delta_rows, 1, 20);
+  ShrinkTimer(random, node.foreign_row_delay, 5ms);
   node.snapshot_timeout = 300ms;
   node.slow_sync_time = random.DrawDuration(50ms, 200ms);
   node.slow_disk_hold_time = random.DrawDuration(100ms, 1s);
