@@ -95,6 +95,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
     return deadline;
   }
 
+  bool HoldsGroup(GroupId group) const override { return groups_.Find(group) != nullptr; }
+
   std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
 
   Epoch FindNewestRowVersion() const override {

@@ -25,8 +25,10 @@ class DataService : public Actor {
                                              std::vector<StoredGroup> recovered_groups, Network& network,
                                              ControlPlane& control_plane);
 
-  // Call after each delta or snapshot is applied to the map.
+  // Call after each delta or snapshot is applied to the map. It needs only the rows that name this node or whose group
+  // it holds, and the map's other rows may be old.
   virtual void HandleMapDelta(const MapDelta& delta) = 0;
+  virtual bool HoldsGroup(GroupId group) const = 0;
 
   // Returns the health of the groups that this node leads, in group order.
   virtual std::vector<GroupHealth> CollectHealth() const = 0;

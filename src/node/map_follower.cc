@@ -8,11 +8,12 @@
 namespace kaskade {
 
 MapFollower::MapFollower(const NodeOptions& options, const Clock& clock, Network& network,
-                         std::function<void(const MapDelta&)> handle_delta)
+                         std::function<void(const MapDelta&)> handle_delta, std::function<bool(GroupId)> holds_group)
     : options_(options),
       clock_(clock),
       network_(network),
       handle_delta_(std::move(handle_delta)),
+      holds_group_(std::move(holds_group)),
       next_subscription_times_(options.monitor_count) {}
 
 void MapFollower::Start(uint32_t monitor_index, Epoch epoch) {
@@ -48,10 +49,11 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
     for (const NodeChange& change : delta.nodes) {
       if (!change.record.address.empty()) network_.SetAddress(MakeNodePeer(change.node), change.record.address);
     }
-    is_own_group_.resize(map_.groups.size());
-    for (const auto& [group, row] : delta.rows) is_own_group_[group] = NamesNode(row, options_.id);
     RestartFetchTimer();
     handle_delta_(delta);
+    is_own_group_.resize(map_.groups.size());
+    for (const auto& [group, row] : delta.rows)
+      is_own_group_[group] = NamesNode(row, options_.id) || holds_group_(group);
     RetainDelta(std::move(*decoded));
   }
 }

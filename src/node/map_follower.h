@@ -15,13 +15,14 @@ namespace kaskade {
 // It subscribes to every monitor, so that the loss of one delays no epoch, but asks only one at a time for epochs that
 // it is known to lack, since the answer may be a snapshot.
 //
-// Of a delta it applies at once only the rows that name this node or did before, so that a rack's failure costs each
-// node a few rows and not thousands. The map's other rows may be older than its epoch for a while.
+// Of a delta it applies at once only the rows that name this node or whose group it holds, so that a rack's failure
+// costs each node a few rows and not thousands. The map's other rows may be older than its epoch for a while.
 class MapFollower {
  public:
   // Calls `handle_delta` after each delta that it applies, with the rows that concern this node.
+  // `holds_group` says whether the node still has the data of a group.
   MapFollower(const NodeOptions& options, const Clock& clock, Network& network,
-              std::function<void(const MapDelta&)> handle_delta);
+              std::function<void(const MapDelta&)> handle_delta, std::function<bool(GroupId)> holds_group);
 
   // Asks the monitor `monitor_index` for a map of at least `epoch`. Before this call the follower sends nothing.
   void Start(uint32_t monitor_index, Epoch epoch);
@@ -55,11 +56,12 @@ class MapFollower {
   const Clock& clock_;
   Network& network_;
   const std::function<void(const MapDelta&)> handle_delta_;
+  const std::function<bool(GroupId)> holds_group_;
 
   ClusterMap map_;
   std::deque<RetainedDelta> recent_deltas_;  // Consecutive, and ending at `map_.epoch`.
   size_t retained_size_ = 0;
-  std::vector<bool> is_own_group_;  // By group: whether its row names this node.
+  std::vector<bool> is_own_group_;  // By group: whether its row names this node, or the node holds it.
   TimePoint foreign_rows_time_ = kNever;
 
   bool started_ = false;

@@ -56,7 +56,9 @@ class NodeImpl final : public Node, private ControlPlane {
         clock_(clock),
         store_(store),
         network_(network),
-        map_follower_(options_, clock, network, [this](const MapDelta& delta) { HandleMapDelta(delta); }),
+        map_follower_(
+            options_, clock, network, [this](const MapDelta& delta) { HandleMapDelta(delta); },
+            [this](GroupId group) { return data_service_ && data_service_->HoldsGroup(group); }),
         slow_disk_detector_(options_),
         recovered_groups_(store.TakeRecoveredGroups()),
         boot_nonce_(options_.seed) {
