@@ -54,6 +54,6 @@ uint32_t CombineCrc32c(uint32_t prefix_crc, uint32_t suffix_crc, uint64_t suffix
   return prefix_crc ^ suffix_crc;
 }
 
-uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+uint64_t HashKey(std::string_view key, uint64_t seed) { return XXH3_64bits_withSeed(key.data(), key.size(), seed); }
 
 }  // namespace kaskade

@@ -89,7 +89,8 @@ class Encoder {
     return Buffer(end, static_cast<std::underlying_type_t<T>>(value));
   }
 
-  char* Buffer(char* end, const std::string& value) { return BufferBytes(Buffer(end, value.size()), value); }
+  char* Buffer(char* end, std::string_view value) { return BufferBytes(Buffer(end, value.size()), value); }
+  char* Buffer(char* end, const std::string& value) { return Buffer(end, std::string_view(value)); }
 
   char* Buffer(char* end, const Bytes& value, std::optional<uint32_t> crc32c = std::nullopt) {
     return BufferOrReference(Buffer(end, value.size()), value, crc32c);

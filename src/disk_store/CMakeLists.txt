@@ -1,4 +1,4 @@
-# Static RocksDB saves each node process the relocation of the shared library (journal/store-index.md).
+# RocksDB only reads the index of disk format 1. Linking it statically saves each node the relocation of the library.
 find_library(ROCKSDB_ARCHIVE librocksdb.a REQUIRED)
 kaskade_add_module(disk_store kaskade_store ${ROCKSDB_ARCHIVE} snappy z bz2 lz4 zstd TEST_DEPENDS kaskade_memory_store)
 if(KASKADE_BUILD_TESTS)

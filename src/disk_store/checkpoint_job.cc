@@ -44,25 +44,25 @@ void CountDeadPayload(const IndexedRecord& indexed, CheckpointJob& job) {
 
 void ResolvePredecessors(const RecordIndex& index, GroupInstance instance, std::vector<KeyChange>& changes,
                          CheckpointJob& job) {
-  std::vector<std::string> keys;
+  std::string key = MakeIndexKey(instance, IndexKeySpace::kByKey);
+  const size_t prefix_size = key.size();
+  std::string buffer;
   for (KeyChange& change : changes) {
     if (change.predecessor != Predecessor::kUnknown) continue;
-    change.predecessor = Predecessor::kAbsent;
-    keys.push_back(MakeIndexKey(instance, IndexKeySpace::kByKey, change.record->key()));
-  }
-  auto change = changes.begin();
-  index.GetSorted(keys, [&](std::string_view value) {
-    const IndexedRecord indexed = IndexedRecord::Parse(value);
-    while (change->record->key() != indexed.record.key) ++change;
-    change->predecessor = Predecessor::kPresent;
-    change->predecessor_index = indexed.record.position.index;
+    key.resize(prefix_size);
+    key.append(change.record->key());
+    const IndexValue value = *index.Get(key, DiskWait::kAllowed, buffer);
+    change.predecessor = value ? Predecessor::kPresent : Predecessor::kAbsent;
+    if (!value) continue;
+    const IndexedRecord indexed = IndexedRecord::Parse(*value);
+    change.predecessor_index = indexed.record.position.index;
     CountDeadPayload(indexed, job);
-  });
+  }
 }
 
 // Writes the key space kByIndex or kMissing.
 void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vector<KeyChange>& changes,
-                     RecordIndex::Update& update) {
+                     RunWriter& writer) {
   struct Item {
     std::pair<LogIndex, uint64_t> index_and_hash;
     const CachedRecord* record;  // Null for a deletion.
@@ -89,14 +89,14 @@ void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vec
     AppendBigEndian(item.index_and_hash.first, key);
     AppendBigEndian(item.index_and_hash.second, key);
     if (item.record != nullptr) {
-      update.Put(key, item.record->encoded());
+      writer.Add(key, item.record->encoded());
     } else {
-      update.Delete(key);
+      writer.Add(key, std::nullopt);
     }
   }
 }
 
-void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes, RecordIndex::Update& update) {
+void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes, RunWriter& writer) {
   std::string key = MakeIndexKey(instance, IndexKeySpace::kByKey);
   const size_t prefix_size = key.size();
   std::string value;
@@ -107,24 +107,24 @@ void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes
     if (record.exists()) {
       value.clear();
       IndexedRecord::AppendValue(record.encoded(), record.missing, record.location, value);
-      update.Put(key, value);
+      writer.Add(key, value);
     } else if (change.predecessor != Predecessor::kAbsent) {
-      update.Delete(key);
+      writer.Add(key, std::nullopt);
     }
   }
 }
 
 void WriteGroup(const GroupChanges& group, const std::vector<KeyChange>& changes, Sequence sequence,
-                RecordIndex::Update& update) {
+                RunWriter& writer) {
   for (const KeyChange& change : changes) change.record->PrefetchMemory();
-  WriteIndexOrder(group.instance, IndexKeySpace::kByIndex, changes, update);
-  WriteKeyOrder(group.instance, changes, update);
-  WriteIndexOrder(group.instance, IndexKeySpace::kMissing, changes, update);
+  WriteIndexOrder(group.instance, IndexKeySpace::kByIndex, changes, writer);
+  WriteKeyOrder(group.instance, changes, writer);
+  WriteIndexOrder(group.instance, IndexKeySpace::kMissing, changes, writer);
   for (const Sequence chunk : group.dropped_result_chunks) {
-    update.Delete(MakeIndexKey(group.instance, IndexKeySpace::kResults, chunk));
+    writer.Add(MakeIndexKey(group.instance, IndexKeySpace::kResults, chunk), std::nullopt);
   }
   if (group.new_results.empty()) return;
-  update.Put(MakeIndexKey(group.instance, IndexKeySpace::kResults, sequence), Encode(group.new_results));
+  writer.Add(MakeIndexKey(group.instance, IndexKeySpace::kResults, sequence), Encode(group.new_results));
 }
 
 // `budget` bounds the work that the node's thread has with the results.
@@ -156,10 +156,13 @@ void SyncSurvivorSegments(StoreContext& context, const std::vector<SegmentId>& s
 
 void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& job) {
   SyncSurvivorSegments(context, job.unsynced_segments);
+  std::vector<DroppedInstance> dropped_instances;
   for (const GroupInstance instance : job.removed_instances) {
+    DroppedInstance& dropped = dropped_instances.emplace_back(DroppedInstance{instance});
     index.Scan(MakeIndexKey(instance, IndexKeySpace::kByKey), MakeIndexLimit(instance, IndexKeySpace::kByKey),
                [&](std::string_view value) {
                  CountDeadPayload(IndexedRecord::Parse(value), job);
+                 dropped.bytes += 2 * value.size();  // It is in the key space kByIndex too.
                  return true;
                });
     context.RequireOk(context.file_system.Remove(context.layout.GetBlobDirectory(instance)));
@@ -175,14 +178,14 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
     if (dead != job.dead_bytes.end()) segment.live_bytes -= std::min(segment.live_bytes, dead->second);
   }
 
-  const auto fill_update = [&](RecordIndex::Update& update) {
-    update.Put(MakeCheckpointKey(), Encode(job.checkpoint));
+  const auto fill_update = [&](RunWriter& writer) {
+    writer.Add(MakeCheckpointKey(), Encode(job.checkpoint));
     for (size_t group = 0; group < job.groups.size(); ++group) {
-      WriteGroup(job.groups[group], key_changes[group], job.checkpoint.sequence, update);
+      WriteGroup(job.groups[group], key_changes[group], job.checkpoint.sequence, writer);
     }
-    for (const GroupInstance instance : job.removed_instances) update.DeleteGroup(instance);
   };
-  if (!context.RetryWhileDiskFull([&] { return index.Commit(fill_update); })) return;
+  if (!context.RetryWhileDiskFull([&] { return index.Commit(job.index_file_bytes, dropped_instances, fill_update); }))
+    return;
 
   for (auto& [segment, file] : job.removed_segments) {
     context.RequireOk(context.file_system.Remove(context.layout.GetSegmentPath(segment)));

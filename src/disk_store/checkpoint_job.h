@@ -28,6 +28,7 @@ struct CheckpointJob {
   Checkpoint checkpoint;
   std::vector<GroupChanges> groups;
   std::vector<GroupInstance> removed_instances;
+  uint64_t index_file_bytes = 0;
   std::vector<SegmentId> unsynced_segments;
   std::map<SegmentId, std::shared_ptr<File>> removed_segments;  // Closing the last descriptor frees the space, slowly.
 

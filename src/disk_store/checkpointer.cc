@@ -35,6 +35,7 @@ void Checkpointer::StartJob() {
   checkpoint.journal_end = state_.journal->end();
   checkpoint.next_survivor_segment = state_.next_survivor_segment;
   checkpoint.scrub_cursor = state_.scrub_cursor;
+  job->index_file_bytes = state_.index_file_bytes;
   CaptureSegments(*job);
   for (const auto& [id, group] : state_.groups) CaptureGroup(*group, *job);
   for (const auto& [key, blob] : state_.released_blobs) {
@@ -48,7 +49,8 @@ void Checkpointer::StartJob() {
   job->removed_instances = std::exchange(state_.checkpointed_deleted_instances, checkpoint.deleted_instances);
 
   ++state_.totals.active_generation;
-  state_.totals.change_count = state_.totals.change_bytes = 0;
+  state_.totals.change_count = 0;
+  state_.totals.frozen_change_bytes = std::exchange(state_.totals.change_bytes, 0);
   state_.checkpoint_sequence = state_.sequence;
   state_.payload_bytes_to_replay = 0;
   state_.has_unknown_predecessors = false;
@@ -98,6 +100,7 @@ void Checkpointer::FinishJob(CheckpointJob& job) {
   running_ = false;
   removing_bytes_ = 0;
   ++state_.totals.committed_generation;
+  state_.totals.frozen_change_bytes = 0;
   for (const auto& [segment, bytes] : job.dead_bytes) state_.segments.RemoveLiveBytes(segment, bytes);
   for (const auto& [id, group] : state_.groups) {
     group->records.HandleCommit();

@@ -82,7 +82,7 @@ class CrashingFileSystem : public FileSystem {
     std::unique_lock lock(mutex_);
     const fs::path image = directory_.parent_path() / fmt::format("image-{}", images_.size());
     images_.push_back({image, fmt::format("{} {}", action, path.string()), durable_step});
-    CopyDirectory(image);
+    fs::copy(directory_, image, fs::copy_options::recursive);
     const auto map_path = [&](const fs::path& original) { return image / original.lexically_relative(directory_); };
     for (const auto& [file, offset] : unsynced_offsets_) {
       const fs::path copy = map_path(file);
@@ -104,17 +104,6 @@ class CrashingFileSystem : public FileSystem {
       if (random_() % 2 == 0) fs::copy_file(saved, map_path(file), error);
     }
     return lock;
-  }
-
-  // RocksDB writes past this class, so the copy is repeated until no file has changed during it.
-  void CopyDirectory(const fs::path& image) const {
-    while (true) {
-      const auto before = std::pair(ListFiles(directory_), CountFileBytes(directory_));
-      std::error_code error;
-      fs::remove_all(image);
-      fs::copy(directory_, image, fs::copy_options::recursive, error);
-      if (!error && before == std::pair(ListFiles(directory_), CountFileBytes(directory_))) return;
-    }
   }
 
   const fs::path directory_;

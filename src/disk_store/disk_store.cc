@@ -8,6 +8,7 @@
 #include "disk_store/blob_store.h"
 #include "disk_store/checkpointer.h"
 #include "disk_store/garbage_collector.h"
+#include "disk_store/index_compactor.h"
 #include "disk_store/memory_prefetch.h"
 #include "disk_store/payload_reader.h"
 #include "disk_store/prefetcher.h"
@@ -41,7 +42,9 @@ class JournaledStore final : public DiskStore {
     context_.closing = true;
     if (state_.journal) state_.journal->Stop();
     context_.blob_writers.Stop();
-    for (WorkerPool* pool : {&context_.maintenance, &context_.blob_readers, &context_.readers}) pool->Stop();
+    for (WorkerPool* pool : {&context_.maintenance, &context_.compactor, &context_.blob_readers, &context_.readers}) {
+      pool->Stop();
+    }
   }
 
   Status Recover() {
@@ -277,8 +280,8 @@ class JournaledStore final : public DiskStore {
   void PollBackgroundWork(TimePoint now) {
     context_.has_background_event = false;
     space_.Poll(now);
-    flush_.background_deadline = std::min(
-        {blobs_.Poll(now, space_.IsShort()), collector_.Poll(now), scrubber_.Poll(now), checkpointer_.Poll(now)});
+    flush_.background_deadline = std::min({blobs_.Poll(now, space_.IsShort()), compactor_.Poll(now),
+                                           collector_.Poll(now), scrubber_.Poll(now), checkpointer_.Poll(now)});
     flush_.next_time = now + kMaxPollInterval;
     flush_.next_sequence = state_.sequence + std::min(kMaxUnpolledOperations, context_.options.checkpoint_records / 8);
     flush_.next_segment_bytes = state_.segments.total_bytes() + space_.reserve_bytes() / 16;
@@ -322,6 +325,7 @@ class JournaledStore final : public DiskStore {
   Prefetcher prefetcher_{state_};
   Checkpointer checkpointer_{state_};
   SpaceMonitor space_{state_, [this] { return blobs_.CountStoredBytes() + checkpointer_.removing_bytes(); }};
+  IndexCompactor compactor_{state_.index.directory(), space_};
   GarbageCollector collector_{state_, checkpointer_, space_};
   Scrubber scrubber_{state_, checkpointer_, blobs_};
   std::vector<StoredGroup> recovered_groups_;

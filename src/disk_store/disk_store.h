@@ -44,6 +44,7 @@ struct DiskStoreOptions {
 
   // Tuning. Tests lower these values to reach rare paths.
   uint64_t segment_bytes = 0;                       // 0 derives the journal segment size from the capacity and the use.
+  uint64_t index_file_bytes = 0;                    // 0 derives the size of index files from the reserve.
   uint64_t checkpoint_bytes = uint64_t{256} << 20;  // Bounds the journal bytes that a restart replays.
   uint64_t checkpoint_records = 100'000;            // Bounds the changed records that only memory and the journal hold.
   uint64_t tolerated_garbage_bytes = uint64_t{16} << 20;  // Or as much as is live, unless space is short.

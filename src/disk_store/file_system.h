@@ -45,7 +45,7 @@ struct DiskSpace {
   uint64_t available_bytes = 0;
 };
 
-// Every change that the store makes to files, apart from RocksDB's. Tests override the methods to observe them and to
+// Every change that the store makes to files. Tests override the methods to observe them and to
 // inject faults. A full disk yields kNoSpace. Thread-safe.
 class FileSystem {
  public:

@@ -119,7 +119,11 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   const uint64_t tolerated_bytes = std::max(segments.live_bytes(), state_.context.options.tolerated_garbage_bytes);
   const bool is_due = is_short || segments.GetGarbageBytes() > tolerated_bytes;
 
-  if (is_due && !running_ && now >= retry_time_) {
+  // Survivors take space at once, and their victim returns it only with the next checkpoint.
+  const bool awaits_checkpoint =
+      freeing_bytes != 0 && space_.available_bytes() < space_.reserve_bytes() + 2 * space_.segment_bytes();
+
+  if (is_due && !running_ && !awaits_checkpoint && now >= retry_time_) {
     const std::optional<SegmentId> victim = ChooseVictim();
     if (victim == GetSegment(state_.journal->end())) state_.journal->SealSegment();
     if (victim == GetSegment(survivor_end_)) survivor_end_ = 0;
@@ -138,7 +142,7 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
     checkpointer_.Request(is_urgent ? now : now + kMaxRemovalDelay);
   }
   if (is_short && state_.has_unknown_predecessors) checkpointer_.Request(now + kRetryInterval);
-  return is_due && !running_ ? retry_time_ : kNever;
+  return is_due && !running_ && !awaits_checkpoint ? retry_time_ : kNever;
 }
 
 std::optional<SegmentId> GarbageCollector::ChooseVictim() const {

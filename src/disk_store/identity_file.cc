@@ -46,9 +46,10 @@ Result<IdentityRecord> ReadIdentity(const File& file) {
     Decoder decoder(std::string_view(*block).substr(kIdentityMagic.size()));
     uint32_t version = 0;
     decoder.Read(version);
-    if (version != kStoreFormatVersion) {
-      return MakeError(StatusCode::kInvalidArgument, "{} has format version {}, but this release reads only version {}",
-                       file.path().string(), version, kStoreFormatVersion);
+    if (version == 0 || version > kStoreFormatVersion) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "{} has format version {}, but this release reads only versions 1 to {}", file.path().string(),
+                       version, kStoreFormatVersion);
     }
     IdentityRecord record;
     decoder.Read(record);

@@ -11,7 +11,7 @@
 
 namespace kaskade {
 
-inline constexpr uint32_t kStoreFormatVersion = 1;
+inline constexpr uint32_t kStoreFormatVersion = 2;  // Each start raises an older directory to it.
 
 struct IdentityRecord {
   std::string cluster_id;

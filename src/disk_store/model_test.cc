@@ -2,10 +2,6 @@
 
 #include "disk_store/random_workload.h"
 
-// Debian's RocksDB is not instrumented, so ThreadSanitizer sees its allocations but not its atomic reference counts.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" const char* __tsan_default_suppressions() { return "race:rocksdb::\n"; }
-
 namespace kaskade {
 namespace {
 

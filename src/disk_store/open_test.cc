@@ -48,7 +48,8 @@ TEST_F(OpenTest, RefusesNewerFormat) {
   const uint32_t crc = ComputeCrc32c(block);
   block.append(reinterpret_cast<const char*>(&crc), sizeof(crc));
   ASSERT_TRUE(FileSystem().WriteBytes(**File::Open(GetLayout().identity()), 0, block).ok());
-  EXPECT_THAT(store_.Open(options_).message(), HasSubstr("has format version 2"));
+  EXPECT_THAT(store_.Open(options_).message(),
+              HasSubstr("has format version " + std::to_string(kStoreFormatVersion + 1)));
 }
 
 TEST_F(OpenTest, RefusesDataWithoutIdentityAndKeepsIt) {
@@ -68,7 +69,7 @@ TEST_F(OpenTest, RefusesForeignDirectoryWhoseFilesItWouldDelete) {
   EXPECT_TRUE(fs::exists(GetLayout().index() / "user-data"));
 }
 
-// The content of testdata/format-1: every kind of record before a checkpoint, and again after it.
+// The content of each directory in testdata: every kind of record before a checkpoint, and again after it.
 void WriteSample(StoreDriver& store, GroupId group) {
   LogEntry inline_put = MakePut(1, "inline", MakePayload(1, 100));
   inline_put.record.metadata = "metadata";
@@ -106,7 +107,7 @@ TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
   store_.SkipTime(options_.scrub_interval);  // A scrub pass starts with a checkpoint.
   ASSERT_TRUE(store_.WaitUntil([&] {
     return std::ranges::any_of(ListFiles(GetLayout().index()),
-                               [](const auto& path) { return path.extension() == ".sst"; });
+                               [](const auto& path) { return path.extension() == ".manifest"; });
   }));
   WriteSample(store_, 2);
   store_.Close();
@@ -118,13 +119,66 @@ TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
   ExpectSample(store_);
 }
 
-TEST_F(OpenTest, ReadsStoredDirectoryOfFormat1) {
-  fs::copy(fs::path(KASKADE_TEST_DATA_DIRECTORY) / "format-1", options_.directory, fs::copy_options::recursive);
-  const uint64_t store_id = ReadIdentity(**File::Open(GetLayout().identity()))->store_id;
-  Reopen();
-  EXPECT_EQ(store_->GetIdentity().store_id, store_id);
-  ExpectSample(store_);
+class StoredFormatTest : public OpenTest, public testing::WithParamInterface<const char*> {
+ protected:
+  // Returns the sample's store ID.
+  uint64_t CopySample() {
+    store_.Close();
+    fs::remove_all(options_.directory);
+    fs::copy(fs::path(KASKADE_TEST_DATA_DIRECTORY) / GetParam(), options_.directory, fs::copy_options::recursive);
+    return ReadIdentity(**File::Open(GetLayout().identity()))->store_id;
+  }
+};
+
+TEST_P(StoredFormatTest, ReadsStoredDirectory) {
+  const uint64_t store_id = CopySample();
+  for (int start = 0; start < 2; ++start) {
+    Reopen();
+    EXPECT_EQ(store_->GetIdentity().store_id, store_id);
+    ExpectSample(store_);
+    EXPECT_FALSE(fs::exists(GetLayout().index() / "CURRENT"));
+  }
 }
+
+// Fails every change of the index directory after the first `allowed_count`, as if the process had ended there.
+class InterruptedFileSystem : public FileSystem {
+ public:
+  explicit InterruptedFileSystem(int allowed_count) : allowed_count_(allowed_count) {}
+
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    return IsInterrupted(file.path()) ? Status(StatusCode::kIoError, "interrupted")
+                                      : FileSystem::Write(file, offset, parts);
+  }
+  Status Rename(const fs::path& from, const fs::path& to) override {
+    return IsInterrupted(from) ? Status(StatusCode::kIoError, "interrupted") : FileSystem::Rename(from, to);
+  }
+  Status Remove(const fs::path& path) override { return IsInterrupted(path) ? Status() : FileSystem::Remove(path); }
+
+  bool was_interrupted() const { return allowed_count_ < 0; }
+
+ private:
+  bool IsInterrupted(const fs::path& path) { return path.parent_path().filename() == "index" && --allowed_count_ < 0; }
+
+  std::atomic<int> allowed_count_;
+};
+
+TEST_P(StoredFormatTest, SurvivesInterruptedFirstStart) {
+  for (int allowed_count = 0;; ++allowed_count) {
+    SCOPED_TRACE(allowed_count);
+    const uint64_t store_id = CopySample();
+    const auto file_system = std::make_shared<InterruptedFileSystem>(allowed_count);
+    DiskStoreOptions interrupted_options = options_;
+    interrupted_options.file_system = file_system;
+    const Status status = store_.Open(interrupted_options);
+    EXPECT_TRUE(status.ok() || status.message() == "interrupted") << status.message();
+    Reopen();
+    EXPECT_EQ(store_->GetIdentity().store_id, store_id);
+    ExpectSample(store_);
+    if (!file_system->was_interrupted()) break;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, StoredFormatTest, testing::Values("format-1", "format-2"));
 
 }  // namespace
 }  // namespace kaskade

@@ -6,13 +6,16 @@ constexpr size_t kMaxBatchSize = 64;
 
 void Prefetcher::Add(GroupId group_id, std::string_view key, std::function<void()> done) {
   GroupStorage* group = state_.FindGroup(group_id);
-  if (group != nullptr && state_.context.is_in_memory) group->records.Find(key);
   if (group != nullptr && !group->records.IsCached(key)) {
-    requests_.push_back({group_id, group->header.instance, std::string(key), std::move(done)});
-    if (requests_.size() >= kMaxBatchSize) Flush();
-  } else if (done) {
-    done();
+    RecordPointer record = ReadIndexedRecord(state_.index, group->header.instance, key, DiskWait::kForbidden);
+    if (!record) {
+      requests_.push_back({group_id, group->header.instance, std::string(key), std::move(done)});
+      if (requests_.size() >= kMaxBatchSize) Flush();
+      return;
+    }
+    group->records.AddFromIndex(std::move(record));
   }
+  if (done) done();
 }
 
 void Prefetcher::Flush() {

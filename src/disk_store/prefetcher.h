@@ -8,7 +8,8 @@
 
 namespace kaskade {
 
-// Loads records into the cache on the read pool, one task for each batch of events. For the node's thread only.
+// Loads records into the cache: at once from the page cache, or else on the read pool, one task for each batch of
+// events. For the node's thread only.
 class Prefetcher {
  public:
   explicit Prefetcher(StoreState& state) : state_(state) {}

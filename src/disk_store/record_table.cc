@@ -39,8 +39,11 @@ std::string GetPrefixLimit(std::string prefix) {
 
 }  // namespace
 
-RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key) {
-  const auto value = index.Get(MakeIndexKey(instance, IndexKeySpace::kByKey, key));
+RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key, DiskWait wait) {
+  thread_local std::string buffer;
+  const Result<IndexValue> result = index.Get(MakeIndexKey(instance, IndexKeySpace::kByKey, key), wait, buffer);
+  if (!result.ok()) return nullptr;
+  const IndexValue& value = *result;
   if (!value) return CachedRecord::CreateAbsent(key);
   const IndexedRecord indexed = IndexedRecord::Parse(*value);
   return CachedRecord::Create(indexed.record, indexed.missing, indexed.location);

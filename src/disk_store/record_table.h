@@ -19,6 +19,7 @@ struct CacheTotals {
   uint64_t memory_bytes = 0;
   uint64_t change_count = 0;  // In the active generation.
   uint64_t change_bytes = 0;
+  uint64_t frozen_change_bytes = 0;  // In the checkpoint that is running.
 };
 
 // Stored with each checkpoint.
@@ -134,7 +135,9 @@ class RecordTable {
   LogIndex missing_lower_bound_ = 0;  // Lets ScanMissing skip the index's deletion markers of repaired records.
 };
 
-// Returns the index's version of `key`, of kind kNoop if it has none. Thread-safe.
-RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key);
+// Returns the index's version of `key`, of kind kNoop if it has none, or null if that needs a forbidden wait.
+// Thread-safe.
+RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key,
+                                DiskWait wait = DiskWait::kAllowed);
 
 }  // namespace kaskade

@@ -71,7 +71,7 @@ class Recovery {
       KASKADE_RETURN_IF_ERROR(ReportDamage(status.message()));
       // The flag makes a crash during the deletion repeat it.
       KASKADE_RETURN_IF_ERROR(context_.identity->SetIndexDamaged(true));
-      KASKADE_RETURN_IF_ERROR(state_.index.Destroy());
+      KASKADE_RETURN_IF_ERROR(state_.index.directory().Destroy());
       status = context_.identity->SetIndexDamaged(false);
       checkpoint_ = {};
     }

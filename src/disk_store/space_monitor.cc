@@ -42,7 +42,7 @@ void SpaceMonitor::Poll(TimePoint now) {
   written_bytes_ = 0;
   measured_segment_bytes_ = state_.segments.total_bytes();
   measured_generation_ = state_.totals.committed_generation;
-  used_bytes_ = measured_segment_bytes_ + state_.index.GetFileBytes() + count_other_bytes_();
+  used_bytes_ = measured_segment_bytes_ + state_.index.directory().file_bytes() + count_other_bytes_();
   if (disk_full != used_bytes_at_disk_full_.has_value()) {
     used_bytes_at_disk_full_ = disk_full ? std::optional(used_bytes_) : std::nullopt;
   }
@@ -63,7 +63,12 @@ void SpaceMonitor::MeasureSpace() {
   };
   if (context.options.capacity_bytes != 0) limit_capacity(context.options.capacity_bytes);
   if (const auto used = used_bytes_at_disk_full_) limit_capacity(*used + ComputeReserveBytes(*used, *used) * 7 / 8);
+  // The checkpoints of these changes will add about as much to the index.
+  available_bytes_ = SubtractOrZero(available_bytes_, state_.totals.change_bytes + state_.totals.frozen_change_bytes);
   reserve_bytes_ = ComputeReserveBytes(capacity_bytes, used_bytes_);
+  // A compaction keeps one partly merged file of each input run, and all those must fit in the reserve.
+  state_.index_file_bytes =
+      context.options.index_file_bytes != 0 ? context.options.index_file_bytes : reserve_bytes_ / 32;
 
   segment_bytes_ = context.options.segment_bytes;
   if (segment_bytes_ == 0) {

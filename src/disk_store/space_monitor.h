@@ -29,6 +29,7 @@ class SpaceMonitor {
   uint64_t GetDiskAvailableBytes() const;
   uint64_t reserve_bytes() const { return reserve_bytes_; }
   uint64_t segment_bytes() const { return segment_bytes_; }
+  uint64_t index_file_bytes() const { return state_.index_file_bytes; }
 
  private:
   uint64_t CountUnmeasuredBytes() const;

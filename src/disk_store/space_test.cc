@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <atomic>
+#include <iostream>
 #include <random>
 
 #include "base/status.h"
@@ -19,7 +20,7 @@ constexpr size_t kPayloadSize = 4096;
 class SpaceTest : public StoreFixture {
  protected:
   SpaceTest() {
-    options_.segment_bytes = 0;
+    options_.segment_bytes = options_.index_file_bytes = 0;
     options_.checkpoint_records = 1000;
   }
 
@@ -125,42 +126,101 @@ TEST_F(SpaceTest, ReserveFileServesDeletesWhenAnotherProgramFillsDisk) {
   EXPECT_GT(file_system->failure_count, 0);
 }
 
-// Runs in a child process with a private mount namespace, on a tmpfs that another file fills.
-TEST_F(SpaceTest, SurvivesRealEnospc) {
-  const auto mount_small_disk = [&] {
-    return ::unshare(CLONE_NEWNS) == 0 && ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
-           ::mount("none", root_.c_str(), "tmpfs", 0, "size=16m") == 0;
-  };
-  const pid_t probe = ::fork();
-  if (probe == 0) ::_exit(mount_small_disk() ? 0 : 1);
-  int probe_status = 0;
-  ::waitpid(probe, &probe_status, 0);
-  if (probe_status != 0) GTEST_SKIP() << "mounting a tmpfs needs CAP_SYS_ADMIN";
+// Runs tests in child processes, each on a tmpfs of 16 MiB in a private mount namespace.
+class SmallDiskTest : public SpaceTest {
+ protected:
+  void SetUp() override {
+    const pid_t probe = ::fork();
+    if (probe == 0) ::_exit(MountSmallDisk() ? 0 : 1);
+    int probe_status = 0;
+    ::waitpid(probe, &probe_status, 0);
+    if (probe_status != 0) GTEST_SKIP() << "mounting a tmpfs needs CAP_SYS_ADMIN";
+    GTEST_FLAG_SET(death_test_style, "threadsafe");
+  }
 
-  const auto fill_disk = [&] {
-    const std::shared_ptr<File> filler = *FileSystem().CreateFile(root_ / "filler");
-    while (FileSystem().WriteBytes(*filler, filler->GetSize(), std::string(4096, 'x')).ok()) {
-    }
-  };
-  const auto run_on_small_disk = [&](bool restarts) {
-    KASKADE_CHECK(mount_small_disk());
-    options_.checkpoint_records = 200;
-    Reopen();
-    for (uint64_t key = 0; key < 2000; ++key) Put(key);
-    fill_disk();
-    EXPECT_EQ(store_.StoreBlob(0, {1, 1}, MakePayload(1, 4 << 20)).code(), StatusCode::kNoSpace);
-    fill_disk();
-    if (restarts) Reopen();
-    EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kExhausted; }));
-    ExpectDeletesToFreeSpace(2000);
+  [[noreturn]] void RunOnSmallDisk(const std::function<void()>& test) {
+    KASKADE_CHECK(MountSmallDisk());
+    test();
     store_.Close();
     ::umount2(root_.c_str(), MNT_DETACH);
     std::filesystem::remove(root_);
+    // The parent shows the child's standard error only.
+    const testing::TestResult& result = *testing::UnitTest::GetInstance()->current_test_info()->result();
+    for (int part = 0; part < result.total_part_count(); ++part) std::cerr << result.GetTestPartResult(part);
     ::_exit(HasFailure() ? 1 : 0);
+  }
+
+  void FillDisk() const {
+    const std::shared_ptr<File> filler = *FileSystem().CreateFile(root_ / "filler");
+    while (FileSystem().WriteBytes(*filler, filler->GetSize(), std::string(4096, 'x')).ok()) {
+    }
+  }
+
+ private:
+  bool MountSmallDisk() const {
+    return ::unshare(CLONE_NEWNS) == 0 && ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+           ::mount("none", root_.c_str(), "tmpfs", 0, "size=16m") == 0;
+  }
+};
+
+TEST_F(SmallDiskTest, SurvivesRealEnospc) {
+  const auto run_test = [&](bool restarts) {
+    options_.checkpoint_records = 200;
+    Reopen();
+    for (uint64_t key = 0; key < 2000; ++key) Put(key);
+    FillDisk();
+    EXPECT_EQ(store_.StoreBlob(0, {1, 1}, MakePayload(1, 4 << 20)).code(), StatusCode::kNoSpace);
+    FillDisk();
+    if (restarts) Reopen();
+    EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kExhausted; }));
+    ExpectDeletesToFreeSpace(2000);
   };
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  EXPECT_EXIT(run_on_small_disk(false), testing::ExitedWithCode(0), "");
-  EXPECT_EXIT(run_on_small_disk(true), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(RunOnSmallDisk([&] { run_test(false); }), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(RunOnSmallDisk([&] { run_test(true); }), testing::ExitedWithCode(0), "");
+}
+
+// Counts the failures of the store's own writes.
+class ObservedFileSystem : public FileSystem {
+ public:
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    Status status = FileSystem::Write(file, offset, parts);
+    if (!status.ok()) ++failure_count;
+    return status;
+  }
+
+  std::atomic<uint64_t> failure_count = 0;
+};
+
+// Large metadata makes the index several times the reserve, so a compaction of all of it needs planned space.
+TEST_F(SmallDiskTest, IndexCompactionNeverFillsDisk) {
+  const auto run_test = [&] {
+    const auto file_system = std::make_shared<ObservedFileSystem>();
+    options_.file_system = file_system;
+    options_.checkpoint_records = 100;
+    Reopen();
+    const auto put = [&](uint64_t key) {
+      LogEntry entry = MakePut(++last_index_, std::to_string(key), MakePayload(key, kPayloadSize));
+      entry.record.metadata = std::string(1000, 'm');
+      ASSERT_TRUE(store_.WaitUntil([&] { return !store_->IsBacklogged(); }));
+      store_.AppendAndApply(0, entry);
+      store_.Sync();
+    };
+    uint64_t key_count = 0;
+    while (store_->GetSpaceState() == SpaceState::kNormal) put(key_count++);
+    EXPECT_GT(key_count, 1200);
+
+    // The store must stay writable although each overwrite leaves garbage in the index too.
+    const uint64_t kept_count = key_count * 3 / 4;
+    for (uint64_t key = kept_count; key < key_count; ++key) Delete(key);
+    for (uint64_t count = 0; count < 5 * kept_count; ++count) {
+      ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kNormal; })) << count;
+      put(count * 7919 % kept_count);
+    }
+    EXPECT_EQ(file_system->failure_count, 0);
+    Reopen();
+    ExpectKeys(0, kept_count);
+  };
+  EXPECT_EXIT(RunOnSmallDisk(run_test), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(SpaceTest, NothingBecomesDurableWhileWritesFail) {

@@ -69,6 +69,11 @@ void StoreContext::RequireOk(const Status& status) {
   if (!status.ok()) Fail(StoreFailure::kIoError, status.message());
 }
 
+void StoreContext::RequireIntactIndex(const Status& status) {
+  if (status.code() == StatusCode::kCorrupted) Fail(StoreFailure::kDamaged, status.message());
+  RequireOk(status);
+}
+
 void StoreContext::Fail(StoreFailure failure, const std::string& message) {
   if (failure == StoreFailure::kDamaged && !identity->SetIndexDamaged(true).ok()) failure = StoreFailure::kIoError;
   if (options.on_failure) options.on_failure(failure, message);

@@ -45,6 +45,8 @@ class StoreContext {
 
   // Ends the process unless `status` is ok.
   void RequireOk(const Status& status);
+  // The same for the result of an index read, where kCorrupted means that the index is damaged.
+  void RequireIntactIndex(const Status& status);
   [[noreturn]] void Fail(StoreFailure failure, const std::string& message);
 
   // Has the next Flush poll all background work. For the node's thread only.
@@ -64,6 +66,7 @@ class StoreContext {
   WorkerPool blob_readers{"blob-read", 4};  // Apart from `readers`, so that no small read waits for a large one.
   OrderedPool blob_writers{"blob-write", 8};
   WorkerPool maintenance{"store-maintain", 1};  // Checkpoints, garbage collection and scrub, which never overlap.
+  WorkerPool compactor{"store-compact", 1};
 
  private:
   const DiskStore::PostFunction post_;

@@ -64,6 +64,7 @@ class StoreFixture : public testing::Test {
     options_.cluster_id = "test-cluster";
     options_.node_id = 7;
     options_.segment_bytes = 16 << 10;
+    options_.index_file_bytes = 2 << 10;
     options_.checkpoint_records = 40;
     options_.tolerated_garbage_bytes = 32 << 10;
     options_.record_cache_bytes = 4 << 10;

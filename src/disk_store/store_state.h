@@ -103,6 +103,7 @@ class StoreState {
   std::vector<GroupInstance> checkpointed_deleted_instances;  // The next checkpoint removes them from the index.
   SegmentId next_survivor_segment = kFirstSurvivorSegment;
   std::set<SegmentId> unsynced_survivor_segments;
+  uint64_t index_file_bytes = 0;  // Set by the SpaceMonitor.
   ScrubCursor scrub_cursor;
   bool damage_suspected = false;  // Asks for a scrub pass.
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "disk_store/index_directory.h"
+#include "disk_store/space_monitor.h"
+
+namespace kaskade {
+
+// Merges the index's runs by size tiers, in steps on the compaction thread. Each step writes one file and deletes the
+// input files that it has passed, so a merge of any size needs little free space. A merge of newer runs interrupts one
+// of older runs. For the node's thread only.
+class IndexCompactor {
+ public:
+  IndexCompactor(IndexDirectory& directory, const SpaceMonitor& space) : directory_(directory), space_(space) {}
+
+  // Starts a step if a merge is due and the step fits on the disk. Returns the next deadline.
+  TimePoint Poll(TimePoint now);
+
+ private:
+  struct Merge {
+    uint64_t output_run_id = 0;
+    std::vector<uint64_t> input_run_ids;
+    bool includes_oldest_run = false;
+    std::vector<GroupInstance> dropped_instances;
+    std::string next_key;
+
+    bool Includes(const SortedRun& run) const;
+  };
+
+  // Adds a merge of the runs that are newer than all those being merged, if one is due.
+  void PlanMerge(const IndexVersion& version);
+  // Returns the bytes of newer runs from which on the oldest run is merged too.
+  uint64_t GetMaxNewerBytes(uint64_t oldest_run_bytes) const;
+  // Runs on the compaction thread, and advances `merge`. Returns whether that is complete.
+  Result<bool> RunStep(Merge& merge, uint64_t max_file_bytes);
+
+  IndexDirectory& directory_;
+  const SpaceMonitor& space_;
+  std::vector<Merge> merges_;  // Incomplete ones, of the oldest runs first. A running step owns the last.
+  bool running_ = false;
+  bool disk_was_full_ = false;
+  TimePoint retry_time_;
+  uint64_t planned_version_id_ = 0;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "disk_store/index_version.h"
+#include "disk_store/store_context.h"
+
+namespace kaskade {
+
+// The index's files on disk, and the manifest that names its current version. Thread-safe.
+class IndexDirectory {
+ public:
+  explicit IndexDirectory(StoreContext& context) : context_(context) {}
+
+  // Loads the newest manifest, if there is one. Yields kCorrupted if it or a table of its files is damaged.
+  Status Load();
+  // Deletes all files that the current version does not use. No other call may be running.
+  Status RemoveUnusedFiles();
+  // Deletes the whole index. No other call may be running.
+  Status Destroy();
+
+  // None of these waits for the disk. Hold a version only for one read or one step of a compaction.
+  std::shared_ptr<const IndexVersion> GetVersion() const;
+  uint64_t file_bytes() const { return file_bytes_; }
+  uint64_t version_id() const { return version_id_; }  // 0 until a version is installed.
+
+  // Applies `edit` to a copy of the current version, which then replaces it atomically and durably. Deletes the files
+  // that it drops, once no reader holds them. After an error the version is unchanged.
+  Status Install(const std::function<void(IndexVersion&)>& edit);
+
+  // Returns a new ID for a file, a run or a version.
+  uint64_t AllocateId() { return ++last_id_; }
+  uint64_t HashIndexKey(std::string_view key) const;
+  std::filesystem::path GetFilePath(uint64_t id) const;
+  StoreContext& context() const { return context_; }
+
+ private:
+  std::filesystem::path GetManifestPath(uint64_t id) const;
+  Status WriteManifest(const IndexVersion& version);
+  void SetVersion(IndexVersion version);
+
+  StoreContext& context_;
+  std::atomic<uint64_t> last_id_ = 0;
+  std::atomic<uint64_t> file_bytes_ = 0;
+  std::atomic<uint64_t> version_id_ = 0;
+  std::mutex install_mutex_;
+  mutable std::mutex version_mutex_;
+  std::shared_ptr<const IndexVersion> version_ = std::make_shared<IndexVersion>();
+};
+
+// Writes ascending entries to new index files. Deletes those files again unless Keep is called.
+class RunWriter {
+ public:
+  RunWriter(IndexDirectory& directory, uint64_t max_file_bytes)
+      : directory_(directory), max_file_bytes_(std::min(max_file_bytes, IndexFileWriter::kMaxFileBytes)) {}
+  RunWriter(const RunWriter&) = delete;
+  RunWriter& operator=(const RunWriter&) = delete;
+  ~RunWriter();
+
+  // After an error it does nothing, and Finish returns that error.
+  void Add(std::string_view key, IndexValue value);
+  // Makes the contents of all files durable.
+  Status Finish();
+  void Keep() { created_ids_.clear(); }
+
+  // The finished files.
+  const std::vector<std::shared_ptr<const IndexFile>>& files() const { return files_; }
+  const Status& status() const { return status_; }
+
+ private:
+  Status StartFile();
+  Status FinishFile();
+
+  IndexDirectory& directory_;
+  const uint64_t max_file_bytes_;
+  std::optional<IndexFileWriter> writer_;
+  std::vector<uint64_t> created_ids_;
+  std::vector<std::shared_ptr<const IndexFile>> files_;
+  Status status_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,128 @@
+#pragma once
+
+// One immutable file of the index: sorted entries in checksummed blocks, and the tables that find them
+// (docs/formats.md).
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "disk_store/file_system.h"
+
+namespace kaskade {
+
+// A key's value, or nothing if the entry deletes the key from the older runs.
+using IndexValue = std::optional<std::string_view>;
+
+// What a manifest says about a file.
+struct IndexFileInfo {
+  uint64_t id = 0;
+  uint32_t data_bytes = 0;
+  uint32_t block_count = 0;
+  uint32_t slot_count = 0;
+  uint32_t directory_bytes = 0;
+  uint32_t table_crc32c = 0;  // Of all that follows the blocks.
+
+  uint64_t GetFileBytes() const { return data_bytes + 4 * (uint64_t{block_count} + 1 + slot_count) + directory_bytes; }
+};
+
+struct IndexFileDirectory {
+  std::vector<std::string> seek_keys;  // The first key of every kBlocksPerSeekKey-th block.
+  std::string last_key;
+};
+
+// Whether a read may wait for the disk. One that may not yields kUnavailable instead.
+enum class DiskWait : bool { kForbidden, kAllowed };
+
+// Keeps its tables in memory: 5 bytes for each hashed key, and 1% of the blocks' size. Damage yields kCorrupted.
+// Thread-safe.
+class IndexFile {
+ public:
+  static constexpr uint32_t kBlocksPerSeekKey = 16;
+
+  static Result<std::shared_ptr<const IndexFile>> Open(const std::filesystem::path& path, const IndexFileInfo& info);
+  IndexFile(std::shared_ptr<File> file, IndexFileInfo info, std::vector<uint32_t> tables, IndexFileDirectory directory)
+      : file_(std::move(file)), info_(info), tables_(std::move(tables)), directory_(std::move(directory)) {}
+
+  // Starts to load the memory that Find reads first.
+  void PrefetchSlot(uint64_t hash) const { __builtin_prefetch(&tables_[GetSlotOffset(hash)]); }
+  // Returns whether the file has an entry for `key`, which was added with `hash`. `value` then refers to `buffer`.
+  Result<bool> Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer, IndexValue& value) const;
+
+  const IndexFileInfo& info() const { return info_; }
+  std::string_view first_key() const { return directory_.seek_keys.front(); }
+  std::string_view last_key() const { return directory_.last_key; }
+
+ private:
+  friend class IndexFileCursor;
+
+  size_t GetSlotOffset(uint64_t hash) const { return info_.block_count + 1 + ((hash >> 32) * info_.slot_count >> 32); }
+  // Replaces `buffer` with the blocks [`first`, `end`).
+  Status ReadBlocks(uint32_t first, uint32_t end, DiskWait wait, std::string& buffer) const;
+  // Returns the entries of `block`, which is in the `buffer` that starts with the block `first`.
+  Result<std::string_view> VerifyBlock(std::string_view buffer, uint32_t first, uint32_t block) const;
+
+  const std::shared_ptr<File> file_;
+  const IndexFileInfo info_;
+  const std::vector<uint32_t> tables_;  // The offsets of the blocks and of their end, then the hash table's slots.
+  const IndexFileDirectory directory_;
+};
+
+// Reads the entries of one file in order. The file must outlive it.
+class IndexFileCursor {
+ public:
+  // Moves to the first entry at or after `key`.
+  Status Seek(const IndexFile& file, std::string_view key);
+  Status Advance();
+
+  bool is_valid() const { return file_ != nullptr; }
+  // Valid until the next move.
+  std::string_view key() const { return key_; }
+  IndexValue value() const { return value_; }
+
+ private:
+  const IndexFile* file_ = nullptr;
+  std::string buffer_;
+  uint32_t first_buffered_block_ = 0;
+  uint32_t buffered_end_ = 0;
+  uint32_t next_block_ = 0;
+  std::string_view entries_;  // The rest of the current block.
+  std::string key_;
+  IndexValue value_;
+};
+
+// Writes one file. Requires: keys ascend, and at least one is added.
+class IndexFileWriter {
+ public:
+  static constexpr uint64_t kMaxFileBytes = uint64_t{32} << 20;  // Keeps block numbers within 16 bits.
+
+  IndexFileWriter(FileSystem& file_system, std::shared_ptr<File> file, uint64_t id)
+      : file_system_(file_system), file_(std::move(file)), id_(id) {}
+
+  // Only a key with a `hash` can be found by IndexFile::Find. Requires: `GetDataBytes() < kMaxFileBytes`.
+  Status Add(std::string_view key, IndexValue value, std::optional<uint64_t> hash);
+  uint64_t GetDataBytes() const { return written_bytes_ + buffer_.size(); }
+  // Writes the tables and syncs the file.
+  Result<std::shared_ptr<const IndexFile>> Finish();
+
+ private:
+  struct HashedKey {
+    uint32_t position = 0;
+    uint32_t slot = 0;
+  };
+
+  void SealBlock();
+
+  FileSystem& file_system_;
+  const std::shared_ptr<File> file_;
+  const uint64_t id_;
+  std::string buffer_;
+  uint64_t written_bytes_ = 0;
+  std::vector<uint32_t> block_offsets_ = {0};
+  std::vector<HashedKey> hashed_keys_;
+  IndexFileDirectory directory_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,56 @@
+#include "disk_store/index_migration.h"
+
+#include <rocksdb/db.h>
+#include <spdlog/spdlog.h>
+
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+// Only errors of the environment, which may pass, are not taken for damage.
+Status ConvertStatus(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  const bool is_damage = !status.IsIOError() || status.IsPathNotFound();
+  return MakeError(is_damage ? StatusCode::kCorrupted : StatusCode::kIoError, "index: {}", status.ToString());
+}
+
+Status RemoveRunFiles(StoreContext& context) {
+  const auto paths = ListDirectory(context.layout.index());
+  if (!paths.ok()) return paths.status();
+  for (const std::filesystem::path& path : *paths) {
+    if (path.extension() == ".run") KASKADE_RETURN_IF_ERROR(context.file_system.Remove(path));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status MigrateFormat1Index(IndexDirectory& directory, uint64_t max_file_bytes) {
+  StoreContext& context = directory.context();
+  const auto current = File::Open(context.layout.index() / "CURRENT");
+  if (!current.ok()) return current.code() == StatusCode::kNotFound ? Status() : current.status();
+  spdlog::info("store: converting the index in {} from disk format 1", context.layout.index().string());
+  KASKADE_RETURN_IF_ERROR(RemoveRunFiles(context));  // Of an interrupted call.
+
+  rocksdb::Options options;
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.max_file_opening_threads = 1;
+  rocksdb::DB* opened = nullptr;
+  KASKADE_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::OpenForReadOnly(options, context.layout.index(), &opened)));
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  const std::unique_ptr<rocksdb::Iterator> entry(database->NewIterator({}));
+  RunWriter writer(directory, max_file_bytes);
+  for (entry->SeekToFirst(); entry->Valid() && writer.status().ok(); entry->Next()) {
+    writer.Add(entry->key().ToStringView(), entry->value().ToStringView());
+  }
+  KASKADE_RETURN_IF_ERROR(ConvertStatus(entry->status()));
+  KASKADE_RETURN_IF_ERROR(writer.Finish());
+  KASKADE_RETURN_IF_ERROR(directory.Install([&](IndexVersion& version) {
+    if (!writer.files().empty()) version.runs.push_back({.id = directory.AllocateId(), .files = writer.files()});
+  }));
+  writer.Keep();
+  return {};
+}
+
+}  // namespace kaskade

@@ -1,0 +1,118 @@
+// The index and its compaction, without the rest of the store.
+
+#include <fmt/format.h>
+
+#include <map>
+#include <random>
+
+#include "disk_store/record_index.h"
+#include "disk_store/store_fixture.h"
+
+namespace kaskade {
+namespace {
+
+class IndexFileTest : public StoreFixture {
+ protected:
+  using Entries = std::map<std::string, std::optional<std::string>>;
+
+  // Few distinct hashes make every lookup pass other keys' slots and blocks.
+  static uint64_t ComputeWeakHash(std::string_view key) { return HashKey(key) % 5 * 0x3333'3333'3333'3333; }
+
+  // Keys from a small alphabet are often prefixes of each other.
+  std::string DrawKey() {
+    std::string key(1 + random_() % 8, '\0');
+    for (char& byte : key) byte = "\0a\xFF"[random_() % 3];
+    return key;
+  }
+
+  std::shared_ptr<const IndexFile> WriteFile(size_t entry_count) {
+    while (entries_.size() < entry_count) {
+      const size_t size = random_() % 50 == 0 ? 5000 : random_() % 60;
+      entries_[DrawKey()] = random_() % 4 == 0 ? std::nullopt : std::optional(std::string(size, 'v'));
+    }
+    FileSystem file_system;
+    IndexFileWriter writer(file_system, *file_system.CreateFile(GetPath()), 7);
+    for (const auto& [key, value] : entries_) EXPECT_TRUE(writer.Add(key, value, ComputeWeakHash(key)).ok());
+    return *IndexFile::Open(GetPath(), (*writer.Finish())->info());
+  }
+
+  std::filesystem::path GetPath() const { return root_ / "file"; }
+
+  std::mt19937_64 random_{1};
+  Entries entries_;
+};
+
+TEST_F(IndexFileTest, FindsAndSeeksLikeSortedMap) {
+  const std::shared_ptr<const IndexFile> file = WriteFile(1500);
+  ASSERT_GT(file->info().block_count, 4 * IndexFile::kBlocksPerSeekKey);
+  std::string buffer;
+  for (int count = 0; count < 500; ++count) {
+    const std::string key = DrawKey();
+    IndexValue value;
+    ASSERT_EQ(*file->Find(key, ComputeWeakHash(key), DiskWait::kAllowed, buffer, value), entries_.contains(key));
+    ASSERT_EQ(value, entries_.contains(key) ? IndexValue(entries_[key]) : std::nullopt);
+
+    IndexFileCursor cursor;
+    ASSERT_TRUE(cursor.Seek(*file, key).ok());
+    for (auto expected = entries_.lower_bound(key); expected != entries_.end(); ++expected) {
+      ASSERT_TRUE(cursor.is_valid() && cursor.key() == expected->first && cursor.value() == expected->second);
+      ASSERT_TRUE(cursor.Advance().ok());
+    }
+    ASSERT_FALSE(cursor.is_valid());
+  }
+}
+
+TEST_F(IndexFileTest, DetectsDamageOfAnyByte) {
+  const IndexFileInfo info = WriteFile(60)->info();
+  ASSERT_EQ(std::filesystem::file_size(GetPath()), info.GetFileBytes());
+  for (uint64_t offset = 0; offset < info.GetFileBytes(); ++offset) {
+    FlipBit(GetPath(), offset);
+    const auto file = IndexFile::Open(GetPath(), info);
+    IndexFileCursor cursor;
+    Status status = file.ok() ? cursor.Seek(**file, "") : file.status();
+    while (status.ok() && cursor.is_valid()) status = cursor.Advance();
+    ASSERT_EQ(status.code(), StatusCode::kCorrupted) << offset;
+    FlipBit(GetPath(), offset);
+  }
+}
+
+class IndexCompactionTest : public StoreFixture {};
+
+// Restarts interrupt merges, some of which drop deletions that hide entries of a partly merged file.
+TEST_F(IndexCompactionTest, KeepsRecordsAndBoundsSize) {
+  constexpr uint64_t kKeyCount = 2000;
+  options_.checkpoint_records = 200;
+  Reopen();
+  std::mt19937_64 random(1);
+  std::map<std::string, LogIndex> expected;
+  for (LogIndex index = 1; index <= 30'000; ++index) {
+    const std::string key = fmt::format("key-{}", random() % kKeyCount);
+    if (random() % 3 == 0) {
+      store_->EraseRecord(0, key);
+      expected.erase(key);
+    } else {
+      store_->InstallRecord(0, MakePut(index, key, {}).record, false);
+      expected[key] = index;
+    }
+    ASSERT_TRUE(index % 20 != 0 || store_.WaitUntil([&] { return !store_->IsBacklogged(); }));
+    if (index % 1000 != 0) continue;
+    Reopen();
+    std::map<std::string, LogIndex> actual;
+    for (const ObjectRecord& record : store_->ScanByIndex(0, 0, SIZE_MAX)) {
+      ASSERT_TRUE(actual.emplace(record.key, record.position.index).second);
+    }
+    ASSERT_EQ(actual, expected);
+    ASSERT_EQ(store_->ScanByKey(0, "", "", SIZE_MAX).size(), expected.size());
+    for (uint64_t number = 0; number < kKeyCount; ++number) {
+      const std::string other = fmt::format("key-{}", number);
+      ASSERT_EQ(store_->Lookup(0, other).has_value(), expected.contains(other));
+    }
+  }
+  // A record takes less than 100 bytes, and the runs may hold twice as much garbage.
+  EXPECT_TRUE(store_.WaitUntil([&] { return CountFileBytes(GetLayout().index()) < 300 * expected.size(); }));
+  store_->DeleteGroup(0);
+  EXPECT_TRUE(store_.WaitUntil([&] { return CountFileBytes(GetLayout().index()) < 2000; }));
+}
+
+}  // namespace
+}  // namespace kaskade
