@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <iostream>
 #include <memory>
 #include <ranges>
@@ -17,11 +19,19 @@ using nlohmann::json;
 constexpr double kDefaultRebuildTimeoutSeconds = 30;
 constexpr const char* kConfirmation = "lose data";
 
-struct DeclareLostOptions {
+struct LossOptions {
   std::vector<std::string> selectors;
   bool is_dry_run = false;
   bool is_confirmed = false;
 };
+
+Status ConfirmLoss(const LossOptions& options) {
+  if (options.is_confirmed) return {};
+  fmt::print(stderr, "This cannot be undone. Type \"{}\" to continue: ", kConfirmation);
+  std::string answer;
+  std::getline(std::cin, answer);
+  return answer == kConfirmation ? Status() : MakeError(StatusCode::kCancelled, "not confirmed; nothing was changed");
+}
 
 json DescribeLoss(const LossAssessment& assessment) {
   json result = {{"nodes", json::array()}, {"groups", json::array()}};
@@ -64,7 +74,7 @@ std::string FormatLoss(const LossAssessment& assessment) {
   return text;
 }
 
-Status DeclareLost(const AdminSession& session, const DeclareLostOptions& options) {
+Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
   const Result<std::vector<NodeId>> nodes = SelectNodes(*map, options.selectors);
@@ -77,12 +87,7 @@ Status DeclareLost(const AdminSession& session, const DeclareLostOptions& option
     return {};
   }
   fmt::print(stderr, "{}\n", FormatLoss(*assessment));
-  if (!options.is_confirmed) {
-    fmt::print(stderr, "This cannot be undone. Type \"{}\" to continue: ", kConfirmation);
-    std::string answer;
-    std::getline(std::cin, answer);
-    if (answer != kConfirmation) return MakeError(StatusCode::kCancelled, "not confirmed; nothing was changed");
-  }
+  KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
   const Result<json> reply = session.CallMonitor(MakeDeclareLostRequest(*assessment));
   KASKADE_RETURN_IF_ERROR(reply.status());
   result.update(*reply);
@@ -90,31 +95,60 @@ Status DeclareLost(const AdminSession& session, const DeclareLostOptions& option
   return {};
 }
 
-Status RebuildMap(const AdminSession& session, bool force) {
-  const Result<json> result = session.CallMonitor({{"command", "rebuild-map"}, {"force", force}});
+std::string FormatRebuildLoss(const json& loss) {
+  static constexpr size_t kMaxListedCount = 40;
+  const auto format_list = [](const std::vector<uint32_t>& ids) {
+    if (ids.empty()) return std::string();
+    return fmt::format(": {}{}", fmt::join(ids | std::views::take(kMaxListedCount), ", "),
+                       ids.size() > kMaxListedCount ? ", ... (--dry-run --json lists all)" : "");
+  };
+  return fmt::format("The data of {} nodes will be given up{}.\n{} groups may lose acknowledged writes{}.",
+                     loss.at("nodes").size(), format_list(loss.at("nodes")), loss.at("groups").size(),
+                     format_list(loss.at("groups")));
+}
+
+Status RebuildMap(const AdminSession& session, const LossOptions& options) {
+  json request = {{"command", "rebuild-map"}, {"destroyed", options.selectors}, {"dry_run", options.is_dry_run}};
+  Result<json> result = session.CallMonitor(request);
   KASKADE_RETURN_IF_ERROR(result.status());
+  if (result->contains("loss")) {
+    const json loss = result->at("loss");
+    if (options.is_dry_run) {
+      session.PrintResult(loss, FormatRebuildLoss(loss));
+      return {};
+    }
+    fmt::print(stderr, "{}\n", FormatRebuildLoss(loss));
+    KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
+    request["confirmed_loss"] = loss;
+    result = session.CallMonitor(request);
+    KASKADE_RETURN_IF_ERROR(result.status());
+    if (result->contains("loss")) {
+      return MakeError(StatusCode::kConditionFailed, "the possible loss has changed since it was shown; try again");
+    }
+  }
   session.PrintResult(*result, fmt::format("etcd holds the newest map, epoch {}", result->at("epoch").get<Epoch>()));
   return {};
+}
+
+void AddLossOptions(CLI::App& command, const std::string& target_description, LossOptions& options) {
+  command.add_option("TARGET", options.selectors, target_description);
+  command.add_flag("--dry-run", options.is_dry_run, "Only show what may be lost");
+  command.add_flag("--yes", options.is_confirmed, "Do not ask for confirmation");
 }
 
 }  // namespace
 
 void AddRecoveryCommands(CommandLine& command_line) {
-  auto options = std::make_shared<DeclareLostOptions>();
+  auto options = std::make_shared<LossOptions>();
   CLI::App& declare_lost = AddAdminCommand(
       command_line, "declare-lost", "Give up destroyed nodes, and restart the groups that wait for them; may lose data",
       [options](const AdminSession& session) { return DeclareLost(session, *options); });
-  declare_lost.add_option("TARGET", options->selectors,
-                          "node:ID or rack:NAME; none if the nodes are already back with new disks");
-  declare_lost.add_flag("--dry-run", options->is_dry_run, "Only show what may be lost");
-  declare_lost.add_flag("--yes", options->is_confirmed, "Do not ask for confirmation");
-
-  auto force = std::make_shared<bool>();
-  AddAdminCommand(
+  AddLossOptions(declare_lost, "node:ID or rack:NAME; none if the nodes are already back with new disks", *options);
+  CLI::App& rebuild_map = AddAdminCommand(
       command_line, "rebuild-map",
       "Refill an etcd that was lost or restored, from the newest map that nodes or monitors hold",
-      [force](const AdminSession& session) { return RebuildMap(session, *force); }, kDefaultRebuildTimeoutSeconds)
-      .add_flag("--force", *force, "Treat silent nodes as destroyed; writes that only they hold are lost");
+      [options](const AdminSession& session) { return RebuildMap(session, *options); }, kDefaultRebuildTimeoutSeconds);
+  AddLossOptions(rebuild_map, "node:ID or rack:NAME of each node whose disk is destroyed", *options);
 }
 
 }  // namespace kaskade

@@ -64,6 +64,11 @@ std::string FormatMonitors(const json& status) {
   if (status.at("map_store") == "unavailable") text += "\n  etcd does not answer, so no failover can happen";
   if (status.at("map_store") == "behind")
     text += "\n  etcd has lost epochs, so no failover can happen; run `kaskade rebuild-map`";
+  if (status.at("map_store") == "unverified") {
+    text += fmt::format(
+        "\n  etcd may have lost epochs; start the nodes {}, or name the destroyed ones to `kaskade rebuild-map`",
+        FormatNodeList(status.at("silent_nodes")));
+  }
   return text;
 }
 

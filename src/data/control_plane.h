@@ -12,6 +12,9 @@ class ControlPlane {
   // Reports that a request to `node` is overdue, so that the failure detector probes it. May be called often.
   virtual void SuspectNode(NodeId node) = 0;
 
+  // Called before the store is changed under `row`.
+  virtual void RecordRow(const GroupRow& row) = 0;
+
   // Sends `message` to the monitors. It may be lost.
   virtual void SendToMonitors(Message message) = 0;
 };

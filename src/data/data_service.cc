@@ -99,12 +99,6 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
 
-  Epoch FindNewestRowVersion() const override {
-    Epoch version = 0;
-    for (const GroupId group : groups_.ids()) version = std::max(version, groups_.Find(group)->row().version);
-    return version;
-  }
-
   const std::vector<NodeId>& GetPeers() const override { return peers_; }
 
   InspectReply Inspect(const InspectRequest& request) override {
@@ -159,6 +153,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     const GroupRow& row = context_.map.groups[group_id];
     const bool is_named = NamesNode(row, context_.self.node);
     Group* group = groups_.Find(group_id);
+    if (group != nullptr || is_named) control_plane_.RecordRow(row);
     if (group == nullptr) {
       if (is_named) AddGroup(group_id, row);
       return is_named;
@@ -233,6 +228,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     Group* group = groups_.Find(header.group);
     const Epoch known_version = (group != nullptr ? group->row() : context_.map.groups[header.group]).version;
     const bool has_newer_row = header.row && header.row->version > known_version;
+    if (has_newer_row) control_plane_.RecordRow(*header.row);
     if (group == nullptr) {
       if (!has_newer_row || !NamesNode(*header.row, context_.self.node)) return;
       group = &AddGroup(header.group, *header.row);

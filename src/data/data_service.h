@@ -33,9 +33,6 @@ class DataService : public Actor {
   // Returns the health of the groups that this node leads, in group order.
   virtual std::vector<GroupHealth> CollectHealth() const = 0;
 
-  // Returns the highest version of the rows of this node's groups. Visits every group.
-  virtual Epoch FindNewestRowVersion() const = 0;
-
   // Returns the nodes that share a group with this one, to which it keeps connections open.
   virtual const std::vector<NodeId>& GetPeers() const = 0;
 

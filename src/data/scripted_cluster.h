@@ -169,6 +169,7 @@ class ScriptedCluster {
     void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
     std::vector<Datagram> ReceiveDatagrams() override { return {}; }
     void SuspectNode(NodeId /*node*/) override {}
+    void RecordRow(const GroupRow& /*row*/) override {}
     void SendToMonitors(Message message) override { Send(kMonitor, std::move(message)); }
 
     ScriptedCluster& cluster;

@@ -53,15 +53,20 @@ Status RemoveNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes) {
   return {};
 }
 
+void GiveUpStore(EpochBuilder& builder, NodeId node) {
+  RetireStore(builder, node);
+  NodeRecord& record = builder.EditNode(node);
+  record.up = false;
+  record.evicted = true;
+  builder.EditLedger(node).out_while_down |= std::exchange(record.in, false);
+}
+
 Status DeclareLost(EpochBuilder& builder, const std::vector<Member>& lost,
                    const std::map<GroupId, LineagePlan>& plans) {
   for (const Member member : lost) {
     if (!builder.IsCurrent(member)) continue;
     if (builder.IsLive(member)) return MakeError(StatusCode::kConditionFailed, "node {} is up", member.node);
-    RetireStore(builder, member.node);
-    NodeRecord& record = builder.EditNode(member.node);
-    record.evicted = true;
-    builder.EditLedger(member.node).out_while_down |= std::exchange(record.in, false);
+    GiveUpStore(builder, member.node);
   }
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);

@@ -17,6 +17,9 @@ Status ChangeMembership(EpochBuilder& builder, const std::vector<NodeId>& added,
 // Frees the IDs of nodes that are down and that no group uses.
 Status RemoveNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes);
 
+// Marks `node` down and out, and makes its next boot that of a new member.
+void GiveUpStore(EpochBuilder& builder, NodeId node);
+
 // What the operator saw of a group when confirming its restart.
 struct LineagePlan {
   Epoch row_version = 0;

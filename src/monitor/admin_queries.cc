@@ -110,14 +110,15 @@ std::string ExplainDegradation(const ClusterView& view, GroupId group) {
 ClusterHealth SummarizeHealth(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
   const GroupCounts counts = view.reports.CountGroups();
-  ClusterHealth health{.leader_index = view.options.index,
-                       .epoch = map.epoch,
-                       .group_count = counts.total,
-                       .serving_group_count = counts.serving,
-                       .clean_group_count = counts.clean,
-                       .missing_count = counts.missing_objects,
-                       .is_balanced = view.planner.IsBalanced(),
-                       .is_map_store_ok = view.log.IsStoreAvailable() && !view.log.IsStoreBehind()};
+  ClusterHealth health{
+      .leader_index = view.options.index,
+      .epoch = map.epoch,
+      .group_count = counts.total,
+      .serving_group_count = counts.serving,
+      .clean_group_count = counts.clean,
+      .missing_count = counts.missing_objects,
+      .is_balanced = view.planner.IsBalanced(),
+      .is_map_store_ok = view.log.IsStoreAvailable() && !view.log.IsStoreBehind() && view.verifier.IsVerified()};
   health.handoff_count =
       std::ranges::count_if(map.groups, [](const GroupRow& row) { return row.primary.node != row.targets[0]; });
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
@@ -147,6 +148,10 @@ json DescribeCluster(const ClusterView& view) {
                                        ? json(static_cast<double>(health.missing_count) / recovery_rate)
                                        : json();
   result["map_store"] = view.log.IsStoreBehind() ? "behind" : view.log.IsStoreAvailable() ? "ok" : "unavailable";
+  if (result["map_store"] == "ok" && !view.verifier.IsVerified()) {
+    result["map_store"] = "unverified";
+    result["silent_nodes"] = view.verifier.ListSilentNodes();
+  }
   json& monitors = result["monitors"] = json::array();
   for (uint32_t index = 0; index < view.options.monitor_count; ++index) {
     monitors.push_back({{"index", index}, {"up", view.leadership.IsAlive(index)}});

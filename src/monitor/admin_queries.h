@@ -8,6 +8,7 @@
 #include "monitor/epoch_log.h"
 #include "monitor/epoch_planner.h"
 #include "monitor/leadership.h"
+#include "monitor/map_verifier.h"
 #include "monitor/report_table.h"
 
 namespace kaskade {
@@ -20,6 +21,7 @@ struct ClusterView {
   const ReportTable& reports;
   const Leadership& leadership;
   EpochPlanner& planner;
+  const MapVerifier& verifier;
 
   const ClusterMap& GetMap() const { return log.GetState().map; }
 };

@@ -59,19 +59,12 @@ void AdminService::RunCommand(Caller caller, const json& request) {
     return SendReply(caller,
                      MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
   }
-  if (command == "rebuild-map") {
-    if (view_.leadership.GetNewestPeerEpoch() > rebuilder_.GetNewestState().map.epoch) {
-      return SendReply(caller, MakeError(StatusCode::kUnavailable, "another monitor holds a newer map"));
-    }
-    RequestStatuses(view_.clock.now - view_.log.GetStoreLossTime());
-    return rebuilder_.RebuildMap(request.value("force", false),
-                                 [this, caller](const Status& status) { SendReply(caller, status); });
-  }
+  if (command == "rebuild-map") return RebuildMap(caller, request);
   Change change = ParseChange(command, request);
   if (!change)
     return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
   // A queued change would take effect long after the operator was told that it had failed.
-  if (view_.log.IsStoreBehind() || !view_.log.IsStoreAvailable() || view_.GetMap().epoch == 0) {
+  if (rebuilder_.IsRebuildNeeded() || !view_.log.IsStoreAvailable() || view_.GetMap().epoch == 0) {
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "the map cannot change now; see `kaskade status`"));
   }
   const bool is_queued = std::ranges::any_of(
@@ -79,6 +72,23 @@ void AdminService::RunCommand(Caller caller, const json& request) {
   if (is_queued || changes_.size() == kMaxQueuedChanges) return;
   spdlog::info("admin command {}", command);
   changes_.emplace_back(caller, std::move(change));
+}
+
+void AdminService::RebuildMap(Caller caller, const json& request) {
+  if (!view_.log.IsStoreAvailable()) return SendReply(caller, MakeError(StatusCode::kUnavailable, "waiting for etcd"));
+  if (!rebuilder_.IsRebuildNeeded()) return SendReply(caller, Status());
+  if (view_.leadership.GetNewestPeerEpoch() > rebuilder_.GetNewestState().map.epoch) {
+    return SendReply(caller, MakeError(StatusCode::kUnavailable, "another monitor holds a newer map"));
+  }
+  RequestStatuses(view_.clock.now - view_.log.GetStoreLossTime());
+  const Result<RebuildPlan> plan = rebuilder_.PlanRebuild(request.value("destroyed", std::vector<std::string>()));
+  if (!plan.ok()) return SendReply(caller, plan.status());
+  const json loss = {{"nodes", plan->destroyed_nodes}, {"groups", plan->endangered_groups}};
+  const bool is_lossless = plan->destroyed_nodes.empty() && plan->endangered_groups.empty();
+  if (request.value("dry_run", false) || (!is_lossless && request.value("confirmed_loss", json()) != loss)) {
+    return SendReply(caller, json{{"loss", loss}});
+  }
+  rebuilder_.CommitPlan(*plan, [this, caller](const Status& status) { SendReply(caller, status); });
 }
 
 AdminService::Change AdminService::ParseChange(const std::string& command, const json& request) const {

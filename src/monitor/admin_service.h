@@ -34,6 +34,8 @@ class AdminService {
 
   // Throws nlohmann::json::exception if a field is missing or has the wrong type.
   void RunCommand(Caller caller, const nlohmann::json& request);
+  // Replies with the loss instead, unless there is none or `request` confirms exactly it.
+  void RebuildMap(Caller caller, const nlohmann::json& request);
   Change ParseChange(const std::string& command, const nlohmann::json& request) const;
   Status ValidateNodes(const nlohmann::json& request) const;
   void RequestStatuses(Duration max_age);

@@ -4,9 +4,9 @@
 
 namespace kaskade {
 
-EpochBuilder::EpochBuilder(const MonitorState& base)
+EpochBuilder::EpochBuilder(const MonitorState& base, Epoch epoch)
     : base_(base),
-      next_{.settings = base.map.settings, .nodes = base.map.nodes},
+      next_{.epoch = epoch, .settings = base.map.settings, .nodes = base.map.nodes},
       ledgers_(base.ledgers),
       edited_rows_(base.map.groups.size()) {}
 

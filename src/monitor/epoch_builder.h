@@ -11,9 +11,11 @@ namespace kaskade {
 // ledgers are valid until AddNode; references to rows stay valid, but miss later edits unless they came from EditRow.
 class EpochBuilder {
  public:
-  explicit EpochBuilder(const MonitorState& base);
+  // Requires: `epoch` is above that of `base`.
+  EpochBuilder(const MonitorState& base, Epoch epoch);
+  explicit EpochBuilder(const MonitorState& base) : EpochBuilder(base, base.map.epoch + 1) {}
 
-  Epoch GetEpoch() const { return base_.map.epoch + 1; }
+  Epoch GetEpoch() const { return next_.epoch; }
   const MonitorState& GetBase() const { return base_; }
   ClusterSettings& GetSettings() { return next_.settings; }
 

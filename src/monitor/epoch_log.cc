@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "base/status.h"
@@ -17,10 +16,20 @@ EpochLog::EpochLog(const MonitorOptions& options, const Clock& clock, Network& n
       network_(network),
       store_(store),
       listener_(std::move(listener)),
-      next_read_time_(clock.now) {}
+      random_(options.seed + options.index),
+      next_read_time_(clock.now),
+      store_loss_time_(clock.now) {
+  DrawSkip();
+}
+
+void EpochLog::DrawSkip() { skip_ = kMinSkip + random_() % ((Epoch{1} << 32) - kMinSkip); }
+
+Epoch EpochLog::GetNextEpoch() const {
+  return state_.map.epoch == committed_epoch_ ? committed_epoch_ + 1 : SkipEpochs(state_.map.epoch);
+}
 
 bool EpochLog::CanCommit() const {
-  return is_loaded_ && !is_store_behind_ && !is_committing_ && !is_outcome_unknown_ &&
+  return is_loaded_ && !IsStoreBehind() && !is_committing_ && !is_outcome_unknown_ &&
          claimed_epoch_ <= state_.map.epoch;
 }
 
@@ -28,7 +37,8 @@ void EpochLog::Commit(EpochRecord record, EpochStore::DoneCallback done) {
   KASKADE_CHECK(!is_committing_);
   is_committing_ = true;
   record.leader_index = options_.index;
-  StoredEpoch stored{record.delta.epoch, Encode(record)};
+  StoredEpoch stored{record.delta.epoch, EncodeEpochRecord(record)};
+  DrawSkip();
   EpochNotice notice{stored.value};
   const Epoch expected_head = is_store_behind_ ? store_head_ : state_.map.epoch;
   store_.Append(expected_head, std::move(stored),
@@ -38,6 +48,7 @@ void EpochLog::Commit(EpochRecord record, EpochStore::DoneCallback done) {
                   if (status.ok()) {
                     store_status_ = status;
                     is_store_behind_ = false;
+                    committed_epoch_ = record.delta.epoch;
                     record.delta.commit_unix_us = notice.commit_unix_us = clock_.unix_us;
                     for (uint32_t index = 0; index < options_.monitor_count; ++index) {
                       if (index != options_.index) network_.Send(MakeMonitorPeer(index), notice);
@@ -48,6 +59,8 @@ void EpochLog::Commit(EpochRecord record, EpochStore::DoneCallback done) {
                     KASKADE_COVER("monitor: commit failed");
                     spdlog::warn("epoch {} was not committed: {}", record.delta.epoch, status.message());
                     is_outcome_unknown_ = true;
+                    // Another monitor may have published this epoch before the store lost it.
+                    if (committed_epoch_ != 0) committed_epoch_ = UINT64_MAX;
                     RequestRead();
                   }
                   done(status);
@@ -63,7 +76,24 @@ void EpochLog::HandleNotice(const EpochNotice& notice) {
 }
 
 void EpochLog::ApplyRecord(const EpochRecord& record) {
-  if (state_.ApplyRecord(record)) listener_(record);
+  if (!state_.ApplyRecord(record)) return;
+  uncompacted_count_ = record.delta.base_epoch == 0 ? 1 : uncompacted_count_ + 1;
+  std::erase_if(lost_epoch_claims_, [&](const auto& claim) { return !state_.IsSkipped(claim.second); });
+  for (const auto& [node, epoch] : std::exchange(early_claims_, {})) CheckNodeClaim(node, epoch);
+  listener_(record);
+}
+
+void EpochLog::HandleNodeClaim(NodeId node, Epoch epoch) {
+  HandleEpochClaim(epoch);
+  CheckNodeClaim(node, epoch);
+}
+
+void EpochLog::CheckNodeClaim(NodeId node, Epoch epoch) {
+  if (epoch > state_.map.epoch) early_claims_[node] = epoch;
+  if (!state_.IsSkipped(epoch) || lost_epoch_claims_.contains(node)) return;
+  if (!IsStoreBehind()) store_loss_time_ = clock_.now;
+  lost_epoch_claims_[node] = epoch;
+  spdlog::error("node {} has seen epoch {}, which the map store has lost; run `kaskade rebuild-map`", node, epoch);
 }
 
 TimePoint EpochLog::Poll() {
@@ -109,7 +139,6 @@ Status EpochLog::ApplyStoredRecords(const EpochRange& range) {
   for (const StoredEpoch& stored : range.records) {
     const Result<EpochRecord> record = DecodeEpochRecord(stored.value);
     KASKADE_RETURN_IF_ERROR(record.status());
-    if (record->delta.base_epoch == 0) compacted_epoch_ = record->delta.epoch;
     ApplyRecord(*record);
   }
   if (state_.map.epoch < range.head) {
@@ -120,12 +149,11 @@ Status EpochLog::ApplyStoredRecords(const EpochRange& range) {
 }
 
 void EpochLog::CompactStore() {
-  if (is_compacting_ || state_.map.epoch < compacted_epoch_ + options_.retained_epoch_count) return;
+  if (is_compacting_ || uncompacted_count_ < options_.retained_epoch_count) return;
   is_compacting_ = true;
-  const Epoch epoch = state_.map.epoch;
-  store_.Compact({epoch, Encode(state_.MakeSnapshot())}, [this, epoch](const Status& status) {
+  store_.Compact({state_.map.epoch, EncodeEpochRecord(state_.MakeSnapshot())}, [this](const Status& status) {
     is_compacting_ = false;
-    if (status.ok()) compacted_epoch_ = epoch;
+    if (status.ok()) uncompacted_count_ = 0;
   });
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
+#include <random>
 
 #include "monitor/epoch_store.h"
 #include "monitor/options.h"
@@ -13,6 +15,9 @@ namespace kaskade {
 // Keeps a monitor's copy of the state equal to the committed epochs in the store, and commits new ones.
 class EpochLog {
  public:
+  // The least number of epochs that SkipEpochs skips.
+  static constexpr Epoch kMinSkip = Epoch{1} << 20;
+
   // Runs after each committed record is applied, whichever monitor committed it.
   using Listener = std::function<void(const EpochRecord& record)>;
 
@@ -25,14 +30,21 @@ class EpochLog {
   bool IsStoreAvailable() const { return store_status_.ok(); }
   const Status& GetStoreStatus() const { return store_status_; }
   // Whether the store lacks an epoch that was once committed: it was lost, or restored from an old snapshot.
-  bool IsStoreBehind() const { return is_store_behind_; }
-  // When IsStoreBehind last became true.
+  bool IsStoreBehind() const { return is_store_behind_ || !lost_epoch_claims_.empty(); }
+  // The nodes that have seen an epoch which the stored history has skipped, each with that epoch.
+  const std::map<NodeId, Epoch>& GetLostEpochClaims() const { return lost_epoch_claims_; }
+  // When IsStoreBehind last became true, or else when the monitor started.
   TimePoint GetStoreLossTime() const { return store_loss_time_; }
   // The newest epoch that this monitor has, or has heard of.
   Epoch GetNewestEpoch() const { return std::max(claimed_epoch_, state_.map.epoch); }
   bool IsCommitting() const { return is_committing_; }
   // Whether the state is believed to be the head of the store, and no commit is in flight.
   bool CanCommit() const;
+  // Returns the epoch of the next commit. It follows the current one directly only if this process committed that.
+  // Otherwise the store may have lost the successors without any sign, so each leader takes a range of its own.
+  Epoch GetNextEpoch() const;
+  // Returns an epoch that is a random 2^20 to 2^32 above `epoch`. The distance changes with each commit.
+  Epoch SkipEpochs(Epoch epoch) const { return epoch + skip_; }
 
   // Appends `record`, applies it and passes it to the other monitors. Then calls `done`, with an error if the record
   // was not committed or the outcome is unknown. Requires: CanCommit, or IsStoreBehind, not IsCommitting, and `record`
@@ -42,6 +54,7 @@ class EpochLog {
   void HandleNotice(const EpochNotice& notice);
   // Notes that a node or a monitor knows `epoch` as committed.
   void HandleEpochClaim(Epoch epoch) { claimed_epoch_ = std::max(claimed_epoch_, epoch); }
+  void HandleNodeClaim(NodeId node, Epoch epoch);
   // Reads the store as soon as possible.
   void RequestRead() { next_read_time_ = clock_.now; }
 
@@ -52,7 +65,9 @@ class EpochLog {
   void ApplyRecord(const EpochRecord& record);
   void HandleRead(Epoch newest_epoch_at_start, const Result<EpochRange>& range);
   Status ApplyStoredRecords(const EpochRange& range);
+  void CheckNodeClaim(NodeId node, Epoch epoch);
   void CompactStore();
+  void DrawSkip();
 
   const MonitorOptions& options_;
   const Clock& clock_;
@@ -64,8 +79,13 @@ class EpochLog {
   Status store_status_;
   Epoch store_head_ = 0;  // As last read.
   Epoch claimed_epoch_ = 0;
-  Epoch checked_claim_ = 0;  // The claim for which a read was last scheduled.
-  Epoch compacted_epoch_ = 0;
+  Epoch checked_claim_ = 0;               // The claim for which a read was last scheduled.
+  std::map<NodeId, Epoch> early_claims_;  // Those above the state's epoch when they arrived.
+  std::map<NodeId, Epoch> lost_epoch_claims_;
+  std::mt19937_64 random_;
+  Epoch skip_ = 0;
+  Epoch committed_epoch_ = 0;  // The newest that this process has committed.
+  size_t uncompacted_count_ = 0;
   TimePoint next_read_time_;
   TimePoint store_loss_time_;
   bool is_loaded_ = false;

@@ -102,7 +102,7 @@ bool EpochPlanner::HasRequestedWork() const {
          (!admitted_boots_.empty() || !arbiter_.GetFailedNodes().empty() || !row_changes_.IsEmpty());
 }
 
-std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
+std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
   if (is_collecting_boots_) return std::nullopt;
   const bool is_urgent = std::exchange(has_urgent_status_, false) || !arbiter_.GetFailedNodes().empty();
   const bool has_return = std::ranges::any_of(returning_nodes_, [&](NodeId node) { return arbiter_.MayMarkUp(node); });
@@ -113,7 +113,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
       clock_.now >= next_background_time_ && (!row_changes_.IsEmpty() || clock_.now >= next_policy_time_);
   if (!is_urgent && !is_boot_due && !is_request_urgent && !is_background_due) return std::nullopt;
 
-  std::optional<EpochBuilder> builder(std::in_place, state_);
+  std::optional<EpochBuilder> builder(std::in_place, state_, epoch);
   if (state_.map.epoch == 0) builder->GetSettings() = options_.initial_settings;
   node_policy_.ApplyFailures(*builder);
   const bool has_failure = state_.map.epoch != 0 && builder->HasChanges();

@@ -36,7 +36,7 @@ class EpochPlanner {
   bool IsBalanced();
 
   // Returns the next epoch if one is due and changes anything.
-  std::optional<EpochBuilder> PlanEpoch();
+  std::optional<EpochBuilder> PlanEpoch(Epoch epoch);
   // Completes an epoch that an operator's command has begun.
   void FinishEpoch(EpochBuilder& builder);
 

@@ -23,7 +23,7 @@ void Leadership::HandleDisconnect(uint64_t index) {
 }
 
 TimePoint Leadership::SendBeacon(const MonitorBeacon& own) {
-  peers_[options_.index].can_lead = own.can_lead;
+  peers_[options_.index] = {kNever, own.can_lead, own.epoch};
   if (clock_.now < next_beacon_time_) return next_beacon_time_;
   next_beacon_time_ = clock_.now + options_.beacon_interval;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
@@ -38,9 +38,11 @@ bool Leadership::ShouldLead(uint32_t last_committer) const {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (CanLead(index)) return index == options_.index;
   }
-  // No monitor can commit. The first one still publishes and answers operators.
-  for (uint32_t index = 0; index < options_.index; ++index) {
-    if (IsAlive(index)) return false;
+  // No monitor can commit. The first one with the newest map still publishes, answers operators and rebuilds the map.
+  const Epoch own_epoch = peers_[options_.index].epoch;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    const Epoch epoch = peers_[index].epoch;
+    if (IsAlive(index) && (epoch > own_epoch || (epoch == own_epoch && index < options_.index))) return false;
   }
   return true;
 }

@@ -2,10 +2,15 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
 #include <utility>
 
+#include "base/instrumentation.h"
 #include "base/status.h"
+#include "map/node_selection.h"
+#include "monitor/admin_changes.h"
 #include "monitor/boot_registry.h"
+#include "monitor/voter_changes.h"
 #include "monitor/voter_recovery.h"
 
 namespace kaskade {
@@ -24,10 +29,47 @@ std::string FormatNodes(std::vector<NodeId> nodes) {
   return fmt::format("{}", fmt::join(nodes, ", "));
 }
 
+// Returns 0 if the store has none: it is empty, or was last opened by release 0.1.0.
+Epoch GetEpochMark(const BootRequest& request) {
+  const auto mark = std::ranges::find(request.logs, kEpochMarkGroup, &StoredLog::group);
+  return mark == request.logs.end() ? 0 : mark->last.term;
+}
+
+// A write is on 2 stores. An outdated map does not say which.
+void AddGroupsOfDestroyedPairs(bool is_map_outdated, RebuildPlan& plan) {
+  if (plan.destroyed_nodes.size() < 2) return;
+  const auto is_destroyed = [&](NodeId node) { return Contains(plan.destroyed_nodes, node); };
+  for (GroupId group = 0; group < plan.state.map.groups.size(); ++group) {
+    if (is_map_outdated || std::ranges::count_if(ListMemberNodes(plan.state.map.groups[group]), is_destroyed) >= 2) {
+      plan.endangered_groups.insert(group);
+    }
+  }
+}
+
+// Advances `plan.state` to `epoch`: gives up the destroyed stores, restarts `restarted_groups` by rule X, and starts a
+// term in every group, which fences a primary that was appointed in a lost epoch.
+Status AdvanceState(Epoch epoch, const std::map<GroupId, std::vector<NodeId>>& restarted_groups, RebuildPlan& plan) {
+  EpochBuilder builder(plan.state, epoch);
+  for (const NodeId node : plan.destroyed_nodes) {
+    if (!builder.GetNode(node).address.empty()) GiveUpStore(builder, node);
+  }
+  for (const auto& [group, survivors] : restarted_groups) {
+    KASKADE_RETURN_IF_ERROR(RestartLineage(builder, group, survivors));
+  }
+  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+    builder.StartTerm(group, builder.GetRow(group).primary);
+  }
+  plan.state.ApplyRecord(builder.MakeRecord());
+  // The plan accounts for all that any store did in a lost epoch.
+  plan.state.gaps.clear();
+  return {};
+}
+
 }  // namespace
 
-MapRebuilder::MapRebuilder(const Clock& clock, EpochLog& log, const ReportTable& reports, Network& network)
-    : clock_(clock), log_(log), reports_(reports), network_(network) {}
+MapRebuilder::MapRebuilder(const Clock& clock, EpochLog& log, MapVerifier& verifier, const ReportTable& reports,
+                           Network& network)
+    : clock_(clock), log_(log), verifier_(verifier), reports_(reports), network_(network) {}
 
 void MapRebuilder::SetBackup(const EpochRecord& snapshot) { backup_.ApplyRecord(snapshot); }
 
@@ -37,115 +79,177 @@ void MapRebuilder::HandleUpdate(const MapUpdate& update) {
 }
 
 void MapRebuilder::HandleBootRequest(const BootRequest& request) {
-  if (log_.IsStoreBehind() && ValidateBootRequest(request).ok()) boots_[request.node] = {request, clock_.now};
+  if (!IsRebuildNeeded()) return boots_.clear();
+  if (!ValidateBootRequest(request).ok()) return;
+  ReceivedBoot& boot = boots_[request.node];
+  if (boot.request.boot_nonce != request.boot_nonce) boot.known.reset();
+  boot.request = request;
+  boot.time = clock_.now;
+}
+
+void MapRebuilder::HandleKnownNodes(NodeId node, KnownNodes&& known) {
+  const auto boot = boots_.find(node);
+  if (boot == boots_.end() || boot->second.request.boot_nonce != known.boot_nonce) return;
+  std::erase_if(known.nodes, [](NodeId other) { return other >= kMaxNodeCount; });
+  boot->second.known = std::move(known);
 }
 
 bool MapRebuilder::IsBooting(NodeId node) const {
   const auto boot = boots_.find(node);
-  return boot != boots_.end() && clock_.now <= boot->second.time + kMaxBootAge;
+  return boot != boots_.end() && clock_.now <= boot->second.time + kMaxBootAge &&
+         boot->second.time >= reports_.GetObservation(node).status_time;
 }
 
 bool MapRebuilder::IsRunning(NodeId node) const {
   const NodeObservation& observation = reports_.GetObservation(node);
-  return observation.status.incarnation != 0 && clock_.now <= observation.status_time + kMaxStatusAge &&
-         !IsBooting(node);
+  const auto boot = boots_.find(node);
+  return observation.status.incarnation != 0 && observation.status_time >= log_.GetStoreLossTime() &&
+         clock_.now <= observation.status_time + kMaxStatusAge &&
+         (boot == boots_.end() || boot->second.time < observation.status_time);
 }
 
 const MonitorState& MapRebuilder::GetNewestState() const {
   return backup_.map.epoch > log_.GetState().map.epoch ? backup_ : log_.GetState();
 }
 
-void MapRebuilder::RebuildMap(bool force, EpochStore::DoneCallback done) {
-  if (log_.IsCommitting() || !log_.IsStoreAvailable()) {
-    return done(MakeError(StatusCode::kUnavailable, "waiting for etcd"));
+Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& destroyed_selectors) {
+  if (log_.IsCommitting() || !log_.IsStoreAvailable()) return MakeError(StatusCode::kUnavailable, "waiting for etcd");
+  const Result<const ClusterMap*> found_map = CollectMap();
+  KASKADE_RETURN_IF_ERROR(found_map.status());
+  const ClusterMap& map = **found_map;
+  const ClusterMap roster = AddUnmappedNodes(map);
+  const Result<std::vector<NodeId>> destroyed_nodes = SelectNodes(roster, destroyed_selectors);
+  // A store that has not reported yet may know the node.
+  if (destroyed_nodes.code() == StatusCode::kNotFound) {
+    return Status(StatusCode::kUnavailable, destroyed_nodes.status().message());
   }
-  if (!log_.IsStoreBehind()) return done({});
+  KASKADE_RETURN_IF_ERROR(destroyed_nodes.status());
+  RebuildPlan plan{.state = AddLedgers(map), .destroyed_nodes = *destroyed_nodes};
+  KASKADE_RETURN_IF_ERROR(CheckEveryNodeIsAccountedFor(plan.state, roster, plan.destroyed_nodes));
+  const bool is_running = std::ranges::any_of(std::views::iota(NodeId{0}, static_cast<NodeId>(reports_.GetNodeCount())),
+                                              [&](NodeId node) { return IsRunning(node); });
+  if (is_running) KASKADE_RETURN_IF_ERROR(CheckRunningNodesAgree(map, plan.destroyed_nodes));
+  // Time for a node that nobody knows, or that is wrongly declared destroyed, to report.
+  if ((!is_running || !plan.destroyed_nodes.empty()) && clock_.now < log_.GetStoreLossTime() + kMaxBootAge) {
+    return MakeError(StatusCode::kUnavailable, "waiting for more nodes to report");
+  }
+  AddGroupsOfDestroyedPairs(map.epoch < log_.GetNewestEpoch() || !log_.GetLostEpochClaims().empty(), plan);
+
+  RecoveredVoters recovered;
+  if (!is_running) {
+    KASKADE_COVER("monitor: map rebuilt from the stores");
+    SurvivingStores stores{.is_any_destroyed = !plan.destroyed_nodes.empty(),
+                           .lost_epoch_claims = log_.GetLostEpochClaims()};
+    for (const auto& [node, boot] : boots_) {
+      if (IsBooting(node) && !Contains(plan.destroyed_nodes, node)) stores.boots.emplace(node, boot.request);
+    }
+    if (stores.boots.size() < 2) return MakeError(StatusCode::kUnavailable, "fewer than 2 stores have reported");
+    Result<RecoveredVoters> result = RecoverVoters(stores, plan.state);
+    KASKADE_RETURN_IF_ERROR(result.status());
+    recovered = *std::move(result);
+    plan.endangered_groups.merge(recovered.endangered_groups);
+  }
+  KASKADE_RETURN_IF_ERROR(
+      AdvanceState(log_.SkipEpochs(std::max(map.epoch, log_.GetNewestEpoch())), recovered.restarted_groups, plan));
+  return plan;
+}
+
+void MapRebuilder::CommitPlan(const RebuildPlan& plan, EpochStore::DoneCallback done) {
+  log_.Commit(plan.state.MakeSnapshot(), [this, done = std::move(done)](const Status& status) {
+    if (status.ok()) verifier_.MarkVerified();
+    done(status.ok() ? status : Status(StatusCode::kUnavailable, status.message()));
+  });
+}
+
+Result<const ClusterMap*> MapRebuilder::CollectMap() {
   const ClusterMap& map = fetched_map_.epoch > GetNewestState().map.epoch ? fetched_map_ : GetNewestState().map;
   NodeId newest_node = kNoNode;
   Epoch newest_epoch = map.epoch;
-  bool has_running_node = false;
   for (NodeId node = 0; node < reports_.GetNodeCount(); ++node) {
-    if (!IsRunning(node)) continue;
-    has_running_node = true;
     const Epoch epoch = reports_.GetObservation(node).status.map_epoch;
-    if (epoch <= newest_epoch) continue;
+    if (!IsRunning(node) || epoch <= newest_epoch) continue;
     newest_node = node;
     newest_epoch = epoch;
   }
   if (newest_node != kNoNode) {
     network_.Send(MakeNodePeer(newest_node), MapRequest{0});
-    return done(MakeError(StatusCode::kUnavailable, "fetching epoch {} from node {}", newest_epoch, newest_node));
+    return MakeError(StatusCode::kUnavailable, "fetching epoch {} from node {}", newest_epoch, newest_node);
   }
   if (map.epoch == 0) {
-    return done(MakeError(StatusCode::kUnavailable,
-                          "no running node and no backup holds a map; restore a snapshot of etcd or a map backup"));
+    return MakeError(StatusCode::kUnavailable,
+                     "no running node and no backup holds a map; restore a snapshot of etcd or a map backup");
   }
-  MonitorState state = AddLedgers(map);
-  const Status check = has_running_node ? CheckRunningNodesAgree(map, force) : RecoverFromStores(state, force);
-  if (!check.ok()) return done(check);
-  state.map.epoch = std::max(map.epoch, log_.GetNewestEpoch()) + kEpochGap;
-  // A new term everywhere also fences a primary that was appointed in an epoch that is lost.
-  for (GroupRow& row : state.map.groups) row.version = row.term = state.map.epoch;
-  log_.Commit(state.MakeSnapshot(), [done = std::move(done)](const Status& status) {
-    done(status.ok() ? status : Status(StatusCode::kUnavailable, status.message()));
-  });
+  std::vector<PeerId> peers;
+  for (const auto& [node, boot] : boots_) {
+    if (IsBooting(node) && !boot.known && GetEpochMark(boot.request) != 0) peers.push_back(MakeNodePeer(node));
+  }
+  if (peers.empty()) return &map;
+  network_.Multicast(peers, StatusRequest{});
+  return MakeError(StatusCode::kUnavailable, "asking {} nodes which other nodes they know", peers.size());
+}
+
+ClusterMap MapRebuilder::AddUnmappedNodes(const ClusterMap& map) const {
+  ClusterMap roster{.nodes = map.nodes};
+  for (const auto& [reporter, boot] : boots_) {
+    // An older store may know nodes that were removed since.
+    const bool is_newer = GetEpochMark(boot.request) > map.epoch || log_.GetLostEpochClaims().contains(reporter);
+    if (!boot.known || !is_newer) continue;
+    for (const NodeId node : boot.known->nodes) {
+      roster.nodes.resize(std::max<size_t>(roster.nodes.size(), node + 1));
+      if (roster.nodes[node].address.empty()) roster.nodes[node].address = "unknown";
+    }
+  }
+  return roster;
+}
+
+Status MapRebuilder::CheckEveryNodeIsAccountedFor(const MonitorState& state, const ClusterMap& roster,
+                                                  const std::vector<NodeId>& destroyed_nodes) const {
+  std::vector<NodeId> silent_nodes;
+  std::vector<NodeId> damaged_nodes;
+  for (NodeId node = 0; node < roster.nodes.size(); ++node) {
+    if (roster.nodes[node].address.empty()) continue;
+    bool is_intact = IsRunning(node);
+    if (IsBooting(node)) {
+      const ReceivedBoot& boot = boots_.at(node);
+      is_intact = boot.known ? boot.known->is_store_intact : boot.request.store_id == state.GetLedger(node).store_id;
+    }
+    if (!Contains(destroyed_nodes, node)) {
+      if (!is_intact) (IsBooting(node) ? damaged_nodes : silent_nodes).push_back(node);
+    } else if (is_intact) {
+      return MakeError(StatusCode::kUnavailable, "node {} is declared destroyed, but reports an intact store", node);
+    }
+  }
+  if (!silent_nodes.empty()) {
+    return MakeError(StatusCode::kUnavailable,
+                     "{} nodes have not reported, among them {}; start them, or name those that are destroyed",
+                     silent_nodes.size(), FormatNodes(silent_nodes));
+  }
+  if (damaged_nodes.empty()) return {};
+  return MakeError(StatusCode::kUnavailable,
+                   "{} nodes have an empty or damaged store, among them {}; restore their disks, or name them as "
+                   "destroyed",
+                   damaged_nodes.size(), FormatNodes(damaged_nodes));
 }
 
 // A write under newer voters than those of `map` needs two nodes that have seen the newer row. So `map` is safe to
-// continue from if the running nodes have seen nothing newer, and at most one other store exists.
-Status MapRebuilder::CheckRunningNodesAgree(const ClusterMap& map, bool force) const {
+// continue from if no node has seen a newer epoch, and at most one store cannot tell.
+Status MapRebuilder::CheckRunningNodesAgree(const ClusterMap& map, const std::vector<NodeId>& destroyed_nodes) const {
   if (map.epoch < log_.GetNewestEpoch()) {
     return MakeError(StatusCode::kUnavailable, "the newest map found has epoch {}, but epoch {} was committed; {}",
                      map.epoch, log_.GetNewestEpoch(), kRestartAdvice);
   }
-  const auto booting_count = std::ranges::count_if(boots_, [&](const auto& boot) { return IsBooting(boot.first); });
-  if (booting_count > 1) {
-    return MakeError(StatusCode::kUnavailable, "{} restarted nodes may have seen a newer epoch than {}; {}",
-                     booting_count, map.epoch, kRestartAdvice);
+  for (const auto& [node, epoch] : log_.GetLostEpochClaims()) {
+    if (Contains(destroyed_nodes, node)) continue;
+    return MakeError(StatusCode::kUnavailable, "node {} has seen epoch {}, which etcd lacks; {}", node, epoch,
+                     kRestartAdvice);
   }
-  std::vector<NodeId> silent_nodes;
-  for (NodeId node = 0; node < map.nodes.size(); ++node) {
-    const NodeObservation& observation = reports_.GetObservation(node);
-    const bool has_reported = observation.status.incarnation == map.nodes[node].incarnation &&
-                              observation.status_time >= log_.GetStoreLossTime();
-    if (map.nodes[node].up && !has_reported) silent_nodes.push_back(node);
-  }
-  if (silent_nodes.empty() || (force && HasWaitedForNodes())) return {};
-  return MakeError(StatusCode::kUnavailable,
-                   "{} nodes that are up in epoch {} have not confirmed that they saw no newer one, among them {}",
-                   silent_nodes.size(), map.epoch, FormatNodes(silent_nodes));
+  const auto unmarked_count = std::ranges::count_if(boots_, [&](const auto& boot) {
+    return IsBooting(boot.first) && !boot.second.known && !Contains(destroyed_nodes, boot.first);
+  });
+  if (unmarked_count <= 1) return {};
+  return MakeError(StatusCode::kUnavailable, "{} restarted nodes may have seen a newer epoch than {}; {}",
+                   unmarked_count, map.epoch, kRestartAdvice);
 }
-
-Status MapRebuilder::RecoverFromStores(MonitorState& state, bool force) const {
-  std::map<NodeId, BootRequest> boots;
-  for (const auto& [node, boot] : boots_) {
-    if (IsBooting(node)) boots.emplace(node, boot.request);
-  }
-  std::vector<NodeId> silent_nodes;
-  for (NodeId node = 0; node < state.map.nodes.size(); ++node) {
-    if (!state.map.nodes[node].address.empty() && !boots.contains(node)) silent_nodes.push_back(node);
-  }
-  if (!silent_nodes.empty() && (!force || silent_nodes.size() >= boots.size())) {
-    return MakeError(StatusCode::kUnavailable,
-                     "{} nodes have not reported what their stores hold, among them {}; start them",
-                     silent_nodes.size(), FormatNodes(silent_nodes));
-  }
-  // The map may not know all nodes.
-  if (!HasWaitedForNodes()) return MakeError(StatusCode::kUnavailable, "waiting for more nodes to report");
-  const bool has_logs = std::ranges::any_of(boots, [](const auto& boot) { return !boot.second.logs.empty(); });
-  if (has_logs && state.map.groups.empty()) {
-    return MakeError(StatusCode::kUnavailable, "the stores hold groups, but the map of epoch {} has none",
-                     state.map.epoch);
-  }
-  if (const size_t group_count = RecoverVoters(boots, state); group_count > 0 && !force) {
-    return MakeError(StatusCode::kUnavailable,
-                     "{} groups are on fewer than 2 of the stores; start the nodes that were added after epoch {}",
-                     group_count, state.map.epoch);
-  }
-  return {};
-}
-
-bool MapRebuilder::HasWaitedForNodes() const { return clock_.now >= log_.GetStoreLossTime() + kMaxBootAge; }
 
 MonitorState MapRebuilder::AddLedgers(const ClusterMap& map) const {
   const MonitorState& known = GetNewestState();

@@ -47,15 +47,20 @@ class MonitorImpl final : public Monitor {
         sequences_(options_, clock, GetMap(), *arbiter_, store),
         boots_(options_, clock, GetState(), sequences_, network),
         planner_(options_, clock, GetState(), reports_, *arbiter_, boots_),
-        rebuilder_(clock, log_, reports_, network),
-        admin_({options_, clock, log_, reports_, leadership_, planner_}, rebuilder_, network) {}
+        verifier_(GetMap()),
+        rebuilder_(clock, log_, verifier_, reports_, network),
+        admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_}, rebuilder_, network) {}
 
   void HandleMessage(PeerId sender, Message&& message) override {
     if (arbiter_->HandleMessage(sender, message)) return;
     if (const auto* request = std::get_if<MapRequest>(&message)) {
       if (log_.IsLoaded()) publisher_.HandleRequest(sender, request->known_epoch);
     } else if (const auto* subscription = std::get_if<MapSubscription>(&message)) {
-      if (sender.role == Role::kNode) log_.HandleEpochClaim(subscription->known_epoch);
+      if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
+        log_.HandleNodeClaim(static_cast<NodeId>(sender.id), subscription->known_epoch);
+        // A snapshot would make the node delete the groups that it received in the lost epochs.
+        if (GetState().IsSkipped(subscription->known_epoch)) return publisher_.HandleDisconnect(sender);
+      }
       publisher_.HandleSubscription(sender, subscription->known_epoch);
     } else if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
       HandleNodeMessage(static_cast<NodeId>(sender.id), std::move(message));
@@ -78,7 +83,7 @@ class MonitorImpl final : public Monitor {
       if (!is_started_) Start();
       deadline = std::min(deadline, sequences_.Poll());
     }
-    const bool is_ready = is_started_ && sequences_.IsLoaded() && planner_.IsWarm();
+    const bool is_ready = is_started_ && verifier_.CheckWitnesses() && sequences_.IsLoaded() && planner_.IsWarm();
     // The beacon interval is also the tick of all policy timers.
     deadline = std::min(deadline, leadership_.SendBeacon(MakeBeacon(is_ready)));
     if (is_ready) planner_.JudgeBoots(is_leader_ && log_.CanCommit());
@@ -96,23 +101,30 @@ class MonitorImpl final : public Monitor {
   void SetBackup(const EpochRecord& snapshot) override {
     log_.HandleEpochClaim(snapshot.delta.epoch);
     rebuilder_.SetBackup(snapshot);
+    if (snapshot.delta.epoch != 0) verifier_.HandleBackup();
   }
 
  private:
   void HandleNodeMessage(NodeId node, Message&& message) {
     if (auto* status = std::get_if<NodeStatus>(&message)) {
-      log_.HandleEpochClaim(std::max(status->map_epoch, status->newest_row_version));
+      for (const Epoch epoch : {status->map_epoch, status->newest_row_version}) log_.HandleNodeClaim(node, epoch);
+      verifier_.HandleRunningNode(node);
       sequences_.HandleStatus(node, *status);
       reports_.HandleStatus(node, std::move(*status));
       planner_.HandleStatus(node);
     } else if (auto* boot = std::get_if<BootRequest>(&message); boot != nullptr && boot->node == node) {
-      for (const StoredLog& log : boot->logs) log_.HandleEpochClaim(log.last.term);
+      Epoch newest_epoch = 0;
+      for (const StoredLog& log : boot->logs) newest_epoch = std::max(newest_epoch, log.last.term);
+      log_.HandleNodeClaim(node, newest_epoch);
+      verifier_.HandleBootingNode(node);
       rebuilder_.HandleBootRequest(*boot);
       boots_.HandleRequest(std::move(*boot));
     } else if (const auto* batch = std::get_if<RowChangeBatch>(&message)) {
       for (const RowChangeRequest& request : batch->requests) planner_.HandleRowChangeRequest(node, request);
     } else if (const auto* update = std::get_if<MapUpdate>(&message)) {
       rebuilder_.HandleUpdate(*update);
+    } else if (auto* known = std::get_if<KnownNodes>(&message)) {
+      rebuilder_.HandleKnownNodes(node, std::move(*known));
     }
   }
 
@@ -120,6 +132,7 @@ class MonitorImpl final : public Monitor {
     if (const auto* beacon = std::get_if<MonitorBeacon>(&message)) {
       leadership_.HandleBeacon(index, *beacon);
       log_.HandleEpochClaim(beacon->epoch);
+      if (beacon->can_lead) verifier_.MarkVerified();
     } else if (const auto* notice = std::get_if<EpochNotice>(&message); notice != nullptr && log_.IsLoaded()) {
       log_.HandleNotice(*notice);
     }
@@ -146,11 +159,8 @@ class MonitorImpl final : public Monitor {
     }
   }
 
-  // While the store is behind, the monitor with the newest state must lead, since it is the one to refill the store.
   MonitorBeacon MakeBeacon(bool is_ready) const {
-    const Epoch held_epoch = rebuilder_.GetNewestState().map.epoch;
-    const bool is_outdated = log_.IsStoreBehind() && held_epoch < leadership_.GetNewestPeerEpoch();
-    return {held_epoch, is_ready && log_.IsStoreAvailable() && !is_outdated};
+    return {rebuilder_.GetNewestState().map.epoch, is_ready && log_.IsStoreAvailable() && !log_.IsStoreBehind()};
   }
 
   void UpdateLeadership(bool is_ready) {
@@ -170,10 +180,10 @@ class MonitorImpl final : public Monitor {
   }
 
   void CommitNextEpoch() {
-    std::optional<EpochBuilder> builder = planner_.PlanEpoch();
+    std::optional<EpochBuilder> builder = planner_.PlanEpoch(log_.GetNextEpoch());
     EpochStore::DoneCallback done = [](const Status&) {};
     if (!builder && admin_.HasChange()) {
-      builder.emplace(GetState());
+      builder.emplace(GetState(), log_.GetNextEpoch());
       done = admin_.ApplyNextChange(*builder);
       if (!done) return;
       planner_.FinishEpoch(*builder);
@@ -192,6 +202,7 @@ class MonitorImpl final : public Monitor {
   SequenceTable sequences_;
   BootRegistry boots_;
   EpochPlanner planner_;
+  MapVerifier verifier_;
   MapRebuilder rebuilder_;
   AdminService admin_;
 

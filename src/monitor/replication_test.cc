@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "monitor/map_rebuilder.h"
+#include <set>
+
+#include "monitor/epoch_log.h"
 #include "monitor/test_cluster.h"
 
 namespace kaskade {
@@ -25,8 +27,27 @@ class ReplicationTest : public testing::Test {
     for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
     cluster_.RunFor(5s);
   }
-  AdminReply RebuildMap(bool force = false) {
-    return cluster_.CallMonitor({{"command", "rebuild-map"}, {"force", force}});
+  AdminReply RebuildMap(const std::vector<std::string>& destroyed = {}, const nlohmann::json& confirmed_loss = {}) {
+    return cluster_.CallMonitor(
+        {{"command", "rebuild-map"}, {"destroyed", destroyed}, {"confirmed_loss", confirmed_loss}});
+  }
+  // Gives each node a log of each group that it votes in.
+  void FillLogs() {
+    for (GroupId group = 0; group < map_.groups.size(); ++group) {
+      for (const Member voter : map_.groups[group].voters) {
+        cluster_.nodes[voter.node].boot.logs.push_back({.group = group, .last = {1, 1}});
+      }
+    }
+  }
+  // Stops every process, and starts the monitors and the nodes below `node_count`.
+  void RestartCluster(NodeId node_count, bool keeps_backups) {
+    const EpochRecord backup = cluster_.GetMonitor(0).GetState().MakeSnapshot();
+    for (uint32_t index = 0; index < 3; ++index) {
+      cluster_.StartMonitor(index);
+      if (keeps_backups) cluster_.GetMonitor(index).SetBackup(backup);
+    }
+    for (ScriptedNode& node : cluster_.nodes) node.is_running = false;
+    for (NodeId node = 0; node < node_count; ++node) cluster_.StartNode(node);
   }
 
   MonitorTestCluster cluster_{30, 3, 30};
@@ -68,7 +89,7 @@ TEST_F(ReplicationTest, MonitorsThatAllLeadCommitEachChangeOnce) {
 TEST_F(ReplicationTest, ResolvesAnUnknownOutcomeByReading) {
   cluster_.loses_append_replies = true;
   RestartNode(0);
-  EXPECT_EQ(map_.epoch, 3);
+  EXPECT_EQ(cluster_.store.records.size(), 3);
   EXPECT_TRUE(map_.IsLive({0, 1}));
 }
 
@@ -134,6 +155,7 @@ TEST_P(StoreLossTest, CommitsNothingUntilItIsRebuiltFromTheNewestMap) {
 
   cluster_.store = old_store;
   if (restarts_monitors) RestartMonitors();
+  cluster_.nodes[1].boot.logs = {{.group = kEpochMarkGroup, .last = {.term = 1}}};
   cluster_.StartNode(1);
   cluster_.RunFor(10s);
   EXPECT_EQ(cluster_.store.head, old_store.head);
@@ -141,24 +163,85 @@ TEST_P(StoreLossTest, CommitsNothingUntilItIsRebuiltFromTheNewestMap) {
   ASSERT_EQ(RebuildMap().code, StatusCode::kOk);
   cluster_.RunFor(3s);
   EXPECT_EQ(map_.groups[29].voters, voters);
-  for (const GroupRow& rebuilt : map_.groups) EXPECT_GE(rebuilt.term, newest_epoch + MapRebuilder::kEpochGap);
+  for (const GroupRow& rebuilt : map_.groups) EXPECT_GE(rebuilt.term, newest_epoch + EpochLog::kMinSkip);
   // The store ID of a node that was down is known only to a monitor that kept its state.
   EXPECT_TRUE(map_.IsLive({1, restarts_monitors ? 2U : 1U}));
   RestartNode(0);
   EXPECT_TRUE(map_.IsLive({0, 1}));
 }
 
-TEST_F(ReplicationTest, RebuildsWithASilentNodeOnlyIfForced) {
+TEST_F(ReplicationTest, RebuildsWithASilentNodeOnlyIfItsLossIsDeclaredAndConfirmed) {
   cluster_.store = {};
   cluster_.nodes[7].is_running = false;
   cluster_.RunFor(2s);
-  EXPECT_TRUE(RebuildMap().json.ends_with("among them 7"));
+  EXPECT_TRUE(RebuildMap().json.starts_with("1 nodes have not reported, among them 7;"));
+  EXPECT_TRUE(RebuildMap({"node:7", "node:8"}).json.starts_with("node 8 is declared destroyed, but"));
+  const nlohmann::json loss = nlohmann::json::parse(RebuildMap({"node:7"}).json).at("loss");
+  EXPECT_EQ(loss.dump(), R"({"groups":[],"nodes":[7]})");
   EXPECT_EQ(cluster_.store.head, 0);
-  cluster_.RunFor(3s);
-  EXPECT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kOk);
+  EXPECT_EQ(RebuildMap({"node:7"}, loss).code, StatusCode::kOk);
+  EXPECT_EQ(cluster_.GetMonitor(0).GetMap().nodes[7].generation, 2);
+}
+
+TEST_F(ReplicationTest, NeverReusesAnEpochAfterARestoreThatNobodyCanNotice) {
+  const TestStoreContents snapshot = cluster_.store;
+  std::set<Epoch> epochs;
+  for (uint64_t attempt = 1; attempt <= 20; ++attempt) {
+    for (uint64_t rate = 1; rate <= 3; ++rate) {
+      ASSERT_EQ(cluster_.CallMonitor({{"command", "throttle"}, {"bytes_per_s", rate}}).code, StatusCode::kOk);
+      EXPECT_TRUE(epochs.insert(cluster_.store.head).second);
+    }
+    cluster_.store = snapshot;
+    cluster_.map = {};
+    cluster_.options.seed = 3 * attempt;
+    RestartCluster(30, /*keeps_backups=*/false);
+    cluster_.RunFor(3s);
+  }
+}
+
+TEST_F(ReplicationTest, AStoppedClusterNeedsAMajorityOfItsNodesOrWithoutABackupAll) {
+  for (const bool keeps_backups : {false, true}) {
+    const NodeId required_count = keeps_backups ? 16 : 30;
+    const Epoch head = cluster_.store.head;
+    RestartCluster(required_count - 1, keeps_backups);
+    cluster_.RunFor(30s);
+    EXPECT_EQ(cluster_.store.head, head);
+    cluster_.StartNode(required_count - 1);
+    cluster_.RunFor(5s);
+    EXPECT_GT(cluster_.store.head, head);
+  }
+}
+
+TEST_F(ReplicationTest, RecognizesALostEpochAfterTheHistoryHasPassedIt) {
+  FillLogs();
+  RestartCluster(29, /*keeps_backups=*/true);
+  cluster_.RunFor(5s);
+  ASSERT_GT(cluster_.store.head, 2);
+  for (NodeId node = 0; node < 5; ++node) RestartNode(node);  // The gap survives a compaction.
+  RestartMonitors();
+  const Epoch head = cluster_.store.head;
+  cluster_.nodes[29].boot.logs[0].last = {2, 5};
+  cluster_.StartNode(29);
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(RebuildMap().json.starts_with("node 29 has seen epoch 2, which etcd lacks"));
+  EXPECT_EQ(cluster_.store.head, head);
+
+  const GroupId group = cluster_.nodes[29].boot.logs[0].group;
+  for (NodeId node = 0; node < 29; ++node) {
+    for (StoredLog& log : cluster_.nodes[node].boot.logs) log.last.term = log.group == group ? head : 1;
+    cluster_.StartNode(node);
+  }
+  cluster_.RunFor(1s);
+  const nlohmann::json loss = nlohmann::json::parse(RebuildMap().json).at("loss");
+  EXPECT_EQ(loss.at("groups"), nlohmann::json::array({group}));
+  ASSERT_EQ(RebuildMap({}, loss).code, StatusCode::kOk);
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(map_.IsLive({29, 1}));
+  EXPECT_GT(map_.groups[group].lineage, head);
 }
 
 TEST_F(ReplicationTest, RebuildsFromTheNewestBackupOfAnyMonitor) {
+  FillLogs();
   const TestStoreContents old_store = cluster_.store;
   ASSERT_EQ(cluster_.CallMonitor({{"command", "throttle"}, {"bytes_per_s", 5}}).code, StatusCode::kOk);
   const EpochRecord backup = cluster_.GetMonitor(2).GetState().MakeSnapshot();
@@ -168,43 +251,43 @@ TEST_F(ReplicationTest, RebuildsFromTheNewestBackupOfAnyMonitor) {
   for (NodeId node = 0; node < 30; ++node) cluster_.StartNode(node);
   cluster_.RunFor(5s);
   EXPECT_EQ(cluster_.store.head, old_store.head);
-  ASSERT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kOk);
+  ASSERT_EQ(RebuildMap().code, StatusCode::kOk);
   EXPECT_EQ(cluster_.GetMonitor(0).GetMap().settings.recovery_bytes_per_s, 5);
 }
 
-TEST_F(ReplicationTest, RefusesEvenAForcedRebuildWhileTwoRestartedNodesMayKnowNewerVoters) {
+TEST_F(ReplicationTest, RefusesARebuildWhileTwoRestartedNodesWithoutAMarkMayKnowNewerVoters) {
   cluster_.store = {};
   cluster_.RunFor(2s);
   cluster_.StartNode(7);
   cluster_.StartNode(8);
   cluster_.RunFor(5s);
-  EXPECT_TRUE(RebuildMap(/*force=*/true).json.starts_with("2 restarted nodes"));
+  EXPECT_TRUE(RebuildMap().json.starts_with("2 restarted nodes"));
   EXPECT_EQ(cluster_.store.head, 0);
 }
 
-TEST_F(ReplicationTest, RefusesEvenAForcedRebuildWhileNoStoreHasReported) {
+TEST_F(ReplicationTest, RefusesARebuildWhileNoStoreHasReported) {
   const EpochRecord backup = cluster_.GetMonitor(0).GetState().MakeSnapshot();
   cluster_.store = {};
   for (ScriptedNode& node : cluster_.nodes) node.is_running = false;
   for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
   cluster_.GetMonitor(0).SetBackup(backup);
   cluster_.RunFor(10s);
-  EXPECT_TRUE(RebuildMap(/*force=*/true).json.starts_with("30 nodes have not reported"));
+  EXPECT_TRUE(RebuildMap().json.starts_with("30 nodes have not reported"));
   EXPECT_EQ(cluster_.store.head, 0);
 }
 
 TEST_F(ReplicationTest, PlacesNoNewGroupsOverStoresThatHoldTerms) {
   const EpochRecord backup = cluster_.GetMonitor(0).GetState().MakeSnapshot();
   cluster_.store = {};
-  for (const Member voter : map_.groups[0].voters) cluster_.nodes[voter.node].boot.logs = {{.last = {1, 1}}};
+  FillLogs();
   cluster_.StartAll();
-  EXPECT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kUnavailable);
+  EXPECT_EQ(RebuildMap().code, StatusCode::kUnavailable);
   EXPECT_EQ(cluster_.store.head, 0);
 
   cluster_.StartMonitor(0);
   cluster_.GetMonitor(0).SetBackup(backup);
   cluster_.RunFor(5s);
-  ASSERT_EQ(RebuildMap(/*force=*/true).code, StatusCode::kOk);
+  ASSERT_EQ(RebuildMap().code, StatusCode::kOk);
   cluster_.RunFor(5s);
   EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, 30);
 }

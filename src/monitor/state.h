@@ -3,6 +3,7 @@
 // What the monitors store: the cluster map, and beside it what only they need to know about each node.
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -11,7 +12,7 @@
 
 namespace kaskade {
 
-inline constexpr uint32_t kEpochFormat = 1;
+inline constexpr uint32_t kEpochFormat = 2;
 inline constexpr uint32_t kNoMonitor = UINT32_MAX;
 
 struct NodeLedger {
@@ -33,14 +34,25 @@ struct LedgerChange {
   NodeLedger ledger;
 };
 
+// The epochs strictly between these two were skipped. A node that has seen one proves that the store has lost it.
+struct EpochGap {
+  Epoch before = 0;
+  Epoch after = 0;
+
+  bool operator==(const EpochGap&) const = default;
+};
+
 // One epoch, or with `delta.base_epoch` 0 the whole state.
 struct EpochRecord {
   uint32_t format = kEpochFormat;
   uint32_t leader_index = kNoMonitor;  // The monitor that committed it.
   MapDelta delta;
   std::vector<LedgerChange> ledgers;
+  std::vector<EpochGap> gaps;  // Only in a snapshot. Format 1 lacks the field.
 };
 
+// Uses format 1 if `record` has no gaps, so that monitors of release 0.1.0 can follow during an upgrade.
+std::string EncodeEpochRecord(const EpochRecord& record);
 // Fails with kCorrupted for malformed input or an unknown format.
 Result<EpochRecord> DecodeEpochRecord(std::string_view input);
 
@@ -48,7 +60,9 @@ struct MonitorState {
   ClusterMap map;
   std::vector<NodeLedger> ledgers;  // One for each of `map.nodes`.
   uint32_t leader_index = kNoMonitor;
+  std::vector<EpochGap> gaps;  // The latest few thousand, in epoch order.
 
+  bool IsSkipped(Epoch epoch) const;
   // Returns an empty ledger for an unknown `node`.
   const NodeLedger& GetLedger(NodeId node) const;
   // Applies `record` and returns true, unless it is not newer or does not follow `map.epoch`.

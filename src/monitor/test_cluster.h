@@ -277,6 +277,8 @@ class MonitorTestCluster {
       }
     } else if (std::holds_alternative<MapRequest>(message)) {
       SendToMonitors(peer, MakeMapUpdate({map.MakeSnapshot()}));
+    } else if (std::holds_alternative<StatusRequest>(message) && scripted.status.incarnation == 0) {
+      SendToMonitors(peer, KnownNodes{.boot_nonce = scripted.boot.boot_nonce, .is_store_intact = true});
     } else if (const auto* reply = std::get_if<BootReply>(&message)) {
       scripted.last_reply = *reply;
       if (reply->boot_nonce == scripted.boot.boot_nonce && scripted.status.incarnation == 0)

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/status.h"
 #include "monitor/voter_changes.h"
 
 namespace kaskade {
@@ -21,6 +22,7 @@ void RegisterStore(const BootRequest& boot, MonitorState& state) {
   state.ledgers.resize(state.map.nodes.size());
   NodeRecord& record = state.map.nodes[boot.node];
   NodeLedger& ledger = state.ledgers[boot.node];
+  record.up = true;
   if (ledger.store_id == boot.store_id) return;
   if (record.generation == 0 || ledger.store_id != 0) ++record.generation;
   ledger = {.store_id = boot.store_id};
@@ -33,10 +35,7 @@ void RegisterStore(const BootRequest& boot, MonitorState& state) {
 
 // A committed entry is in the logs of two stores, and so in every log that ends at or after the shorter of those two.
 // The two logs that end highest therefore hold all committed entries. The log of an absent voter may end anywhere.
-void RecoverRow(std::vector<Holder>& holders, const VoterSet& absent_voters, GroupRow& row) {
-  std::ranges::stable_sort(holders, std::greater(), [&](const Holder& holder) {
-    return std::tuple(holder.lineage, holder.last, Contains(row.voters, holder.member));
-  });
+void RecoverRow(const std::vector<Holder>& holders, const VoterSet& absent_voters, GroupRow& row) {
   // No store has adopted the row's lineage yet, so the row is newer than all logs.
   if (holders.empty() || holders[0].lineage < row.lineage) return;
   VoterSet voters = absent_voters;
@@ -64,25 +63,56 @@ void RecoverRow(std::vector<Holder>& holders, const VoterSet& absent_voters, Gro
   }
 }
 
+// Whether a holder has seen a lost epoch, and the group has since had a term that does not descend from that epoch.
+bool HasDiverged(const std::vector<Holder>& holders, const std::map<NodeId, Epoch>& lost_epoch_claims) {
+  return std::ranges::any_of(holders, [&](const Holder& holder) {
+    const auto claim = lost_epoch_claims.find(holder.member.node);
+    return claim != lost_epoch_claims.end() && !lost_epoch_claims.contains(holders[0].member.node) &&
+           holders[0].last.term > claim->second;
+  });
+}
+
 }  // namespace
 
-size_t RecoverVoters(const std::map<NodeId, BootRequest>& boots, MonitorState& state) {
-  std::vector<std::vector<Holder>> holders(state.map.groups.size());
-  for (const auto& [node, boot] : boots) {
+Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorState& state) {
+  std::vector<std::vector<Holder>> holders_by_group(state.map.groups.size());
+  for (NodeRecord& record : state.map.nodes) record.up = false;
+  for (const auto& [node, boot] : stores.boots) {
     RegisterStore(boot, state);
     for (const StoredLog& log : boot.logs) {
-      if (log.group < holders.size()) holders[log.group].push_back({state.map.GetMember(node), log.lineage, log.last});
+      if (log.group == kEpochMarkGroup) continue;
+      if (log.group >= holders_by_group.size()) {
+        return MakeError(StatusCode::kUnavailable, "node {} holds group {}, but the map of epoch {} has {} groups",
+                         node, log.group, state.map.epoch, holders_by_group.size());
+      }
+      holders_by_group[log.group].push_back({state.map.GetMember(node), log.lineage, log.last});
     }
   }
-  for (GroupId group = 0; group < holders.size(); ++group) {
+  RecoveredVoters recovered;
+  for (GroupId group = 0; group < holders_by_group.size(); ++group) {
     GroupRow& row = state.map.groups[group];
+    std::vector<Holder>& holders = holders_by_group[group];
+    std::ranges::stable_sort(holders, std::greater(), [&](const Holder& holder) {
+      return std::tuple(holder.lineage, holder.last, Contains(row.voters, holder.member));
+    });
     VoterSet absent_voters;
     for (const Member voter : row.voters) {
-      if (!boots.contains(voter.node) || state.map.GetMember(voter.node) != voter) absent_voters.push_back(voter);
+      if (!state.map.IsLive(voter)) absent_voters.push_back(voter);
     }
-    RecoverRow(holders[group], absent_voters, row);
+    const bool is_endangered = holders.size() < 2 || HasDiverged(holders, stores.lost_epoch_claims);
+    // Beside a destroyed store, the highest log may be the only one with a committed entry.
+    const bool needs_restart = is_endangered || absent_voters.size() >= 2 ||
+                               (stores.is_any_destroyed && std::tie(holders[0].lineage, holders[0].last) !=
+                                                               std::tie(holders[1].lineage, holders[1].last));
+    if (!needs_restart) {
+      RecoverRow(holders, absent_voters, row);
+      continue;
+    }
+    if (is_endangered) recovered.endangered_groups.insert(group);
+    std::vector<NodeId>& survivors = recovered.restarted_groups[group];
+    for (const Holder& holder : holders) survivors.push_back(holder.member.node);
   }
-  return std::ranges::count_if(holders, [](const auto& group_holders) { return group_holders.size() < 2; });
+  return recovered;
 }
 
 }  // namespace kaskade

@@ -1,15 +1,29 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <vector>
 
 #include "monitor/state.h"
 #include "wire/control_messages.h"
 
 namespace kaskade {
 
-// Corrects `state`, which may lack epochs, from the logs that the stores in `boots` hold, so that each committed entry
-// that two of those stores hold is on a pair of its group's voters (journal/map-rebuild.md). Adds unknown nodes and
-// stores. Returns the number of groups that fewer than 2 of the stores hold. Requires: no node is serving.
-size_t RecoverVoters(const std::map<NodeId, BootRequest>& boots, MonitorState& state);
+struct SurvivingStores {
+  std::map<NodeId, BootRequest> boots;
+  bool is_any_destroyed = false;
+  std::map<NodeId, Epoch> lost_epoch_claims;  // As EpochLog::GetLostEpochClaims.
+};
+
+struct RecoveredVoters {
+  // The groups that must restart by rule X, each with the holders of its logs, best first.
+  std::map<GroupId, std::vector<NodeId>> restarted_groups;
+  std::set<GroupId> endangered_groups;  // Those of them that may lose acknowledged writes.
+};
+
+// Corrects `state`, which may lack epochs, from the logs in `stores`, so that each committed entry that two of those
+// stores hold is on a pair of its group's voters (journal/map-rebuild.md). Adds unknown nodes and stores, and marks
+// exactly the nodes of `stores` up. Requires: no node is serving.
+Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorState& state);
 
 }  // namespace kaskade

@@ -64,7 +64,7 @@ Status MapBackup::WriteFinalState() {
 }
 
 Status MapBackup::WriteSnapshot(const EpochRecord& snapshot) {
-  const std::string record = Encode(snapshot);
+  const std::string record = EncodeEpochRecord(snapshot);
   KASKADE_RETURN_IF_ERROR(ReplaceFile(path_, Encode(BackupFile{cluster_id_, ComputeCrc32c(record), record}), 0600));
   saved_epoch_ = snapshot.delta.epoch;
   return {};

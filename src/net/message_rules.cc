@@ -54,7 +54,7 @@ constexpr Routes GetRoutes() {
                BlobReply, BlobExpiry, RecoveryRequest, RecoveryReply>) {
     return kNodeToNode;
   }
-  if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport>) return kNodeToMonitor;
+  if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes>) return kNodeToMonitor;
   if (kIsOneOf<T, BootReply, StatusRequest>) return kMonitorToNode;
   if (kIsOneOf<T, MonitorBeacon, EpochNotice>) return kMonitorToMonitor;
   if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;

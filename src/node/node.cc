@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "group/log.h"
 #include "liveness/failure_detector.h"
+#include "node/epoch_mark.h"
 #include "node/map_follower.h"
 #include "node/slow_disk_detector.h"
 
@@ -34,8 +35,9 @@ std::optional<Message> MakeRefusal(const Message& request) {
       request);
 }
 
-std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups) {
+std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, Epoch marked_epoch) {
   std::vector<StoredLog> logs;
+  if (marked_epoch != 0) logs.push_back({.group = kEpochMarkGroup, .last = {.term = marked_epoch}});
   for (const auto& [group, snapshot, tail] : groups) {
     if (snapshot.lineage == kNoLineage) continue;
     logs.push_back({group, snapshot.lineage, tail.empty() ? snapshot.applied : tail.back().record.position});
@@ -61,7 +63,9 @@ class NodeImpl final : public Node, private ControlPlane {
             [this](GroupId group) { return data_service_ && data_service_->HoldsGroup(group); }),
         slow_disk_detector_(options_),
         recovered_groups_(store.TakeRecoveredGroups()),
+        epoch_mark_(clock, store),
         boot_nonce_(options_.seed) {
+    std::erase_if(recovered_groups_, [](const StoredGroup& stored) { return stored.group == kEpochMarkGroup; });
     for (uint32_t index = 0; index < options_.monitor_count; ++index) monitors_.push_back(MakeMonitorPeer(index));
   }
 
@@ -127,6 +131,7 @@ class NodeImpl final : public Node, private ControlPlane {
     control_deadline_ = {};
   }
 
+  void RecordRow(const GroupRow& row) override { epoch_mark_.RecordRow(row); }
   void SendToMonitors(Message message) override { network_.Multicast(monitors_, message); }
 
   // Returns false if `message` is for the data service.
@@ -147,6 +152,8 @@ class NodeImpl final : public Node, private ControlPlane {
     } else if (const auto* status = std::get_if<StatusRequest>(&message)) {
       map_follower_.ExpectEpoch(status->map_epoch);
       if (data_service_) network_.Send(sender, MakeStatus());
+      // Only a monitor that rebuilds the map sends epoch 0.
+      if (!detector_ && status->map_epoch == 0) network_.Send(sender, epoch_mark_.MakeKnownNodes(boot_nonce_));
     } else if (const auto* inspect = std::get_if<InspectRequest>(&message); inspect != nullptr && data_service_) {
       network_.Send(sender, data_service_->Inspect(*inspect));
     } else {
@@ -177,7 +184,7 @@ class NodeImpl final : public Node, private ControlPlane {
                                .boot_nonce = boot_nonce_,
                                .durable_sequence = store_.GetDurableSequence(),
                                .confirmed_incarnation = confirmed_incarnation_,
-                               .logs = ListStoredLogs(recovered_groups_)});
+                               .logs = ListStoredLogs(recovered_groups_, epoch_mark_.GetEpoch())});
     next_boot_request_time_ = clock_.now + options_.monitor_retry_interval;
     return next_boot_request_time_;
   }
@@ -235,6 +242,7 @@ class NodeImpl final : public Node, private ControlPlane {
       return;
     }
     generation_ = record.generation;
+    epoch_mark_.RecordMap(map);
     data_service_ = DataService::Create(options_.group, map.GetMember(options_.id), incarnation_, clock_, map, store_,
                                         std::move(recovered_groups_), network_, *this);
   }
@@ -252,7 +260,8 @@ class NodeImpl final : public Node, private ControlPlane {
             .available_bytes = statistics.available_bytes,
             .groups = data_service_->CollectHealth(),
             .store_id = identity.store_id,
-            .boot_count = identity.boot_count};
+            .boot_count = identity.boot_count,
+            .newest_row_version = epoch_mark_.GetEpoch()};
   }
 
   // During a failover the health of a node's groups changes several times, and nothing urgent depends on that.
@@ -266,6 +275,7 @@ class NodeImpl final : public Node, private ControlPlane {
   void CheckStatus() {
     status_check_time_ = clock_.now;
     next_status_check_time_ = clock_.now + options_.status_check_interval;
+    epoch_mark_.SyncMapAfterDelay(GetMap(), options_.epoch_mark_delay);
     slow_disk_detector_.AddSample(store_.GetStatistics(), store_.GetDurableSequence(), detector_->GetRecentLag(),
                                   clock_.now);
     NodeStatus status = MakeStatus();
@@ -273,7 +283,6 @@ class NodeImpl final : public Node, private ControlPlane {
     const bool awaits_mark = GetMap().GetNode(options_.id).up == status.stopping;
     const Duration interval = awaits_mark ? options_.monitor_retry_interval : options_.status_interval;
     if (sent_status_ && !DiffersInHealth(status, *sent_status_) && clock_.now < status_time_ + interval) return;
-    status.newest_row_version = data_service_->FindNewestRowVersion();
     SendToMonitors(status);
     sent_status_ = std::move(status);
     status_time_ = clock_.now;
@@ -300,6 +309,7 @@ class NodeImpl final : public Node, private ControlPlane {
   SlowDiskDetector slow_disk_detector_;
 
   std::vector<StoredGroup> recovered_groups_;  // Until the data service takes them.
+  EpochMark epoch_mark_;
   uint64_t boot_nonce_;
   Epoch confirmed_incarnation_ = 0;
   TimePoint next_boot_request_time_;

@@ -35,6 +35,7 @@ struct NodeOptions {
   Duration slow_disk_hold_time = 10s;
 
   Duration stop_redirect_time = 200ms;  // A stopping node redirects clients for this time after it is marked down.
+  Duration epoch_mark_delay = 1s;       // An epoch that changes none of its groups reaches the disk after this time.
   Duration stop_timeout = 3s;           // It exits after this time even if no monitor answers.
 };
 

@@ -9,6 +9,9 @@
 
 namespace kaskade {
 
+// Not a placement group. Its only record is the node's EpochMark; the term of its StoredLog is that epoch.
+inline constexpr GroupId kEpochMarkGroup = UINT32_MAX;
+
 // Where a store's log of a group ends.
 struct StoredLog {
   GroupId group = 0;
@@ -73,6 +76,13 @@ struct NodeStatus {
 // Asks a node to send its NodeStatus now.
 struct StatusRequest {
   Epoch map_epoch = 0;  // Of the monitor.
+};
+
+// The answer to a StatusRequest from a node that has not booted yet.
+struct KnownNodes {
+  uint64_t boot_nonce = 0;
+  bool is_store_intact = false;  // The store has served under its current ID.
+  std::vector<NodeId> nodes;     // Those in the newest map and rows that the store has seen.
 };
 
 // Sent by each monitor to the others, several times within the leader timeout.

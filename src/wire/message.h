@@ -28,7 +28,9 @@ using Message = std::variant<
     // liveness_messages.h
     Heartbeat, Probe, ProbeReply, FailureReport,
     // Unknown to release 0.1.0.
-    DamageReport>;
+    DamageReport,
+    // control_messages.h
+    KnownNodes>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

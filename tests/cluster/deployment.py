@@ -1,0 +1,110 @@
+"""A cluster that is deployed as docs/operations.md says, on an etcd with client certificates."""
+
+import os
+import random
+import shutil
+import signal
+import subprocess
+
+from cluster.harness import BINARY, Cluster, run_kaskade, wait_until
+
+NODE_COUNT = 6
+MONITORS = [f"monitor-{index}" for index in range(3)]
+NODES = [f"node-{node}" for node in range(NODE_COUNT)]
+
+
+class Deployment(Cluster):
+    """Three monitors, a one-member etcd and some nodes, each started by its own command."""
+
+    def __init__(self):
+        super().__init__()
+        self.host = ".".join(["127", *(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))])
+        self.etcd_url = f"https://{self.host}:9379"
+        self.processes = {}
+
+    def __exit__(self, *exception):
+        self.stop_processes(*self.processes, signal_number=signal.SIGKILL)
+        super().__exit__(*exception)
+
+    def start_process(self, name, *command):
+        (self.directory / name).mkdir(exist_ok=True)
+        with (self.directory / name / "log").open("ab") as log:
+            self.processes[name] = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, cwd=self.directory)
+
+    def stop_processes(self, *names, signal_number=signal.SIGTERM):
+        for name in names:
+            self.processes[name].send_signal(signal_number)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def run_tool(self, command):
+        environment = {"PATH": os.environ["PATH"], "ETCDCTL_API": "3"}
+        return subprocess.run(command.split(), cwd=self.directory, env=environment, check=True, capture_output=True)
+
+    def run_etcdctl(self, arguments):
+        self.run_tool(f"etcdctl --endpoints={self.etcd_url} --cacert=ca.pem --cert=tls.pem --key=tls.key {arguments}")
+
+    def create(self, group_count):
+        request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
+        self.run_tool(f"{request} -subj /CN=ca -keyout ca.key -out ca.pem")
+        self.run_tool(
+            f"{request} -subj /CN=etcd -keyout tls.key -out tls.pem -CA ca.pem -CAkey ca.key"
+            f" -addext subjectAltName=IP:{self.host} -addext basicConstraints=CA:FALSE"
+        )
+        monitors = ",".join(f"{self.host}:{9000 + index}" for index in range(3))
+        tls_files = {"ca": "ca.pem", "certificate": "tls.pem", "key": "tls.key"}
+        run_kaskade(
+            *("init", self.directory, "--monitors", monitors, "--etcd", self.etcd_url),
+            *("--nodes", NODE_COUNT, "--groups", group_count),
+            *(f"--etcd-{kind}-file={self.directory / name}" for kind, name in tls_files.items()),
+        )
+
+    def start_etcd(self):
+        self.start_process(
+            *("etcd", "etcd", "--data-dir=etcd/data", f"--listen-peer-urls=http://{self.host}:9380"),
+            *(f"--listen-client-urls={self.etcd_url}", f"--advertise-client-urls={self.etcd_url}"),
+            *(f"--initial-advertise-peer-urls=http://{self.host}:9380", self.get_etcd_members()),
+            *("--client-cert-auth", "--trusted-ca-file=ca.pem", "--cert-file=tls.pem", "--key-file=tls.key"),
+            *("--heartbeat-interval=20", "--election-timeout=200", "--pre-vote"),
+        )
+
+    def get_etcd_members(self):
+        return f"--initial-cluster=default=http://{self.host}:9380"
+
+    def replace_etcd(self, restores_snapshot):
+        self.stop_processes("etcd", signal_number=signal.SIGKILL)
+        shutil.rmtree(self.directory / "etcd/data")
+        if restores_snapshot:
+            self.run_tool(
+                f"etcdctl snapshot restore etcd.snapshot --data-dir=etcd/data {self.get_etcd_members()}"
+                f" --initial-advertise-peer-urls=http://{self.host}:9380"
+            )
+        self.start_etcd()
+
+    def start_monitor(self, index):
+        arguments = ("--index", index, "--metrics-address", f"{self.host}:{9050 + index}")
+        self.start_process(f"monitor-{index}", BINARY, "-c", self.config_path, "monitor", *arguments)
+
+    def start_node(self, node):
+        arguments = ("--id", node, "--address", f"{self.host}:{9100 + node}", "--rack", f"r{node % 3}")
+        self.start_process(f"node-{node}", BINARY, "-c", self.config_path, "node", *arguments, "--data", f"data-{node}")
+
+    def start_servers(self):
+        for index in range(3):
+            self.start_monitor(index)
+        for node in range(NODE_COUNT):
+            self.start_node(node)
+
+    def restart_node(self, node):
+        self.stop_processes(f"node-{node}")
+        self.start_node(node)
+        self.wait_until_clean()
+
+    def drain_after_a_snapshot(self):
+        """Makes etcd.snapshot old: the voters and terms in it no longer hold. Returns the newest epoch."""
+        self.run_etcdctl("snapshot save etcd.snapshot")
+        self.run("drain", "node:0")
+        return self.run_json("wait-clean")["epoch"]
+
+    def wait_until_store_is_behind(self):
+        wait_until(lambda: self.run_json("status")["map_store"] == "behind", "the monitors notice the lost epochs")
