@@ -42,6 +42,10 @@ does it all: a sweeper compares each completed upload with its object, marks it 
 grace period. Part keys are never reused, so a reader slower than that gets a short response, never wrong bytes. The
 price is a pass whose length grows with the number of multipart objects.
 
+A single-part object has no grace period: nodes drop a replaced blob 10 s after its last read. A viewer that paused for longer,
+or a failover to a holder that had served nothing, cut the download short. A longer retention would only move the limit and hold
+more space. An open download instead reads one byte from each holder every 3 s.
+
 ## Bugs and tests
 
 `concurrency_test.cc` checks after every write that no object names a missing part, and at the end that nothing leaked.
@@ -59,7 +63,10 @@ The first delays were too short for a whole reclamation to fit inside one.
 Reading the code again found two bugs:
 
 - A completion that lost to an abort left its placeholder for ever. It now deletes it. A gateway that dies at exactly
-  that point still leaks one invisible, empty key, until the key is written or its bucket deleted.
+  that point leaked one invisible, empty key, because the abort had deleted the only record that names it. An abort now
+  marks the record released instead, and the sweeper deletes the placeholder with it after the grace period. A separate
+  intent key would have cost every completion a write, and a scan for placeholders a pass over all objects. A leak now needs a
+  gateway that pauses for the whole grace period between two steps, and then dies.
 - The sweeper took a missing upload record for an abort. The record is also missing if all replicas of its group were
   destroyed, and the sweeper would then have deleted the intact parts of a live object. Each part now names its object,
   which the sweeper reads before it deletes anything.

@@ -43,7 +43,9 @@ struct ClientCoreOptions {
 
   uint32_t chunk_size = 512 * 1024;  // At most kMaxChunkSize.
   uint32_t window_chunks = 8;        // Chunks that one transfer keeps in flight.
-  Duration lag_timeout = 150ms;      // A transfer leaves a node that makes no progress for this long, if it has others.
+  // How often an open download tells the holders to keep its version. Well below DiskStoreOptions::blob_retention.
+  Duration blob_keep_alive_interval = 3s;
+  Duration lag_timeout = 150ms;  // A transfer leaves a node that makes no progress for this long, if it has others.
 
   Duration list_request_interval = 50us;  // Rate limit for the ListRequests of all listings together.
   uint32_t list_request_burst = 2048;

@@ -19,7 +19,8 @@ DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outco
       end_offset_(range.offset + range.length),
       is_whole_object_(range.length == record_.size),
       source_(outcome.source),
-      progress_time_(context.clock.now) {
+      progress_time_(context.clock.now),
+      keep_alive_time_(context.clock.now + context.options.blob_keep_alive_interval) {
   if (!outcome.data || outcome.data->empty()) return;
   const ByteRange first_range{.offset = next_offset_, .length = outcome.data->size()};
   const uint32_t crc32c = ComputeCrc32c(outcome.data->view());
@@ -60,6 +61,7 @@ void DownloadOperation::Advance() {
   if (!IsRunning()) return;
   const bool was_idle = std::ranges::all_of(pieces_, [](const Piece& piece) { return piece.data.has_value(); });
   if (was_idle) progress_time_ = context_.clock.now;
+  if (!was_idle || next_offset_ < end_offset_) KeepBlobAlive();
   while (pieces_.size() < context_.options.window_chunks && next_offset_ < end_offset_) {
     // Nodes send aligned ranges without copying them.
     const uint64_t chunk_size = context_.options.chunk_size;
@@ -126,16 +128,39 @@ void DownloadOperation::LeaveSource() {
   }
 }
 
-bool DownloadOperation::ChooseSource() {
-  if (!IsDue(next_round_time_)) return false;
+std::vector<Member> DownloadOperation::ListLiveHolders() const {
   const GroupRow& row = GetRow();
   std::vector<Member> holders(row.voters.begin(), row.voters.end());
   holders.insert(holders.end(), row.past_members.begin(), row.past_members.end());
-  for (const NodeId target : row.targets) holders.push_back(context_.map.GetMember(target));
-  std::erase_if(holders, [&](const Member& holder) {
-    return Contains(tried_nodes_, holder.node) || context_.map.GetNode(holder.node).address.empty() ||
-           !context_.map.GetNode(holder.node).up;
-  });
+  for (const NodeId target : row.targets) {
+    if (!Contains(holders, context_.map.GetMember(target))) holders.push_back(context_.map.GetMember(target));
+  }
+  std::erase_if(holders, [&](const Member& holder) { return !context_.map.GetNode(holder.node).up; });
+  return holders;
+}
+
+// A node drops a replaced blob that nobody has read for a while. The reader may pause, and any holder may become the
+// source, so each gets a read of one byte. No piece has tag 0, so the replies are ignored.
+void DownloadOperation::KeepBlobAlive() {
+  if (!record_.blob || !IsDue(keep_alive_time_)) return;
+  KASKADE_COVER("client_download_keeps_blob_alive");
+  const bool is_waiting = std::ranges::any_of(pieces_, [](const Piece& piece) { return !piece.data; });
+  for (const Member holder : ListLiveHolders()) {
+    // Its reply would count as progress, and postpone the timeout of a lost request.
+    if (is_waiting && holder.node == source_) continue;
+    context_.network.Send(
+        MakeNodePeer(holder.node),
+        PayloadRequest{
+            .header = {.group = group_, .row_version = GetRow().version}, .blob = record_.blob, .length = 1});
+  }
+  keep_alive_time_ = context_.clock.now + context_.options.blob_keep_alive_interval;
+  IsDue(keep_alive_time_);
+}
+
+bool DownloadOperation::ChooseSource() {
+  if (!IsDue(next_round_time_)) return false;
+  std::vector<Member> holders = ListLiveHolders();
+  std::erase_if(holders, [&](const Member& holder) { return Contains(tried_nodes_, holder.node); });
   const auto healthy =
       std::ranges::find_if(holders, [&](const Member& holder) { return !context_.health.IsSuspect(holder.node); });
   // If no healthy node has the payload, it was probably replaced.

@@ -44,6 +44,8 @@ class DownloadOperation final : public ClientOperation, public std::enable_share
   bool ChooseSource();
   void CheckVersion();
   void SendRequests();
+  void KeepBlobAlive();
+  std::vector<Member> ListLiveHolders() const;
 
   std::string key_;
   GroupId group_;
@@ -60,6 +62,7 @@ class DownloadOperation final : public ClientOperation, public std::enable_share
   TimePoint next_round_time_ = TimePoint::min();
   TimePoint progress_time_;
   TimePoint source_time_;  // Since when `source_` owes its next reply.
+  TimePoint keep_alive_time_;
   bool is_checking_version_ = false;
 
   Callback<Result<Bytes>> done_;

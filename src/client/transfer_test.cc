@@ -235,6 +235,22 @@ TEST_F(DownloadTest, StaysWithASourceThatIsBusyWithOtherTransfers) {
   EXPECT_THAT(GetNodes(TakeRequests<PayloadRequest>()), ElementsAre(1, 1));
 }
 
+TEST_F(DownloadTest, KeepsItsBlobAliveOnAllHoldersWhileTheReaderPauses) {
+  std::optional<Result<std::shared_ptr<Download>>> download;
+  client_->StartDownload("key", {}, StoreIn(download));
+  AnswerReads(record_, payload_.substr(0, kChunkSize));
+  ServeChunks();
+  for (int step = 0; step < 5; ++step) {
+    AdvanceTime(options_.blob_keep_alive_interval + 10ms);
+    const auto requests = TakeRequests<PayloadRequest>();
+    ASSERT_THAT(GetNodes(requests), ElementsAre(0, 1, 2));
+    EXPECT_EQ(requests[2].request.blob, record_.blob);
+  }
+  download.reset();
+  AdvanceTime(2 * options_.blob_keep_alive_interval);
+  EXPECT_THAT(TakeRequests<PayloadRequest>(), IsEmpty());
+}
+
 TEST_F(DownloadTest, FindsPayloadOnPastMember) {
   map_.groups[0].past_members = {MakeMember(5)};
   StartClient();

@@ -356,11 +356,38 @@ TEST(SweeperTest, KeepsThePartsOfAnObjectWhoseUploadRecordWasLostOrRolledBack) {
   EXPECT_EQ(client.Run(cluster.first.Get()), "first,second");
 }
 
+TEST(SweeperTest, DeletesThePlaceholderOfACompletionThatCrashesAfterAnAbort) {
+  size_t leftover_count = 0;
+  RunSeeds([&](TestCluster& cluster, double failure_rate, uint64_t /*seed*/) {
+    FakeClient& client = cluster.client;
+    const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+    std::string completion;
+    std::string abort;
+    // A gateway whose requests all fail does no more than one that has crashed.
+    client.after_write = [&] {
+      if (abort == kOk && !cluster.GetKeys(kObjectPrefix).empty()) client.failure_rate = 1;
+    };
+    client.failure_rate = failure_rate;
+    cluster.Start(cluster.first.Complete(upload_id), completion);
+    cluster.Start(cluster.second.Abort(upload_id), abort);
+    client.RunSteps();
+    client.after_write = [] {};
+    client.failure_rate = 0;
+    if (abort != kOk) return;
+    leftover_count += cluster.GetKeys(kObjectPrefix).size();
+    client.Run(cluster.third.Sweep(3));
+    EXPECT_THAT(cluster.GetKeys(""), ElementsAre(".s3/b/bucket", kSweepKey));
+  });
+  EXPECT_GT(leftover_count, 0);
+}
+
 TEST(SweeperTest, KeepsAnUploadUntilItsLifetimeEnds) {
   TestCluster cluster;
   cluster.client.Run(cluster.first.PrepareUpload());
   cluster.client.Run(cluster.second.Sweep(2, 1h));
   EXPECT_EQ(cluster.GetKeys(kUploadPrefix).size(), 5);
+  cluster.client.Run(cluster.second.Sweep(1));
+  EXPECT_EQ(cluster.GetKeys(kUploadPrefix).size(), 1);
   cluster.client.Run(cluster.second.Sweep(1));
   EXPECT_THAT(cluster.GetKeys(""), ElementsAre(".s3/b/bucket", kSweepKey));
 }

@@ -266,9 +266,8 @@ Task<bool> MultipartStore::Discard(StoredUpload upload) {
   const bool may_have_readers = upload.record.replaced_version != Version();
   const bool referenced = co_await IsReferenced(upload.record.GetObjectKey(), upload.id);
   co_await DeletePlaceholder(upload.record);
-  Task<bool> change = may_have_readers ? SetPhase(upload, UploadPhase::kReleased)
-                                       : storage_.Delete(GetUploadKey(upload.id), RequireVersion(upload.version));
-  const bool changed = co_await change;
+  // The record stays for the grace period, so that the sweeper finds a placeholder that a completion writes meanwhile.
+  const bool changed = co_await SetPhase(upload, UploadPhase::kReleased);
   if (changed) co_await DeleteRemains(upload, !may_have_readers && !referenced);
   co_return changed;
 }
@@ -289,7 +288,7 @@ Task<> MultipartStore::DeleteRemains(const StoredUpload& upload, bool with_parts
   try {
     co_await storage_.Delete(upload.record.bucket.GetUploadIndexKey(upload.record.key, upload.id));
     if (!with_parts) co_return;
-    const ListPage page = co_await storage_.List(GetUploadKey(upload.id), "", 1000);
+    const ListPage page = co_await storage_.List(GetUploadKey(upload.id), GetUploadKey(upload.id), 1000);
     const auto delete_key = [&](size_t index) { return storage_.Delete(page.objects[index].key); };
     co_await RunConcurrently(storage_.GetExecutor(), page.objects.size(), delete_key);
   } catch (const S3Error& error) {

@@ -3,6 +3,7 @@
 import hashlib
 import io
 import subprocess
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -134,6 +135,16 @@ def test_parts_of_abandoned_replaced_and_deleted_objects_are_reclaimed(s3_cluste
     with run_gateway(s3_cluster, "--sweep-interval-s=1", "--upload-lifetime-s=1", "--reader-grace-period-s=1"):
         wait_until(lambda: find_stored_uploads() == ["kept"], "reclamation")
     assert read_object(s3, bucket, "kept") == b"part"
+
+
+def test_a_paused_download_outlives_the_retention_of_its_overwritten_object(s3, bucket):
+    data = generate_bytes(MIB) * 64  # More than the windows of the gateway and of TCP hold.
+    s3.put_object(Bucket=bucket, Key="clip", Body=data)
+    body = s3.get_object(Bucket=bucket, Key="clip")["Body"]
+    start = body.read(1000)
+    s3.put_object(Bucket=bucket, Key="clip", Body=b"new")
+    time.sleep(14)  # Nodes retain an unread version for 10 s.
+    assert start + body.read() == data
 
 
 def test_put_racing_with_bucket_deletion_is_kept_or_refused(s3, bucket):

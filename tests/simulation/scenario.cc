@@ -93,6 +93,7 @@ void DrawClientOptions(Random& random, ClientCoreOptions& client) {
   ShrinkTimer(random, client.resend_interval, 30ms);
   ShrinkTimer(random, client.refusal_timeout, 200ms);
   ShrinkTimer(random, client.lag_timeout, 10ms);
+  ShrinkTimer(random, client.blob_keep_alive_interval, 50ms);
   ShrinkLimit(random, client.max_running_requests, 1, 3);
   ShrinkLimit(random, client.max_running_backlog, 1, 2);
   ShrinkLimit(random, client.hedge_burst, 1, 10);
