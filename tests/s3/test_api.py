@@ -143,7 +143,7 @@ def test_a_paused_download_outlives_the_retention_of_its_overwritten_object(s3, 
     body = s3.get_object(Bucket=bucket, Key="clip")["Body"]
     start = body.read(1000)
     s3.put_object(Bucket=bucket, Key="clip", Body=b"new")
-    time.sleep(14)  # Nodes retain an unread version for 10 s.
+    time.sleep(20)  # Nodes delete an unread version 10 to 15 s after it is replaced.
     assert start + body.read() == data
 
 
