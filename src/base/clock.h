@@ -22,6 +22,8 @@ inline uint64_t ToMicroseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::microseconds>(duration).count();
 }
 
+inline double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
 // Reads the system's clocks. For drivers only.
 inline Clock ReadSystemClock() {
   return {std::chrono::steady_clock::now(), ToMicroseconds(std::chrono::system_clock::now().time_since_epoch())};

@@ -1,44 +1,52 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <optional>
 #include <utility>
 
+#include "client/concurrency_limiter.h"
 #include "client/core_options.h"
 
 namespace kaskade {
 
 // Bounds the requests that a client has in flight, so that an overload queues here, where waiting costs the nodes
-// nothing and a timeout means "not applied". New requests go first. Those that have queued for `backlog_age` drain
-// through a small window beside them, so latency is normal again as soon as the overload ends (journal/overload.md).
+// nothing and a timeout means "not applied". New requests go first. Those that have queued for `backlog_age` drain in
+// order through a window beside them, so latency is normal again as soon as the overload ends (journal/overload.md).
 template <typename Request>
 class AdmissionQueue {
  public:
   // Identifies the window in which a running request counts.
   struct Ticket {
     int64_t period = -1;
+    TimePoint start_time;
     bool is_backlog = false;
   };
 
-  AdmissionQueue(const Clock& clock, const ClientCoreOptions& options) : clock_(clock), options_(options) {}
+  AdmissionQueue(const Clock& clock, const ClientCoreOptions& options)
+      : clock_(clock), options_(options), limiter_(options), update_time_(clock.now) {}
 
   // Returns a ticket if a new request may run now. Otherwise the caller must Push it.
   std::optional<Ticket> TryAdmit() {
     arrival_time_ = clock_.now;
-    if (CountRunning(false) >= options_.max_running_requests) return std::nullopt;
+    UpdateWindows();
+    if (!HasRoomForNewRequest()) return std::nullopt;
     return IssueTicket(false);
   }
 
-  void Push(Request request) { queue_.push_back({std::move(request), clock_.now}); }
+  void Push(Request request, TimePoint deadline) {
+    queue_.push_back({std::move(request), clock_.now, deadline});
+    push_time_ = clock_.now;
+  }
 
   // Returns a queued request that may run now.
   std::optional<std::pair<Request, Ticket>> Pop() {
     if (queue_.empty()) return std::nullopt;
+    UpdateWindows();
+    if (CountRunning(false) + CountRunning(true) >= limiter_.GetTotalLimit()) return std::nullopt;
+    if (HasBacklog() && CountRunning(true) < limiter_.GetBacklogLimit()) return PopOldest(true);
     const TimePoint backlog_time = clock_.now - options_.backlog_age;
-    if (queue_.front().time <= backlog_time && CountRunning(true) < options_.max_running_backlog)
-      return PopOldest(true);
-    if (CountRunning(false) >= options_.max_running_requests) return std::nullopt;
     if (arrival_time_ <= backlog_time) return PopOldest(false);  // There are no new requests to protect.
     if (queue_.back().time <= backlog_time) return std::nullopt;
     Request newest = std::move(queue_.back().request);
@@ -46,39 +54,65 @@ class AdmissionQueue {
     return std::pair(std::move(newest), IssueTicket(false));
   }
 
-  // Removes the oldest request if it satisfies `predicate`.
-  template <typename Predicate>
-  std::optional<Request> PopOldestIf(Predicate predicate) {
-    if (queue_.empty() || !predicate(queue_.front().request)) return std::nullopt;
+  // Removes the oldest request if the queue is full, or if it is so near its deadline that it would probably time out
+  // in flight. That would waste the work of the nodes, and leave the outcome of a write unknown.
+  std::optional<Request> PopExpired() {
+    if (queue_.empty()) return std::nullopt;
+    const Duration margin = std::min<Duration>(options_.resend_interval, Duration(options_.client.timeout) / 8);
+    if (clock_.now + margin < queue_.front().deadline && queue_.size() <= options_.max_queued_requests)
+      return std::nullopt;
     return TakeOldest();
   }
 
-  void Release(Ticket ticket) {
-    if (ticket.period >= 0 && ticket.period + 1 >= period_) --running_[ticket.period % 2][ticket.is_backlog];
+  // Call when a request has ended. `kind` is unset if its duration says nothing about the load, as after a timeout.
+  void Release(Ticket ticket, std::optional<RequestKind> kind) {
+    if (ticket.period < 0) return;
+    if (ticket.period + 1 >= period_) --running_[ticket.period % 2][ticket.is_backlog];
+    if (kind) limiter_.AddSample(*kind, clock_.now - ticket.start_time);
   }
 
-  // Returns when Pop may succeed although no request was released.
+  // Returns when Pop or PopExpired may succeed although no request was released.
   TimePoint GetNextTime() const { return queue_.empty() ? kNever : clock_.now + options_.backlog_age / 2; }
 
  private:
   struct Item {
     Request request;
     TimePoint time;
+    TimePoint deadline;
   };
 
-  // A request counts during its own period and the next. So requests that wait for an unavailable group block no
-  // others.
-  size_t CountRunning(bool is_backlog) {
+  bool HasBacklog() const { return !queue_.empty() && queue_.front().time + options_.backlog_age <= clock_.now; }
+  size_t CountRunning(bool is_backlog) const { return running_[0][is_backlog] + running_[1][is_backlog]; }
+
+  // The backlog's window is reserved, since a new request can take a freed slot before the next call of Pop.
+  bool HasRoomForNewRequest() const {
+    const size_t reserved_count = HasBacklog() ? std::min(limiter_.GetBacklogLimit(), queue_.size()) : 0;
+    return CountRunning(false) + std::max(CountRunning(true), reserved_count) < limiter_.GetTotalLimit();
+  }
+
+  void UpdateWindows() {
+    // A request counts during its own period and the next. So requests that wait for an unavailable group block no
+    // others.
     if (clock_.now >= period_end_) {
       running_[++period_ % 2] = {};
       period_end_ = clock_.now + options_.resend_interval;
     }
-    return running_[0][is_backlog] + running_[1][is_backlog];
+    if (clock_.now < update_time_ + options_.backlog_age) return;
+    limiter_.UpdateLimits(clock_.now - update_time_, ComputeRequiredRate(),
+                          !queue_.empty() && push_time_ >= update_time_);
+    update_time_ = clock_.now;
+  }
+
+  // Returns the rate that starts all queued requests before the last quarter of the oldest one's timeout.
+  double ComputeRequiredRate() const {
+    if (queue_.empty()) return 0;
+    const Duration remaining = queue_.front().deadline - Duration(options_.client.timeout) / 4 - clock_.now;
+    return static_cast<double>(queue_.size()) / ToSeconds(std::max(remaining, options_.backlog_age));
   }
 
   Ticket IssueTicket(bool is_backlog) {
     ++running_[period_ % 2][is_backlog];
-    return {period_, is_backlog};
+    return {period_, clock_.now, is_backlog};
   }
 
   std::pair<Request, Ticket> PopOldest(bool is_backlog) { return {TakeOldest(), IssueTicket(is_backlog)}; }
@@ -91,11 +125,14 @@ class AdmissionQueue {
 
   const Clock& clock_;
   const ClientCoreOptions& options_;
+  ConcurrencyLimiter limiter_;
   std::deque<Item> queue_;
   std::array<std::array<size_t, 2>, 2> running_{};  // By the parity of the period, and by `is_backlog`.
   int64_t period_ = 0;
   TimePoint period_end_;
+  TimePoint update_time_;
   TimePoint arrival_time_;
+  TimePoint push_time_;
 };
 
 }  // namespace kaskade

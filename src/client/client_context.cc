@@ -13,6 +13,8 @@
 namespace kaskade {
 namespace {
 
+constexpr const char* kOverloadMessage = "overload: the request could not start before its timeout, and was not sent";
+
 Status MakeCancellation() { return {StatusCode::kCancelled, "the client was closed"}; }
 
 }  // namespace
@@ -70,23 +72,24 @@ void ClientContext::StartOperation(std::shared_ptr<ClientOperation> operation) {
   slots_[started.slot_] = std::move(operation);
   if (cancelled_) return;  // Poll fails it.
   health.RecordRequest();
-  if (started.NeedsAdmission()) {
+  if (started.GetAdmissionKind()) {
     started.ticket_ = admission_queue_.TryAdmit();
-    if (!started.ticket_) admission_queue_.Push(slots_[started.slot_]);
+    if (!started.ticket_) admission_queue_.Push(slots_[started.slot_], started.deadline_);
   }
   AdvanceOperation(started);
 }
 
 void ClientContext::AdmitOperations() {
   // Queued operations have no timer, since the timer wheel would revisit each of them several times a second.
-  const auto is_expired = [&](const auto& operation) { return operation->deadline_ <= clock.now; };
-  while (const auto expired = admission_queue_.PopOldestIf(is_expired)) {
-    if ((*expired)->IsRunning()) ExpireOrAdvance(**expired);
+  while (const auto expired = admission_queue_.PopExpired()) {
+    if (!(*expired)->IsRunning()) continue;
+    (*expired)->Fail(map_cache.HasMap() ? Status(StatusCode::kUnavailable, kOverloadMessage)
+                                        : map_cache.GetBootstrapStatus());
   }
   while (const auto admitted = admission_queue_.Pop()) {
     const auto& [operation, ticket] = *admitted;
     if (!operation->IsRunning()) {
-      admission_queue_.Release(ticket);
+      admission_queue_.Release(ticket, std::nullopt);
       continue;
     }
     KASKADE_COVER("client_admits_queued_request");
@@ -98,7 +101,10 @@ void ClientContext::AdmitOperations() {
 void ClientContext::StopOperation(ClientOperation& operation) {
   if (!operation.IsRunning()) return;
   operation.unlink();
-  if (operation.ticket_) admission_queue_.Release(*operation.ticket_);
+  if (operation.ticket_) {
+    admission_queue_.Release(*operation.ticket_,
+                             clock.now < operation.deadline_ ? operation.GetAdmissionKind() : std::nullopt);
+  }
   stopped_operations_.push_back(std::move(slots_[operation.slot_]));
   free_slots_.push_back(std::exchange(operation.slot_, ClientOperation::kNoSlot));
 }

@@ -28,10 +28,12 @@ struct ClientCoreOptions {
   Duration resend_interval = 400ms;  // Before an unanswered attempt is repeated; doubles up to 8 times this value.
   Duration refusal_timeout = 4s;  // How long a write is retried while it is refused for lack of space or of its blob.
 
-  // Reads and writes beyond this number wait in the client. See AdmissionQueue.
+  // Reads and writes beyond a limit between these two wait in the client. See AdmissionQueue and ConcurrencyLimiter.
+  uint32_t min_running_requests = 32;
   uint32_t max_running_requests = 4096;
-  uint32_t max_running_backlog = 192;
-  Duration backlog_age = 100ms;
+  uint32_t max_queued_requests = 8'000'000;
+  Duration max_queueing_delay = 50ms;  // The limit falls while the mean latency exceeds the normal one by more.
+  Duration backlog_age = 100ms;        // Also the interval at which the limits are recomputed.
 
   uint32_t hedge_percent = 10;  // Hedges that requests earn, apart from those caused by failed nodes.
   uint32_t hedge_burst = 200;

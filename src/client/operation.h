@@ -41,8 +41,8 @@ class ClientOperation : public Timer {
   // Completes the operation with `cause`: its deadline passed, or the client is closing. Must call Stop.
   virtual void Fail(const Status& cause) = 0;
 
-  // Whether it waits in the AdmissionQueue before its first Advance. Transfers and listings have their own limits.
-  virtual bool NeedsAdmission() const { return false; }
+  // Set if it waits in the AdmissionQueue before its first Advance. Transfers and listings have their own limits.
+  virtual std::optional<RequestKind> GetAdmissionKind() const { return std::nullopt; }
 
   // Breaks the reference cycle of a callback that owns the operation's handle.
   virtual void DropCallbacks() {}

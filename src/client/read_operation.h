@@ -30,7 +30,7 @@ class ReadOperation : public ClientOperation {
 
   void HandleReply(ReadReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
-  bool NeedsAdmission() const override { return true; }
+  std::optional<RequestKind> GetAdmissionKind() const override { return RequestKind::kRead; }
   void Advance() override;
   void Fail(const Status& cause) override;
 

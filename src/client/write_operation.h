@@ -20,7 +20,9 @@ class WriteOperation final : public ClientOperation {
   void HandleReply(WriteReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
   // The last step of an upload must not wait while its staged blob ages.
-  bool NeedsAdmission() const override { return request_.kind != EntryKind::kPut || request_.payload.has_value(); }
+  std::optional<RequestKind> GetAdmissionKind() const override {
+    return request_.kind != EntryKind::kPut || request_.payload ? std::optional(RequestKind::kWrite) : std::nullopt;
+  }
   void Advance() override;
   void Fail(const Status& cause) override;
 

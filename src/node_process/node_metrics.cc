@@ -7,8 +7,6 @@
 namespace kaskade {
 namespace {
 
-double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 void WriteStoreMetrics(const Store& store, MetricsWriter& writer) {
   const StoreStatistics statistics = store.GetStatistics();
   writer.AddGauge("kaskade_store_used_bytes", "Disk space in use.", static_cast<double>(statistics.used_bytes));

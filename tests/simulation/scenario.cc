@@ -95,7 +95,8 @@ void DrawClientOptions(Random& random, ClientCoreOptions& client) {
   ShrinkTimer(random, client.lag_timeout, 10ms);
   ShrinkTimer(random, client.blob_keep_alive_interval, 50ms);
   ShrinkLimit(random, client.max_running_requests, 1, 3);
-  ShrinkLimit(random, client.max_running_backlog, 1, 2);
+  ShrinkLimit(random, client.min_running_requests, 1, 2);
+  ShrinkTimer(random, client.max_queueing_delay, 1ms);
   ShrinkLimit(random, client.hedge_burst, 1, 10);
   ShrinkLimit(random, client.hot_group_window, 4, 64);
   ShrinkLimit(random, client.list_request_burst, 1, 10);
