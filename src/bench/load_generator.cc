@@ -79,6 +79,10 @@ void LoadGenerator::ProbeGroup(GroupId group, const ProbeKeys& keys, uint64_t fi
   workers_[group % workers_.size()]->ProbeGroup(group, keys, first_ns, interval_ns, end_ns);
 }
 
+void LoadGenerator::ProbeWriteOnce(GroupId group, const ProbeKeys& keys) {
+  workers_[group % workers_.size()]->ProbeWriteOnce(keys);
+}
+
 void LoadGenerator::ReadEveryKey(uint32_t concurrency) {
   std::vector<uint32_t> keys;
   for (const Sample& sample : record_.samples) {

@@ -29,6 +29,8 @@ class LoadGenerator {
 
   // Thread-safe. See LoadWorker::ProbeGroup.
   void ProbeGroup(GroupId group, const ProbeKeys& keys, uint64_t first_ns, uint64_t interval_ns, uint64_t end_ns);
+  // Thread-safe. See LoadWorker::ProbeWriteOnce.
+  void ProbeWriteOnce(GroupId group, const ProbeKeys& keys);
 
   // Reads every key that this generator tried to write.
   void ReadEveryKey(uint32_t concurrency);

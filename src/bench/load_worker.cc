@@ -159,6 +159,13 @@ void LoadWorker::ProbeGroup(GroupId group, const ProbeKeys& keys, uint64_t first
   });
 }
 
+void LoadWorker::ProbeWriteOnce(const ProbeKeys& keys) {
+  client_->Schedule(TimePoint(), [this, key = keys.front()] {
+    if (ReadClockNs() >= context_.end_ns) return;
+    runner_.Submit(Purpose::kProbe, Type::kPut, key, context_.load.sizes.size() - 1, kNeverNs);
+  });
+}
+
 void LoadWorker::SubmitProbe(GroupId group) {
   Probe& probe = probes_.at(group);
   if (probe.next_ns >= probe.end_ns || ReadClockNs() >= context_.end_ns) {

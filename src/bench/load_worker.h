@@ -40,6 +40,8 @@ class LoadWorker {
   // Reads and writes one of `keys` every `interval_ns`, until `end_ns` or the end of the load. Extends a probe of
   // `group` that is running.
   void ProbeGroup(GroupId group, const ProbeKeys& keys, uint64_t first_ns, uint64_t interval_ns, uint64_t end_ns);
+  // Writes one of `keys` now, unless the load has ended.
+  void ProbeWriteOnce(const ProbeKeys& keys);
 
   // Requires: no Run method is in progress.
   void MoveResults(RunRecord& record);

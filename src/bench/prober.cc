@@ -72,7 +72,12 @@ bool Prober::ProbeNewPrimary(GroupId group) {
   const std::lock_guard lock(mutex_);
   const uint64_t now_ns = ReadClockNs();
   if (now_ns >= generator_.GetLoadEndNs()) return false;
-  if (now_ns < groups_[group].affected_until_ns) return now_ns < groups_[group].probed_until_ns;
+  if (now_ns < groups_[group].affected_until_ns) {
+    if (now_ns >= groups_[group].probed_until_ns) return false;
+    // After a failover shorter than the probe interval, no write may be waiting for the new primary.
+    generator_.ProbeWriteOnce(group, keys_[group]);
+    return true;
+  }
   // The first probe may overtake the map, and then the old primary acknowledges it.
   const uint64_t interval_ns = ToNanoseconds(kNewPrimaryIntervalMs / 1000);
   generator_.ProbeGroup(group, keys_[group], now_ns, interval_ns, now_ns + kNewPrimaryProbeCount * interval_ns);
