@@ -24,7 +24,8 @@ void FaultState::Apply(const Fault& fault, Component component) {
     case kHeal:
       if (fault.incoming) flags.drops_incoming = fault.action == kIsolate;
       if (fault.outgoing) flags.drops_outgoing = fault.action == kIsolate;
-      if (fault.action == kHeal && fault.incoming && fault.outgoing) flags.full = flags.slow = false;
+      if (fault.action == kHeal && fault.incoming && fault.outgoing)
+        flags.full = flags.slow = flags.ignores_peers = false;
       break;
     case kSlowDisk:
       flags.slow = fault.sync_delay_us != 0;
@@ -32,6 +33,10 @@ void FaultState::Apply(const Fault& fault, Component component) {
     case kFillDisk:
       flags.full = true;
       break;
+    case kIgnorePeers:
+      flags.ignores_peers = true;
+      break;
+    case kAccusePeers:
     case kWipe:
     case kSnapshot:
     case kRollback:

@@ -24,12 +24,13 @@ class FaultState {
 
  private:
   struct Flags {
-    bool IsUsable() const { return !dead && !paused && !drops_incoming && !drops_outgoing && !full; }
+    bool IsUsable() const { return !dead && !paused && !drops_incoming && !drops_outgoing && !ignores_peers && !full; }
 
     bool dead = false;
     bool paused = false;
     bool drops_incoming = false;
     bool drops_outgoing = false;
+    bool ignores_peers = false;
     bool full = false;
     bool slow = false;
   };

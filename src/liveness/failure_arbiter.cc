@@ -109,7 +109,9 @@ class FailureArbiterImpl final : public FailureArbiter {
       ++used_count_;
       up_count_ += record.up ? 1 : 0;
     }
+    domain_count_ = rack_indexes.size();
     if (rack_indexes.size() < 3) {
+      domain_count_ = used_count_;
       for (NodeId node = 0; node < nodes_.size(); ++node) nodes_[node].domain = node;
     }
     std::erase_if(suspects_, [this](NodeId node) { return node >= nodes_.size() || !nodes_[node].evidence.up; });
@@ -186,6 +188,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   }
 
   void HandleProbeReply(NodeId node, const ProbeReply& reply) {
+    const Duration timeout = options_.probe_timeout + ComputeStretch(node, GetSharedLag());
     if (!RecordHeartbeat(node, reply.heartbeat)) return;
     Evidence& evidence = nodes_[node].evidence;
     const std::optional<Duration> round_trip_time = evidence.probe.HandleReply(reply, GetTime());
@@ -193,6 +196,10 @@ class FailureArbiterImpl final : public FailureArbiter {
     if (!evidence.up) {
       evidence.rejoin_request_time = reply.may_rejoin ? std::optional(GetTime()) : std::nullopt;
       return;
+    }
+    if (2 * *round_trip_time > timeout && !evidence.witnesses.empty()) {
+      spdlog::info("node {} answered a probe after {} ms, with a timeout of {} ms", node, *round_trip_time / 1ms,
+                   timeout / 1ms);
     }
     evidence.disconnect_count = 0;
     round_trip_time_.Record(node, std::min(*round_trip_time, options_.max_lag), GetTime());
@@ -280,9 +287,21 @@ class FailureArbiterImpl final : public FailureArbiter {
     cluster_lag_ = *percentile;
   }
 
+  Duration GetSharedLag() const {
+    return std::max({lag_meter_.GetRecentLag(), round_trip_time_.GetValue(kNoNode, GetTime()), cluster_lag_});
+  }
+
+  // Returns what is added to each timeout for `node`.
+  Duration ComputeStretch(NodeId node, Duration shared_lag) const {
+    const NodeState& state = nodes_[node];
+    const Duration lag = std::max({shared_lag, state.lag, round_trip_time_.GetValue(node, GetTime())});
+    const bool is_booting = state.heard_incarnation != state.evidence.incarnation;
+    return options_.lag_factor * lag + (is_booting ? options_.boot_timeout : Duration{});
+  }
+
   void JudgeSuspects() {
     const TimePoint now = GetTime();
-    const Duration lag = std::max({lag_meter_.GetRecentLag(), round_trip_time_.GetValue(kNoNode, now), cluster_lag_});
+    const Duration lag = GetSharedLag();
     failed_nodes_.clear();
     std::erase_if(suspects_, [&](NodeId node) {
       Evidence& evidence = nodes_[node].evidence;
@@ -358,11 +377,8 @@ class FailureArbiterImpl final : public FailureArbiter {
   }
 
   Verdict JudgeNode(NodeId node, Duration shared_lag) const {
-    const NodeState& state = nodes_[node];
-    const Evidence& evidence = state.evidence;
-    Duration stretch =
-        options_.lag_factor * std::max({shared_lag, state.lag, round_trip_time_.GetValue(node, GetTime())});
-    if (state.heard_incarnation != evidence.incarnation) stretch += options_.boot_timeout;
+    const Evidence& evidence = nodes_[node].evidence;
+    const Duration stretch = ComputeStretch(node, shared_lag);
     if (HasCrashed(node)) {
       KASKADE_COVER("liveness.verdict_crashed");
       return Verdict::kCrashed;
@@ -374,6 +390,10 @@ class FailureArbiterImpl final : public FailureArbiter {
     if (stays_silent || IsSilent(evidence, options_.probe_timeout + stretch)) {
       KASKADE_COVER("liveness.verdict_silent");
       return Verdict::kSilent;
+    }
+    if (IsCutOffAlone(node, options_.lone_partition_timeout + stretch)) {
+      KASKADE_COVER("liveness.verdict_cut_off_alone");
+      return Verdict::kPartitioned;
     }
     return IsPartitioned(evidence, options_.partition_timeout + stretch) ? Verdict::kPartitioned : Verdict::kNone;
   }
@@ -407,10 +427,26 @@ class FailureArbiterImpl final : public FailureArbiter {
            });
   }
 
+  bool MayMarkPartitioned() const { return 3 * up_count_ > 2 * used_count_; }
+
+  // Whether peers in three domains, or in both others, cannot reach `node`, and no other node accuses them. An overload
+  // or a lossy network spreads accusations over many nodes, so this case needs less time than IsPartitioned.
+  bool IsCutOffAlone(NodeId node, Duration timeout) const {
+    const auto is_conclusive = [&](const Witness& witness) {
+      const Evidence& about_witness = nodes_[witness.node].evidence;
+      // A retraction would have come before that answer, on the same connection.
+      return !witness.disconnected && about_witness.up &&
+             about_witness.probe.HasAnsweredProbeSentAfter(witness.first_time + timeout) &&
+             std::ranges::all_of(about_witness.witnesses, [&](const Witness& other) { return other.node == node; });
+    };
+    const std::vector<Witness>& witnesses = nodes_[node].evidence.witnesses;
+    return MayMarkPartitioned() && std::ranges::count_if(witnesses, is_conclusive) >= (domain_count_ > 3 ? 3 : 2);
+  }
+
   // Whether peers in two domains cannot reach a node that this monitor may still reach. If the accusations are mutual,
   // the side with more accusers loses.
   bool IsPartitioned(const Evidence& evidence, Duration timeout) const {
-    if (3 * up_count_ <= 2 * used_count_) return false;
+    if (!MayMarkPartitioned()) return false;
     const TimePoint now = GetTime();
     return std::ranges::count_if(evidence.witnesses, [&](const Witness& witness) {
              const Evidence& about_witness = nodes_[witness.node].evidence;
@@ -428,6 +464,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   std::vector<NodeState> nodes_;
   size_t used_count_ = 0;
   size_t up_count_ = 0;
+  size_t domain_count_ = 0;
   std::set<NodeId> suspects_;
   std::vector<NodeId> failed_nodes_;
   SharedMaximum round_trip_time_;

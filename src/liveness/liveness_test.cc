@@ -121,8 +121,24 @@ TEST_P(LivenessTest, NodeThatCannotSendIsMarkedDownOnce) {
 TEST_P(LivenessTest, NodeThatReachesOnlyTheMonitorIsMarkedDownOnce) {
   cluster_.is_reachable = [](PeerId from, PeerId to) { return to != kVictimPeer || from == kMonitor; };
   SendHintsAbout(kVictim);
-  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1s);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 160ms);
   ExpectOneOutage();
+}
+
+TEST_P(LivenessTest, ShortLossOfAllTrafficBetweenNodesMarksNobodyDown) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) { return from == kMonitor || to == kMonitor; };
+  cluster_.before_step = [this] {
+    for (NodeId node = 0; node < std::min<NodeId>(GetParam().node_count, 8); ++node) {
+      for (NodeId suspect = 0; suspect < std::min<NodeId>(GetParam().node_count, 5); ++suspect) {
+        cluster_.SendHint(node, suspect);
+        cluster_.SendHint(suspect, node);
+      }
+    }
+  };
+  cluster_.RunFor(300ms);
+  Heal();
+  cluster_.RunFor(5s);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
 }
 
 TEST_P(LivenessTest, NodeThatOnlyTheMonitorCannotReachStaysUp) {

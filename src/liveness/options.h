@@ -23,11 +23,12 @@ struct LivenessOptions {
   Duration evidence_lifetime = 700ms;  // A report, or a down node's answer, counts for this time.
 
   Duration arbiter_idle_interval = 20ms;  // How often a monitor reads heartbeats.
-  Duration arbiter_busy_interval = 4ms;   // How often it checks timeouts while it suspects a node.
-  Duration probe_timeout = 70ms;       // A monitor marks a reported node down if its own probe is unanswered this long.
+  Duration arbiter_busy_interval = 2ms;   // How often it checks timeouts while it suspects a node.
+  Duration probe_timeout = 60ms;       // A monitor marks a reported node down if its own probe is unanswered this long.
   Duration partition_timeout = 500ms;  // Or if reports from two racks last this long, although its probe is answered.
-  Duration boot_timeout = 5s;          // Added to both until the first heartbeat of an incarnation.
-  // After a `partition_timeout` verdict a node stays down for a time that doubles with each repetition.
+  Duration lone_partition_timeout = 100ms;  // The same for three racks, if nobody else accuses the reporters.
+  Duration boot_timeout = 5s;               // Added to all three until the first heartbeat of an incarnation.
+  // After a verdict of partition a node stays down for a time that doubles with each repetition.
   Duration min_rejoin_delay = 1s;
   Duration max_rejoin_delay = 300s;
 

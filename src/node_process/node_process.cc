@@ -86,7 +86,10 @@ class NodeProcess final : private Actor {
     node_->RequestStop();
   }
 
-  void HandleMessage(PeerId sender, Message&& message) override { node_->HandleMessage(sender, std::move(message)); }
+  void HandleMessage(PeerId sender, Message&& message) override {
+    if (fault_switches_ && sender.role == Role::kNode && fault_switches_->drop_peer_messages) return;
+    node_->HandleMessage(sender, std::move(message));
+  }
   void PrefetchMessages(std::span<const ReceivedMessage> messages) const override { node_->PrefetchMessages(messages); }
   void HandleDisconnect(PeerId peer, const Status& cause) override { node_->HandleDisconnect(peer, cause); }
 
@@ -94,8 +97,25 @@ class NodeProcess final : private Actor {
     const TimePoint node_deadline = node_->Poll();
     const TimePoint store_deadline = store_->Flush(loop_->GetClock().now);
     LogMapState();
+    if (fault_switches_ && fault_switches_->accuse_peers) AccusePeers();
     if (node_->GetExitStatus()) loop_->Stop();
     return std::min(node_deadline, store_deadline);
+  }
+
+  // The fault `accuse-peers`: the worst report that a broken detector can send, as often as a detector may send one.
+  void AccusePeers() {
+    const TimePoint now = loop_->GetClock().now;
+    if (node_->GetDataService() == nullptr || now < next_accusation_time_) return;
+    if (next_accusation_time_ == TimePoint()) spdlog::info("injected fault: accusing all peers");
+    next_accusation_time_ = now + options_.node.liveness.report_delay;
+    FailureReport report;
+    for (const NodeId peer : node_->GetDataService()->GetPeers()) {
+      report.suspicions.push_back(
+          {.node = peer, .incarnation = node_->GetMap().GetNode(peer).incarnation, .disconnected = true});
+    }
+    for (uint32_t index = 0; index < options_.node.monitor_count; ++index) {
+      transport_->Send(MakeMonitorPeer(index), report);
+    }
   }
 
   void LogMapState() {
@@ -110,6 +130,7 @@ class NodeProcess final : private Actor {
   const Config& config_;
   NodeProcessOptions options_;
   std::optional<bool> logged_up_;
+  TimePoint next_accusation_time_;
 
   std::unique_ptr<AddressSpaceHolder> address_space_holder_;
   // The transport is destroyed before the store, so that peers see the disconnect without waiting for the last sync.

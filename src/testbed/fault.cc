@@ -11,9 +11,9 @@ namespace kaskade {
 namespace {
 
 // Both are in the order of their enum.
-constexpr auto kActionNames =
-    std::to_array<std::string_view>({"kill", "stop", "restart", "pause", "resume", "power-loss", "isolate", "heal",
-                                     "wipe", "snapshot", "rollback", "slow-disk", "corrupt", "fill-disk"});
+constexpr auto kActionNames = std::to_array<std::string_view>(
+    {"kill", "stop", "restart", "pause", "resume", "power-loss", "isolate", "heal", "wipe", "snapshot", "rollback",
+     "slow-disk", "corrupt", "fill-disk", "ignore-peers", "accuse-peers"});
 constexpr auto kTargetNames = std::to_array<std::string_view>({"node:", "rack:", "monitor:", "monitor:leader", "all"});
 
 Result<FaultTarget> ParseTarget(std::string_view text) {
@@ -51,7 +51,7 @@ Result<Fault> ParseFault(std::string_view action, std::string_view target, std::
   if (!direction.empty() && fault.action != FaultAction::kIsolate && fault.action != FaultAction::kHeal) {
     return MakeError(StatusCode::kInvalidArgument, "action {} takes no direction", action);
   }
-  if (IsStoreAction(fault.action) && target.starts_with("monitor:")) {
+  if (IsNodeAction(fault.action) && target.starts_with("monitor:")) {
     return MakeError(StatusCode::kInvalidArgument, "action {} applies to nodes, not to {}", action, target);
   }
   return fault;
@@ -66,9 +66,10 @@ std::string FormatTarget(const FaultTarget& target) {
 
 std::string ListActionNames() { return fmt::format("{}", fmt::join(kActionNames, ", ")); }
 
-bool IsStoreAction(FaultAction action) {
+bool IsNodeAction(FaultAction action) {
   using enum FaultAction;
-  return action == kWipe || action == kSnapshot || action == kRollback || action == kCorrupt || action == kFillDisk;
+  return action == kWipe || action == kSnapshot || action == kRollback || action == kCorrupt || action == kFillDisk ||
+         action == kIgnorePeers || action == kAccusePeers;
 }
 
 bool IsRecoveryAction(FaultAction action) {

@@ -23,6 +23,8 @@ enum class FaultAction : uint8_t {
   kSlowDisk,
   kCorrupt,
   kFillDisk,
+  kIgnorePeers,
+  kAccusePeers,
 };
 
 struct FaultTarget {
@@ -52,8 +54,8 @@ std::string FormatTarget(const FaultTarget& target);
 // Returns the names of all actions, separated by commas.
 std::string ListActionNames();
 
-// Whether `action` concerns a node's data, and so does not apply to monitors.
-bool IsStoreAction(FaultAction action);
+// Whether `action` concerns a node's data or peers, and so does not apply to monitors.
+bool IsNodeAction(FaultAction action);
 // Whether `action` ends an earlier fault.
 bool IsRecoveryAction(FaultAction action);
 

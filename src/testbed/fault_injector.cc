@@ -64,6 +64,10 @@ Status SetSwitches(const ClusterLayout& layout, const Fault& fault, std::span<co
       switches->sync_delay_us = fault.sync_delay_us;
     } else if (fault.action == FaultAction::kFillDisk) {
       switches->disk_full = true;
+    } else if (fault.action == FaultAction::kIgnorePeers) {
+      switches->drop_peer_messages = true;
+    } else if (fault.action == FaultAction::kAccusePeers) {
+      switches->accuse_peers = true;
     } else {
       if (fault.incoming) switches->drop_incoming = fault.action == FaultAction::kIsolate;
       if (fault.outgoing) switches->drop_outgoing = fault.action == FaultAction::kIsolate;
@@ -154,6 +158,8 @@ Status ApplyAction(const ClusterLayout& layout, const Fault& fault, std::span<co
       [[fallthrough]];
     case kSlowDisk:
     case kFillDisk:
+    case kIgnorePeers:
+    case kAccusePeers:
       return SetSwitches(layout, fault, components);
     case kHeal:
       Resume(layout, SelectWithoutSwitches(components));
@@ -196,7 +202,7 @@ Result<std::vector<Component>> ResolveTarget(const ClusterLayout& layout, const 
   if (target.kind == Kind::kNode) return std::vector<Component>{{kNode, target.index}};
   std::vector<Component> components = layout.ListComponents();
   std::erase_if(components, [&](Component component) {
-    if (component.kind != kNode) return target.kind == Kind::kRack || IsStoreAction(fault.action);
+    if (component.kind != kNode) return target.kind == Kind::kRack || IsNodeAction(fault.action);
     return target.kind == Kind::kRack && component.index % layout.rack_count != target.index;
   });
   return components;

@@ -66,6 +66,8 @@ Status ClearFaultSwitches(const ClusterLayout& layout, Component component) {
   (*switches)->drop_incoming = false;
   (*switches)->drop_outgoing = false;
   (*switches)->disk_full = false;
+  (*switches)->drop_peer_messages = false;
+  (*switches)->accuse_peers = false;
   return {};
 }
 

@@ -70,6 +70,13 @@ def test_killed_node_is_judged_crashed_and_leaves_no_process(shared):
     wait_until_down(shared, set())
 
 
+def test_false_accusations_mark_no_node_down(cluster):
+    cluster.apply_fault("accuse-peers", "node:1")
+    wait_until(lambda: "accusing" in (cluster.directory / "node-1/log").read_text(), "node 1 accuses its peers")
+    time.sleep(2)
+    assert all(node["up"] and node["flap_count"] == 0 for node in get_nodes(cluster).values())
+
+
 def test_resumed_monitors_mark_no_node_down(cluster):
     for action in ("pause", "resume"):
         for index in range(3):

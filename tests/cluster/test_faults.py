@@ -45,6 +45,7 @@ def wait_for_writes(cluster):
         ("isolate", {}, {"up": False}, "heal"),
         ("isolate", {"direction": "in"}, {"up": False}, "heal"),
         ("isolate", {"direction": "out"}, {"up": False}, "heal"),
+        ("ignore-peers", {}, {"up": False}, "heal"),
         ("slow-disk", {"sync_delay_ms": 2000}, {"slow": True}, "heal"),
         ("fill-disk", {}, {"full": True}, "heal"),
     ],
