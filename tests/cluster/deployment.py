@@ -8,9 +8,9 @@ import subprocess
 
 from cluster.harness import BINARY, Cluster, run_kaskade, wait_until
 
-NODE_COUNT = 6
+INITIAL_NODES = range(6)
 MONITORS = [f"monitor-{index}" for index in range(3)]
-NODES = [f"node-{node}" for node in range(NODE_COUNT)]
+NODES = [f"node-{node}" for node in INITIAL_NODES]
 
 
 class Deployment(Cluster):
@@ -55,7 +55,7 @@ class Deployment(Cluster):
         tls_files = {"ca": "ca.pem", "certificate": "tls.pem", "key": "tls.key"}
         run_kaskade(
             *("init", self.directory, "--monitors", monitors, "--etcd", self.etcd_url),
-            *("--nodes", NODE_COUNT, "--groups", group_count),
+            *("--nodes", len(INITIAL_NODES), "--groups", group_count),
             *(f"--etcd-{kind}-file={self.directory / name}" for kind, name in tls_files.items()),
         )
 
@@ -92,7 +92,7 @@ class Deployment(Cluster):
     def start_servers(self):
         for index in range(3):
             self.start_monitor(index)
-        for node in range(NODE_COUNT):
+        for node in INITIAL_NODES:
             self.start_node(node)
 
     def restart_node(self, node):
