@@ -15,6 +15,9 @@ class ControlPlane {
   // Called before the store is changed under `row`.
   virtual void RecordRow(const GroupRow& row) = 0;
 
+  // Whether a monitor has recently confirmed that it records this node's durable sequence (rule O).
+  virtual bool IsMonitored() const = 0;
+
   // Sends `message` to the monitors. It may be lost.
   virtual void SendToMonitors(Message message) = 0;
 };

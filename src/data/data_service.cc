@@ -8,6 +8,7 @@
 #include "data/group_table.h"
 #include "data/listing.h"
 #include "data/message_prefetch.h"
+#include "data/partner_record.h"
 #include "data/payload_recovery.h"
 #include "data/payload_server.h"
 
@@ -34,7 +35,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
         unmapped_groups_.push_back(std::move(stored));
       } else {
         const GroupRow& row = map.groups[stored.group];
-        groups_.Add(std::move(stored), row);
+        Replica& replica = groups_.Add(std::move(stored), row).replica();
+        replica.partners = partner_record_.GetSavedPartners(replica.group);
       }
     }
     for (GroupId group = 0; group < map.groups.size(); ++group) ApplyMapRow(group);
@@ -96,6 +98,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   bool HoldsGroup(GroupId group) const override { return groups_.Find(group) != nullptr; }
+  void PrepareExit() override {
+    if (control_plane_.IsMonitored()) partner_record_.Clear();
+  }
 
   std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
 
@@ -212,6 +217,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
       groups_.Find(group)->Sweep();
       groups_.Wake(group);
     }
+    partner_record_.Sweep(control_plane_.IsMonitored());
     // A failover must not wait for a connection between two replicas that have never talked.
     if (std::exchange(lost_connections_, false)) ConnectToPeers();
   }
@@ -303,6 +309,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   NodeContext context_;
   ControlPlane& control_plane_;
   GroupTable groups_{context_};
+  PartnerRecord partner_record_{context_, groups_};
   BlobFetcher blob_fetcher_{context_};
   PayloadRecovery recovery_{context_, groups_, blob_fetcher_};
   PayloadServer payload_server_{context_, groups_};

@@ -11,6 +11,9 @@
 
 namespace kaskade {
 
+// Not a placement group. Its only record is the node's PartnerRecord.
+inline constexpr GroupId kPartnerRecordGroup = UINT32_MAX - 1;
+
 // The data path of a node: its groups, their client requests and recovery. Does no I/O; not thread-safe.
 //
 // It handles the messages in client_messages.h and group_messages.h, except SuspicionHint, MapRequest and MapUpdate.
@@ -29,6 +32,9 @@ class DataService : public Actor {
   // it holds, and the map's other rows may be old.
   virtual void HandleMapDelta(const MapDelta& delta) = 0;
   virtual bool HoldsGroup(GroupId group) const = 0;
+
+  // Call when the node is about to exit at an operator's request, and will handle no further message.
+  virtual void PrepareExit() = 0;
 
   // Returns the health of the groups that this node leads, in group order.
   virtual std::vector<GroupHealth> CollectHealth() const = 0;

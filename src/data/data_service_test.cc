@@ -252,23 +252,6 @@ TEST(DataServiceTest, DamagedBlobIsNotCopiedAndIsRepairedAtItsSource) {
   EXPECT_EQ(cluster.GetCounter(1, "recovered_payload_bytes"), chunk.size());
 }
 
-TEST(DataServiceTest, WaitingForAllVotersSurvivesAnUndetectedRollback) {
-  ScriptedCluster cluster({.wait_for_all_voters = true});
-  cluster.Crash(2);
-  const MemoryImage old_disk = cluster.GetStore(0).GetDurableImage();
-  Put(cluster, "key", "value");
-  cluster.Crash(0);
-  cluster.Crash(1);
-  cluster.RollBack(0, old_disk);
-  cluster.Restart(0);
-  cluster.Restart(2);
-  cluster.Appoint(0);
-  EXPECT_EQ(cluster.Read(0, "key"), "unavailable");
-  cluster.Restart(1);
-  cluster.RunFor(1s);
-  EXPECT_EQ(cluster.Read(0, "key"), "value");
-}
-
 TEST(DataServiceTest, AbandonedWriteIsNotAppliedLaterAndAnAppliedOneStays) {
   ScriptedCluster cluster;
   WriteRequest late = cluster.MakePut("key", "late");

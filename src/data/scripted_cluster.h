@@ -68,6 +68,12 @@ class ScriptedCluster {
     CommitEpoch([&](ClusterMap& map) { map.nodes[node].up = false; });
   }
 
+  void StopGracefully(NodeId node) {
+    hosts_.at(node)->service->PrepareExit();
+    GetStore(node).CompleteSync(GetStore(node).RequestSync());
+    Crash(node);
+  }
+
   // Replaces the disk of a crashed node, without the monitor noticing.
   void RollBack(NodeId node, MemoryImage image) { disks_[node] = std::move(image); }
 
@@ -88,6 +94,7 @@ class ScriptedCluster {
 
   // Drops all messages between `node` and other nodes.
   void Isolate(NodeId node) { isolated_.insert(node); }
+  void SetMonitored(bool is_monitored) { is_monitored_ = is_monitored; }
   void Heal() { isolated_.clear(); }
 
   WriteRequest MakePut(const std::string& key, const std::string& value) {
@@ -170,6 +177,7 @@ class ScriptedCluster {
     std::vector<Datagram> ReceiveDatagrams() override { return {}; }
     void SuspectNode(NodeId /*node*/) override {}
     void RecordRow(const GroupRow& /*row*/) override {}
+    bool IsMonitored() const override { return cluster.is_monitored_; }
     void SendToMonitors(Message message) override { Send(kMonitor, std::move(message)); }
 
     ScriptedCluster& cluster;
@@ -237,6 +245,7 @@ class ScriptedCluster {
   std::set<uint64_t> isolated_;
   std::vector<Message> replies_;
   uint64_t last_tag_ = 0;
+  bool is_monitored_ = true;
 };
 
 inline void Put(ScriptedCluster& cluster, const std::string& key, const std::string& value) {

@@ -207,7 +207,8 @@ void Follower::SendReport(const ReportRequest& request) {
   report.tail_previous = log.GetPosition(tail_after);
   report.tail_starts_at_base = tail_after == log.base().index;
   report.tail = log.CopyEntriesAfter(tail_after);
-  replica_.Send(replica_.row.primary, std::move(report));
+  if (!replica_.restarted || replica_.partners.empty()) return replica_.Send(replica_.row.primary, std::move(report));
+  replica_.Send(replica_.row.primary, PartnerReport{report.header, replica_.partners, std::move(report)});
 }
 
 TimePoint Follower::PollReport() {

@@ -74,6 +74,11 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                           if (primary_) primary_->replicator.HandleReport(report);
                           if (peering_) peering_->HandleReport(std::move(report));
                         },
+                        [&](PartnerReport& wrapper) {
+                          wrapper.report.header = header;
+                          if (primary_) primary_->replicator.HandleReport(wrapper.report);
+                          if (peering_) peering_->HandleReport(std::move(wrapper.report), wrapper.partners);
+                        },
                         [&](ReportRequest& request) {
                           if (follower_) follower_->HandleReportRequest(request);
                         },

@@ -14,7 +14,7 @@ Peering::Peering(Replica& replica) : replica_(replica), start_time_(replica.now(
   ++replica_.context.counters.peerings;
 }
 
-void Peering::HandleReport(Report&& report) {
+void Peering::HandleReport(Report&& report, const TargetSet& partners) {
   const Member sender = report.header.sender;
   if (!Contains(replica_.row.voters, sender) || !AreConsecutive(report.tail_previous, report.tail)) return;
   if (!report.has_history) {
@@ -30,6 +30,7 @@ void Peering::HandleReport(Report&& report) {
     if (report.round == round_ && report.round > previous->round) next_request_time_ = replica_.now();
     std::erase_if(reports_, [&](const Report& other) { return other.header.sender == sender; });
   }
+  if (report.restarted) partners_[sender] = partners;
   reports_.push_back(std::move(report));
 }
 
@@ -208,12 +209,29 @@ bool Peering::HasBlockingSet() const {
       ++report_count;
       if (report != nullptr ? report->restarted : replica_.restarted) ++restarted_count;
     } else if (voter != context.self && !Contains(voters_without_history_, voter)) {
-      awaits_voter |= context.options.wait_for_all_voters ? replica_.MayReturn(voter) : context.map.IsLive(voter);
+      const bool is_required = context.options.wait_for_all_voters || IsPartnerOfRestartedVoter(voter);
+      awaits_voter |= is_required ? replica_.MayReturn(voter) : context.map.IsLive(voter);
     }
   }
   if (KASKADE_PLANTED_BUG("peer_on_too_few_reports")) return report_count > 0;
   // Rule O: a restarted member may have lost writes undetectably, so a live voter's report is worth waiting for.
   return report_count - (awaits_voter ? restarted_count : 0) + 1 >= replica_.row.voters.size();
+}
+
+bool Peering::IsPartnerOfRestartedVoter(Member voter) const {
+  // A voter that has kept running, and has a later entry, was in the group after the restarted one recorded its
+  // partners.
+  LogPosition newest_trusted = replica_.restarted || !replica_.HasHistory() ? LogPosition() : initial_last_;
+  for (const Report& report : reports_) {
+    if (!report.restarted) newest_trusted = std::max(newest_trusted, report.last);
+  }
+  bool is_partner = replica_.restarted && initial_last_ >= newest_trusted && Contains(replica_.partners, voter.node);
+  for (const Report& report : reports_) {
+    is_partner |=
+        report.restarted && report.last >= newest_trusted && Contains(partners_.at(report.header.sender), voter.node);
+  }
+  if (is_partner) KASKADE_COVER("peering: wait for the partner of a restarted voter");
+  return is_partner;
 }
 
 void Peering::FetchTail(Report& best) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,7 +17,7 @@ class Peering {
  public:
   explicit Peering(Replica& replica);
 
-  void HandleReport(Report&& report);
+  void HandleReport(Report&& report, const TargetSet& partners = {});
   void HandleCatchUpReply(const CatchUpReply& reply);
   TimePoint Poll();
 
@@ -34,6 +35,8 @@ class Peering {
   bool RecordAtMonitor();
 
   bool HasBlockingSet() const;
+  // Whether a restarted voter may have committed entries with `voter` alone, and lost them undetected.
+  bool IsPartnerOfRestartedVoter(Member voter) const;
   // Merges the tail of `best`, and shortens it if it ends in a damaged entry. Returns false if it must wait.
   bool MergeTail(Report& best);
   // Calls JudgeDamagedEntry, and asks for the tails that it lacks.
@@ -47,9 +50,11 @@ class Peering {
 
   Replica& replica_;
   const TimePoint start_time_;
+  const LogPosition initial_last_ = replica_.log.last();
   std::optional<TimePoint> blocking_set_time_;
   Step step_ = Step::kAdoptLog;
-  std::vector<Report> reports_;  // The newest of each other voter.
+  std::vector<Report> reports_;           // The newest of each other voter.
+  std::map<Member, TargetSet> partners_;  // Of the senders of `reports_`.
   VoterSet voters_without_history_;
   uint32_t round_ = 0;
   uint32_t step_first_round_ = 0;

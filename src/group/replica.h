@@ -53,10 +53,13 @@ struct Replica {
   NodeContext& context;
   const GroupId group;
   GroupLog log;
-  GroupRow row;                       // The newest known, from the map or from a message.
-  VoterSet pending_voters;            // Rule V: the mark of `row.version`, or empty.
-  LogPosition acknowledged;           // The newest index that counted as durable here, and the term in which it did.
-  bool restarted = true;              // Rule O: not caught up with any primary since boot.
+  GroupRow row;              // The newest known, from the map or from a message.
+  VoterSet pending_voters;   // Rule V: the mark of `row.version`, or empty.
+  LogPosition acknowledged;  // The newest index that counted as durable here, and the term in which it did.
+  bool restarted = true;     // Rule O: not caught up with any primary since boot.
+  // Rule O: the voters with which it may commit entries that no other node knows of. While `restarted`, those that it
+  // had before its boot.
+  TargetSet partners;
   Sequence gate_sequence = 0;         // The member neither peers nor acknowledges until this is durable.
   bool has_unsynced_repairs = false;  // Repairs are synced only once the missing set is empty.
   Sequence repair_sequence = 0;       // Covers the repairs before that.

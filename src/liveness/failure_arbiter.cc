@@ -52,6 +52,7 @@ struct NodeState {
   uint32_t domain = 0;  // Witnesses in one domain count once: the rack, or with fewer than 3 racks the node.
   uint32_t generation = 0;
   Sequence durable_sequence = 0;
+  TimePoint next_echo_time;
   Epoch heard_incarnation = 0;
   Duration lag{};
   TimePoint lag_trusted_time;    // Until then `lag` reflects the pause for which it was marked down, and not load.
@@ -146,6 +147,8 @@ class FailureArbiterImpl final : public FailureArbiter {
     return request_time && GetTime() - *request_time <= options_.evidence_lifetime && GetTime() >= state.rejoin_time;
   }
 
+  void SetEchoing(bool is_echoing) override { is_echoing_ = is_echoing; }
+
   Sequence GetDurableSequence(NodeId node) const override {
     return node < nodes_.size() ? nodes_[node].durable_sequence : 0;
   }
@@ -184,7 +187,12 @@ class FailureArbiterImpl final : public FailureArbiter {
   }
 
   void HandleHeartbeat(NodeId node, const Heartbeat& heartbeat) {
-    if (RecordHeartbeat(node, heartbeat) && !nodes_[node].evidence.up) SendProbe(node);
+    if (!RecordHeartbeat(node, heartbeat)) return;
+    NodeState& state = nodes_[node];
+    if (!state.evidence.up) SendProbe(node);
+    if (!is_echoing_ || GetTime() < state.next_echo_time) return;
+    state.next_echo_time = GetTime() + options_.echo_interval;
+    network_.SendDatagram(MakeNodePeer(node), heartbeat);
   }
 
   void HandleProbeReply(NodeId node, const ProbeReply& reply) {
@@ -466,6 +474,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   size_t up_count_ = 0;
   size_t domain_count_ = 0;
   std::set<NodeId> suspects_;
+  bool is_echoing_ = false;
   std::vector<NodeId> failed_nodes_;
   SharedMaximum round_trip_time_;
   Duration cluster_lag_{};

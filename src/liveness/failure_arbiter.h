@@ -39,6 +39,8 @@ class FailureArbiter {
   // node repeats often. A boot needs no permission.
   virtual bool MayMarkUp(NodeId node) const = 0;
 
+  // Rule O. While `is_echoing`, it returns some heartbeats to their senders, to confirm that their sequences are saved.
+  virtual void SetEchoing(bool is_echoing) = 0;
   // Rule O. Returns the highest durable sequence seen of the store generation that the map names for `node`, or 0.
   virtual Sequence GetDurableSequence(NodeId node) const = 0;
 };

@@ -174,7 +174,11 @@ void FailureDetector::SendHeartbeats() {
 void FailureDetector::ReadHeartbeats() {
   for (const Datagram& datagram : network_.ReceiveDatagrams()) {
     const auto* heartbeat = std::get_if<Heartbeat>(&datagram.message);
-    if (heartbeat == nullptr || datagram.sender.role != Role::kNode) continue;
+    if (heartbeat == nullptr) continue;
+    if (datagram.sender.role != Role::kNode) {
+      if (heartbeat->incarnation == identity_.incarnation) echo_time_ = lag_meter_.GetRunningTime();
+      continue;
+    }
     newest_epoch_ = std::max(newest_epoch_, heartbeat->map_epoch);
     Peer* peer = FindOrAddPeer(static_cast<NodeId>(datagram.sender.id));
     if (peer == nullptr || heartbeat->incarnation != peer->incarnation) continue;

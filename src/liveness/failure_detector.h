@@ -42,6 +42,8 @@ class FailureDetector {
 
   // Returns the newest epoch that a peer or monitor is known to have.
   Epoch GetNewestEpoch() const { return newest_epoch_; }
+  // Whether a monitor has echoed a heartbeat within `echo_timeout`, or the boot was that recent.
+  bool IsMonitored() const { return lag_meter_.GetRunningTime() < echo_time_ + options_.echo_timeout; }
   Duration GetRecentLag() const { return lag_meter_.GetRecentLag(); }
 
  private:
@@ -89,6 +91,7 @@ class FailureDetector {
   TimePoint next_check_time_ = kNever;
   TimePoint next_monitor_heartbeat_time_;
   Sequence announced_sequence_ = 0;
+  TimePoint echo_time_ = lag_meter_.GetRunningTime();
   TimePoint probe_budget_time_;  // When the budget is full again.
   TimePoint report_time_;
   bool report_changed_ = false;

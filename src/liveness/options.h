@@ -13,6 +13,9 @@ struct LivenessOptions {
   Duration idle_heartbeat_interval = 1s;        // To monitors otherwise.
   Duration observer_timeout = 500ms;            // An observer probes a node whose heartbeats stop for this time.
   Duration monitor_heartbeat_timeout = 2500ms;  // So does a monitor.
+  // Rule O: the leading monitor echoes a node's heartbeat this often, and the node expects an echo within the timeout.
+  Duration echo_interval = 900ms;
+  Duration echo_timeout = 2500ms;
 
   Duration probe_interval = 50ms;  // The least time between probes of one peer.
   // Suspicions from the data path trigger at most `probe_burst` probes at once, and then one per `probe_refill_time`.

@@ -88,6 +88,7 @@ class MonitorImpl final : public Monitor {
     deadline = std::min(deadline, leadership_.SendBeacon(MakeBeacon(is_ready)));
     if (is_ready) planner_.JudgeBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
+    arbiter_->SetEchoing(is_leader_ && sequences_.IsSaving());
     if (is_leader_ && is_ready && log_.CanCommit()) CommitNextEpoch();
     return std::min(deadline, publisher_.Poll());
   }

@@ -49,6 +49,7 @@ TimePoint SequenceTable::Poll() {
         // A store that was replaced has lost the value.
         saved_value_ = Contains(*values, value) ? value : std::string();
         is_loaded_ = true;
+        save_time_ = start_time;
         next_exchange_time_ = start_time + options_.sequence_save_interval;
       });
   return kNever;

@@ -24,6 +24,8 @@ class SequenceTable {
 
   // Whether the saved sequences have been read. No boot may be judged before that.
   bool IsLoaded() const { return is_loaded_; }
+  // Whether the latest save is no older than two intervals.
+  bool IsSaving() const { return is_loaded_ && clock_.now < save_time_ + 2 * options_.sequence_save_interval; }
   // Returns the highest sequence seen of the generation that the map names for `node`.
   Sequence GetSequence(NodeId node) const;
   void HandleStatus(NodeId node, const NodeStatus& status);
@@ -42,6 +44,7 @@ class SequenceTable {
   std::vector<Entry> entries_;
   std::string saved_value_;
   TimePoint next_exchange_time_;
+  TimePoint save_time_;
   bool is_loaded_ = false;
 };
 

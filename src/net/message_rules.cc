@@ -50,8 +50,8 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, MapRequest>) return kClientToNode | kClientToMonitor | kServerToServer;
   if (kIsOneOf<T, MapUpdate>) return kNodeToClient | kMonitorToClient | kServerToServer;
   if (kIsOneOf<T, MapSubscription>) return kClientToMonitor | kNodeToMonitor | kMonitorToMonitor;
-  if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, ReportRequest, CatchUpRequest, CatchUpReply, BlobRequest,
-               BlobReply, BlobExpiry, RecoveryRequest, RecoveryReply>) {
+  if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, PartnerReport, ReportRequest, CatchUpRequest, CatchUpReply,
+               BlobRequest, BlobReply, BlobExpiry, RecoveryRequest, RecoveryReply>) {
     return kNodeToNode;
   }
   if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes>) return kNodeToMonitor;

@@ -39,7 +39,7 @@ std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, Ep
   std::vector<StoredLog> logs;
   if (marked_epoch != 0) logs.push_back({.group = kEpochMarkGroup, .last = {.term = marked_epoch}});
   for (const auto& [group, snapshot, tail] : groups) {
-    if (snapshot.lineage == kNoLineage) continue;
+    if (snapshot.lineage == kNoLineage || group == kPartnerRecordGroup) continue;
     logs.push_back({group, snapshot.lineage, tail.empty() ? snapshot.applied : tail.back().record.position});
   }
   return logs;
@@ -132,6 +132,7 @@ class NodeImpl final : public Node, private ControlPlane {
   }
 
   void RecordRow(const GroupRow& row) override { epoch_mark_.RecordRow(row); }
+  bool IsMonitored() const override { return detector_->IsMonitored(); }
   void SendToMonitors(Message message) override { network_.Multicast(monitors_, message); }
 
   // Returns false if `message` is for the data service.
@@ -294,6 +295,7 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     const bool has_monitor = disconnected_monitors_.size() < monitors_.size();
     if (has_monitor && clock_.now < *stop_deadline_) return *stop_deadline_;
+    data_service_->PrepareExit();
     SendToMonitors(MakeStatus());  // Rule O: the last durable sequence.
     exit_status_ = Status();
     return kNever;

@@ -73,6 +73,13 @@ struct Report {
   uint64_t remaining_lease_us = 0;   // A read lease that the voter granted may last this much longer.
 };
 
+// Rule O. Takes the place of the Report of a restarted voter that had partners when it stopped.
+struct PartnerReport {
+  GroupHeader header;
+  TargetSet partners;
+  Report report;
+};
+
 struct ReportRequest {
   GroupHeader header;
   std::optional<LogIndex> tail_after;  // Start the tail after this index, or as near to it as the log allows.

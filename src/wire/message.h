@@ -30,7 +30,9 @@ using Message = std::variant<
     // Unknown to release 0.1.0.
     DamageReport,
     // control_messages.h
-    KnownNodes>;
+    KnownNodes,
+    // group_messages.h
+    PartnerReport>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

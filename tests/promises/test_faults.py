@@ -98,36 +98,6 @@ def test_old_or_empty_disk_does_not_vote(record_load, generator, damage):
         apply_faults(cluster, "restart", intact_node)
 
 
-def test_wait_for_all_voters_survives_an_undetected_rollback(record_load, generator):
-    """No monitor sees the writes that the rollback removes, and their other holder is marked down."""
-    with record_load(nodes=3) as (cluster, recorder):
-        config = cluster.config_path.read_text()
-        cluster.config_path.write_text(config.replace("wait_for_all_voters = false", "wait_for_all_voters = true"))
-        apply_faults(cluster, "kill", 0, 1, 2)
-        cluster.start()
-        cluster.wait_until_clean()
-        stale_node, damaged_node, intact_node = generator.sample(range(3), 3)
-        apply_faults(cluster, "kill", stale_node)
-        cluster.wait_for_node(stale_node, up=False)
-        recorder.read_all_keys()  # Every group has a new primary.
-        for monitor in range(3):
-            cluster.apply_fault("kill", f"monitor:{monitor}")
-        apply_faults(cluster, "snapshot", damaged_node)
-        recorder.wait_for_writes()
-        cluster.apply_fault("kill", "all")
-        with recorder.expect_outage():
-            apply_faults(cluster, "rollback", damaged_node)
-            for monitor in range(3):
-                cluster.apply_fault("restart", f"monitor:{monitor}")
-            apply_faults(cluster, "restart", damaged_node, stale_node)
-            cluster.wait_for_node(intact_node, up=False)
-            cluster.wait_for_node(stale_node, up=True)
-            cluster.wait_for_node(damaged_node, up=True)
-            time.sleep(1.5)
-        assert cluster.get_node_status(damaged_node)["generation"] == 1, "the monitors detected the rollback"
-        apply_faults(cluster, "restart", intact_node)
-
-
 def test_corruption_and_loss_of_a_good_copy(record_load, generator):
     with record_load(nodes=3) as (cluster, recorder):
         corrupted_node, wiped_node, intact_node = generator.sample(range(3), 3)

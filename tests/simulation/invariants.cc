@@ -36,6 +36,7 @@ void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const Lo
 }
 
 void Invariants::HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) {
+  if (group >= logs_.size()) return;  // A node's own record in a reserved group.
   KASKADE_TRACE(cluster_.environment, "n{} installs G{} {}", node, group, Describe(record));
   const LogEntry* committed = logs_[group].FindEntry(record.position);
   if (IsLost(group) || (committed != nullptr && committed->record == record)) return;

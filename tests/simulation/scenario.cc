@@ -47,6 +47,8 @@ void DrawNodeOptions(Random& random, NodeOptions& node) {
   node.stop_redirect_time = random.DrawDuration(1ms, 200ms);
   node.stop_timeout = random.DrawDuration(100ms, 1s);
   node.liveness.boot_timeout = random.DrawDuration(200ms, 1s);
+  ShrinkTimer(random, node.liveness.echo_timeout, 300ms);
+  node.liveness.echo_interval = node.liveness.echo_timeout / 3;
   node.liveness.min_rejoin_delay = 100ms;
   node.liveness.max_rejoin_delay = 1s;
   node.liveness.lag_half_life = 100ms;
