@@ -10,6 +10,7 @@ namespace {
 // Bounds on the work of one Poll, so that a failover never waits long behind it.
 constexpr size_t kMaxPeersPerPoll = 32;
 constexpr size_t kMaxRowsPerPoll = 200000;
+constexpr int kSpreadStepCount = 64;
 constexpr size_t kLargeUpdateRows = 4096;
 constexpr Duration kLargeUpdateTransferTime = 1s;
 
@@ -45,7 +46,10 @@ void MapPublisher::HandleDelta(const MapDelta& delta) {
       urgent_queue_.push_back(peer);
     } else if (is_leader_) {
       // This also covers the shares of the other monitors, which may fail.
-      ScheduleUpdate(peer, subscriber, clock_.now + options_.unaffected_publish_delay);
+      ScheduleUpdate(
+          peer, subscriber,
+          clock_.now + options_.unaffected_publish_delay +
+              options_.unaffected_publish_spread * static_cast<int>(peer.id % kSpreadStepCount) / kSpreadStepCount);
     } else if (subscriber.due_time == kNever) {
       subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
     }

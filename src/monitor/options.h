@@ -41,8 +41,10 @@ struct MonitorOptions {
   Duration boot_request_expiry = 5s;     // A BootRequest that is not repeated is forgotten after this time.
   Duration duplicate_node_timeout = 5s;  // A boot is refused if the node stays up at another address for this time.
   Duration settle_time = 500ms;          // A standby assumes that the leader has delivered an epoch after this time.
-  // Nodes whose groups did not change get an epoch this much later, so that they do not compete with the failover.
-  Duration unaffected_publish_delay = 100ms;
+  // Nodes whose groups did not change get an epoch later, and spread over some time, so that they compete neither with
+  // the failover nor with each other.
+  Duration unaffected_publish_delay = 50ms;
+  Duration unaffected_publish_spread = 180ms;
   // If an epoch affects more nodes than this, each monitor sends it to its share of them.
   size_t shared_publish_threshold = 96;
 

@@ -122,7 +122,7 @@ TEST(SharedPublicationTest, ReachesEveryNodeEvenIfAStandbyFailsToSendItsShare) {
       }
     }
     EXPECT_GT(count_updated_nodes(), 0);
-    cluster.RunFor(cluster.options.unaffected_publish_delay);
+    cluster.RunFor(cluster.options.unaffected_publish_delay + cluster.options.unaffected_publish_spread);
     EXPECT_EQ(count_updated_nodes(), 29);
   }
 }

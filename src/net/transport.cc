@@ -380,6 +380,16 @@ class SocketTransport final : public Transport {
     return session.get();
   }
 
+  // A receiver applies the injected delay, and wakes twice for it. To spare the many nodes that, their clients and
+  // monitors apply it in both directions.
+  void AssignInjectedDelay(Session& session) const {
+    const auto get_rank = [](Role role) { return role == Role::kNode ? 0 : (role == Role::kMonitor ? 1 : 2); };
+    const int own_rank = get_rank(self_.role);
+    const int peer_rank = get_rank(session.handshake.peer.role);
+    session.GetPolicy().delays_input = own_rank >= peer_rank;
+    session.GetPolicy().delays_output = own_rank > peer_rank;
+  }
+
   Status HandleHello(Session& session, std::string_view frame) {
     Handshake& handshake = session.handshake;
     if (const Status status = authenticator_.VerifyHello(frame, handshake); !status.ok()) {
@@ -391,7 +401,7 @@ class SocketTransport final : public Transport {
     Peer* peer = FindPeer(handshake.peer);
     handshake.already_connected = peer != nullptr && peer->GetLink(handshake.channel).IsEstablished();
     session.state = Session::State::kAwaitingProof;
-    session.GetPolicy().delays_input = IsServerRole(handshake.peer.role);
+    AssignInjectedDelay(session);
     session.PrepareOutput().AppendFrame(MakeFrame(authenticator_.MakeChallenge(handshake)));
     return {};
   }
@@ -399,8 +409,7 @@ class SocketTransport final : public Transport {
   Status HandleChallenge(Session& session, std::string_view frame) {
     Handshake& handshake = session.handshake;
     KASKADE_RETURN_IF_ERROR(authenticator_.VerifyChallenge(frame, handshake));
-    // From here on a client applies the injected delay in both directions, so that a request wakes its node only once.
-    session.GetPolicy().delays_output = !IsServerRole(self_.role);
+    AssignInjectedDelay(session);
     // If both sides dial at once, exactly one gives way before any message is sent: the side whose peer has already
     // completed its own connection, or else the side with the higher ID.
     if (IsServerRole(self_.role) && (handshake.already_connected || self_ > handshake.peer)) {

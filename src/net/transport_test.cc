@@ -460,12 +460,18 @@ TEST_F(TransportTest, DelaysMessagesDatagramsAndResets) {
   EXPECT_GE(receiver->last_event_time - start, 30ms);
 }
 
-TEST_F(TransportTest, DelaysEachDirectionOfAClientOnce) {
+// The parameter is the node's peer.
+class TransportDelayTest : public TransportTest, public testing::WithParamInterface<PeerId> {};
+
+INSTANTIATE_TEST_SUITE_P(Peers, TransportDelayTest,
+                         testing::Values(PeerId{Role::kClient, 0}, MakeNodePeer(1), MakeMonitorPeer(0)));
+
+TEST_P(TransportDelayTest, DelaysEachDirectionOnce) {
   constexpr Duration kDelay = 100ms;
   config_.injection->network_delay_us = ToMicroseconds(kDelay);
   const auto node = Start(kNode0);
-  const auto client = Start(kClient);
-  node->reply = ReadReply{};
+  const auto client = Start(GetParam());
+  node->reply = MapUpdate{};
   // A loaded machine only lengthens a delay, so the shortest of several shows whether it applies twice.
   Duration shortest_request = Duration::max();
   Duration shortest_reply = Duration::max();

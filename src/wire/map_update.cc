@@ -25,6 +25,7 @@ MapUpdate JoinEncodedDeltas(std::span<const Bytes> encodings) {
   boost::pfr::for_each_field(decoded.delta, [&]<typename Field>(Field& field) {
     if constexpr (std::same_as<Field, std::vector<RowChange>>) {
       decoder.Read(decoded.row_count);
+      if (decoded.delta.base_epoch == 0) field.reserve(std::min(decoded.row_count, decoder.remaining().size()));
       RowChange change;
       for (size_t index = 0; index < decoded.row_count && decoder.ok(); ++index) {
         decoder.Read(change);
