@@ -154,7 +154,12 @@ void SyncSurvivorSegments(StoreContext& context, const std::vector<SegmentId>& s
 
 }  // namespace
 
-void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& job) {
+void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& job,
+                      std::atomic<uint64_t>& unprocessed_change_count) {
+  // Each of the two passes over a group counts for half of its changes. A pass may be repeated on a full disk.
+  const auto count_pass = [&](const GroupChanges& group) {
+    unprocessed_change_count -= std::min<uint64_t>(unprocessed_change_count, group.changes->size() / 2);
+  };
   SyncSurvivorSegments(context, job.unsynced_segments);
   std::vector<DroppedInstance> dropped_instances;
   for (const GroupInstance instance : job.removed_instances) {
@@ -172,6 +177,7 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
   std::vector<std::vector<KeyChange>> key_changes;
   for (const GroupChanges& group : job.groups) {
     ResolvePredecessors(index, group.instance, key_changes.emplace_back(CollectKeyChanges(*group.changes)), job);
+    count_pass(group);
   }
   for (SavedSegment& segment : job.checkpoint.segments) {
     const auto dead = job.dead_bytes.find(segment.id);
@@ -182,6 +188,7 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
     writer.Add(MakeCheckpointKey(), Encode(job.checkpoint));
     for (size_t group = 0; group < job.groups.size(); ++group) {
       WriteGroup(job.groups[group], key_changes[group], job.checkpoint.sequence, writer);
+      count_pass(job.groups[group]);
     }
   };
   if (!context.RetryWhileDiskFull([&] { return index.Commit(job.index_file_bytes, dropped_instances, fill_update); }))

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -36,7 +37,8 @@ struct CheckpointJob {
 };
 
 // Commits `job` to `index` and deletes the files that are then unused, unless the store closes first. Requires: the
-// journal is durable through the checkpoint's sequence.
-void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& job);
+// journal is durable through the checkpoint's sequence. Lowers `unprocessed_change_count` as it proceeds.
+void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& job,
+                      std::atomic<uint64_t>& unprocessed_change_count);
 
 }  // namespace kaskade

@@ -3,6 +3,7 @@
 namespace kaskade {
 
 constexpr Duration kGroupRemovalDelay = 1s;  // Lets several deleted groups share their two checkpoints.
+constexpr uint64_t kMaxPendingCheckpoints = 4;
 constexpr uint64_t kTypicalRecordBytes = 256;
 constexpr uint64_t kTypicalOperationsPerRecord = 3;
 
@@ -15,12 +16,19 @@ bool Checkpointer::HasChangesFor(uint64_t checkpoint_count) const {
          state_.sequence - state_.checkpoint_sequence >= record_count * kTypicalOperationsPerRecord;
 }
 
+// Counting the running job's backlog admits writes at the rate of its progress, instead of stopping them until it ends.
+bool Checkpointer::IsBacklogged() const {
+  return HasChangesFor(kMaxPendingCheckpoints) ||
+         state_.totals.change_count + unprocessed_change_count_ >=
+             kMaxPendingCheckpoints * state_.context.options.checkpoint_records;
+}
+
 TimePoint Checkpointer::Poll(TimePoint now) {
   if (running_) return kNever;
   if (!state_.deleted_groups.empty() || !state_.checkpointed_deleted_instances.empty()) {
     Request(now + kGroupRemovalDelay);
   }
-  if (now >= deadline_ || HasChangesFor(1)) StartJob();
+  if (now >= deadline_ || HasChangesFor(1) || state_.totals.change_bytes > state_.max_change_bytes) StartJob();
   return deadline_;
 }
 
@@ -49,7 +57,7 @@ void Checkpointer::StartJob() {
   job->removed_instances = std::exchange(state_.checkpointed_deleted_instances, checkpoint.deleted_instances);
 
   ++state_.totals.active_generation;
-  state_.totals.change_count = 0;
+  unprocessed_change_count_ = std::exchange(state_.totals.change_count, 0);
   state_.totals.frozen_change_bytes = std::exchange(state_.totals.change_bytes, 0);
   state_.checkpoint_sequence = state_.sequence;
   state_.payload_bytes_to_replay = 0;
@@ -58,7 +66,7 @@ void Checkpointer::StartJob() {
   state_.journal->RunAfterSync([this, job] {
     StoreContext& context = state_.context;
     context.maintenance.Submit([this, job, &context] {
-      RunCheckpointJob(context, state_.index, *job);
+      RunCheckpointJob(context, state_.index, *job, unprocessed_change_count_);
       context.Post([this, job] { FinishJob(*job); });
     });
   });
@@ -98,6 +106,7 @@ void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
 
 void Checkpointer::FinishJob(CheckpointJob& job) {
   running_ = false;
+  unprocessed_change_count_ = 0;
   removing_bytes_ = 0;
   ++state_.totals.committed_generation;
   state_.totals.frozen_change_bytes = 0;

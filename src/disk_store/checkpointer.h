@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 
 #include "disk_store/checkpoint_job.h"
@@ -19,7 +20,7 @@ class Checkpointer {
   void Request(TimePoint deadline) { deadline_ = std::min(deadline_, deadline); }
 
   // Whether changes accumulate much faster than checkpoints commit them.
-  bool IsBacklogged() const { return HasChangesFor(4); }
+  bool IsBacklogged() const;
   // The size of the collected segments that the running job will delete.
   uint64_t removing_bytes() const { return removing_bytes_; }
 
@@ -34,6 +35,7 @@ class Checkpointer {
   StoreState& state_;
   TimePoint deadline_ = kNever;
   bool running_ = false;
+  std::atomic<uint64_t> unprocessed_change_count_ = 0;  // Of the running job, which lowers it.
   uint64_t removing_bytes_ = 0;
 };
 

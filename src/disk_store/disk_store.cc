@@ -179,7 +179,7 @@ class JournaledStore final : public DiskStore {
 
   bool IsBacklogged() const override {
     return state_.journal->unwritten_bytes() + blobs_.unwritten_bytes() > kMaxUnwrittenBytes || space_.IsBacklogged() ||
-           checkpointer_.IsBacklogged();
+           checkpointer_.IsBacklogged() || compactor_.IsBacklogged();
   }
 
   SpaceState GetSpaceState() const override { return space_.state(); }
@@ -326,7 +326,7 @@ class JournaledStore final : public DiskStore {
   Checkpointer checkpointer_{state_};
   SpaceMonitor space_{state_, [this] { return blobs_.CountStoredBytes() + checkpointer_.removing_bytes(); }};
   IndexCompactor compactor_{state_.index.directory(), space_};
-  GarbageCollector collector_{state_, checkpointer_, space_};
+  GarbageCollector collector_{state_, checkpointer_, compactor_, space_};
   Scrubber scrubber_{state_, checkpointer_, blobs_};
   std::vector<StoredGroup> recovered_groups_;
   std::string encoding_buffer_;

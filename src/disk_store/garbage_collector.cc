@@ -7,7 +7,7 @@
 namespace kaskade {
 namespace {
 
-constexpr size_t kMaxStepPayloadCount = 512;  // Bounds the time that a step takes on the node's thread.
+constexpr size_t kMaxStepPayloadCount = 96;  // Bounds the time that a step takes on the node's thread.
 constexpr uint64_t kMaxStepBytes = uint64_t{4} << 20;
 constexpr uint64_t kMinGarbageDivisor = 32;  // A victim is at least 1/32 garbage.
 constexpr uint64_t kMinGarbageBytes = uint64_t{16} << 10;
@@ -123,7 +123,10 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   const bool awaits_checkpoint =
       freeing_bytes != 0 && space_.available_bytes() < space_.reserve_bytes() + 2 * space_.segment_bytes();
 
-  if (is_due && !running_ && !awaits_checkpoint && now >= retry_time_) {
+  // Each relocation also adds an entry to the index.
+  const bool may_start = is_due && !awaits_checkpoint && !compactor_.IsBacklogged();
+
+  if (may_start && !running_ && now >= retry_time_) {
     const std::optional<SegmentId> victim = ChooseVictim();
     if (victim == GetSegment(state_.journal->end())) state_.journal->SealSegment();
     if (victim == GetSegment(survivor_end_)) survivor_end_ = 0;
@@ -142,7 +145,7 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
     checkpointer_.Request(is_urgent ? now : now + kMaxRemovalDelay);
   }
   if (is_short && state_.has_unknown_predecessors) checkpointer_.Request(now + kRetryInterval);
-  return is_due && !running_ && !awaits_checkpoint ? retry_time_ : kNever;
+  return may_start && !running_ ? retry_time_ : kNever;
 }
 
 std::optional<SegmentId> GarbageCollector::ChooseVictim() const {

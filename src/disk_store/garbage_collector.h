@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "disk_store/checkpointer.h"
+#include "disk_store/index_compactor.h"
 #include "disk_store/space_monitor.h"
 #include "disk_store/store_state.h"
 
@@ -14,8 +15,9 @@ namespace kaskade {
 // the one that deletes the victim.
 class GarbageCollector {
  public:
-  GarbageCollector(StoreState& state, Checkpointer& checkpointer, const SpaceMonitor& space)
-      : state_(state), checkpointer_(checkpointer), space_(space) {}
+  GarbageCollector(StoreState& state, Checkpointer& checkpointer, const IndexCompactor& compactor,
+                   const SpaceMonitor& space)
+      : state_(state), checkpointer_(checkpointer), compactor_(compactor), space_(space) {}
 
   // Starts on a victim if there is too much garbage. Returns the next deadline.
   TimePoint Poll(TimePoint now);
@@ -32,6 +34,7 @@ class GarbageCollector {
 
   StoreState& state_;
   Checkpointer& checkpointer_;
+  const IndexCompactor& compactor_;
   const SpaceMonitor& space_;
   bool running_ = false;
   bool disk_was_full_ = false;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMinMergeWidth = 4;
 constexpr size_t kMaxRunCount = 12;  // Above this count, runs of less equal sizes are merged.
+constexpr size_t kMaxBackloggedRunCount = 32;
 constexpr Duration kRetryInterval = 1s;
 
 // Replaces the keys of the runs for which `is_input` holds, up to `next_key` or all, with `output`.
@@ -45,14 +46,13 @@ TimePoint IndexCompactor::Poll(TimePoint now) {
     PlanMerge(*directory_.GetVersion());
   }
   if (merges_.empty()) return kNever;
-  // What another program has left of the reserve is for deletes and garbage collection.
-  const uint64_t max_file_bytes = space_.index_file_bytes();
-  if (space_.GetDiskAvailableBytes() < space_.reserve_bytes() / 4 + 2 * max_file_bytes) return now + kRetryInterval;
+  if (!IsStepAffordable()) return now + kRetryInterval;
 
   running_ = true;
   StoreContext& context = directory_.context();
   context.RunInBackground(
-      context.compactor, [this, max_file_bytes] { return RunStep(merges_.back(), max_file_bytes); },
+      context.compactor,
+      [this, max_file_bytes = space_.index_file_bytes()] { return RunStep(merges_.back(), max_file_bytes); },
       [this, &context](const Result<bool>& is_complete) {
         running_ = false;
         disk_was_full_ = is_complete.code() == StatusCode::kNoSpace;
@@ -66,16 +66,33 @@ TimePoint IndexCompactor::Poll(TimePoint now) {
   return kNever;
 }
 
+// What another program has left of the reserve is for deletes and garbage collection.
+bool IndexCompactor::IsStepAffordable() const {
+  return space_.GetDiskAvailableBytes() >= space_.reserve_bytes() / 4 + 2 * space_.index_file_bytes();
+}
+
+bool IndexCompactor::IsBacklogged() const {
+  if (merges_.empty() || !IsStepAffordable()) return false;
+  if (run_count_ > kMaxBackloggedRunCount || space_.available_bytes() < space_.reserve_bytes() * 3 / 4) return true;
+  return space_.IsShort() && waiting_bytes_ > std::max(space_.reserve_bytes(), directory_.file_bytes()) / 4;
+}
+
 void IndexCompactor::PlanMerge(const IndexVersion& version) {
   const std::vector<SortedRun>& runs = version.runs;
   uint64_t dropped_bytes = 0;
   for (const DroppedInstance& dropped : version.dropped_instances) dropped_bytes += dropped.bytes;
+  run_count_ = runs.size();
+  waiting_bytes_ = 0;
+  for (const SortedRun& run : runs) {
+    if (merges_.empty() || merges_.front().Uses(run)) break;
+    waiting_bytes_ += run.CountBytes();
+  }
+
   size_t due_count = 0;
   uint64_t newer_bytes = 0;
   for (size_t count = 1; count <= runs.size(); ++count) {
     const SortedRun& run = runs[count - 1];
-    const auto uses_run = [&](const Merge& merge) { return merge.output_run_id == run.id || merge.Includes(run); };
-    if (std::ranges::any_of(merges_, uses_run)) break;
+    if (!merges_.empty() && merges_.back().Uses(run)) break;
     const uint64_t bytes = run.CountBytes();
     const bool fills_tier =
         count >= kMinMergeWidth && newer_bytes >= (runs.size() > kMaxRunCount ? bytes / 2 : bytes * 5 / 2);
@@ -94,7 +111,8 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
 // The newer runs replace entries of the oldest, so their size bounds the index's garbage.
 uint64_t IndexCompactor::GetMaxNewerBytes(uint64_t oldest_run_bytes) const {
   const uint64_t min_bytes = space_.reserve_bytes() / 4;
-  if (space_.state() != SpaceState::kNormal) return min_bytes;
+  if (space_.state() != SpaceState::kNormal || space_.available_bytes() < space_.reserve_bytes() * 3 / 4)
+    return min_bytes;
   if (space_.IsShort()) return std::max(min_bytes, oldest_run_bytes / 2);
   return std::max(directory_.context().options.tolerated_garbage_bytes, 2 * oldest_run_bytes);
 }

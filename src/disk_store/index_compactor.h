@@ -19,6 +19,9 @@ class IndexCompactor {
   // Starts a step if a merge is due and the step fits on the disk. Returns the next deadline.
   TimePoint Poll(TimePoint now);
 
+  // Whether the index should not grow until a merge that is under way has advanced.
+  bool IsBacklogged() const;
+
  private:
   struct Merge {
     uint64_t output_run_id = 0;
@@ -28,8 +31,10 @@ class IndexCompactor {
     std::string next_key;
 
     bool Includes(const SortedRun& run) const;
+    bool Uses(const SortedRun& run) const { return run.id == output_run_id || Includes(run); }
   };
 
+  bool IsStepAffordable() const;
   // Adds a merge of the runs that are newer than all those being merged, if one is due.
   void PlanMerge(const IndexVersion& version);
   // Returns the bytes of newer runs from which on the oldest run is merged too.
@@ -44,6 +49,8 @@ class IndexCompactor {
   bool disk_was_full_ = false;
   TimePoint retry_time_;
   uint64_t planned_version_id_ = 0;
+  size_t run_count_ = 0;
+  uint64_t waiting_bytes_ = 0;  // In the runs that are newer than the first of `merges_`.
 };
 
 }  // namespace kaskade

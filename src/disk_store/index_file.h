@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "disk_store/file_system.h"
 
 namespace kaskade {
@@ -47,7 +48,7 @@ class IndexFile {
       : file_(std::move(file)), info_(info), tables_(std::move(tables)), directory_(std::move(directory)) {}
 
   // Starts to load the memory that Find reads first.
-  void PrefetchSlot(uint64_t hash) const { __builtin_prefetch(&tables_[GetSlotOffset(hash)]); }
+  void PrefetchSlot(uint64_t hash) const { PrefetchBytes(&tables_[GetSlotOffset(hash)], kTypicalProbeBytes); }
   // Returns whether the file has an entry for `key`, which was added with `hash`. `value` then refers to `buffer`.
   Result<bool> Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer, IndexValue& value) const;
 
@@ -57,6 +58,8 @@ class IndexFile {
 
  private:
   friend class IndexFileCursor;
+
+  static constexpr size_t kTypicalProbeBytes = 64;
 
   size_t GetSlotOffset(uint64_t hash) const { return info_.block_count + 1 + ((hash >> 32) * info_.slot_count >> 32); }
   // Replaces `buffer` with the blocks [`first`, `end`).

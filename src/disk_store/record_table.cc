@@ -207,6 +207,10 @@ void RecordTable::HandleCommit() {
 bool RecordTable::Evict(size_t step_count) {
   auto slot = records_.find(std::string_view(eviction_cursor_));
   if (slot == records_.end()) slot = records_.begin();
+  auto next_slot = slot;
+  for (size_t count = 0; next_slot != records_.end() && count < step_count; ++count) {
+    next_slot++->record->PrefetchMemory();
+  }
   for (; slot != records_.end() && step_count > 0; --step_count) {
     CachedRecord& record = *slot->record;
     if (IsUncommitted(record) || std::exchange(record.referenced, false)) {

@@ -66,6 +66,8 @@ void SpaceMonitor::MeasureSpace() {
   // The checkpoints of these changes will add about as much to the index.
   available_bytes_ = SubtractOrZero(available_bytes_, state_.totals.change_bytes + state_.totals.frozen_change_bytes);
   reserve_bytes_ = ComputeReserveBytes(capacity_bytes, used_bytes_);
+  // The reserve file counts as available, so it must stay within the half of the reserve that no payload uses.
+  state_.max_change_bytes = reserve_bytes_ / 8;
   // A compaction keeps one partly merged file of each input run, and all those must fit in the reserve.
   state_.index_file_bytes =
       context.options.index_file_bytes != 0 ? context.options.index_file_bytes : reserve_bytes_ / 32;
@@ -99,7 +101,7 @@ void SpaceMonitor::UpdateSpaceState() {
 // enough to collect one segment and to commit the checkpoint that deletes it.
 void SpaceMonitor::GrowReserveFile(uint64_t disk_available_bytes) {
   StoreContext& context = state_.context;
-  const uint64_t size = 2 * segment_bytes_ + 2 * state_.totals.change_bytes;
+  const uint64_t size = 2 * segment_bytes_ + 2 * std::min(state_.totals.change_bytes, state_.max_change_bytes);
   if (growing_reserve_file_ || used_bytes_ == 0 || size * 3 / 4 < context.reserve_file_bytes ||
       disk_available_bytes < size + reserve_bytes_) {
     return;

@@ -103,9 +103,12 @@ class StoreState {
   std::vector<GroupInstance> checkpointed_deleted_instances;  // The next checkpoint removes them from the index.
   SegmentId next_survivor_segment = kFirstSurvivorSegment;
   std::set<SegmentId> unsynced_survivor_segments;
-  uint64_t index_file_bytes = 0;  // Set by the SpaceMonitor.
   ScrubCursor scrub_cursor;
   bool damage_suspected = false;  // Asks for a scrub pass.
+
+  // Set by the SpaceMonitor.
+  uint64_t index_file_bytes = 0;
+  uint64_t max_change_bytes = 0;  // A checkpoint is due from this size on.
 
   Sequence checkpoint_sequence = 0;       // Of the last checkpoint that started.
   uint64_t payload_bytes_to_replay = 0;   // Journaled since then.
