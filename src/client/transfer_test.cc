@@ -91,6 +91,35 @@ TEST_F(UploadTest, WriteOfUnknownOutcomeWaitsForAHolderThatIsDown) {
   EXPECT_TRUE(result_->ok());
 }
 
+TEST_F(UploadTest, WriteOfUnknownOutcomeIsAbandonedIfItsHoldersAreUp) {
+  StartPut();
+  Deliver(0, WriteReply{.header = MakeHeader(StageUntilWrite().header.tag, ReplyCode::kInterrupted)});
+  bool is_abandoned = false;
+  for (const TimePoint end_time = clock_.now + 2 * options_.refusal_timeout; clock_.now < end_time && !is_abandoned;) {
+    AdvanceTime(10ms);
+    for (const auto& [node, write] : TakeRequests<WriteRequest>()) {
+      is_abandoned |= write.abandon;
+      Deliver(node, WriteReply{.header = MakeHeader(write.header.tag, ReplyCode::kPayloadMissing)});
+    }
+  }
+  EXPECT_TRUE(is_abandoned);
+}
+
+TEST_F(UploadTest, DropsTheLastSpareAtOnceIfItHasLeftTheGroup) {
+  map_.nodes[1].up = false;
+  StartClient();
+  payload_ = MakePayload(kChunkSize);
+  StartPut();
+  GroupRow row = MakeRow(kEpoch, 0);
+  row.version = kEpoch + 1;
+  row.voters = {MakeMember(0), MakeMember(1), MakeMember(3)};
+  const auto requests = TakeRequests<StageRequest>();
+  ASSERT_THAT(GetNodes(requests), ElementsAre(0, 2));
+  Deliver(0, StageReply{MakeHeader(requests[0].request.header.tag), kChunkSize});
+  Deliver(2, StageReply{MakeHeader(requests[1].request.header.tag, ReplyCode::kNotServing, row)});
+  EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(0));
+}
+
 TEST_F(UploadTest, WindowBoundsUnacknowledgedBytes) {
   silent_nodes_ = {0, 1, 2};
   const std::shared_ptr<Upload> upload = client_->StartUpload("key");
@@ -249,6 +278,20 @@ TEST_F(DownloadTest, KeepsItsBlobAliveOnAllHoldersWhileTheReaderPauses) {
   download.reset();
   AdvanceTime(2 * options_.blob_keep_alive_interval);
   EXPECT_THAT(TakeRequests<PayloadRequest>(), IsEmpty());
+}
+
+TEST_F(DownloadTest, LostReplyAfterManyRefusedRoundsCostsSeconds) {
+  StartGet();
+  for (const TimePoint end_time = clock_.now + 10s; clock_.now < end_time; AdvanceTime(1ms)) {
+    for (const auto& [node, request] : TakeRequests<PayloadRequest>()) {
+      Deliver(node, PayloadReply{MakeHeader(request.header.tag, ReplyCode::kPayloadMissing)});
+    }
+  }
+  while (!result_ && TakeRequests<PayloadRequest>().empty()) AdvanceTime(1ms);
+  const TimePoint loss_time = clock_.now;
+  while (!result_) ServeChunks();
+  ASSERT_TRUE(result_->ok());
+  EXPECT_LT(clock_.now - loss_time, 6s);
 }
 
 TEST_F(DownloadTest, FindsPayloadOnPastMember) {

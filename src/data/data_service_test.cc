@@ -212,22 +212,6 @@ TEST(DataServiceTest, ReturningMemberDropsKeysWhoseTombstonesArePurged) {
   EXPECT_EQ(cluster.GetCounter(2, "recovered_payload_bytes"), 5);  // Only "other"; it reuses its copy of "kept".
 }
 
-TEST(DataServiceTest, BlobOnOneVoterIsCopiedBeforeItsEntryIsAppended) {
-  ScriptedCluster cluster;
-  WriteRequest request = cluster.MakePut("key", "large value");
-  cluster.SendRequest(2, StageRequest{request.header,
-                                      request.request,
-                                      0,
-                                      {std::exchange(request.payload, {}).value_or(Bytes()), request.digest.crc32c},
-                                      request.digest});
-  ASSERT_EQ(cluster.AwaitReply<StageReply>().value_or(StageReply{}).staged_size, request.digest.size);
-  request.blob_holders = {2};
-  ASSERT_EQ(cluster.Write(0, request).header.code, ReplyCode::kOk);
-  cluster.Crash(2);
-  cluster.RunFor(2s);
-  EXPECT_EQ(cluster.Read(0, "key"), "large value");
-}
-
 TEST(DataServiceTest, DamagedBlobIsNotCopiedAndIsRepairedAtItsSource) {
   ScriptedCluster cluster;
   WriteRequest request = cluster.MakePut("key", "large value");

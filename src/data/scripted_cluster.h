@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -22,6 +23,8 @@ class ScriptedCluster {
  public:
   static constexpr Duration kNetworkDelay = 1ms;
   static constexpr Duration kSyncDelay = 8ms;
+
+  using MessageFilter = std::function<bool(NodeId sender, NodeId receiver, const Message& message)>;
 
   // Nodes 0 to 2 are the voters, and node 0 is the primary.
   explicit ScriptedCluster(const GroupOptions& options = {}, uint8_t serial_steps = 0) : options_(options) {
@@ -95,6 +98,8 @@ class ScriptedCluster {
   // Drops all messages between `node` and other nodes.
   void Isolate(NodeId node) { isolated_.insert(node); }
   void SetMonitored(bool is_monitored) { is_monitored_ = is_monitored; }
+  // `is_dropped` sees each later message between two nodes when it arrives.
+  void SetFilter(MessageFilter is_dropped) { filter_ = std::move(is_dropped); }
   void Heal() { isolated_.clear(); }
 
   WriteRequest MakePut(const std::string& key, const std::string& value) {
@@ -113,17 +118,21 @@ class ScriptedCluster {
             .key = key};
   }
 
-  void SendRequest(NodeId node, Message request) {
-    in_flight_.emplace(clock_.now + kNetworkDelay, Envelope{kClient, MakeNodePeer(node), std::move(request)});
+  void SendRequest(NodeId node, Message request, PeerId sender = kClient) {
+    in_flight_.emplace(clock_.now + kNetworkDelay, Envelope{sender, MakeNodePeer(node), std::move(request)});
   }
 
-  // Runs until the client receives a reply or `timeout` passes.
+  // Runs until the client receives a `Reply` or `timeout` passes.
   template <typename Reply>
   std::optional<Reply> AwaitReply(Duration timeout = 500ms) {
-    replies_.clear();
-    for (const TimePoint end = clock_.now + timeout; replies_.empty() && clock_.now < end;) Step();
-    if (replies_.empty()) return std::nullopt;
-    return std::get<Reply>(replies_.front());
+    for (const TimePoint end = clock_.now + timeout; clock_.now < end;) {
+      replies_.clear();
+      Step();
+      for (const Message& message : replies_) {
+        if (const auto* reply = std::get_if<Reply>(&message)) return *reply;
+      }
+    }
+    return std::nullopt;
   }
 
   WriteReply Write(NodeId node, WriteRequest request) {
@@ -215,8 +224,7 @@ class ScriptedCluster {
     if (envelope.receiver == kClient) return replies_.push_back(std::move(envelope.message));
     if (envelope.receiver == kMonitor) return ChangeRow(std::get<RowChangeBatch>(envelope.message).requests.at(0));
     const auto host = hosts_.find(static_cast<NodeId>(envelope.receiver.id));
-    const bool is_dropped = envelope.sender != kClient &&
-                            (isolated_.contains(envelope.sender.id) || isolated_.contains(envelope.receiver.id));
+const bool is_dropped = envelope.sender != kClient && (isolated_.contains(envelope.sender.id) || isolated_.contains(envelope.receiver.id) || (filter_ && filter_(envelope.sender.id, envelope.receiver.id, envelope.message)));
     if (host != hosts_.end() && !is_dropped) {
       host->second->service->HandleMessage(envelope.sender, std::move(envelope.message));
     }
@@ -243,6 +251,7 @@ class ScriptedCluster {
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
   std::map<NodeId, MemoryImage> disks_;
   std::set<uint64_t> isolated_;
+  MessageFilter filter_;
   std::vector<Message> replies_;
   uint64_t last_tag_ = 0;
   bool is_monitored_ = true;
