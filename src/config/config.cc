@@ -142,6 +142,7 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
   root.ReadMilliseconds("read_lease_ms", config.read_lease_us);
   root.ReadBoolean("stand_in_voters", config.stand_in_voters);
   root.ReadBoolean("wait_for_all_voters", config.wait_for_all_voters);
+  root.ReadInteger<uint32_t>("rack_recovery_mb_per_s", config.rack_recovery_mb_per_s, UINT32_MAX);
   if (auto etcd = root.OpenTable("etcd")) {
     etcd->ReadStrings("endpoints", config.etcd.endpoints, ValidateUrl);
     etcd->ReadPath("ca_file", config.etcd.ca_file);
@@ -218,6 +219,7 @@ Status SaveConfig(const Config& config, const fs::path& path) {
                    {"read_lease_ms", config.read_lease_us / 1000.0},
                    {"stand_in_voters", config.stand_in_voters},
                    {"wait_for_all_voters", config.wait_for_all_voters}};
+  if (config.rack_recovery_mb_per_s != 0) root.insert("rack_recovery_mb_per_s", config.rack_recovery_mb_per_s);
   InsertPath(root, "client_key_file", config.client_key_file, directory);
   InsertPath(root, "admin_key_file", config.admin_key_file, directory);
   InsertPath(root, "cluster_key_file", config.cluster_key_file, directory);

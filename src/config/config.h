@@ -31,6 +31,8 @@ struct Config {
   uint32_t read_lease_us = 0;        // ClusterSettings::read_lease_us of a new cluster.
   bool stand_in_voters = true;       // MonitorOptions::stand_in_voters.
   bool wait_for_all_voters = false;  // GroupOptions::wait_for_all_voters.
+  // GroupOptions::rack_recovery_bytes_per_s, in MB. 0 keeps its default.
+  uint32_t rack_recovery_mb_per_s = 0;
 
   struct Etcd {
     std::vector<std::string> endpoints;  // "http://host:port" or "https://host:port".

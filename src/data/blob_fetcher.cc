@@ -11,6 +11,7 @@ void BlobFetcher::Fetch(BlobSource source, std::function<void(bool)> done) {
   if (context_.store.HasCompleteBlob(source.group, source.blob)) return done(true);
   for (auto& [id, transfer] : transfers_) {
     if (transfer.source.group == source.group && transfer.source.blob == source.blob) {
+      if (source.recovered_position == LogPosition{}) transfer.source.recovered_position = {};
       return transfer.callbacks.push_back(std::move(done));
     }
   }
@@ -81,9 +82,11 @@ void BlobFetcher::Advance(TransferId id) {
   transfer.request_tag = ++context_.last_tag;
   transfer.request_offset = staged_size;
   transfer.deadline = context_.clock.now + 2 * context_.options.request_hold_time;
-  const auto length = static_cast<uint32_t>(std::min<size_t>(kMaxChunkSize, 4 * context_.options.max_message_bytes));
+  const auto length = static_cast<uint32_t>(
+      std::min<uint64_t>({kMaxChunkSize, 4 * context_.options.max_message_bytes, source.digest.size - staged_size}));
   context_.network.Send(MakeNodePeer(source.nodes.front()),
                         PayloadRequest{.header = {transfer.request_tag, source.group},
+                                       .position = source.recovered_position,
                                        .blob = source.blob,
                                        .offset = staged_size,
                                        .length = length});

@@ -91,7 +91,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
       for (Message& message : std::exchange(loopback_, {})) {
         HandleMessage(MakeNodePeer(context_.self.node), std::move(message));
       }
-      deadline = std::min({groups_.Poll(), recovery_.Poll(), blob_fetcher_.Poll(), next_sweep_time_});
+      deadline =
+          std::min({groups_.Poll(), recovery_.Poll(), blob_fetcher_.Poll(), payload_server_.Poll(), next_sweep_time_});
     } while (!loopback_.empty() || groups_.HasWokenGroups());
     if (!row_changes_.requests.empty()) control_plane_.SendToMonitors(std::exchange(row_changes_, {}));
     return deadline;
@@ -311,8 +312,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
   GroupTable groups_{context_};
   PartnerRecord partner_record_{context_, groups_};
   BlobFetcher blob_fetcher_{context_};
-  PayloadRecovery recovery_{context_, groups_, blob_fetcher_};
-  PayloadServer payload_server_{context_, groups_};
+  RecoveryPacer recovery_pacer_{context_};
+  PayloadRecovery recovery_{context_, groups_, blob_fetcher_, recovery_pacer_};
+  PayloadServer payload_server_{context_, groups_, recovery_pacer_};
   std::vector<StoredGroup> unmapped_groups_;
   std::vector<NodeId> peers_;  // In ascending order.
   std::vector<Message> loopback_;

@@ -1,6 +1,7 @@
 #include "data/payload_recovery.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 
 #include "base/checksum.h"
@@ -37,8 +38,8 @@ void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) 
 
 void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
   const auto found = batches_.find(reply.tag);
-  // The batch of a blob has no sources, and no RecoveryRequest was sent for it.
-  if (found == batches_.end() || found->second.sources.empty()) return;
+  // No RecoveryRequest was sent for the batch of a blob.
+  if (found == batches_.end() || found->second.records.front().blob) return;
   auto item = batches_.extract(found);
   Batch& batch = item.mapped();
   reply.payloads.resize(batch.records.size());
@@ -84,8 +85,8 @@ TimePoint PayloadRecovery::Poll() {
   TimePoint deadline = kNever;
   // The count bounds the loop when batches end at once, as they do without a live source.
   for (size_t count = 0; !passes_.empty() && batches_.size() < window; ++count) {
-    if (now < next_start_time_ || context_.store.IsBacklogged() || count == window) {
-      deadline = std::max(next_start_time_, now + kBacklogPollInterval);
+    if (now < pacer_.next_pull_time() || context_.store.IsBacklogged() || count == window) {
+      deadline = std::max(pacer_.next_pull_time(), now + kBacklogPollInterval);
       break;
     }
     const auto pass = ChoosePass();
@@ -102,13 +103,7 @@ TimePoint PayloadRecovery::Poll() {
 size_t PayloadRecovery::GetWindow() {
   // Metadata comes first: until a group has it, new writes have only 2 copies.
   if (context_.running_catch_ups != 0) return 1;
-  // Every node with client traffic is a primary or a witness of reads, or appends entries.
-  const uint64_t request_count = context_.counters.reads + context_.counters.appended_entries;
-  if (std::exchange(seen_request_count_, request_count) != request_count) {
-    busy_until_ = context_.clock.now + context_.options.resend_interval;
-  }
-  const GroupOptions& options = context_.options;
-  return context_.clock.now < busy_until_ ? options.busy_recovery_window : options.idle_recovery_window;
+  return pacer_.HasClientTraffic() ? context_.options.busy_recovery_window : context_.options.idle_recovery_window;
 }
 
 std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass() {
@@ -140,30 +135,42 @@ std::vector<ObjectRecord> PayloadRecovery::TakeRecords(GroupId group, Pass& pass
   return records;
 }
 
+std::vector<NodeId> PayloadRecovery::ListSources(const GroupRow& row) const {
+  const auto is_unusable = [&](NodeId node) { return node == context_.self.node || !context_.map.GetNode(node).up; };
+  std::vector<NodeId> sources = ListMemberNodes(row);
+  std::erase_if(sources, is_unusable);
+  // ListMemberNodes puts the voters first. A stand-in has few payloads, so it is never the first choice.
+  const auto voter_count = std::ranges::count_if(row.voters, [&](Member voter) { return !is_unusable(voter.node); });
+  const std::span voters = std::span(sources).first(voter_count);
+  if (voters.empty()) return sources;
+  std::ranges::rotate(voters, voters.begin() + static_cast<ptrdiff_t>(batch_count_ % voters.size()));
+  const auto get_load = [&](NodeId node) {
+    return std::pair(node == row.stand_in, std::ranges::count_if(batches_, [&](const auto& item) {
+                       return item.second.sources.front() == node;
+                     }));
+  };
+  std::ranges::iter_swap(voters.begin(), std::ranges::min_element(voters, {}, get_load));
+  return sources;
+}
+
 void PayloadRecovery::StartBatch(GroupId group_id, std::vector<ObjectRecord> records) {
   Group* group = groups_.Find(group_id);
   if (group == nullptr || records.empty()) return;
   const GroupRow& row = group->row();
   // A past member's records are outdated, and the group is about to be deleted here.
   if (!group->replica().IsVoter() && !Contains(row.targets, context_.self.node)) return;
-  std::vector<NodeId> sources = ListMemberNodes(row);
-  // Alternates between the voters, which ListNodes puts first.
-  const auto voters_end = sources.begin() + static_cast<ptrdiff_t>(row.voters.size());
-  std::rotate(sources.begin(), sources.begin() + static_cast<ptrdiff_t>(turn_ % row.voters.size()), voters_end);
-  std::erase_if(sources, [&](NodeId node) { return node == context_.self.node || !context_.map.GetNode(node).up; });
-
-  if (const uint64_t rate = context_.map.settings.recovery_bytes_per_s; rate != 0) {
-    double size = 0;
-    for (const ObjectRecord& record : records) size += static_cast<double>(record.size);
-    next_start_time_ = std::max(next_start_time_, context_.clock.now - kBacklogPollInterval) +
-                       std::chrono::duration_cast<Duration>(1s * size / static_cast<double>(rate));
-  }
+  std::vector<NodeId> sources = ListSources(row);
+  if (sources.empty()) return;
+  uint64_t size = 0;
+  for (const ObjectRecord& record : records) size += record.size;
+  pacer_.CountPulledBytes(size);
+  ++batch_count_;
   const std::optional<RequestId> blob = records.front().blob;
   if (!blob) return SendToNextSource({group_id, std::move(records), std::move(sources)});
 
   const uint64_t tag = ++context_.last_tag;
-  BlobSource source{group_id, *blob, {records.front().size, records.front().crc32c}, std::move(sources)};
-  batches_[tag] = {group_id, std::move(records)};
+  BlobSource source{group_id, *blob, {records.front().size, records.front().crc32c}, sources, records.front().position};
+  batches_[tag] = {group_id, std::move(records), std::move(sources)};
   blob_fetcher_.Fetch(std::move(source), [this, tag](bool held) {
     const auto item = batches_.extract(tag);
     if (held) Repair(item.mapped().group, item.mapped().records.front(), {});

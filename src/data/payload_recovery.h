@@ -7,6 +7,7 @@
 
 #include "data/blob_fetcher.h"
 #include "data/group_table.h"
+#include "data/recovery_pacer.h"
 
 namespace kaskade {
 
@@ -15,8 +16,8 @@ namespace kaskade {
 // while the node has client traffic, but never zero.
 class PayloadRecovery {
  public:
-  PayloadRecovery(NodeContext& context, GroupTable& groups, BlobFetcher& blob_fetcher)
-      : context_(context), groups_(groups), blob_fetcher_(blob_fetcher) {}
+  PayloadRecovery(NodeContext& context, GroupTable& groups, BlobFetcher& blob_fetcher, RecoveryPacer& pacer)
+      : context_(context), groups_(groups), blob_fetcher_(blob_fetcher), pacer_(pacer) {}
 
   // Starts a pass over the group's missing set unless one is running. See GroupHost::RecoverPayloads.
   void Recover(GroupId group, const ObjectRecord* urgent_record);
@@ -28,7 +29,7 @@ class PayloadRecovery {
   struct Batch {
     GroupId group = 0;
     std::vector<ObjectRecord> records;
-    std::vector<NodeId> sources;  // The front is the node in use.
+    std::vector<NodeId> sources;  // The front is the node in use; for a blob, the first one asked.
     TimePoint deadline = kNever;
   };
 
@@ -41,6 +42,8 @@ class PayloadRecovery {
   // Returns the pass whose turn it is. Requires: `passes_` is not empty.
   std::map<GroupId, Pass>::iterator ChoosePass();
   std::vector<ObjectRecord> TakeRecords(GroupId group, Pass& pass) const;
+  // Returns the nodes to ask, in order: first the voter with the fewest requests in flight.
+  std::vector<NodeId> ListSources(const GroupRow& row) const;
   void StartBatch(GroupId group, std::vector<ObjectRecord> records);
   void SendToNextSource(Batch batch);
   void Repair(GroupId group, const ObjectRecord& record, const Bytes& payload);
@@ -48,13 +51,12 @@ class PayloadRecovery {
   NodeContext& context_;
   GroupTable& groups_;
   BlobFetcher& blob_fetcher_;
+  RecoveryPacer& pacer_;
   std::map<GroupId, Pass> passes_;
   std::map<GroupId, std::vector<ObjectRecord>> urgent_records_;
   std::map<uint64_t, Batch> batches_;  // In flight, by tag.
   uint64_t turn_ = 0;
-  TimePoint next_start_time_;  // From ClusterSettings::recovery_bytes_per_s.
-  uint64_t seen_request_count_ = 0;
-  TimePoint busy_until_;
+  uint64_t batch_count_ = 0;  // Rotates between sources with equal load.
 };
 
 }  // namespace kaskade

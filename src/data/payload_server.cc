@@ -53,6 +53,49 @@ void PayloadServer::HandleStage(PeerId client, StageRequest&& request) {
 }
 
 void PayloadServer::HandlePayloadRequest(PeerId sender, const PayloadRequest& request) {
+  const bool is_recovery = sender.role == Role::kNode && request.position != LogPosition{};
+  is_recovery ? Enqueue(sender, request) : SendPayload(sender, request);
+}
+
+void PayloadServer::HandleRecoveryRequest(PeerId sender, RecoveryRequest&& request) {
+  Enqueue(sender, std::move(request));
+}
+
+// The sender gives up after the whole hold time. A refusal lets it turn to another source before that.
+void PayloadServer::Enqueue(PeerId sender, std::variant<PayloadRequest, RecoveryRequest> request) {
+  recovery_queue_.push_back({sender, std::move(request), context_.clock.now + context_.options.request_hold_time / 2});
+}
+
+TimePoint PayloadServer::ServeRecoveryQueue() {
+  for (; !recovery_queue_.empty(); recovery_queue_.pop_front()) {
+    QueuedRequest& queued = recovery_queue_.front();
+    if (context_.clock.now < pacer_.next_serve_time()) {
+      if (context_.clock.now < queued.deadline) return std::min(queued.deadline, pacer_.next_serve_time());
+      Refuse(queued);
+    } else if (const auto* request = std::get_if<PayloadRequest>(&queued.request)) {
+      pacer_.CountServedBytes(std::min(request->length, kMaxChunkSize));
+      SendPayload(queued.sender, *request);
+    } else {
+      SendInlinePayloads(queued.sender, std::get<RecoveryRequest>(std::move(queued.request)));
+      // Client requests that have arrived meanwhile come before the next batch.
+      if (!pacer_.HasClientTraffic()) continue;
+      recovery_queue_.pop_front();
+      return recovery_queue_.empty() ? kNever : context_.clock.now;
+    }
+  }
+  return kNever;
+}
+
+void PayloadServer::Refuse(const QueuedRequest& queued) {
+  KASKADE_COVER("payload server: refuse recovery at the rate limit");
+  if (const auto* request = std::get_if<PayloadRequest>(&queued.request)) {
+    return context_.network.Send(queued.sender,
+                                 PayloadReply{groups_.MakeReplyHeader(request->header, ReplyCode::kOverloaded)});
+  }
+  context_.network.Send(queued.sender, RecoveryReply{std::get<RecoveryRequest>(queued.request).tag});
+}
+
+void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   const auto send_reply = [this, sender, header = request.header](Result<Chunk> chunk) {
     PayloadReply reply{groups_.MakeReplyHeader(header, chunk.ok() ? ReplyCode::kOk : ReplyCode::kPayloadMissing)};
     if (chunk.ok()) {
@@ -83,7 +126,7 @@ void PayloadServer::HandleDamageReport(const DamageReport& report) {
   context_.store.ReadBlob(report.group, report.blob, report.offset, length, [](const Result<Chunk>& /*chunk*/) {});
 }
 
-void PayloadServer::HandleRecoveryRequest(PeerId sender, RecoveryRequest&& request) {
+void PayloadServer::SendInlinePayloads(PeerId sender, RecoveryRequest&& request) {
   if (groups_.Find(request.group) == nullptr || request.objects.empty()) {
     return context_.network.Send(sender, RecoveryReply{request.tag});
   }
@@ -91,14 +134,21 @@ void PayloadServer::HandleRecoveryRequest(PeerId sender, RecoveryRequest&& reque
     RecoveryRequest request;
     RecoveryReply reply;
     size_t remaining_count;
+    uint64_t size = 0;
   };
   const size_t count = request.objects.size();
+  pacer_.CountServedObjects(count);
   RecoveryReply reply{request.tag, std::vector<std::optional<Bytes>>(count)};
   const auto state = std::make_shared<State>(std::move(request), std::move(reply), count);
   for (size_t index = 0; index < count; ++index) {
     const auto add_payload = [this, sender, state, index](Result<Chunk> chunk) {
-      if (chunk.ok()) state->reply.payloads[index] = std::move(chunk->data);
-      if (--state->remaining_count == 0) context_.network.Send(sender, std::move(state->reply));
+      if (chunk.ok()) {
+        state->size += chunk->data.size();
+        state->reply.payloads[index] = std::move(chunk->data);
+      }
+      if (--state->remaining_count != 0) return;
+      pacer_.CountServedBytes(state->size);
+      context_.network.Send(sender, std::move(state->reply));
     };
     const ObjectReference& object = state->request.objects[index];
     RunWhenCached(context_.store, state->request.group, object.key,

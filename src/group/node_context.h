@@ -16,6 +16,7 @@ struct BlobSource {
   RequestId blob;
   BlobDigest digest;
   std::vector<NodeId> nodes;
+  LogPosition recovered_position;  // Of the record, if no client waits for the copy. The source then paces it.
 };
 
 // What a group needs from the node around it. No call re-enters the group.

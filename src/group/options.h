@@ -19,7 +19,11 @@ struct GroupOptions {
   size_t recovery_batch_objects = 128;  // Inline payloads in one recovery request.
   size_t busy_recovery_window = 4;      // Recovery requests in flight while the node has client traffic.
   size_t idle_recovery_window = 32;
-  size_t max_results = 16384;  // Retained request results of one group.
+  // What a node with client traffic serves for recovery, with 4 KiB added for each inline payload.
+  uint64_t busy_source_bytes_per_s = 400'000'000;
+  uint64_t rack_recovery_bytes_per_s = 5'000'000'000;  // Into one rack, and likewise out of it.
+  uint64_t min_rack_share_bytes_per_s = 1'000'000;     // The rack's limit leaves each node at least this.
+  size_t max_results = 16384;                          // Retained request results of one group.
   Duration result_retention = 120s;
   LogIndex tombstone_retention =
       65536;                    // Entries for which a tombstone is kept, so that past holders catch up cheaply.

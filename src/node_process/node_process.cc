@@ -36,6 +36,9 @@ class NodeProcess final : private Actor {
                                                 .fault_switches = fault_switches_};
     KASKADE_RETURN_IF_ERROR(MoveValue(Transport::Create(*loop_, config_, transport_options), transport_));
     options_.node.group.wait_for_all_voters = config_.wait_for_all_voters;
+    if (config_.rack_recovery_mb_per_s != 0) {
+      options_.node.group.rack_recovery_bytes_per_s = uint64_t{config_.rack_recovery_mb_per_s} * 1'000'000;
+    }
     options_.node.monitor_count = static_cast<uint32_t>(config_.monitors.size());
     std::random_device random;
     options_.node.seed = std::uniform_int_distribution<uint64_t>()(random);

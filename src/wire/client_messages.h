@@ -92,7 +92,8 @@ struct PayloadRequest {
   RequestHeader header;
   std::string key;
   LogPosition position;
-  std::optional<RequestId> blob;  // If set, `key` and `position` are ignored.
+  // If set, it names the bytes. A node then sets `position` only for background recovery, which the source paces.
+  std::optional<RequestId> blob;
   uint64_t offset = 0;
   uint32_t length = 0;  // At most kMaxChunkSize.
 };

@@ -26,6 +26,9 @@ void DrawGroupOptions(Random& random, GroupOptions& group) {
   group.sweep_interval = random.DrawDuration(20ms, 500ms);
   ShrinkLimit(random, group.max_running_catch_ups, 1, 3);
   ShrinkLimit(random, group.recovery_batch_objects, 1, 4);
+  if (random.DrawFlag(0.2)) group.busy_source_bytes_per_s = random.DrawInteger(50'000, 1'000'000);
+  if (random.DrawFlag(0.2)) group.rack_recovery_bytes_per_s = random.DrawInteger(5'000, 100'000);
+  group.min_rack_share_bytes_per_s = 5'000;
   group.commit_notice_delay = random.DrawDuration(1ms, 500ms);
   group.pending_read_sync_time = random.DrawFlag(0.7) ? 0ms : 1h;
   ShrinkTimer(random, group.suspicion_delay, 5ms);

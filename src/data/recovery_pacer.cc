@@ -1,0 +1,84 @@
+#include "data/recovery_pacer.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kMaxBurstTime = 5ms;  // Unused time carries over up to this.
+constexpr uint64_t kObjectCostBytes = 4096;
+
+// A member that lacks data is a learner, or has replaced a past member. One that returned before it was dropped from
+// the voters is not counted; it missed less than a minute of writes.
+bool MayRecover(const ClusterMap& map, const GroupRow& row) {
+  const auto is_up = [&](NodeId target) { return map.GetNode(target).up; };
+  const auto is_learner = [&](NodeId target) { return is_up(target) && !Contains(row.voters, map.GetMember(target)); };
+  return std::ranges::any_of(row.targets, is_learner) ||
+         (!row.past_members.empty() && std::ranges::all_of(row.targets, is_up));
+}
+
+// Counts `self`, and the live nodes of its rack that pull or serve for some group.
+size_t CountRecoveringRackNodes(const ClusterMap& map, NodeId self) {
+  std::vector<bool> is_recovering(map.nodes.size());
+  const auto mark = [&](NodeId node) {
+    if (node < is_recovering.size()) is_recovering[node] = true;
+  };
+  for (const GroupRow& row : map.groups) {
+    if (!MayRecover(map, row)) continue;
+    for (const NodeId target : row.targets) mark(target);
+    for (const Member voter : row.voters) mark(voter.node);
+  }
+  size_t count = 1;
+  for (NodeId node = 0; node < is_recovering.size(); ++node) {
+    count +=
+        is_recovering[node] && node != self && map.nodes[node].up && map.nodes[node].rack == map.GetNode(self).rack;
+  }
+  return count;
+}
+
+}  // namespace
+
+bool RecoveryPacer::HasClientTraffic() {
+  // Every node with client traffic is a primary or a witness of reads, or appends entries.
+  const uint64_t request_count = context_.counters.reads + context_.counters.appended_entries;
+  if (std::exchange(seen_request_count_, request_count) != request_count) {
+    busy_until_ = context_.clock.now + context_.options.resend_interval;
+  }
+  return context_.clock.now < busy_until_;
+}
+
+void RecoveryPacer::CountPulledBytes(uint64_t size) { Delay(next_pull_time_, size, UpdateRateLimit(size)); }
+
+void RecoveryPacer::CountServedBytes(uint64_t size) {
+  const uint64_t busy_limit = HasClientTraffic() ? context_.options.busy_source_bytes_per_s : UINT64_MAX;
+  Delay(next_serve_time_, size, std::min(UpdateRateLimit(size), busy_limit));
+}
+
+void RecoveryPacer::CountServedObjects(size_t count) {
+  if (HasClientTraffic()) Delay(next_serve_time_, count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
+}
+
+uint64_t RecoveryPacer::UpdateRateLimit(uint64_t size) {
+  const ClusterMap& map = context_.map;
+  const GroupOptions& options = context_.options;
+  // The count visits every row, so a node that moves less than a millisecond of the rack's limit omits it.
+  bytes_since_rack_share_ += size;
+  if (bytes_since_rack_share_ > options.rack_recovery_bytes_per_s / 1000 &&
+      context_.clock.now >= next_rack_share_time_) {
+    bytes_since_rack_share_ = 0;
+    next_rack_share_time_ = context_.clock.now + options.sweep_interval;
+    rack_share_ = std::max(options.rack_recovery_bytes_per_s / CountRecoveringRackNodes(map, context_.self.node),
+                           options.min_rack_share_bytes_per_s);
+  }
+  const uint64_t node_limit = map.settings.recovery_bytes_per_s;
+  return node_limit == 0 ? rack_share_ : std::min(node_limit, rack_share_);
+}
+
+void RecoveryPacer::Delay(TimePoint& next_time, uint64_t size, uint64_t bytes_per_s) const {
+  next_time = std::max(next_time, context_.clock.now - kMaxBurstTime) +
+              std::chrono::duration_cast<Duration>(1s * static_cast<double>(size) / static_cast<double>(bytes_per_s));
+}
+
+}  // namespace kaskade

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+
+#include "group/node_context.h"
+
+namespace kaskade {
+
+// Rule C: the rate limits on the payloads that one node pulls and serves for recovery (docs/protocol.md).
+//
+// The nodes of a rack need no messages to share its limit. Each divides it by the number of the rack's nodes that may
+// take part in recovery, which the map shows.
+class RecoveryPacer {
+ public:
+  explicit RecoveryPacer(const NodeContext& context)
+      : context_(context), rack_share_(context.options.rack_recovery_bytes_per_s) {}
+
+  // Whether the node had client traffic within the last GroupOptions::resend_interval.
+  bool HasClientTraffic();
+
+  // The earliest times at which the node may start to pull and to serve its next request.
+  TimePoint next_pull_time() const { return next_pull_time_; }
+  TimePoint next_serve_time() const { return next_serve_time_; }
+
+  void CountPulledBytes(uint64_t size);
+  void CountServedBytes(uint64_t size);
+  // Each object costs a lookup and a read, whatever its size.
+  void CountServedObjects(size_t count);
+
+ private:
+  // Returns the limit that applies to `size` further bytes.
+  uint64_t UpdateRateLimit(uint64_t size);
+  void Delay(TimePoint& next_time, uint64_t size, uint64_t bytes_per_s) const;
+
+  const NodeContext& context_;
+  TimePoint next_pull_time_;
+  TimePoint next_serve_time_;
+  uint64_t seen_request_count_ = 0;
+  TimePoint busy_until_;
+  uint64_t rack_share_;  // In bytes a second.
+  uint64_t bytes_since_rack_share_ = 0;
+  TimePoint next_rack_share_time_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,68 @@
+#include <gtest/gtest.h>
+
+#include "data/scripted_cluster.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kObjectCount = 40;
+constexpr size_t kObjectSize = 1000;
+
+// Returns how long a returning node 2 takes to pull 40,000 bytes in batches of 1,000. `prepare` runs before its return.
+template <typename Prepare>
+Duration MeasureRecovery(GroupOptions options, Prepare prepare, bool has_clients = false) {
+  options.recovery_batch_objects = 1;
+  options.min_rack_share_bytes_per_s = 1;
+  options.sweep_interval = 50ms;
+  ScriptedCluster cluster(options);
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].evicted = true; });
+  for (size_t index = 0; index < kObjectCount; ++index) {
+    Put(cluster, std::to_string(index), std::string(kObjectSize, 'x'));
+  }
+  cluster.RunFor(1s);
+  cluster.Restart(2);
+  cluster.CommitEpoch(prepare);
+  const TimePoint start = cluster.now();
+  while (cluster.GetCounter(2, "recovered_payload_bytes") < kObjectCount * kObjectSize &&
+         cluster.now() < start + 1min) {
+    has_clients ? Put(cluster, "other", "") : cluster.RunFor(10ms);
+  }
+  return cluster.now() - start;
+}
+
+void SeparateRacks(ClusterMap& map) {
+  for (NodeId node = 0; node < map.nodes.size(); ++node) map.nodes[node].rack = std::to_string(node);
+}
+
+TEST(RecoveryPacerTest, RackLimitIsSharedByTheNodesThatTakePart) {
+  const GroupOptions options{.rack_recovery_bytes_per_s = 20'000};
+  EXPECT_LT(MeasureRecovery({}, SeparateRacks), 200ms);
+  EXPECT_NEAR(MeasureRecovery(options, SeparateRacks) / 1ms, 2000, 200);
+  const auto add_idle_node_to_rack = [](ClusterMap& map) {
+    SeparateRacks(map);
+    map.nodes[3].rack = map.nodes[2].rack;
+  };
+  EXPECT_NEAR(MeasureRecovery(options, add_idle_node_to_rack) / 1ms, 2000, 200);
+  const auto add_source_to_rack = [](ClusterMap& map) {
+    SeparateRacks(map);
+    map.nodes[1].rack = map.nodes[2].rack;
+  };
+  EXPECT_NEAR(MeasureRecovery(options, add_source_to_rack) / 1ms, 4000, 400);
+}
+
+TEST(RecoveryPacerTest, SourcesYieldOnlyToClientTraffic) {
+  // Each of two sources serves 10 objects a second.
+  const GroupOptions options{.busy_source_bytes_per_s = 10 * (kObjectSize + 4096)};
+  EXPECT_LT(MeasureRecovery(options, SeparateRacks), 500ms);
+  EXPECT_NEAR(MeasureRecovery(options, SeparateRacks, /*has_clients=*/true) / 1ms, 2000, 300);
+}
+
+TEST(RecoveryPacerTest, RefusedRequestsAreRepeatedUntilNothingIsMissing) {
+  // One object a second is less than the window needs, so most requests wait too long.
+  const GroupOptions options{.busy_source_bytes_per_s = kObjectSize + 4096};
+  EXPECT_NEAR(MeasureRecovery(options, SeparateRacks, /*has_clients=*/true) / 1s, 20, 4);
+}
+
+}  // namespace
+}  // namespace kaskade
