@@ -42,8 +42,8 @@ class AdmissionQueue {
 
   // Returns a queued request that may run now.
   std::optional<std::pair<Request, Ticket>> Pop() {
-    if (queue_.empty()) return std::nullopt;
     UpdateWindows();
+    if (queue_.empty()) return std::nullopt;
     if (CountRunning(false) + CountRunning(true) >= limiter_.GetTotalLimit()) return std::nullopt;
     if (HasBacklog() && CountRunning(true) < limiter_.GetBacklogLimit()) return PopOldest(true);
     const TimePoint backlog_time = clock_.now - options_.backlog_age;
@@ -71,10 +71,15 @@ class AdmissionQueue {
     if (kind) limiter_.AddSample(*kind, clock_.now - ticket.start_time);
   }
 
+  size_t GetQueuedCount() const { return queue_.size(); }
+  bool IsCongested() const { return limiter_.IsCongested(); }
+
   // Returns when Pop or PopExpired may succeed although no request was released.
   TimePoint GetNextTime() const { return queue_.empty() ? kNever : clock_.now + options_.backlog_age / 2; }
 
  private:
+  static constexpr int kCongestedPeriodFactor = 8;
+
   struct Item {
     Request request;
     TimePoint time;
@@ -92,10 +97,10 @@ class AdmissionQueue {
 
   void UpdateWindows() {
     // A request counts during its own period and the next. So requests that wait for an unavailable group block no
-    // others.
-    if (clock_.now >= period_end_) {
+    // others. During congestion an old request is more likely to wait for a retransmission, and counts for longer.
+    if (clock_.now >= period_start_ + (IsCongested() ? kCongestedPeriodFactor : 1) * options_.resend_interval) {
       running_[++period_ % 2] = {};
-      period_end_ = clock_.now + options_.resend_interval;
+      period_start_ = clock_.now;
     }
     if (clock_.now < update_time_ + options_.backlog_age) return;
     limiter_.UpdateLimits(clock_.now - update_time_, ComputeRequiredRate(),
@@ -129,7 +134,7 @@ class AdmissionQueue {
   std::deque<Item> queue_;
   std::array<std::array<size_t, 2>, 2> running_{};  // By the parity of the period, and by `is_backlog`.
   int64_t period_ = 0;
-  TimePoint period_end_;
+  TimePoint period_start_;
   TimePoint update_time_;
   TimePoint arrival_time_;
   TimePoint push_time_;

@@ -27,6 +27,16 @@ bool ClientOperation::IsDue(TimePoint time) {
   return false;
 }
 
+bool ClientOperation::TryRepeat(TimePoint start_time, TimePoint& next_send_time) {
+  const TimePoint now = context_.clock.now;
+  if (now - start_time < context_.options.resend_interval || !context_.admission_queue_.IsCongested()) return true;
+  if (context_.repeat_limiter_.TryAdmit(now)) return true;
+  KASKADE_COVER("client_defers_repeated_request");
+  next_send_time = context_.ComputeResendTime(1);
+  IsDue(next_send_time);
+  return false;
+}
+
 void ClientOperation::RefreshMapIfStuck(TimePoint progress_time) {
   const Duration interval = context_.options.map_refresh_interval;
   if (!IsDue(progress_time + interval)) return;
@@ -71,11 +81,11 @@ void ClientContext::StartOperation(std::shared_ptr<ClientOperation> operation) {
   free_slots_.pop_back();
   slots_[started.slot_] = std::move(operation);
   if (cancelled_) return;  // Poll fails it.
-  health.RecordRequest();
   if (started.GetAdmissionKind()) {
     started.ticket_ = admission_queue_.TryAdmit();
     if (!started.ticket_) admission_queue_.Push(slots_[started.slot_], started.deadline_);
   }
+  if (started.ticket_) health.RecordRequest();
   AdvanceOperation(started);
 }
 
@@ -94,6 +104,7 @@ void ClientContext::AdmitOperations() {
     }
     KASKADE_COVER("client_admits_queued_request");
     operation->ticket_ = ticket;
+    health.RecordRequest();
     AdvanceOperation(*operation);
   }
 }

@@ -42,7 +42,7 @@ class ClientContext {
   void CancelAll();
 
   uint64_t GetStartedCount() const { return read_count_ + last_request_sequence_; }
-  size_t GetRunningCount() const { return slots_.size() - free_slots_.size(); }
+  size_t GetRunningCount() const { return GetOperationCount() - std::min(admission_queue_.GetQueuedCount(), GetOperationCount()); }
 
   TimePoint ComputeDeadline() const { return clock.now + options.client.timeout; }
   RequestId CreateRequestId() { return {.client = client_id_, .sequence = ++last_request_sequence_}; }
@@ -81,6 +81,7 @@ class ClientContext {
 
   static constexpr int kSlotBits = 24;
 
+  size_t GetOperationCount() const { return slots_.size() - free_slots_.size(); }
   // Returns the running operation in the slot of `tag`, or null.
   ClientOperation* FindOperation(uint64_t tag) const;
   template <typename Reply>
@@ -99,6 +100,7 @@ class ClientContext {
   uint64_t read_count_ = 0;
   std::vector<ReadCounter> read_counters_;
   bool cancelled_ = false;
+  RateLimiter repeat_limiter_{options.congested_repeat_interval, options.min_running_requests};
 
   TimerWheel timers_;
   OperationQueue admission_queue_{clock, options};

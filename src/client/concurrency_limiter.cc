@@ -58,18 +58,21 @@ void ConcurrencyLimiter::UpdateLimits(Duration elapsed, double required_backlog_
 void ConcurrencyLimiter::UpdateTotalLimit(Duration elapsed, double sample_count, double latency,
                                           double target_latency) {
   const double max_limit = options_.max_running_requests;
-  if (latency <= target_latency) {
-    congested_time_ = {};
-    total_limit_ = std::min(total_limit_ * std::min(target_latency / latency, 1.5), max_limit);
+  // A failover also delays many requests, but ends before the threshold. Packet loss delays them in bursts, so one fast
+  // interval does not end the congestion.
+  const Duration threshold = options_.resend_interval;
+  const Duration step = latency > target_latency ? std::min(elapsed, options_.backlog_age) : -elapsed / 2;
+  slow_time_ = std::clamp(slow_time_ + step, Duration{}, 2 * threshold);
+  const bool was_congested = is_congested_;
+  is_congested_ = slow_time_ > (was_congested ? Duration{} : threshold);
+  if (!is_congested_) {
+    if (latency <= target_latency) total_limit_ = std::min(1.5 * total_limit_, max_limit);
     return;
   }
-  // A failover also delays many requests, but ends sooner than this.
-  congested_time_ += std::min(elapsed, options_.backlog_age);
-  if (total_limit_ == max_limit && congested_time_ <= options_.resend_interval) return;
   KASKADE_COVER("client_lowers_concurrency_limit");
   // Little's law. The constant term makes the windows of competing clients converge to equal sizes.
   const double limit = sample_count / ToSeconds(elapsed) * target_latency + options_.min_running_requests;
-  total_limit_ = std::clamp(limit, total_limit_ / 2, total_limit_);
+  total_limit_ = std::min(was_congested ? std::clamp(limit, total_limit_ / 2, 1.25 * total_limit_) : limit, max_limit);
 }
 
 }  // namespace kaskade

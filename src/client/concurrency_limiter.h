@@ -24,6 +24,9 @@ class ConcurrencyLimiter {
   // The part of the total limit that the backlog may use while new requests arrive.
   size_t GetBacklogLimit() const { return static_cast<size_t>(backlog_limit_); }
 
+  // Whether latency has been above its target for most of the recent time.
+  bool IsCongested() const { return is_congested_; }
+
   void AddSample(RequestKind kind, Duration latency);
 
   // Recomputes the limits from the samples of the last `elapsed` time. `required_backlog_rate` is the number of queued
@@ -45,7 +48,8 @@ class ConcurrencyLimiter {
   std::array<KindState, 2> kinds_;
   double total_limit_;
   double backlog_limit_;
-  Duration congested_time_{};  // For how long the latency has been above its target.
+  Duration slow_time_{};  // Grows while latency is above its target, and shrinks half as fast otherwise.
+  bool is_congested_ = false;
 };
 
 }  // namespace kaskade

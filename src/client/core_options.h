@@ -35,6 +35,9 @@ struct ClientCoreOptions {
   Duration max_queueing_delay = 50ms;  // The limit falls while the mean latency exceeds the normal one by more.
   Duration backlog_age = 100ms;        // Also the interval at which the limits are recomputed.
 
+  // During congestion, all requests older than `resend_interval` together send one more message in this time.
+  Duration congested_repeat_interval = 20ms;
+
   uint32_t hedge_percent = 10;  // Hedges that requests earn, apart from those caused by failed nodes.
   uint32_t hedge_burst = 200;
   Duration hint_delay = 15ms;       // From the first ping to a suspect node to the first hint about it.

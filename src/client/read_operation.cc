@@ -140,6 +140,7 @@ bool ReadOperation::DeferRepeatedRequest(Voter& replica) {
 }
 
 void ReadOperation::SendRequest(Voter& voter, ReadPath path, bool with_payload) {
+  if (!TryRepeat(start_time_, voter.next_send_time)) return;
   // A repeated request keeps its tag, so that a slow reply to the earlier one still counts.
   const bool is_resend = voter.tag != 0 && voter.path == path && voter.asked_for_payload == with_payload;
   if (!is_resend) {

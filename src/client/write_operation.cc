@@ -111,7 +111,7 @@ WriteOperation::Target& WriteOperation::GetTarget(NodeId node) {
 
 void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
   Target& target = GetTarget(node);
-  if (!IsDue(target.next_send_time)) return;
+  if (!IsDue(target.next_send_time) || !TryRepeat(start_time_, target.next_send_time)) return;
   if (target.attempt_count > 0 && context_.network.IsCongested(MakeNodePeer(node))) {
     target.next_send_time = context_.ComputeRetryTime(target.attempt_count++);
     IsDue(target.next_send_time);
