@@ -42,7 +42,9 @@ class ClientContext {
   void CancelAll();
 
   uint64_t GetStartedCount() const { return read_count_ + last_request_sequence_; }
-  size_t GetRunningCount() const { return GetOperationCount() - std::min(admission_queue_.GetQueuedCount(), GetOperationCount()); }
+  size_t GetRunningCount() const {
+    return GetOperationCount() - std::min(admission_queue_.GetQueuedCount(), GetOperationCount());
+  }
 
   TimePoint ComputeDeadline() const { return clock.now + options.client.timeout; }
   RequestId CreateRequestId() { return {.client = client_id_, .sequence = ++last_request_sequence_}; }

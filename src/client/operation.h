@@ -54,8 +54,9 @@ class ClientOperation : public Timer {
   // Returns whether `time` has come, and otherwise has Advance called at that time. For use inside Advance.
   bool IsDue(TimePoint time);
 
-  // Returns whether an operation that began at `start_time` may send another message now. If not, sets `next_send_time`.
-  // During congestion old requests would otherwise fill the network with repetitions (journal/overload.md).
+  // Returns whether an operation that began at `start_time` may send another message now. If not, sets
+  // `next_send_time`. During congestion old requests would otherwise fill the network with repetitions
+  // (journal/overload.md).
   bool TryRepeat(TimePoint start_time, TimePoint& next_send_time);
 
   // Looks for a newer map if the operation has made no progress for a while since `progress_time`.

@@ -323,7 +323,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     std::set<uint32_t> domains;
     for (const NodeId node : suspects_) {
       const Verdict verdict = JudgeNode(node, lag);
-      SendProbeIfDue(node, options_.probe_interval);
+      ProbeSuspect(node, verdict, lag);
       if (verdict != Verdict::kCrashed) ProbeWitnesses(node);
       if (std::exchange(nodes_[node].evidence.verdict, verdict) != verdict) LogVerdict(node);
       if (verdict != Verdict::kNone) failed_nodes_.push_back(node);
@@ -354,6 +354,19 @@ class FailureArbiterImpl final : public FailureArbiter {
         node, kVerdictNames.at(static_cast<size_t>(evidence.verdict)), evidence.witnesses.size(),
         evidence.probe.GetSilence(now) / 1ms, nodes_[node].lag / 1ms, cluster_lag_ / 1ms,
         lag_meter_.GetRecentLag() / 1ms, round_trip_time_.GetValue(node, now) / 1ms);
+  }
+
+  // TCP recovers a lost segment within a round trip if another follows it, and otherwise after 200 ms. So a probe that
+  // could lead to a verdict is repeated several times within its timeout.
+  void ProbeSuspect(NodeId node, Verdict verdict, Duration shared_lag) {
+    constexpr int kProbesPerTimeout = 4;
+    const Evidence& evidence = nodes_[node].evidence;
+    Duration retry_interval = options_.report_interval;
+    if (verdict == Verdict::kNone && !evidence.witnesses.empty()) {
+      const Duration timeout = options_.probe_timeout + ComputeStretch(node, shared_lag);
+      retry_interval = std::min(retry_interval, timeout / kProbesPerTimeout);
+    }
+    if (GetTime() >= evidence.probe.GetNextSendTime(options_.probe_interval, retry_interval)) SendProbe(node);
   }
 
   // The answers to these control probes show that neither the witnesses of `node` nor this monitor are cut off.

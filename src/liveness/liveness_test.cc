@@ -99,6 +99,15 @@ TEST_P(LivenessTest, TrafficShortensDetectionOfPausedNode) {
   EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 110ms);
 }
 
+TEST_P(LivenessTest, LostProbesAreRepeatedWithinTheTimeout) {
+  cluster_.is_reachable = [](PeerId, PeerId to) { return to != kVictimPeer; };
+  cluster_.SendHint(0, kVictim);
+  cluster_.RunFor(cluster_.options.report_delay + cluster_.options.probe_timeout / 2);
+  Heal();
+  cluster_.RunFor(5s);
+  EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
+}
+
 TEST_P(LivenessTest, HintsAboutHealthyNodeAreNotBelieved) {
   SendHintsAbout(kVictim);
   cluster_.RunFor(10s);
