@@ -13,6 +13,7 @@
 #include "base/instrumentation.h"
 #include "liveness/lag_meter.h"
 #include "liveness/probe_state.h"
+#include "liveness/round_trip_times.h"
 
 namespace kaskade {
 namespace {
@@ -21,6 +22,7 @@ constexpr size_t kMaxWitnesses = 6;        // Kept for one suspect, each in anot
 constexpr size_t kMaxControlProbes = 3;    // Witnesses of one suspect that the monitor probes.
 constexpr size_t kRecruitedWitnesses = 2;  // Nodes asked at a time to probe a suspect that nobody has reported.
 constexpr size_t kMaxRecruitAttempts = 16;
+constexpr Duration kStaleConnectionLifetime = 16s;
 constexpr int kLagHalfLivesAfterPause = 8;
 
 enum class Verdict : uint8_t { kNone, kCrashed, kSilent, kPartitioned };
@@ -55,8 +57,10 @@ struct NodeState {
   TimePoint next_echo_time;
   Epoch heard_incarnation = 0;
   Duration lag{};
-  TimePoint lag_trusted_time;    // Until then `lag` reflects the pause for which it was marked down, and not load.
-  std::vector<NodeId> suspects;  // Those of which it may be a witness.
+  TimePoint lag_trusted_time;     // Until then `lag` reflects the pause for which it was marked down, and not load.
+  TimePoint resets_trusted_time;  // Until then connections from before its return may be reset.
+  bool has_crashed = false;       // It was last marked down for resets, so no connection to it is left.
+  std::vector<NodeId> suspects;   // Those of which it may be a witness.
   Duration rejoin_delay{};
   TimePoint rejoin_time;
 };
@@ -68,7 +72,7 @@ class FailureArbiterImpl final : public FailureArbiter {
         map_(map),
         network_(network),
         lag_meter_(options, clock),
-        round_trip_time_(options.lag_half_life) {
+        round_trip_times_(options.lag_half_life) {
     HandleMapChange();
   }
 
@@ -105,6 +109,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     for (NodeId node = 0; node < nodes_.size(); ++node) {
       const NodeRecord& record = map_.nodes[node];
       UpdateNode(node, record);
+      nodes_[node].domain = 0;
       if (record.address.empty()) continue;
       nodes_[node].domain = rack_indexes.try_emplace(record.rack, rack_indexes.size()).first->second;
       ++used_count_;
@@ -115,6 +120,7 @@ class FailureArbiterImpl final : public FailureArbiter {
       domain_count_ = used_count_;
       for (NodeId node = 0; node < nodes_.size(); ++node) nodes_[node].domain = node;
     }
+    round_trip_times_.SetDomainCount(rack_indexes.size() < 3 ? nodes_.size() : rack_indexes.size());
     std::erase_if(suspects_, [this](NodeId node) { return node >= nodes_.size() || !nodes_[node].evidence.up; });
     std::erase_if(failed_nodes_, [this](NodeId node) { return !suspects_.contains(node); });
     next_verdict_time_ = {};
@@ -169,6 +175,11 @@ class FailureArbiterImpl final : public FailureArbiter {
     if (record.up && state.evidence.incarnation == record.incarnation) {
       state.lag_trusted_time = now + kLagHalfLivesAfterPause * options_.lag_half_life;
     }
+    if (state.evidence.up) state.has_crashed = state.evidence.verdict == Verdict::kCrashed;
+    const bool is_reboot = state.evidence.incarnation != record.incarnation;
+    if (record.up && state.evidence.incarnation != 0 && !(is_reboot && state.has_crashed)) {
+      state.resets_trusted_time = now + kStaleConnectionLifetime;
+    }
     state.evidence = {.incarnation = record.incarnation, .up = record.up, .heartbeat_time = now};
     WithdrawReports(node, {});
     suspects_.erase(node);
@@ -210,7 +221,7 @@ class FailureArbiterImpl final : public FailureArbiter {
                    timeout / 1ms);
     }
     evidence.disconnect_count = 0;
-    round_trip_time_.Record(node, std::min(*round_trip_time, options_.max_lag), GetTime());
+    round_trip_times_.Record(node, nodes_[node].domain, std::min(*round_trip_time, options_.max_lag), GetTime());
     if (Contains(failed_nodes_, node)) next_verdict_time_ = {};
   }
 
@@ -296,19 +307,21 @@ class FailureArbiterImpl final : public FailureArbiter {
   }
 
   Duration GetSharedLag() const {
-    return std::max({lag_meter_.GetRecentLag(), round_trip_time_.GetValue(kNoNode, GetTime()), cluster_lag_});
+    return std::max({lag_meter_.GetRecentLag(), cluster_round_trip_time_, cluster_lag_});
   }
 
   // Returns what is added to each timeout for `node`.
   Duration ComputeStretch(NodeId node, Duration shared_lag) const {
     const NodeState& state = nodes_[node];
-    const Duration lag = std::max({shared_lag, state.lag, round_trip_time_.GetValue(node, GetTime())});
+    const Duration lag =
+        std::max({shared_lag, state.lag, round_trip_times_.GetLocalValue(node, state.domain, GetTime())});
     const bool is_booting = state.heard_incarnation != state.evidence.incarnation;
     return options_.lag_factor * lag + (is_booting ? options_.boot_timeout : Duration{});
   }
 
   void JudgeSuspects() {
     const TimePoint now = GetTime();
+    cluster_round_trip_time_ = round_trip_times_.ComputeClusterValue(now);
     const Duration lag = GetSharedLag();
     failed_nodes_.clear();
     std::erase_if(suspects_, [&](NodeId node) {
@@ -350,10 +363,11 @@ class FailureArbiterImpl final : public FailureArbiter {
     const Evidence& evidence = nodes_[node].evidence;
     spdlog::info(
         "node {} is {}: {} witnesses, probe unanswered for {} ms; lag in ms: node {}, cluster {}, monitor {}, "
-        "round trip {}",
+        "round trip {} in its rack and {} in the cluster",
         node, kVerdictNames.at(static_cast<size_t>(evidence.verdict)), evidence.witnesses.size(),
         evidence.probe.GetSilence(now) / 1ms, nodes_[node].lag / 1ms, cluster_lag_ / 1ms,
-        lag_meter_.GetRecentLag() / 1ms, round_trip_time_.GetValue(node, now) / 1ms);
+        lag_meter_.GetRecentLag() / 1ms, round_trip_times_.GetLocalValue(node, nodes_[node].domain, now) / 1ms,
+        cluster_round_trip_time_ / 1ms);
   }
 
   // TCP recovers a lost segment within a round trip if another follows it, and otherwise after 200 ms. So a probe that
@@ -419,8 +433,9 @@ class FailureArbiterImpl final : public FailureArbiter {
     return IsPartitioned(evidence, options_.partition_timeout + stretch) ? Verdict::kPartitioned : Verdict::kNone;
   }
 
-  // Connections that timed out on one side of a partition are reset when it heals, although both ends live.
-  bool MayHaveStaleConnections(NodeId node) const { return GetTime() < nodes_[node].lag_trusted_time; }
+  // Connections that timed out on one side of a partition are reset when it heals, although both ends live. So are
+  // those to a process whose machine lost power, when the machine is back.
+  bool MayHaveStaleConnections(NodeId node) const { return GetTime() < nodes_[node].resets_trusted_time; }
 
   bool HasCrashed(NodeId node) const {
     const Evidence& evidence = nodes_[node].evidence;
@@ -489,7 +504,8 @@ class FailureArbiterImpl final : public FailureArbiter {
   std::set<NodeId> suspects_;
   bool is_echoing_ = false;
   std::vector<NodeId> failed_nodes_;
-  SharedMaximum round_trip_time_;
+  RoundTripTimes round_trip_times_;
+  Duration cluster_round_trip_time_{};
   Duration cluster_lag_{};
   NodeId recruit_cursor_ = 0;
   std::map<uint32_t, TimePoint> next_domain_probe_times_;

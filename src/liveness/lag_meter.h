@@ -1,11 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 #include "base/clock.h"
-#include "base/types.h"
 #include "liveness/options.h"
 
 namespace kaskade {
@@ -32,35 +30,6 @@ class DecayingMaximum {
   Duration half_life_;
   Duration peak_{};
   TimePoint peak_time_;
-};
-
-// The decaying maximum of samples from many nodes, such that one node alone cannot raise it for the others.
-class SharedMaximum {
- public:
-  explicit SharedMaximum(Duration half_life)
-      : entries_{Entry{kNoNode, DecayingMaximum(half_life)}, Entry{kNoNode, DecayingMaximum(half_life)}} {}
-
-  void Record(NodeId node, Duration sample, TimePoint now) {
-    auto entry = std::ranges::find(entries_, node, &Entry::node);
-    if (entry == entries_.end())
-      entry = std::ranges::min_element(entries_, {}, [now](const Entry& other) { return other.maximum.GetValue(now); });
-    if (entry->maximum.Record(sample, now)) entry->node = node;
-  }
-
-  // Returns the second-highest maximum, or that of `node` if it is the highest.
-  Duration GetValue(NodeId node, TimePoint now) const {
-    const auto [lower, higher] =
-        std::ranges::minmax(entries_, {}, [now](const Entry& entry) { return entry.maximum.GetValue(now); });
-    return (higher.node == node ? higher : lower).maximum.GetValue(now);
-  }
-
- private:
-  struct Entry {
-    NodeId node;
-    DecayingMaximum maximum;
-  };
-
-  std::array<Entry, 2> entries_;
 };
 
 // Measures how late an actor is polled, and keeps a running time that stands still while it is later than it recently

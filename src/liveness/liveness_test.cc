@@ -248,9 +248,44 @@ TEST(HealedPartitionTest, ResetsOfStaleConnectionsAreNoCrash) {
   cluster.RunUntilMarked(kVictim, false);
   cluster.RunUntilMarked(kVictim, true);
   cluster.RunFor(1s);
-  for (NodeId node = 0; node < 24; ++node) cluster.GetNode(node).detector->HandleDisconnect(kVictim);
+  cluster.ResetPeerConnections(kVictim);
   cluster.RunFor(2s);
   EXPECT_THAT(cluster.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
+}
+
+TEST(RebootedMachineTest, ResetsOfConnectionsToTheOldProcessAreNoCrash) {
+  LivenessTestCluster cluster(24, 4);
+  cluster.GetNode(kVictim).suspended_until = kNever;
+  cluster.RunUntilMarked(kVictim, false);
+  cluster.Reboot(kVictim);
+  cluster.RunFor(500ms);
+  cluster.ResetPeerConnections(kVictim);
+  cluster.RunFor(2s);
+  EXPECT_THAT(cluster.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
+  cluster.Crash(kVictim);
+  EXPECT_LE(cluster.RunUntilMarked(kVictim, false), 5ms);
+}
+
+// Returns the time to detect a silent node while the nodes of `slow_rack_count` other racks answer after 50 ms.
+Duration MeasureDetectionBesideSlowRacks(NodeId slow_rack_count) {
+  constexpr NodeId kRackCount = 30;
+  LivenessTestCluster cluster(4 * kRackCount, kRackCount);
+  for (NodeId node = 0; node < 2 * kRackCount; ++node) {
+    if (node % kRackCount < kRackCount - slow_rack_count) continue;
+    cluster.GetNode(node).suspended_until = cluster.clock.now + 50ms;
+    cluster.GetNode(0).Send(kMonitor, FailureReport{{{node, 1, 0, false}}});
+    cluster.RunFor(55ms);
+  }
+  cluster.GetNode(kVictim).suspended_until = kNever;
+  cluster.SendHint(2, kVictim);
+  const Duration time = cluster.RunUntilMarked(kVictim, false);
+  EXPECT_THAT(cluster.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
+  return time;
+}
+
+TEST(SlowRackTest, OnlyManySlowRacksStretchTimeoutsOfOthers) {
+  EXPECT_LE(MeasureDetectionBesideSlowRacks(4), 110ms);
+  EXPECT_GE(MeasureDetectionBesideSlowRacks(5), 180ms);
 }
 
 TEST(RackFailureTest, CrashedRackIsOneEpoch) {

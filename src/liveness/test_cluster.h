@@ -73,9 +73,7 @@ class LivenessTestCluster {
                            .incarnation = 1,
                            .up = true});
       Process& process = *nodes_.emplace_back(std::make_unique<Process>(*this, MakeNodePeer(node)));
-      process.detector =
-          std::make_unique<FailureDetector>(options, FailureDetector::Identity{node, 1, {kMonitor}}, clock, map,
-                                            process, [&process] { return process.durable_sequence; });
+      StartDetector(node);
       process.suspended_until = clock.now + 1ms * (node * 37 % 200);  // Spreads the heartbeats.
     }
     arbiter = FailureArbiter::Create(options, clock, map, monitor_);
@@ -89,7 +87,21 @@ class LivenessTestCluster {
     GetNode(node).crashed = true;
     if (is_reachable(MakeNodePeer(node), kMonitor))
       in_flight_.push_back({kMonitor, {MakeNodePeer(node), std::nullopt}});
+    ResetPeerConnections(node);
+  }
+
+  // Tells every node that its connection to `node` was reset.
+  void ResetPeerConnections(NodeId node) {
     for (const auto& process : nodes_) in_flight_.push_back({process->self_, {MakeNodePeer(node), std::nullopt}});
+  }
+
+  // Replaces the process of `node`, and marks its new incarnation up.
+  void Reboot(NodeId node) {
+    map.nodes[node].incarnation = map.epoch + 1;
+    map.nodes[node].up = true;
+    nodes_[node] = std::make_unique<Process>(*this, MakeNodePeer(node));
+    StartDetector(node);
+    PublishMap();
   }
 
   // Delivers a client's hint about `suspect` to `receiver`.
@@ -124,6 +136,13 @@ class LivenessTestCluster {
   size_t message_count = 0;
 
  private:
+  void StartDetector(NodeId node) {
+    Process& process = GetNode(node);
+    const FailureDetector::Identity identity{node, map.nodes[node].incarnation, {kMonitor}};
+    process.detector = std::make_unique<FailureDetector>(options, identity, clock, map, process,
+                                                         [&process] { return process.durable_sequence; });
+  }
+
   void RunStep() {
     clock.now += 1ms;
     for (auto& [receiver, event] : std::exchange(in_flight_, {}))
