@@ -4,6 +4,8 @@
 // so a change to the fields of an encoded struct changes the format.
 
 #include <array>
+#include <bit>
+#include <boost/endian/conversion.hpp>
 #include <boost/pfr/core.hpp>
 #include <concepts>
 #include <cstdint>
@@ -58,14 +60,14 @@ class Encoder {
   // Small fields collect in `buffer_`, because a string checks and stores its size for each byte. Each function takes
   // the end of the buffered bytes, and returns their new end.
 
-  char* Flush(const char* end) {
+  [[gnu::noinline]] char* Flush(const char* end) {
     output_.append(buffer_.data(), end - buffer_.data());
     return buffer_.data();
   }
 
   size_t GetFreeSize(const char* end) const { return buffer_.data() + buffer_.size() - end; }
 
-  char* BufferBytes(char* end, std::string_view bytes) {
+  [[gnu::noinline]] char* BufferBytes(char* end, std::string_view bytes) {
     if (bytes.size() <= GetFreeSize(end)) return end + bytes.copy(end, bytes.size());
     end = Flush(end);
     output_.append(bytes);
@@ -98,7 +100,7 @@ class Encoder {
 
   char* Buffer(char* end, const TrailingBytes& value) { return BufferOrReference(end, value.bytes, std::nullopt); }
 
-  char* BufferOrReference(char* end, const Bytes& value, std::optional<uint32_t> crc32c) {
+  [[gnu::noinline]] char* BufferOrReference(char* end, const Bytes& value, std::optional<uint32_t> crc32c) {
     if (references_ == nullptr || value.size() < kMinReferenceSize) return BufferBytes(end, value.view());
     end = Flush(end);
     references_->push_back({output_.size(), value, crc32c});
@@ -153,16 +155,14 @@ class Decoder {
   template <std::unsigned_integral T>
   void Read(T& value) {
     uint64_t result = 0;
-    for (size_t length = 0; length < input_.size() && length < 10; ++length) {
-      const auto byte = static_cast<uint8_t>(input_[length]);
-      result |= static_cast<uint64_t>(byte & 0x7F) << (7 * length);
-      if (byte >= 0x80) continue;
-      if (result > std::numeric_limits<T>::max()) break;
-      input_.remove_prefix(length + 1);
-      value = static_cast<T>(result);
-      return;
+    if (!input_.empty() && static_cast<uint8_t>(input_.front()) < 0x80) {
+      result = static_cast<uint8_t>(input_.front());
+      input_.remove_prefix(1);
+    } else {
+      result = ReadLongVarint();
     }
-    Fail();
+    if (result > std::numeric_limits<T>::max()) return Fail();
+    value = static_cast<T>(result);
   }
 
   template <typename T>
@@ -173,7 +173,7 @@ class Decoder {
     value = static_cast<T>(number);
   }
 
-  void Read(std::string& value) { value = ReadView(); }
+  [[gnu::noinline]] void Read(std::string& value) { value = ReadView(); }
 
   void Read(Bytes& value) { value = ShareOrCopy(ReadView()); }
 
@@ -228,9 +228,34 @@ class Decoder {
   }
 
  private:
-  Bytes ShareOrCopy(std::string_view view) const {
+  [[gnu::noinline]] Bytes ShareOrCopy(std::string_view view) const {
     const bool share = owner_ != nullptr && view.size() >= Encoder::kMinReferenceSize;
     return share ? owner_->Slice(view.data() - owner_->data(), view.size()) : Bytes::Copy(view);
+  }
+
+  [[gnu::noinline]] uint64_t ReadLongVarint() {
+    constexpr uint64_t kContinuationBits = 0x8080808080808080;
+    // Up to 8 bytes are decoded without a loop, whose end the CPU would often mispredict.
+    uint64_t word = kContinuationBits;
+    if (input_.size() >= sizeof(word))
+      word = boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(input_.data()));
+    if (const uint64_t end_bits = ~word & kContinuationBits; end_bits != 0) {
+      input_.remove_prefix((std::countr_zero(end_bits) / 8) + 1);
+      word &= (end_bits ^ (end_bits - 1)) & ~kContinuationBits;
+      word = (word & 0x007F007F007F007F) | ((word & 0x7F007F007F007F00) >> 1);
+      word = (word & 0x00003FFF00003FFF) | ((word & 0x3FFF00003FFF0000) >> 2);
+      return (word & 0x000000000FFFFFFF) | ((word & 0x0FFFFFFF00000000) >> 4);
+    }
+    uint64_t result = 0;
+    for (size_t length = 0; length < input_.size() && length < 10; ++length) {
+      const auto byte = static_cast<uint8_t>(input_[length]);
+      result |= static_cast<uint64_t>(byte & 0x7F) << (7 * length);
+      if (byte >= 0x80) continue;
+      input_.remove_prefix(length + 1);
+      return result;
+    }
+    Fail();
+    return 0;
   }
 
   void Fail() {

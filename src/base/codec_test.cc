@@ -29,6 +29,21 @@ TEST(CodecTest, RejectsEveryTruncationAndTrailingBytes) {
   EXPECT_FALSE(Decode<LogEntry>(encoded + "x"));
 }
 
+TEST(CodecTest, DecodesEveryVarintLengthWhateverFollows) {
+  for (int bit = 0; bit < 64; ++bit) {
+    for (const uint64_t value : {uint64_t{1} << bit, ~uint64_t{0} >> bit, uint64_t{0xD6E8FEB86659FD93} >> bit}) {
+      for (const std::string& suffix : {std::string(), std::string(9, '\0'), std::string(9, '\xFF')}) {
+        const std::string encoded = Encode(value) + suffix;
+        Decoder decoder(encoded);
+        uint64_t decoded = 0;
+        decoder.Read(decoded);
+        EXPECT_EQ(decoded, value);
+        EXPECT_EQ(decoder.remaining(), suffix);
+      }
+    }
+  }
+}
+
 TEST(CodecTest, RejectsOverflowAndOversizedCounts) {
   EXPECT_FALSE(Decode<uint32_t>(Encode(uint64_t{1} << 32)));
   EXPECT_FALSE(Decode<std::vector<uint64_t>>(Encode(uint64_t{1} << 60)));

@@ -276,7 +276,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
       return Refuse<Reply>(client, request.header, code);
     }
     if (!NeedsLookup(request) || groups_.Find(group) == nullptr || context_.store.IsCached(group, request.key)) {
-      return Deliver<Reply>(client, std::move(request));
+      return Deliver<Reply>(client, request);
     }
     if (prefetching_count_ >= kMaxPrefetchingRequests)
       return Refuse<Reply>(client, request.header, ReplyCode::kOverloaded);
@@ -284,12 +284,13 @@ class DataServiceImpl final : public DataService, private GroupHost {
     const std::string key = request.key;
     context_.store.Prefetch(group, key, [this, client, request = std::move(request)]() mutable {
       --prefetching_count_;
-      Deliver<Reply>(client, std::move(request));
+      Deliver<Reply>(client, request);
     });
   }
 
+  // Moves from `request`.
   template <typename Reply, typename Request>
-  void Deliver(PeerId client, Request request) {
+  void Deliver(PeerId client, Request& request) {
     const GroupId group_id = request.header.group;
     Group* group = groups_.Find(group_id);
     if (group == nullptr) return Refuse<Reply>(client, request.header, ReplyCode::kNotServing);

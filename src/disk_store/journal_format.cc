@@ -77,7 +77,7 @@ bool HasValidData(const JournalOperation& operation) {
 
 }  // namespace
 
-std::optional<RecordView> RecordView::Parse(std::string_view encoded) {
+[[gnu::flatten]] std::optional<RecordView> RecordView::Parse(std::string_view encoded) {
   static_assert(boost::pfr::tuple_size_v<ObjectRecord> == 8, "RecordView must follow ObjectRecord");
   RecordView view{.encoded = encoded};
   Decoder decoder(encoded);

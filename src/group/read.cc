@@ -1,6 +1,7 @@
 #include "group/read.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
@@ -15,7 +16,7 @@ Chunk SliceChunk(const Bytes& payload, uint32_t payload_crc32c, uint64_t offset,
 }
 
 // Returns a callback that sends `reply` with the chunk, or without one if the read failed.
-Store::ReadCallback MakeReplySender(NodeContext& context, PeerId client, ReadReply reply) {
+Store::ReadCallback MakeReplySender(NodeContext& context, PeerId client, ReadReply&& reply) {
   return [&context, client, reply = std::move(reply)](Result<Chunk> chunk) mutable {
     if (chunk.ok()) {
       ++context.counters.payload_reads;
@@ -50,8 +51,13 @@ void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, boo
                          entry->index() <= replica.acknowledged.index;
   } else {
     stored = context.store.Lookup(replica.group, request.key);
-    reply.record = stored ? stored->record
-                          : ObjectRecord{.position = {0, replica.log.purge_horizon()}, .kind = EntryKind::kDelete};
+    if (stored) {
+      std::string key = std::exchange(stored->record.key, {});  // A copy would allocate.
+      reply.record = stored->record;
+      stored->record.key = std::move(key);
+    } else {
+      reply.record = {.position = {0, replica.log.purge_horizon()}, .kind = EntryKind::kDelete};
+    }
     reply.committed = true;
   }
   reply.record.key.clear();

@@ -207,9 +207,10 @@ Result<Datagram> Authenticator::OpenDatagram(std::string_view packet) {
     return MakeError(StatusCode::kCorrupted, "datagram of wire version {} from {} is addressed to {}", header.version,
                      DescribePeer(header.sender), DescribePeer(header.receiver));
   }
-  Result<Message> message = DecodePermittedMessage(decoder.remaining(), nullptr, header.sender.role, self_.role);
-  KASKADE_RETURN_IF_ERROR(message.status());
-  return Datagram{header.sender, std::move(*message)};
+  Datagram datagram{header.sender};
+  KASKADE_RETURN_IF_ERROR(
+      DecodePermittedMessage(datagram.message, decoder.remaining(), nullptr, header.sender.role, self_.role));
+  return datagram;
 }
 
 Status Authenticator::LoadRoleKey(Role role, const char* setting, const std::filesystem::path& path) {

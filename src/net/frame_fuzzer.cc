@@ -38,7 +38,8 @@ void CheckFraming(std::string_view input) {
 
 void CheckMessage(std::string_view input) {
   const Bytes owner = Bytes::Copy(input);
-  std::ignore = DecodePermittedMessage(owner.view(), &owner, Role::kClient, Role::kNode);
+  Message permitted;
+  std::ignore = DecodePermittedMessage(permitted, owner.view(), &owner, Role::kClient, Role::kNode);
   std::ignore = DecodeMessage(owner.view(), &owner, /*attachment=*/&owner);
   const std::optional<Message> message = DecodeMessage(owner.view(), &owner);
   if (!message) return;

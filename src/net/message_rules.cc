@@ -102,8 +102,8 @@ Channel GetChannel(const Message& message) { return kRules[message.index()].chan
 
 size_t GetMaxMessageSize(Role sender) { return sender == Role::kClient ? size_t{4} << 20 : size_t{64} << 20; }
 
-Result<Message> DecodePermittedMessage(std::string_view input, const Bytes* owner, Role sender, Role receiver,
-                                       const Bytes* attachment) {
+Status DecodePermittedMessage(Message& message, std::string_view input, const Bytes* owner, Role sender, Role receiver,
+                              const Bytes* attachment) {
   size_t type = kTypeCount;
   Decoder(input).Read(type);
   if (type >= kTypeCount) return MakeError(StatusCode::kCorrupted, "unknown message type {}", type);
@@ -111,9 +111,8 @@ Result<Message> DecodePermittedMessage(std::string_view input, const Bytes* owne
     return MakeError(StatusCode::kInvalidArgument, "role {} may not send {} to role {}", GetRoleName(sender),
                      GetTypeName(type), GetRoleName(receiver));
   }
-  std::optional<Message> message = DecodeMessage(input, owner, attachment);
-  if (!message) return MakeError(StatusCode::kCorrupted, "malformed {} of {} bytes", GetTypeName(type), input.size());
-  return std::move(*message);
+  if (DecodeMessageInto(message, input, owner, attachment)) return {};
+  return MakeError(StatusCode::kCorrupted, "malformed {} of {} bytes", GetTypeName(type), input.size());
 }
 
 std::string DescribePeer(PeerId peer) {

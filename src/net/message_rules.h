@@ -22,10 +22,10 @@ inline bool IsServerRole(Role role) { return role == Role::kNode || role == Role
 // Returns the largest encoded message that a process of `sender` may send.
 size_t GetMaxMessageSize(Role sender);
 
-// Decodes one message from an authenticated peer. Fails with kInvalidArgument if `sender` may not send its type to
-// `receiver`, and with kCorrupted if it is malformed. See Decoder for `owner` and `attachment`.
-Result<Message> DecodePermittedMessage(std::string_view input, const Bytes* owner, Role sender, Role receiver,
-                                       const Bytes* attachment = nullptr);
+// Decodes one message of an authenticated peer into `message`. Fails with kInvalidArgument if `sender` may not send its
+// type to `receiver`, and with kCorrupted if it is malformed. See Decoder for `owner` and `attachment`.
+Status DecodePermittedMessage(Message& message, std::string_view input, const Bytes* owner, Role sender, Role receiver,
+                              const Bytes* attachment = nullptr);
 
 // Returns, for example, "node 7" or "client".
 std::string DescribePeer(PeerId peer);

@@ -293,14 +293,23 @@ class SocketTransport final : public Transport {
   }
 
   Status DeliverMessage(PeerId sender, const Frame& frame) {
-    Result<Message> message =
-        DecodePermittedMessage(frame.body, frame.owner.empty() ? nullptr : &frame.owner, sender.role, self_.role,
-                               frame.attachment.empty() ? nullptr : &frame.attachment);
-    if (!message.ok()) return message.status();
-    // The actor learns of the end of an old connection before it gets a message from its successor.
-    DeliverDisconnects();
-    inbox_.push_back({sender, std::move(*message)});
-    inbox_size_ += frame.body.size();
+    ReceivedMessage& received = inbox_.emplace_back();
+    received.sender = sender;
+    Status status =
+        DecodePermittedMessage(received.message, frame.body, frame.owner.empty() ? nullptr : &frame.owner, sender.role,
+                               self_.role, frame.attachment.empty() ? nullptr : &frame.attachment);
+    if (!status.ok()) {
+      inbox_.pop_back();
+      return status;
+    }
+    if (!disconnects_.empty()) {
+      // The actor learns of the end of an old connection before it gets a message from its successor.
+      ReceivedMessage newest = std::move(received);
+      inbox_.pop_back();
+      DeliverDisconnects();
+      inbox_.push_back(std::move(newest));
+    }
+    inbox_size_ += frame.body.size() + frame.attachment.size();
     if (inbox_.size() == kMaxMessageBatchSize || inbox_size_ >= kMaxInboxSize) DeliverInbox();
     return {};
   }

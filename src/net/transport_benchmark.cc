@@ -103,8 +103,10 @@ struct AsioResponder {
       for (std::string_view bytes(input.data(), size); !bytes.empty();) {
         const std::optional<Frame> frame = *reader.ReadFrame(bytes, GetMaxMessageSize(sender), *attachment_pool);
         if (!frame) break;
+        Message message;
         KASKADE_CHECK(
-            DecodePermittedMessage(frame->body, frame->owner.empty() ? nullptr : &frame->owner, sender, role).ok());
+            DecodePermittedMessage(message, frame->body, frame->owner.empty() ? nullptr : &frame->owner, sender, role)
+                .ok());
         ++message_count;
         output.AppendMessage(Message(response), pool);
       }
