@@ -9,6 +9,11 @@
 #include "cli/command.h"
 #include "node_process/node_process.h"
 
+// Options of jemalloc. The two threads of the event loop free each other's memory, so they share one arena.
+extern "C" {
+const char* malloc_conf = "narenas:1";
+}
+
 namespace kaskade {
 namespace {
 
