@@ -181,6 +181,7 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
   const auto node = static_cast<NodeId>(sender.id);
   health.RecordMessage(node,
                        std::holds_alternative<PayloadReply>(message) || std::holds_alternative<StageReply>(message));
+  if (std::holds_alternative<ReadReply>(message)) health.RecordReadReply(node);
   std::visit(
       [&]<typename Reply>(Reply& reply) {
         if constexpr (requires(ClientOperation& operation) { operation.HandleReply(std::move(reply)); }) {

@@ -55,6 +55,10 @@ class ClientContext {
 
   // Counts a read of `group`, and returns whether the group has so large a share that its primary needs relief.
   bool RecordRead(GroupId group);
+  // Whether a recent RecordReplicaMiss still applies to `group`.
+  bool NeedsPrimary(GroupId group) const {
+    return group < read_counters_.size() && read_counters_[group].primary_read_count > 0;
+  }
   // Records that a replica could not serve a read of the hot `group`, as happens while its key is being written. The
   // next reads of the group then go to the primary.
   void RecordReplicaMiss(GroupId group);

@@ -45,6 +45,8 @@ struct ClientCoreOptions {
 
   Duration map_refresh_interval = 100ms;  // While a request is older than this, the client polls for a newer map.
   uint32_t hot_group_window = 1024;       // The number of reads over which each group's share is measured.
+  // A read avoids a voter that has this many more unanswered reads than twice those of each other voter.
+  uint32_t busy_voter_margin = 8;
 
   uint32_t chunk_size = 512 * 1024;  // At most kMaxChunkSize.
   uint32_t window_chunks = 8;        // Chunks that one transfer keeps in flight.

@@ -35,7 +35,18 @@ void NodeHealth::RecordMessage(NodeId node, bool is_transfer_reply) {
 }
 
 void NodeHealth::RecordDisconnect(NodeId node) {
-  if (NodeState* state = FindState(node)) SetSuspect(*state, map_.GetNode(node).up);
+  NodeState* state = FindState(node);
+  if (state == nullptr) return;
+  state->pending_read_count = 0;
+  SetSuspect(*state, map_.GetNode(node).up);
+}
+
+void NodeHealth::RecordReadRequest(NodeId node) {
+  if (NodeState* state = FindState(node)) ++state->pending_read_count;
+}
+
+void NodeHealth::RecordReadReply(NodeId node) {
+  if (GetPendingReadCount(node) > 0) --nodes_[node].pending_read_count;
 }
 
 void NodeHealth::RecordDownMark(NodeId node) {

@@ -33,6 +33,11 @@ class NodeHealth {
   // The same for a read, which serves as the first ping, since a node answers it about as soon.
   void RecordOverdueRead(NodeId node, TimePoint send_time);
 
+  // Count the ReadRequests to `node` that are unanswered. A disconnect resets the count.
+  void RecordReadRequest(NodeId node);
+  void RecordReadReply(NodeId node);
+  uint32_t GetPendingReadCount(NodeId node) const { return node < nodes_.size() ? nodes_[node].pending_read_count : 0; }
+
   // Returns when a transfer that has waited for `node` since `wait_time` is overdue. All transfers share a connection,
   // so replies to the others extend `timeout`, up to a limit.
   TimePoint ComputeTransferDeadline(NodeId node, TimePoint wait_time, Duration timeout) const;
@@ -49,6 +54,7 @@ class NodeHealth {
     TimePoint last_message_time = TimePoint::min();
     TimePoint last_transfer_time = TimePoint::min();
     TimePoint next_probe_time = TimePoint::min();
+    uint32_t pending_read_count = 0;
     bool suspect = false;
     bool was_pinged = false;  // Since it became suspect.
   };

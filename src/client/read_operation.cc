@@ -53,8 +53,22 @@ bool ReadOperation::IsHealthy(const Voter& voter) {
          !context_.health.CheckSuspect(voter.member.node, GetRow());
 }
 
+// The nodes of a hot key that is being written cannot shed its load, so the reads of their other groups go around them
+// (journal/hot-keys.md).
+void ReadOperation::RemoveBusyVoter(VoterList& candidates) const {
+  if (candidates.size() < kReplicaCount) return;
+  const auto get_count = [&](const Voter* voter) { return context_.health.GetPendingReadCount(voter->member.node); };
+  const auto busiest = std::ranges::max_element(candidates, {}, get_count);
+  if ((*busiest)->member == GetRow().primary && context_.NeedsPrimary(group_)) return;
+  for (const Voter* other : candidates) {
+    if (other != *busiest && get_count(*busiest) < (2 * get_count(other)) + context_.options.busy_voter_margin) return;
+  }
+  KASKADE_COVER("client_avoids_busy_voter");
+  candidates.erase(busiest);
+}
+
 void ReadOperation::SendFirstRequests() {
-  boost::container::static_vector<Voter*, kReplicaCount> healthy;
+  VoterList healthy;
   if (context_.options.client.read_policy == ReadPolicy::kPair) {
     for (Voter& voter : voters_) {
       if (IsHealthy(voter)) healthy.push_back(&voter);
@@ -64,6 +78,7 @@ void ReadOperation::SendFirstRequests() {
     escalated_ = true;
     return;
   }
+  RemoveBusyVoter(healthy);
   const Member primary = GetRow().primary;
   size_t first = std::ranges::find(healthy, primary, &Voter::member) - healthy.begin();
   if (context_.RecordRead(group_) || first == healthy.size()) first = context_.random.DrawIndex(healthy.size());
@@ -153,6 +168,7 @@ void ReadOperation::SendRequest(Voter& voter, ReadPath path, bool with_payload) 
   voter.next_send_time = context_.ComputeResendTime(is_resend ? voter.request_count : 0);
   ++voter.request_count;
   IsDue(voter.next_send_time);
+  context_.health.RecordReadRequest(voter.member.node);
   context_.network.Send(MakeNodePeer(voter.member.node),
                         ReadRequest{.header = {.tag = voter.tag, .group = group_, .row_version = row_version_},
                                     .path = path,

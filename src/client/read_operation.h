@@ -54,9 +54,12 @@ class ReadOperation : public ClientOperation {
     std::optional<ReadReply> reply;  // The latest with code kOk.
   };
 
+  using VoterList = boost::container::static_vector<Voter*, kReplicaCount>;
+
   const GroupRow& GetRow() const { return context_.map.groups[group_]; }
   void UpdateVoters();
   bool IsHealthy(const Voter& voter);
+  void RemoveBusyVoter(VoterList& candidates) const;
   void SendFirstRequests();
   bool ShouldEscalate();
   void SendEscalatedRequests();

@@ -217,6 +217,27 @@ TEST_F(ReadTest, HotGroupThatIsBeingWrittenStaysWithThePrimary) {
   EXPECT_LT(request_count, kReadCount * 203 / 100);
 }
 
+TEST_F(ReadTest, AvoidsVoterWithManyUnansweredReadsUntilItAnswers) {
+  options_.hot_group_window = 1 << 20;
+  for (const NodeId busy_node : {0, 2}) {
+    StartClient();
+    std::vector<SentRequest<ReadRequest>> unanswered;
+    const auto run_read = [&] {
+      client_->Head("key", [](const Result<ObjectInfo>&) {});
+      const auto requests = TakeRequests<ReadRequest>();
+      EXPECT_THAT(requests, SizeIs(2));
+      for (const auto& sent : requests) {
+        sent.node == busy_node ? unanswered.push_back(sent) : Deliver(sent.node, MakeReadReply(sent, record_));
+      }
+    };
+    for (int index = 0; index < 100; ++index) run_read();
+    EXPECT_THAT(unanswered, SizeIs(options_.busy_voter_margin));
+    for (const auto& sent : std::exchange(unanswered, {})) Deliver(sent.node, MakeReadReply(sent, record_));
+    for (int index = 0; index < 100; ++index) run_read();
+    EXPECT_THAT(unanswered, SizeIs(options_.busy_voter_margin));
+  }
+}
+
 TEST_F(ReadTest, FailedNodeSpendsNoHedgeBudgetButOverloadDoes) {
   constexpr size_t kReadCount = 1000;
   options_.hot_group_window = 1 << 20;

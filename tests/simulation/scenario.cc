@@ -104,6 +104,7 @@ void DrawClientOptions(Random& random, ClientCoreOptions& client) {
   ShrinkTimer(random, client.max_queueing_delay, 1ms);
   ShrinkLimit(random, client.hedge_burst, 1, 10);
   ShrinkLimit(random, client.hot_group_window, 4, 64);
+  ShrinkLimit(random, client.busy_voter_margin, 1, 4);
   ShrinkLimit(random, client.list_request_burst, 1, 10);
   client.chunk_size = random.DrawOneOf({64, 100, 512});
   ShrinkLimit(random, client.window_chunks, 1, 4);
