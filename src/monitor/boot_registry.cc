@@ -41,6 +41,10 @@ void BootRegistry::HandleRequest(BootRequest&& request) {
   boot.request = std::move(request);
 }
 
+void BootRegistry::HandleStatus(NodeId node) {
+  if (const auto boot = waiting_.find(node); boot != waiting_.end()) boot->second.status_time = clock_.now;
+}
+
 std::vector<BootRequest> BootRegistry::JudgeRequests(bool is_leader) {
   std::vector<BootRequest> admissible;
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
@@ -54,7 +58,7 @@ std::vector<BootRequest> BootRegistry::JudgeRequests(bool is_leader) {
       reply->boot_nonce = boot.request.boot_nonce;
       network_.Send(MakeNodePeer(node), std::move(*reply));
     }
-    if (!is_finished && !IsUpElsewhere(boot.request)) admissible.push_back(boot.request);
+    if (!is_finished && !IsUpElsewhere(boot)) admissible.push_back(boot.request);
     entry = is_finished ? waiting_.erase(entry) : std::next(entry);
   }
   return admissible;
@@ -69,8 +73,10 @@ std::optional<BootReply> BootRegistry::JudgeRequest(const WaitingBoot& boot) con
   if (is_same_store && request.boot_count == ledger.boot_count && request.boot_nonce == ledger.boot_nonce) {
     return BootReply{.outcome = kRegistered, .incarnation = record.incarnation};
   }
-  if (IsUpElsewhere(request)) {
-    if (clock_.now < boot.first_time + options_.duplicate_node_timeout) return std::nullopt;
+  if (IsUpElsewhere(boot)) {
+    if (clock_.now < boot.first_time + options_.duplicate_node_timeout || boot.status_time <= boot.first_time) {
+      return std::nullopt;
+    }
     return BootReply{.outcome = kRefused,
                      .reason = fmt::format("node {} is running at {}", request.node, EscapeText(record.address))};
   }
@@ -88,10 +94,12 @@ std::optional<BootReply> BootRegistry::JudgeRequest(const WaitingBoot& boot) con
                             request.boot_count, request.durable_sequence, ledger.boot_count, seen_sequence)};
 }
 
-// A process that has bound the recorded address proves that the previous one is gone.
-bool BootRegistry::IsUpElsewhere(const BootRequest& request) const {
-  const NodeRecord& record = state_.map.GetNode(request.node);
-  return record.up && record.address != request.address;
+// A process that has bound the recorded address proves that the previous one is gone. So does a long silence: after a
+// power cut there may be no witness to have the node marked down.
+bool BootRegistry::IsUpElsewhere(const WaitingBoot& boot) const {
+  const NodeRecord& record = state_.map.GetNode(boot.request.node);
+  return record.up && record.address != boot.request.address &&
+         clock_.now < std::max(boot.first_time, boot.status_time) + options_.status_expiry;
 }
 
 std::pair<TimePoint, TimePoint> BootRegistry::GetArrivalRange() const {

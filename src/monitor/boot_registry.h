@@ -21,6 +21,8 @@ class BootRegistry {
                const SequenceTable& sequences, Network& network);
 
   void HandleRequest(BootRequest&& request);
+  // Notes that a process which has booted as `node` is running.
+  void HandleStatus(NodeId node);
 
   // Judges the waiting requests against the current state. Replies to and forgets those that need no epoch, and returns
   // the others that may be registered now, in node order. Requires: the state and the sequences are loaded.
@@ -38,11 +40,12 @@ class BootRegistry {
     BootRequest request;
     TimePoint first_time;
     TimePoint last_time;
+    TimePoint status_time;  // Of the latest NodeStatus under its ID.
   };
 
   // Returns the reply, or nothing if the request must wait or be registered.
   std::optional<BootReply> JudgeRequest(const WaitingBoot& boot) const;
-  bool IsUpElsewhere(const BootRequest& request) const;
+  bool IsUpElsewhere(const WaitingBoot& boot) const;
 
   const MonitorOptions& options_;
   const Clock& clock_;

@@ -120,6 +120,18 @@ TEST_F(BootTest, AcceptsANewAddressOnceTheNodeIsDown) {
   EXPECT_EQ(GetGeneration(), 1);
 }
 
+TEST_F(BootTest, AdmitsNodesAtNewAddressesAfterAPowerCutHoweverLongTheyWait) {
+  for (ScriptedNode& node : cluster_.nodes) node.is_running = false;
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  for (NodeId node = 0; node < 6; ++node) {
+    cluster_.nodes[node].boot.address += "0";
+    cluster_.StartNode(node);
+    cluster_.RunFor(2s);
+  }
+  cluster_.RunFor(30s);
+  for (NodeId node = 0; node < 6; ++node) EXPECT_EQ(map_.nodes[node].address, cluster_.nodes[node].boot.address);
+}
+
 TEST_F(BootTest, RestartsAColdClusterInOneEpochWithTheSamePrimaries) {
   const ClusterMap before = map_;
   for (ScriptedNode& node : cluster_.nodes) node.is_running = false;

@@ -151,6 +151,8 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   }
   KASKADE_RETURN_IF_ERROR(
       AdvanceState(log_.SkipEpochs(std::max(map.epoch, log_.GetNewestEpoch())), recovered.restarted_groups, plan));
+  // They counted as up only so that rule X could choose them.
+  for (NodeRecord& record : plan.state.map.nodes) record.up &= is_running;
   return plan;
 }
 

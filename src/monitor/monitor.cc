@@ -110,6 +110,7 @@ class MonitorImpl final : public Monitor {
     if (auto* status = std::get_if<NodeStatus>(&message)) {
       for (const Epoch epoch : {status->map_epoch, status->newest_row_version}) log_.HandleNodeClaim(node, epoch);
       verifier_.HandleRunningNode(node);
+      boots_.HandleStatus(node);
       sequences_.HandleStatus(node, *status);
       reports_.HandleStatus(node, std::move(*status));
       planner_.HandleStatus(node);
