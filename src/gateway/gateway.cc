@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/service_manager.h"
 #include "gateway/s3_service.h"
 #include "gateway/socket_stream.h"
 #include "library/client_loop.h"
@@ -103,6 +104,7 @@ Status RunGateway(const GatewayOptions& options) {
     metrics_endpoint = *std::move(endpoint);
   }
 
+  NotifyServiceReady();
   spdlog::info("serving S3 on {}://{} with {} threads", options.server.certificate_file.empty() ? "http" : "https",
                options.server.address, options.thread_count);
   loop.Run();

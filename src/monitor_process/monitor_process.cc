@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/log.h"
+#include "base/service_manager.h"
 #include "base/status.h"
 #include "metrics/metrics_endpoint.h"
 #include "monitor/monitor.h"
@@ -107,6 +108,7 @@ Status RunMonitorProcess(const Config& config, const MonitorProcessOptions& opti
   }
   KASKADE_RETURN_IF_ERROR(metrics.status());
   spdlog::info("listening on {}", EscapeText(address));
+  NotifyServiceReady();
   loop.Run();
   return backup.WriteFinalState();
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "base/service_manager.h"
 #include "base/status.h"
 #include "disk_store/disk_store.h"
 #include "metrics/metrics_endpoint.h"
@@ -46,6 +47,7 @@ class NodeProcess final : private Actor {
     KASKADE_RETURN_IF_ERROR(ServeMetrics());
     transport_->Attach(*this);
     spdlog::info("listening on {}; registering with the monitors", EscapeText(options_.node.address));
+    NotifyServiceReady();
     loop_->Run();
     return node_->GetExitStatus().value_or(Status());
   }
