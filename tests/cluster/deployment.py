@@ -6,7 +6,8 @@ import shutil
 import signal
 import subprocess
 
-from cluster.harness import BINARY, Cluster, run_kaskade, wait_until
+from cluster import harness
+from cluster.harness import Cluster, run_kaskade, wait_until
 
 INITIAL_NODES = range(6)
 MONITORS = [f"monitor-{index}" for index in range(3)]
@@ -42,9 +43,11 @@ class Deployment(Cluster):
         return subprocess.run(command.split(), cwd=self.directory, env=environment, check=True, capture_output=True)
 
     def run_etcdctl(self, arguments):
-        self.run_tool(f"etcdctl --endpoints={self.etcd_url} --cacert=ca.pem --cert=tls.pem --key=tls.key {arguments}")
+        return self.run_tool(
+            f"etcdctl --endpoints={self.etcd_url} --cacert=ca.pem --cert=tls.pem --key=tls.key {arguments}"
+        )
 
-    def create(self, group_count):
+    def create(self, group_count, node_count=len(INITIAL_NODES)):
         request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
         self.run_tool(f"{request} -subj /CN=ca -keyout ca.key -out ca.pem")
         self.run_tool(
@@ -55,7 +58,7 @@ class Deployment(Cluster):
         tls_files = {"ca": "ca.pem", "certificate": "tls.pem", "key": "tls.key"}
         run_kaskade(
             *("init", self.directory, "--monitors", monitors, "--etcd", self.etcd_url),
-            *("--nodes", len(INITIAL_NODES), "--groups", group_count),
+            *("--nodes", node_count, "--groups", group_count),
             *(f"--etcd-{kind}-file={self.directory / name}" for kind, name in tls_files.items()),
         )
 
@@ -83,11 +86,12 @@ class Deployment(Cluster):
 
     def start_monitor(self, index):
         arguments = ("--index", index, "--metrics-address", f"{self.host}:{9050 + index}")
-        self.start_process(f"monitor-{index}", BINARY, "-c", self.config_path, "monitor", *arguments)
+        self.start_process(f"monitor-{index}", harness.BINARY, "-c", self.config_path, "monitor", *arguments)
 
     def start_node(self, node):
         arguments = ("--id", node, "--address", f"{self.host}:{9100 + node}", "--rack", f"r{node % 3}")
-        self.start_process(f"node-{node}", BINARY, "-c", self.config_path, "node", *arguments, "--data", f"data-{node}")
+        arguments += ("--data", f"data-{node}")
+        self.start_process(f"node-{node}", harness.BINARY, "-c", self.config_path, "node", *arguments)
 
     def start_servers(self):
         for index in range(3):

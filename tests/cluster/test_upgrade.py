@@ -1,0 +1,120 @@
+"""Upgrades from release 0.1.0.
+
+KASKADE_RELEASED_BINARY names that release's `kaskade` program. The stored cluster needs no such program; to record it
+again, run `python3 -m cluster.test_upgrade` in tests/ with KASKADE_BINARY naming the release.
+"""
+
+import base64
+import json
+import os
+import ssl
+import tarfile
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from cluster import harness
+from cluster.deployment import INITIAL_NODES, MONITORS, NODES, Deployment
+from cluster.harness import wait_until
+
+ARCHIVE = Path(__file__).with_name("testdata") / "cluster-0.1.0.tar.xz"
+OBJECTS = {f"clip-{index}": bytes([index]) * (200_000 if index == 0 else 100 * index) for index in range(30)}
+
+
+def call_etcd(deployment, method, request):
+    context = ssl.create_default_context(cafile=deployment.directory / "ca.pem")
+    context.load_cert_chain(deployment.directory / "tls.pem", deployment.directory / "tls.key")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+    try:
+        return json.load(opener.open(f"{deployment.etcd_url}/v3/kv/{method}", json.dumps(request).encode()))
+    except OSError:
+        return None
+
+
+def record_cluster():
+    """Stores the etcd contents, map backups and data directories of a stopped cluster with a drained node."""
+    with Deployment() as deployment:
+        deployment.create(group_count=8)
+        deployment.start_etcd()
+        deployment.start_servers()
+        deployment.wait_until_clean()
+        for key, data in OBJECTS.items():
+            deployment.put_object(key, data)
+        deployment.run("drain", "node:5")
+        deployment.wait_until_clean()
+        deployment.stop_processes(*NODES)
+        deployment.stop_processes(*MONITORS)
+        start, end = (base64.b64encode(key).decode() for key in (b"/kaskade/", b"/kaskade0"))
+        pairs = call_etcd(deployment, "range", {"key": start, "range_end": end})["kvs"]
+        (deployment.directory / "etcd.json").write_text(json.dumps({pair["key"]: pair["value"] for pair in pairs}))
+        (deployment.directory / "id.toml").write_text(find_id_line(deployment))
+        with tarfile.open(ARCHIVE, "w:xz") as archive:
+            for pattern in ("etcd.json", "id.toml", "monitor-*.map", "data-*"):
+                for path in sorted(deployment.directory.glob(pattern)):
+                    archive.add(path, path.name, filter=lambda entry: None if "/reserve" in entry.name else entry)
+
+
+def find_id_line(deployment):
+    return next(line for line in deployment.config_path.read_text().splitlines() if line.startswith("cluster_id"))
+
+
+@pytest.mark.parametrize("source", ["etcd", "map_backups"])
+def test_a_cluster_that_the_release_stored_opens(source):
+    with Deployment() as deployment:
+        deployment.create(group_count=8)
+        with tarfile.open(ARCHIVE) as archive:
+            archive.extractall(deployment.directory)
+        id_line = (deployment.directory / "id.toml").read_text()
+        deployment.config_path.write_text(deployment.config_path.read_text().replace(find_id_line(deployment), id_line))
+        deployment.start_etcd()
+        if source == "etcd":
+            for path in deployment.directory.glob("monitor-*.map"):
+                path.unlink()
+            for key, value in json.loads((deployment.directory / "etcd.json").read_text()).items():
+                wait_until(lambda: call_etcd(deployment, "put", {"key": key, "value": value}), "etcd stores the key")
+        deployment.start_servers()
+        if source == "map_backups":
+            deployment.run("rebuild-map")
+        deployment.wait_until_clean()
+        assert {key: deployment.get_object(key) for key in OBJECTS} == OBJECTS
+        nodes = deployment.run_json("status")["nodes"]
+        assert [(node["generation"], node["in"]) for node in nodes] == [(1, node != 5) for node in INITIAL_NODES]
+
+
+@pytest.mark.skipif("KASKADE_RELEASED_BINARY" not in os.environ, reason="KASKADE_RELEASED_BINARY is not set")
+def test_rolling_upgrade_under_load_from_old_and_new_clients(monkeypatch):
+    new_binary = harness.BINARY
+    monkeypatch.setattr(harness, "BINARY", Path(os.environ["KASKADE_RELEASED_BINARY"]))
+    with Deployment() as deployment:
+        deployment.create(group_count=24)
+        deployment.start_etcd()
+        deployment.start_servers()
+        deployment.wait_until_clean()
+        for key, data in OBJECTS.items():
+            deployment.put_object(key, data)
+        with deployment.run_verified_load():
+            monkeypatch.setattr(harness, "BINARY", new_binary)
+            with deployment.run_verified_load(seed=2):
+                for index in range(3):
+                    deployment.stop_processes(f"monitor-{index}")
+                    deployment.start_monitor(index)
+                    wait_until(lambda: all(entry["up"] for entry in deployment.run_json("status")["monitors"]), "up")
+                    deployment.run("maintenance", "off" if index == 1 else "on")
+                for rack in range(3):
+                    wait_until(lambda: not deployment.run("ok-to-stop", f"rack:r{rack}", check=False).returncode, "ok")
+                    deployment.stop_processes(f"node-{rack}", f"node-{rack + 3}")
+                    deployment.start_node(rack)
+                    deployment.start_node(rack + 3)
+                    deployment.wait_until_clean()
+                    # Moves groups between nodes of the two releases, in both directions.
+                    for command in ("drain", "add") if rack == 0 else ():
+                        deployment.run(command, "node:0")
+                        deployment.wait_until_clean()
+                deployment.run("maintenance", "off")
+        assert {key: deployment.get_object(key) for key in OBJECTS} == OBJECTS
+        assert {node["generation"] for node in deployment.run_json("status")["nodes"]} == {1}
+
+
+if __name__ == "__main__":
+    record_cluster()
