@@ -1,26 +1,27 @@
 #include "base/base64.h"
 
-#include <openssl/evp.h>
+#include <nettle/base64.h>
 
 #include <cstdint>
 
 namespace kaskade {
 
 std::string EncodeBase64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()), reinterpret_cast<const uint8_t*>(bytes.data()),
-                  static_cast<int>(bytes.size()));
+  std::string text(BASE64_ENCODE_RAW_LENGTH(bytes.size()), '\0');
+  base64_encode_raw(text.data(), bytes.size(), reinterpret_cast<const uint8_t*>(bytes.data()));
   return text;
 }
 
 std::optional<std::string> DecodeBase64(std::string_view text) {
-  if (text.empty()) return "";
-  std::string bytes(text.size(), '\0');
-  const int size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()),
-                                   reinterpret_cast<const uint8_t*>(text.data()), static_cast<int>(text.size()));
-  if (size < 3) return std::nullopt;
-  // OpenSSL counts padding as zero bytes, and tolerates spaces and misplaced padding.
-  bytes.resize(size - static_cast<int>(text.ends_with('=')) - static_cast<int>(text.ends_with("==")));
+  std::string bytes(BASE64_DECODE_LENGTH(text.size()), '\0');
+  base64_decode_ctx context{};
+  base64_decode_init(&context);
+  size_t size = 0;
+  if (base64_decode_update(&context, &size, reinterpret_cast<uint8_t*>(bytes.data()), text.size(), text.data()) == 0) {
+    return std::nullopt;
+  }
+  bytes.resize(size);
+  // Nettle tolerates spaces, and missing padding is noticed only here.
   if (EncodeBase64(bytes) != text) return std::nullopt;
   return bytes;
 }

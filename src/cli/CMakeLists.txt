@@ -6,13 +6,14 @@ target_compile_definitions(kaskade_command_line PRIVATE KASKADE_VERSION="${PROJE
 target_link_libraries(kaskade_command_line PUBLIC CLI11::CLI11 kaskade_base)
 
 add_executable(kaskade ${sources})
-add_dependencies(kaskade kaskade-node)
+add_dependencies(kaskade kaskade-node kaskade-gateway)
+# Relocations would be a fifth of a short command's run time.
+target_link_options(kaskade PRIVATE -no-pie)
 target_link_libraries(kaskade PRIVATE
   kaskade_admin
   kaskade_base
   kaskade_bench
   kaskade_client
-  kaskade_gateway
   kaskade_history
   kaskade_command_line
   kaskade_monitor_process

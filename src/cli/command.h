@@ -35,7 +35,7 @@ class CommandLine {
 void AddBenchCommands(CommandLine& command_line);
 void AddCheckCommands(CommandLine& command_line);
 void AddClusterCommands(CommandLine& command_line);
-void AddNodeCommands(CommandLine& command_line, char** argv);
-void AddGatewayCommands(CommandLine& command_line);
+// The commands that execute another program from the directory of this one.
+void AddProgramCommands(CommandLine& command_line, char** argv);
 
 }  // namespace kaskade

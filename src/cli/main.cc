@@ -12,8 +12,7 @@ int main(int argc, char** argv) {
   kaskade::AddClusterCommands(command_line);
   kaskade::AddBenchCommands(command_line);
   kaskade::AddCheckCommands(command_line);
-  kaskade::AddNodeCommands(command_line, argv);
-  kaskade::AddGatewayCommands(command_line);
+  kaskade::AddProgramCommands(command_line, argv);
 
   return command_line.Run(argc, argv);
 }

@@ -1,6 +1,7 @@
 #include "client/map_cache.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/instrumentation.h"
 #include "base/status.h"
@@ -11,6 +12,8 @@ namespace {
 constexpr uint32_t kRefreshesPerMonitorRequest = 4;
 // A snapshot may be large, so a monitor gets this many refresh intervals to send it.
 constexpr int kSnapshotTimeoutFactor = 20;
+// One monitor is asked first, and the others after this time or its failure.
+constexpr Duration kSnapshotHedgeDelay = 20ms;
 
 }  // namespace
 
@@ -22,7 +25,9 @@ MapCache::MapCache(const Clock& clock, Network& network, const ClientCoreOptions
       map_(map),
       health_(health),
       random_(random),
-      monitors_(options.monitor_count) {}
+      monitors_(options.monitor_count, {.next_request_time = clock.now + kSnapshotHedgeDelay}) {
+  monitors_[random.DrawIndex(monitors_.size())].next_request_time = clock.now;
+}
 
 Status MapCache::GetBootstrapStatus() const {
   if (HasMap()) return {};
@@ -60,6 +65,9 @@ void MapCache::HandleDisconnect(PeerId peer, const Status& cause) {
   if (peer == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
   if (HasMap() || peer.role != Role::kMonitor || peer.id >= monitors_.size()) return;
   const bool rejected = cause.code() == StatusCode::kPermissionDenied;
+  if (!std::exchange(has_lost_monitor_, true)) {
+    for (MonitorState& monitor : monitors_) monitor.next_request_time = clock_.now;
+  }
   monitors_[peer.id] = {.next_request_time = clock_.now + options_.map_refresh_interval, .rejected = rejected};
   if (rejected || std::ranges::none_of(monitors_, &MonitorState::rejected)) bootstrap_cause_ = cause.message();
   changed_ = true;

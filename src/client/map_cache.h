@@ -67,6 +67,7 @@ class MapCache {
   TimePoint fetch_expiry_time_ = TimePoint::min();
   TimePoint next_refresh_time_ = TimePoint::min();
   uint32_t refresh_count_ = 0;
+  bool has_lost_monitor_ = false;
   bool changed_ = false;
 };
 

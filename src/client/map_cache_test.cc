@@ -10,11 +10,15 @@ using testing::Not;
 
 using MapCacheTest = ClientFixture;
 
-TEST_F(MapCacheTest, AsksAllMonitorsAndHoldsRequestsUntilTheMapArrives) {
+TEST_F(MapCacheTest, AsksOneMonitorThenAllAndHoldsRequestsUntilTheMapArrives) {
   CreateClient();
   std::optional<Result<Version>> result;
   client_->Put("key", Bytes::Copy("value"), {}, StoreIn(result));
-  EXPECT_THAT(GetNodes(TakeRequests<MapRequest>(Role::kMonitor)), ElementsAre(0, 1, 2));
+  std::vector<NodeId> asked = GetNodes(TakeRequests<MapRequest>(Role::kMonitor));
+  ASSERT_EQ(asked.size(), 1);
+  AdvanceTime(25ms);
+  for (const NodeId monitor : GetNodes(TakeRequests<MapRequest>(Role::kMonitor))) asked.push_back(monitor);
+  EXPECT_THAT(asked, testing::UnorderedElementsAre(0, 1, 2));
   EXPECT_THAT(network_.messages, IsEmpty());
   client_->HandleMessage(MakeMonitorPeer(2), MakeMapUpdate({map_.MakeSnapshot()}));
   EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(0));

@@ -1,3 +1,5 @@
+// The program that `kaskade gateway` and `kaskade gateway-key` run.
+
 #include <fmt/format.h>
 
 #include <filesystem>
@@ -90,10 +92,11 @@ void AddKeyCommand(CommandLine& command_line) {
 }
 
 }  // namespace
-
-void AddGatewayCommands(CommandLine& command_line) {
-  AddServeCommand(command_line);
-  AddKeyCommand(command_line);
-}
-
 }  // namespace kaskade
+
+int main(int argc, char** argv) {
+  kaskade::CommandLine command_line;
+  kaskade::AddServeCommand(command_line);
+  kaskade::AddKeyCommand(command_line);
+  return command_line.Run(argc, argv);
+}
