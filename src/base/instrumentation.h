@@ -3,15 +3,18 @@
 // Hooks for the simulator. Outside builds with KASKADE_SIMULATION they compile to nothing.
 //
 // KASKADE_COVER("name") counts a rare path; a simulator campaign fails if a name is never reached.
-// KASKADE_PLANTED_BUG("name") is true while the simulator checks that it catches that bug.
+// KASKADE_PLANTED_BUG("name") is true while the simulator checks that it catches that bug, or if the environment
+// variable KASKADE_PLANT names it.
 
 #ifdef KASKADE_SIMULATION
 
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <cstdlib>
 #include <map>
 #include <string>
+#include <string_view>
 
 #define KASKADE_COVER(name) (++*::kaskade::kCoverageCounter<name>)
 #define KASKADE_PLANTED_BUG(name) (*::kaskade::kPlantedBugSwitch<name>)
@@ -29,6 +32,11 @@ inline std::map<std::string, bool>& GetPlantedBugSwitches() {
   return switches;
 }
 
+inline bool IsPlantedByEnvironment(std::string_view name) {
+  const char* planted_name = std::getenv("KASKADE_PLANT");  // NOLINT(concurrency-mt-unsafe): runs before main.
+  return planted_name != nullptr && name == planted_name;
+}
+
 template <size_t Size>
 struct StringLiteral {
   constexpr StringLiteral(const char (&literal)[Size]) { std::copy_n(literal, Size, text); }
@@ -39,7 +47,7 @@ template <StringLiteral Name>
 inline uint64_t* const kCoverageCounter = &GetCoverageCounters()[Name.text];
 
 template <StringLiteral Name>
-inline bool* const kPlantedBugSwitch = &GetPlantedBugSwitches()[Name.text];
+inline bool* const kPlantedBugSwitch = &(GetPlantedBugSwitches()[Name.text] = IsPlantedByEnvironment(Name.text));
 
 }  // namespace kaskade
 

@@ -94,7 +94,9 @@ void DownloadOperation::SendRequests() {
   const Duration base_timeout = record_.blob ? context_.options.lag_timeout : 2 * context_.read_hedge_delay.GetDelay();
   // Refusals end rounds too, so without a limit one lost reply after a failover would cost most of the deadline.
   constexpr Duration kMaxTimeout = 5s;
-  const Duration timeout = std::min(base_timeout * (1 << std::min(round_count_, 8U)), kMaxTimeout);
+  const Duration timeout =
+      std::min(base_timeout * (1 << std::min(round_count_, 8U)),
+               KASKADE_PLANTED_BUG("client_download_timeout_unbounded") ? Duration::max() : kMaxTimeout);
   const auto is_in_flight = [](const Piece& piece) { return piece.tag != 0 && !piece.data; };
   const auto is_overdue = [&] {
     return IsDue(context_.health.ComputeTransferDeadline(source_, source_time_, timeout));

@@ -163,7 +163,8 @@ void UploadOperation::DropHolders() {
       const bool has_failed = holder.failure_count > 0 || context_.health.IsSuspect(holder.member.node);
       const Duration timeout = context_.options.lag_timeout * (is_last_spare ? kLastSpareFactor : 1);
       drop = !context_.map_cache.IsReachable(holder.member, row) ||
-             (has_failed && (!is_last_spare || !Contains(row.voters, holder.member))) ||
+             (has_failed && (!is_last_spare || (!Contains(row.voters, holder.member) &&
+                                                !KASKADE_PLANTED_BUG("client_keeps_last_spare")))) ||
              IsDue(context_.health.ComputeTransferDeadline(holder.member.node, holder.progress_time, timeout));
       if (drop) context_.health.RecordOverdue(holder.member.node, holder.progress_time, row);
     } else if (!drop && window_offset_ == 0 && !holder.complete) {

@@ -35,7 +35,8 @@ void WriteOperation::Advance() {
     // "not applied". For a payload that is lost, the group settles that.
     const bool is_payload_missing = refusal_->code() == StatusCode::kUnavailable;
     if (!MayHaveEffect() || (!is_payload_missing && refusal_->code() != StatusCode::kNoSpace)) return Fail(*refusal_);
-    if (is_payload_missing && !std::exchange(was_holder_down_, false)) {
+    if (is_payload_missing && !std::exchange(was_holder_down_, false) &&
+        !KASKADE_PLANTED_BUG("client_retries_lost_blob")) {
       KASKADE_COVER("client_abandons_write");
       request_.abandon = true;
     }

@@ -77,7 +77,8 @@ void BlobFetcher::Advance(TransferId id) {
                               MakeStoreCallback(id, /*completes_blob=*/true));
   }
   // If the staged bytes were dropped, the blob may have been released; the caller decides whether to start again.
-  if (staged_size < transfer.request_offset || source.nodes.empty() || store.GetSpaceState() != SpaceState::kNormal)
+  if ((staged_size < transfer.request_offset && !KASKADE_PLANTED_BUG("restart_dropped_blob_copy")) ||
+      source.nodes.empty() || store.GetSpaceState() != SpaceState::kNormal)
     return Finish(id, false);
   transfer.request_tag = ++context_.last_tag;
   transfer.request_offset = staged_size;

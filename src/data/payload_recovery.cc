@@ -39,7 +39,9 @@ void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) 
 void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
   const auto found = batches_.find(reply.tag);
   // No RecoveryRequest was sent for the batch of a blob.
-  if (found == batches_.end() || found->second.records.front().blob) return;
+  if (found == batches_.end() ||
+      (found->second.records.front().blob && !KASKADE_PLANTED_BUG("accept_reply_for_blob_batch")))
+    return;
   auto item = batches_.extract(found);
   Batch& batch = item.mapped();
   reply.payloads.resize(batch.records.size());

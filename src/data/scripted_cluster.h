@@ -224,7 +224,9 @@ class ScriptedCluster {
     if (envelope.receiver == kClient) return replies_.push_back(std::move(envelope.message));
     if (envelope.receiver == kMonitor) return ChangeRow(std::get<RowChangeBatch>(envelope.message).requests.at(0));
     const auto host = hosts_.find(static_cast<NodeId>(envelope.receiver.id));
-const bool is_dropped = envelope.sender != kClient && (isolated_.contains(envelope.sender.id) || isolated_.contains(envelope.receiver.id) || (filter_ && filter_(envelope.sender.id, envelope.receiver.id, envelope.message)));
+    const bool is_dropped = envelope.sender != kClient &&
+                            (isolated_.contains(envelope.sender.id) || isolated_.contains(envelope.receiver.id) ||
+                             (filter_ && filter_(envelope.sender.id, envelope.receiver.id, envelope.message)));
     if (host != hosts_.end() && !is_dropped) {
       host->second->service->HandleMessage(envelope.sender, std::move(envelope.message));
     }

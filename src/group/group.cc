@@ -252,7 +252,10 @@ void Group::HandleBlobRequest(const BlobRequest& request) {
   // A refusal that this member has yet to apply, and that the primary has forgotten, could release the blob.
   if (!replica_.HasHistory() || replica_.log.commit_index() < request.result_index) return;
   // So could one that it applies again after a crash. The primary repeats the request.
-  if (replica_.log.durable_commit_index() < request.result_index) return replica_.log.RequestDurableCommitIndex();
+  if (replica_.log.durable_commit_index() < request.result_index &&
+      !KASKADE_PLANTED_BUG("confirm_blob_before_durable_commit")) {
+    return replica_.log.RequestDurableCommitIndex();
+  }
   BlobSource source{replica_.group, request.blob, request.digest, {request.holders.begin(), request.holders.end()}};
   for (const Member voter : replica_.row.voters) {
     if (!Contains(source.nodes, voter.node)) source.nodes.push_back(voter.node);
@@ -272,7 +275,8 @@ void Group::ExpireBlobs() {
     const auto known = blob_expiry_times_.find(blob);
     TimePoint expiry_time = known != blob_expiry_times_.end() ? known->second : replica_.now() + options.blob_expiry;
     // A past member receives no entries; its blobs go with the group.
-    const bool is_member = replica_.IsVoter() || Contains(replica_.row.targets, replica_.context.self.node);
+    const bool is_member = replica_.IsVoter() || Contains(replica_.row.targets, replica_.context.self.node) ||
+                           KASKADE_PLANTED_BUG("past_member_expires_blobs");
     if (replica_.now() >= expiry_time && is_member && (primary_ || (follower_ && follower_->MayAnswerReads()))) {
       const Member primary = replica_.row.primary;
       replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});

@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/instrumentation.h"
 #include "group/options.h"
 #include "map/cluster_map.h"
 #include "store/store.h"
@@ -66,7 +67,7 @@ struct NodeContext {
   DataCounters counters;
   size_t running_catch_ups = 0;
   // Source of tags and nonces. A late reply to an earlier incarnation must not match one.
-  uint64_t last_tag = incarnation << 40;
+  uint64_t last_tag = KASKADE_PLANTED_BUG("restart_tags_at_boot") ? 0 : incarnation << 40;
 };
 
 // Returns the header of a reply that is given under `row`.

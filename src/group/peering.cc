@@ -209,7 +209,9 @@ bool Peering::HasBlockingSet() const {
       ++report_count;
       if (report != nullptr ? report->restarted : replica_.restarted) ++restarted_count;
     } else if (voter != context.self && !Contains(voters_without_history_, voter)) {
-      const bool is_required = context.options.wait_for_all_voters || IsPartnerOfRestartedVoter(voter);
+      const bool is_required =
+          (context.options.wait_for_all_voters && !KASKADE_PLANTED_BUG("ignore_wait_for_all_voters")) ||
+          IsPartnerOfRestartedVoter(voter);
       awaits_voter |= is_required ? replica_.MayReturn(voter) : context.map.IsLive(voter);
     }
   }
@@ -231,7 +233,7 @@ bool Peering::IsPartnerOfRestartedVoter(Member voter) const {
         report.restarted && report.last >= newest_trusted && Contains(partners_.at(report.header.sender), voter.node);
   }
   if (is_partner) KASKADE_COVER("peering: wait for the partner of a restarted voter");
-  return is_partner;
+  return is_partner && !KASKADE_PLANTED_BUG("ignore_partners");
 }
 
 void Peering::FetchTail(Report& best) {

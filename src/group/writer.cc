@@ -198,7 +198,7 @@ bool Writer::PollBlobWrite(BlobWrite& write) {
   // Between two rows a member may have left the group, deleted the blob, and joined again.
   if (std::exchange(write.row_version, replica_.row.version) != replica_.row.version) {
     write.nonce = ++replica_.context.last_tag;
-    write.holders.clear();
+    if (!KASKADE_PLANTED_BUG("keep_blob_holders_across_rows")) write.holders.clear();
     write.failed_members.clear();
     write.next_request_time = replica_.now();
   }

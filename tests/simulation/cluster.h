@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,6 +22,10 @@ struct Cluster {
   const ClusterMap& GetMap() const { return etcd.GetMap(); }
   // Returns what `member` holds durably of `group`, or held when it was destroyed. Returns null if it holds nothing.
   const MemoryGroup* FindDurableGroup(Member member, GroupId group) const;
+  // Returns what `member` held of `group` before the rollback of `rolled_back_disk`, or null.
+  const MemoryGroup* FindRolledBackGroup(Member member, GroupId group) const {
+    return rolled_back_disk && rolled_back_disk->first == member ? rolled_back_disk->second.FindGroup(group) : nullptr;
+  }
   bool IsIntact(Member member) const {
     return GetMap().GetMember(member.node) == member && !destroyed_disks.contains(member);
   }
@@ -32,6 +37,8 @@ struct Cluster {
   std::deque<MonitorProcess> monitors;
 
   std::map<Member, MemoryImage> destroyed_disks;
+  // What one member held before a rollback that the monitors may miss. No disk is damaged after it.
+  std::optional<std::pair<Member, MemoryImage>> rolled_back_disk;
   std::multiset<std::pair<GroupId, LogIndex>> corrupted_versions;
   // Groups that lost more copies than the fault model allows, so that acknowledged writes may be gone.
   std::set<GroupId> lost_groups;

@@ -29,6 +29,7 @@ bool DiskDamage::HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId 
 }
 
 bool DiskDamage::CanLoseDisk(const NodeProcess& node) const {
+  if (cluster_.rolled_back_disk) return false;
   const ClusterMap& map = cluster_.GetMap();
   for (const NodeProcess& other : cluster_.nodes) {
     const bool is_registered =
@@ -80,6 +81,7 @@ bool DiskDamage::Wipe(NodeProcess& node) {
 bool DiskDamage::RollBack(NodeProcess& node) {
   std::vector<MemoryImage>& snapshots = snapshots_[node.GetNodeId()];
   if (snapshots.empty() || !CanLoseDisk(node)) return false;
+  if (cluster_.environment.scenario.node.group.wait_for_all_voters) return RollBackUndetectably(node, snapshots.back());
   const MemoryImage& snapshot = cluster_.environment.random.DrawElement(snapshots);
   // The fault model excludes the loss of only those writes that the monitors have not yet heard of.
   const bool is_same_store = snapshot.identity.store_id == node.GetImage().identity.store_id;
@@ -88,9 +90,25 @@ bool DiskDamage::RollBack(NodeProcess& node) {
   return true;
 }
 
+bool DiskDamage::RollBackUndetectably(NodeProcess& node, const MemoryImage& snapshot) {
+  const MemoryImage& image = node.GetDurableImage();
+  if (snapshot.identity.store_id != image.identity.store_id ||
+      snapshot.identity.boot_count != image.identity.boot_count || snapshot.sequence == image.sequence ||
+      snapshot.sequence < cluster_.etcd.GetSavedSequence(node.GetNodeId())) {
+    return false;
+  }
+  node.Kill(cluster_.environment.random.DrawFlag(0.3));
+  KASKADE_TRACE(cluster_.environment, "FAULT n{} silently returns to sequence {}", node.GetNodeId(), snapshot.sequence);
+  cluster_.rolled_back_disk.emplace(cluster_.GetMap().GetMember(node.GetNodeId()), node.GetImage());
+  node.ReplaceDisk(snapshot);
+  return true;
+}
+
 void DiskDamage::CorruptPayload(NodeProcess& node, GroupId group) {
   const CommittedLog& log = invariants_.GetLog(group);
-  if (!node.IsRunning() || log.GetRecords().empty() || cluster_.lost_groups.contains(group)) return;
+  if (cluster_.rolled_back_disk || !node.IsRunning() || log.GetRecords().empty() ||
+      cluster_.lost_groups.contains(group))
+    return;
   const ObjectRecord& record = *cluster_.environment.random.DrawElement(log.GetRecords()).second;
   if (record.kind != EntryKind::kPut || !HasOtherCopy(group, record, node.GetNodeId())) return;
   // If all 3 voters had undetected damage, they would release the last good copy.
@@ -104,7 +122,7 @@ void DiskDamage::CorruptTail(NodeProcess& node, GroupId group) {
   const auto is_intact = [&](Member voter) { return cluster_.IsIntact(voter); };
   MemoryImage image = node.GetImage();
   const auto stored = image.groups.find(group);
-  if (stored == image.groups.end() || cluster_.lost_groups.contains(group) ||
+  if (cluster_.rolled_back_disk || stored == image.groups.end() || cluster_.lost_groups.contains(group) ||
       !std::ranges::all_of(cluster_.GetMap().groups[group].voters, is_intact)) {
     return;
   }

@@ -26,6 +26,8 @@ class DiskDamage {
   // Whether every group has recovered from all earlier damage so far that it survives the loss of `node`.
   bool CanLoseDisk(const NodeProcess& node) const;
   bool HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const;
+  // Requires: the scenario waits for all voters, which promises to survive this.
+  bool RollBackUndetectably(NodeProcess& node, const MemoryImage& snapshot);
   void ReplaceDisk(NodeProcess& node, MemoryImage image);
 
   Cluster& cluster_;

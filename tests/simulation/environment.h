@@ -30,7 +30,9 @@ using Task = std::function<void()>;
 // The time, the event queue and the only source of randomness of one run.
 class Environment {
  public:
-  Environment(uint64_t seed, bool trace) : random(seed), scenario(DrawScenario(random)), is_tracing(trace) {}
+  // The low 32 bits of `seed` choose the scenario. Seeds that differ only above them are its schedules.
+  Environment(uint64_t seed, bool trace)
+      : random(seed), scenario(DrawScenario(static_cast<uint32_t>(seed))), is_tracing(trace) {}
 
   TimePoint GetTime() const { return now_; }
   uint64_t GetEventCount() const { return event_count_; }

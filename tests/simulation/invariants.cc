@@ -86,7 +86,8 @@ void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) 
     const bool was_rolled_back = std::ranges::any_of(cluster_.destroyed_disks, [&](const auto& destroyed) {
       return destroyed.second.identity.store_id == ledgers_.at(change.node).store_id;
     });
-    if (!was_rolled_back) throw Failure("false rollback: the intact store of n{} gets a new generation", change.node);
+    if (!was_rolled_back && (!cluster_.rolled_back_disk || cluster_.rolled_back_disk->first != before))
+      throw Failure("false rollback: the intact store of n{} gets a new generation", change.node);
     cluster_.destroyed_disks.emplace(before, cluster_.nodes[change.node].GetImage());
   }
   ledgers_ = cluster_.etcd.GetState().ledgers;
@@ -99,8 +100,10 @@ void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) 
 void Invariants::CheckEntryCopies(GroupId group, LogPosition position) const {
   if (position.index == 0 || IsLost(group)) return;
   const GroupRow& row = cluster_.GetMap().groups[group];
-  const auto count = std::ranges::count_if(
-      row.voters, [&](Member voter) { return HoldsEntry(cluster_.FindDurableGroup(voter, group), position); });
+  const auto count = std::ranges::count_if(row.voters, [&](Member voter) {
+    return HoldsEntry(cluster_.FindDurableGroup(voter, group), position) ||
+           HoldsEntry(cluster_.FindRolledBackGroup(voter, group), position);
+  });
   if (count < 2) {
     throw Failure("entry copies: committed entry {} of G{} is durable on {} voters of {}", Describe(position), group,
                   count, Describe(row));
@@ -114,6 +117,8 @@ void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) c
     count += HoldsPayload(node.GetDurableImage().FindGroup(group), record) ? 1 : 0;
   for (const auto& [member, image] : cluster_.destroyed_disks)
     count += HoldsPayload(image.FindGroup(group), record) ? 1 : 0;
+  if (cluster_.rolled_back_disk)
+    count += HoldsPayload(cluster_.rolled_back_disk->second.FindGroup(group), record) ? 1 : 0;
   if (count + cluster_.corrupted_versions.count({group, record.position.index}) < 2) {
     throw Failure("payload copies: committed {} of G{} is durable on {} disks", Describe(record), group, count);
   }

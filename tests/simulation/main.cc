@@ -9,6 +9,7 @@
 
 #include "base/instrumentation.h"
 #include "simulation/campaign.h"
+#include "simulation/planted_bugs.h"
 #include "simulation/simulation.h"
 
 namespace kaskade::simulation {
@@ -41,27 +42,6 @@ bool CheckSeeds(const CampaignOptions& options, bool requires_coverage) {
   return result.failures.empty() && is_covered;
 }
 
-bool CatchPlantedBugs(CampaignOptions options, const std::vector<std::string>& names) {
-  options.max_failure_count = 1;
-  bool are_all_caught = true;
-  for (auto& [name, is_on] : GetPlantedBugSwitches()) {
-    if (!names.empty() && std::ranges::count(names, name) == 0) continue;
-    is_on = true;
-    const CampaignResult result = RunCampaign(options);
-    is_on = false;
-    // A seed counts only if it passes without the bug.
-    const auto caught = std::ranges::find_if(
-        result.failures, [](const auto& failure) { return RunCampaign({.seeds = {failure.first}}).failures.empty(); });
-    if (caught == result.failures.end()) {
-      fmt::print("NOT CAUGHT in {} seeds: {}\n", result.run_count, name);
-      are_all_caught = false;
-    } else {
-      fmt::print("{:<50} seed {:<6} {:.60}\n", name, caught->first, caught->second);
-    }
-  }
-  return are_all_caught;
-}
-
 bool TraceSeed(uint64_t seed) {
   spdlog::set_level(spdlog::level::info);
   spdlog::set_pattern("           log: %v");
@@ -77,6 +57,7 @@ int RunCommandLine(int argc, char** argv) {
   uint64_t seed_count = 1000;
   std::optional<uint64_t> traced_seed;
   std::string planted_bug;
+  std::string pinned_bug;
   bool requires_coverage = false;
   std::vector<std::string> bugs_to_catch;
   app.add_option("--first-seed", first_seed)->capture_default_str();
@@ -86,6 +67,8 @@ int RunCommandLine(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many")->check(CLI::PositiveNumber);
   app.add_option("--trace", traced_seed, "Replay one seed and print all that happens");
   app.add_option("--plant", planted_bug, "Turn one planted bug on")->check(CLI::IsMember(GetPlantedBugSwitches()));
+  app.add_option("--pin", pinned_bug, "Print the line of regressions.txt for a planted bug")
+      ->check(CLI::IsMember(GetPlantedBugSwitches()));
   app.add_flag("--require-coverage", requires_coverage, "Fail unless every KASKADE_COVER name is reached");
   const CLI::Option* catch_option =
       app.add_option("--catch-planted-bugs", bugs_to_catch, "Fail unless each of these, or of all, makes a seed fail")
@@ -100,6 +83,7 @@ int RunCommandLine(int argc, char** argv) {
     options.seeds.resize(seed_count);
     std::iota(options.seeds.begin(), options.seeds.end(), first_seed);
   }
+  if (!pinned_bug.empty()) return PinPlantedBug(options, pinned_bug) ? 0 : 1;
   return (*catch_option ? CatchPlantedBugs(options, bugs_to_catch) : CheckSeeds(options, requires_coverage)) ? 0 : 1;
 }
 

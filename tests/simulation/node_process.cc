@@ -17,7 +17,7 @@ class ObservedStore final : public MemoryStore {
   }
 
   void InstallRecord(GroupId group, const ObjectRecord& record, bool replace_newer) override {
-    if (group != kEpochMarkGroup) observer_.HandleInstallRecord(node_, group, record);
+    observer_.HandleInstallRecord(node_, group, record);
     MemoryStore::InstallRecord(group, record, replace_newer);
   }
 

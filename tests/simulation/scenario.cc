@@ -1,19 +1,23 @@
 #include "simulation/scenario.h"
 
+#include "simulation/keyed_random.h"
+
 namespace kaskade::simulation {
 namespace {
 
 // Leaves `limit` at its default, or with equal probability draws a small one.
 template <typename T>
-void ShrinkLimit(Random& random, T& limit, double min, double max) {
-  if (random.DrawFlag(0.5)) limit = static_cast<T>(random.DrawScale(min, max));
+void ShrinkLimit(KeyedRandom& random, T& limit, double min, double max) {
+  KeyedRandom fork = random.Fork("limit", limit, min, max);
+  if (fork.DrawFlag(0.5)) limit = static_cast<T>(fork.DrawScale(min, max));
 }
 
-void ShrinkTimer(Random& random, Duration& timer, Duration min) {
-  if (random.DrawFlag(0.5)) timer = random.DrawDuration(min, timer);
+void ShrinkTimer(KeyedRandom& random, Duration& timer, Duration min) {
+  KeyedRandom fork = random.Fork("timer", timer, min);
+  if (fork.DrawFlag(0.5)) timer = fork.DrawDuration(min, timer);
 }
 
-void DrawGroupOptions(Random& random, GroupOptions& group) {
+void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   ShrinkLimit(random, group.max_retained_bytes, 1, 5000);
   if (random.DrawFlag(0.3)) ShrinkLimit(random, group.max_uncommitted_bytes, 1, 5000);
   ShrinkLimit(random, group.max_message_bytes, 1, 2000);
@@ -37,7 +41,7 @@ void DrawGroupOptions(Random& random, GroupOptions& group) {
   ShrinkTimer(random, group.voter_change_timeout, 200ms);
 }
 
-void DrawNodeOptions(Random& random, NodeOptions& node) {
+void DrawNodeOptions(KeyedRandom& random, NodeOptions& node) {
   DrawGroupOptions(random, node.group);
   ShrinkTimer(random, node.monitor_retry_interval, 30ms);
   ShrinkTimer(random, node.status_check_interval, 5ms);
@@ -57,7 +61,7 @@ void DrawNodeOptions(Random& random, NodeOptions& node) {
   node.liveness.lag_half_life = 100ms;
 }
 
-void DrawMonitorOptions(Random& random, MonitorOptions& monitor) {
+void DrawMonitorOptions(KeyedRandom& random, MonitorOptions& monitor) {
   monitor.monitor_count = random.DrawOneOf({1, 1, 2, 3});
   monitor.group_count = random.DrawOneOf({1, 1, 2, 2, 3, 5});
   monitor.initial_settings.inline_limit = random.DrawOneOf({16, 64});
@@ -89,7 +93,7 @@ void DrawMonitorOptions(Random& random, MonitorOptions& monitor) {
   ShrinkTimer(random, monitor.store_read_interval, 100ms);
 }
 
-void DrawClientOptions(Random& random, ClientCoreOptions& client) {
+void DrawClientOptions(KeyedRandom& random, ClientCoreOptions& client) {
   if (random.DrawFlag(0.3)) {
     client.read_hedge_delay = {.initial = 1ms, .min = 100us, .max = 2ms};
     client.write_hedge_delay = {.initial = 2ms, .min = 1ms, .max = 10ms};
@@ -110,7 +114,7 @@ void DrawClientOptions(Random& random, ClientCoreOptions& client) {
   ShrinkLimit(random, client.window_chunks, 1, 4);
 }
 
-void DrawWorkload(Random& random, Scenario& scenario) {
+void DrawWorkload(KeyedRandom& random, Scenario& scenario) {
   scenario.client_count = random.DrawInteger(1, 3);
   scenario.requests_per_client = random.DrawInteger(1, 3);
   scenario.key_count = scenario.monitor.group_count * random.DrawOneOf({1, 2, 3, 6});
@@ -125,11 +129,14 @@ void DrawWorkload(Random& random, Scenario& scenario) {
 
 double& GetWeight(Scenario& scenario, FaultKind kind) { return scenario.fault_weights[static_cast<size_t>(kind)]; }
 
-void DrawFaults(Random& random, Scenario& scenario) {
+void DrawFaults(KeyedRandom& random, Scenario& scenario) {
   scenario.fault_gap = scenario.fault_time / static_cast<int>(random.DrawScale(3, 50));
   scenario.max_fault_duration = std::min(scenario.fault_time, scenario.fault_gap * random.DrawOneOf({1, 3, 10}));
   const double kind_probability = random.DrawOneOf({0.1, 0.3, 0.6});
-  for (double& weight : scenario.fault_weights) weight = random.DrawFlag(kind_probability) ? random.DrawScale(1, 5) : 0;
+  for (double& weight : scenario.fault_weights) {
+    KeyedRandom fork = random.Fork("fault kind");
+    weight = fork.DrawFlag(kind_probability) ? fork.DrawScale(1, 5) : 0;
+  }
   // Most protocol states are reached through a change of primary or of voters.
   for (const FaultKind kind : {FaultKind::kKill, FaultKind::kAppointPrimary, FaultKind::kMarkDown, FaultKind::kRetarget,
                                FaultKind::kCutOffFollowers}) {
@@ -141,8 +148,9 @@ void DrawFaults(Random& random, Scenario& scenario) {
   for (auto* probabilities : {&scenario.loss_probabilities, &scenario.delay_probabilities}) {
     const double common = random.DrawFlag(0.4) ? random.DrawScale(0.002, 0.1) : 0;
     const double special_fraction = random.DrawOneOf({0.0, 0.05, 0.2});
+    KeyedRandom fork = random.Fork("message types");
     for (double& probability : *probabilities) {
-      probability = random.DrawFlag(special_fraction) ? random.DrawScale(0.05, 0.6) : common;
+      probability = fork.DrawFlag(special_fraction) ? fork.DrawScale(0.05, 0.6) : common;
     }
   }
   scenario.trigger_probability = random.DrawOneOf({0.0, 0.02, 0.1, 0.3});
@@ -150,7 +158,7 @@ void DrawFaults(Random& random, Scenario& scenario) {
 }
 
 // Blobs expire, and their expiry is forgotten, while their writes are still on the way.
-void FocusOnBlobExpiry(Random& random, Scenario& scenario) {
+void FocusOnBlobExpiry(KeyedRandom& random, Scenario& scenario) {
   scenario.blob_probability = 0.7;
   scenario.node.group.blob_expiry = random.DrawDuration(5ms, 100ms);
   scenario.node.group.sweep_interval = random.DrawDuration(5ms, 30ms);
@@ -161,7 +169,7 @@ void FocusOnBlobExpiry(Random& random, Scenario& scenario) {
 }
 
 // Members leave and join again while a blob write waits for its holders.
-void FocusOnBlobHolders(Random& random, Scenario& scenario) {
+void FocusOnBlobHolders(KeyedRandom& random, Scenario& scenario) {
   scenario.blob_probability = 0.7;
   scenario.monitor.background_epoch_interval = random.DrawDuration(1ms, 10ms);
   scenario.node.group.suspicion_delay = 40ms;
@@ -170,7 +178,7 @@ void FocusOnBlobHolders(Random& random, Scenario& scenario) {
 }
 
 // Members return behind the purge horizon, with a tail that was committed without their knowledge.
-void FocusOnRebuilds(Random& random, Scenario& scenario) {
+void FocusOnRebuilds(KeyedRandom& random, Scenario& scenario) {
   scenario.node.group.tombstone_retention = 1;
   scenario.node.group.max_retained_bytes = 1;
   scenario.node.group.sweep_interval = random.DrawDuration(5ms, 30ms);
@@ -181,7 +189,7 @@ void FocusOnRebuilds(Random& random, Scenario& scenario) {
 }
 
 // Nodes die with entries that few others hold, and return with damaged payloads in their log tails.
-void FocusOnDamagedTails(Random& random, Scenario& scenario) {
+void FocusOnDamagedTails(KeyedRandom& random, Scenario& scenario) {
   scenario.blob_probability = 0.05;
   scenario.request_gap /= 3;
   scenario.delay_probabilities[Message(Append()).index()] = random.DrawScale(0.05, 0.6);
@@ -190,7 +198,7 @@ void FocusOnDamagedTails(Random& random, Scenario& scenario) {
 }
 
 // Primaries hold read leases, and learn late that they were deposed.
-void FocusOnReadLeases(Random& random, Scenario& scenario) {
+void FocusOnReadLeases(KeyedRandom& random, Scenario& scenario) {
   scenario.monitor.initial_settings.read_lease_us = ToMicroseconds(random.DrawDuration(100ms, 1s));
   scenario.read_probe_probability = 0.3;
   scenario.request_gap /= 2;
@@ -202,9 +210,19 @@ void FocusOnReadLeases(Random& random, Scenario& scenario) {
   }
 }
 
+// A disk loses synced writes that no monitor knows of, while the other voters fail too.
+void FocusOnUndetectedRollback(KeyedRandom& random, Scenario& scenario) {
+  scenario.node.group.wait_for_all_voters = true;
+  scenario.monitor.sequence_save_interval = 500ms;
+  scenario.loss_probabilities[Message(Append()).index()] = random.DrawScale(0.05, 0.5);
+  for (const FaultKind kind : {FaultKind::kRollBack, FaultKind::kKill, FaultKind::kIsolate})
+    GetWeight(scenario, kind) = 30;
+}
+
 }  // namespace
 
-Scenario DrawScenario(Random& random) {
+Scenario DrawScenario(uint32_t seed) {
+  KeyedRandom random(seed);
   Scenario scenario;
   scenario.node_count = random.DrawOneOf({3, 4, 4, 5, 5, 6});
   scenario.rack_count = random.DrawInteger(3, scenario.node_count);
@@ -226,9 +244,10 @@ Scenario DrawScenario(Random& random) {
   scenario.fault_time = random.DrawDuration(500ms, 4s);
   DrawWorkload(random, scenario);
   DrawFaults(random, scenario);
-  for (const auto focus :
-       {FocusOnBlobExpiry, FocusOnBlobHolders, FocusOnRebuilds, FocusOnDamagedTails, FocusOnReadLeases}) {
-    if (random.DrawFlag(0.1)) focus(random, scenario);
+  for (const auto focus : {FocusOnBlobExpiry, FocusOnBlobHolders, FocusOnRebuilds, FocusOnDamagedTails,
+                           FocusOnReadLeases, FocusOnUndetectedRollback}) {
+    KeyedRandom fork = random.Fork("focus");
+    if (fork.DrawFlag(0.1)) focus(fork, scenario);
   }
   return scenario;
 }

@@ -85,7 +85,7 @@ struct Scenario {
   double etcd_failure_probability = 0;
 };
 
-Scenario DrawScenario(Random& random);
+Scenario DrawScenario(uint32_t seed);
 
 // Returns an index into `weights`, or its size if all weights are 0.
 template <size_t Size>
