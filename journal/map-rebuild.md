@@ -6,6 +6,9 @@ Safety rests on the map: terms must never repeat, and the voters must hold every
 restored from a snapshot breaks both. With an empty one the monitors would place the groups anew, and the nodes would delete
 every group that their new rows omit.
 
+The next three sections describe the first design. [The last one](#a-restore-that-nothing-noticed) replaces its 2 s wait, its
+fixed gap and `--force`.
+
 ## Detecting it
 
 - **etcd's own identifiers.** Rejected: a copied data directory keeps them, so they prove nothing.
@@ -55,13 +58,59 @@ Logs can be compared only while nobody writes. While nodes run, they also claim 
 A write under newer voters needs two nodes with that row, so the rebuild refuses, even if forced, when a running node has seen one
 or when two nodes have restarted and forgotten.
 
-Still undetected: etcd restored from a snapshot, all backups lost, all nodes stopped, and no new term since the snapshot.
+## A restore that nothing noticed
+
+The design so far left three holes: a snapshot went undetected if all backups were lost, all nodes were stopped and no term had
+begun since; `--force` guessed that silent nodes were destroyed; and nodes added after the backup were missed if every group
+still had two stale copies elsewhere.
+
+The first cannot be closed by detection alone. If etcd, the backups and the disks of all nodes that are present go back together,
+the result is bit for bit a power cut. So there are three separate guarantees: no epoch is reused, any present witness stops the
+monitors, and a witness that comes late is still recognized.
+
+| Option | Why not |
+|---|---|
+| etcd's cluster ID, member IDs or raft term | `snapshot restore` makes a new logical cluster, but a copied data directory or a restored machine changes none of them |
+| A lease on epochs that nodes store ahead of use | It bounds the lost epochs, but a snapshot from within the lease looks current. Its renewal needs a quorum of nodes, or failovers stop. |
+| A blocking set of every group at each cold start | Not enough: the voters that a change removes may never see its row, and a lone voter of two can move the group by itself |
+| Every node at each cold start | One dead disk among 1,200 would need an operator after every power cut |
+| Sync each epoch on the nodes before using it | One more sync in every failover |
+
+**Each leader skips.** An epoch follows its predecessor directly only if the same process committed that one, and had no failed
+commit since. Otherwise it is a random 2^20 to 2^32 later. One process cannot reuse an epoch, because it remembers its own, and two
+tenures meet only if their random ranges overlap. That needs no knowledge of whether etcd was restored. A fixed distance would
+repeat itself when the same snapshot is restored twice. The cost is up to 4 more bytes for each term, and ugly numbers.
+
+**Skipped ranges are stored** (the latest 4,096). Skipping alone would have made things worse: a late node's lost epoch would be
+below the head and look valid. A claim inside a range proves a loss at any later time. That node gets no map, so it deletes
+nothing, and the rebuild lists the groups that have had a term without it, and restarts them by rule X after a confirmation.
+
+**Nodes store an epoch mark**: the newest epoch and the node IDs that they know, as one record of a reserved group, which
+changed no format. It is written before any mutation under a newer row, and a crash keeps a prefix of the mutations, so it needs
+no sync of its own. Other epochs are synced a second later. Whoever holds a write from a lost epoch therefore claims that epoch, and
+whoever handed a group to a new node knows that node.
+
+**A restarted monitor waits for witnesses**, not for 2 s: another monitor that has done so, or more than half of the nodes. A missing
+backup is itself a sign of a lost machine, so then it needs a running majority or every node.
+
+**The rebuild accounts for every node** that the map or any newer mark knows. Each reports an intact store, or the operator names
+it and confirms the list of endangered groups. Reading the old code for this found a fourth hole: beside a destroyed store, the
+highest log may be the only one with a committed entry, and the other voter could have peered without it. Such a group now
+restarts from that log by rule X.
+
+What remains: if no machine that is present remembers the lost epochs, groups serve from the old state until a witness returns.
+That loss is reported then, but not prevented. If this happens twice and the witness of the first attempt has drawn the higher
+range, it is noticed as a newer history, and the rebuild prefers its logs without listing the groups.
+
+The stored-cluster test found one more bug, older than this work: after a power cut, a node at a new address was refused as a
+duplicate, because the map said "up" and no witness existed to change that. A refusal now needs a status from the other process.
 
 ## Tests
 
-`tests/cluster/test_deployment.py` drains a node after a snapshot, and then replaces etcd with an empty one or with that snapshot:
-under verified load with the monitors alive, under verified load with the monitors and their backups lost too, and with the whole
-cluster stopped. All six cases end with the newer voters and no lost write.
+`tests/cluster/test_map_rebuild.py` runs all of this on real processes: an empty or restored etcd under verified load, with and
+without the monitors; a stopped cluster; groups that moved to unknown nodes; named, wiped and wrongly named nodes; the refusal
+during the first 3 s; a snapshot with no backup and no new term; and a late witness after everything else went back.
+`src/monitor/replication_test.cc` restores one snapshot 20 times without any witness and checks that no epoch repeats.
 
-Two more cases move all groups to other nodes, two of them new, write there, kill everything, and rebuild from the backups or the
-snapshot of before.
+The simulator runs the skips, the marks and the wait for witnesses under all its faults. It does not restore etcd: its invariants
+take the contents of etcd as the truth.
