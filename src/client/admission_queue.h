@@ -108,11 +108,18 @@ class AdmissionQueue {
     update_time_ = clock_.now;
   }
 
-  // Returns the rate that starts all queued requests before the last quarter of the oldest one's timeout.
+  // Returns the rate that starts each queued request before the last sixth of its timeout. The oldest request of each
+  // slice of the queue stands for the slice.
   double ComputeRequiredRate() const {
-    if (queue_.empty()) return 0;
-    const Duration remaining = queue_.front().deadline - Duration(options_.client.timeout) / 4 - clock_.now;
-    return static_cast<double>(queue_.size()) / ToSeconds(std::max(remaining, options_.backlog_age));
+    constexpr size_t kSliceCount = 16;
+    const size_t slice_size = queue_.size() / kSliceCount + 1;
+    double rate = 0;
+    for (size_t index = 0; index < queue_.size(); index += slice_size) {
+      const Duration remaining = queue_[index].deadline - Duration(options_.client.timeout) / 6 - clock_.now;
+      const auto count = static_cast<double>(std::min(index + slice_size, queue_.size()));
+      rate = std::max(rate, count / ToSeconds(std::max(remaining, options_.backlog_age)));
+    }
+    return rate;
   }
 
   Ticket IssueTicket(bool is_backlog) {
