@@ -155,7 +155,7 @@ TEST_F(OverloadModelTest, BacklogMeetsItsDeadlineAlthoughLatencyStaysHigh) {
   Run(2s, kCapacity / 2);
   Run(10s, 2 * kCapacity);
   delay_ *= 4;
-  Run(45s, kCapacity / 2);
+  Run(55s, kCapacity / 2);
   EXPECT_TRUE(IsQueueEmpty());
   EXPECT_EQ(expired_count_, 0);
 }

@@ -259,6 +259,17 @@ TEST_F(NodeTest, ReportsSlowDiskAndItsRecovery) {
   EXPECT_FALSE(TakeSent<NodeStatus>().back().slow);
 }
 
+TEST_F(NodeTest, SyncThatSpansASuspensionIsNotSlow) {
+  Boot();
+  clock_.now += 5s;
+  store_.SetSyncTimes(5s, 1ms);
+  RunFor(options_.liveness.heartbeat_interval);
+  store_.SetSyncTimes({}, 1ms);
+  RunFor(options_.status_interval);
+  EXPECT_THAT(TakeSent<NodeStatus>(), testing::AllOf(testing::Not(testing::IsEmpty()),
+                                                     testing::Each(testing::Field(&NodeStatus::slow, false))));
+}
+
 TEST_F(NodeTest, StopWaitsForDownMarkAndRedirects) {
   Boot();
   node_->RequestStop();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "node/options.h"
 #include "store/store.h"
@@ -17,6 +18,9 @@ class SlowDiskDetector {
     // Without a new sync, `last_sync_time` is an old sample.
     const bool synced = durable_sequence != durable_sequence_;
     durable_sequence_ = durable_sequence;
+    // A sync that spans a suspension of the process says nothing about the disk, and `scheduling_lag` omits those.
+    if (now > std::exchange(sample_time_, now) + options_.liveness.max_lag) ignored_until_ = now + kResumeTime;
+    if (now < ignored_until_) return;
     const Duration sync_time = std::max(statistics.pending_sync_time, synced ? statistics.last_sync_time : Duration{});
     const Duration limit = std::max(options_.slow_sync_time, options_.slow_sync_factor * usual_sync_time_);
     if (sync_time >= limit + options_.liveness.lag_factor * scheduling_lag)
@@ -31,10 +35,13 @@ class SlowDiskDetector {
 
  private:
   static constexpr int kAveragedSamples = 64;
+  static constexpr Duration kResumeTime = 1s;
 
   const NodeOptions& options_;
   Sequence durable_sequence_ = 0;
   Duration usual_sync_time_{};
+  TimePoint sample_time_ = kNever - options_.liveness.max_lag;  // The first sample follows no suspension.
+  TimePoint ignored_until_ = TimePoint::min();
   TimePoint slow_until_ = TimePoint::min();
 };
 
