@@ -5,7 +5,6 @@
 #include <ranges>
 #include <utility>
 
-#include "base/instrumentation.h"
 #include "base/status.h"
 #include "map/node_selection.h"
 #include "monitor/admin_changes.h"
@@ -137,7 +136,6 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
 
   RecoveredVoters recovered;
   if (!is_running) {
-    KASKADE_COVER("monitor: map rebuilt from the stores");
     SurvivingStores stores{.is_any_destroyed = !plan.destroyed_nodes.empty(),
                            .lost_epoch_claims = log_.GetLostEpochClaims()};
     for (const auto& [node, boot] : boots_) {
