@@ -18,10 +18,12 @@
 namespace kaskade {
 namespace {
 
-constexpr size_t kMaxWitnesses = 6;        // Kept for one suspect, each in another failure domain.
-constexpr size_t kMaxControlProbes = 3;    // Witnesses of one suspect that the monitor probes.
-constexpr size_t kRecruitedWitnesses = 2;  // Nodes asked at a time to probe a suspect that nobody has reported.
-constexpr size_t kMaxRecruitAttempts = 16;
+constexpr size_t kMaxWitnesses = 6;          // Kept for one suspect, each in another failure domain.
+constexpr size_t kMaxControlProbes = 3;      // Witnesses of one suspect that the monitor probes.
+constexpr size_t kRecruitedWitnesses = 2;    // Nodes asked at a time to probe a suspect that nobody has reported.
+constexpr size_t kMaxRecruitAttempts = 256;  // Node IDs may be consecutive in each rack.
+// One witness may be in the monitor's own rack, and cut off together with it.
+constexpr size_t kSilenceWitnessCount = 2;
 constexpr Duration kStaleConnectionLifetime = 16s;
 constexpr int kLagHalfLivesAfterPause = 8;
 
@@ -282,7 +284,11 @@ class FailureArbiterImpl final : public FailureArbiter {
   }
 
   void SendProbeIfDue(NodeId node, Duration interval) {
-    if (GetTime() >= nodes_[node].evidence.probe.GetNextSendTime(interval, options_.report_interval)) SendProbe(node);
+    const ProbeState& probe = nodes_[node].evidence.probe;
+    // TCP repeats a lone lost segment only after 200 ms, but at once when a later one is acknowledged.
+    const bool is_early = probe.GetSilence(GetTime()) < options_.probe_timeout;
+    const Duration retry_interval = is_early ? options_.probe_timeout / 4 : options_.report_interval;
+    if (GetTime() >= probe.GetNextSendTime(interval, retry_interval)) SendProbe(node);
   }
 
   bool LacksHeartbeats(const Evidence& evidence) const {
@@ -337,11 +343,11 @@ class FailureArbiterImpl final : public FailureArbiter {
     for (const NodeId node : suspects_) {
       const Verdict verdict = JudgeNode(node, lag);
       ProbeSuspect(node, verdict, lag);
-      if (verdict != Verdict::kCrashed) ProbeWitnesses(node);
+      const bool is_overdue = nodes_[node].evidence.probe.GetSilence(now) >= options_.probe_timeout / 2 + lag;
+      if (verdict != Verdict::kCrashed) ProbeWitnesses(node, is_overdue ? kSilenceWitnessCount : 1);
       if (std::exchange(nodes_[node].evidence.verdict, verdict) != verdict) LogVerdict(node);
       if (verdict != Verdict::kNone) failed_nodes_.push_back(node);
-      if (nodes_[node].evidence.probe.GetSilence(now) >= options_.probe_timeout / 2 + lag)
-        domains.insert(nodes_[node].domain);
+      if (is_overdue) domains.insert(nodes_[node].domain);
     }
     for (const uint32_t domain : domains) SuspectDomain(domain);
   }
@@ -384,7 +390,8 @@ class FailureArbiterImpl final : public FailureArbiter {
   }
 
   // The answers to these control probes show that neither the witnesses of `node` nor this monitor are cut off.
-  void ProbeWitnesses(NodeId node) {
+  // Recruits more witnesses while fewer than `min_count` respond.
+  void ProbeWitnesses(NodeId node, size_t min_count) {
     Evidence& evidence = nodes_[node].evidence;
     size_t control_count = 0;
     for (const Witness& witness : evidence.witnesses) {
@@ -392,21 +399,26 @@ class FailureArbiterImpl final : public FailureArbiter {
       if (!IsUnresponsive(witness.node) && ++control_count == kMaxControlProbes) break;
     }
     const bool missed = IsUnresponsive(node) || evidence.disconnect_count > 1;
-    if (control_count == 0 && missed && GetTime() >= evidence.next_recruit_time) {
+    if (control_count < min_count && missed && GetTime() >= evidence.next_recruit_time) {
       evidence.next_recruit_time = GetTime() + options_.report_interval;
       RecruitWitnesses(node);
     }
   }
 
+  // Asks responsive nodes in domains that have no responsive witness.
   void RecruitWitnesses(NodeId suspect) {
+    std::vector<uint32_t> domains = {nodes_[suspect].domain};
+    for (const Witness& witness : nodes_[suspect].evidence.witnesses) {
+      if (!IsUnresponsive(witness.node)) domains.push_back(nodes_[witness.node].domain);
+    }
     size_t recruited_count = 0;
     for (size_t attempt = 0; attempt < std::min(kMaxRecruitAttempts, nodes_.size()); ++attempt) {
       recruit_cursor_ = (recruit_cursor_ + 1) % nodes_.size();
-      if (!nodes_[recruit_cursor_].evidence.up || recruit_cursor_ == suspect || IsUnresponsive(recruit_cursor_)) {
-        continue;
-      }
+      const NodeState& recruit = nodes_[recruit_cursor_];
+      if (!recruit.evidence.up || Contains(domains, recruit.domain) || IsUnresponsive(recruit_cursor_)) continue;
       KASKADE_COVER("liveness.witness_recruited");
       network_.Send(MakeNodePeer(recruit_cursor_), SuspicionHint{suspect});
+      domains.push_back(recruit.domain);
       if (++recruited_count == kRecruitedWitnesses) return;
     }
   }
@@ -422,7 +434,8 @@ class FailureArbiterImpl final : public FailureArbiter {
     const bool stays_silent = evidence.verdict == Verdict::kSilent &&
                               evidence.probe.GetSilence(GetTime()) >= options_.probe_timeout &&
                               !evidence.witnesses.empty();
-    if (stays_silent || IsSilent(evidence, options_.probe_timeout + stretch)) {
+    if (stays_silent || IsSilent(evidence, options_.probe_timeout + stretch, kSilenceWitnessCount) ||
+        IsSilent(evidence, options_.partition_timeout + stretch, 1)) {
       KASKADE_COVER("liveness.verdict_silent");
       return Verdict::kSilent;
     }
@@ -453,14 +466,16 @@ class FailureArbiterImpl final : public FailureArbiter {
     return witness_count >= 1 || (up_count_ == suspects_.size() && LacksHeartbeats(evidence));
   }
 
-  bool IsSilent(const Evidence& evidence, Duration timeout) const {
+  bool IsSilent(const Evidence& evidence, Duration timeout, size_t witness_count) const {
     const TimePoint now = GetTime();
     const Duration silence = evidence.probe.GetSilence(now);
     // The control probe must be recent, or it could have passed just before this monitor was cut off.
-    return silence >= timeout && std::ranges::any_of(evidence.witnesses, [&](const Witness& witness) {
-             const TimePoint since = std::max(witness.first_time, now - timeout / 2);
-             return nodes_[witness.node].evidence.probe.HasAnsweredProbeSentAfter(since);
-           });
+    const auto has_answered = [&](const Witness& witness) {
+      const TimePoint since = std::max(witness.first_time, now - timeout / 2);
+      return nodes_[witness.node].evidence.probe.HasAnsweredProbeSentAfter(since);
+    };
+    return silence >= timeout &&
+           std::cmp_greater_equal(std::ranges::count_if(evidence.witnesses, has_answered), witness_count);
   }
 
   bool MayMarkPartitioned() const { return 3 * up_count_ > 2 * used_count_; }

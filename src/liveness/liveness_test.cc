@@ -288,6 +288,38 @@ TEST(SlowRackTest, OnlyManySlowRacksStretchTimeoutsOfOthers) {
   EXPECT_GE(MeasureDetectionBesideSlowRacks(5), 180ms);
 }
 
+TEST(RackFailureTest, MonitorThatIsBrieflyCutOffWithItsRackAccusesNobody) {
+  LivenessTestCluster cluster(60, 6);
+  const auto is_inside = [](PeerId peer) { return peer == kMonitor || peer.id % 6 == 0; };
+  cluster.is_reachable = [&](PeerId from, PeerId to) { return is_inside(from) == is_inside(to); };
+  for (NodeId node = 1; node < 6; ++node) cluster.SendHint(0, node);
+  cluster.RunFor(300ms);
+  cluster.is_reachable = [](PeerId, PeerId) { return true; };
+  cluster.RunFor(5s);
+  EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
+}
+
+TEST(RackFailureTest, TwoSilentRacksOfThreeAreDetected) {
+  LivenessTestCluster cluster(12, 3);
+  for (NodeId node = 0; node < 12; ++node) {
+    if (node % 3 != 0) cluster.GetNode(node).suspended_until = kNever;
+  }
+  cluster.RunFor(3s);
+  EXPECT_EQ(cluster.down_mark_counts.size(), 8);
+}
+
+TEST(PacketLossTest, MonitorRepeatsLostProbesWithinItsTimeout) {
+  LivenessTestCluster cluster(24, 4);
+  int lost_count = 0;
+  cluster.is_reachable = [&](PeerId from, PeerId to) {
+    return to != kVictimPeer || (from == kMonitor && ++lost_count > 2);
+  };
+  for (const NodeId witness : {0, 2}) cluster.SendHint(witness, kVictim);
+  cluster.RunFor(100ms);
+  EXPECT_GT(lost_count, 2);
+  EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
+}
+
 TEST(RackFailureTest, CrashedRackIsOneEpoch) {
   LivenessTestCluster cluster(1200, 30);
   for (NodeId node = 0; node < 1200; node += 30) cluster.Crash(node);
