@@ -194,9 +194,8 @@ void GroupLog::Synchronize() {
 void GroupLog::PrefetchEnds() const {
   if (!entries_.empty()) {
     PrefetchObject(entries_.front());
-    PrefetchObject(entries_.back());
+    PrefetchBytes(&entries_.back(), 2 * sizeof(LogEntry));  // And the next one.
   }
-  PrefetchBytes(entries_.end().get_cur(), sizeof(LogEntry));
   if (!pending_syncs_.empty()) PrefetchObject(pending_syncs_.front());
   if (!results_.results().empty()) PrefetchBytes(&results_.results().back(), 2 * sizeof(RequestResult));
 }
