@@ -31,7 +31,7 @@ class ReportTest : public testing::Test {
     record_.cluster.faults.push_back(fault);
   }
 
-  Sample& AddRequest(Type type, GroupId group, uint64_t start_ms, uint64_t end_ms, uint32_t term = 1) {
+  Sample& AddRequest(Type type, GroupId group, uint64_t start_ms, uint64_t end_ms, Epoch term = 1) {
     return record_.samples.emplace_back(Sample{.operation = {.start_ns = start_ms * kMs,
                                                              .end_ns = end_ms * kMs,
                                                              .value = MakeValueId(0, 1, 0),

@@ -163,7 +163,7 @@ ValueId RequestRunner::IdentifyValue(const ObjectInfo& info) const {
 }
 
 void RequestRunner::CompleteWrite(Sample& sample, const Result<Version>& result) {
-  if (result.ok()) sample.term = static_cast<uint32_t>(result->term);
+  if (result.ok()) sample.term = result->term;
   Complete(sample, result.status());
 }
 

@@ -34,7 +34,7 @@ struct Sample {
 
   Operation operation;
   uint32_t lag_us = 0;  // From its scheduled start to its submission.
-  uint32_t term = 0;    // In which an acknowledged write was applied.
+  Epoch term = 0;       // In which an acknowledged write was applied.
   GroupId group = 0;    // Filled in after the run.
   Purpose purpose = Purpose::kLoad;
   StatusCode code = StatusCode::kOk;
