@@ -103,8 +103,9 @@ class AdmissionQueue {
       period_start_ = clock_.now;
     }
     if (clock_.now < update_time_ + options_.backlog_age) return;
-    limiter_.UpdateLimits(clock_.now - update_time_, ComputeRequiredRate(),
-                          !queue_.empty() && push_time_ >= update_time_);
+    limiter_.UpdateLimits(clock_.now - update_time_, {.running_count = CountRunning(false) + CountRunning(true),
+                                                      .required_backlog_rate = ComputeRequiredRate(),
+                                                      .is_overloaded = !queue_.empty() && push_time_ >= update_time_});
     update_time_ = clock_.now;
   }
 

@@ -169,6 +169,16 @@ TEST_F(OverloadModelTest, SustainedOverloadOfASlowClusterCausesNoResends) {
   EXPECT_GE(summary.completed_count, 300'000 * capacity_ * 99 / 100);
 }
 
+TEST_F(OverloadModelTest, BacklogIsNotSentAtOnceWhenNewRequestsStop) {
+  capacity_ = 2;
+  Run(2s, 1);
+  Run(5s, 4);
+  Run(4s, 1);
+  EXPECT_FALSE(IsQueueEmpty());
+  EXPECT_LE(Run(10s, 0).max_flight_time, ClientCoreOptions().resend_interval / 2);
+  EXPECT_TRUE(IsQueueEmpty());
+}
+
 TEST_F(OverloadModelTest, ShortStallDoesNotLowerTheLimit) {
   Run(2s, kCapacity / 2);
   capacity_ = 0;

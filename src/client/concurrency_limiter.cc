@@ -24,9 +24,9 @@ void ConcurrencyLimiter::AddSample(RequestKind kind, Duration latency) {
   ++state.sample_count;
 }
 
-void ConcurrencyLimiter::UpdateLimits(Duration elapsed, double required_backlog_rate, bool is_overloaded) {
+void ConcurrencyLimiter::UpdateLimits(Duration elapsed, const Demand& demand) {
   // A client with an empty queue or a tiny window is not the cause of a high latency, which thus becomes normal.
-  const bool may_raise_normal = required_backlog_rate == 0 || total_limit_ <= 4 * options_.min_running_requests;
+  const bool may_raise_normal = demand.required_backlog_rate == 0 || total_limit_ <= 4 * options_.min_running_requests;
   const double rise = may_raise_normal ? std::min(ToSeconds(elapsed) / kNormalLatencyRiseSeconds, 1.0) : 0;
   double sample_count = 0;
   double latency_sum = 0;
@@ -46,16 +46,18 @@ void ConcurrencyLimiter::UpdateLimits(Duration elapsed, double required_backlog_
   }
   if (sample_count == 0) return;
   const double latency = latency_sum / sample_count;
-  UpdateTotalLimit(elapsed, sample_count, latency,
+  UpdateTotalLimit(elapsed, demand, sample_count, latency,
                    normal_latency_sum / sample_count + ToSeconds(options_.max_queueing_delay));
   // A new backlog starts with the largest window, so that one from a short burst is gone before the window shrinks.
-  const double limit = required_backlog_rate == 0 ? total_limit_ : backlog_limit_ * std::max(backlog_factor, 0.7);
+  const double limit =
+      demand.required_backlog_rate == 0 ? total_limit_ : backlog_limit_ * std::max(backlog_factor, 0.7);
   // While new requests alone fill the window, a smaller share would not lower their latency.
-  const double min_limit = std::max(required_backlog_rate * latency + 1, is_overloaded ? total_limit_ / 4 : 0);
+  const double min_limit =
+      std::max(demand.required_backlog_rate * latency + 1, demand.is_overloaded ? total_limit_ / 4 : 0);
   backlog_limit_ = std::max(std::min(std::max(limit, min_limit), total_limit_ / 2), 1.0);
 }
 
-void ConcurrencyLimiter::UpdateTotalLimit(Duration elapsed, double sample_count, double latency,
+void ConcurrencyLimiter::UpdateTotalLimit(Duration elapsed, const Demand& demand, double sample_count, double latency,
                                           double target_latency) {
   const double max_limit = options_.max_running_requests;
   // A failover also delays many requests, but ends before the threshold. Packet loss delays them in bursts, so one fast
@@ -66,7 +68,10 @@ void ConcurrencyLimiter::UpdateTotalLimit(Duration elapsed, double sample_count,
   const bool was_congested = is_congested_;
   is_congested_ = slow_time_ > (was_congested ? Duration{} : threshold);
   if (!is_congested_) {
-    if (latency <= target_latency) total_limit_ = std::min(1.5 * total_limit_, max_limit);
+    // An unused window must not grow beside a backlog, which would fill it at once when new requests pause.
+    const bool may_grow =
+        demand.required_backlog_rate == 0 || demand.is_overloaded || 2 * demand.running_count >= GetTotalLimit();
+    if (may_grow && latency <= target_latency) total_limit_ = std::min(1.5 * total_limit_, max_limit);
     return;
   }
   KASKADE_COVER("client_lowers_concurrency_limit");

@@ -18,6 +18,14 @@ enum class RequestKind : uint8_t { kRead, kWrite };
 // only the capacity that new requests do not need.
 class ConcurrencyLimiter {
  public:
+  // The state of the AdmissionQueue at the end of an interval.
+  struct Demand {
+    size_t running_count = 0;
+    // The queued requests a second that must start so that none misses its deadline; 0 if the queue is empty.
+    double required_backlog_rate = 0;
+    bool is_overloaded = false;  // New requests had to queue during the interval.
+  };
+
   explicit ConcurrencyLimiter(const ClientCoreOptions& options);
 
   size_t GetTotalLimit() const { return static_cast<size_t>(total_limit_); }
@@ -29,10 +37,8 @@ class ConcurrencyLimiter {
 
   void AddSample(RequestKind kind, Duration latency);
 
-  // Recomputes the limits from the samples of the last `elapsed` time. `required_backlog_rate` is the number of queued
-  // requests a second that must start so that none misses its deadline; it is 0 if the queue is empty.
-  // `is_overloaded` says that new requests had to queue in that time.
-  void UpdateLimits(Duration elapsed, double required_backlog_rate, bool is_overloaded);
+  // Recomputes the limits from the samples of the last `elapsed` time.
+  void UpdateLimits(Duration elapsed, const Demand& demand);
 
  private:
   // Latencies are in seconds.
@@ -42,7 +48,8 @@ class ConcurrencyLimiter {
     double normal_latency = 0;  // The lowest recent mean of one interval; 0 before the first sample.
   };
 
-  void UpdateTotalLimit(Duration elapsed, double sample_count, double latency, double target_latency);
+  void UpdateTotalLimit(Duration elapsed, const Demand& demand, double sample_count, double latency,
+                        double target_latency);
 
   const ClientCoreOptions& options_;
   std::array<KindState, 2> kinds_;

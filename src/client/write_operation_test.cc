@@ -52,6 +52,29 @@ class WriteTest : public ClientFixture {
   std::optional<Result<Version>> result_;
 };
 
+TEST_F(WriteTest, CongestionBoundsResends) {
+  constexpr size_t kWriteCount = 1000;
+  Reply(StartPut(), ReplyCode::kOk);
+  AdvanceTime(options_.backlog_age);
+  for (size_t count = 0; count < kWriteCount; ++count) {
+    client_->Put("key", Bytes::Copy("value"), {}, [](const Result<Version>&) {});
+  }
+  // A trickle of late replies shows congestion, and not a failure.
+  const auto attempts = TakeRequests<WriteRequest>();
+  size_t replied_count = 0;
+  const auto count_resends = [&](Duration duration) {
+    for (const TimePoint end = clock_.now + duration; clock_.now < end;) {
+      AdvanceTime(options_.backlog_age);
+      Reply(attempts.at(replied_count++), ReplyCode::kOk);
+    }
+    return TakeRequests<WriteRequest>().size();
+  };
+  count_resends(1s);
+  const size_t resend_count = count_resends(5s);
+  EXPECT_GT(resend_count, 0);
+  EXPECT_LE(resend_count, 5s / options_.congested_repeat_interval + options_.min_running_requests);
+}
+
 TEST_F(WriteTest, GoesToThePrimaryOnly) {
   const auto sent = StartPut();
   EXPECT_EQ(sent.node, 0);
