@@ -28,6 +28,7 @@ def format_report(report: dict[str, Any]) -> str:
     for fault in report["faults"][-1:]:
         if fault["recovery_bytes"] and fault["time_to_clean_s"]:
             text += f", recovered {fault['recovery_bytes'] / 1e6:.0f} MB in {fault['time_to_clean_s']:.2f} s"
+            text += f" (metadata in {fault['time_to_current_metadata_s']} s)"
     return text + f", {report['failed_requests']} failed"
 
 

@@ -1,6 +1,7 @@
 #include "data/data_service.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
@@ -20,6 +21,12 @@ constexpr size_t kMaxEncodedMetadataSize = 2 * kMaxMetadataSize;
 
 template <typename Body>
 concept GroupMessage = std::same_as<decltype(Body::header), GroupHeader>;
+
+// Each of these costs the event loop as much as about a hundred client requests.
+bool IsBackgroundWork(const Message& message) {
+  return std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<CatchUpReply>(message) ||
+         std::holds_alternative<RecoveryReply>(message);
+}
 
 class DataServiceImpl final : public DataService, private GroupHost {
  public:
@@ -57,6 +64,14 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   void HandleMessage(PeerId sender, Message&& message) override {
+    if (IsBackgroundWork(message) && recovery_pacer_.HasClientTraffic()) {
+      return background_messages_.push_back({sender, std::move(message)});
+    }
+    has_new_messages_ = true;
+    DispatchMessage(sender, message);
+  }
+
+  void DispatchMessage(PeerId sender, Message& message) {
     std::visit(
         Overloaded{[&](ReadRequest& request) { HandleRequest<ReadReply>(sender, request); },
                    [&](WriteRequest& request) { HandleRequest<WriteReply>(sender, request); },
@@ -86,6 +101,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   TimePoint Poll() override {
     if (context_.clock.now >= next_sweep_time_) Sweep();
+    if (!background_messages_.empty()) RunBackgroundStep();
     TimePoint deadline;
     do {
       for (Message& message : std::exchange(loopback_, {})) {
@@ -95,7 +111,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
           std::min({groups_.Poll(), recovery_.Poll(), blob_fetcher_.Poll(), payload_server_.Poll(), next_sweep_time_});
     } while (!loopback_.empty() || groups_.HasWokenGroups());
     if (!row_changes_.requests.empty()) control_plane_.SendToMonitors(std::exchange(row_changes_, {}));
-    return deadline;
+    return background_messages_.empty() ? deadline : context_.clock.now;
   }
 
   bool HoldsGroup(GroupId group) const override { return groups_.Find(group) != nullptr; }
@@ -212,6 +228,16 @@ class DataServiceImpl final : public DataService, private GroupHost {
     }
   }
 
+  // One message a poll, so that a client request waits for at most one. The replies to new messages leave first, but
+  // never twice in a row.
+  void RunBackgroundStep() {
+    has_deferred_step_ = std::exchange(has_new_messages_, false) && !has_deferred_step_;
+    if (has_deferred_step_) return;
+    ReceivedMessage received = std::move(background_messages_.front());
+    background_messages_.pop_front();
+    DispatchMessage(received.sender, received.message);
+  }
+
   void Sweep() {
     next_sweep_time_ = context_.clock.now + context_.options.sweep_interval;
     for (const GroupId group : groups_.ids()) {
@@ -319,10 +345,13 @@ class DataServiceImpl final : public DataService, private GroupHost {
   std::vector<StoredGroup> unmapped_groups_;
   std::vector<NodeId> peers_;  // In ascending order.
   std::vector<Message> loopback_;
+  std::deque<ReceivedMessage> background_messages_;  // Bounded by the windows of catch-up and recovery.
   RowChangeBatch row_changes_;
   TimePoint next_sweep_time_;
   size_t prefetching_count_ = 0;
   bool lost_connections_ = false;
+  bool has_new_messages_ = false;  // Since the last RunBackgroundStep.
+  bool has_deferred_step_ = false;
 };
 
 }  // namespace

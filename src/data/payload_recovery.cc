@@ -12,6 +12,7 @@ namespace kaskade {
 namespace {
 
 constexpr Duration kBacklogPollInterval = 5ms;
+constexpr size_t kScanLimitAfterBlob = 8;
 
 // Whether `node` is the stand-in of `row`, and 2 targets keep the payloads available without it.
 bool IsMetadataOnly(const ClusterMap& map, const GroupRow& row, NodeId node) {
@@ -122,8 +123,11 @@ std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass()
 
 std::vector<ObjectRecord> PayloadRecovery::TakeRecords(GroupId group, Pass& pass) const {
   if (groups_.Find(group) == nullptr) return {};
-  std::vector<ObjectRecord> records =
-      context_.store.ScanMissing(group, pass.cursor, context_.options.recovery_batch_objects);
+  size_t limit = context_.options.recovery_batch_objects;
+  if (pacer_.HasClientTraffic()) limit = (limit + 1) / 2;
+  // A batch holds one blob, so a long scan among blobs would be wasted.
+  if (pass.is_after_blob) limit = std::min(limit, kScanLimitAfterBlob);
+  std::vector<ObjectRecord> records = context_.store.ScanMissing(group, pass.cursor, limit);
   if (records.empty()) return records;
   size_t count = 1;
   if (!records.front().blob) {
@@ -134,6 +138,7 @@ std::vector<ObjectRecord> PayloadRecovery::TakeRecords(GroupId group, Pass& pass
   }
   records.resize(count);
   pass.cursor = records.back().position.index;
+  pass.is_after_blob = records.back().blob.has_value();
   return records;
 }
 

@@ -36,6 +36,7 @@ class PayloadRecovery {
   struct Pass {
     LogIndex cursor = 0;
     uint64_t last_turn = 0;
+    bool is_after_blob = false;
   };
 
   size_t GetWindow();

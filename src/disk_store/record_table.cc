@@ -53,12 +53,13 @@ RecordTable::RecordTable(const RecordIndex& index, CacheTotals& totals, GroupIns
                          bool is_new)
     : index_(index), totals_(totals), instance_(instance), counts_(counts), complete_(is_new) {}
 
-RecordTable::~RecordTable() {
-  for (const Slot& slot : records_) CountMemory(*slot.record, -1);
-}
+RecordTable::~RecordTable() { totals_.memory_bytes -= memory_bytes_; }
+
+std::shared_ptr<void> RecordTable::TakeCachedRecords() { return std::make_shared<RecordSet>(std::move(records_)); }
 
 void RecordTable::CountMemory(const CachedRecord& record, int64_t sign) {
   totals_.memory_bytes += sign * record.GetMemoryBytes();
+  memory_bytes_ += sign * record.GetMemoryBytes();
   if (record.IsMissingOrBlob()) cached_missing_or_blob_count_ += sign;
 }
 

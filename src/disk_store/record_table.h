@@ -73,6 +73,8 @@ class RecordTable {
   // Ends the active generation, and returns its changes. Requires: the previous one is committed.
   std::shared_ptr<const ChangeList> FreezeChanges();
   void HandleCommit();
+  // Returns the cached records, for destruction on another thread. The table may then only be destroyed.
+  std::shared_ptr<void> TakeCachedRecords();
 
   // Continues the CLOCK sweep over at most `step_count` records. Returns true when it has passed the last one.
   bool Evict(size_t step_count);
@@ -125,6 +127,7 @@ class RecordTable {
   RecordSet records_;
   bool complete_;  // Every key with a record is in `records_`.
   uint64_t cached_missing_or_blob_count_ = 0;
+  uint64_t memory_bytes_ = 0;  // This table's part of `totals_`.
   std::string eviction_cursor_;
 
   std::shared_ptr<const ChangeList> frozen_changes_;

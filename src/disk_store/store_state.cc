@@ -208,6 +208,8 @@ void StoreState::DeleteGroup(GroupStorage& group) {
   TruncateTail(group, 0);
   deleted_groups.push_back({instance, group.records.FreezeChanges()});
   std::erase_if(released_blobs, [&](const auto& item) { return item.first.instance == instance; });
+  // Freeing touches every record, which takes milliseconds.
+  context.maintenance.Submit([records = group.records.TakeCachedRecords()] {});
   groups.erase(GroupId{group.header.id});
 }
 

@@ -14,10 +14,10 @@ struct GroupOptions {
   size_t max_uncommitted_bytes = size_t{8} << 20;  // Beyond this a primary refuses writes as overloaded.
   size_t max_message_bytes = size_t{256} << 10;    // Entries in one append or report; one entry always fits.
   size_t max_waiting_requests = 4096;              // Requests that a group keeps while it cannot answer them.
-  size_t catch_up_page_records = 512;
-  size_t max_running_catch_ups = 4;     // Groups whose metadata one node pulls at a time.
-  size_t recovery_batch_objects = 128;  // Inline payloads in one recovery request.
-  size_t busy_recovery_window = 4;      // Recovery requests in flight while the node has client traffic.
+  size_t catch_up_page_records = 128;
+  size_t max_running_catch_ups = 12;    // Groups whose metadata one node pulls at a time.
+  size_t recovery_batch_objects = 128;  // Inline payloads in one recovery request; half with client traffic.
+  size_t busy_recovery_window = 8;      // Recovery requests in flight while the node has client traffic.
   size_t idle_recovery_window = 32;
   // What a node with client traffic serves for recovery, with 4 KiB added for each inline payload.
   uint64_t busy_source_bytes_per_s = 400'000'000;
