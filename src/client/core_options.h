@@ -48,8 +48,8 @@ struct ClientCoreOptions {
   // A read avoids a voter that has this many more unanswered reads than twice those of each other voter.
   uint32_t busy_voter_margin = 8;
 
-  uint32_t chunk_size = 512 * 1024;  // At most kMaxChunkSize.
-  uint32_t window_chunks = 8;        // Chunks that one transfer keeps in flight.
+  uint32_t chunk_size = 1024 * 1024;  // At most kMaxChunkSize.
+  uint32_t window_chunks = 4;         // Chunks that one transfer keeps in flight.
   // How often an open download tells the holders to keep its version. Well below DiskStoreOptions::blob_retention.
   Duration blob_keep_alive_interval = 3s;
   Duration lag_timeout = 150ms;  // A transfer leaves a node that makes no progress for this long, if it has others.

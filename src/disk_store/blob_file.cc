@@ -24,6 +24,20 @@ uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) { return (dividen
 
 }  // namespace
 
+void BlockChecksums::Append(std::string_view data) {
+  while (!data.empty()) {
+    if (size_ % kBlockSize == 0) crcs_.push_back(ComputeBlockSeed(id_, crcs_.size()));
+    const std::string_view part = data.substr(0, kBlockSize - size_ % kBlockSize);
+    crcs_.back() = ComputeCrc32c(part, crcs_.back());
+    size_ += part.size();
+    data.remove_prefix(part.size());
+  }
+}
+
+std::string_view BlockChecksums::GetBytes() const {
+  return {reinterpret_cast<const char*>(crcs_.data()), crcs_.size() * kCrcSize};
+}
+
 Status BlobFileWriter::WriteAt(uint64_t offset, std::string_view data, bool direct) {
   if (status_.ok() && !file_) {
     const auto file = file_system_.CreateFile(path_);
@@ -45,19 +59,12 @@ Status BlobFileWriter::Append(std::string_view data) {
   const size_t direct_size = is_aligned ? data.size() / kBlockSize * kBlockSize : 0;
   KASKADE_RETURN_IF_ERROR(WriteAt(size_, data.substr(0, direct_size), /*direct=*/true));
   KASKADE_RETURN_IF_ERROR(WriteAt(size_ + direct_size, data.substr(direct_size), /*direct=*/false));
-  while (!data.empty()) {
-    if (size_ % kBlockSize == 0) block_crcs_.push_back(ComputeBlockSeed(id_, block_crcs_.size()));
-    const std::string_view part = data.substr(0, kBlockSize - size_ % kBlockSize);
-    block_crcs_.back() = ComputeCrc32c(part, block_crcs_.back());
-    size_ += part.size();
-    data.remove_prefix(part.size());
-  }
+  size_ += data.size();
   return {};
 }
 
-Status BlobFileWriter::Finish() {
-  KASKADE_RETURN_IF_ERROR(WriteAt(
-      size_, {reinterpret_cast<const char*>(block_crcs_.data()), block_crcs_.size() * kCrcSize}, /*direct=*/false));
+Status BlobFileWriter::Finish(const BlockChecksums& checksums) {
+  KASKADE_RETURN_IF_ERROR(WriteAt(size_, checksums.GetBytes(), /*direct=*/false));
   return file_system_.Sync(*std::exchange(file_, nullptr));
 }
 

@@ -11,16 +11,31 @@
 
 namespace kaskade {
 
+// The block checksums of a growing blob.
+class BlockChecksums {
+ public:
+  explicit BlockChecksums(RequestId id) : id_(id) {}
+
+  void Append(std::string_view data);
+  // Returns the bytes that follow the blob in its file.
+  std::string_view GetBytes() const;
+
+ private:
+  RequestId id_;
+  uint64_t size_ = 0;
+  std::vector<uint32_t> crcs_;
+};
+
 // Writes one blob file from start to end. Whole blocks in page-aligned memory bypass the page cache.
 class BlobFileWriter {
  public:
-  BlobFileWriter(FileSystem& file_system, std::filesystem::path path, RequestId id)
-      : file_system_(file_system), path_(std::move(path)), id_(id) {}
+  BlobFileWriter(FileSystem& file_system, std::filesystem::path path)
+      : file_system_(file_system), path_(std::move(path)) {}
 
   // After an error, all later calls return that error.
   Status Append(std::string_view data);
   // Writes the checksums, and syncs and closes the file.
-  Status Finish();
+  Status Finish(const BlockChecksums& checksums);
 
   const std::filesystem::path& path() const { return path_; }
 
@@ -29,12 +44,10 @@ class BlobFileWriter {
 
   FileSystem& file_system_;
   const std::filesystem::path path_;
-  const RequestId id_;
   std::shared_ptr<File> file_;
   bool is_direct_ = false;
   Status status_;
   uint64_t size_ = 0;
-  std::vector<uint32_t> block_crcs_;
 };
 
 // Returns the size of the blob in a file of `file_size` bytes.

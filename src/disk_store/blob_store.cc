@@ -58,7 +58,8 @@ BlobStore::StagedBlob& BlobStore::GetOrCreateStagedBlob(const StagedKey& key) {
   StagedBlob& staged = staged_blobs_[key];
   if (!staged.writer) {
     const std::filesystem::path path = context_.layout.staging() / std::to_string(next_staging_number_++);
-    staged.writer = std::make_shared<BlobFileWriter>(context_.file_system, path, key.second);
+    staged.writer = std::make_shared<BlobFileWriter>(context_.file_system, path);
+    staged.block_checksums = BlockChecksums(key.second);
   }
   staged.deadline = kNever;
   return staged;
@@ -75,6 +76,7 @@ void BlobStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, const
   const uint64_t skipped_size = std::min<uint64_t>(staged.size - offset, chunk.data.size());
   const Bytes data = chunk.data.Slice(skipped_size, chunk.data.size() - skipped_size);
   staged.size += data.size();
+  staged.block_checksums.Append(data.view());  // Here, because its verification left the chunk in this CPU's cache.
   staged.crc32c = skipped_size == 0 ? CombineCrc32c(staged.crc32c, chunk.crc32c, data.size())
                                     : ComputeCrc32c(data.view(), staged.crc32c);
   unwritten_bytes_ += data.size();
@@ -144,10 +146,11 @@ void BlobStore::StartCompletion(const StagedKey& key, const StagedBlob& staged) 
   state_.journal->RunAfterSync([this, key, completion, publish_file] {
     if (--completion->pending_sync_count == 0) context_.blob_writers.Submit(key.second, publish_file);
   });
-  context_.blob_writers.Submit(key.second, [writer = staged.writer, completion, publish_file] {
-    completion->file_status = writer->Finish();
-    if (--completion->pending_sync_count == 0) publish_file();
-  });
+  context_.blob_writers.Submit(key.second,
+                               [writer = staged.writer, checksums = staged.block_checksums, completion, publish_file] {
+                                 completion->file_status = writer->Finish(checksums);
+                                 if (--completion->pending_sync_count == 0) publish_file();
+                               });
 }
 
 Status BlobStore::PublishFile(const std::filesystem::path& staged_path, BlobKey key) {

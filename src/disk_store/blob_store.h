@@ -44,6 +44,7 @@ class BlobStore {
  private:
   struct StagedBlob {
     std::shared_ptr<BlobFileWriter> writer;  // Used by the blob's tasks in `blob_writers`.
+    BlockChecksums block_checksums{RequestId()};
     uint64_t size = 0;
     uint32_t crc32c = 0;
     TimePoint deadline = kNever;          // Set by Poll after each use.
