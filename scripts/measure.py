@@ -25,6 +25,9 @@ def format_report(report: dict[str, Any]) -> str:
         if report[rate_field]:
             wait_ms = report[f"{kind}_ms"]
             text += f", {kind} {wait_ms['p50']:.2f}/{wait_ms['p99']:.2f} ms {report[rate_field] / 1e6:.0f} MB/s"
+    for size in report["sizes"] if len(report["sizes"]) > 1 else []:
+        if size["reads"] and size["writes"]:
+            text += f", p99 at {size['bytes']} B {size['read_ms']['p99']:.1f}/{size['write_ms']['p99']:.1f} ms"
     for fault in report["faults"][-1:]:
         if fault["recovery_bytes"] and fault["time_to_clean_s"]:
             text += f", recovered {fault['recovery_bytes'] / 1e6:.0f} MB in {fault['time_to_clean_s']:.2f} s"

@@ -89,7 +89,7 @@ TimePoint PayloadRecovery::Poll() {
   // The count bounds the loop when batches end at once, as they do without a live source.
   for (size_t count = 0; !passes_.empty() && batches_.size() < window; ++count) {
     if (now < pacer_.next_pull_time() || context_.store.IsBacklogged() || count == window) {
-      deadline = std::max(pacer_.next_pull_time(), now + kBacklogPollInterval);
+      deadline = now < pacer_.next_pull_time() ? pacer_.next_pull_time() : now + kBacklogPollInterval;
       break;
     }
     const auto pass = ChoosePass();
@@ -171,6 +171,7 @@ void PayloadRecovery::StartBatch(GroupId group_id, std::vector<ObjectRecord> rec
   uint64_t size = 0;
   for (const ObjectRecord& record : records) size += record.size;
   pacer_.CountPulledBytes(size);
+  pacer_.CountPulledObjects(records.size());
   ++batch_count_;
   const std::optional<RequestId> blob = records.front().blob;
   if (!blob) return SendToNextSource({group_id, std::move(records), std::move(sources)});

@@ -7,7 +7,7 @@
 namespace kaskade {
 namespace {
 
-constexpr Duration kMaxBurstTime = 5ms;  // Unused time carries over up to this.
+constexpr Duration kMaxBurstTime = 1ms;  // Unused time carries over up to this.
 constexpr uint64_t kObjectCostBytes = 4096;
 
 // A member that lacks data is a learner, or has replaced a past member. One that returned before it was dropped from
@@ -54,6 +54,10 @@ void RecoveryPacer::CountPulledBytes(uint64_t size) { Delay(next_pull_time_, siz
 void RecoveryPacer::CountServedBytes(uint64_t size) {
   const uint64_t busy_limit = HasClientTraffic() ? context_.options.busy_source_bytes_per_s : UINT64_MAX;
   Delay(next_serve_time_, size, std::min(UpdateRateLimit(size), busy_limit));
+}
+
+void RecoveryPacer::CountPulledObjects(size_t count) {
+  if (HasClientTraffic()) Delay(next_pull_time_, count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
 }
 
 void RecoveryPacer::CountServedObjects(size_t count) {

@@ -24,7 +24,8 @@ class RecoveryPacer {
 
   void CountPulledBytes(uint64_t size);
   void CountServedBytes(uint64_t size);
-  // Each object costs a lookup and a read, whatever its size.
+  // Each inline payload costs the event loop microseconds, whatever its size.
+  void CountPulledObjects(size_t count);
   void CountServedObjects(size_t count);
 
  private:

@@ -6,9 +6,9 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kObjectCount = 40;
-constexpr size_t kObjectSize = 1000;
+constexpr size_t kObjectSize = 16384;
 
-// Returns how long a returning node 2 takes to pull 40,000 bytes in batches of 1,000. `prepare` runs before its return.
+// Returns how long a returning node 2 takes to pull the objects one by one. `prepare` runs before its return.
 template <typename Prepare>
 Duration MeasureRecovery(GroupOptions options, Prepare prepare, bool has_clients = false) {
   options.recovery_batch_objects = 1;
@@ -36,7 +36,7 @@ void SeparateRacks(ClusterMap& map) {
 }
 
 TEST(RecoveryPacerTest, RackLimitIsSharedByTheNodesThatTakePart) {
-  const GroupOptions options{.rack_recovery_bytes_per_s = 20'000};
+  const GroupOptions options{.rack_recovery_bytes_per_s = 20 * kObjectSize};
   EXPECT_LT(MeasureRecovery({}, SeparateRacks), 200ms);
   EXPECT_NEAR(MeasureRecovery(options, SeparateRacks) / 1ms, 2000, 200);
   const auto add_idle_node_to_rack = [](ClusterMap& map) {
@@ -52,7 +52,7 @@ TEST(RecoveryPacerTest, RackLimitIsSharedByTheNodesThatTakePart) {
 }
 
 TEST(RecoveryPacerTest, SourcesYieldOnlyToClientTraffic) {
-  // Each of two sources serves 10 objects a second.
+  // Each of two sources serves 10 objects a second, and the receiver would pull 50.
   const GroupOptions options{.busy_source_bytes_per_s = 10 * (kObjectSize + 4096)};
   EXPECT_LT(MeasureRecovery(options, SeparateRacks), 500ms);
   EXPECT_NEAR(MeasureRecovery(options, SeparateRacks, /*has_clients=*/true) / 1ms, 2000, 300);

@@ -19,7 +19,8 @@ struct GroupOptions {
   size_t recovery_batch_objects = 128;  // Inline payloads in one recovery request; half with client traffic.
   size_t busy_recovery_window = 8;      // Recovery requests in flight while the node has client traffic.
   size_t idle_recovery_window = 32;
-  // What a node with client traffic serves for recovery, with 4 KiB added for each inline payload.
+  // What a node with client traffic serves for recovery, with 4 KiB added for each inline payload. It pulls at most as
+  // many payloads as those 4 KiB allow.
   uint64_t busy_source_bytes_per_s = 400'000'000;
   uint64_t rack_recovery_bytes_per_s = 5'000'000'000;  // Into one rack, and likewise out of it.
   uint64_t min_rack_share_bytes_per_s = 1'000'000;     // The rack's limit leaves each node at least this.
