@@ -108,7 +108,7 @@ class ClientFixture : public testing::Test {
 
   void StartClient() {
     CreateClient();
-    client_->HandleMessage(MakeMonitorPeer(0), MakeMapUpdate({map_.MakeSnapshot()}));
+    client_->HandleMessage(MakeMonitorPeer(0), MakeMapUpdate(map_.MakeSnapshot()));
     Poll();
     network_.messages.clear();
   }

@@ -76,7 +76,7 @@ TEST_F(ListTest, FollowsMovedPrimaries) {
   ServeRequests();
   MapDelta delta{.base_epoch = kEpoch, .epoch = kEpoch + 1};
   for (GroupId group = 3; group < 60; group += 6) delta.rows.push_back({group, MakeRow(kEpoch + 1, group % 4 / 2)});
-  Deliver(0, MakeMapUpdate({delta}));
+  Deliver(0, MakeMapUpdate(delta));
   ServeRequests();
   EXPECT_EQ(page.value()->objects.size(), 100);
 }

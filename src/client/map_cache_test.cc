@@ -20,7 +20,7 @@ TEST_F(MapCacheTest, AsksOneMonitorThenAllAndHoldsRequestsUntilTheMapArrives) {
   for (const NodeId monitor : GetNodes(TakeRequests<MapRequest>(Role::kMonitor))) asked.push_back(monitor);
   EXPECT_THAT(asked, testing::UnorderedElementsAre(0, 1, 2));
   EXPECT_THAT(network_.messages, IsEmpty());
-  client_->HandleMessage(MakeMonitorPeer(2), MakeMapUpdate({map_.MakeSnapshot()}));
+  client_->HandleMessage(MakeMonitorPeer(2), MakeMapUpdate(map_.MakeSnapshot()));
   EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(0));
 }
 

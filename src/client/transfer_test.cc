@@ -79,7 +79,7 @@ TEST_F(UploadTest, WriteOfUnknownOutcomeWaitsForAHolderThatIsDown) {
   Deliver(0, WriteReply{.header = MakeHeader(StageUntilWrite().header.tag, ReplyCode::kInterrupted)});
   NodeChange holder{2, map_.nodes[2]};
   holder.record.up = false;
-  Deliver(4, MakeMapUpdate({{.base_epoch = kEpoch, .epoch = kEpoch + 1, .nodes = {holder}}}));
+  Deliver(4, MakeMapUpdate({.base_epoch = kEpoch, .epoch = kEpoch + 1, .nodes = {holder}}));
   const TimePoint return_time = clock_.now + 5 * options_.refusal_timeout;
   while (!result_) {
     AdvanceTime(10ms);

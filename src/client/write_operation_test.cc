@@ -128,13 +128,13 @@ TEST_F(WriteTest, FollowsNewerRowWithoutBackoff) {
 
 TEST_F(WriteTest, FollowsMapDelta) {
   StartPut();
-  Deliver(4, MakeMapUpdate({{.base_epoch = kEpoch, .epoch = kEpoch + 1, .rows = {{0, MakeRow(kEpoch + 1, 2)}}}}));
+  Deliver(4, MakeMapUpdate({.base_epoch = kEpoch, .epoch = kEpoch + 1, .rows = {{0, MakeRow(kEpoch + 1, 2)}}}));
   EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(2));
 }
 
 TEST_F(WriteTest, OlderDeltaDoesNotReplaceNewerRow) {
   Reply(StartPut(), ReplyCode::kOk, MakeRow(kEpoch + 2, 2));
-  Deliver(4, MakeMapUpdate({{.base_epoch = kEpoch, .epoch = kEpoch + 1, .rows = {{0, MakeRow(kEpoch + 1, 1)}}}}));
+  Deliver(4, MakeMapUpdate({.base_epoch = kEpoch, .epoch = kEpoch + 1, .rows = {{0, MakeRow(kEpoch + 1, 1)}}}));
   EXPECT_EQ(StartPut().node, 2);
 }
 

@@ -12,6 +12,7 @@
 #include "data/partner_record.h"
 #include "data/payload_recovery.h"
 #include "data/payload_server.h"
+#include "data/peer_index.h"
 
 namespace kaskade {
 namespace {
@@ -47,17 +48,14 @@ class DataServiceImpl final : public DataService, private GroupHost {
       }
     }
     for (GroupId group = 0; group < map.groups.size(); ++group) ApplyMapRow(group);
-    UpdatePeers();
   }
 
   void HandleMapDelta(const MapDelta& delta) override {
-    bool rows_changed = false;
-    for (const RowChange& change : delta.rows) rows_changed = ApplyMapRow(change.group) || rows_changed;
-    if (rows_changed) UpdatePeers();
+    for (const RowChange& change : delta.rows) ApplyMapRow(change.group);
     for (const NodeChange& change : delta.nodes) {
       // After a partition its connections are in TCP's backoff.
       if (change.node == context_.self.node && change.record.up) ConnectToPeers();
-      if (!std::binary_search(peers_.begin(), peers_.end(), change.node)) continue;
+      if (peers_.FindGroups(change.node).empty()) continue;
       if (change.record.up) context_.network.Connect(MakeNodePeer(change.node));
       ForEachGroupOf(change.node, [](Group& group) { group.HandleNodeChange(); });
     }
@@ -121,7 +119,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
 
-  const std::vector<NodeId>& GetPeers() const override { return peers_; }
+  std::vector<NodeId> ListPeers() const override { return peers_.ListPeers(); }
 
   InspectReply Inspect(const InspectRequest& request) override {
     const DataCounters& counters = context_.counters;
@@ -170,17 +168,18 @@ class DataServiceImpl final : public DataService, private GroupHost {
     }
   }
 
-  // Creates, updates or deletes the group as its row in the map says. Returns whether the row concerns this node.
-  bool ApplyMapRow(GroupId group_id) {
+  // Creates, updates or deletes the group as its row in the map says.
+  void ApplyMapRow(GroupId group_id) {
     const GroupRow& row = context_.map.groups[group_id];
     const bool is_named = NamesNode(row, context_.self.node);
     Group* group = groups_.Find(group_id);
     if (group != nullptr || is_named) control_plane_.RecordRow(row);
     if (group == nullptr) {
-      if (is_named) AddGroup(group_id, row);
-      return is_named;
+      if (is_named) UpdatePeers(group_id, AddGroup(group_id, row));
+      return;
     }
     group->HandleRow(row);
+    UpdatePeers(group_id, *group);
     groups_.Wake(group_id);
     // Only the map may delete a group. After a deletion for a row from a message, an older row of the map could bring
     // the group back as an empty voter.
@@ -188,10 +187,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
       KASKADE_COVER("data service: delete a group");
       group->Poll();  // Answers its held requests.
       groups_.Remove(group_id);
+      peers_.RemoveGroup(group_id);
       blob_fetcher_.CancelGroup(group_id);
       context_.store.DeleteGroup(group_id);
     }
-    return true;
   }
 
   Group& AddGroup(GroupId group, const GroupRow& row) {
@@ -205,26 +204,15 @@ class DataServiceImpl final : public DataService, private GroupHost {
     return groups_.Add(std::move(stored), row);
   }
 
-  void UpdatePeers() {
-    std::vector<NodeId> peers;
-    for (const GroupId group : groups_.ids()) {
-      const std::vector<NodeId> nodes = ListMemberNodes(groups_.Find(group)->row());
-      peers.insert(peers.end(), nodes.begin(), nodes.end());
-    }
-    std::sort(peers.begin(), peers.end());
-    peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
-    std::erase(peers, context_.self.node);
-    if (peers != peers_) lost_connections_ = true;
-    peers_ = std::move(peers);
+  void UpdatePeers(GroupId group_id, const Group& group) {
+    if (peers_.SetRow(group_id, group.row())) lost_connections_ = true;
   }
 
   template <typename Action>
   void ForEachGroupOf(NodeId node, Action action) {
-    for (const GroupId group_id : groups_.ids()) {
-      Group& group = *groups_.Find(group_id);
-      if (!NamesNode(group.row(), node)) continue;
-      action(group);
-      groups_.Wake(group_id);
+    for (const PeerIndex::Entry entry : peers_.FindGroups(node)) {
+      action(*groups_.Find(entry.group));
+      groups_.Wake(entry.group);
     }
   }
 
@@ -250,7 +238,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   void ConnectToPeers() {
-    for (const NodeId peer : peers_) {
+    for (const NodeId peer : peers_.ListPeers()) {
       if (context_.map.GetNode(peer).up) context_.network.Connect(MakeNodePeer(peer));
     }
   }
@@ -268,7 +256,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     }
     group->HandleMessage(header, message);
     groups_.Wake(header.group);
-    if (has_newer_row) UpdatePeers();
+    if (has_newer_row) UpdatePeers(header.group, *group);
   }
 
   ReplyCode Validate(const ReadRequest& request) const {
@@ -343,7 +331,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   PayloadRecovery recovery_{context_, groups_, blob_fetcher_, recovery_pacer_};
   PayloadServer payload_server_{context_, groups_, recovery_pacer_};
   std::vector<StoredGroup> unmapped_groups_;
-  std::vector<NodeId> peers_;  // In ascending order.
+  PeerIndex peers_{context_.self.node};
   std::vector<Message> loopback_;
   std::deque<ReceivedMessage> background_messages_;  // Bounded by the windows of catch-up and recovery.
   RowChangeBatch row_changes_;

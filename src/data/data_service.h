@@ -40,7 +40,7 @@ class DataService : public Actor {
   virtual std::vector<GroupHealth> CollectHealth() const = 0;
 
   // Returns the nodes that share a group with this one, to which it keeps connections open.
-  virtual const std::vector<NodeId>& GetPeers() const = 0;
+  virtual std::vector<NodeId> ListPeers() const = 0;
 
   virtual InspectReply Inspect(const InspectRequest& request) = 0;
 };

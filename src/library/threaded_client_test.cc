@@ -29,7 +29,7 @@ class StubServer final : public Actor {
       const ClusterMap map{.epoch = 1,
                            .nodes = {{.address = GetTestAddress(0), .generation = 1, .up = true}},
                            .groups = {{.version = 1, .term = 1, .primary = {0, 1}, .voters = {{0, 1}}}}};
-      transport_->Send(sender, MakeMapUpdate({map.MakeSnapshot()}));
+      transport_->Send(sender, MakeMapUpdate(map.MakeSnapshot()));
     } else if (const auto* write = std::get_if<WriteRequest>(&message); write != nullptr && write->key != "silent") {
       transport_->Send(sender, WriteReply{.header = {.tag = write->header.tag}});
     } else if (const auto* read = std::get_if<ReadRequest>(&message); read != nullptr && read->key != "silent") {

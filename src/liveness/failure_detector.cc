@@ -75,12 +75,11 @@ void FailureDetector::HandleDisconnect(NodeId node) {
   if (peer.heartbeat_time) report_time_ = {};
 }
 
-void FailureDetector::HandleNodeChanges() {
+void FailureDetector::HandleNodeChange(NodeId node) {
   observers_stale_ = true;
-  std::erase_if(peers_, [this](const auto& entry) {
-    const NodeRecord& record = map_.GetNode(entry.first);
-    return !record.up || record.incarnation != entry.second.incarnation;
-  });
+  const NodeRecord& record = map_.GetNode(node);
+  const auto peer = peers_.find(node);
+  if (peer != peers_.end() && (!record.up || record.incarnation != peer->second.incarnation)) peers_.erase(peer);
 }
 
 TimePoint FailureDetector::Poll() {

@@ -34,8 +34,8 @@ class FailureDetector {
   void HandleProbeReply(NodeId sender, const ProbeReply& reply);
   // Call when a connection to `node` was reset or refused.
   void HandleDisconnect(NodeId node);
-  // Call after node records have changed in the map.
-  void HandleNodeChanges();
+  // Call after the record of `node` has changed in the map.
+  void HandleNodeChange(NodeId node);
 
   // The only reader of the network's datagrams. Returns when to call it again at the latest.
   TimePoint Poll();

@@ -123,7 +123,9 @@ class LivenessTestCluster {
   void PublishMap() {
     ++map.epoch;
     arbiter->HandleMapChange();
-    for (const auto& process : nodes_) process->detector->HandleNodeChanges();
+    for (const auto& process : nodes_) {
+      for (NodeId node = 0; node < map.nodes.size(); ++node) process->detector->HandleNodeChange(node);
+    }
   }
 
   const LivenessOptions options;

@@ -208,8 +208,8 @@ void MapPublisher::SendUpdate(Epoch known_epoch, const std::vector<PeerId>& peer
     return network_.Multicast(peers, JoinEncodedDeltas(encodings));
   }
   if (!snapshot_) {
-    std::vector<MapDelta> snapshot{map_.MakeSnapshot()};
-    snapshot[0].commit_unix_us = deltas_.back().commit_unix_us;
+    MapDelta snapshot = map_.MakeSnapshot();
+    snapshot.commit_unix_us = deltas_.back().commit_unix_us;
     snapshot_ = MakeMapUpdate(snapshot);
   }
   network_.Multicast(peers, *snapshot_);

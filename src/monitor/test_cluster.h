@@ -276,7 +276,7 @@ class MonitorTestCluster {
         update_times[node] = clock.now;
       }
     } else if (std::holds_alternative<MapRequest>(message)) {
-      SendToMonitors(peer, MakeMapUpdate({map.MakeSnapshot()}));
+      SendToMonitors(peer, MakeMapUpdate(map.MakeSnapshot()));
     } else if (std::holds_alternative<StatusRequest>(message) && scripted.status.incarnation == 0) {
       SendToMonitors(peer, KnownNodes{.boot_nonce = scripted.boot.boot_nonce, .is_store_intact = true});
     } else if (const auto* reply = std::get_if<BootReply>(&message)) {

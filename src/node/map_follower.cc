@@ -95,7 +95,7 @@ MapUpdate MapFollower::MakeUpdate(Epoch known_epoch) {
   }
   if (!encodings.empty()) return JoinEncodedDeltas(encodings);
   ApplyAllForeignRows();
-  return MakeMapUpdate({map_.MakeSnapshot()});
+  return MakeMapUpdate(map_.MakeSnapshot());
 }
 
 void MapFollower::Subscribe(uint32_t monitor_index) {

@@ -226,7 +226,7 @@ class NodeImpl final : public Node, private ControlPlane {
 
   void HandleMapDelta(const MapDelta& delta) {
     const ClusterMap& map = GetMap();
-    if (!delta.nodes.empty()) detector_->HandleNodeChanges();
+    for (const NodeChange& change : delta.nodes) detector_->HandleNodeChange(change.node);
     if (exit_status_ || map.epoch < incarnation_) return;
     const NodeRecord& record = map.GetNode(options_.id);
     if (record.incarnation != incarnation_ || record.address.empty() ||

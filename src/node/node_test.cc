@@ -59,12 +59,12 @@ class NodeTest : public testing::Test, private Network {
     const Member other = {1, 1};
     const GroupRow row = {.version = 1, .term = 1, .primary = other, .voters = {other, {2, 1}}, .targets = {1, 2}};
     const ClusterMap map = {.epoch = epoch, .nodes = {MakeRecord(), MakeRecord(), MakeRecord()}, .groups = {row}};
-    Deliver(MakeMonitorPeer(0), MakeMapUpdate({map.MakeSnapshot()}));
+    Deliver(MakeMonitorPeer(0), MakeMapUpdate(map.MakeSnapshot()));
   }
 
   void DeliverOwnRecord(const NodeRecord& record) {
     const Epoch epoch = node_->GetMap().epoch;
-    Deliver(MakeMonitorPeer(0), MakeMapUpdate({{.base_epoch = epoch, .epoch = epoch + 1, .nodes = {{kSelf, record}}}}));
+    Deliver(MakeMonitorPeer(0), MakeMapUpdate({.base_epoch = epoch, .epoch = epoch + 1, .nodes = {{kSelf, record}}}));
   }
 
   void MarkDown() {
@@ -157,7 +157,7 @@ TEST_F(NodeTest, SubscribesAgainAfterGapOrDisconnect) {
   node_->HandleDisconnect(MakeMonitorPeer(2), {StatusCode::kIoError, "reset"});
   RunFor(options_.monitor_retry_interval);
   EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(2)), SizeIs(1));
-  Deliver(MakeMonitorPeer(1), MakeMapUpdate({{.base_epoch = kIncarnation + 1, .epoch = kIncarnation + 2}}));
+  Deliver(MakeMonitorPeer(1), MakeMapUpdate({.base_epoch = kIncarnation + 1, .epoch = kIncarnation + 2}));
   EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(1)), SizeIs(1));
 }
 
@@ -189,7 +189,7 @@ class ForeignRowTest : public NodeTest {
     GroupRow row = GetRow();
     row.version = epoch + 1;
     row.targets = targets;
-    Deliver(MakeMonitorPeer(0), MakeMapUpdate({{.base_epoch = epoch, .epoch = epoch + 1, .rows = {{0, row}}}}));
+    Deliver(MakeMonitorPeer(0), MakeMapUpdate({.base_epoch = epoch, .epoch = epoch + 1, .rows = {{0, row}}}));
     return row;
   }
 

@@ -114,7 +114,7 @@ class NodeProcess final : private Actor {
     if (next_accusation_time_ == TimePoint()) spdlog::info("injected fault: accusing all peers");
     next_accusation_time_ = now + options_.node.liveness.report_delay;
     FailureReport report;
-    for (const NodeId peer : node_->GetDataService()->GetPeers()) {
+    for (const NodeId peer : node_->GetDataService()->ListPeers()) {
       report.suspicions.push_back(
           {.node = peer, .incarnation = node_->GetMap().GetNode(peer).incarnation, .disconnected = true});
     }

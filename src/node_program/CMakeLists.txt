@@ -6,6 +6,8 @@ set_target_properties(kaskade-node PROPERTIES POSITION_INDEPENDENT_CODE OFF)
 target_link_libraries(kaskade-node PRIVATE kaskade_base kaskade_map kaskade_wire kaskade_net kaskade_liveness
                       kaskade_group kaskade_data kaskade_node kaskade_node_process kaskade_command_line)
 target_link_options(kaskade-node PRIVATE -no-pie -Wl,-z,max-page-size=2097152 -Wl,-z,separate-loadable-segments)
+# A private copy of the C++ library spares each wake-up the page walks for a shared one.
+target_link_options(kaskade-node PRIVATE -static-libstdc++ -Wl,--exclude-libs,libstdc++.a -Wl,-z,now)
 
 # glibc's allocator took a tenth of a busy node's time (journal/cpu-per-operation.md). Sanitizers bring their own.
 if(NOT KASKADE_SANITIZERS)

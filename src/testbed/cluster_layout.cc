@@ -94,8 +94,10 @@ std::string ClusterLayout::GetAddress(Component component) const {
 std::vector<std::string> ClusterLayout::BuildArguments(Component component) const {
   if (component.kind == Component::Kind::kEtcd) return BuildEtcdArguments(*this, component);
   static const fs::path program = fs::read_symlink("/proc/self/exe");
-  std::vector<std::string> arguments = {program, "-c", GetConfigPath(),
-                                        std::string(kKindNames[static_cast<size_t>(component.kind)])};
+  // `kaskade node` would only start the node program.
+  const bool is_node = component.kind == Component::Kind::kNode;
+  std::vector<std::string> arguments = {is_node ? program.parent_path() / "kaskade-node" : program, "-c",
+                                        GetConfigPath(), std::string(kKindNames[static_cast<size_t>(component.kind)])};
   const auto add_option = [&](const char* name, const std::string& value) {
     arguments.insert(arguments.end(), {name, value});
   };

@@ -5,11 +5,7 @@
 
 namespace kaskade {
 
-MapUpdate MakeMapUpdate(const std::vector<MapDelta>& deltas) {
-  std::string encoded;
-  for (const MapDelta& delta : deltas) Encoder(encoded).Write(delta);
-  return {deltas.size(), {Bytes::FromString(std::move(encoded))}};
-}
+MapUpdate MakeMapUpdate(const MapDelta& delta) { return {1, {Bytes::FromString(Encode(delta))}}; }
 
 MapUpdate JoinEncodedDeltas(std::span<const Bytes> encodings) {
   if (encodings.size() == 1) return {1, {encodings[0]}};

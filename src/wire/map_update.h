@@ -26,7 +26,7 @@ struct DecodedDelta {
 // Returns whether to keep `change` of `delta`, whose other fields are already decoded.
 using RowFilter = std::function<bool(const MapDelta& delta, const RowChange& change)>;
 
-MapUpdate MakeMapUpdate(const std::vector<MapDelta>& deltas);
+MapUpdate MakeMapUpdate(const MapDelta& delta);
 MapUpdate JoinEncodedDeltas(std::span<const Bytes> encodings);
 
 // Decodes the first delta of `input`, and removes it from there. Returns nothing if it is malformed.
