@@ -80,6 +80,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
                    [&](ListRequest& request) { ServeListing(context_, groups_, sender, std::move(request)); },
                    [&](RecoveryRequest& request) { payload_server_.HandleRecoveryRequest(sender, std::move(request)); },
                    [&](RecoveryReply& reply) { recovery_.HandleReply(std::move(reply)); },
+                   [&](CatchUpRequest& request) { HandleCatchUpRequest(sender, std::move(request)); },
+                   [&](CatchUpReply& reply) { HandleCatchUpReply(sender, std::move(reply)); },
                    [&]<typename Body>(Body& body) {
                      if constexpr (GroupMessage<Body>) HandleGroupMessage(sender, body.header, message);
                    }},
@@ -241,6 +243,31 @@ class DataServiceImpl final : public DataService, private GroupHost {
     for (const NodeId peer : peers_.ListPeers()) {
       if (context_.map.GetNode(peer).up) context_.network.Connect(MakeNodePeer(peer));
     }
+  }
+
+  // To the group, the time that a prefetch takes is network delay.
+  void HandleCatchUpRequest(PeerId sender, CatchUpRequest&& request) {
+    if (sender.role != Role::kNode) return;
+    const GroupHeader header = request.header;
+    const ScanQuery query{.after_index = std::min(request.cursor, request.previous_applied),
+                          .limit = context_.options.catch_up_page_records};
+    context_.store.PrefetchScan(header.group, query,
+                                [this, sender, header, message = Message(std::move(request))]() mutable {
+                                  HandleGroupMessage(sender, header, message);
+                                });
+  }
+
+  void HandleCatchUpReply(PeerId sender, CatchUpReply&& received_reply) {
+    if (sender.role != Role::kNode) return;
+    const auto message = std::make_shared<Message>(std::move(received_reply));
+    const CatchUpReply& reply = std::get<CatchUpReply>(*message);
+    // A rebuild compares the page with this node's own records.
+    const ScanQuery query{.after_index = reply.after_index, .limit = context_.options.catch_up_page_records};
+    context_.store.PrefetchScan(reply.header.group, query, [this, sender, message, &reply] {
+      context_.store.PrefetchForInstall(reply.header.group, reply.records, [this, sender, message, &reply] {
+        HandleGroupMessage(sender, reply.header, *message);
+      });
+    });
   }
 
   void HandleGroupMessage(PeerId sender, const GroupHeader& header, Message& message) {

@@ -18,6 +18,10 @@ class Listing {
 
   const std::vector<GroupId>& groups() const { return request_.groups; }
 
+  ScanQuery MakeQuery() const {
+    return {ScanQuery::Kind::kByKey, 0, request_.prefix, request_.start_after, GetScanLimit()};
+  }
+
   void HandleBarrier(GroupId group, bool is_reached) {
     failed_ = failed_ || !is_reached;
     if (!failed_) Scan(group);
@@ -25,9 +29,12 @@ class Listing {
   }
 
  private:
+  size_t GetScanLimit() const {
+    return std::min<size_t>(request_.limit + 1, 3 * request_.limit / (2 * groups().size()) + kMinScanLimit);
+  }
+
   void Scan(GroupId group) {
-    const size_t limit =
-        std::min<size_t>(request_.limit + 1, 3 * request_.limit / (2 * groups().size()) + kMinScanLimit);
+    const size_t limit = GetScanLimit();
     std::vector<ObjectRecord> records = context_.store.ScanByKey(group, request_.prefix, request_.start_after, limit);
     if (records.size() == limit && (!complete_through_ || records.back().key < *complete_through_)) {
       complete_through_ = records.back().key;
@@ -72,13 +79,12 @@ void ServeListing(NodeContext& context, GroupTable& groups, PeerId client, ListR
   }
   const auto listing = std::make_shared<Listing>(context, client, std::move(request));
   for (const GroupId group_id : listing->groups()) {
-    Group* group = groups.Find(group_id);
-    if (group == nullptr) {
-      listing->HandleBarrier(group_id, false);
-      continue;
-    }
-    group->AwaitReadBarrier([listing, group_id](bool is_reached) { listing->HandleBarrier(group_id, is_reached); });
-    groups.Wake(group_id);
+    context.store.PrefetchScan(group_id, listing->MakeQuery(), [&groups, listing, group_id] {
+      Group* group = groups.Find(group_id);
+      if (group == nullptr) return listing->HandleBarrier(group_id, false);
+      group->AwaitReadBarrier([listing, group_id](bool is_reached) { listing->HandleBarrier(group_id, is_reached); });
+      groups.Wake(group_id);
+    });
   }
 }
 

@@ -94,6 +94,9 @@ TimePoint PayloadRecovery::Poll() {
     }
     const auto pass = ChoosePass();
     const GroupId group = pass->first;
+    if (pass->second.page == Pass::Page::kLoading) break;  // So are all others.
+    if (pass->second.page == Pass::Page::kAbsent) LoadPage(group, pass->second);
+    if (pass->second.page == Pass::Page::kLoading) continue;
     std::vector<ObjectRecord> records = TakeRecords(group, pass->second);
     pass->second.last_turn = ++turn_;
     if (records.empty()) passes_.erase(pass);
@@ -115,13 +118,23 @@ std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass()
     if (const Group* group = groups_.Find(pass.first)) {
       for (const Member voter : group->row().voters) live_count += voter != context_.self && context_.map.IsLive(voter);
     }
-    return std::pair(std::min<size_t>(live_count, 2), pass.second.last_turn);
+    return std::tuple(pass.second.page == Pass::Page::kLoading, std::min<size_t>(live_count, 2), pass.second.last_turn);
   };
   return std::min_element(passes_.begin(), passes_.end(),
                           [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
 }
 
+void PayloadRecovery::LoadPage(GroupId group, Pass& pass) {
+  pass.page = Pass::Page::kLoading;
+  const ScanQuery query{
+      .kind = ScanQuery::Kind::kMissing, .after_index = pass.cursor, .limit = context_.options.recovery_batch_objects};
+  context_.store.PrefetchScan(group, query, [this, group] {
+    if (const auto found = passes_.find(group); found != passes_.end()) found->second.page = Pass::Page::kLoaded;
+  });
+}
+
 std::vector<ObjectRecord> PayloadRecovery::TakeRecords(GroupId group, Pass& pass) const {
+  pass.page = Pass::Page::kAbsent;
   if (groups_.Find(group) == nullptr) return {};
   size_t limit = context_.options.recovery_batch_objects;
   if (pacer_.HasClientTraffic()) limit = (limit + 1) / 2;

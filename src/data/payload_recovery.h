@@ -34,7 +34,10 @@ class PayloadRecovery {
   };
 
   struct Pass {
+    enum class Page : uint8_t { kAbsent, kLoading, kLoaded };
+
     LogIndex cursor = 0;
+    Page page = Page::kAbsent;  // What the store needs for the scan from `cursor`.
     uint64_t last_turn = 0;
     bool is_after_blob = false;
   };
@@ -42,6 +45,7 @@ class PayloadRecovery {
   size_t GetWindow();
   // Returns the pass whose turn it is. Requires: `passes_` is not empty.
   std::map<GroupId, Pass>::iterator ChoosePass();
+  void LoadPage(GroupId group, Pass& pass);
   std::vector<ObjectRecord> TakeRecords(GroupId group, Pass& pass) const;
   // Returns the nodes to ask, in order: first the voter with the fewest requests in flight.
   std::vector<NodeId> ListSources(const GroupRow& row) const;

@@ -23,15 +23,6 @@ constexpr uint64_t kMaxUnwrittenBytes = uint64_t{64} << 20;
 constexpr Duration kMaxPollInterval = 250ms;  // Of background work, while the driver calls Flush anyway.
 constexpr uint64_t kMaxUnpolledOperations = 128;
 
-// Returns a visitor that appends to `records` until they number `limit`, which is not 0.
-RecordTable::Visitor MakeCollector(std::vector<ObjectRecord>& records, size_t limit) {
-  records.reserve(std::min<size_t>(limit, 64));
-  return [&records, limit](const RecordView& record) {
-    records.push_back(record.ToRecord());
-    return records.size() < limit;
-  };
-}
-
 // Turns the calls of Store into journal operations and reads, and drives the background work.
 class JournaledStore final : public DiskStore {
  public:
@@ -68,7 +59,6 @@ class JournaledStore final : public DiskStore {
     }
     flush_.has_new_calls = false;
     state_.TrimCache();
-    prefetcher_.Flush();
     flush_.deadline = std::min(flush_.background_deadline, state_.journal->Flush(now));
     flush_.next_time = std::min(flush_.next_time, flush_.deadline);
     return flush_.deadline;
@@ -97,7 +87,7 @@ class JournaledStore final : public DiskStore {
             .missing = record.HasInlinePayload() && !entry.payload},
            entry.payload ? *entry.payload : kNoPayload);
     if (record.ChangesKey() && !state_.FindGroup(group)->records.CanSetWithoutIndex(record.key)) {
-      prefetcher_.Add(group, record.key, nullptr);
+      prefetcher_.LoadRecord(group, record.key, [] {});
     }
   }
 
@@ -196,7 +186,15 @@ class JournaledStore final : public DiskStore {
 
   void Prefetch(GroupId group, std::string_view key, std::function<void()> done) override {
     flush_.has_new_calls = true;
-    prefetcher_.Add(group, key, std::move(done));
+    prefetcher_.LoadRecord(group, key, std::move(done));
+  }
+
+  void PrefetchForInstall(GroupId group, std::span<const ObjectRecord> records, std::function<void()> done) override {
+    prefetcher_.LoadPredecessors(group, records, std::move(done));
+  }
+
+  void PrefetchScan(GroupId group, ScanQuery query, std::function<void()> done) override {
+    prefetcher_.LoadScan(group, std::move(query), std::move(done));
   }
 
   void PrefetchMemory(std::span<const KeyAccess> accesses) const override {
@@ -210,16 +208,16 @@ class JournaledStore final : public DiskStore {
   }
 
   std::vector<ObjectRecord> ScanByIndex(GroupId group, LogIndex after_index, size_t limit) override {
-    return Scan(group, limit, &RecordTable::ScanByIndex, after_index);
+    return Scan(group, {.kind = ScanQuery::Kind::kByIndex, .after_index = after_index, .limit = limit});
   }
 
   std::vector<ObjectRecord> ScanByKey(GroupId group, std::string_view prefix, std::string_view start_after,
                                       size_t limit) override {
-    return Scan(group, limit, &RecordTable::ScanByKey, prefix, std::string(start_after) + '\0');
+    return Scan(group, {ScanQuery::Kind::kByKey, 0, std::string(prefix), std::string(start_after), limit});
   }
 
   std::vector<ObjectRecord> ScanMissing(GroupId group, LogIndex after_index, size_t limit) override {
-    return Scan(group, limit, &RecordTable::ScanMissing, after_index);
+    return Scan(group, {.kind = ScanQuery::Kind::kMissing, .after_index = after_index, .limit = limit});
   }
 
   uint64_t GetMissingCount(GroupId group_id) const override {
@@ -308,11 +306,15 @@ class JournaledStore final : public DiskStore {
     return record.kind == EntryKind::kPut && (record.blob ? !HasCompleteBlob(group, *record.blob) : record.size != 0);
   }
 
-  template <typename Method, typename... Arguments>
-  std::vector<ObjectRecord> Scan(GroupId group_id, size_t limit, Method scan, const Arguments&... arguments) {
+  std::vector<ObjectRecord> Scan(GroupId group_id, const ScanQuery& query) {
     std::vector<ObjectRecord> records;
     GroupStorage* group = state_.FindGroup(group_id);
-    if (group != nullptr && limit != 0) (group->records.*scan)(arguments..., MakeCollector(records, limit));
+    if (group == nullptr) return records;
+    records.reserve(std::min<size_t>(query.limit, 64));
+    group->records.Scan(query, [&](const RecordView& record) {
+      records.push_back(record.ToRecord());
+      return true;
+    });
     return records;
   }
 

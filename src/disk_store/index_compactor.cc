@@ -124,7 +124,8 @@ Result<bool> IndexCompactor::RunStep(Merge& merge, uint64_t max_file_bytes) {
   {
     const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
     const auto first_input = std::ranges::find_if(version->runs, is_input);
-    MergingCursor cursor({first_input, std::find_if_not(first_input, version->runs.end(), is_input)});
+    MergingCursor cursor({first_input, std::find_if_not(first_input, version->runs.end(), is_input)},
+                         DiskWait::kAllowed);
     KASKADE_RETURN_IF_ERROR(cursor.Seek(merge.next_key));
     while (cursor.is_valid() && writer.files().empty() && writer.status().ok() && !directory_.context().closing) {
       if ((cursor.value() || !merge.includes_oldest_run) &&

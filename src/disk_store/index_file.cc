@@ -110,10 +110,11 @@ Result<bool> IndexFile::Find(std::string_view key, uint64_t hash, DiskWait wait,
   return false;
 }
 
-Status IndexFileCursor::Seek(const IndexFile& file, std::string_view key) {
+Status IndexFileCursor::Seek(const IndexFile& file, std::string_view key, DiskWait wait) {
   const std::vector<std::string>& seek_keys = file.directory_.seek_keys;
   const auto next_seek_key = std::upper_bound(seek_keys.begin() + 1, seek_keys.end(), key);
   file_ = &file;
+  wait_ = wait;
   next_block_ = static_cast<uint32_t>(next_seek_key - seek_keys.begin() - 1) * IndexFile::kBlocksPerSeekKey;
   first_buffered_block_ = buffered_end_ = next_block_;
   entries_ = {};
@@ -134,7 +135,7 @@ Status IndexFileCursor::Advance() {
           std::clamp(2 * (buffered_end_ - first_buffered_block_), IndexFile::kBlocksPerSeekKey, kMaxReadaheadBlocks);
       first_buffered_block_ = next_block_;
       buffered_end_ = std::min(next_block_ + count, file_->info_.block_count);
-      KASKADE_RETURN_IF_ERROR(file_->ReadBlocks(first_buffered_block_, buffered_end_, DiskWait::kAllowed, buffer_));
+      KASKADE_RETURN_IF_ERROR(file_->ReadBlocks(first_buffered_block_, buffered_end_, wait_, buffer_));
     }
     const Result<std::string_view> entries = file_->VerifyBlock(buffer_, first_buffered_block_, next_block_++);
     if (!entries.ok()) return entries.status();

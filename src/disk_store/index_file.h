@@ -77,7 +77,7 @@ class IndexFile {
 class IndexFileCursor {
  public:
   // Moves to the first entry at or after `key`.
-  Status Seek(const IndexFile& file, std::string_view key);
+  Status Seek(const IndexFile& file, std::string_view key, DiskWait wait = DiskWait::kAllowed);
   Status Advance();
 
   bool is_valid() const { return file_ != nullptr; }
@@ -87,6 +87,7 @@ class IndexFileCursor {
 
  private:
   const IndexFile* file_ = nullptr;
+  DiskWait wait_ = DiskWait::kAllowed;
   std::string buffer_;
   uint32_t first_buffered_block_ = 0;
   uint32_t buffered_end_ = 0;

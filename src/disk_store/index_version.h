@@ -42,7 +42,7 @@ struct IndexVersion {
 // Reads the entries that count in `runs`, deletions included, in key order. The runs must outlive it.
 class MergingCursor {
  public:
-  explicit MergingCursor(std::span<const SortedRun> runs) : sources_(runs.begin(), runs.end()) {}
+  MergingCursor(std::span<const SortedRun> runs, DiskWait wait) : wait_(wait), sources_(runs.begin(), runs.end()) {}
 
   // Moves to the first entry at or after `key`. Call it once.
   Status Seek(std::string_view key);
@@ -66,6 +66,7 @@ class MergingCursor {
   Status AdvanceSource(size_t rank);
   void SortSource(size_t rank);
 
+  const DiskWait wait_;
   std::vector<Source> sources_;
   std::vector<Source*> order_;  // Those that are not exhausted: by key, and newest first.
 };

@@ -1,36 +1,25 @@
 #pragma once
 
 #include <functional>
-#include <string>
-#include <vector>
+#include <span>
 
 #include "disk_store/store_state.h"
 
 namespace kaskade {
 
-// Loads records into the cache: at once from the page cache, or else on the read pool, one task for each batch of
-// events. For the node's thread only.
+// Implements the prefetch calls of Store. Each first tries the page cache on the node's thread, with reads that never
+// wait, and uses the read pool only if that fails. For the node's thread only.
 class Prefetcher {
  public:
   explicit Prefetcher(StoreState& state) : state_(state) {}
 
-  // Calls `done`, which may be empty, once the key is cached.
-  void Add(GroupId group, std::string_view key, std::function<void()> done);
-  void Flush();
+  void LoadRecord(GroupId group, std::string_view key, std::function<void()> done);
+  void LoadPredecessors(GroupId group, std::span<const ObjectRecord> records, std::function<void()> done);
+  // Brings the index's blocks into the page cache. `attempt_count` counts the loads that did not suffice.
+  void LoadScan(GroupId group, ScanQuery query, std::function<void()> done, int attempt_count = 0);
 
  private:
-  struct Request {
-    GroupId group = 0;
-    GroupInstance instance = 0;
-    std::string key;
-    std::function<void()> done;
-    RecordPointer record;
-  };
-
-  void FinishRequests(std::vector<Request>& requests, Generation committed_generation);
-
   StoreState& state_;
-  std::vector<Request> requests_;
 };
 
 }  // namespace kaskade

@@ -33,17 +33,16 @@ Result<IndexValue> RecordIndex::Get(std::string_view key, DiskWait wait, std::st
   return value;
 }
 
-void RecordIndex::Scan(std::string_view begin, std::string_view end, const Visitor& visit) const {
-  ScanEntries(begin, end, [&](std::string_view /*key*/, std::string_view value) { return visit(value); });
-}
-
-void RecordIndex::ScanEntries(std::string_view begin, std::string_view end, const EntryVisitor& visit) const {
+bool RecordIndex::Scan(std::string_view begin, std::string_view end, const Visitor& visit, DiskWait wait) const {
   const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
-  MergingCursor cursor(version->runs);
-  for (context_.RequireIntactIndex(cursor.Seek(begin)); cursor.is_valid() && cursor.key() < end;
-       context_.RequireIntactIndex(cursor.Advance())) {
-    if (const IndexValue value = cursor.value(); value && !visit(cursor.key(), *value)) return;
+  MergingCursor cursor(version->runs, wait);
+  Status status = cursor.Seek(begin);
+  for (; status.ok() && cursor.is_valid() && cursor.key() < end; status = cursor.Advance()) {
+    if (const IndexValue value = cursor.value(); value && !visit(*value)) break;
   }
+  if (status.code() == StatusCode::kUnavailable) return false;
+  context_.RequireIntactIndex(status);
+  return true;
 }
 
 Status RecordIndex::Commit(uint64_t max_file_bytes, std::span<const DroppedInstance> dropped,

@@ -17,7 +17,6 @@ class RecordIndex {
  public:
   // Returns false to end the scan.
   using Visitor = std::function<bool(std::string_view value)>;
-  using EntryVisitor = std::function<bool(std::string_view key, std::string_view value)>;
 
   explicit RecordIndex(StoreContext& context) : context_(context), directory_(context) {}
 
@@ -31,9 +30,9 @@ class RecordIndex {
   // The value refers to `buffer`. The only error is the kUnavailable of `wait`.
   Result<IndexValue> Get(std::string_view key, DiskWait wait, std::string& buffer) const;
 
-  // Visit the entries with keys in [`begin`, `end`) in order.
-  void Scan(std::string_view begin, std::string_view end, const Visitor& visit) const;
-  void ScanEntries(std::string_view begin, std::string_view end, const EntryVisitor& visit) const;
+  // Visits the values of the keys in [`begin`, `end`) in order. Returns false if it stopped because of `wait`.
+  bool Scan(std::string_view begin, std::string_view end, const Visitor& visit,
+            DiskWait wait = DiskWait::kAllowed) const;
 
   // Applies the entries that `fill` adds, atomically and durably, and lets compactions drop all entries of `dropped`.
   Status Commit(uint64_t max_file_bytes, std::span<const DroppedInstance> dropped,

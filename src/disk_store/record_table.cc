@@ -130,7 +130,7 @@ RecordPointer RecordTable::Set(RecordPointer record) {
 // changes count as uncommitted until HandleCommit, and their values in the index are ignored.
 template <typename Order>
 void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, std::string_view index_begin,
-                            std::string_view index_end, const Visitor& visit) {
+                            std::string_view index_end, const Visitor& visit, ScanTrial* trial) {
   std::vector<const CachedRecord*>& records = sorted.records;
   const size_t frozen_count = frozen_changes_ ? frozen_changes_->size() : 0;
   const auto old_size = std::ssize(records);
@@ -153,7 +153,9 @@ void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, st
     return true;
   };
   bool more = true;
-  index_.Scan(index_begin, index_end, [&](std::string_view value) {
+  size_t entry_count = 0;
+  const auto visit_value = [&](std::string_view value) {
+    ++entry_count;
     const std::optional<RecordView> record = Order::ParseValue(value);
     if (!record) return true;
     more = visit_changes(&*record);
@@ -164,35 +166,57 @@ void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, st
     }
     more = visit(*record);
     return more;
-  });
-  if (more) visit_changes(nullptr);
+  };
+  const bool is_complete =
+      index_.Scan(index_begin, index_end, visit_value, trial != nullptr ? DiskWait::kForbidden : DiskWait::kAllowed);
+  if (trial != nullptr) *trial = {!is_complete, std::string(index_begin), std::string(index_end), entry_count};
+  if (more && is_complete) visit_changes(nullptr);
 }
 
-void RecordTable::ScanByIndex(LogIndex after_index, const Visitor& visit) {
+void RecordTable::Scan(const ScanQuery& query, const Visitor& visit, ScanTrial* trial) {
+  if (query.limit == 0) return;
+  size_t count = 0;
+  const Visitor visit_until_limit = [&](const RecordView& record) { return visit(record) && ++count < query.limit; };
+  switch (query.kind) {
+    case ScanQuery::Kind::kByIndex:
+      return ScanByIndex(query.after_index, visit_until_limit, trial);
+    case ScanQuery::Kind::kByKey:
+      return ScanByKey(query.prefix, query.start_after + '\0', visit_until_limit, trial);
+    case ScanQuery::Kind::kMissing:
+      return ScanMissing(query.after_index, visit_until_limit, trial);
+  }
+}
+
+void RecordTable::ScanByIndex(LogIndex after_index, const Visitor& visit, ScanTrial* trial) {
   if (after_index >= counts_.max_index) return;
   MergeScan<IndexOrder>(by_index_, after_index + 1, MakeIndexKey(instance_, IndexKeySpace::kByIndex, after_index + 1),
-                        MakeIndexLimit(instance_, IndexKeySpace::kByIndex), visit);
+                        MakeIndexLimit(instance_, IndexKeySpace::kByIndex), visit, trial);
 }
 
-void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit) {
+void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit, ScanTrial* trial) {
   if (counts_.missing_count == 0 || after_index >= counts_.max_index) return;
   const LogIndex first = std::max(after_index + 1, missing_lower_bound_);
   bool finds_lowest = first == std::max<LogIndex>(missing_lower_bound_, 1);
-  MergeScan<MissingOrder>(missing_, first, MakeIndexKey(instance_, IndexKeySpace::kMissing, first),
-                          MakeIndexLimit(instance_, IndexKeySpace::kMissing), [&](const RecordView& record) {
-                            if (std::exchange(finds_lowest, false)) missing_lower_bound_ = record.position.index;
-                            // Its repair follows, and then needs no lookup in the index.
-                            if (!IsCached(record.key)) AddFromIndex(CachedRecord::Create(record, true, 0));
-                            return visit(record);
-                          });
+  MergeScan<MissingOrder>(
+      missing_, first, MakeIndexKey(instance_, IndexKeySpace::kMissing, first),
+      MakeIndexLimit(instance_, IndexKeySpace::kMissing),
+      [&](const RecordView& record) {
+        if (std::exchange(finds_lowest, false)) missing_lower_bound_ = record.position.index;
+        // Its repair follows, and then needs no lookup in the index.
+        if (!IsCached(record.key)) AddFromIndex(CachedRecord::Create(record, true, 0));
+        return visit(record);
+      },
+      trial);
 }
 
-void RecordTable::ScanByKey(std::string_view prefix, std::string_view first_key, const Visitor& visit) {
+void RecordTable::ScanByKey(std::string_view prefix, std::string_view first_key, const Visitor& visit,
+                            ScanTrial* trial) {
   const std::string_view first = std::max(prefix, first_key);
   if (!first.starts_with(prefix)) return;
-  MergeScan<KeyOrder>(by_key_, first, MakeIndexKey(instance_, IndexKeySpace::kByKey, first),
-                      GetPrefixLimit(MakeIndexKey(instance_, IndexKeySpace::kByKey, prefix)),
-                      [&](const RecordView& record) { return record.key.starts_with(prefix) && visit(record); });
+  MergeScan<KeyOrder>(
+      by_key_, first, MakeIndexKey(instance_, IndexKeySpace::kByKey, first),
+      GetPrefixLimit(MakeIndexKey(instance_, IndexKeySpace::kByKey, prefix)),
+      [&](const RecordView& record) { return record.key.starts_with(prefix) && visit(record); }, trial);
 }
 
 std::shared_ptr<const ChangeList> RecordTable::FreezeChanges() {

@@ -9,6 +9,7 @@
 #include "base/prefetch.h"
 #include "disk_store/cached_record.h"
 #include "disk_store/record_index.h"
+#include "store/store.h"
 
 namespace kaskade {
 
@@ -32,6 +33,14 @@ struct RecordCounts {
 
 // The versions that one group's keys got in one generation, in order.
 using ChangeList = std::vector<RecordPointer>;
+
+// How far a scan got without waiting for the disk.
+struct ScanTrial {
+  bool needs_disk = false;
+  std::string index_begin;
+  std::string index_end;
+  size_t index_entry_count = 0;
+};
 
 // One group's records: a write-back hash table in front of the index. Changed records stay in it until their checkpoint
 // is committed. For the node's thread only.
@@ -65,10 +74,8 @@ class RecordTable {
   // Makes `record` its key's newest version. Returns the previous one, or null if it is absent or unknown.
   RecordPointer Set(RecordPointer record);
 
-  void ScanByIndex(LogIndex after_index, const Visitor& visit);
-  void ScanMissing(LogIndex after_index, const Visitor& visit);
-  // Visits the puts whose keys start with `prefix` and are not below `first_key`.
-  void ScanByKey(std::string_view prefix, std::string_view first_key, const Visitor& visit);
+  // Visits at most `query.limit` records. With a `trial`, it stops instead of waiting for the disk.
+  void Scan(const ScanQuery& query, const Visitor& visit, ScanTrial* trial = nullptr);
 
   // Ends the active generation, and returns its changes. Requires: the previous one is committed.
   std::shared_ptr<const ChangeList> FreezeChanges();
@@ -117,7 +124,11 @@ class RecordTable {
 
   template <typename Order>
   void MergeScan(SortedChanges& sorted, typename Order::Key first, std::string_view index_begin,
-                 std::string_view index_end, const Visitor& visit);
+                 std::string_view index_end, const Visitor& visit, ScanTrial* trial);
+  void ScanByIndex(LogIndex after_index, const Visitor& visit, ScanTrial* trial);
+  void ScanMissing(LogIndex after_index, const Visitor& visit, ScanTrial* trial);
+  // Visits the puts whose keys start with `prefix` and are not below `first_key`.
+  void ScanByKey(std::string_view prefix, std::string_view first_key, const Visitor& visit, ScanTrial* trial);
 
   const RecordIndex& index_;
   CacheTotals& totals_;

@@ -212,7 +212,7 @@ class Recovery {
   // Finds the blobs whose registration was lost with a damaged part of the journal.
   Status RegisterUnknownBlobs(GroupStorage& group) {
     std::set<RequestId> used_blobs;
-    group.records.ScanByIndex(0, [&](const RecordView& record) {
+    group.records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
       if (record.blob) used_blobs.insert(*record.blob);
       return true;
     });

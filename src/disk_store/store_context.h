@@ -62,7 +62,7 @@ class StoreContext {
   std::atomic<bool> closing = false;
   std::atomic<uint64_t> reserve_file_bytes = 0;
 
-  WorkerPool readers{"store-read", 2};
+  WorkerPool readers{"store-read", 16};     // Each thread keeps one read in the disk's queue.
   WorkerPool blob_readers{"blob-read", 4};  // Apart from `readers`, so that no small read waits for a large one.
   OrderedPool blob_writers{"blob-write", 8};
   WorkerPool maintenance{"store-maintain", 1};  // Checkpoints, garbage collection and scrub, which never overlap.

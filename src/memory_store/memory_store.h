@@ -77,6 +77,13 @@ class MemoryStore : public Store {
 
   bool IsCached(GroupId group, std::string_view key) const override;
   void Prefetch(GroupId group, std::string_view key, std::function<void()> done) override;
+  void PrefetchForInstall(GroupId /*group*/, std::span<const ObjectRecord> /*records*/,
+                          std::function<void()> done) override {
+    RunCallback(std::move(done));
+  }
+  void PrefetchScan(GroupId /*group*/, ScanQuery /*query*/, std::function<void()> done) override {
+    RunCallback(std::move(done));
+  }
   std::optional<StoredObject> Lookup(GroupId group, std::string_view key) override;
   std::vector<ObjectRecord> ScanByIndex(GroupId group, LogIndex after_index, size_t limit) override;
   std::vector<ObjectRecord> ScanByKey(GroupId group, std::string_view prefix, std::string_view start_after,

@@ -42,6 +42,17 @@ struct StoredGroup {
   std::vector<LogEntry> tail;  // The entries after `snapshot.applied`, with those payloads that are undamaged.
 };
 
+// Names a call of ScanByIndex, ScanByKey or ScanMissing, and holds its arguments.
+struct ScanQuery {
+  enum class Kind : uint8_t { kByIndex, kByKey, kMissing };
+
+  Kind kind = Kind::kByIndex;
+  LogIndex after_index = 0;
+  std::string prefix;
+  std::string start_after;
+  size_t limit = 0;
+};
+
 struct StoreStatistics {
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
@@ -121,13 +132,18 @@ class Store {
   virtual SpaceState GetSpaceState() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
 
-  // Records. These calls are always correct, but may wait for the disk unless the key is cached.
+  // Records. These calls are always correct, but may wait for the disk unless they were prefetched.
 
   virtual bool IsCached(GroupId group, std::string_view key) const = 0;
   // Loads the key's record, or its absence, into the cache in the background.
   virtual void Prefetch(GroupId group, std::string_view key, std::function<void()> done) = 0;
   // A hint that loads what `accesses` will touch into the CPU's cache. Requires: at most kMaxKeyAccessCount.
   virtual void PrefetchMemory(std::span<const KeyAccess> /*accesses*/) const {}
+  // Loads, in the background, what InstallRecord will need for `records`, which may be destroyed once it calls `done`
+  // or returns.
+  virtual void PrefetchForInstall(GroupId group, std::span<const ObjectRecord> records, std::function<void()> done) = 0;
+  // Loads, in the background, what the scan `query` will need.
+  virtual void PrefetchScan(GroupId group, ScanQuery query, std::function<void()> done) = 0;
   // Returns the key's put or tombstone.
   virtual std::optional<StoredObject> Lookup(GroupId group, std::string_view key) = 0;
 

@@ -1,0 +1,101 @@
+// Calls that follow their prefetch read nothing from the disk on the node's thread.
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include "disk_store/store_fixture.h"
+
+namespace kaskade {
+namespace {
+
+constexpr LogIndex kRecordCount = 20'000;
+
+class PrefetchTest : public StoreFixture {
+ protected:
+  void SetUp() override {
+    UseParentDirectory(testing::TempDir());
+    options_.index_file_bytes = 0;
+    options_.checkpoint_records = 5000;
+    options_.record_cache_bytes = 1 << 20;
+    Reopen();
+    for (LogIndex index = 1; index <= kRecordCount; ++index) {
+      store_->InstallRecord(0, MakeRecord(index), false);
+      store_.Poll();
+    }
+    store_.SkipTime(options_.scrub_interval);  // A scrub pass starts with a checkpoint.
+    ASSERT_TRUE(store_.WaitUntil([&] { return CountFileBytes(GetLayout().index()) > kRecordCount * 100; }));
+    options_.scrub_bytes_per_second = 0;
+    Reopen();
+    DropPageCache();
+    if (!ReadsDisk([&] { store_->ScanByIndex(0, 0, 100); })) GTEST_SKIP() << "the file system has no evictable cache";
+    DropPageCache();
+  }
+
+  static ObjectRecord MakeRecord(LogIndex index) {
+    return MakePut(index, fmt::format("key-{:06}", index), MakePayload(index, 10)).record;
+  }
+
+  void DropPageCache() const {
+    for (const auto& path : ListFiles(GetLayout().index())) {
+      if (const auto file = File::Open(path); file.ok())
+        ::posix_fadvise((*file)->descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+  }
+
+  static bool ReadsDisk(const std::function<void()>& call) {
+    const auto count_blocks = [] {
+      rusage usage{};
+      ::getrusage(RUSAGE_THREAD, &usage);
+      return usage.ru_inblock;
+    };
+    const auto block_count = count_blocks();
+    call();
+    return count_blocks() != block_count;
+  }
+
+  // Expects `call` to read nothing once `prefetch` is complete.
+  void ExpectBackgroundLoad(const std::function<void(std::function<void()>)>& prefetch,
+                            const std::function<void()>& call) {
+    bool is_done = false;
+    prefetch([&] {
+      EXPECT_FALSE(ReadsDisk(call));
+      is_done = true;
+    });
+    ASSERT_TRUE(store_.WaitUntil([&] { return is_done; }, {}));
+  }
+};
+
+TEST_F(PrefetchTest, LoadsRecord) {
+  const ObjectRecord record = MakeRecord(5000);
+  ExpectBackgroundLoad([&](const auto& done) { store_->Prefetch(0, record.key, done); },
+                       [&] { EXPECT_EQ(store_->Lookup(0, record.key).value().record, record); });
+}
+
+TEST_F(PrefetchTest, LoadsPredecessorsOfInstalledRecords) {
+  std::vector<ObjectRecord> records;
+  for (LogIndex index = 1; index < kRecordCount; index += 500) {
+    records.emplace_back(MakeRecord(index)).position.index += kRecordCount;
+  }
+  ExpectBackgroundLoad([&](const auto& done) { store_->PrefetchForInstall(0, records, done); },
+                       [&] {
+                         for (const ObjectRecord& record : records) store_->InstallRecord(0, record, false);
+                       });
+  EXPECT_EQ(store_->GetMissingCount(0), kRecordCount);
+}
+
+TEST_F(PrefetchTest, LoadsEachKindOfScan) {
+  constexpr size_t kLimit = 3000;
+  const auto expect_scan = [&](const ScanQuery& query, const std::function<std::vector<ObjectRecord>()>& scan) {
+    DropPageCache();
+    ExpectBackgroundLoad([&](const auto& done) { store_->PrefetchScan(0, query, done); },
+                         [&] { EXPECT_EQ(scan().back(), MakeRecord(4000 + kLimit)); });
+  };
+  expect_scan({ScanQuery::Kind::kByIndex, 4000, "", "", kLimit}, [&] { return store_->ScanByIndex(0, 4000, kLimit); });
+  expect_scan({ScanQuery::Kind::kByKey, 0, "key", "key-004000", kLimit},
+              [&] { return store_->ScanByKey(0, "key", "key-004000", kLimit); });
+  expect_scan({ScanQuery::Kind::kMissing, 4000, "", "", kLimit}, [&] { return store_->ScanMissing(0, 4000, kLimit); });
+}
+
+}  // namespace
+}  // namespace kaskade
