@@ -239,7 +239,7 @@ void BlobStore::DiscardDamagedBlob(GroupStorage& group, RequestId blob, std::opt
     state_.Commit({.kind = OperationKind::kReleaseBlob, .group = id, .request = blob});
   } else if (!state_.released_blobs.contains(blob_key)) {
     if (!key) {
-      group.records.ScanByIndex(0, [&](const RecordView& record) {
+      group.records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
         if (record.blob == blob) key = record.key;
         return !key;
       });

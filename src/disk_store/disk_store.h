@@ -28,7 +28,7 @@ struct DiskStoreOptions {
   NodeId node_id = 0;
 
   uint64_t capacity_bytes = 0;                        // 0 means that only the file system limits the store.
-  uint64_t record_cache_bytes = uint64_t{256} << 20;  // An upper bound; the cache grows only with use.
+  uint64_t record_cache_bytes = uint64_t{160} << 20;  // An upper bound; the cache grows only with use.
   uint64_t payload_cache_bytes = uint64_t{32} << 20;  // Likewise, for small payloads that are read often.
 
   // Called on any thread; must not return. If it is empty, the store logs `message` and exits with status 1.
