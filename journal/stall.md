@@ -76,7 +76,40 @@ run against two does not settle it.
 One of these runs reported 4,686 ms from map to write although no write waited over 514 ms. Primaries were handed back in that window, and each got a single
 probe, which could reach the old primary before the map did. With 4 probes the figure did not recur.
 
-On separate machines (`scale.md`) map to write for a rack was 19 ms in the last run, so what remains here is mostly the shared machine.
+On separate machines (`scale.md`) map to write for a rack was 19 ms in the last run, so what remained here was mostly the shared machine.
+
+### The second attempt
+
+I had written that the profile showed no hot spot. It did, once the steady state was subtracted from it. With the probes running, the nodes leave about 3 cores
+free, so each core-second of failover work is 300 ms of stall. A trace of every message, by type and by 20 ms, gave the rest:
+
+| Cause | Before | Change | After |
+|---|---|---|---|
+| Every node decoded, stored and applied all 800 changed rows, of which 2 or 3 concern it | 0.5 core-seconds | It parses them, applies its own, and keeps the bytes for clients. The others are applied 1 to 2 s later, or before a snapshot. | 0.03 for the parse |
+| Every peer of a dead node redialled and probed it | 3,000 dials, 2,000 probes | After a reset, a node leaves the peer to its observers for 200 ms. A primary with another follower reconnects later. | 650, 800 |
+| Health reports of all primaries | 1,400 messages | Postponed by 400 ms after a reset | 0 |
+| `bench` read the counters of all nodes at once, every 1.1 s | 1,000 wake-ups | 25 nodes every 25 ms | |
+| A client pinged each node whose read was overdue | 1,300 pings in 40 ms | The overdue read is the ping | 280 |
+| For each reset and each changed node, a node visited all of its 60 groups | 0.08 core-seconds | An index of groups by peer | |
+| Unaffected nodes all got an epoch 100 ms later | A burst of 1,000 wake-ups | Spread over 180 ms | |
+
+Write and read stall p99 of a rack kill, one run each on 30 cores, with the host's noise on top:
+
+| State | Write stall | Read stall |
+|---|---|---|
+| Start | 432, 442 | 348, 391 |
+| No hand-off for a sync (`wake-ups.md`) | 264, 424 | 203, 348 |
+| And partitioned cores, without the table above | 194 | 143 |
+| The first four rows of the table, without partitioned cores | 178 | 114 |
+| Both | 114 | 68 |
+
+- **The lazy rows had a bug that the simulator found in 21 of 3,406 seeds.** A node deletes a group when the map's row omits it and is the newest that it knows.
+  If a message had already brought a newer row, that row later arrived as another node's and was skipped, so the copy stayed for ever. A row is now urgent for
+  as long as the node holds the group.
+- **Rejected: a message with only a node's own rows.** Without the node records, a new primary would keep sending to the dead one. It would also have needed
+  a new message type, while parsing lazily keeps the wire format.
+- **Letting killed nodes die at nice +19** made their work compete less, but some took 180 ms to close their sockets, and the map took 8 epochs instead of 3.
+  They die at normal priority, and only the release of their memory runs at idle priority.
 
 ## Catch-up before payloads
 

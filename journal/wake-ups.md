@@ -43,10 +43,59 @@ normal priority, because tests on a loaded machine starved at +5.
 
 The same density costs half as much on that machine as on the large one, where 1,000 working sets share one 32 MB cache.
 
-## What remains
+## A method with 1% noise
 
-By count, a write wakes 18 threads: 12 times an event loop and 6 times a sync thread. Four of those only serve the injected delay. Folding that
-delay into the injected sync would save 2, but messages would no longer really take 1 ms, so it was not done.
+Whole runs on this machine differ by 20% or more, which hid every small gain above. So variants now run **in the same cluster**: a wrapper starts node N
+with variant N modulo 4, and the figure is each variant's mean CPU time for a node, from `schedstat`. Two copies of one program measured 17.19 and 17.07 ms a
+second. The load is 25,000 or 50,000 operations a second with 40% writes, like a rack fault's probes.
+
+A wake-up costs about 80 µs, of which about 45 are the same whatever it does: the interrupt to an idle virtual core (13), the task switch (11), the first
+instruction after `epoll_wait` (5), the first read of the clock (4), and the pollers. Each row is one run, against its own control:
+
+| Variant | CPU | Kept |
+|---|---|---|
+| The thread that ran the batch also runs the sync (below) | −15% | Yes |
+| A static C++ library, and symbols bound at start | −3%, −8% | Yes |
+| A fully static program | −12% | No: Debian has ISA-L and prometheus-cpp only as shared libraries |
+| Link-time optimization, on top of the static C++ library | −2% in all | No |
+| The same with a profile | −4.5% in all | No: it needs a training run in every build |
+| `-Os` | +5% | No |
+| The heap on huge pages | −1%, and 8 MB more | No |
+| jemalloc, mimalloc, a larger glibc thread cache | +3%, +4%, +1% | jemalloc, for busy nodes (`cpu-per-operation.md`) |
+
+So the misses are on data and in the kernel, not on code, and the only large lever is the number of wake-ups.
+
+## No hand-off for a sync
+
+A write woke 18 threads. On each of its three nodes the event loop woke the sync thread, which slept in the sync, and then woke the loop. Options:
+
+- **io_uring.** `fsync` always goes to a kernel worker, which is the same hand-off. Not built.
+- **Sync on the loop.** It may never wait for the disk.
+- **Two equal threads**, both waiting in one epoll set. The one that ran the batch goes on into the sync, and the other takes any event meanwhile. When the
+  sync returns, its thread runs the batch that sends the acknowledgement. This was chosen: 221 wake-ups a second became 171, and a write takes about 11.5.
+
+It needed a timerfd, since a sleeping thread's timeout cannot be changed, and a token in each epoll event, since one thread may fetch an event for a
+descriptor that the other is closing. On a loop that ran a batch in the last 100 µs the second thread stays a plain sync thread, so that a busy node's state
+does not move between cores.
+
+Of the 11.5, about 3.5 serve only the injected delay: a receiver wakes when the bytes arrive, and again when they are due. Monitors now hold both directions, as
+clients do. Between nodes, holding at the sender only moves the second wake-up. Charging a follower's delay to its injected sync would save an estimated 8% of
+the CPU, but messages would no longer really take 1 ms, so it was not done.
+
+## Who shares a core
+
+With nodes at nice +19 on all cores, a trace showed appends that waited 160 ms while others waited 10, and idle cores beside them. One client thread weighs as
+much as 68 nodes, so the load balancer sees nothing wrong with a queue of 100 nodes. Write stall p99 of a rack kill on 30 cores, one run each, in ms:
+
+| Nodes | Clients and monitors | Write stall | Read stall | Node CPU for each operation |
+|---|---|---|---|---|
+| Any core | Any core | 178 | 114 | 287 µs |
+| 23 cores | Any core | 151 | 95 | 270 µs |
+| 23 cores | The other 7 | 114 | 68 | 262 µs |
+| One core each | The other 7 | 111 | 67 | 242 µs |
+
+A fixed core for each node is cheapest, but the p99 of an append without any fault rose from 2 ms to 4–24 ms, behind the hottest nodes. The test bed now
+partitions the cores. An earlier comparison showed no gain at all; the host took 10 times as much CPU time from the machine during those runs.
 
 ## A crash that only this size showed
 
