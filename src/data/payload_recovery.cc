@@ -45,6 +45,7 @@ void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
     return;
   auto item = batches_.extract(found);
   Batch& batch = item.mapped();
+  pacer_.HandleReplyDelay(context_.clock.now - (batch.deadline - context_.options.request_hold_time));
   reply.payloads.resize(batch.records.size());
   std::vector<ObjectRecord> remaining;
   for (size_t index = 0; index < batch.records.size(); ++index) {
@@ -64,7 +65,10 @@ void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
 }
 
 TimePoint PayloadRecovery::Poll() {
-  if (batches_.empty() && passes_.empty() && urgent_records_.empty()) return kNever;
+  if (batches_.empty() && passes_.empty() && urgent_records_.empty()) {
+    pacer_.ResetWindow();
+    return kNever;
+  }
   const TimePoint now = context_.clock.now;
   std::vector<uint64_t> overdue_tags;
   for (const auto& [tag, batch] : batches_) {
@@ -109,7 +113,7 @@ TimePoint PayloadRecovery::Poll() {
 size_t PayloadRecovery::GetWindow() {
   // Metadata comes first: until a group has it, new writes have only 2 copies.
   if (context_.running_catch_ups != 0) return 1;
-  return pacer_.HasClientTraffic() ? context_.options.busy_recovery_window : context_.options.idle_recovery_window;
+  return pacer_.GetWindow();
 }
 
 std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass() {
@@ -194,6 +198,7 @@ void PayloadRecovery::StartBatch(GroupId group_id, std::vector<ObjectRecord> rec
   batches_[tag] = {group_id, std::move(records), std::move(sources)};
   blob_fetcher_.Fetch(std::move(source), [this, tag](bool held) {
     const auto item = batches_.extract(tag);
+    pacer_.GrowWindow();
     if (held) Repair(item.mapped().group, item.mapped().records.front(), {});
   });
 }

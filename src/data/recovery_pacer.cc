@@ -4,11 +4,16 @@
 #include <utility>
 #include <vector>
 
+#include "base/instrumentation.h"
+
 namespace kaskade {
 namespace {
 
 constexpr Duration kMaxBurstTime = 1ms;  // Unused time carries over up to this.
 constexpr uint64_t kObjectCostBytes = 4096;
+// After a reply that is slower than GroupOptions::target_recovery_delay, pulls pause for this multiple of the excess.
+constexpr int kPauseFactor = 4;
+constexpr Duration kMaxPause = 200ms;
 
 // A member that lacks data is a learner, or has replaced a past member. One that returned before it was dropped from
 // the voters is not counted; it missed less than a minute of writes.
@@ -62,6 +67,20 @@ void RecoveryPacer::CountPulledObjects(size_t count) {
 
 void RecoveryPacer::CountServedObjects(size_t count) {
   if (HasClientTraffic()) Delay(next_serve_time_, count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
+}
+
+size_t RecoveryPacer::GetWindow() { return HasClientTraffic() ? busy_window_ : context_.options.idle_recovery_window; }
+
+void RecoveryPacer::GrowWindow() { busy_window_ = std::min(busy_window_ + 1, context_.options.busy_recovery_window); }
+
+void RecoveryPacer::HandleReplyDelay(Duration delay) {
+  const Duration excess = delay - context_.options.target_recovery_delay;
+  if (excess <= 0ms) return GrowWindow();
+  if (!HasClientTraffic()) return;
+  KASKADE_COVER("recovery: yield after a slow reply");
+  busy_window_ = (busy_window_ + 1) / 2;
+  const Duration pause = std::min(kPauseFactor * excess, kMaxPause);
+  next_pull_time_ = std::max(next_pull_time_, context_.clock.now + pause);
 }
 
 uint64_t RecoveryPacer::UpdateRateLimit(uint64_t size) {

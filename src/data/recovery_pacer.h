@@ -28,6 +28,13 @@ class RecoveryPacer {
   void CountPulledObjects(size_t count);
   void CountServedObjects(size_t count);
 
+  // How many pulls may be in flight. With client traffic the window starts at 1, and follows the delay of the replies.
+  size_t GetWindow();
+  // A slow reply shows a queue in which client requests wait too (journal/membership-changes.md).
+  void HandleReplyDelay(Duration delay);
+  void GrowWindow();
+  void ResetWindow() { busy_window_ = 1; }
+
  private:
   // Returns the limit that applies to `size` further bytes.
   uint64_t UpdateRateLimit(uint64_t size);
@@ -38,6 +45,7 @@ class RecoveryPacer {
   TimePoint next_serve_time_;
   uint64_t seen_request_count_ = 0;
   TimePoint busy_until_;
+  size_t busy_window_ = 1;
   uint64_t rack_share_;  // In bytes a second.
   uint64_t bytes_since_rack_share_ = 0;
   TimePoint next_rack_share_time_;

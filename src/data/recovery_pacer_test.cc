@@ -53,9 +53,17 @@ TEST(RecoveryPacerTest, RackLimitIsSharedByTheNodesThatTakePart) {
 
 TEST(RecoveryPacerTest, SourcesYieldOnlyToClientTraffic) {
   // Each of two sources serves 10 objects a second, and the receiver would pull 50.
-  const GroupOptions options{.busy_source_bytes_per_s = 10 * (kObjectSize + 4096)};
+  const GroupOptions options{.target_recovery_delay = 1h, .busy_source_bytes_per_s = 10 * (kObjectSize + 4096)};
   EXPECT_LT(MeasureRecovery(options, SeparateRacks), 500ms);
   EXPECT_NEAR(MeasureRecovery(options, SeparateRacks, /*has_clients=*/true) / 1ms, 2000, 300);
+}
+
+TEST(RecoveryPacerTest, PullsYieldAfterSlowRepliesOnlyToClientTraffic) {
+  // Each reply takes 2 ms, and so causes a pause of 8 ms.
+  const GroupOptions options{.target_recovery_delay = 0ms};
+  EXPECT_EQ(MeasureRecovery(options, SeparateRacks), MeasureRecovery({}, SeparateRacks));
+  EXPECT_GT(MeasureRecovery(options, SeparateRacks, /*has_clients=*/true),
+            MeasureRecovery({}, SeparateRacks, /*has_clients=*/true) * 3 / 2);
 }
 
 TEST(RecoveryPacerTest, RefusedRequestsAreRepeatedUntilNothingIsMissing) {

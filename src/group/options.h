@@ -19,6 +19,7 @@ struct GroupOptions {
   size_t recovery_batch_objects = 128;  // Inline payloads in one recovery request; half with client traffic.
   size_t busy_recovery_window = 8;      // Recovery requests in flight while the node has client traffic.
   size_t idle_recovery_window = 32;
+  Duration target_recovery_delay = 6ms;  // With client traffic, pulls slow down while replies take longer than this.
   // What a node with client traffic serves for recovery, with 4 KiB added for each inline payload. It pulls at most as
   // many payloads as those 4 KiB allow.
   uint64_t busy_source_bytes_per_s = 400'000'000;
