@@ -16,7 +16,8 @@ from cluster.deployment import Deployment
 RACK_COUNT = 5
 RACK_SIZE = 6
 GROUP_COUNT = 500
-LOAD = {
+KINDS = ("write", "read")
+LOAD: dict[str, Any] = {
     "ops_per_s": 2000,
     "preload_objects": 2000,
     "mix": {"get": 0.83, "overwrite": 0.17},
@@ -32,7 +33,7 @@ class MeasuredDeployment(Deployment):
 
     def start_nodes(self, nodes: range, rack: str) -> None:
         for node in nodes:
-            options = ("--id", node, "--address", f"{self.host}:{9100 + node}", "--rack", rack)
+            options: tuple[object, ...] = ("--id", node, "--address", f"{self.host}:{9100 + node}", "--rack", rack)
             options += ("--data", f"data-{node}", "--metrics-address", f"{self.host}:{9500 + node}")
             self.start_process(f"node-{node}", harness.BINARY, "-c", self.config_path, "node", *options)
         self.running_nodes |= set(nodes)
@@ -53,8 +54,7 @@ class MeasuredDeployment(Deployment):
     def measure(self, name: str) -> Iterator[None]:
         """The minimum is the mean payload of a group for each copy that some node must gain."""
         counts, start_bytes = self.get_copy_counts(), self.read_recovery_bytes()
-        report: dict[str, Any]
-        with self.run_verified_load(**LOAD) as report:  # type: ignore[arg-type]
+        with self.run_verified_load(**LOAD) as report:
             start_time = time.monotonic()
             yield
             self.wait_until_clean()
@@ -67,12 +67,10 @@ class MeasuredDeployment(Deployment):
         print(f"{name:14} {seconds:4.1f} s, {moved_bytes / 1e6:4.0f} MB = {ratio} x; p99/max {latencies}", flush=True)
 
 
-KINDS = ("write", "read")
-
-
 def main() -> None:
     node_count = RACK_COUNT * RACK_SIZE
-    with MeasuredDeployment() as deployment:
+    deployment = MeasuredDeployment()
+    with deployment:
         deployment.create(GROUP_COUNT, node_count)
         with deployment.config_path.open("a") as config:
             config.write("\n[injection]\nnetwork_delay_ms = 1\nsync_delay_ms = 8\n")
@@ -82,7 +80,7 @@ def main() -> None:
         for rack in range(RACK_COUNT):
             deployment.start_nodes(range(rack * RACK_SIZE, (rack + 1) * RACK_SIZE), f"r{rack}")
         deployment.wait_until_clean()
-        with deployment.run_verified_load(**LOAD | {"preload_objects": 60000}):  # type: ignore[arg-type]
+        with deployment.run_verified_load(**LOAD | {"preload_objects": 60000}):
             pass
         with deployment.measure("nothing"):
             time.sleep(2)
