@@ -80,7 +80,7 @@ def main() -> None:
         for rack in range(RACK_COUNT):
             deployment.start_nodes(range(rack * RACK_SIZE, (rack + 1) * RACK_SIZE), f"r{rack}")
         deployment.wait_until_clean()
-        with deployment.run_verified_load(**LOAD | {"preload_objects": 60000}):
+        with deployment.run_verified_load(**dict(LOAD, preload_objects=60000)):
             pass
         with deployment.measure("nothing"):
             time.sleep(2)
