@@ -65,3 +65,4 @@ machine: 8 µs an object, flat profile), so a larger window or more peers would 
 `kaskade --version` takes 10 ms of CPU on a loaded machine, where `/bin/true` takes 1.7. The dynamic loader is 46% of it (8,000
 symbol relocations in 13 libraries), the kernel 40% and the program 5%. A separate, static program for the object commands would
 remove most of that. It was not built: it needs its own copy of OpenSSL, and a caller who cares about 8 ms has the library.
+[command-line.md](command-line.md) continues from here.

@@ -114,3 +114,5 @@ during the first 3 s; a snapshot with no backup and no new term; and a late witn
 
 The simulator runs the skips, the marks and the wait for witnesses under all its faults. It does not restore etcd: its invariants
 take the contents of etcd as the truth.
+
+Larger epochs broke one thing that no test noticed: the benchmark kept 32 bits of a write's term. A search for narrowing found it.

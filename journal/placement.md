@@ -43,7 +43,7 @@ machine with a load average over 100, so only indicative:
 | Draining a rack | 2.8 s | 68, 99 ms | 33, 77 ms |
 | Adding it again | 2.8 s | 41, 61 ms | 21, 46 ms |
 
-The drain is above the 50 ms and 30 ms that a rejoin may cost. It has not been measured on a quiet machine.
+The drain is above the 50 ms and 30 ms that a rejoin may cost. [membership-changes.md](membership-changes.md) has the cause and the fix.
 
 ## What failed: primaries
 
