@@ -342,7 +342,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     std::set<uint32_t> domains;
     for (const NodeId node : suspects_) {
       const Verdict verdict = JudgeNode(node, lag);
-      ProbeSuspect(node, verdict, lag);
+      SendProbeIfDue(node, options_.probe_interval);
       const bool is_overdue = nodes_[node].evidence.probe.GetSilence(now) >= options_.probe_timeout / 2 + lag;
       if (verdict != Verdict::kCrashed) ProbeWitnesses(node, is_overdue ? kSilenceWitnessCount : 1);
       if (std::exchange(nodes_[node].evidence.verdict, verdict) != verdict) LogVerdict(node);
@@ -374,19 +374,6 @@ class FailureArbiterImpl final : public FailureArbiter {
         evidence.probe.GetSilence(now) / 1ms, nodes_[node].lag / 1ms, cluster_lag_ / 1ms,
         lag_meter_.GetRecentLag() / 1ms, round_trip_times_.GetLocalValue(node, nodes_[node].domain, now) / 1ms,
         cluster_round_trip_time_ / 1ms);
-  }
-
-  // TCP recovers a lost segment within a round trip if another follows it, and otherwise after 200 ms. So a probe that
-  // could lead to a verdict is repeated several times within its timeout.
-  void ProbeSuspect(NodeId node, Verdict verdict, Duration shared_lag) {
-    constexpr int kProbesPerTimeout = 4;
-    const Evidence& evidence = nodes_[node].evidence;
-    Duration retry_interval = options_.report_interval;
-    if (verdict == Verdict::kNone && !evidence.witnesses.empty()) {
-      const Duration timeout = options_.probe_timeout + ComputeStretch(node, shared_lag);
-      retry_interval = std::min(retry_interval, timeout / kProbesPerTimeout);
-    }
-    if (GetTime() >= evidence.probe.GetNextSendTime(options_.probe_interval, retry_interval)) SendProbe(node);
   }
 
   // The answers to these control probes show that neither the witnesses of `node` nor this monitor are cut off.
@@ -439,7 +426,8 @@ class FailureArbiterImpl final : public FailureArbiter {
       KASKADE_COVER("liveness.verdict_silent");
       return Verdict::kSilent;
     }
-    if (IsCutOffAlone(node, options_.lone_partition_timeout + stretch)) {
+    // With a large stretch, single connections stall for as long without any fault of the node.
+    if (stretch < options_.lone_partition_timeout && IsCutOffAlone(node, options_.lone_partition_timeout + stretch)) {
       KASKADE_COVER("liveness.verdict_cut_off_alone");
       return Verdict::kPartitioned;
     }
