@@ -46,9 +46,10 @@ class AdmissionQueue {
     if (queue_.empty()) return std::nullopt;
     if (CountRunning(false) + CountRunning(true) >= limiter_.GetTotalLimit()) return std::nullopt;
     if (HasBacklog() && CountRunning(true) < limiter_.GetBacklogLimit()) return PopOldest(true);
-    const TimePoint backlog_time = clock_.now - options_.backlog_age;
-    if (arrival_time_ <= backlog_time) return PopOldest(false);  // There are no new requests to protect.
-    if (queue_.back().time <= backlog_time) return std::nullopt;
+    // Without new requests, there is no latency to protect.
+    if (arrival_time_ <= clock_.now - options_.backlog_age) return PopOldest(false);
+    // A request that a short stall has queued must not wait behind the whole backlog of an earlier overload.
+    if (queue_.back().time <= clock_.now - kRecentAgeFactor * options_.backlog_age) return std::nullopt;
     Request newest = std::move(queue_.back().request);
     queue_.pop_back();
     return std::pair(std::move(newest), IssueTicket(false));
@@ -79,6 +80,7 @@ class AdmissionQueue {
 
  private:
   static constexpr int kCongestedPeriodFactor = 8;
+  static constexpr int kRecentAgeFactor = 10;
 
   struct Item {
     Request request;

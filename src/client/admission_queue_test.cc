@@ -107,6 +107,7 @@ class OverloadModelTest : public testing::Test {
       }
       while (queue_.PopExpired()) ++expired_count_;
       while (const auto popped = queue_.Pop()) Send(popped->first, popped->second);
+      if (clock_.now < start + stall_time_) continue;
       for (int count = 0; count < capacity_ && !server_queue_.empty(); ++count, server_queue_.pop_front()) {
         replies_.emplace_back(server_queue_.front()).reply_time = clock_.now + delay_;
       }
@@ -118,7 +119,8 @@ class OverloadModelTest : public testing::Test {
 
   int capacity_ = kCapacity;
   Duration delay_ = 4ms;
-  int loss_period_ = 0;  // If not 0, one of this many requests is never answered.
+  Duration stall_time_{};  // The server does nothing for this time at the start of each Run.
+  int loss_period_ = 0;    // If not 0, one of this many requests is never answered.
   int expired_count_ = 0;
 
  private:
@@ -177,6 +179,16 @@ TEST_F(OverloadModelTest, BacklogIsNotSentAtOnceWhenNewRequestsStop) {
   EXPECT_FALSE(IsQueueEmpty());
   EXPECT_LE(Run(10s, 0).max_flight_time, ClientCoreOptions().resend_interval / 2);
   EXPECT_TRUE(IsQueueEmpty());
+}
+
+TEST_F(OverloadModelTest, ShortStallDoesNotQueueNewRequestsBehindTheBacklog) {
+  Run(2s, kCapacity / 4);
+  Run(10s, 2 * kCapacity);
+  Run(4s, kCapacity / 4);
+  stall_time_ = 300ms;
+  const Summary summary = Run(30s, kCapacity / 4);
+  EXPECT_TRUE(IsQueueEmpty());
+  EXPECT_LE(summary.max_new_wait, 1s);
 }
 
 TEST_F(OverloadModelTest, ShortStallDoesNotLowerTheLimit) {
