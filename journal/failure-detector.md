@@ -58,3 +58,41 @@ survives, now about 100 ms, and no long run at a lower value was made.
 
 Overload, with 100 nodes, monitors, etcd and the generator confined to 6 cores of a machine that had a load average near 100: a closed loop
 completed 23,000 operations a second. 40 s at 80% of that, with 10 s at twice, gave no down mark, while reads waited up to 1.5 s.
+
+## Nodes that run but are broken
+
+Two faults were added to the test bed, since a node that accuses its peers had only been tested in simulated time. `accuse-peers` reports all peers as
+crashed every 15 ms. `ignore-peers` drops what other nodes send, which makes an honest detector accuse them all.
+
+The second case waited for the 500 ms of the *partitioned* verdict, which is long because a busy or lossy network also makes nodes accuse each other. But
+then the accusations are spread. If three racks accuse one node, and nobody but that node accuses them, 100 ms now suffice. The first version also counted
+reports of resets, and an existing test showed that two stale ones then marked a live node down.
+
+Write and read stall p99 in ms, with 1 ms delay and 8 ms syncs, one run each, without a false down mark:
+
+| Fault | 60 nodes (`workloads/partial-faults.json`, timeout still 70 ms) | 1,000 nodes, 30,000 operations a second |
+|---|---|---|
+| Syncs take 3 s | 36, 6 | 55, 15 |
+| Cannot receive | 146, 12 | 216, 13 |
+| Cannot send | 144, 10 | 164, 36 |
+| Ignores its peers | 205, 9 | 304, 30 |
+| Accuses its peers | 22, 5 | 50, 30 |
+| Is paused | 144, 12 | 456, 27 |
+
+The kind of fault does not explain the differences at 1,000 nodes; the stretch does. The monitor's timeout was 75 ms for the node that could not send, 131 ms
+for the one that could not receive, and 289 ms for the paused one, 2 s after another node's return, when a round trip of 56 ms had been seen in its rack.
+The earlier 407 ms for a node that cannot receive probably had the same cause, and the stops of `descriptor-table.md` were one source of such round trips.
+
+## How low the timeout can go
+
+The monitor logged each slow answer of a suspect, with the lag known before it. In six closed-loop runs of 12 nodes on 2 cores, the base timeout that would
+just have given a false verdict was at most 48 ms, then 26 ms.
+
+- **50 ms** leaves no margin. **60 ms** was chosen, with timeouts checked every 2 ms instead of 4.
+- **The larger of the timeout and 4 times the lag, instead of their sum,** would shorten the stretched cases above. It would have failed: one answer took
+  668 ms at a lag of 155 ms.
+
+Monitors now log every answer of a suspect that took over half of its timeout.
+
+On a network that drops packets (`overload.md`), answers came after 242 to 245 ms: TCP retransmits a lone lost segment only after 200 ms. That run had 3 false
+down marks. A monitor now repeats its probe every quarter of the timeout, so that a later segment reveals the loss.
