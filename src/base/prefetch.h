@@ -5,6 +5,8 @@
 
 #include <cstddef>
 
+#include "kaskade/bytes.h"
+
 namespace kaskade {
 
 inline void PrefetchBytes(const void* start, size_t size) {
@@ -20,6 +22,12 @@ inline void PrefetchBytes(const void* start, size_t size) {
 template <typename T>
 void PrefetchObject(const T& object) {
   PrefetchBytes(&object, sizeof(object));
+}
+
+// Prefetches the first `prefix_size` bytes and, for a result of Bytes::Allocate, the reference count before them.
+inline void PrefetchPayloadStart(const Bytes& payload, size_t prefix_size) {
+  constexpr size_t kControlBlockSize = 32;
+  if (!payload.empty()) PrefetchBytes(payload.data() - kControlBlockSize, kControlBlockSize + prefix_size);
 }
 
 }  // namespace kaskade

@@ -39,8 +39,8 @@ void PrefetchStoreMemory(const StoreState& state, const PayloadCache& payload_ca
   }
   for (const KeyLookup& lookup : lookups) {
     if (lookup.record != nullptr) lookup.record->PrefetchMemory();
-    if (lookup.access->kind != KeyAccess::Kind::kApply || lookup.group->tail.empty()) continue;
-    lookup.group->tail.front().record->PrefetchMemory();
+    if (lookup.access->kind != KeyAccess::Kind::kApply) continue;
+    if (const CachedRecord* entry = lookup.group->FindTailRecord(lookup.access->index)) entry->PrefetchMemory();
   }
   const auto visit_read_locations = [&](auto visit) {
     for (const KeyLookup& lookup : lookups) {

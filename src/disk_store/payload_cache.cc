@@ -24,13 +24,10 @@ void PayloadCache::PrefetchSlot(Location location) const {
 }
 
 void PayloadCache::PrefetchPayload(Location location) const {
-  // The reference count precedes the bytes. Once a copy has started, the CPU's own prefetcher takes over.
-  constexpr size_t kControlBlockSize = 32;
-  constexpr size_t kPrefixSize = 512;
+  constexpr size_t kPrefixSize = 512;  // Once a copy has started, the CPU's own prefetcher takes over.
   if (slots_.empty()) return;
   const Slot& slot = slots_[GetSlotIndex(location)];
-  if (slot.location == location && !slot.payload.empty())
-    PrefetchBytes(slot.payload.data() - kControlBlockSize, kPrefixSize);
+  if (slot.location == location) PrefetchPayloadStart(slot.payload, kPrefixSize);
 }
 
 const Bytes* PayloadCache::Find(Location location) {

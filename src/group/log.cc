@@ -192,10 +192,7 @@ void GroupLog::Synchronize() {
 }
 
 void GroupLog::PrefetchEnds() const {
-  if (!entries_.empty()) {
-    PrefetchObject(entries_.front());
-    PrefetchBytes(&entries_.back(), 2 * sizeof(LogEntry));  // And the next one.
-  }
+  if (!entries_.empty()) PrefetchBytes(&entries_.back(), 2 * sizeof(LogEntry));  // And the next one.
   if (!pending_syncs_.empty()) PrefetchObject(pending_syncs_.front());
   if (!results_.results().empty()) PrefetchBytes(&results_.results().back(), 2 * sizeof(RequestResult));
 }

@@ -37,6 +37,7 @@ class GroupLog {
   Epoch lineage() const { return lineage_; }
   size_t uncommitted_bytes() const { return uncommitted_bytes_; }
   ResultTable& results() { return results_; }
+  const ResultTable& results() const { return results_; }
 
   // Requires: `base().index < index <= last().index`.
   const LogEntry& GetEntry(LogIndex index) const { return entries_[index - base_.index - 1]; }
@@ -87,7 +88,7 @@ class GroupLog {
   void Synchronize();
   // Makes the next Synchronize also make the commit index durable, which otherwise waits for the next append.
   void RequestDurableCommitIndex() { needs_sync_ = true; }
-  // Starts to load what appends, commits and trims access into the CPU's cache.
+  // Starts to load what appends and commits access into the CPU's cache.
   void PrefetchEnds() const;
   bool IsAwaitingSync() const { return !pending_syncs_.empty(); }
 

@@ -29,6 +29,10 @@ class ResultTable {
   void DisableLookup() { indexes_.reset(); }
   void Register(RequestId request, LogIndex index, StatusCode result);
   std::optional<LogIndex> FindIndex(RequestId request) const;
+  // Loads what FindIndex will access into the CPU's cache, by a lookup that nothing waits for.
+  void PrefetchIndex(RequestId request) const {
+    if (indexes_) asm volatile("" : : "r"(indexes_->contains(request)));
+  }
   // Requires: `index` is committed and was returned by FindIndex.
   const RequestResult& GetResult(LogIndex index) const;
 

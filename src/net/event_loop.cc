@@ -212,7 +212,7 @@ class EpollLoop final : public EventLoop {
     lock.lock();
     is_in_batch_ = false;
     is_batch_due_ = deadline <= clock_.now;
-    batch_end_time_ = clock_.now;
+    batch_end_time_ = std::chrono::steady_clock::now();  // The pollers of a busy node alone exceed kMinIdleTime.
   }
 
   // Returns the time of the next batch.

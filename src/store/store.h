@@ -32,9 +32,10 @@ struct KeyAccess {
   GroupId group = 0;
   std::string_view key;  // Empty if the use needs no record.
   Kind kind = Kind::kRead;
+  LogIndex index = 0;  // Of the entry, for kApply.
 };
 
-inline constexpr size_t kMaxKeyAccessCount = 64;
+inline constexpr size_t kMaxKeyAccessCount = 128;
 
 struct StoredGroup {
   GroupId group = 0;
