@@ -52,7 +52,7 @@ The first guess was that the hot key's primary saturates. On this workload that 
 - Fewer generator threads make larger batches. They also cut the client's own cost from 13.5–14.2 to 9.7–10.3 µs.
 
 Not built: mapping the journal segments, which would remove most of the 10% in `pread`, but turns a disk error into SIGBUS and
-a page cache miss into a stall of the loop. `-O3` was not tried.
+a page cache miss into a stall of the loop.
 
 ## One event loop against several
 
@@ -94,3 +94,51 @@ The collapse did not occur in every run before, and in none after. At 2,048 the 
 rate at 8,192 is still about a sixth below that at 2,048, with a read p99 of 137 to 164 ms; that rest was not profiled. In one
 run on 18 nodes, on a loaded machine, the read stall p99 after a pause, a kill and a power loss was 7, 5 and 10 ms, against 12, 20
 and 26 ms before, so no harm to stalls showed.
+
+## Second round: the node is bound by memory latency
+
+The floor above leaves out two costs that a later profile showed to be fixed on this machine. tmpfs takes about 4 µs for each page that it
+stores, and a `pread` that misses the payload cache about 4 µs, nearly all of it cache misses in the kernel. With the mix's 0.5 stored pages
+and an estimated 0.4 such reads for each operation, and 2.5 µs of copies and checksums, the floor is still about 6.5 µs before any system call
+for the network. Those took another 6 to 8 µs. So 15 µs leaves almost nothing for user time, which was 10 µs.
+
+**Method.** Alternating runs differed by up to 25% with the host's other tenants, and the first run after a pause by 50%: the guest returns free
+memory to the host, and faults it in again (`post_alloc_hook` in a profile). So small changes were measured *side by side*: two clusters of 3
+nodes and one client on one 8-core machine, started at the same instant with `--start-at`, for 4 or 5 pairs of 2.5 s after a discarded one. The
+figure is the median ratio of node CPU for each operation, with the range.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Clients pace their batches ([batching.md](batching.md)) | 9% on 32 cores, and 19 to 29% of the client's CPU | Yes |
+| Prefetching ([prefetching.md](prefetching.md)) | 8% (7 to 9) | Yes |
+| jemalloc, linked statically, one arena | 6.5% (1 to 8), for 6 to 9 MB on a busy node | Yes |
+| Reads go around a busy voter ([hot-keys.md](hot-keys.md)) | 5 to 10% on 32 cores, single runs | Yes |
+| Decode in place, one function for each frequent message, varints without a loop, one key copy less | 3% (2 to 6) | Yes |
+| More hints for writes, and an idle test that no longer moves a busy loop between its two threads | 2% (−1 to 3); 1.5% (0 to 5) on writes; not measured apart | Yes |
+| mimalloc, preloaded | 3% (0 to 5) | No |
+| jemalloc on transparent huge pages | About 3% beyond jemalloc in one series, and −1% (−6 to 4) in a direct one | No |
+| `-O3` with link-time optimization | 2% (−3 to 4); 7% in alternating runs | No: every program links slowly |
+
+- jemalloc had been rejected above at 2%. It gains more now, because a batch of decoded messages overflows glibc's thread cache. On 100 mostly
+  idle nodes it changed nothing (346, 338, 356, 356 µs against 344, 333, 354, 355), and cost each node 1 MB.
+- The gains do not add up. Side by side, the tree before the last kept row was 8% (6 to 10) cheaper than release 0.1.0 on the mix, and the final one
+  15% (13 to 18) on writes. Three nodes and one client gain nothing from pacing or routing, and the tree also has unrelated changes, among them the
+  loop with two threads. Their share of the difference was not measured.
+- Profile-guided optimization was not tried: the build would have to run a cluster, and compile everything twice.
+
+On 32 cores, with 1.5 to 2 s of load on 100,000 to 150,000 objects. Each row is one series; other processes used up to 3 cores in some of them.
+
+| Load | Release 0.1.0: thousand ops/s (node µs, client µs) | Now |
+|---|---|---|
+| Mix | 661 (20.5, 12.1) | 858 (16.8, 8.0), 866 (16.9, 8.1) |
+| Mix, while the host withheld CPU | Not run | 672 (21.6, 10.7) |
+| Mix | 545 (23.3, 14.0) | 792 (17.4, 8.4), 792 (18.3, 8.8) |
+| Writes, while the host withheld CPU | 243 (66.6, 21.6) | 288 (59.2, 17.3), 274 (60.5, 17.3) |
+| Writes | 279 (56.1, 17.4) | 303 (53.4, 13.8), 307 (54.7, 14.8) |
+| Reads | 1,109 (9.7, 8.5) | 1,684 (6.4, 5.6) |
+| Mix on 20 nodes, 5,000 in flight, 8 clients; two series | Not run | 1,260 (15.9, 5.9); 1,114 (18.6, 6.9) |
+| `peak-rate.json`, 1.08 million offered for 3 s; the second of those series | Not run | 990 (20.4, 7.9), with waits of 0.5 s |
+
+Reads meet their target, and the closed loop passes the peak rate. The mix and the writes still miss, and the open loop fell behind. What is left
+of a node on the mix: `sendto` 18 to 22%, `pwritev` 10 to 13%, `pread` 9%, waking the sync thread 4%, copies and CRC 7%, and no other function
+above 2%. Writes alone still send 1.6 to 1.8 segments for each operation, with a p99 of ten times the p50; that was not diagnosed.

@@ -35,6 +35,7 @@ Share of node CPU in the seven functions that had the most misses (`RecordTable:
 |---|---|---|
 | With glibc's allocator | 24.9, 23.8, 26.5, 25.7 | 22.3, 29.3, 21.9, 22.6 |
 | With jemalloc | 19.9, 17.3, 15.3, 17.9 | 18.8, 15.9, 15.3, 16.4 |
+| With jemalloc, two clusters of 3 nodes side by side | 23.1, 21.1, 19.8, 20.1, 19.9 | 21.2, 19.3, 18.2, 18.6, 18.5 |
 
 **On 32 cores the change at first gained nothing** (21.4 µs, against 20.4 to 20.6 with pacing alone in an earlier series). Holding 32
 decoded messages overflowed glibc's thread cache, and the allocator's share rose from 7% to 11%. That was the reason to try jemalloc again.
