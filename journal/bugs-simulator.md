@@ -8,18 +8,20 @@ that time.
 | # | Bug | Found by | Rate | Fix | Kept under test by |
 |---|---|---|---|---|---|
 | 1 | A blob write was acknowledged with one copy. Two expiry records named the blob; the table indexed only the first, and dropped it. A voter confirmed the restaged blob, then applied the second record and deleted it. | Payload-copies invariant | 2 in 40,000 | A voter confirms only after applying every release that the primary no longer indexes | `forget_second_blob_release`, `result_table_test.cc` |
-| 2 | The same result after a crash: a voter would apply a release again, since its commit index was not durable. | Reading the code for 1 | Never seen | It syncs its commit index before it confirms | The invariant only |
-| 3 | A blob write was acknowledged with one copy. A holder confirmed, left the group, deleted it and joined again while the write waited. | Payload-copies invariant | 1 in 40,000 | Confirmations count for one row version | The invariant only |
+| 2 | The same result after a crash: a voter would apply a release again, since its commit index was not durable. | Reading the code for 1 | Never seen | It syncs its commit index before it confirms | `confirm_blob_before_durable_commit` |
+| 3 | A blob write was acknowledged with one copy. A holder confirmed, left the group, deleted it and joined again while the write waited. | Payload-copies invariant | 1 in 40,000 | Confirmations count for one row version | `keep_blob_holders_across_rows` |
 | 4 | A put that was reported as "expired, not applied" was applied later by a delayed attempt. An expiry record has no timestamp, so forgetting it does not raise the duplicate horizon. | Linearizability | 2 in 60,000 | The outcome is unknown if another attempt is open | `client_trusts_blob_expiry` |
 | 5 | A blob write was applied twice. An earlier expiry record stood for its request ID, so the write's own result was not indexed. | Exactly-once check | 1 in 15,000 | A request's own entry takes precedence | `result_table_test.cc` |
 | 6 | A rebuild dropped a durable log tail that held one of the two copies of a committed payload, keeping it only in memory. | Payload-copies invariant | 1 in 60,000 | Apply the pages that cover the tail first | `rebuild_before_own_tail` |
-| 7 | A node crashed with SIGSEGV. Tags restarted at 1 on each boot, and a late recovery reply matched the batch of a blob. | Crash of a worker | 1 in 15,000 | Tags include the incarnation; the reply is ignored for such a batch | The fault that delays replies across a restart |
+| 7 | A node crashed with SIGSEGV. Tags restarted at 1 on each boot, and a late recovery reply matched the batch of a blob. | Crash of a worker | 1 in 15,000 | Tags include the incarnation; the reply is ignored for such a batch | `restart_tags_at_boot`, `accept_reply_for_blob_batch` |
 | 8 | A rolled-back disk kept its vote, so an entry was committed with one true copy. An etcd write of sequence numbers that had timed out can land after a newer one. | Entry-copies invariant | 1 in 100,000 | The write is conditional on the key's revision | `etcd_log_test.cc` |
-| 9 | Recovery never finished. A past member kept asking to expire a blob, and each release restarted a copy of that blob, which blocked the group's other payloads. | Convergence check | 1 in 100,000 | Past members do not ask; a copy whose bytes were dropped ends | The check only |
+| 9 | Recovery never finished. A past member kept asking to expire a blob, and each release restarted a copy of that blob, which blocked the group's other payloads. | Convergence check | 1 in 100,000 | Past members do not ask; a copy whose bytes were dropped ends | `past_member_expires_blobs`, `restart_dropped_blob_copy` |
 | 10 | An upload waited until its deadline for a holder that had left the group. | Request timeout | 32 in 40,000 | Drop the holder | `client_waits_for_former_holder` |
-| 11 | The same for 20 s when that holder was the last spare and kept replying. | Request timeout | 1 in 15,000 | Drop it at once | The check only |
-| 12 | A write whose only blob was gone for good retried until its deadline. This came from a fix for a holder that was merely paused, and showed within minutes. | Request timeout | 76 in 25,000 | Keep retrying only while a holder is down | The check only |
-| 13 | After several refused rounds a download waited 38 s for one lost reply. | Request timeout | 1 in 30,000 | The timeout is at most 5 s | The check only |
+| 11 | The same for 20 s when that holder was the last spare and kept replying. | Request timeout | 1 in 15,000 | Drop it at once | `client_keeps_last_spare` |
+| 12 | A write whose only blob was gone for good retried until its deadline. This came from a fix for a holder that was merely paused, and showed within minutes. | Request timeout | 76 in 25,000 | Keep retrying only while a holder is down | `client_retries_lost_blob` |
+| 13 | After several refused rounds a download waited 38 s for one lost reply. | Request timeout | 1 in 30,000 | The timeout is at most 5 s | `client_download_timeout_unbounded` |
+| 14 | An intact store became a new member. Its disk had been wiped and then restored from an older snapshot, so its store ID returned. A boot request from before the wipe, delayed by 400 ms, was registered, and the next real boot looked rolled back. With a second disk lost the group needed an operator. This had been listed below as a false alarm, and the invariant excused it. | Request timeout | Seed 1646 of one commit | From the second generation on, every boot is confirmed; the excuse is gone | `register_delayed_boot` |
+| 15 | After `rebuild-map` took the map of a running node, each intact node that had restarted became a new member. Two of them in one group leave no blocking set. | The first runs that restored etcd | 12 in 5,000 | A store keeps its identity if its generation is unchanged, or if it has served the map's incarnation | `rebuild_retires_booting_stores` |
 
 The cause of 8 was inferred from the trace and the code: the saved sequence was above the disk's when the disk was rolled
 back, and the restarted monitor still admitted it.
@@ -35,7 +37,10 @@ failure and a read as well.
 - Undetected corruption of all 3 voters' copies, after which they release the good copy on a past member. No protocol can
   know that without reading every payload, so a version is now corrupted at most twice.
 - With 1 to 4 retained results, a write that a handoff interrupts may rightly end with an unknown outcome.
-- A late boot request from before a rollback makes the monitor retire the same store a second time. That is safe.
+- A timed-out write to the former etcd cluster landed in the restored one (1 in 100,000).
+- After a restore of etcd, three kinds of run needed the operator, whom the simulator now plays: a node that was marked out while down
+  stays out; a node that registered just before the loss, and never got its map, reports nothing until it restarts; and a client that
+  alone saw a lost epoch times out until it restarts. None gave a wrong answer. They are documented, not fixed.
 
 ## Planted bugs that were hard to catch
 
@@ -51,5 +56,24 @@ With random faults, 6 of 31 planted bugs survived 5,000 seeds.
 | `ignore_incarnation` | Never caught, in 5,000 seeds and then 3,000 with an aimed fault. The switch was removed; the check stays. |
 
 Fixed bugs 1, 4 and 6, planted again, survived 7,000 seeds each. Three scenario focuses, each on a tenth of the seeds, brought
-them to seeds 1085, 1363 and 314, and their first 15,000 seeds found bugs 5, 7 and 11. Bug 3 survived 4,000 focused seeds too,
-so it has no planted form.
+them to seeds 1085, 1363 and 314, and their first 15,000 seeds found bugs 5, 7 and 11. Bug 3 survived 4,000 focused seeds too.
+
+## Keeping a fix under test
+
+Bugs 2, 3, 7, 9, 11, 12 and 13 had no test but the campaign, which met them once in 15,000 to 100,000 seeds or never. A list of seeds
+does not help, since one more message changes every run. Each now has a scripted test and a planted form, and the suite requires the
+test to fail with it. Bug 2, which no seed has shown, takes 4 writes in one sync and a crash within 8 ms of the confirmation.
+
+For bugs that are hard to script, the scenario was separated from the schedule, and each of its draws is keyed by its own arguments,
+so that an added option shifts no other. Saving a scenario's values was rejected: it needs a list of about 100 fields by name.
+A pinned scenario, the best of up to 5, catches a bug 25 to 160 times as often as random seeds do:
+
+| Planted bug | Random seeds | Schedules of the pinned scenario |
+|---|---|---|
+| `rebuild_before_own_tail` | 2 of 20,000 | 10 of 1,000 |
+| `client_trusts_blob_expiry` | 5 of 13,548 | 49 of 1,000 |
+| `lease_never_expires` | 5 of 6,692 | 71 of 1,000 |
+| `skip_lease_wait` | 5 of 5,280 | 154 of 1,000 |
+| `forget_second_blob_release` | 5 of 4,440 | 57 of 1,000 |
+| `ignore_wait_for_all_voters` | 5 of 3,091 | 40 of 1,000 |
+| `client_ignores_pending_voters` | 5 of 1,489 | 322 of 1,000 |

@@ -112,7 +112,7 @@ without the monitors; a stopped cluster; groups that moved to unknown nodes; nam
 during the first 3 s; a snapshot with no backup and no new term; and a late witness after everything else went back.
 `src/monitor/replication_test.cc` restores one snapshot 20 times without any witness and checks that no epoch repeats.
 
-The simulator runs the skips, the marks and the wait for witnesses under all its faults. It does not restore etcd: its invariants
-take the contents of etcd as the truth.
+The simulator runs the skips, the marks and the wait for witnesses under all its faults. One run in 20 also restores
+an old snapshot and rebuilds the map, which found bug 15 of `bugs-simulator.md`.
 
 Larger epochs broke one thing that no test noticed: the benchmark kept 32 bits of a write's term. A search for narrowing found it.

@@ -50,7 +50,7 @@ for the pair of the rolled-back replica and one that had been down. Peering alre
 
 The two changes were measured only together. The simulator could not find this, since it rolls back only what the monitors detect.
 
-**2. A short rollback with the other holder down loses acknowledged writes. Open, by design.** C is down, A and B acknowledge,
+**2. A short rollback with the other holder down loses acknowledged writes. Since narrowed (`rollback.md`).** C is down, A and B acknowledge,
 both die, A is rolled back, and A and C return first.
 
 | Writes between the snapshot and the crash | Runs with lost writes |
@@ -69,7 +69,7 @@ before the snapshot, and it asserts that A keeps its generation and that nothing
 
 **3. `kaskade throttle -1`** set a limit of 2^64 − 1. It is now refused. Every other wrong input got a clear error or was harmless.
 
-**4. One damaged payload can cost a node all its votes. Open; no wrong answer.** If the payload is in a log's tail, the store
+**4. One damaged payload can cost a node all its votes. Since fixed (`damaged-tail.md`).** If the payload is in a log's tail, the store
 gets a new ID at its next start. With another node down, every shared group is then unavailable until that node returns, although
 2 nodes are up. Meanwhile its primaries start and abort a voter change every 5 s, which costs 2 epochs each time. This stopped 4 of
 15 runs of the corruption scenario, which now expects that outage when the node's generation has risen, and then ends it.
@@ -115,3 +115,12 @@ Those runs reach neither of two changes, so each got a check of its own:
 ## After the last two client fixes
 
 At 51cf522, with seeds 200 to 202 and the long outage, all 75 tests of that run passed. That commit also passed 100,000 simulator seeds.
+
+## Review of the last two test changes
+
+By a reader who wrote neither. Both had become weaker than they looked.
+
+| Change | Verdict |
+|---|---|
+| `WriteWhosePayloadIsGoneFailsEarly` expects "not applied" after an interrupted attempt too | Too wide. The fixture answered any abandoning attempt by itself, and nothing required one, so a client that claimed "not applied" without asking the group would have passed. Now no other test may abandon a write, and new ones check the request, both committed outcomes, and "unknown" without a reply. |
+| The corruption scenario expects an outage if the node became a new member | That branch is gone, and a new generation now fails the test. The scenario also never checked that damage was read: two of the first three runs with such a check had found none after 45 s, since most flipped payloads had been overwritten and the intact node served the rest. It now damages 10 times as much, makes that node the primary, and requires its warning. |

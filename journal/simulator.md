@@ -31,6 +31,6 @@ notice delay of up to 3 s a seed averaged 3.3 simulated seconds; it is now drawn
 
 ## Not done
 
-- A list of failing seeds as regression tests. A seed names another run after any change to the messages or the
-  scenario. Planted bugs and unit tests take that role.
-- Rollbacks too short for the monitors to detect, which rule O only narrows.
+- Undetected rollbacks with the default settings. Whether one may lose a write depends on the timing of the partner record
+  (`rollback.md`), so the simulator makes them only with `wait_for_all_voters`, where none may.
+- A restore of etcd together with a lost disk, or with the monitors' backups.

@@ -80,10 +80,13 @@ std::optional<BootReply> BootRegistry::JudgeRequest(const WaitingBoot& boot) con
     return BootReply{.outcome = kRefused,
                      .reason = fmt::format("node {} is running at {}", request.node, EscapeText(record.address))};
   }
-  if (!is_same_store) {
-    if (request.confirmed_incarnation == record.incarnation || record.incarnation == 0) return std::nullopt;
+  // A later generation may be a restored disk, whose store ID is also in delayed requests from before the restore.
+  const bool may_be_delayed =
+      !is_same_store || (record.generation > 1 && !KASKADE_PLANTED_BUG("register_delayed_boot"));
+  if (may_be_delayed && request.confirmed_incarnation != record.incarnation && record.incarnation != 0) {
     return BootReply{.outcome = kConfirm, .incarnation = record.incarnation};
   }
+  if (!is_same_store) return std::nullopt;
   const Sequence seen_sequence = sequences_.GetSequence(request.node);
   const bool is_older = request.boot_count <= ledger.boot_count || request.durable_sequence < seen_sequence;
   if (!is_older || KASKADE_PLANTED_BUG("monitor: ignore a rollback")) return std::nullopt;

@@ -97,6 +97,22 @@ TEST_F(BootTest, IgnoresRepeatedAndDelayedRequests) {
   EXPECT_EQ(map_, before);
 }
 
+TEST_F(BootTest, IgnoresADelayedRequestOfAStoreThatWasRestoredSince) {
+  const BootRequest snapshot = boot_;
+  BootRequest delayed = boot_;
+  delayed.boot_count += 2;
+  ++delayed.boot_nonce;
+  boot_.store_id = 7;
+  RestartNode();
+  boot_ = snapshot;
+  RestartNode();
+  ASSERT_EQ(GetGeneration(), 3);
+  cluster_.SendToMonitors(MakeNodePeer(0), delayed);
+  cluster_.RunFor(3s);
+  RestartNode();
+  EXPECT_EQ(GetGeneration(), 3);
+}
+
 TEST_F(BootTest, RefusesASecondProcessWhileTheFirstIsUp) {
   BootRequest second = boot_;
   second.address = "other:1";

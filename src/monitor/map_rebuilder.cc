@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/instrumentation.h"
 #include "base/status.h"
 #include "map/node_selection.h"
 #include "monitor/admin_changes.h"
@@ -136,6 +137,7 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
 
   RecoveredVoters recovered;
   if (!is_running) {
+    KASKADE_COVER("monitor: map rebuilt from the stores");
     SurvivingStores stores{.is_any_destroyed = !plan.destroyed_nodes.empty(),
                            .lost_epoch_claims = log_.GetLostEpochClaims()};
     for (const auto& [node, boot] : boots_) {
@@ -260,8 +262,18 @@ MonitorState MapRebuilder::AddLedgers(const ClusterMap& map) const {
     if (known.map.GetNode(node).incarnation == record.incarnation) continue;
     const NodeStatus& status = reports_.GetObservation(node).status;
     const bool has_reported = status.incarnation == record.incarnation;
-    ledger = {.store_id = has_reported ? status.store_id : kUnknownStoreId,
-              .boot_count = has_reported ? status.boot_count : 0};
+    const bool is_same_store = known.map.GetNode(node).generation == record.generation && ledger.store_id != 0;
+    const ReceivedBoot* boot = IsBooting(node) ? &boots_.at(node) : nullptr;
+    const bool has_served = boot != nullptr && boot->known && boot->known->is_store_intact &&
+                            GetEpochMark(boot->request) >= record.incarnation;
+    // Two restarted nodes that both became new members would leave their groups without a blocking set.
+    if (has_reported) {
+      ledger = {.store_id = status.store_id, .boot_count = status.boot_count};
+    } else if ((!is_same_store && !has_served) || KASKADE_PLANTED_BUG("rebuild_retires_booting_stores")) {
+      ledger = {.store_id = kUnknownStoreId};
+    } else if (!is_same_store) {
+      ledger = {.store_id = boot->request.store_id};
+    }
   }
   return state;
 }

@@ -164,8 +164,8 @@ TEST_P(StoreLossTest, CommitsNothingUntilItIsRebuiltFromTheNewestMap) {
   cluster_.RunFor(3s);
   EXPECT_EQ(map_.groups[29].voters, voters);
   for (const GroupRow& rebuilt : map_.groups) EXPECT_GE(rebuilt.term, newest_epoch + EpochLog::kMinSkip);
-  // The store ID of a node that was down is known only to a monitor that kept its state.
-  EXPECT_TRUE(map_.IsLive({1, restarts_monitors ? 2U : 1U}));
+  // The store ID of a node that was down is known only to a monitor that kept its state, or to the snapshot.
+  EXPECT_TRUE(map_.IsLive({1, restarts_monitors && is_empty ? 2U : 1U}));
   RestartNode(0);
   EXPECT_TRUE(map_.IsLive({0, 1}));
 }

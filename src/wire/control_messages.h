@@ -39,8 +39,8 @@ struct BootReply {
     kRegistered,  // Committed in epoch `incarnation`. The node serves once its map is that new.
     kRolledBack,  // The store is older than one seen before. The node must renew its store ID and ask again.
     kRefused,     // See `reason`; the node exits.
-    // The boot would raise the generation. The node asks again with `confirmed_incarnation` set to `incarnation`, which
-    // proves that the request is not a delayed one of an earlier process.
+    // The boot would raise the generation, or an earlier one has. The node asks again with `confirmed_incarnation` set
+    // to `incarnation`, which proves that the request is not a delayed one of an earlier process.
     kConfirm,
   };
 

@@ -23,9 +23,10 @@ Sequence Etcd::GetSavedSequence(NodeId node) const {
 }
 
 Status Etcd::Append(Epoch expected_head, StoredEpoch record) {
-  if (expected_head != GetMap().epoch) return {StatusCode::kConditionFailed, "the head has moved"};
+  if (expected_head != GetHead()) return {StatusCode::kConditionFailed, "the head has moved"};
   const Result<EpochRecord> decoded = DecodeEpochRecord(record.value);
   const ClusterMap previous = GetMap();
+  if (restored_state_) state_ = *std::exchange(restored_state_, std::nullopt);
   if (!decoded.ok() || !state_.ApplyRecord(*decoded)) throw Failure("epoch {} is invalid", record.epoch);
   records_.push_back(std::move(record));
   for (const NodeChange& change : decoded->delta.nodes) {
@@ -40,7 +41,7 @@ Status Etcd::Append(Epoch expected_head, StoredEpoch record) {
 }
 
 EpochRange Etcd::Read(Epoch known_epoch) const {
-  return {GetMap().epoch, {std::ranges::upper_bound(records_, known_epoch, {}, &StoredEpoch::epoch), records_.end()}};
+  return {GetHead(), {std::ranges::upper_bound(records_, known_epoch, {}, &StoredEpoch::epoch), records_.end()}};
 }
 
 void Etcd::Compact(StoredEpoch snapshot) {
@@ -56,6 +57,14 @@ std::vector<std::string> Etcd::ExchangeSequences(uint32_t monitor_index, std::st
   values.reserve(sequences_.size());
   for (const auto& [index, stored] : sequences_) values.push_back(stored);
   return values;
+}
+
+void Etcd::RestoreSnapshot() {
+  const Snapshot& snapshot = snapshot_.value();
+  was_restored_ = true;
+  restored_state_ = snapshot.state;
+  records_ = snapshot.records;
+  sequences_ = snapshot.sequences;
 }
 
 EpochNotice Etcd::CommitEpoch(const EpochBuilder& builder) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "monitor/epoch_builder.h"
@@ -34,18 +35,34 @@ class Etcd {
   std::vector<std::string> ExchangeSequences(uint32_t monitor_index, std::string value,
                                              const std::vector<std::string>& known_values);
 
+  void SaveSnapshot() { snapshot_ = {state_, records_, sequences_}; }
+  // GetMap keeps returning the newest map that was committed, until the next commit. Requires: a saved snapshot.
+  void RestoreSnapshot();
+  bool WasRestored() const { return was_restored_; }
+
   // Commits an epoch as a monitor with wrong beliefs would. Returns its notice for the monitors.
   EpochNotice CommitEpoch(const EpochBuilder& builder);
 
   TimePoint unavailable_until;
 
  private:
+  struct Snapshot {
+    MonitorState state;
+    std::vector<StoredEpoch> records;
+    std::map<uint32_t, std::string> sequences;
+  };
+
+  Epoch GetHead() const { return (restored_state_ ? *restored_state_ : state_).map.epoch; }
+
   Environment& environment_;
   MonitorState state_;
   std::vector<StoredEpoch> records_;  // The first may be a snapshot.
   std::map<uint32_t, std::string> sequences_;
   std::map<std::pair<GroupId, Epoch>, GroupRow> rows_;
   std::vector<Observer> observers_;
+  std::optional<Snapshot> snapshot_;
+  bool was_restored_ = false;
+  std::optional<MonitorState> restored_state_;  // What `records_` hold, from a restore until the next commit.
 };
 
 }  // namespace kaskade::simulation

@@ -38,6 +38,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
       editor_(cluster) {
   cluster.fabric.AddObserver(std::bind_front(&FaultInjector::HandleMessage, this));
   ScheduleRandomFault();
+  if (environment_.scenario.restores_etcd) etcd_restore_.emplace(cluster, invariants);
 }
 
 void FaultInjector::ScheduleRandomFault() {

@@ -4,6 +4,7 @@
 
 #include "simulation/cluster.h"
 #include "simulation/disk_damage.h"
+#include "simulation/etcd_restore.h"
 #include "simulation/map_editor.h"
 
 namespace kaskade::simulation {
@@ -48,6 +49,7 @@ class FaultInjector {
   MapEditor editor_;
   std::optional<FollowerCut> planned_cut_;
   uint32_t triggered_fault_count_ = 0;
+  std::optional<EtcdRestore> etcd_restore_;
 };
 
 }  // namespace kaskade::simulation

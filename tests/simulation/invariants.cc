@@ -82,15 +82,11 @@ void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) 
     const Member before = previous.GetMember(change.node);
     if (before.generation == 0 || change.record.generation == before.generation) continue;
     if (cluster_.destroyed_disks.contains(before)) continue;
-    // A store that was rolled back keeps its ID, so a late boot request from before that can show the rollback again.
-    const bool was_rolled_back = std::ranges::any_of(cluster_.destroyed_disks, [&](const auto& destroyed) {
-      return destroyed.second.identity.store_id == ledgers_.at(change.node).store_id;
-    });
-    if (!was_rolled_back && (!cluster_.rolled_back_disk || cluster_.rolled_back_disk->first != before))
+    if (!cluster_.rolled_back_disk || cluster_.rolled_back_disk->first != before) {
       throw Failure("false rollback: the intact store of n{} gets a new generation", change.node);
+    }
     cluster_.destroyed_disks.emplace(before, cluster_.nodes[change.node].GetImage());
   }
-  ledgers_ = cluster_.etcd.GetState().ledgers;
   for (const RowChange& change : delta.rows) {
     CheckEntryCopies(change.group, logs_[change.group].GetLastPosition());
     if (change.row.lineage != 0 && !IsLost(change.group)) throw Failure("G{} restarts its history", change.group);

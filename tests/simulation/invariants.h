@@ -50,7 +50,6 @@ class Invariants final : public StoreObserver {
   std::map<RequestId, WriteRequest> requests_;
   std::map<std::pair<PeerId, uint64_t>, RequestId> requests_by_tag_;
   std::vector<Claim> claims_;
-  std::vector<NodeLedger> ledgers_;  // Of the previous epoch.
 };
 
 }  // namespace kaskade::simulation

@@ -7,7 +7,8 @@
 namespace kaskade::simulation {
 
 void MapEditor::Commit(const EpochBuilder& builder) {
-  if (!builder.HasChanges()) return;
+  // The map of a restored etcd may lack an epoch that a node has seen, which only monitors check.
+  if (!builder.HasChanges() || cluster_.etcd.WasRestored()) return;
   const EpochNotice notice = cluster_.etcd.CommitEpoch(builder);
   for (MonitorProcess& monitor : cluster_.monitors) {
     const auto sender = static_cast<uint32_t>((monitor.GetId().id + 1) % cluster_.monitors.size());

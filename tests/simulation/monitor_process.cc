@@ -12,7 +12,13 @@ Actor& MonitorProcess::CreateActor() {
 }
 
 template <typename Call, typename Done>
-void MonitorProcess::CallEtcd(const Call& call, Done done) {
+void MonitorProcess::CallEtcd(const Call& etcd_call, Done done) {
+  // A request to the former etcd cluster does not reach the restored one.
+  const auto call = [etcd_call, &etcd = etcd_,
+                     was_restored = etcd_.WasRestored()]() -> std::optional<decltype(etcd_call())> {
+    if (etcd.WasRestored() != was_restored) return std::nullopt;
+    return etcd_call();
+  };
   Random& random = environment_.random;
   const Duration delay = random.AddJitter(environment_.scenario.etcd_delay);
   if (environment_.GetTime() < etcd_.unavailable_until ||
@@ -24,7 +30,7 @@ void MonitorProcess::CallEtcd(const Call& call, Done done) {
   }
   environment_.Schedule(delay, [this, delay, instance = GetInstance(), call, done = std::move(done)] {
     auto result = call();
-    if (GetInstance() == instance) RunLater(delay, [done, result = std::move(result)] { done(result); });
+    if (result && GetInstance() == instance) RunLater(delay, [done, result = *std::move(result)] { done(result); });
   });
 }
 

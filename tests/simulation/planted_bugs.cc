@@ -44,6 +44,8 @@ CampaignResult RunWithBug(const CampaignOptions& options, const std::string& nam
   return result;
 }
 
+bool PassesWithoutBug(uint64_t seed) { return RunCampaign({.seeds = {seed}}).failures.empty(); }
+
 }  // namespace
 
 bool CatchPlantedBugs(CampaignOptions options, const std::vector<std::string>& names) {
@@ -60,9 +62,8 @@ bool CatchPlantedBugs(CampaignOptions options, const std::vector<std::string>& n
       bug_options.seeds.insert(bug_options.seeds.begin(), schedules.begin(), schedules.end());
     }
     const CampaignResult result = RunWithBug(bug_options, name);
-    // A seed counts only if it passes without the bug.
-    const auto caught = std::ranges::find_if(
-        result.failures, [](const auto& failure) { return RunCampaign({.seeds = {failure.first}}).failures.empty(); });
+    const auto caught =
+        std::ranges::find_if(result.failures, [](const auto& failure) { return PassesWithoutBug(failure.first); });
     if (caught == result.failures.end()) {
       fmt::print("NOT CAUGHT in {} seeds: {}\n", result.run_count, name);
       are_all_caught = false;
@@ -78,6 +79,7 @@ bool PinPlantedBug(const CampaignOptions& options, const std::string& name) {
   size_t best_count = 0;
   uint32_t best_seed = 0;
   for (const auto& [seed, text] : search.failures) {
+    if (!PassesWithoutBug(seed)) continue;
     const auto scenario_seed = static_cast<uint32_t>(seed);
     const CampaignOptions schedules{ListSchedules(scenario_seed), options.job_count, kScheduleCount};
     const size_t count = RunWithBug(schedules, name).failures.size();

@@ -219,6 +219,15 @@ void FocusOnUndetectedRollback(KeyedRandom& random, Scenario& scenario) {
     GetWeight(scenario, kind) = 30;
 }
 
+// Voters change after a snapshot of etcd. No disk is lost, so that no operator must name a destroyed node.
+void FocusOnEtcdRestore(Scenario& scenario) {
+  scenario.restores_etcd = true;
+  GetWeight(scenario, FaultKind::kRetarget) = 20;
+  for (const FaultKind kind : {FaultKind::kWipe, FaultKind::kRollBack, FaultKind::kDestroyVoters, FaultKind::kDrain}) {
+    GetWeight(scenario, kind) = 0;
+  }
+}
+
 }  // namespace
 
 Scenario DrawScenario(uint32_t seed) {
@@ -249,6 +258,7 @@ Scenario DrawScenario(uint32_t seed) {
     KeyedRandom fork = random.Fork("focus");
     if (fork.DrawFlag(0.1)) focus(fork, scenario);
   }
+  if (random.Fork("etcd restore").DrawFlag(0.05)) FocusOnEtcdRestore(scenario);
   return scenario;
 }
 

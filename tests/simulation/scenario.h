@@ -83,6 +83,7 @@ struct Scenario {
   // That a message which marks a narrow window, such as peering, starts a fault at its sender or receiver.
   double trigger_probability = 0;
   double etcd_failure_probability = 0;
+  bool restores_etcd = false;  // Once, from a snapshot of this run.
 };
 
 Scenario DrawScenario(uint32_t seed);
