@@ -8,7 +8,7 @@ namespace kaskade {
 namespace {
 
 // The backlog's window shrinks while latency exceeds the normal one by this factor and by this many seconds.
-constexpr double kBacklogLatencyFactor = 1.5;
+constexpr double kBacklogLatencyFactor = 1.3;
 constexpr double kBacklogLatencyMargin = 0.001;
 constexpr double kNormalLatencyRiseSeconds = 30;
 
