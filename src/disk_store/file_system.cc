@@ -8,6 +8,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <climits>
 
 #include "base/check.h"
@@ -85,12 +86,12 @@ Result<std::shared_ptr<File>> FileSystem::CreateFile(const std::filesystem::path
 }
 
 Status FileSystem::Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) {
-  std::vector<iovec> vectors;
+  boost::container::small_vector<iovec, 16> vectors;
   vectors.reserve(parts.size());
   for (const std::string_view part : parts) {
     if (!part.empty()) vectors.push_back({const_cast<char*>(part.data()), part.size()});
   }
-  for (std::span<iovec> rest = vectors; !rest.empty();) {
+  for (std::span<iovec> rest(vectors.data(), vectors.size()); !rest.empty();) {
     const int count = static_cast<int>(std::min<size_t>(rest.size(), IOV_MAX));
     const ssize_t result = ::pwritev(file.descriptor(), rest.data(), count, static_cast<off_t>(offset));
     if (result < 0 && errno == EINTR) continue;

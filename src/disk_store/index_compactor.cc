@@ -85,7 +85,7 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
   waiting_bytes_ = 0;
   for (const SortedRun& run : runs) {
     if (merges_.empty() || merges_.front().Uses(run)) break;
-    waiting_bytes_ += run.CountBytes();
+    waiting_bytes_ += run.bytes;
   }
 
   size_t due_count = 0;
@@ -93,7 +93,7 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
   for (size_t count = 1; count <= runs.size(); ++count) {
     const SortedRun& run = runs[count - 1];
     if (!merges_.empty() && merges_.back().Uses(run)) break;
-    const uint64_t bytes = run.CountBytes();
+    const uint64_t bytes = run.bytes;
     const bool fills_tier =
         count >= kMinMergeWidth && newer_bytes >= (runs.size() > kMaxRunCount ? bytes / 2 : bytes * 5 / 2);
     const bool frees_space = count == runs.size() && newer_bytes + 4 * dropped_bytes >= GetMaxNewerBytes(bytes);

@@ -111,7 +111,11 @@ std::shared_ptr<const IndexVersion> IndexDirectory::GetVersion() const {
 
 void IndexDirectory::SetVersion(IndexVersion version) {
   uint64_t bytes = 0;
-  for (const SortedRun& run : version.runs) bytes += run.CountBytes();
+  for (SortedRun& run : version.runs) {
+    run.bytes = 0;
+    for (const auto& file : run.files) run.bytes += file->info().GetFileBytes();
+    bytes += run.bytes;
+  }
   file_bytes_ = bytes;
   std::shared_ptr<const IndexVersion> pointer = std::make_shared<const IndexVersion>(std::move(version));
   const std::lock_guard lock(version_mutex_);

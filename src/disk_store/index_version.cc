@@ -7,12 +7,6 @@
 
 namespace kaskade {
 
-uint64_t SortedRun::CountBytes() const {
-  uint64_t bytes = 0;
-  for (const auto& file : files) bytes += file->info().GetFileBytes();
-  return bytes;
-}
-
 std::span<const std::shared_ptr<const IndexFile>>::iterator SortedRun::FindFile(std::string_view key) const {
   return std::ranges::lower_bound(std::span(files), key, {}, &IndexFile::last_key);
 }

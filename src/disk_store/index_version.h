@@ -14,13 +14,13 @@ namespace kaskade {
 
 // Files whose keys ascend.
 struct SortedRun {
-  uint64_t CountBytes() const;
   // Returns the first file with a key at or after `key`.
   std::span<const std::shared_ptr<const IndexFile>>::iterator FindFile(std::string_view key) const;
 
   uint64_t id = 0;
   std::string first_key;  // Lower keys have been merged into a newer run, and do not count here.
   std::vector<std::shared_ptr<const IndexFile>> files;
+  uint64_t bytes = 0;  // Of `files`. Set when the version is installed.
 };
 
 // A deleted group whose entries some run may still hold.

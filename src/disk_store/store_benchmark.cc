@@ -1,6 +1,7 @@
 // Measures the disk store alone, driven as a node drives it. CPU times are the whole process's, background work and
 // the benchmark's own key generation included. See docs/performance.md.
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -10,6 +11,7 @@
 #include <fstream>
 #include <random>
 
+#include "disk_store/file_system.h"
 #include "disk_store/store_driver.h"
 
 namespace kaskade {
@@ -65,6 +67,7 @@ class Benchmark {
     if (settings_.scenario == "catch-up") return RunCatchUp();
     if (settings_.scenario == "blobs") return RunBlobs();
     Write("create", settings_.object_count, [](uint64_t number) { return number; });
+    if (settings_.scenario == "cold") return RunCold();
     Write("overwrite", settings_.operation_count, [this](uint64_t) { return DrawObject(); });
     if (settings_.scenario == "full") {
       return Write("overwrite again", settings_.operation_count, [this](uint64_t) { return DrawObject(); });
@@ -183,6 +186,45 @@ class Benchmark {
     });
   }
 
+  // Reads and lists with an empty page cache. The batch times are those of single calls on the loop.
+  void RunCold() {
+    constexpr size_t kLimit = 100;
+    constexpr uint64_t kMaxPendingCount = 16;
+    for (const bool prefetches : {false, true}) {
+      OpenCold();
+      Measure(prefetches ? "list, prefetched" : "list, blocking", settings_.operation_count, [&] {
+        uint64_t pending_count = 0;
+        const auto time_call = [&](const std::function<void()>& call) {
+          const double start_time = GetSeconds();
+          call();
+          batch_seconds_.push_back(GetSeconds() - start_time);
+        };
+        for (uint64_t number = 0; number < settings_.operation_count; ++number) {
+          const uint64_t object = DrawObject();
+          const auto scan = [&, object] {
+            time_call([&] { store_->ScanByKey(GetGroup(object), "", MakeKey(object), kLimit); });
+            --pending_count;
+          };
+          ++pending_count;
+          const ScanQuery query{ScanQuery::Kind::kByKey, 0, "", MakeKey(object), kLimit};
+          prefetches ? time_call([&] { store_->PrefetchScan(GetGroup(object), query, scan); }) : scan();
+          WaitUntil([&] { return pending_count < kMaxPendingCount; });
+        }
+        WaitUntil([&] { return pending_count == 0; });
+      });
+    }
+    OpenCold();
+    Read("read");
+  }
+
+  void OpenCold() {
+    Open(settings_.store);
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(settings_.store.directory)) {
+      const auto file = File::Open(entry.path());
+      if (file.ok()) ::posix_fadvise((*file)->descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+  }
+
   // Calls `visit` for all records that `scan` returns, a page of each group in turn, with one sync for each turn.
   template <typename Scan>
   void VisitPages(Scan scan, const std::function<void(GroupId, const ObjectRecord&)>& visit) {
@@ -264,7 +306,7 @@ int RunBenchmark(int argument_count, char** arguments) {
   CLI::App app("Measures the disk store");
   app.add_option("scenario", settings.scenario)
       ->required()
-      ->check(CLI::IsMember({"objects", "full", "catch-up", "blobs"}));
+      ->check(CLI::IsMember({"objects", "full", "cold", "catch-up", "blobs"}));
   app.add_option("directory", settings.store.directory, "Created, and deleted at the end")
       ->required()
       ->check(CLI::NonexistentPath);
