@@ -115,7 +115,7 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   const SegmentTable& segments = state_.segments;
   if (std::exchange(disk_was_full_, false)) retry_time_ = now + kRetryInterval;
   const uint64_t freeing_bytes = segments.collected_bytes() + checkpointer_.removing_bytes();
-  const bool is_short = space_.available_bytes() + freeing_bytes < 2 * space_.reserve_bytes();
+  const bool is_short = space_.available_bytes() + freeing_bytes < space_.reserve_bytes() * 7 / 4;
   const uint64_t tolerated_bytes = std::max(segments.live_bytes(), state_.context.options.tolerated_garbage_bytes);
   const bool is_due = is_short || segments.GetGarbageBytes() > tolerated_bytes;
 

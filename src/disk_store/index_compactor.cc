@@ -8,9 +8,16 @@
 namespace kaskade {
 namespace {
 
+// A run is merged with the newer ones once they hold `min_percent` of its bytes, or half if there are too many runs.
+struct TierPolicy {
+  uint64_t min_percent = 0;
+  size_t max_run_count = 0;
+};
+constexpr TierPolicy kNarrowTiers = {250, 12};  // Few runs make lookups and scans cheap.
+// A nearly full store checkpoints often, to free segments. Wide tiers rewrite those small runs fewer times.
+constexpr TierPolicy kWideTiers = {950, 24};
 constexpr size_t kMinMergeWidth = 4;
-constexpr size_t kMaxRunCount = 12;  // Above this count, runs of less equal sizes are merged.
-constexpr size_t kMaxBackloggedRunCount = 32;
+constexpr size_t kMaxBackloggedRunCount = 40;
 constexpr Duration kRetryInterval = 1s;
 
 // Replaces the keys of the runs for which `is_input` holds, up to `next_key` or all, with `output`.
@@ -88,14 +95,15 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
     waiting_bytes_ += run.bytes;
   }
 
+  const TierPolicy& tiers = IsNearlyFull() ? kWideTiers : kNarrowTiers;
+  const uint64_t min_percent = runs.size() > tiers.max_run_count ? 50 : tiers.min_percent;
   size_t due_count = 0;
   uint64_t newer_bytes = 0;
   for (size_t count = 1; count <= runs.size(); ++count) {
     const SortedRun& run = runs[count - 1];
     if (!merges_.empty() && merges_.back().Uses(run)) break;
     const uint64_t bytes = run.bytes;
-    const bool fills_tier =
-        count >= kMinMergeWidth && newer_bytes >= (runs.size() > kMaxRunCount ? bytes / 2 : bytes * 5 / 2);
+    const bool fills_tier = count >= kMinMergeWidth && newer_bytes >= bytes * min_percent / 100;
     const bool frees_space = count == runs.size() && newer_bytes + 4 * dropped_bytes >= GetMaxNewerBytes(bytes);
     if (fills_tier || frees_space) due_count = count;
     newer_bytes += bytes;
@@ -113,7 +121,7 @@ uint64_t IndexCompactor::GetMaxNewerBytes(uint64_t oldest_run_bytes) const {
   const uint64_t min_bytes = space_.reserve_bytes() / 4;
   if (space_.state() != SpaceState::kNormal || space_.available_bytes() < space_.reserve_bytes() * 3 / 4)
     return min_bytes;
-  if (space_.IsShort()) return std::max(min_bytes, oldest_run_bytes / 2);
+  if (IsNearlyFull()) return std::max(min_bytes, oldest_run_bytes * 2 / 3);
   return std::max(directory_.context().options.tolerated_garbage_bytes, 2 * oldest_run_bytes);
 }
 

@@ -34,6 +34,8 @@ class IndexCompactor {
     bool Uses(const SortedRun& run) const { return run.id == output_run_id || Includes(run); }
   };
 
+  // Unlike SpaceMonitor::IsShort, it stays true while garbage collection holds the free space at its target.
+  bool IsNearlyFull() const { return space_.available_bytes() < 3 * space_.reserve_bytes(); }
   bool IsStepAffordable() const;
   // Adds a merge of the runs that are newer than all those being merged, if one is due.
   void PlanMerge(const IndexVersion& version);

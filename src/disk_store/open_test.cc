@@ -5,6 +5,10 @@
 #include "disk_store/identity_file.h"
 #include "disk_store/store_fixture.h"
 
+// Debian's RocksDB, which reads format 1, is not instrumented, so ThreadSanitizer misses its synchronization.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" const char* __tsan_default_suppressions() { return "race:rocksdb::\n"; }
+
 namespace kaskade {
 namespace {
 
