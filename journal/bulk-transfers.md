@@ -36,7 +36,7 @@ the noise. The gains of the frame checksum and of the object checksum were not m
 on chunk buffers that glibc returns to the kernel, about 7% of a put, and was not linked
 ([cpu-per-operation.md](cpu-per-operation.md)).
 
-## What remains
+## What remained after that
 
 - A put is at about 70% of the floor. The client's one thread spends most of its time in `sendmsg`.
 - A get into memory is at about half. Page faults and the copy into the result lead its profile. A streamed download has
@@ -44,6 +44,59 @@ on chunk buffers that glibc returns to the kernel, about 7% of a put, and was no
 - The nodes spend 72 to 75 ms on that get when 8 run at once, in `pread` on a pool thread, two checksums and `sendmsg`. That is
   0.9 GB/s for each core. `sendfile` would save both copies, but the node could not verify the bytes before it sends them.
 - A put of 1 MiB is bound by latency: staging, the file's sync, a round of confirmations and the commit follow each other.
+
+## No copies on the node
+
+Ceph was faster on 4 MiB objects. Profiles of `workloads/large-reads.json` and `large-writes.json` (8 cores, ext4) showed why.
+
+- A read took 5.9 ms of node CPU: `pread` into a new buffer, page faults on that buffer, two checksums, `sendmsg` into new socket
+  pages, and two thread wake-ups for each chunk.
+- A write took 87 to 90 ms, and 53% of the whole machine's time went into clearing new pages for the page cache. On a virtual machine
+  that returns free memory to its host, each such page is also a fault in the host. One thread wrote and synced all blobs of a
+  node, and the journal's sync thread renamed them and synced their directories.
+
+| For each byte on a node | Before | After |
+|---|---|---|
+| Read: copies, checksum passes, new pages | 2, 2, 2 | 0, 0, 0 |
+| Write: copies, checksum passes, new pages | 2, 3, 2 | 1, 2, 0 |
+| Syncs in series before a blob is complete | 3 | 2 |
+
+A chunk of 64 KiB or more now follows its frame as an *attachment*. That solves two problems at once. The receiver knows where the
+payload starts, and reads it into an aligned buffer from a pool of huge pages, which direct I/O accepts. And the frame's checksum
+does not cover it, so damaged bytes do not close the connection, and a node can send bytes that it has not read. The chunk's checksum
+follows from the stored block checksums. The receiver verified it before too; now it also reports a failure, and the node then reads,
+verifies and repairs the blob. A peer of release 0.1.0 lacks the feature bit, and gets verified copies.
+
+`sendfile` on the event loop must not wait for the disk. So a pool thread opens the file and sends the range to `/dev/null`, which loads it
+and reports read errors. The file stays open for a second, and the loop serves ranges that `mincore` finds resident by itself.
+
+| Step, 8 cores, one client thread, single runs | Read, MB/s | Read, node ms | Write, MB/s | Write, node ms |
+|---|---|---|---|---|
+| Before | 3,030–3,060 | 5.9 | 280 | 87–90 |
+| Attachments, `sendfile`, direct I/O, 8 writer threads | 3,860–4,250 | 3.6–3.7 | 400–510 | 14–16 |
+| Open files with `mincore`, and `SO_RCVLOWAT` inside a frame | 4,590–4,640 | 2.7 | 440–470 | 15–16 |
+
+| Step, 18 cores, 8 client threads | Read, MB/s | Read, node ms | Write, MB/s | Write, node ms |
+|---|---|---|---|---|
+| Before | 6,930, 7,030 | 5.9, 5.8 | 438 | 86 |
+| Both steps above | 12,220 | 1.5 | 570 | 17 |
+| Chunks of 1 MiB, and block checksums on the receiving thread (runs of 3 s, not 4) | 10,190, 10,500 | 1.7, 1.6 | 582, 582 | 12, 14 |
+
+The changes within one row were not measured apart. The last step helped writes and not reads; shorter runs weigh the first, cold reads
+more, which may explain the lower rate. With one client thread that thread is the limit, at 3,820 MB/s.
+
+- Writes are bound by the disk, with most of the CPU idle. Three copies of 582 MB/s are 1,750 MB/s. In the same quarter of an hour 12
+  direct `dd` writers got 935 MB/s on new files, and 1,110 to 1,130 when they overwrote them. The disk is shared and its limit moves;
+  Ceph's 831 MB/s is from another hour.
+- Reusing blob files was not built. Overwriting was only 20% faster than allocating, and a replaced blob must stay readable for 10 s.
+- The cost of direct I/O: the first read of a blob comes from the disk. That is the probable cause of a read p99 of 46 to 55 ms, against 21 to 24.
+- About a fifth of a read's remaining node time is in timer interrupts, which we attribute to BBR's pacing. Choosing another congestion
+  control for loopback would help only benchmarks, and was not tried.
+- In `/dev/shm` there is no direct I/O, and writes still pay for new pages. On 8 cores with 4 client threads (single runs, a disturbed
+  host), gets of 1 MiB went from 2,570 to 4,310 MB/s and of 64 MiB from 3,260 to 6,310. Puts went from 575 to 568, and from 336 to 503.
+- Thumbnails beside clips (15 s without faults, two alternating runs): the p99 of 8 KiB reads was 5.8 and 5.3 ms before, and 5.7 and 4.1
+  after; of writes 19.5 and 19.1 before, and 19.8 and 18.7 after. One run of 60 s with a power loss, on a disturbed host, had 14 and 26.
+- The pool returns memory after a second or two. Nodes had 23 to 24 MB right after transfers of 50 MB, and 15 to 19 MB after 8 s.
 
 ## Refill
 

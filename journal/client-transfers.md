@@ -40,7 +40,8 @@ One run each, C++ client, in ms:
 | 1 MiB, 8 | 3.10 | 1.31 | 20.0 | 10.7 |
 
 No setting wins by more than repeated runs differ. 512 KiB with 8 in flight stays: a get of up to one chunk takes one round
-trip, and a transfer holds 4 MiB.
+trip, and a transfer holds 4 MiB. It later became 1 MiB with 4 in flight, for the nodes' CPU
+([bulk-transfers.md](bulk-transfers.md)).
 
 ## Inline limit
 
@@ -56,6 +57,19 @@ The expected crossover near 128 KiB does not exist in memory-backed storage: inl
 The limit stays at 128 KiB all the same, because of costs that this test cannot show. An inline payload sits in the node's
 one journal ahead of every small write, stays in the log in memory, and is copied by garbage collection. Those costs were not
 measured, so a higher limit may well be right; it needs a run of the clips workload on real disks.
+
+That run came later: `workloads/medium-objects.json` on ext4 with 8 cores, at 51 MB/s of writes for 4 s, with builds that differ in the
+limit. Cells are two alternating runs; latencies are the p99 in ms.
+
+| Inline limit | 8 KiB read | 8 KiB write | 96 KiB write | 512 KiB write | Node CPU, µs a request | Node memory, MB |
+|---|---|---|---|---|---|---|
+| 32 KiB | 0.9, 1.3 | 3.3, 3.3 | 9.0, 10.3 | 12.6, 13.1 | 513, 573 | 23, 25 |
+| 128 KiB | 1.0, 1.4 | 3.4, 5.0 | 4.7, 8.4 | 15.0, 26.0 | 558, 627 | 26, 26 |
+| 1 MiB | 0.7, 0.8 | 3.3, 3.7 | 3.7, 4.4 | 6.4, 6.2 | 461, 483 | 43, 46 |
+
+The guess that thumbnails would suffer was wrong at this load, and the highest limit is the fastest. The limit stays for the costs that a
+run of 4 s cannot show: garbage collection writes inline bytes about 3 times on a full store and blobs once, and a group's log in memory
+holds only four entries of 512 KiB, after which a lagging member needs a catch-up. A cluster with free space would gain from a higher one.
 
 ## The command
 

@@ -1,5 +1,6 @@
 """Each fault action on real processes: it takes effect, answers stay right, and the cluster recovers by itself."""
 
+import contextlib
 import itertools
 import random
 import time
@@ -155,6 +156,29 @@ def test_corrupted_payloads_are_never_returned_and_are_repaired(start_cluster):
     wait_until(read_and_count, "the reads make node 0 repair its payloads")
     replace_disk(cluster, 1)
     assert_objects_intact(cluster, objects)
+
+
+def test_damaged_blobs_are_reported_by_their_reader_and_repaired(start_cluster):
+    cluster = start_cluster(nodes=3, groups=3)
+    objects = put_objects(cluster, "key", [200_000, 2_500_000] * 6)
+    cluster.wait_until_clean()
+
+    def count_intact_copies():
+        contents = []
+        for path in (cluster.directory / "node-0/data/blobs").glob("*/*"):
+            with contextlib.suppress(FileNotFoundError):
+                contents.append(path.read_bytes())
+        return sum(any(content.startswith(data) for content in contents) for data in objects.values())
+
+    wait_until(lambda: count_intact_copies() == len(objects), "node 0 holds every blob")
+    cluster.apply_fault("corrupt", "node:0", seed=1)
+    assert count_intact_copies() == 0
+
+    def read_and_count():
+        assert_objects_intact(cluster, objects)
+        return count_intact_copies() == len(objects)
+
+    wait_until(read_and_count, "the readers' reports make node 0 repair its blobs")
 
 
 def test_full_cluster_refuses_writes_and_recovers_after_deletes(start_cluster):
