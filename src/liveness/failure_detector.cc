@@ -48,6 +48,7 @@ void FailureDetector::HandleProbeReply(NodeId sender, const ProbeReply& reply) {
   if (!round_trip_time) return;
   if (*round_trip_time <= options_.max_lag) round_trip_time_.Record(*round_trip_time, now);
   peer->disconnected = false;
+  peer->has_current_connection = true;
   // A live peer whose heartbeats stopped has chosen other observers.
   if (peer->heartbeat_time && now - *peer->heartbeat_time >= options_.observer_timeout) peer->heartbeat_time.reset();
   if (std::exchange(peer->reported, false)) {
@@ -66,6 +67,10 @@ void FailureDetector::HandleDisconnect(NodeId node) {
   const TimePoint now = lag_meter_.GetRunningTime();
   if (now > peer.reset_expiry_time + options_.observer_timeout) peer.reset_expiry_time = now + options_.report_interval;
   if (peer.disconnected || (!peer.heartbeat_time && !peer.probe.IsOutstanding())) return;
+  if (!peer.heartbeat_time && !std::exchange(peer.has_current_connection, true)) {
+    KASKADE_COVER("liveness.first_reset_ignored");
+    return SendProbe(node, peer);
+  }
   ReadHeartbeats();  // The report carries the last sequence that the peer sent.
   peer.disconnected = true;
   peer.reported = true;
@@ -137,6 +142,8 @@ void FailureDetector::SendProbe(NodeId node, Peer& peer) {
 void FailureDetector::RunTick() {
   if (std::exchange(observers_stale_, false)) {
     observers_ = ChooseObservers(map_, identity_.node, options_.observer_count);
+    // This replaces their connections to an earlier process, which a loss of power leaves open.
+    for (const NodeId observer : observers_) network_.Connect(MakeNodePeer(observer));
   }
   SendHeartbeats();
   ReadHeartbeats();

@@ -54,6 +54,8 @@ class FailureDetector {
     std::optional<TimePoint> heartbeat_time;  // Set while this node observes the peer.
     ProbeState probe;
     TimePoint reset_expiry_time;  // Until then the data path's suspicions are left to the peer's observers.
+    // Until then an idle connection may lead to an earlier incarnation, whose reset says nothing about this one.
+    bool has_current_connection = false;
     bool disconnected = false;
     bool reported = false;
   };

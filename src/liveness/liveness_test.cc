@@ -266,6 +266,20 @@ TEST(RebootedMachineTest, ResetsOfConnectionsToTheOldProcessAreNoCrash) {
   EXPECT_LE(cluster.RunUntilMarked(kVictim, false), 5ms);
 }
 
+TEST(RebootedMachineTest, ResetsOfLongIdleConnectionsAreNoCrash) {
+  LivenessTestCluster cluster(24, 4);
+  cluster.Reboot(kVictim);
+  cluster.RunFor(30s);
+  const std::vector<NodeId> observers = ChooseObservers(cluster.map, kVictim, cluster.options.observer_count);
+  for (NodeId node = 0; node < 24; ++node) {
+    if (Contains(observers, node)) continue;
+    cluster.SendHint(node, kVictim);
+    cluster.ResetConnection(node, kVictim);
+  }
+  cluster.RunFor(2s);
+  EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
+}
+
 // Returns the time to detect a silent node while the nodes of `slow_rack_count` other racks answer after 50 ms.
 Duration MeasureDetectionBesideSlowRacks(NodeId slow_rack_count) {
   constexpr NodeId kRackCount = 30;

@@ -92,7 +92,11 @@ class LivenessTestCluster {
 
   // Tells every node that its connection to `node` was reset.
   void ResetPeerConnections(NodeId node) {
-    for (const auto& process : nodes_) in_flight_.push_back({process->self_, {MakeNodePeer(node), std::nullopt}});
+    for (NodeId owner = 0; owner < nodes_.size(); ++owner) ResetConnection(owner, node);
+  }
+
+  void ResetConnection(NodeId owner, NodeId peer) {
+    in_flight_.push_back({MakeNodePeer(owner), {MakeNodePeer(peer), std::nullopt}});
   }
 
   // Replaces the process of `node`, and marks its new incarnation up.
