@@ -95,4 +95,9 @@ just have given a false verdict was at most 48 ms, then 26 ms.
 Monitors now log every answer of a suspect that took over half of its timeout.
 
 On a network that drops packets (`overload.md`), answers came after 242 to 245 ms: TCP retransmits a lone lost segment only after 200 ms. That run had 3 false
-down marks. A monitor now repeats its probe every quarter of the timeout, so that a later segment reveals the loss.
+down marks. A monitor now repeats its probe every quarter of the timeout, so that a later segment reveals the loss. Later runs still had 0 to 2, all as
+*partitioned* where the log was read: in a cluster of 3 racks, two stalled connections suffice. The 100 ms rule is therefore off while lag adds 100 ms or more
+to the timeouts. Two runs after that had 1 and 0, so a saturated network that drops packets can still cause a false down mark.
+
+A second run of the 60 nodes, with the final timeouts, on 4 cores beside another benchmark, gave write stalls of 108, 167, 151, 229, 37 and 178 ms and read
+stalls of 18, 31, 16, 18, 15 and 41 ms, in the order of the table.

@@ -6,7 +6,7 @@ An open loop at twice saturation for 10 s (24 nodes on 4 cores) completed 114,00
 median wait was 7 s, and writes to the hottest key *failed* as "outcome unknown": they had been in flight for so long that the group had dropped
 16,384 newer results. Nothing bounded the requests in flight, so the queue was in the nodes' sockets, where retries add to it.
 
-## Options
+## First design: options
 
 - **Refuse requests when a window is full.** Latency recovers at once, but a burst turns into errors that the caller must retry.
 - **A FIFO queue in the client.** No failures, but every new request waits behind the whole backlog. After 10 s at twice saturation that is another
@@ -17,7 +17,7 @@ median wait was 7 s, and writes to the hottest key *failed* as "outcome unknown"
 
 Only the last was built.
 
-## Result
+## First design: result
 
 12 nodes on 2 cores, the generator on 5 other cores, 1 ms and 8 ms injected, 40% of saturation with 10 s at 200%. Two machines, one run each:
 
@@ -39,3 +39,54 @@ while the reads' 75th percentile was over 1.5 times its minimum. On three machin
 the overload fell to 75 to 97% of saturation, and the longest waits grew from 19 to 23 s to at least 29 to 45 s, close to the deadline.
 
 The first measurement of the new queue showed no gain. Its generator shared the 4 cores of the nodes, and lagged by seconds itself.
+
+## Second design: the backlog is background traffic
+
+The first attempt had asked one window to do two jobs. There are three requirements, and each now has its own rule:
+
+| Requirement | Rule |
+|---|---|
+| The cluster is saturated, but nothing waits long enough to be resent | The total window is the completion rate times (normal latency + 50 ms), plus 32 |
+| New requests are fast once the overload ends | The backlog's window shrinks while the mean latency is over 1.3 times normal, as LEDBAT's does |
+| Nothing times out that could finish | The backlog gets at least the rate that starts each request before the last sixth of its timeout |
+
+The price cannot be avoided: work that is left for spare capacity waits longer. The oldest requests now wait 27 to 45 s instead of about 20.
+
+Steps, each found by a run:
+
+- **A closed loop starved some requests.** With 4,096 in flight and a smaller window, the surplus sat in the backlog for up to 3.8 s. While new requests alone
+  fill the window, protecting their latency is pointless, so the backlog then gets a quarter of it. The longest wait fell to 1.4 s.
+- **The oldest deadline alone overstated the required rate**, on paper by a quarter. The rate is now the maximum over 16 slices of the queue.
+- **A stall of 100 ms put new requests behind the whole backlog**, so single seconds had a p99 of 16 to 25 s. Requests now count as new for 1 s.
+- **At 1.5 times the normal mean**, the read p99 was 1.5 to 3 times normal while the backlog drained. The factor is now 1.3.
+- Sorting the backlog by group would make it cheaper to serve. It was not built: on separate machines it would aim the whole window at one node.
+
+## A network that drops packets
+
+The collapse of `scale.md` reproduces on one machine. 12 nodes and 16 clients run in a network namespace whose loopback has
+`tc qdisc add dev lo root tbf rate 100mbit burst 64k limit 250k`, with BBR. With 1 KB objects, a closed loop completes 6,600 operations a second. The
+load is 40% of about that, with 10 s at 200%; runs last 20 to 30 s, and the timeout is 60 s.
+
+| Client | Completed a second during the overload | Failed requests | False down marks |
+|---|---|---|---|
+| Fixed windows | 380 | 109,600 | 4 |
+| Windows that follow the latency | 487 | 84,569 | 1 |
+| And the four changes below | 4,418 to 5,222 in 5 runs | 636, 1,856, 10,687, 3,445 and 0 | 0, 0, 2, 0 and 2 |
+| And no growth of an unused window | 4,608, 4,940 | 0, 0 | 1, 0 |
+
+The guess was that a smaller window would be enough. It changed almost nothing, because the window did not bound the traffic. A request stopped counting
+after 0.8 s, and from 0.4 s on it could ask all three voters again and again without any budget. Thousands of old requests thus filled the link by themselves.
+The changes, which were not measured apart:
+
+- During congestion, all old requests of a client share 50 repeated messages a second.
+- They count against the window for up to 6.4 s.
+- One fast interval does not end the congestion. Only the lucky connections deliver in such an interval, so its mean is low.
+- Queued requests no longer earn hedges.
+
+A log of each client's window then showed a second overload. While the backlog drained at a low latency, the total window grew back to 4,096, unused. When
+the load ended, each client sent up to that many requests at once, and a node's socket held 1 MB of replies for a connection that BBR paced at 5 Mbit/s. Beside a
+backlog, the window now grows only while it is used. Read p99 is 9 to 14 ms from 2 or 3 s after the overload, against 3.5 to 4.3 ms before it, so the report does not
+call it normal: the backlog has to use the link's rest to meet its deadlines.
+
+Still open: one slow connection can fill a client's small window. Some clients completed under 20 requests a second for several seconds while others completed
+900. A window for each node would fix that.
