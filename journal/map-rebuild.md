@@ -99,8 +99,12 @@ highest log may be the only one with a committed entry, and the other voter coul
 restarts from that log by rule X.
 
 What remains: if no machine that is present remembers the lost epochs, groups serve from the old state until a witness returns.
-That loss is reported then, but not prevented. If this happens twice and the witness of the first attempt has drawn the higher
-range, it is noticed as a newer history, and the rebuild prefers its logs without listing the groups.
+That loss is reported then, but not prevented.
+
+A wrong guess: that a lost epoch is always below the new leader's range. If the lost history had a change of leader too, it is above
+half of the time, looks like an ordinary restore, and the rebuild silently preferred the witness's logs. The cluster test passed
+twice and then failed. A group now also counts as diverged if a holder that the stored map has down has seen a higher epoch, and two
+other holders have not. The same check for a witness that is still running has no test.
 
 The stored-cluster test found one more bug, older than this work: after a power cut, a node at a new address was refused as a
 duplicate, because the map said "up" and no witness existed to change that. A refusal now needs a status from the other process.

@@ -245,6 +245,22 @@ Status MapRebuilder::CheckRunningNodesAgree(const ClusterMap& map, const std::ve
     return MakeError(StatusCode::kUnavailable, "node {} has seen epoch {}, which etcd lacks; {}", node, epoch,
                      kRestartAdvice);
   }
+  // Likewise if the lost epochs are above the stored ones, on which a pair of nodes still runs.
+  const ClusterMap& stored_map = log_.GetState().map;
+  size_t following_count = 0;
+  NodeId witness = kNoNode;
+  for (NodeId node = 0; node < reports_.GetNodeCount(); ++node) {
+    if (!IsRunning(node)) continue;
+    if (reports_.GetObservation(node).status.map_epoch <= stored_map.epoch) {
+      ++following_count;
+    } else if (!stored_map.GetNode(node).up) {
+      witness = node;
+    }
+  }
+  if (witness != kNoNode && following_count >= 2) {
+    return MakeError(StatusCode::kUnavailable, "node {} has seen epochs that {} running nodes have not; {}", witness,
+                     following_count, kRestartAdvice);
+  }
   const auto unmarked_count = std::ranges::count_if(boots_, [&](const auto& boot) {
     return IsBooting(boot.first) && !boot.second.known && !Contains(destroyed_nodes, boot.first);
   });

@@ -16,6 +16,7 @@
 #include "monitor/map_rebuilder.h"
 #include "monitor/report_table.h"
 #include "monitor/sequence_table.h"
+#include "monitor/voter_recovery.h"
 
 namespace kaskade {
 namespace {
@@ -115,9 +116,7 @@ class MonitorImpl final : public Monitor {
       reports_.HandleStatus(node, std::move(*status));
       planner_.HandleStatus(node);
     } else if (auto* boot = std::get_if<BootRequest>(&message); boot != nullptr && boot->node == node) {
-      Epoch newest_epoch = 0;
-      for (const StoredLog& log : boot->logs) newest_epoch = std::max(newest_epoch, log.last.term);
-      log_.HandleNodeClaim(node, newest_epoch);
+      log_.HandleNodeClaim(node, FindNewestEpoch(*boot));
       verifier_.HandleBootingNode(node);
       rebuilder_.HandleBootRequest(*boot);
       boots_.HandleRequest(std::move(*boot));

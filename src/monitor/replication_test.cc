@@ -240,6 +240,21 @@ TEST_F(ReplicationTest, RecognizesALostEpochAfterTheHistoryHasPassedIt) {
   EXPECT_GT(map_.groups[group].lineage, head);
 }
 
+TEST_F(ReplicationTest, ReportsADivergedGroupIfTheLostEpochsAreAboveTheStoredOnes) {
+  FillLogs();
+  cluster_.KillNode(29);
+  cluster_.RunFor(1s);
+  const Epoch head = cluster_.store.head;
+  StoredLog& log = cluster_.nodes[29].boot.logs.at(0);
+  log.last = {head + EpochLog::kMinSkip, 5};
+  cluster_.StartNode(29);
+  cluster_.RunFor(1s);
+  for (NodeId node = 0; node < 29; ++node) cluster_.StartNode(node);
+  cluster_.RunFor(1s);
+  EXPECT_EQ(nlohmann::json::parse(RebuildMap().json).at("loss").at("groups"), nlohmann::json::array({log.group}));
+  EXPECT_EQ(cluster_.store.head, head);
+}
+
 TEST_F(ReplicationTest, RebuildsFromTheNewestBackupOfAnyMonitor) {
   FillLogs();
   const TestStoreContents old_store = cluster_.store;

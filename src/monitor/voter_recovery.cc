@@ -14,6 +14,7 @@ struct Holder {
   Member member;
   Epoch lineage = 0;
   LogPosition last;
+  Epoch newest_epoch = 0;  // That its store has seen.
 };
 
 // Gives the store of `boot` the generation that its boot will have, so that rows can name it.
@@ -72,20 +73,39 @@ bool HasDiverged(const std::vector<Holder>& holders, const std::map<NodeId, Epoc
   });
 }
 
+// The same for lost epochs that are above those of `map`: a holder that `map` has down has seen one, and a pair of
+// other holders that has not may have committed entries.
+bool HasDivergedAbove(const std::vector<Holder>& holders, const ClusterMap& map) {
+  return std::ranges::any_of(holders, [&](const Holder& witness) {
+    if (witness.newest_epoch <= map.epoch || map.GetNode(witness.member.node).up) return false;
+    return std::ranges::count_if(holders, [&](const Holder& other) {
+             return other.newest_epoch <= map.epoch && other.last != witness.last;
+           }) >= 2;
+  });
+}
+
 }  // namespace
+
+Epoch FindNewestEpoch(const BootRequest& boot) {
+  Epoch epoch = 0;
+  for (const StoredLog& log : boot.logs) epoch = std::max(epoch, log.last.term);
+  return epoch;
+}
 
 Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorState& state) {
   std::vector<std::vector<Holder>> holders_by_group(state.map.groups.size());
+  const ClusterMap stored_nodes{.epoch = state.map.epoch, .nodes = state.map.nodes};
   for (NodeRecord& record : state.map.nodes) record.up = false;
   for (const auto& [node, boot] : stores.boots) {
     RegisterStore(boot, state);
+    const Epoch newest_epoch = FindNewestEpoch(boot);
     for (const StoredLog& log : boot.logs) {
       if (log.group == kEpochMarkGroup) continue;
       if (log.group >= holders_by_group.size()) {
         return MakeError(StatusCode::kUnavailable, "node {} holds group {}, but the map of epoch {} has {} groups",
                          node, log.group, state.map.epoch, holders_by_group.size());
       }
-      holders_by_group[log.group].push_back({state.map.GetMember(node), log.lineage, log.last});
+      holders_by_group[log.group].push_back({state.map.GetMember(node), log.lineage, log.last, newest_epoch});
     }
   }
   RecoveredVoters recovered;
@@ -99,7 +119,8 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
     for (const Member voter : row.voters) {
       if (!state.map.IsLive(voter)) absent_voters.push_back(voter);
     }
-    const bool is_endangered = holders.size() < 2 || HasDiverged(holders, stores.lost_epoch_claims);
+    const bool is_endangered =
+        holders.size() < 2 || HasDiverged(holders, stores.lost_epoch_claims) || HasDivergedAbove(holders, stored_nodes);
     // Beside a destroyed store, the highest log may be the only one with a committed entry.
     const bool needs_restart = is_endangered || absent_voters.size() >= 2 ||
                                (stores.is_any_destroyed && std::tie(holders[0].lineage, holders[0].last) !=

@@ -21,6 +21,9 @@ struct RecoveredVoters {
   std::set<GroupId> endangered_groups;  // Those of them that may lose acknowledged writes.
 };
 
+// Returns the newest epoch that the store of `boot` has seen.
+Epoch FindNewestEpoch(const BootRequest& boot);
+
 // Corrects `state`, which may lack epochs, from the logs in `stores`, so that each committed entry that two of those
 // stores hold is on a pair of its group's voters (journal/map-rebuild.md). Adds unknown nodes and stores, and marks
 // exactly the nodes of `stores` up. Requires: no node is serving.
