@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/instrumentation.h"
-#include "wire/message_codec.h"
 
 namespace kaskade {
 namespace {
@@ -27,7 +27,7 @@ void CatchUp::HandleReply(const CatchUpReply& reply) {
   if (tag_ == 0 || reply.tag != tag_ || reply.snapshot.lineage != replica_.row.lineage) return;
   tag_ = 0;
   DataCounters& counters = replica_.context.counters;
-  counters.recovery_bytes += MeasureMessage(reply);
+  counters.recovery_bytes += 1 + Encode(reply).size();  // MeasureMessage would first copy every record.
   counters.catch_up_records += reply.records.size();
 
   if (IsRebuilding() && reply.after_index == 0) rebuild_start_index_ = reply.snapshot.applied.index;
