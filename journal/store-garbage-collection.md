@@ -42,11 +42,42 @@ space; I did not find its cause.
 The first form of that test filled the disk again after the restart had released the reserve. No store can record a delete then, so
 that step was replaced by two runs, with and without a restart.
 
-## Left
+## Second pass: the index's share, and latency
 
-An index compaction may need as much temporary space as the index has, which is 4% of the data with 4 KB objects, and the reserve does
-not include it. On a nearly full disk of small objects, a compaction can therefore hit `ENOSPC` and delay syncs until it gives up.
+An index compaction could fill the disk; [store-sorted-runs.md](store-sorted-runs.md) has that bug and its fix.
 
-Latency misses its target too. At 15,000 writes a second on the quiet machine, the p99 of a batch is 2.6 to 2.7 ms against 0.5 to 0.6 ms
-without collection. The likely cause is the relocation steps of up to 512 payloads on the loop; smaller steps are untried. The benchmark
-ran 40 s of overwrites and no deletes, not 10 minutes of both.
+`store_benchmark full`, 200,000 objects, 4 groups, 13,000 to 15,000 overwrites a second, second pass, one run each. Rows marked *
+ran on a busy 32-core machine and the others on a quiet 8-core one, so only the write amplification compares across all.
+
+| Version | Uniform | Zipf | p99 of a batch, ms |
+|---|---|---|---|
+| RocksDB, steps of 512 payloads | 3.28 | 2.56 | 3.06 |
+| Sorted runs | 3.13 | 2.48 | 2.73 |
+| Steps of 96 payloads * | 3.13 | | 1.00, and 4.11 in another run |
+| Tiers of 6.5 times while space is short * | 3.11 | | 0.99 |
+| Tiers of 10.5 times, and a later full merge * | 3.12 | | 1.06 |
+| Tiers of 6.5 times, free space held at 13/8 of the reserve instead of 2 * | 3.07 | | 1.09 |
+| Tiers of 9.5 times below 3 reserves, free space at 7/4 (kept) * | 3.05 | 2.39 | 1.17 |
+
+Wider tiers at first gained nothing, and I nearly concluded that the index did not matter. The bytes written by each thread said
+otherwise: journal 1.03, survivors and checkpoints 1.81, compaction 0.34. Collection holds the free space right at the threshold that
+chose the wide tiers, so the narrow ones probably applied often enough to merge everything. The kept version uses a higher threshold.
+
+Cleaning uniformly overwritten data at a utilization of 80% costs 2.69 by itself. What is left above that is the index and the free
+space. The next step would be a smaller index: each record is stored twice, and its key three times.
+
+At saturation the same benchmark gives 3.2, because writes that wait for space force smaller checkpoints.
+
+**Collection ran ahead of its checkpoints.** Survivors take space at once, and a victim returns it only with the next checkpoint. On
+a loaded machine a test saw the store exceed its capacity by 0.5%. Collection now waits for the checkpoint when free space nears the reserve.
+
+## In a real cluster, with deletes
+
+`workloads/full-store.json` for 10 minutes on 8 cores, one run, before the wide tiers: 3 nodes of 4 GB, each 80% full, and a second of
+load has 6,000 overwrites, 1,000 deletes, 1,000 creates and 2,000 reads of uniform keys.
+
+- Space is bounded: 3,713 to 3,778 of 3,815 MiB from the 40th second on.
+- The write p99 was 3.49 ms, against 3.36 with 5,000 objects. The read p99 was 2.72 against 2.61.
+- Write amplification was 3.6, and 3.8 in the last minute, which misses the target of 3. The index took 145 to 260 MiB, and grew
+  for about the first 400 s. That is how long the groups' 65,536 retained entries take to fill with tombstones, which come on top of
+  the 80%, like the request results.

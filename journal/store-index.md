@@ -1,5 +1,7 @@
 # The store's index and caches
 
+This entry describes the first index, on RocksDB. The caches stay; [store-sorted-runs.md](store-sorted-runs.md) replaced RocksDB.
+
 ## Problem
 
 A replica has 16 µs of CPU for a 4 KB write and 8.5 µs for a read, network included. A RocksDB put costs 4.6 to 7.1 µs and a get 7.5 to
