@@ -78,10 +78,11 @@ void ReadOperation::SendFirstRequests() {
     escalated_ = true;
     return;
   }
-  RemoveBusyVoter(healthy);
+  if (!has_restarted_) RemoveBusyVoter(healthy);
   const Member primary = GetRow().primary;
   size_t first = std::ranges::find(healthy, primary, &Voter::member) - healthy.begin();
-  if (context_.RecordRead(group_) || first == healthy.size()) first = context_.random.DrawIndex(healthy.size());
+  if ((!has_restarted_ && context_.RecordRead(group_)) || first == healthy.size())
+    first = context_.random.DrawIndex(healthy.size());
   const size_t second = (first + 1 + context_.random.DrawIndex(healthy.size() - 1)) % healthy.size();
   if (healthy[first]->member != primary) payload_replica_ = healthy[first]->member.node;
   SendRequest(*healthy[first], ReadPath::kPair, true);
@@ -263,10 +264,29 @@ std::optional<Bytes> ReadOperation::TakeData(ReadReply& reply, const ObjectRecor
   return std::move(reply.chunk->data);
 }
 
+// A replica that is catching up lacks payloads. Reading again takes one round trip, while a download would first have
+// to open a bulk connection (journal/scale.md).
+bool ReadOperation::RestartAtPrimary() {
+  const auto primary = std::ranges::find(voters_, GetRow().primary, &Voter::member);
+  if (payload_replica_ == kNoNode || has_restarted_ || primary == voters_.end() || !IsHealthy(*primary)) {
+    return false;
+  }
+  if (primary->asked_for_payload && primary->reply) return false;
+  KASKADE_COVER("client_rereads_payload_at_primary");
+  has_restarted_ = true;
+  voters_.clear();
+  row_version_ = 0;
+  payload_replica_ = kNoNode;
+  escalated_ = false;
+  return true;
+}
+
 void ReadOperation::Finish(ReadReply& winner) {
-  Stop();
-  if (winner.record.kind != EntryKind::kPut) return Complete(Status(StatusCode::kNotFound, "no such key"));
-  ReadOutcome outcome{.key = std::move(key_), .group = group_, .source = winner.member.node};
+  if (winner.record.kind != EntryKind::kPut) {
+    Stop();
+    return Complete(Status(StatusCode::kNotFound, "no such key"));
+  }
+  ReadOutcome outcome{.group = group_, .source = winner.member.node};
   if (ClipRange(range_, winner.record.size).length == 0) outcome.data.emplace();
   for (Voter& voter : voters_) {
     if (outcome.data || !voter.reply) continue;
@@ -281,6 +301,9 @@ void ReadOperation::Finish(ReadReply& winner) {
   const bool has_waited_for_commit = winner.from_primary && winner.chunk.has_value();
   if (payload_replica_ != kNoNode && (escalated_ || !outcome.data || has_waited_for_commit))
     context_.RecordReplicaMiss(group_);
+  if (!outcome.data && !winner.record.blob && RestartAtPrimary()) return;
+  Stop();
+  outcome.key = std::move(key_);
   outcome.record = std::move(winner.record);
   Complete(std::move(outcome));
 }

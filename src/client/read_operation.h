@@ -69,6 +69,8 @@ class ReadOperation : public ClientOperation {
   bool DiscardIfPending(Voter& voter);
   void RequestRelayIfAhead(Voter& voter, const Voter& other);
   std::optional<Bytes> TakeData(ReadReply& reply, const ObjectRecord& record) const;
+  // Returns whether the read starts again, with the primary as the source of the payload.
+  bool RestartAtPrimary();
   void Finish(ReadReply& winner);
 
   std::string key_;
@@ -77,6 +79,7 @@ class ReadOperation : public ClientOperation {
   Epoch row_version_ = 0;  // Of the row that `voters_` reflects; 0 before the first Advance.
   TimePoint start_time_;
   TimePoint hedge_time_ = kNever;
+  bool has_restarted_ = false;
   bool escalated_ = false;
   NodeId payload_replica_ = kNoNode;  // The replica that was first asked for the payload, if not the primary.
   boost::container::static_vector<Voter, kReplicaCount> voters_;

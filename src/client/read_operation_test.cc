@@ -217,6 +217,22 @@ TEST_F(ReadTest, HotGroupThatIsBeingWrittenStaysWithThePrimary) {
   EXPECT_LT(request_count, kReadCount * 203 / 100);
 }
 
+TEST_F(ReadTest, PayloadThatAReplicaLacksIsReadFromThePrimaryWithoutADownload) {
+  int miss_count = 0;
+  for (int index = 0; index < 3000; ++index) {
+    for (auto requests = StartGet(); !requests.empty(); requests = TakeRequests<ReadRequest>()) {
+      for (const auto& sent : requests) {
+        const bool asks_for_payload = sent.request.length > 0;
+        miss_count += asks_for_payload && sent.node != 0 ? 1 : 0;
+        Deliver(sent.node, asks_for_payload && sent.node == 0 ? MakeReadReply(sent, record_, "value")
+                                                              : MakeReadReply(sent, record_));
+      }
+    }
+    ASSERT_EQ(GetPayload(), "value");
+  }
+  EXPECT_GT(miss_count, 0);
+}
+
 TEST_F(ReadTest, AvoidsVoterWithManyUnansweredReadsUntilItAnswers) {
   options_.hot_group_window = 1 << 20;
   for (const NodeId busy_node : {0, 2}) {
