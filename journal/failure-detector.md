@@ -101,3 +101,9 @@ to the timeouts. Two runs after that had 1 and 0, so a saturated network that dr
 
 A second run of the 60 nodes, with the final timeouts, on 4 cores beside another benchmark, gave write stalls of 108, 167, 151, 229, 37 and 178 ms and read
 stalls of 18, 31, 16, 18, 15 and 41 ms, in the order of the table.
+
+## 30 minutes at 80%
+
+24 nodes on 2 cores, 20,692 operations a second after a closed loop of 25,865, with the 60 ms timeout (commit 2c6a026): no false down mark and no failed request
+in 38 million. The slowest answer of a suspect took 115 ms of a timeout of 146. Other benchmarks used the machine's other cores, so the cluster was at times overloaded:
+the read p99 was 194 ms, and the longest wait 13 s. The detector's later changes, such as the second witness for a silent verdict, were not part of this run.

@@ -61,6 +61,27 @@ Steps, each found by a run:
 - **At 1.5 times the normal mean**, the read p99 was 1.5 to 3 times normal while the backlog drained. The factor is now 1.3.
 - Sorting the backlog by group would make it cheaper to serve. It was not built: on separate machines it would aim the whole window at one node.
 
+### Result
+
+12 nodes on 2 cores, 4 KB objects, the two programs alternately, each at rates derived from its own closed loop of 5 s just before. The machine's speed drifted by
+a third within minutes. In the first three runs of each, the generator had 2 clients on 2 cores beside another benchmark; in the fourth it had 4 clients on 6 idle
+cores. A star marks a run that is void because the generator lagged by over 10 ms. No request failed.
+
+| | Fixed windows | Second design |
+|---|---|---|
+| Closed loop, thousands a second | 74, 66, 65, 62 | 72, 61, 78, 74 |
+| Completed during the overload | 62, 64, 77, 48 | 76, 99, 65, 62 |
+| Normal again after, s | 3, 3*, 1, not within 21 | 2*, 1*, 2*, 2 |
+| Longest wait, s | 25, 23, 21, 22 | 33, 21, 31, 33 |
+| False down marks | 0, 0, 0, 0 | 1, 0, 0, 0 |
+
+With only 2 clients, the fixed windows are small enough, and meet the target too. Their problem grows with the number of clients: one earlier run with 4, in which
+the machine slowed down, had 688,883 failed requests and 3 false down marks. In the fourth run of the new design, the read p99 of each later second was 10 to 21 ms,
+against 10 to 15 ms before the overload. If the backlog cannot meet its deadlines in the spare capacity, latency stays high until it is gone: an early version completed
+42,000 a second after a closed loop of 54,000, and was not normal within 26 s.
+
+The false down mark was a node that left a probe unanswered for 155 ms, with a timeout of about 152. The earlier base timeout would have allowed 10 ms more.
+
 ## A network that drops packets
 
 The collapse of `scale.md` reproduces on one machine. 12 nodes and 16 clients run in a network namespace whose loopback has
