@@ -113,6 +113,24 @@ and 1,550 MB/s of direct ones; a refill onto it was not measured. With small obj
 machine: 8 µs an object, flat profile), so a larger window or more peers would not help. jemalloc did not either: 2.25 s against
 1.90 s, one disturbed run each.
 
+The work on copies changed this as follows, on a slower machine of 8 cores. Its limits were 2,070 to 3,060 MB/s for loopback, and on ext4 980 to
+1,110 for direct writes and 240 to 280 for buffered ones (`scripts/measure_limits.py`).
+
+| MB/s, from the restart until clean | Before | After |
+|---|---|---|
+| 1 MiB in `/dev/shm`, alternating runs | 747, 768, 794 | 1,373, 1,254, 1,220 |
+| 1 MiB on ext4 | 155 | 570, 462 |
+| 4 KiB in `/dev/shm` | 337 | 485, 430, 464 |
+| 4 KiB on ext4 | 176 | 183 |
+
+None reaches 80% of its limit.
+
+- On ext4 the sources read their blobs from the same disk that the receiver writes, so that row understates separate disks, which were not measured.
+- With 1 MiB in `/dev/shm`, the boot and the metadata take 0.1 to 0.2 s of about 1.2, and the rest is spread over the receiver's loop and its 8 writer
+  threads, with many wake-ups. A refill of 2.3 GB was slower, at 955 MB/s on a disturbed host, so fixed costs do not explain the gap.
+- With 4 KiB the receiver's loop is the limit, at about 2 µs for a record and 6 for its payload, in a flat profile. The limit allows 1.7 µs for
+  both. That needs records and payloads in one pass, written directly to a segment by another thread, and was not built.
+
 ## The command line
 
 `kaskade --version` takes 10 ms of CPU on a loaded machine, where `/bin/true` takes 1.7. The dynamic loader is 46% of it (8,000

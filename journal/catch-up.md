@@ -55,6 +55,15 @@ profile showed nothing: half of the CPU was idle. Logging every handler that ran
 
 The returning node was then still saturated by its own pulls while it answered reads, so those got a rate as well.
 
+| Outage of 10 minutes | Metadata, s | Clean, s | Read p99, relative to normal | Write p99, relative to normal |
+|---|---|---|---|---|
+| Before, two runs | 9.7, 11.7 | 24, 28 | 1.6, 3.1 | 1.3, 1.7 |
+| After, one run | 8.5 | 30 | 2.3 (10.4 ms against 4.4) | 1.3 |
+
+That run also has the new index, the prefetched scans and the pacing by reply delay, so it does not show these changes alone. Reads still miss the
+target of 1.5, and the cause is not diagnosed. Part of it is no recovery: the read p99 of the whole run, mostly on five nodes, is 6.8 ms. The
+30 s also include the return of 17 primaries.
+
 ## Limits at the source and for each rack
 
 A source cannot know the size of a batch before it has read it, so it queues requests and charges each afterwards. A plain queue fails
