@@ -79,6 +79,7 @@ even so; the others lasted 60 s, and include a crash.
 | Keys | Node µs for each operation, 250,000 objects | 25 million | Ratio | Peak memory, MB | Restart until marked up, s | Longest write, ms |
 |---|---|---|---|---|---|---|
 | Uniform | 9.1 | 20.0 | 2.2 | 532 | 0.31 | 73 |
+| Zipf 0.99 | 10.2 | 12.0 | 1.2 | 539 | 0.34 | 55 |
 
 A read looks its key up on two voters, so it pays for two misses.
 
