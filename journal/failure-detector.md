@@ -88,7 +88,8 @@ The earlier 407 ms for a node that cannot receive probably had the same cause, a
 The monitor logged each slow answer of a suspect, with the lag known before it. In six closed-loop runs of 12 nodes on 2 cores, the base timeout that would
 just have given a false verdict was at most 48 ms, then 26 ms.
 
-- **50 ms** leaves no margin. **60 ms** was chosen, with timeouts checked every 2 ms instead of 4.
+- **50 ms** leaves no margin. **60 ms** was tried, with timeouts checked every 2 ms instead of 4. It gave one false mark at twice saturation, for an answer
+  after 155 ms of a timeout of about 152, so the timeout stays at **70 ms**.
 - **The larger of the timeout and 4 times the lag, instead of their sum,** would shorten the stretched cases above. It would have failed: one answer took
   668 ms at a lag of 155 ms.
 

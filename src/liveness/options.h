@@ -27,7 +27,7 @@ struct LivenessOptions {
 
   Duration arbiter_idle_interval = 20ms;  // How often a monitor reads heartbeats.
   Duration arbiter_busy_interval = 2ms;   // How often it checks timeouts while it suspects a node.
-  Duration probe_timeout = 60ms;       // A monitor marks a reported node down if its own probe is unanswered this long.
+  Duration probe_timeout = 70ms;       // A monitor marks a reported node down if its own probe is unanswered this long.
   Duration partition_timeout = 500ms;  // Or if reports from two racks last this long, although its probe is answered.
   Duration lone_partition_timeout = 100ms;  // The same for three racks, if nobody else accuses the reporters.
   Duration boot_timeout = 5s;               // Added to all three until the first heartbeat of an incarnation.
