@@ -22,12 +22,17 @@ that time.
 | 13 | After several refused rounds a download waited 38 s for one lost reply. | Request timeout | 1 in 30,000 | The timeout is at most 5 s | `client_download_timeout_unbounded` |
 | 14 | An intact store became a new member. Its disk had been wiped and then restored from an older snapshot, so its store ID returned. A boot request from before the wipe, delayed by 400 ms, was registered, and the next real boot looked rolled back. With a second disk lost the group needed an operator. This had been listed below as a false alarm, and the invariant excused it. | Request timeout | Seed 1646 of one commit | From the second generation on, every boot is confirmed; the excuse is gone | `register_delayed_boot` |
 | 15 | After `rebuild-map` took the map of a running node, each intact node that had restarted became a new member. Two of them in one group leave no blocking set. | The first runs that restored etcd | 12 in 5,000 | A store keeps its identity if its generation is unchanged, or if it has served the map's incarnation | `rebuild_retires_booting_stores` |
+| 16 | An acknowledged write was lost when etcd lost only the epoch of a voter swap, and all power failed. Entries that were already durable on the new voters committed on seeing the swap, with no further sync, so no disk held its epoch. | Entry-copies invariant | 4 in 200,000; 1 was traced | Those entries wait for the primary's next sync | `commit_before_swap_is_durable` |
 
 The cause of 8 was inferred from the trace and the code: the saved sequence was above the disk's when the disk was rolled
 back, and the restarted monitor still admitted it.
 
 Client histories showed only bug 4. The invariants over the disks show a lost copy at once, where a history needs a second
 failure and a read as well.
+
+**Open.** Monitors without backups continue from a restored snapshot once a running majority has seen nothing newer, although the other nodes
+may have changed voters. I first blamed that for bug 16. The manual forbids a restore under running nodes, and the simulator now makes one
+only if every node is a witness. Closing it would take every node after each restart of such monitors.
 
 ## False alarms
 

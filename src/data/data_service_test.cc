@@ -178,6 +178,20 @@ TEST(DataServiceTest, PrimaryWithoutLiveBlockingSetRequestsNoChange) {
   EXPECT_TRUE(Contains(cluster.row().voters, Member{3, 1}));
 }
 
+TEST(DataServiceTest, CommitThatASwapAllowsWaitsForASync) {
+  ScriptedCluster cluster;
+  // Node 1 acknowledges the mark and no entry, so nothing commits under the old voters.
+  cluster.GetStore(1).SetBacklogged(true);
+  cluster.Crash(2);
+  cluster.SendRequest(0, cluster.MakePut("key", "value"));
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  for (int step = 0; step < 500 && !Contains(cluster.row().voters, Member{3, 1}); ++step) cluster.RunFor(1ms);
+  ASSERT_TRUE(Contains(cluster.row().voters, Member{3, 1}));
+  cluster.RunFor(kMessage);
+  EXPECT_FALSE(cluster.GetStore(0).Lookup(0, "key"));
+  EXPECT_EQ(cluster.Read(0, "key"), "value");
+}
+
 TEST(DataServiceTest, MovedGroupIsDeletedOnlyAfterItsPayloadsAreCopied) {
   ScriptedCluster cluster;
   Put(cluster, "key", "value");

@@ -185,7 +185,8 @@ class ScriptedCluster {
     void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
     std::vector<Datagram> ReceiveDatagrams() override { return {}; }
     void SuspectNode(NodeId /*node*/) override {}
-    void RecordRow(const GroupRow& /*row*/) override {}
+    // Stands for the write of the epoch mark.
+    void RecordRow(const GroupRow& /*row*/) override { store.PurgeTombstones(kEpochMarkGroup, 0); }
     bool IsMonitored() const override { return cluster.is_monitored_; }
     void SendToMonitors(Message message) override { Send(kMonitor, std::move(message)); }
 

@@ -27,6 +27,7 @@ Group::Group(NodeContext& context, StoredGroup stored, const GroupRow& row) : re
 void Group::HandleRow(const GroupRow& row) {
   if (row.version <= replica_.row.version) return;
   const bool is_new_term = row.term != replica_.row.term;
+  if (primary_ && !is_new_term && row.voters != replica_.row.voters) primary_->replicator.HandleVoterSwap();
   replica_.row = row;
   replica_.pending_voters.clear();
   admission_changed_ = true;

@@ -104,6 +104,11 @@ void Replicator::HandleDisconnect(NodeId node) {
   }
 }
 
+void Replicator::HandleVoterSwap() {
+  swap_index_ = replica_.log.last().index;
+  if (swap_index_ > replica_.log.commit_index()) replica_.gate_sequence = replica_.context.store.RequestSync();
+}
+
 void Replicator::UpdateMembers() {
   const ClusterMap& map = replica_.context.map;
   boost::container::small_vector<Member, 3 * kReplicaCount> expected(replica_.row.voters.begin(),
@@ -149,6 +154,7 @@ void Replicator::AdvanceCommitIndex() {
   if (KASKADE_PLANTED_BUG("acknowledge_one_copy")) index = std::max(index, log.durable_index());
   // An entry of an older term can be on 2 voters and still be replaced, so only this term's entries commit by count.
   if (index < first_index_ || index <= log.commit_index()) return;
+  if (index <= swap_index_ && !replica_.IsGateOpen() && !KASKADE_PLANTED_BUG("commit_before_swap_is_durable")) return;
   if (!IsFirstEntryCommitted()) {
     replica_.restarted = false;
     replica_.context.counters.peering_commit_us += ToMicroseconds(replica_.now() - start_time_);

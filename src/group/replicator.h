@@ -53,6 +53,9 @@ class Replicator {
   void HandleReply(const AppendReply& reply);
   void HandleReport(const Report& report);
   void HandleDisconnect(NodeId node);
+  // Keeps the current entries from committing under the new voters until a disk holds the epoch of the swap, which
+  // shows the monitors if etcd loses that epoch.
+  void HandleVoterSwap();
   // Call after the row, the pending voters or a member's node record changed.
   void UpdateMembers();
   // Repeats questions whose answers may have been lost, and advances the purge horizon.
@@ -86,6 +89,7 @@ class Replicator {
   std::vector<Progress> members_;
   LogIndex first_index_ = 0;
   LogIndex required_commit_index_ = 0;
+  LogIndex swap_index_ = 0;  // The last index at the latest voter swap.
   uint64_t confirmation_ = 0;
   bool confirmation_requested_ = false;
 };

@@ -10,6 +10,9 @@ from promises.test_faults import apply_faults, send_signal
 
 
 def apply_monitor_faults(cluster, action):
+    # Restarted monitors that have no backup of the map wait for every node.
+    backup_paths = [cluster.directory / f"monitor-{monitor}/map-backup" for monitor in range(3)]
+    wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
     for monitor in range(3):
         cluster.apply_fault(action, f"monitor:{monitor}")
 

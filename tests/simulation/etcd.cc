@@ -26,7 +26,7 @@ Status Etcd::Append(Epoch expected_head, StoredEpoch record) {
   if (expected_head != GetHead()) return {StatusCode::kConditionFailed, "the head has moved"};
   const Result<EpochRecord> decoded = DecodeEpochRecord(record.value);
   const ClusterMap previous = GetMap();
-  if (restored_state_) state_ = *std::exchange(restored_state_, std::nullopt);
+  AcceptRestoredMap();
   if (!decoded.ok() || !state_.ApplyRecord(*decoded)) throw Failure("epoch {} is invalid", record.epoch);
   records_.push_back(std::move(record));
   for (const NodeChange& change : decoded->delta.nodes) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "monitor/epoch_builder.h"
@@ -38,6 +39,10 @@ class Etcd {
   void SaveSnapshot() { snapshot_ = {state_, records_, sequences_}; }
   // GetMap keeps returning the newest map that was committed, until the next commit. Requires: a saved snapshot.
   void RestoreSnapshot();
+  // Makes GetMap return what etcd holds. Call it once the monitors continue from that.
+  void AcceptRestoredMap() {
+    if (restored_state_) state_ = *std::exchange(restored_state_, std::nullopt);
+  }
   bool WasRestored() const { return was_restored_; }
 
   // Commits an epoch as a monitor with wrong beliefs would. Returns its notice for the monitors.

@@ -7,11 +7,22 @@ namespace kaskade::simulation {
 EtcdRestore::EtcdRestore(Cluster& cluster, const Invariants& invariants) : cluster_(cluster), invariants_(invariants) {
   Environment& environment = cluster.environment;
   const Duration save_delay = environment.random.AddJitter(environment.scenario.fault_time / 4);
-  environment.Schedule(save_delay, [this] { cluster_.etcd.SaveSnapshot(); });
+  environment.Schedule(save_delay, [this] {
+    snapshot_epoch_ = cluster_.GetMap().epoch;
+    cluster_.etcd.SaveSnapshot();
+  });
   environment.Schedule(save_delay + environment.random.DrawDuration(10ms, environment.scenario.fault_time / 2),
                        [this] { RestoreSnapshot(); });
-  cluster.fabric.AddObserver([this](PeerId /*sender*/, PeerId /*receiver*/, const Message& message) {
+  cluster.fabric.AddObserver([this](PeerId sender, PeerId /*receiver*/, const Message& message) {
     if (const auto* reply = std::get_if<AdminReply>(&message)) HandleReply(*reply);
+    const auto* request = std::get_if<MapRequest>(&message);
+    if (request == nullptr || sender.role != Role::kClient || request->known_epoch <= cluster_.GetMap().epoch) return;
+    // The client holds a lost epoch that no node has kept.
+    cluster_.environment.Schedule({}, [this, sender] {
+      for (Process* process : cluster_.fabric.GetProcesses()) {
+        if (process->GetId() == sender) RestartProcess(*process);
+      }
+    });
   });
 }
 
@@ -21,9 +32,16 @@ void EtcdRestore::RestoreSnapshot() {
     if (invariants_.GetLog(group).GetEntries().empty()) return;
   }
   KASKADE_TRACE(cluster_.environment, "FAULT etcd is restored from a snapshot");
-  const bool stops_nodes = cluster_.environment.random.DrawFlag(0.5);
+  // Running nodes protect the cluster only if each majority of them has a witness of the lost epochs.
+  const bool stops_nodes =
+      cluster_.environment.random.DrawFlag(0.5) || std::ranges::any_of(cluster_.nodes, [&](const NodeProcess& node) {
+        const MemoryGroup* marks = node.GetDurableImage().FindGroup(kEpochMarkGroup);
+        return marks == nullptr || marks->objects.begin()->second.stored.record.position.term <= snapshot_epoch_;
+      });
   for (Process* process : cluster_.fabric.GetProcesses()) {
-    if (process->GetId().role != Role::kNode || stops_nodes) RestartProcess(*process);
+    if (process->GetId().role == Role::kNode && !stops_nodes) continue;
+    cluster_.fabric.ResetConnections(*process, /*loses_messages=*/true);
+    RestartProcess(*process);
   }
   cluster_.etcd.RestoreSnapshot();
   RebuildMapPeriodically();
@@ -54,6 +72,7 @@ void EtcdRestore::HandleReply(const AdminReply& reply) {
     return;
   }
   const nlohmann::json result = nlohmann::json::parse(reply.json);
+  if (result.contains("epoch")) cluster_.etcd.AcceptRestoredMap();
   if (!result.contains("loss")) return;
   confirmed_loss_ = result["loss"];
   for (const GroupId group : confirmed_loss_["groups"]) cluster_.lost_groups.insert(group);

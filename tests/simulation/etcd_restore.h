@@ -22,6 +22,7 @@ class EtcdRestore {
 
   Cluster& cluster_;
   const Invariants& invariants_;
+  Epoch snapshot_epoch_ = 0;
   nlohmann::json confirmed_loss_;
   std::string last_error_;
 };
