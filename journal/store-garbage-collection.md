@@ -81,3 +81,5 @@ load has 6,000 overwrites, 1,000 deletes, 1,000 creates and 2,000 reads of unifo
 - Write amplification was 3.6, and 3.8 in the last minute, which misses the target of 3. The index took 145 to 260 MiB, and grew
   for about the first 400 s. That is how long the groups' 65,536 retained entries take to fill with tombstones, which come on top of
   the 80%, like the request results.
+
+With the wide tiers I ran only 110 s. Seconds 51 to 101 gave 3.3, against 3.4 for seconds 51 to 111 of the run above.
