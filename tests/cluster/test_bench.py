@@ -140,6 +140,7 @@ def test_several_generators_report_a_fault_from_outside(cluster, tmp_path, fault
     time.sleep(1)
     cluster.apply_fault("pause", "node:2")
     assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0], (tmp_path / "log-0").read_text()
+    assert "requests/s, 0 failed" in (tmp_path / "log-1").read_text()
 
     run_kaskade("bench-merge", *records, "--json", tmp_path / "report.json")
     report = json.loads((tmp_path / "report.json").read_text())
