@@ -49,7 +49,8 @@ TimePoint IndexCompactor::Poll(TimePoint now) {
   if (running_) return kNever;
   if (now < retry_time_) return retry_time_;
   // While space is short, a merge may become due without a new version.
-  if (std::exchange(planned_version_id_, directory_.version_id()) != planned_version_id_ || space_.IsShort()) {
+  if (const uint64_t version_id = directory_.version_id(); version_id != planned_version_id_ || space_.IsShort()) {
+    planned_version_id_ = version_id;
     PlanMerge(*directory_.GetVersion());
   }
   if (merges_.empty()) return kNever;
