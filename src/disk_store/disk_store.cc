@@ -39,7 +39,6 @@ class JournaledStore final : public DiskStore {
   }
 
   Status Recover() {
-    KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
     Result<std::vector<StoredGroup>> groups = RecoverStore(state_);
     if (groups.code() == StatusCode::kNoSpace) context_.ReleaseReserve();
     if (!groups.ok()) return groups.status();

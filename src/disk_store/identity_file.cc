@@ -106,6 +106,11 @@ IdentityRecord IdentityFile::GetRecord() const {
   return record_;
 }
 
+Status IdentityFile::RaiseFormatVersion() {
+  const std::lock_guard lock(mutex_);
+  return WriteRecord();
+}
+
 Status IdentityFile::CountBoot() {
   const std::lock_guard lock(mutex_);
   ++record_.boot_count;

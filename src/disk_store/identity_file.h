@@ -32,7 +32,8 @@ class IdentityFile {
       : file_system_(file_system), file_(std::move(file)), record_(std::move(record)) {}
 
   IdentityRecord GetRecord() const;
-  // Each change is durable on return.
+  // Each change is durable on return, and raises the format version.
+  Status RaiseFormatVersion();
   Status CountBoot();
   Status RenewStoreId();
   Status SetIndexDamaged(bool damaged);

@@ -45,7 +45,11 @@ Status MigrateFormat1Index(IndexDirectory& directory, uint64_t max_file_bytes) {
     writer.Add(entry->key().ToStringView(), entry->value().ToStringView());
   }
   KASKADE_RETURN_IF_ERROR(ConvertStatus(entry->status()));
-  KASKADE_RETURN_IF_ERROR(writer.Finish());
+  if (const Status status = writer.Finish(); !status.ok()) {
+    return status.AddContext("cannot convert the index from disk format 1, which needs a second copy of it");
+  }
+  // The manifest overrides the database, so the previous release must be unable to change that from here on.
+  KASKADE_RETURN_IF_ERROR(context.identity->RaiseFormatVersion());
   KASKADE_RETURN_IF_ERROR(directory.Install([&](IndexVersion& version) {
     if (!writer.files().empty()) version.runs.push_back({.id = directory.AllocateId(), .files = writer.files()});
   }));

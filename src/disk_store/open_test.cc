@@ -174,12 +174,43 @@ TEST_P(StoredFormatTest, SurvivesInterruptedFirstStart) {
     DiskStoreOptions interrupted_options = options_;
     interrupted_options.file_system = file_system;
     const Status status = store_.Open(interrupted_options);
-    EXPECT_TRUE(status.ok() || status.message() == "interrupted") << status.message();
+    EXPECT_TRUE(status.ok() || status.message().ends_with("interrupted")) << status.message();
     Reopen();
     EXPECT_EQ(store_->GetIdentity().store_id, store_id);
     ExpectSample(store_);
     if (!file_system->was_interrupted()) break;
   }
+}
+
+class FullIndexFileSystem : public FileSystem {
+ public:
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    return file.path().extension() == ".run" ? Status(StatusCode::kNoSpace, "no space")
+                                             : FileSystem::Write(file, offset, parts);
+  }
+};
+
+std::map<fs::path, std::string> ReadFiles(const fs::path& directory) {
+  std::map<fs::path, std::string> contents;
+  for (const fs::path& path : ListFiles(directory)) {
+    std::string& content = contents[path] = std::string(fs::file_size(path), '\0');
+    EXPECT_TRUE((*File::Open(path))->Read(0, content).ok());
+  }
+  return contents;
+}
+
+// The previous release can then still open the directory, and drain it.
+TEST_F(OpenTest, ConversionOnFullDiskChangesNoFile) {
+  fs::copy(fs::path(KASKADE_TEST_DATA_DIRECTORY) / "format-1", options_.directory, fs::copy_options::recursive);
+  const auto original_files = ReadFiles(options_.directory);
+  DiskStoreOptions full_options = options_;
+  full_options.file_system = std::make_shared<FullIndexFileSystem>();
+  const Status status = store_.Open(full_options);
+  EXPECT_EQ(status.code(), StatusCode::kNoSpace);
+  EXPECT_THAT(status.message(), HasSubstr("cannot convert the index from disk format 1"));
+  EXPECT_TRUE(ReadFiles(options_.directory) == original_files);
+  Reopen();
+  ExpectSample(store_);
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, StoredFormatTest, testing::Values("format-1", "format-2"));

@@ -18,6 +18,9 @@ class Recovery {
       : state_(state), context_(state.context), layout_(context_.layout), file_system_(context_.file_system) {}
 
   Result<std::vector<StoredGroup>> Run() {
+    // CountBoot raises the format version, so an index that cannot be converted must fail before it.
+    KASKADE_RETURN_IF_ERROR(LoadIndex());
+    KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
     for (const auto& directory : {layout_.segments(), layout_.staging(), layout_.blobs()}) {
       KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(directory));
     }
@@ -28,7 +31,6 @@ class Recovery {
     if (!segment_ids.ok()) return segment_ids.status();
     segment_ids_ = *segment_ids;
 
-    KASKADE_RETURN_IF_ERROR(LoadIndex());
     KASKADE_RETURN_IF_ERROR(ReplayJournal());
     if (known_durable_ > state_.sequence) {
       KASKADE_RETURN_IF_ERROR(ReportDamage(
