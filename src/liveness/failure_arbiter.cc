@@ -90,7 +90,11 @@ class FailureArbiterImpl final : public FailureArbiter {
     }
     round_trip_times_.SetDomainCount(rack_indexes.size() < 3 ? nodes_.size() : rack_indexes.size());
     std::erase_if(suspects_, [this](NodeId node) { return node >= nodes_.size() || !nodes_[node].evidence.up; });
-    std::erase_if(failed_nodes_, [this](NodeId node) { return !suspects_.contains(node); });
+    std::erase_if(failed_nodes_, [this](NodeId node) {
+      if (!suspects_.contains(node)) return true;
+      const Evidence& evidence = nodes_[node].evidence;
+      return evidence.verdict == Verdict::kSilent && evidence.witnesses.empty();
+    });
     next_verdict_time_ = {};
   }
 
@@ -349,7 +353,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     size_t control_count = 0;
     for (const Witness& witness : evidence.witnesses) {
       SendProbeIfDue(witness.node, options_.probe_timeout / 4);
-      if (!IsUnresponsive(witness.node) && ++control_count == kMaxControlProbes) break;
+      if (!IsUnresponsive(witness.node) && IsCredible(witness, false) && ++control_count == kMaxControlProbes) break;
     }
     const bool missed = IsUnresponsive(node) || evidence.disconnect_count > 1;
     if (control_count < min_count && missed && GetTime() >= evidence.next_recruit_time) {
@@ -384,9 +388,9 @@ class FailureArbiterImpl final : public FailureArbiter {
       return Verdict::kCrashed;
     }
     // A timeout that stretches later does not undo the verdict; only an answer does.
-    const bool stays_silent = evidence.verdict == Verdict::kSilent &&
-                              evidence.probe.GetSilence(GetTime()) >= options_.probe_timeout &&
-                              !evidence.witnesses.empty();
+    const bool stays_silent =
+        evidence.verdict == Verdict::kSilent && evidence.probe.GetSilence(GetTime()) >= options_.probe_timeout &&
+        std::ranges::any_of(evidence.witnesses, [&](const Witness& witness) { return IsCredible(witness, false); });
     if (stays_silent || IsSilent(evidence, options_.probe_timeout + stretch, kSilenceWitnessCount) ||
         IsSilent(evidence, options_.partition_timeout + stretch, 1)) {
       KASKADE_COVER("liveness.verdict_silent");
@@ -420,13 +424,20 @@ class FailureArbiterImpl final : public FailureArbiter {
     return witness_count >= 1 || (up_count_ == suspects_.size() && LacksHeartbeats(evidence));
   }
 
+  // Nodes that were cut off together with this monitor accuse all others, also for a while after the partition heals.
+  bool IsCredible(const Witness& witness, bool is_alone) const {
+    if (2 * up_count_ <= used_count_) return true;
+    return nodes_[witness.node].evidence.up && !(is_alone && MayHaveStaleConnections(witness.node));
+  }
+
   bool IsSilent(const Evidence& evidence, Duration timeout, size_t witness_count) const {
     const TimePoint now = GetTime();
     const Duration silence = evidence.probe.GetSilence(now);
     // The control probe must be recent, or it could have passed just before this monitor was cut off.
     const auto has_answered = [&](const Witness& witness) {
       const TimePoint since = std::max(witness.first_time, now - timeout / 2);
-      return nodes_[witness.node].evidence.probe.HasAnsweredProbeSentAfter(since);
+      return IsCredible(witness, witness_count == 1) &&
+             nodes_[witness.node].evidence.probe.HasAnsweredProbeSentAfter(since);
     };
     return silence >= timeout &&
            std::cmp_greater_equal(std::ranges::count_if(evidence.witnesses, has_answered), witness_count);

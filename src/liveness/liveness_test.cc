@@ -313,6 +313,25 @@ TEST(RackFailureTest, MonitorThatIsBrieflyCutOffWithItsRackAccusesNobody) {
   EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
 }
 
+TEST(RackFailureTest, MonitorDropsTheVerdictsThatItReachedWhileCutOffWithItsRack) {
+  LivenessTestCluster cluster(60, 6);
+  const auto is_inside = [](PeerId peer) { return peer == kMonitor || peer.id % 6 == 0; };
+  cluster.is_reachable = [&](PeerId from, PeerId to) { return is_inside(from) == is_inside(to); };
+  cluster.can_commit = false;
+  cluster.RunFor(8s);
+  ASSERT_GT(cluster.arbiter->GetFailedNodes().size(), 10);
+  // It reads the epochs of another monitor while its connections to the other racks are still stalled.
+  for (const bool up : {false, true}) {
+    for (NodeId node = 0; node < 60; node += 6) cluster.map.nodes[node].up = up;
+    cluster.PublishMap();
+    for (NodeId node = 0; node < 60; node += 6) cluster.SendHint(node, node + 1);
+    for (int step = 0; step < 2000; ++step) {
+      ASSERT_THAT(cluster.arbiter->GetFailedNodes(), IsEmpty());
+      cluster.RunFor(1ms);
+    }
+  }
+}
+
 TEST(RackFailureTest, TwoSilentRacksOfThreeAreDetected) {
   LivenessTestCluster cluster(12, 3);
   for (NodeId node = 0; node < 12; ++node) {

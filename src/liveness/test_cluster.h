@@ -140,6 +140,7 @@ class LivenessTestCluster {
   std::function<void()> before_step = [] {};
   std::map<NodeId, int> down_mark_counts;
   size_t message_count = 0;
+  bool can_commit = true;
 
  private:
   void StartDetector(NodeId node) {
@@ -190,6 +191,7 @@ class LivenessTestCluster {
       }
     }
     monitor_.deadline_ = arbiter->Poll();
+    if (!can_commit) return;
     bool changed = false;
     for (NodeId node = 0; node < map.nodes.size(); ++node) {
       bool& up = map.nodes[node].up;
