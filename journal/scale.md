@@ -3,14 +3,14 @@
 Virtual machines whose traffic passes through a user-space tunnel, one thread on each machine. The round trip is about 2 ms, and syncs are real.
 Their processors differ by up to a factor of 2.
 
-## Six machines, faults from outside
+## Six machines, faults from outside: the first run
 
 12 nodes on 6 machines of 2 cores, 2 generators, 2,000 operations a second with objects up to 64 MB, for 150 s. Faults: a power loss that drops unsynced
 writes, a partition of the monitor leader's machine, a one-way partition, a frozen machine, a disk capped at 20 operations a second, 5% packet loss, and
 clocks stepped by an hour in both directions on servers and on a generator. Result: 0 violations and 0 failed requests in 1.07 million, and write stalls
 of 106 to 383 ms at p99. The machines ran at 80% CPU, so the run is void as a measurement (generator lag 21 ms). It had one false down mark.
 
-## 1,200 nodes on 30 machines
+## 1,200 nodes on 30 machines: the first attempt
 
 The cluster was clean 6 s after its processes started.
 
@@ -52,6 +52,94 @@ The rack's probes ran every 250 ms, so its stalls are lower bounds by up to that
 fix, gave a write stall of 416 ms, a read stall of 53 ms and 19 ms from map to write; its nodes were detected over a longer time.
 
 The monitors' traffic grows in proportion to the nodes, and their CPU more slowly. Nothing measured grows faster than the cluster.
+
+## Carrying the peak
+
+**What the tunnel costs.** UDP echoes between two machines of 8 cores, one second each:
+
+| Bytes | Offered a second | Echoed a second | MB/s each way | Round trip p50, ms | Tunnel thread, percent of a core |
+|---|---|---|---|---|---|
+| 100 | 1,000 | 1,000 | 0.1 | 2.0 | 10 |
+| 100 | 8,000 | 7,999 | 0.8 | 1.6 | 44 |
+| 100 | 50,000 | 49,995 | 5 | 2.0 | 54 |
+| 1,400 | 30,000 | 30,000 | 42 | 5.5 | 41 |
+| 8,000 | 12,000 | 8,153 | 65 | 67 | 41 |
+| 58,000 | 1,500 | 1,117 | 65 | 70 | 20 |
+
+One pair carries 65 MB/s, and one machine received 270 MB/s from 13 others. Packets to *one* peer are cheap, since the tunnel combines them. So the earlier
+limit was presumably its work for each peer and wake-up. At the peak a rack has 115,000 packets a second out and 150,000 in, spread over 45 peers.
+
+| Option | Judgement |
+|---|---|
+| Coalesce in the product, or acknowledge less | Not tried. A client sends a node about 25 messages a second, so there is nothing to combine without waiting 40 ms. Pure acknowledgements are about a fifth of a rack's incoming packets. |
+| A relay on each machine, in the product | Not tried. It adds a hop and a failure domain for the sake of a test network, and hides the resets that the detector uses. |
+| More and smaller generators | Not tried. It does not help the racks, and gives each of them more peers. |
+| Batch IP packets below the product | Built: `tests/packet_batcher`. The product and its TCP are unchanged. |
+
+On 3 racks and 2 generators at a tenth of the peak, which is the same load for each rack (108,000 offered, one run each):
+
+| Batcher | Completed a second | Read p50, ms | Nodes' cores, of a rack |
+|---|---|---|---|
+| Sends every 4 ms, delivers each datagram on arrival | 67,000; 80,000 | 1,040; 620 | 3.9–4.5 |
+| The same with the data in memory (wrong guess: the disk) | 83,000 | 449 | 2.8–3.8 |
+| The same with 12 receiving threads (wrong guess: one saturated thread) | 79,000 | 639 | 4.3–4.7 |
+| Real-time priority, delivery grouped by port; sends every 2 ms, delivers every 0.5 ms | 108,000 | 9.3 | 2.8–4.4 |
+| The same, every 2 ms and 2 ms | 108,000 | 11.6 | 3.9–4.1 |
+| The same with `SCHED_BATCH` for the nodes | 108,000 | 11.1 | 3.3–4.1 |
+| The same, every 4 ms and 4 ms | 108,000 | 16.3 | 2.9–4.0 |
+
+`ss` found the queue: megabytes in the batcher's receive buffers, while its threads competed with the 40 nodes that they woke. Priority and grouping were
+changed together, so neither was measured by itself. At full size, 4 ms and 2 ms gave a read p50 of 20 ms, and 4 ms and 4 ms gave 25 ms.
+
+**Nothing in the data path, the monitors or the generators broke at the peak.** A generator needs 0.3 to 0.4 GB for 66 s. Merging 83 million requests takes
+82 to 131 s and 9 GB. 40 nodes share their disk's flushes, 1,300 to 5,300 a second. All the bugs were in what happens around a fault.
+
+## What the peak and real machines showed
+
+| Problem | How it showed | Fix | Result |
+|---|---|---|---|
+| Two slow nodes stretched every timeout. A monitor mostly probes slow nodes, and one machine that lost 2.5 cores to its host has 40 of them. | Verdicts after 0.7 to 1.3 s, with "round trip 265" beside "cluster lag 44" in the log | Round trips count by rack, and the cluster's value needs two racks plus one in ten | Verdicts after 0.32 to 0.38 s, on other machines that were less disturbed (cluster lag 16) |
+| A rebooted machine resets the connections to its old processes, which counted against the new ones. `kill` and the injected power loss close them earlier. | 13 of 80 restarted nodes were marked as crashed within a second | For 16 s after such a boot only a refused connection counts | None in that time, but see the next row |
+| Idle connections outlast any such time | 6 false marks, 18 to 28 s after the reboot, when a hint made nodes probe over connections from before it | A node that is no observer needs an answer from this incarnation, or a second reset. A booting node connects to its observers. | None in 7 runs |
+| One lost segment takes TCP 200 ms, longer than the probe timeout. This is probably the first run's false mark too; its logs are gone. | 4 false marks in 10 s of 5% loss on six machines, nearly all verdicts with one witness | The monitor repeats its probe every 15 ms, so that TCP sees the gap; and two witnesses | 0 in 40 s. The lossy nodes now keep their primaries, so the write stall p99 rose from 154 to 289 ms. |
+| A monitor that is cut off *with its rack* has witnesses that answer it. It judged all other nodes silent after 75 ms, and only the partition kept that from etcd. | Its log, on six machines | The fast verdict needs witnesses in two racks; one suffices after 500 ms | It reaches that verdict after 502 ms, when another monitor has committed |
+| That monitor kept its verdicts, and led when the partition healed before its stalled connections did | It marked 6 healthy nodes down, in 1 of 7 runs. It had judged over 1,000 silent. | A witness must be up in the map, and a sole one must not have just returned | None in 2 runs, which proves little; a unit test replays it |
+| A read of a hot group that got no payload from a returning replica fetched it over a bulk connection. Those are nearly always new, at 3 round trips each. | Read stalls of 200 ms after each restart, three times the write stalls. With a 2 ms round trip it looks like noise. | The read starts again at the primary | 128–179 ms to 70–76 ms, on one machine with 6 ms of injected delay (6 and 3 restarts) |
+
+The test of stale connections after a partition could not fail: it called the detectors directly, so they did not report before the next probe was answered.
+Removing the fix showed that. The first version of the last fix did not restart a read whose request to the primary was still in flight, and left 78 to 145 ms.
+
+## All runs with faults at 1,200 nodes
+
+Each had 0 violations and 0 failed requests, and completed the offered rate. The leaders' location was checked 1.5 s before their rack's fault. Stalls
+are the write p99 in ms. The rows are three different sets of machines (first row, next two, the rest), so only the verdict times above isolate a fix.
+
+| Offered | Generators | Lag p99, ms | Node killed | Node paused | Silent rack | Leaders' rack | False marks | Note |
+|---|---|---|---|---|---|---|---|---|
+| 1,080,000 | 14 | 13.8, void | 681 | 1,020 | 1,794 | 2,073 | 4 | Before all fixes. 9 more marks fell in the second that the report excuses. |
+| 1,080,000 | 16 | 11.8, void | 332 | 656 | 733 | 741 | 6 | Idle connections |
+| 270,000 | 16 | 2.7 | 62 | 253 | 301 | 485 | 0 | |
+| 1,080,000 | 20 | 4.0 | 329 | 508 | 983 | 680 | 6 | The monitor that was cut off |
+| 270,000 | 20 | 1.0 | 64 | 258 | 332 | 684 | 0 | |
+| 1,080,000 | 20 | 5.0 | 287 | 931 | 831 | 1,012 | 0 | |
+| 270,000 | 20 | 0.9 | 73 | 224 | 281 | 428 | 0 | |
+| 1,080,000 | 20 | 5.2 | 460 | 683 | 885 | 889 | 0 | |
+| 1,080,000 | 20 | 5.4 | 215 | 623 | 614 | 1,212 | 0 | All fixes |
+| 1,080,000 | 20 | 5.8 | 374 | 765 | 672 | 1,679 | 0 | All fixes. A round trip of 188 ms stretched the timeout to over a second. |
+
+Percent of each machine's 8 cores in the last run. Racks, of which the first three have monitors: 73 87 89 80 78 66 84 79 81 86 89 83 82 86 77 88 87 86 90
+70 79 86 84 83 90 85 79 83 81 81. Generators: 54 56 56 57 57 57 58 58 62 52 61 52 57 58 53 60 56 65 57 65. The nodes take half of a rack's time, about 95 µs
+for each operation; in a profile three fifths of that were in the kernel.
+
+**Left open.**
+
+- At the peak a group's longest wait mostly measures the busiest machines: a flap that makes no group peer "stalls" as long as a crash. Judging the stall
+  targets at this rate needs a real network, or more cores for each rack.
+- Recovery became slower between the second and third set of machines. A rack was clean 4.1 to 4.8 s after its return at the peak, and then 10.6 to 12.8 s;
+  at 270,000, 2.0 to 2.5 s and then 4.5 to 6.6 s. Recovery pacing by reply delay came in between, and the batcher's jitter exceeds its target. That cause
+  was not tested.
+- The timeout is four times a decaying *maximum*, so one disturbance of several racks delays a verdict for seconds afterwards.
+- If a cut-off monitor can still write to etcd while it reaches only its own rack, that rack's witnesses suffice after 500 ms.
 
 ## Beyond 1,200 nodes (extrapolated)
 
