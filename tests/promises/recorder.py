@@ -31,6 +31,7 @@ class Recorder:
         self.operations: list[Operation] = []
         self.outages: list[tuple[float, float]] = []
         self.unique_keys: list[str] = []
+        self.key_padding_bytes = 0  # Added to each new unique key, to fill the index sooner.
         self.acknowledged_count = 0
         self.serial_numbers = itertools.count()
 
@@ -52,9 +53,14 @@ class Recorder:
         return self.record("put", key, lambda: client.put(key, value, expected), value, condition)
 
     def create(self, client: Client, size: int, expected: Optional[Reply] = None) -> Reply:
-        key = f"unique/{next(self.serial_numbers)}"
+        key = f"unique/{next(self.serial_numbers)}" + "." * self.key_padding_bytes
         self.unique_keys.append(key)
         return self.put(client, key, size, expected)
+
+    def create_objects(self, object_count: int, size: int) -> None:
+        with concurrent.futures.ThreadPoolExecutor(16) as pool:
+            for reply in pool.map(lambda _: self.create(self.client, size), range(object_count)):
+                assert reply.outcome is Outcome.OK, reply
 
     def delete(self, client: Client, key: str, expected: Optional[Reply] = None) -> Reply:
         condition = expected.value if expected and expected.version else ""

@@ -26,6 +26,12 @@ def apply_faults(cluster, action, *nodes):
         cluster.apply_fault(action, f"node:{node}")
 
 
+def assert_no_new_members(cluster):
+    """A node that loses its store is refilled by the others, which hides the loss from every client."""
+    generations = [node["generation"] for node in cluster.run_json("status")["nodes"]]
+    assert set(generations) == {1}, f"a store was given up; the generations are {generations}"
+
+
 def test_node_rack_and_monitor_failures(record_load, generator):
     with record_load(nodes=generator.choice((4, 6))) as (cluster, recorder):
         for action in generator.sample(list(UNDO_ACTIONS), 5):
@@ -39,6 +45,8 @@ def test_node_rack_and_monitor_failures(record_load, generator):
             cluster.apply_fault(UNDO_ACTIONS[action], target)
             if monitor_action:
                 cluster.apply_fault(UNDO_ACTIONS[monitor_action], "monitor:leader")
+        cluster.wait_until_clean()
+        assert_no_new_members(cluster)
 
 
 def test_overlapping_signals(record_load, generator):
@@ -52,6 +60,8 @@ def test_overlapping_signals(record_load, generator):
             time.sleep(generator.uniform(0, 0.1))
             apply_faults(cluster, "restart", killed_node)
             recorder.wait_for_writes(5)
+        cluster.wait_until_clean()
+        assert_no_new_members(cluster)
 
 
 def test_no_answer_with_one_live_replica(record_load, generator):
@@ -67,6 +77,8 @@ def test_no_answer_with_one_live_replica(record_load, generator):
             apply_faults(cluster, UNDO_ACTIONS[action], first_node)
             recorder.wait_for_writes(20)
             apply_faults(cluster, UNDO_ACTIONS[action], second_node)
+        cluster.wait_until_clean()
+        assert_no_new_members(cluster)
 
 
 def test_power_loss_of_everything_and_one_disk_destroyed(record_load, generator):

@@ -1,0 +1,142 @@
+"""Power cuts of the whole cluster, a restored etcd, moving groups and overload."""
+
+import concurrent.futures
+import contextlib
+import shutil
+import time
+
+import pytest
+
+from cluster.harness import wait_until
+from promises.clients import NativeClient
+from promises.test_faults import UNDO_ACTIONS, apply_faults, assert_no_new_members
+from promises.test_rollback import apply_monitor_faults, wait_for_partner_records
+
+
+@pytest.mark.parametrize("earlier_outage", ["node", "monitors"])
+def test_power_cut_that_destroys_a_node_after_an_earlier_outage(record_load, generator, earlier_outage):
+    """Unless the partners of the earlier outage are cleared, the groups wait for the destroyed node."""
+    with record_load(nodes=3) as (cluster, recorder):
+        destroyed_node, first_node, second_node = generator.sample(range(3), 3)
+        if earlier_outage == "node":
+            apply_faults(cluster, "kill", first_node)
+            wait_for_partner_records(cluster, second_node)
+        else:
+            apply_monitor_faults(cluster, "kill")
+            wait_for_partner_records(cluster, first_node, second_node)
+        cluster.apply_fault("restart", "all")
+        cluster.wait_until_clean()
+        for node in (second_node,) if earlier_outage == "node" else (first_node, second_node):
+            log_path = cluster.directory / f"node-{node}/log"
+            wait_until(lambda: log_path.read_text().rpartition("after a crash, ")[2].startswith("0 "), "no partners")
+        recorder.wait_for_writes()
+        cluster.apply_fault("power-loss", "all")
+        apply_faults(cluster, "wipe", destroyed_node)
+        apply_monitor_faults(cluster, "restart")
+        apply_faults(cluster, "restart", first_node, second_node)
+        recorder.wait_for_writes()
+        recorder.read_all_keys()
+        apply_faults(cluster, "restart", destroyed_node)
+
+
+def test_graceful_stop_of_a_group_that_ran_on_two_voters(record_load, generator):
+    """The stop clears the partner record, so one of those voters serves with the node that lacks the latest writes."""
+    with record_load(nodes=3) as (cluster, recorder):
+        stale_node, returning_node, absent_node = generator.sample(range(3), 3)
+        apply_faults(cluster, "kill", stale_node)
+        wait_for_partner_records(cluster, returning_node, absent_node)
+        apply_faults(cluster, "stop", *generator.sample((returning_node, absent_node), 2))
+        apply_faults(cluster, "restart", stale_node, returning_node)
+        recorder.wait_for_writes()
+        recorder.read_all_keys()
+        apply_faults(cluster, "restart", absent_node)
+
+
+def test_power_cut_after_which_a_rack_and_a_monitor_never_return(record_load, generator):
+    with record_load(nodes=8, racks=4, groups=24) as (cluster, recorder):
+        lost_rack, lost_monitor = generator.randrange(4), generator.randrange(3)
+        backup_paths = list(cluster.directory.glob("monitor-*/map-backup"))
+        wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
+        cluster.apply_fault("power-loss", "all")
+        cluster.apply_fault("wipe", f"rack:{lost_rack}")
+        targets = [f"rack:{rack}" for rack in range(4) if rack != lost_rack]
+        for target in [f"monitor:{monitor}" for monitor in range(3) if monitor != lost_monitor] + targets:
+            cluster.apply_fault("restart", target)
+        recorder.wait_for_writes()
+        recorder.read_all_keys()
+        cluster.run("drain", f"rack:{lost_rack}")
+        cluster.wait_until_clean()
+        cluster.run("safe-to-destroy", f"rack:{lost_rack}")
+        cluster.apply_fault("restart", "all")
+
+
+def copy_etcd_directories(cluster, source_name, destination_name):
+    for directory in cluster.directory.glob("etcd-*"):
+        shutil.rmtree(directory / destination_name, ignore_errors=True)
+        shutil.copytree(directory / source_name, directory / destination_name)
+
+
+@pytest.mark.parametrize("has_power_cut", [False, True])
+def test_etcd_is_restored_to_voters_that_no_longer_hold_the_data(record_load, generator, has_power_cut):
+    with record_load(nodes=6) as (cluster, recorder):
+        apply_monitor_faults(cluster, "kill")
+        copy_etcd_directories(cluster, "data", "snapshot")
+        apply_monitor_faults(cluster, "restart")
+        drained_nodes = [rack + generator.choice((0, 3)) for rack in range(3)]
+        cluster.run("drain", *(f"node:{node}" for node in drained_nodes))
+        cluster.wait_until_clean()
+        recorder.wait_for_writes()
+        if has_power_cut:
+            cluster.apply_fault("power-loss", "all")
+        apply_monitor_faults(cluster, "kill")
+        copy_etcd_directories(cluster, "snapshot", "data")
+        cluster.apply_fault("restart", "all")
+        wait_until(lambda: cluster.run_json("status")["map_store"] == "behind", "the monitors notice the lost epochs")
+        if not has_power_cut:
+            recorder.wait_for_writes()
+        cluster.run("rebuild-map")
+        recorder.wait_for_writes()
+        cluster.wait_until_clean()
+        node = generator.choice(sorted(set(range(6)) - set(drained_nodes)))
+        apply_faults(cluster, "kill", node)
+        recorder.read_all_keys()
+        apply_faults(cluster, "restart", node)
+        cluster.wait_until_clean()
+        assert_no_new_members(cluster)
+
+
+def test_groups_move_back_and_forth_among_mostly_idle_nodes(record_load, generator):
+    """Most epochs concern none of a node's groups, and a group returns to a node that has just deleted it."""
+    with record_load(nodes=12, racks=4, groups=6) as (cluster, recorder):
+        for _ in range(5):
+            drained_rack, failed_node = f"rack:{generator.randrange(4)}", generator.randrange(12)
+            action = generator.choice(("kill", "power-loss", "pause", "isolate"))
+            apply_faults(cluster, action, failed_node)
+            cluster.run("drain", drained_rack)
+            recorder.wait_for_writes(generator.choice((5, 60)))
+            apply_faults(cluster, UNDO_ACTIONS[action], failed_node)
+            cluster.run("add", drained_rack)
+            recorder.wait_for_writes(generator.choice((5, 60)))
+        cluster.wait_until_clean()
+        assert_no_new_members(cluster)
+
+
+def test_writes_that_expire_in_an_overload_are_reported_truthfully(record_load, generator):
+    """Slow disks shrink the client's window below its 300 callers, so writes expire in its admission queue."""
+    with record_load(nodes=3) as (cluster, recorder):
+        with contextlib.closing(NativeClient(cluster.config_path, 1000)) as client:
+
+            def create_objects(end_s):
+                while time.monotonic() < end_s:
+                    recorder.create(client, 100)
+
+            with concurrent.futures.ThreadPoolExecutor(300) as pool:
+                recorder.create(client, 100)
+                for node in range(3):
+                    cluster.apply_fault("slow-disk", f"node:{node}", sync_delay_ms=200)
+                results = pool.map(create_objects, [time.monotonic() + 4] * 300)
+                time.sleep(2)
+                apply_faults(cluster, "kill", generator.randrange(3))
+                list(results)
+            assert any("was not sent" in operation.detail for operation in recorder.operations), "no write expired"
+            cluster.apply_fault("restart", "all")

@@ -1,0 +1,240 @@
+"""Crashes during index merges and the index conversion, and damage to the index and to large objects."""
+
+import contextlib
+import io
+import os
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from cluster import harness
+from cluster.harness import wait_until
+from promises.clients import create_payload
+from promises.history import Outcome
+from promises.test_faults import apply_faults, assert_no_new_members, damage_file, send_signal
+
+BLOCK_SIZE = 2**16
+
+
+def read_all_keys_without_each_node(cluster, recorder):
+    for node in range(3):
+        cluster.wait_until_clean()
+        apply_faults(cluster, "kill", node)
+        recorder.read_all_keys()
+        apply_faults(cluster, "restart", node)
+
+
+def read_integer(stream):
+    value, shift = 0, 0
+    while (byte := stream.read(1)[0]) & 0x80:
+        value, shift = value | (byte & 0x7F) << shift, shift + 7
+    return value | byte << shift
+
+
+def is_merge_incomplete(index_directory):
+    """Whether a run of the newest manifest has a first valid key, which only a partly merged run has."""
+    stream = io.BytesIO(max(index_directory.glob("*.manifest")).read_bytes())
+    _checksum, _size, _manifest_id, run_count = (read_integer(stream) for _ in range(4))
+    for _ in range(run_count):
+        _run_id, first_key_size = read_integer(stream), read_integer(stream)
+        if first_key_size:
+            return True
+        for _ in range(6 * read_integer(stream)):
+            read_integer(stream)
+    return False
+
+
+def pause_during_merge(cluster, node):
+    index_directory = cluster.directory / f"node-{node}/data/index"
+    deadline = time.monotonic() + harness.TIMEOUT_S
+    while time.monotonic() < deadline:
+        try:
+            if is_merge_incomplete(index_directory):
+                send_signal(cluster, signal.SIGSTOP, node)
+                time.sleep(0.005)
+                if is_merge_incomplete(index_directory):
+                    return
+        except (FileNotFoundError, ValueError):  # The manifest was just replaced, or there is none yet.
+            pass
+        send_signal(cluster, signal.SIGCONT, node)
+        time.sleep(0.001)
+    pytest.fail(f"node {node} started no index merge within {harness.TIMEOUT_S} s")
+
+
+def test_crashes_during_index_merges(record_load, generator):
+    """The small capacity gives a checkpoint for each 160 KiB of changes, and index files of 40 KiB."""
+    with record_load(nodes=3, capacity_bytes=128 << 20, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
+        recorder.key_padding_bytes, recorder.size_weights = 2000, {0: 1, 100: 20, 4096: 5}
+        recorder.create_objects(300, 100)
+        for node in generator.sample(range(3), 3) * 2:
+            for key in generator.sample(recorder.unique_keys, 30):
+                recorder.delete(recorder.client, key)
+            pause_during_merge(cluster, node)
+            apply_faults(cluster, generator.choice(("kill", "power-loss")), node)
+            apply_faults(cluster, "restart", node)
+        recorder.key_padding_bytes = 0
+        read_all_keys_without_each_node(cluster, recorder)
+        assert_no_new_members(cluster)
+
+
+@contextlib.contextmanager
+def restart_after_exit(cluster, node):
+    """Starts the node whenever it is not running during the `with` block, as its systemd unit would."""
+    stop_event = threading.Event()
+
+    def supervise_node():
+        while not stop_event.wait(0.1):
+            if not cluster.is_running(f"node-{node}"):
+                harness.run_kaskade("cluster", "fault", cluster.directory, "restart", f"node:{node}", check=False)
+
+    thread = threading.Thread(target=supervise_node)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+@pytest.mark.parametrize("pattern", ["*.run", "*.manifest"])
+def test_damaged_index_with_one_other_holder(record_load, generator, pattern):
+    """The damaged node forms a majority with a node that lacks the latest writes. It ends if it finds damage later."""
+    with record_load(nodes=3, capacity_bytes=128 << 20, sync_delay_ms=0) as (cluster, recorder):
+        recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 1}
+        stale_node, damaged_node, intact_node = generator.sample(range(3), 3)
+        apply_faults(cluster, "kill", stale_node)
+        recorder.create_objects(400, 100)
+        recorder.key_padding_bytes = 0
+        send_signal(cluster, signal.SIGKILL, damaged_node, intact_node)
+        apply_faults(cluster, "kill", damaged_node, intact_node)
+        paths = sorted((cluster.directory / f"node-{damaged_node}/data/index").glob(pattern))
+        assert paths, "no checkpoint was written"
+        for path in generator.sample(paths, min(3, len(paths))):
+            if path.stat().st_size:
+                damage_file(path, generator)
+        apply_faults(cluster, "restart", stale_node)
+        with restart_after_exit(cluster, damaged_node):
+            time.sleep(1)
+            apply_faults(cluster, "restart", intact_node)
+            cluster.wait_until_clean()
+            recorder.read_all_keys()
+            print("generation of the damaged node:", cluster.get_node_status(damaged_node)["generation"])
+        for action in ("kill", "wipe", "restart"):
+            apply_faults(cluster, action, damaged_node)
+
+
+def kill_during_conversion(cluster, node, pattern, file_count):
+    """Starts the node, and kills it once its index directory holds `file_count` files that match `pattern`."""
+    directory = cluster.directory / f"node-{node}"
+
+    def count_conversions():
+        return (directory / "log").read_text().count("converting the index")
+
+    old_count, deadline = count_conversions(), time.monotonic() + harness.TIMEOUT_S
+    command = [harness.BINARY, "cluster", "fault", cluster.directory, "restart", f"node:{node}"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+        while count_conversions() == old_count or len(list((directory / "data/index").glob(pattern))) < file_count:
+            assert time.monotonic() < deadline, f"node {node} wrote fewer than {file_count} files {pattern}"
+        wait_until((directory / "pid").read_text, "the pid is recorded")
+        send_signal(cluster, signal.SIGKILL, node)
+    apply_faults(cluster, "power-loss", node)
+
+
+@pytest.mark.skipif("KASKADE_RELEASED_BINARY" not in os.environ, reason="KASKADE_RELEASED_BINARY is not set")
+def test_crashes_during_the_index_conversion(record_load, generator, monkeypatch):
+    new_binary = harness.BINARY
+    monkeypatch.setattr(harness, "BINARY", Path(os.environ["KASKADE_RELEASED_BINARY"]))
+    with record_load(nodes=3, capacity_bytes=1 << 30, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
+        recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 50, 4096: 10, 140_000: 1}
+        recorder.create_objects(6000, 100)
+        for key in generator.sample(recorder.unique_keys, 500):
+            recorder.delete(recorder.client, key)
+        recorder.key_padding_bytes = 0
+        monkeypatch.setattr(harness, "BINARY", new_binary)
+        for monitor in range(3):
+            cluster.apply_fault("stop", f"monitor:{monitor}")
+            cluster.apply_fault("restart", f"monitor:{monitor}")
+        interrupted_count = 0
+        for node in generator.sample(range(3), 3):
+            index_directory = cluster.directory / f"node-{node}/data/index"
+            apply_faults(cluster, generator.choice(("stop", "kill", "power-loss")), node)
+            for pattern, file_count in (("*.run", 1), ("*.run", 4), ("*manifest*", 1)):
+                if not list(index_directory.glob("*.manifest")):
+                    kill_during_conversion(cluster, node, pattern, file_count)
+                    interrupted_count += (index_directory / "CURRENT").exists()
+            apply_faults(cluster, "restart", node)
+            cluster.wait_until_clean()
+            assert {path.suffix for path in index_directory.iterdir()} <= {".run", ".manifest", ".new"}
+        print("interrupted conversions:", interrupted_count)
+        assert interrupted_count > 0, "every conversion was complete before its node was killed"
+        read_all_keys_without_each_node(cluster, recorder)
+        assert_no_new_members(cluster)
+
+
+def find_blob_paths(cluster, node, values):
+    """Returns the file of each of `values` that the node stores intact."""
+    payloads = {value: create_payload(value) for value in values}
+    paths = {}
+    for path in (cluster.directory / f"node-{node}/data/blobs").glob("*/*"):
+        try:
+            content = path.read_bytes()
+        except FileNotFoundError:
+            continue
+        for value, payload in payloads.items():
+            if len(content) == len(payload) + 4 * -(-len(payload) // BLOCK_SIZE) and content.startswith(payload):
+                paths[value] = path
+    return paths
+
+
+def damage_blob(path, damage, other_content, generator):
+    """Changes the file in place, so that descriptors that the node has open see the damage."""
+    content = path.read_bytes()
+    offsets = {"first block": 9, "any block": generator.randrange(len(content) - 200), "checksum": len(content) - 1}
+    with path.open("r+b") as file:
+        if damage in offsets:
+            file.seek(offsets[damage])
+            file.write(bytes([content[offsets[damage]] ^ 4]))
+        elif damage == "truncated":
+            file.truncate(generator.randrange(len(content)))
+        elif damage == "misplaced block":
+            file.write(content[BLOCK_SIZE:2 * BLOCK_SIZE])
+        else:
+            file.write(other_content)
+
+
+@pytest.mark.parametrize("reads_first", [False, True])
+def test_damaged_large_objects_are_neither_served_nor_copied(record_load, generator, reads_first):
+    """One disk is wiped, and each object is damaged on one of the other two. Clients or recovery find the damage."""
+    damages = ("first block", "any block", "checksum", "truncated", "misplaced block", "other blob")
+    with record_load(nodes=3) as (cluster, recorder):
+        wiped_node, *damaged_nodes = generator.sample(range(3), 3)
+        keys = [f"clip/{index}" for index in range(4 * len(damages))]  # The random load does not read these.
+        size = generator.choice((700_000, 2**21, 2_300_001))
+        for key in keys:
+            assert recorder.put(recorder.client, key, size).outcome is Outcome.OK
+        values = [recorder.get(recorder.client, key).value for key in keys]
+        for node in range(3):
+            wait_until(lambda: len(find_blob_paths(cluster, node, values)) == len(keys), f"node {node} has each blob")
+        apply_faults(cluster, "kill", wiped_node)
+        apply_faults(cluster, "wipe", wiped_node)
+        for parity, node in enumerate(damaged_nodes):
+            paths = find_blob_paths(cluster, node, values)
+            other_content = paths[values[1 - parity]].read_bytes()
+            for value, damage in zip(values[parity::2], damages * 2):
+                damage_blob(paths[value], damage, other_content, generator)
+        for key in keys if reads_first else ():
+            for offset, length in ((0, BLOCK_SIZE), (BLOCK_SIZE, 8 * BLOCK_SIZE), (5, 100), (0, size)):
+                reply = recorder.record("read", key, lambda: recorder.client.get(key, offset, length))
+                assert reply.outcome is Outcome.OK, f"{key} has an intact copy, but at offset {offset}: {reply}"
+        apply_faults(cluster, "restart", wiped_node)
+        wait_until(lambda: len(find_blob_paths(cluster, wiped_node, values)) == len(keys), "the copies are intact")
+        for node in damaged_nodes:  # Leaves only the copies that recovery made.
+            cluster.wait_until_clean()
+            for action in ("kill", "wipe", "restart"):
+                apply_faults(cluster, action, node)
+        cluster.wait_until_clean()
+        assert [recorder.get(recorder.client, key).value for key in keys] == values
