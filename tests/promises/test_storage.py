@@ -148,9 +148,10 @@ def kill_during_conversion(cluster, node, pattern, file_count):
 def test_crashes_during_the_index_conversion(record_load, generator, monkeypatch):
     new_binary = harness.BINARY
     monkeypatch.setattr(harness, "BINARY", Path(os.environ["KASKADE_RELEASED_BINARY"]))
-    with record_load(nodes=3, capacity_bytes=1 << 30, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
+    with record_load(nodes=3, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
         recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 50, 4096: 10, 140_000: 1}
-        recorder.create_objects(6000, 100)
+        recorder.create_objects(3000, 100_000)  # The release writes its first checkpoint after 256 MiB of journal.
+        wait_until(lambda: len(list(cluster.directory.glob("node-*/data/index/*.sst"))) >= 3, "an index on each node")
         for key in generator.sample(recorder.unique_keys, 500):
             recorder.delete(recorder.client, key)
         recorder.key_padding_bytes = 0
