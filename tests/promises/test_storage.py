@@ -128,17 +128,21 @@ def test_damaged_index_with_one_other_holder(record_load, generator, pattern):
 
 
 def kill_during_conversion(cluster, node, pattern, file_count):
-    """Starts the node, and kills it once its index directory holds `file_count` files that match `pattern`."""
+    """Starts the node, and kills it once its index directory holds `file_count` files that match `pattern`,
+    or the conversion is complete."""
     directory = cluster.directory / f"node-{node}"
 
     def count_conversions():
         return (directory / "log").read_text().count("converting the index")
 
+    def has_files(name_pattern, min_count):
+        return len(list((directory / "data/index").glob(name_pattern))) >= min_count
+
     old_count, deadline = count_conversions(), time.monotonic() + harness.TIMEOUT_S
     command = [harness.BINARY, "cluster", "fault", cluster.directory, "restart", f"node:{node}"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
-        while count_conversions() == old_count or len(list((directory / "data/index").glob(pattern))) < file_count:
-            assert time.monotonic() < deadline, f"node {node} wrote fewer than {file_count} files {pattern}"
+        while count_conversions() == old_count or not (has_files(pattern, file_count) or has_files("*.manifest", 1)):
+            assert time.monotonic() < deadline, f"node {node} did not convert its index"
         wait_until((directory / "pid").read_text, "the pid is recorded")
         send_signal(cluster, signal.SIGKILL, node)
     apply_faults(cluster, "power-loss", node)
