@@ -124,3 +124,59 @@ By a reader who wrote neither. Both had become weaker than they looked.
 |---|---|
 | `WriteWhosePayloadIsGoneFailsEarly` expects "not applied" after an interrupted attempt too | Too wide. The fixture answered any abandoning attempt by itself, and nothing required one, so a client that claimed "not applied" without asking the group would have passed. Now no other test may abandon a write, and new ones check the request, both committed outcomes, and "unknown" without a reply. |
 | The corruption scenario expects an outage if the node became a new member | That branch is gone, and a new generation now fails the test. The scenario also never checked that damage was read: two of the first three runs with such a check had found none after 45 s, since most flipped payloads had been overwritten and the intact node served the rest. It now damages 10 times as much, makes that node the primary, and requires its warning. |
+
+## The repetition after disk format 2
+
+By a reader who wrote neither the product nor the earlier scenarios, on an 8-core machine. Since release 0.1.0 the index, the path of
+large objects, damage handling, rule O, recovery from a lost etcd and the client's admission had all changed.
+
+The existing scenarios passed at `fa3787e` with seeds 500 to 502: 90 tests, 69 records, 492,238 operations. But they proved less
+than they seemed to:
+
+- **None was built to reach the index.** A checkpoint needs 100,000 changes, 256 MiB of journal or an eighth of the reserve, and a
+  scenario has about 7,000 operations. The damage to `index/*` is skipped when there is no such file.
+- **No cluster test converted an index.** The stored cluster of 0.1.0 has no `index/`, since the release writes none on a stop. My
+  own first conversion scenario, with 6,000 objects, had none either, and failed 4 of 4 runs waiting for the conversion. Only the
+  store's unit tests, with a sample of one table file, reached that code.
+- **A store that is given up is invisible to clients**, because the other two nodes refill it. Three existing scenarios and the new
+  crash scenarios now require that every node keeps generation 1.
+
+| Promise | New scenario |
+|---|---|
+| Acknowledged writes and deletes survive a crash during an index merge | Keys of 2 KB on a small capacity. A node is stopped while its manifest shows a partly merged run, and then killed or cut from power; 6 times a run. All keys are read without each node in turn. |
+| A node converts its data directory at its first start | Under load from a new client, each node of a 0.1.0 cluster is killed at its first run file, its fourth, and its manifest. All 36 kills of 4 runs left files of format 1 behind. Needs `KASKADE_RELEASED_BINARY`. |
+| A damaged index makes a new member, and no wrong answer | Damaged run files or manifest, with the only other holder down |
+| Every receiver verifies a chunk | One disk is wiped, and each of 24 blobs is damaged on one of the other two while the node runs: a flipped byte, a flipped checksum, truncation, a misplaced block, another blob's file. Aligned and unaligned reads must succeed, and the refilled node's files must be right. |
+| After a power cut a group serves with any 2 voters | One node is destroyed, after an earlier outage had recorded partners. Also 8 nodes, of which a rack and a monitor never return. |
+| A graceful stop clears the partner record | One of the 2 voters that ran serves with the stale third |
+| A restored etcd reuses no term and loses no write | The snapshot's voters have been drained. With and without a power cut; versions must keep growing. |
+| Rows that are applied late are harmless | 6 groups move back and forth among 12 nodes, under faults |
+| A request that expires in the client was not applied | 300 callers of one client, 200 ms syncs and a kill. The run must contain such requests; one had 584. |
+
+None found a violation. To show that they can, I broke the product in three ways:
+
+| Fault in the product | Result |
+|---|---|
+| A merge skips the first record of each step | 307 violations |
+| Recovery does not verify a chunk | Both blob scenarios fail: the refilled node has damaged copies |
+| A partner record is never cleared | Both power cut scenarios fail |
+
+A fourth, in the conversion, made that scenario hang on its trigger, which proves nothing about its checks.
+
+Once, I also ran the old scenarios on ext4 with keys of 2 KB and 400 MiB disks, so that all of them use the index and direct I/O: 24 of
+26 passed. Both failures came from that setup. S3 refuses such keys, and the long outage filled the disks, so its wiped node could not
+be refilled; that record had no violation.
+
+Not checked: power loss in the test bed drops unsynced bytes of the journal and of staged blobs only, so a missing sync of an index file
+or directory is left to the store's crash tests. Recovery pacing runs in every scenario, but its rates are a matter for benchmarks.
+
+| Test change | Verdict |
+|---|---|
+| `SilentPrimaryCostsOneHedgeDelayAndIsThenAvoided` expects the ping later | As strict: exactly one ping, and now none before `hint_delay`. The product pings later on purpose. |
+| `ResolvesAnUnknownOutcomeByReading` counts records, not epochs | Equivalent, now that epochs skip |
+| `SharedPublicationTest` waits 230 ms, not 50 | Follows the new spread, and is the sum of the two options with no slack. Unaffected nodes do get an epoch up to 180 ms later. |
+| The rebuild tests lose `force`, and give every voter a log | Stricter: a loss must be named and confirmed. The gap grew from 1,000,000 to 2^20. |
+| `StoreLossTest` expects generation 1 if the snapshot knows the store | Sound: an equal generation means the same store ID, and any other ID is still a new member. The cost is that the boot count is the snapshot's, so a disk that is also rolled back, to a time after that snapshot, keeps its vote. That is condition 1 of the fault model with an older last heartbeat. |
+| The corruption scenario lost its outage branch | Stricter: it requires generation 1, and that damage was read |
+| The `wait_for_all_voters` scenario moved, beside the partner record | Still tests the setting: without it, 6 of 6 runs fail |
+| The deployment tests moved; a paused download waits 20 s, not 14 | The four rebuild cases under load and the two after a stop are unchanged; the longer wait is stricter |

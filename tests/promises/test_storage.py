@@ -40,7 +40,8 @@ def is_merge_incomplete(index_directory):
     stream = io.BytesIO(max(index_directory.glob("*.manifest")).read_bytes())
     _checksum, _size, _manifest_id, run_count = (read_integer(stream) for _ in range(4))
     for _ in range(run_count):
-        _run_id, first_key_size = read_integer(stream), read_integer(stream)
+        read_integer(stream)  # The run ID.
+        first_key_size = read_integer(stream)
         if first_key_size:
             return True
         for _ in range(6 * read_integer(stream)):
