@@ -78,7 +78,7 @@ void AddSettingCommands(CommandLine& command_line) {
       ->required()
       ->check(CLI::IsMember({"on", "off"}));
   auto rate = std::make_shared<uint64_t>();
-  AddAdminCommand(command_line, "throttle", "Limit the rate at which each node pulls data during recovery",
+  AddAdminCommand(command_line, "throttle", "Limit the rate at which each node pulls and serves data for recovery",
                   [rate](const AdminSession& session) {
                     return ChangeSetting(session, {{"command", "throttle"}, {"bytes_per_s", *rate}},
                                          *rate == 0

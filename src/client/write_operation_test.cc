@@ -59,7 +59,7 @@ TEST_F(WriteTest, CongestionBoundsResends) {
   for (size_t count = 0; count < kWriteCount; ++count) {
     client_->Put("key", Bytes::Copy("value"), {}, [](const Result<Version>&) {});
   }
-  // A trickle of late replies shows congestion, and not a failure.
+  // A few late replies show congestion, and not a failure.
   const auto attempts = TakeRequests<WriteRequest>();
   size_t replied_count = 0;
   const auto count_resends = [&](Duration duration) {

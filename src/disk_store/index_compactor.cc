@@ -40,7 +40,7 @@ void ReplaceInput(IndexVersion& version, const std::function<bool(const SortedRu
 
 }  // namespace
 
-bool IndexCompactor::Merge::Includes(const SortedRun& run) const {
+bool IndexCompactor::Merge::HasInput(const SortedRun& run) const {
   return std::ranges::count(input_run_ids, run.id) != 0;
 }
 
@@ -54,7 +54,7 @@ TimePoint IndexCompactor::Poll(TimePoint now) {
     PlanMerge(*directory_.GetVersion());
   }
   if (merges_.empty()) return kNever;
-  if (!IsStepAffordable()) return now + kRetryInterval;
+  if (!HasSpaceForStep()) return now + kRetryInterval;
 
   running_ = true;
   StoreContext& context = directory_.context();
@@ -75,12 +75,12 @@ TimePoint IndexCompactor::Poll(TimePoint now) {
 }
 
 // What another program has left of the reserve is for deletes and garbage collection.
-bool IndexCompactor::IsStepAffordable() const {
+bool IndexCompactor::HasSpaceForStep() const {
   return space_.GetDiskAvailableBytes() >= space_.reserve_bytes() / 4 + 2 * space_.index_file_bytes();
 }
 
 bool IndexCompactor::IsBacklogged() const {
-  if (merges_.empty() || !IsStepAffordable()) return false;
+  if (merges_.empty() || !HasSpaceForStep()) return false;
   if (run_count_ > kMaxBackloggedRunCount || space_.available_bytes() < space_.reserve_bytes() * 3 / 4) return true;
   return space_.IsShort() && waiting_bytes_ > std::max(space_.reserve_bytes(), directory_.file_bytes()) / 4;
 }
@@ -92,7 +92,7 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
   run_count_ = runs.size();
   waiting_bytes_ = 0;
   for (const SortedRun& run : runs) {
-    if (merges_.empty() || merges_.front().Uses(run)) break;
+    if (merges_.empty() || merges_.front().UsesRun(run)) break;
     waiting_bytes_ += run.bytes;
   }
 
@@ -102,7 +102,7 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
   uint64_t newer_bytes = 0;
   for (size_t count = 1; count <= runs.size(); ++count) {
     const SortedRun& run = runs[count - 1];
-    if (!merges_.empty() && merges_.back().Uses(run)) break;
+    if (!merges_.empty() && merges_.back().UsesRun(run)) break;
     const uint64_t bytes = run.bytes;
     const bool fills_tier = count >= kMinMergeWidth && newer_bytes >= bytes * min_percent / 100;
     const bool frees_space = count == runs.size() && newer_bytes + 4 * dropped_bytes >= GetMaxNewerBytes(bytes);
@@ -127,7 +127,7 @@ uint64_t IndexCompactor::GetMaxNewerBytes(uint64_t oldest_run_bytes) const {
 }
 
 Result<bool> IndexCompactor::RunStep(Merge& merge, uint64_t max_file_bytes) {
-  const auto is_input = [&](const SortedRun& run) { return merge.Includes(run); };
+  const auto is_input = [&](const SortedRun& run) { return merge.HasInput(run); };
   RunWriter writer(directory_, max_file_bytes);
   std::optional<std::string> next_key;
   {
@@ -146,14 +146,14 @@ Result<bool> IndexCompactor::RunStep(Merge& merge, uint64_t max_file_bytes) {
     if (cursor.is_valid()) next_key = cursor.key();
   }
   KASKADE_RETURN_IF_ERROR(writer.Finish());
-  KASKADE_RETURN_IF_ERROR(directory_.Install([&](IndexVersion& version) {
+  KASKADE_RETURN_IF_ERROR(directory_.InstallVersion([&](IndexVersion& version) {
     ReplaceInput(version, is_input, {.id = merge.output_run_id, .files = writer.files()}, next_key);
     if (next_key || !merge.includes_oldest_run) return;
     std::erase_if(version.dropped_instances, [&](const DroppedInstance& dropped) {
       return std::ranges::binary_search(merge.dropped_instances, dropped.instance);
     });
   }));
-  writer.Keep();
+  writer.KeepFiles();
   if (next_key) merge.next_key = *next_key;
   return !next_key;
 }

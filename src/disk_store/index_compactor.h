@@ -30,13 +30,13 @@ class IndexCompactor {
     std::vector<GroupInstance> dropped_instances;
     std::string next_key;
 
-    bool Includes(const SortedRun& run) const;
-    bool Uses(const SortedRun& run) const { return run.id == output_run_id || Includes(run); }
+    bool HasInput(const SortedRun& run) const;
+    bool UsesRun(const SortedRun& run) const { return run.id == output_run_id || HasInput(run); }
   };
 
   // Unlike SpaceMonitor::IsShort, it stays true while garbage collection holds the free space at its target.
   bool IsNearlyFull() const { return space_.available_bytes() < 3 * space_.reserve_bytes(); }
-  bool IsStepAffordable() const;
+  bool HasSpaceForStep() const;
   // Adds a merge of the runs that are newer than all those being merged, if one is due.
   void PlanMerge(const IndexVersion& version);
   // Returns the bytes of newer runs from which on the oldest run is merged too.

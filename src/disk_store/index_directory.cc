@@ -146,7 +146,7 @@ Status IndexDirectory::WriteManifest(const IndexVersion& version) {
   return {};
 }
 
-Status IndexDirectory::Install(const std::function<void(IndexVersion&)>& edit) {
+Status IndexDirectory::InstallVersion(const std::function<void(IndexVersion&)>& edit) {
   std::set<std::shared_ptr<const IndexFile>> dropped_files;
   {
     const std::lock_guard lock(install_mutex_);

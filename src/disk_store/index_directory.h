@@ -30,7 +30,7 @@ class IndexDirectory {
 
   // Applies `edit` to a copy of the current version, which then replaces it atomically and durably. Deletes the files
   // that it drops, once no reader holds them. After an error the version is unchanged.
-  Status Install(const std::function<void(IndexVersion&)>& edit);
+  Status InstallVersion(const std::function<void(IndexVersion&)>& edit);
 
   // Returns a new ID for a file, a run or a version.
   uint64_t AllocateId() { return ++last_id_; }
@@ -52,7 +52,7 @@ class IndexDirectory {
   std::shared_ptr<const IndexVersion> version_ = std::make_shared<IndexVersion>();
 };
 
-// Writes ascending entries to new index files. Deletes those files again unless Keep is called.
+// Writes ascending entries to new index files. Deletes those files again unless KeepFiles is called.
 class RunWriter {
  public:
   RunWriter(IndexDirectory& directory, uint64_t max_file_bytes)
@@ -65,7 +65,7 @@ class RunWriter {
   void Add(std::string_view key, IndexValue value);
   // Makes the contents of all files durable.
   Status Finish();
-  void Keep() { created_ids_.clear(); }
+  void KeepFiles() { created_ids_.clear(); }
 
   // The finished files.
   const std::vector<std::shared_ptr<const IndexFile>>& files() const { return files_; }

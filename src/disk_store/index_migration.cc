@@ -50,10 +50,10 @@ Status MigrateFormat1Index(IndexDirectory& directory, uint64_t max_file_bytes) {
   }
   // The manifest overrides the database, so the previous release must be unable to change that from here on.
   KASKADE_RETURN_IF_ERROR(context.identity->RaiseFormatVersion());
-  KASKADE_RETURN_IF_ERROR(directory.Install([&](IndexVersion& version) {
+  KASKADE_RETURN_IF_ERROR(directory.InstallVersion([&](IndexVersion& version) {
     if (!writer.files().empty()) version.runs.push_back({.id = directory.AllocateId(), .files = writer.files()});
   }));
-  writer.Keep();
+  writer.KeepFiles();
   return {};
 }
 

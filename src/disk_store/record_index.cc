@@ -51,11 +51,11 @@ Status RecordIndex::Commit(uint64_t max_file_bytes, std::span<const DroppedInsta
   fill(writer);
   KASKADE_RETURN_IF_ERROR(writer.Finish());
   context_.DelaySync();
-  KASKADE_RETURN_IF_ERROR(directory_.Install([&](IndexVersion& version) {
+  KASKADE_RETURN_IF_ERROR(directory_.InstallVersion([&](IndexVersion& version) {
     version.runs.insert(version.runs.begin(), {.id = directory_.AllocateId(), .files = writer.files()});
     version.dropped_instances.insert(version.dropped_instances.end(), dropped.begin(), dropped.end());
   }));
-  writer.Keep();
+  writer.KeepFiles();
   return {};
 }
 

@@ -83,8 +83,8 @@ void AdminService::RebuildMap(Caller caller, const json& request) {
   RequestStatuses(view_.clock.now - view_.log.GetStoreLossTime());
   const Result<RebuildPlan> plan = rebuilder_.PlanRebuild(request.value("destroyed", std::vector<std::string>()));
   if (!plan.ok()) return SendReply(caller, plan.status());
-  const json loss = {{"nodes", plan->destroyed_nodes}, {"groups", plan->endangered_groups}};
-  const bool is_lossless = plan->destroyed_nodes.empty() && plan->endangered_groups.empty();
+  const json loss = {{"nodes", plan->destroyed_nodes}, {"groups", plan->at_risk_groups}};
+  const bool is_lossless = plan->destroyed_nodes.empty() && plan->at_risk_groups.empty();
   if (request.value("dry_run", false) || (!is_lossless && request.value("confirmed_loss", json()) != loss)) {
     return SendReply(caller, json{{"loss", loss}});
   }

@@ -41,7 +41,7 @@ void AddGroupsOfDestroyedPairs(bool is_map_outdated, RebuildPlan& plan) {
   const auto is_destroyed = [&](NodeId node) { return Contains(plan.destroyed_nodes, node); };
   for (GroupId group = 0; group < plan.state.map.groups.size(); ++group) {
     if (is_map_outdated || std::ranges::count_if(ListMemberNodes(plan.state.map.groups[group]), is_destroyed) >= 2) {
-      plan.endangered_groups.insert(group);
+      plan.at_risk_groups.insert(group);
     }
   }
 }
@@ -117,15 +117,15 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   const Result<const ClusterMap*> found_map = CollectMap();
   KASKADE_RETURN_IF_ERROR(found_map.status());
   const ClusterMap& map = **found_map;
-  const ClusterMap roster = AddUnmappedNodes(map);
-  const Result<std::vector<NodeId>> destroyed_nodes = SelectNodes(roster, destroyed_selectors);
+  const ClusterMap extended_map = AddUnmappedNodes(map);
+  const Result<std::vector<NodeId>> destroyed_nodes = SelectNodes(extended_map, destroyed_selectors);
   // A store that has not reported yet may know the node.
   if (destroyed_nodes.code() == StatusCode::kNotFound) {
     return Status(StatusCode::kUnavailable, destroyed_nodes.status().message());
   }
   KASKADE_RETURN_IF_ERROR(destroyed_nodes.status());
   RebuildPlan plan{.state = AddLedgers(map), .destroyed_nodes = *destroyed_nodes};
-  KASKADE_RETURN_IF_ERROR(CheckEveryNodeIsAccountedFor(plan.state, roster, plan.destroyed_nodes));
+  KASKADE_RETURN_IF_ERROR(CheckEveryNodeIsAccountedFor(plan.state, extended_map, plan.destroyed_nodes));
   const bool is_running = std::ranges::any_of(std::views::iota(NodeId{0}, static_cast<NodeId>(reports_.GetNodeCount())),
                                               [&](NodeId node) { return IsRunning(node); });
   if (is_running) KASKADE_RETURN_IF_ERROR(CheckRunningNodesAgree(map, plan.destroyed_nodes));
@@ -147,7 +147,7 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
     Result<RecoveredVoters> result = RecoverVoters(stores, plan.state);
     KASKADE_RETURN_IF_ERROR(result.status());
     recovered = *std::move(result);
-    plan.endangered_groups.merge(recovered.endangered_groups);
+    plan.at_risk_groups.merge(recovered.at_risk_groups);
   }
   KASKADE_RETURN_IF_ERROR(
       AdvanceState(log_.SkipEpochs(std::max(map.epoch, log_.GetNewestEpoch())), recovered.restarted_groups, plan));
@@ -191,25 +191,25 @@ Result<const ClusterMap*> MapRebuilder::CollectMap() {
 }
 
 ClusterMap MapRebuilder::AddUnmappedNodes(const ClusterMap& map) const {
-  ClusterMap roster{.nodes = map.nodes};
+  ClusterMap extended_map{.nodes = map.nodes};
   for (const auto& [reporter, boot] : boots_) {
     // An older store may know nodes that were removed since.
     const bool is_newer = GetEpochMark(boot.request) > map.epoch || log_.GetLostEpochClaims().contains(reporter);
     if (!boot.known || !is_newer) continue;
     for (const NodeId node : boot.known->nodes) {
-      roster.nodes.resize(std::max<size_t>(roster.nodes.size(), node + 1));
-      if (roster.nodes[node].address.empty()) roster.nodes[node].address = "unknown";
+      extended_map.nodes.resize(std::max<size_t>(extended_map.nodes.size(), node + 1));
+      if (extended_map.nodes[node].address.empty()) extended_map.nodes[node].address = "unknown";
     }
   }
-  return roster;
+  return extended_map;
 }
 
-Status MapRebuilder::CheckEveryNodeIsAccountedFor(const MonitorState& state, const ClusterMap& roster,
+Status MapRebuilder::CheckEveryNodeIsAccountedFor(const MonitorState& state, const ClusterMap& extended_map,
                                                   const std::vector<NodeId>& destroyed_nodes) const {
   std::vector<NodeId> silent_nodes;
   std::vector<NodeId> damaged_nodes;
-  for (NodeId node = 0; node < roster.nodes.size(); ++node) {
-    if (roster.nodes[node].address.empty()) continue;
+  for (NodeId node = 0; node < extended_map.nodes.size(); ++node) {
+    if (extended_map.nodes[node].address.empty()) continue;
     bool is_intact = IsRunning(node);
     if (IsBooting(node)) {
       const ReceivedBoot& boot = boots_.at(node);

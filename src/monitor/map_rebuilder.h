@@ -15,7 +15,7 @@ namespace kaskade {
 struct RebuildPlan {
   MonitorState state;
   std::vector<NodeId> destroyed_nodes;  // Their stores are given up.
-  std::set<GroupId> endangered_groups;  // They may lose acknowledged writes.
+  std::set<GroupId> at_risk_groups;     // They may lose acknowledged writes.
 };
 
 // Refills a store that has lost epochs, from the newest map that a node, this monitor or its backup holds
@@ -53,7 +53,7 @@ class MapRebuilder {
   Result<const ClusterMap*> CollectMap();
   // Returns `map` without its groups, and with a record for each node that only a newer store knows.
   ClusterMap AddUnmappedNodes(const ClusterMap& map) const;
-  Status CheckEveryNodeIsAccountedFor(const MonitorState& state, const ClusterMap& roster,
+  Status CheckEveryNodeIsAccountedFor(const MonitorState& state, const ClusterMap& extended_map,
                                       const std::vector<NodeId>& destroyed_nodes) const;
   Status CheckRunningNodesAgree(const ClusterMap& map, const std::vector<NodeId>& destroyed_nodes) const;
   MonitorState AddLedgers(const ClusterMap& map) const;

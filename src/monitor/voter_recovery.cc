@@ -119,17 +119,17 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
     for (const Member voter : row.voters) {
       if (!state.map.IsLive(voter)) absent_voters.push_back(voter);
     }
-    const bool is_endangered =
+    const bool is_at_risk =
         holders.size() < 2 || HasDiverged(holders, stores.lost_epoch_claims) || HasDivergedAbove(holders, stored_nodes);
     // Beside a destroyed store, the highest log may be the only one with a committed entry.
-    const bool needs_restart = is_endangered || absent_voters.size() >= 2 ||
+    const bool needs_restart = is_at_risk || absent_voters.size() >= 2 ||
                                (stores.is_any_destroyed && std::tie(holders[0].lineage, holders[0].last) !=
                                                                std::tie(holders[1].lineage, holders[1].last));
     if (!needs_restart) {
       RecoverRow(holders, absent_voters, row);
       continue;
     }
-    if (is_endangered) recovered.endangered_groups.insert(group);
+    if (is_at_risk) recovered.at_risk_groups.insert(group);
     std::vector<NodeId>& survivors = recovered.restarted_groups[group];
     for (const Holder& holder : holders) survivors.push_back(holder.member.node);
   }

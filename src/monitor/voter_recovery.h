@@ -18,7 +18,7 @@ struct SurvivingStores {
 struct RecoveredVoters {
   // The groups that must restart by rule X, each with the holders of its logs, best first.
   std::map<GroupId, std::vector<NodeId>> restarted_groups;
-  std::set<GroupId> endangered_groups;  // Those of them that may lose acknowledged writes.
+  std::set<GroupId> at_risk_groups;  // Those of them that may lose acknowledged writes.
 };
 
 // Returns the newest epoch that the store of `boot` has seen.

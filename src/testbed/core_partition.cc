@@ -3,7 +3,7 @@
 namespace kaskade {
 namespace {
 
-constexpr size_t kMaxUncrowdedNodesPerCore = 8;
+constexpr size_t kOversubscribedNodesPerCore = 8;
 constexpr size_t kCoresPerClientCore = 4;
 
 cpu_set_t GetAllowedCores() {
@@ -21,17 +21,17 @@ size_t CountNodeCores() { return CountAllowedCores() - (CountAllowedCores() / kC
 
 }  // namespace
 
-bool IsMachineCrowded(const ClusterLayout& layout) {
-  return layout.node_count > kMaxUncrowdedNodesPerCore * CountAllowedCores();
+bool IsMachineOversubscribed(const ClusterLayout& layout) {
+  return layout.node_count > kOversubscribedNodesPerCore * CountAllowedCores();
 }
 
 ScopedCoreAffinity ScopedCoreAffinity::CreateForClients(const ClusterLayout& layout) {
-  const bool has_own_cores = IsMachineCrowded(layout) && CountNodeCores() < CountAllowedCores();
+  const bool has_own_cores = IsMachineOversubscribed(layout) && CountNodeCores() < CountAllowedCores();
   return {has_own_cores ? CountNodeCores() : 0, SIZE_MAX};
 }
 
 ScopedCoreAffinity ScopedCoreAffinity::CreateForComponent(const ClusterLayout& layout, Component component) {
-  if (component.kind != Component::Kind::kNode || !IsMachineCrowded(layout)) return CreateForClients(layout);
+  if (component.kind != Component::Kind::kNode || !IsMachineOversubscribed(layout)) return CreateForClients(layout);
   return {0, CountNodeCores()};
 }
 

@@ -10,10 +10,10 @@
 namespace kaskade {
 
 // Returns whether the cluster has so many nodes for each core of this process that the cores are partitioned.
-bool IsMachineCrowded(const ClusterLayout& layout);
+bool IsMachineOversubscribed(const ClusterLayout& layout);
 
 // While it exists, the calling thread and the threads and processes that it starts run only on the cores of their part
-// of the cluster. Has no effect unless the machine is crowded.
+// of the cluster. Has no effect unless the machine is oversubscribed.
 class ScopedCoreAffinity {
  public:
   static ScopedCoreAffinity CreateForClients(const ClusterLayout& layout);

@@ -84,7 +84,7 @@ Status StartComponents(const ClusterLayout& layout, std::span<const Component> c
     Result<Process> process = SpawnComponent(layout, component);
     if (!process.ok()) return process.status();
     // Monitors and clients would have machines of their own, so they should not queue behind hundreds of nodes.
-    if (component.kind == Component::Kind::kNode && IsMachineCrowded(layout))
+    if (component.kind == Component::Kind::kNode && IsMachineOversubscribed(layout))
       process->LowerPriority(kNodeNiceIncrement);
     started.push_back({component, std::move(*process)});
   }

@@ -73,7 +73,7 @@ struct Report {
   uint64_t remaining_lease_us = 0;   // A read lease that the voter granted may last this much longer.
 };
 
-// Rule O. Takes the place of the Report of a restarted voter that had partners when it stopped.
+// Rule O. Replaces the Report of a restarted voter that had partners when it stopped.
 struct PartnerReport {
   GroupHeader header;
   TargetSet partners;
