@@ -28,7 +28,7 @@ after 20 ms or its failure.
 
 ## Result
 
-Medians in ms, release before current, on the same VM with 12 nodes. In the second run other work kept the cores awake.
+Medians in ms, release before current, on the same VM with 12 nodes. In the second run a background load kept the cores awake.
 
 | Command | Groups | Idle VM | Busy VM |
 |---|---|---|---|

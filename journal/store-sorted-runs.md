@@ -42,6 +42,8 @@ The store used little of RocksDB: no log, no memtable, only whole sorted files, 
 - **Reads can refuse to wait** (`RWF_NOWAIT`), which the scans below need.
 
 The cost is code that a library used to provide, and a new disk format. RocksDB is still linked, only to convert an old index.
+A review found that a start raised the format version before it converted the index. On a disk without room for the second copy,
+neither release could then open the directory. The version now rises between the sync of the new files and their manifest.
 
 `store_benchmark objects --object-bytes 100 --batch 256`, uniform keys, 8-core virtual machine, one run each, CPU µs. That machine
 returns freed memory to its host, and the same build differs by up to 1.6 times between runs.
