@@ -118,3 +118,9 @@ cache, one run on a busy machine:
 
 Cold reads ran at 7,050 a second, with 97 µs of the loop's CPU each. I suspect that a refused read still submits its readahead, but
 did not profile it. The read pool has 16 threads instead of 2, which was not timed by itself.
+
+## A prefetch is a hint
+
+`PrefetchTest.LoadsEachKindOfScan` failed in 4 of 216 runs on a loaded 8-core machine, each time with one blocking read of 3 or 4 pages. Its
+fixture left a merge due, and a version that is installed between a prefetch and its scan is read at other offsets. With at most 3 runs,
+and so no merge, it failed in 1 of 2,283 runs. The cause of that one is not known. Such a read costs time, and gives the right answer.

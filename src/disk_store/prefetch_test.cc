@@ -16,7 +16,9 @@ class PrefetchTest : public StoreFixture {
   void SetUp() override {
     UseParentDirectory(testing::TempDir());
     options_.index_file_bytes = 0;
-    options_.checkpoint_records = 5000;
+    // At most 3 runs, so that no merge is due. A new version of the index between a prefetch and its call is read at
+    // other offsets, which DropPageCache has evicted.
+    options_.checkpoint_records = kRecordCount / 2;
     options_.record_cache_bytes = 1 << 20;
     Reopen();
     for (LogIndex index = 1; index <= kRecordCount; ++index) {
@@ -26,6 +28,7 @@ class PrefetchTest : public StoreFixture {
     store_.SkipTime(options_.scrub_interval);  // A scrub pass starts with a checkpoint.
     ASSERT_TRUE(store_.WaitUntil([&] { return CountFileBytes(GetLayout().index()) > kRecordCount * 100; }));
     options_.scrub_bytes_per_second = 0;
+    options_.checkpoint_records = 10 * kRecordCount;
     Reopen();
     DropPageCache();
     if (!ReadsDisk([&] { store_->ScanByIndex(0, 0, 100); })) GTEST_SKIP() << "the file system has no evictable cache";
