@@ -153,13 +153,20 @@ than they seemed to:
 | Rows that are applied late are harmless | 6 groups move back and forth among 12 nodes, under faults |
 | A request that expires in the client was not applied | 300 callers of one client, 200 ms syncs and a kill. The run must contain such requests; one had 584. |
 
-None found a violation. To show that they can, I broke the product in three ways:
+| Commit | Seeds | File system | Tests passed | Records | Operations | Violations |
+|---|---|---|---|---|---|---|
+| `7893e81` | 510 and 511 | tmpfs | 93 of 93 | 74 | 764,474 | 0 |
+| `ca6b7c5` | 520 to 525 | ext4 | 249 of 249 | 222 | 2,210,136 | 0 |
+| `4b10695` | 530 and 531 | tmpfs | 93 of 93 | 74 | 890,512 | 0 |
+
+These are runs of all scenarios, old and new. The 13 new tests that need no released program take 88 s in a row on 2 cores.
+To show that they can fail, I broke the product in three ways:
 
 | Fault in the product | Result |
 |---|---|
 | A merge skips the first record of each step | 307 violations |
 | Recovery does not verify a chunk | Both blob scenarios fail: the refilled node has damaged copies |
-| A partner record is never cleared | Both power cut scenarios fail |
+| A partner record is never cleared | Both power cut scenarios fail while they wait for that |
 
 A fourth, in the conversion, made that scenario hang on its trigger, which proves nothing about its checks.
 
