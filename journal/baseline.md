@@ -43,3 +43,21 @@ The one large gain is the read p99 without faults, which fell to 27% of the base
 CPU and peak rate moved by 3 to 4%, which is less than the peak rate varies between runs. The stalls did not improve. A power loss reaches the
 map about 7 ms later than in the baseline's two undisturbed runs, and the worst write stall of a restart was higher in each pair of runs;
 neither has been diagnosed.
+
+## Commit fa3787e
+
+Three alternating runs again. The host took CPU time from the machine during the first two pairs, and the generator's lag made both of those baseline runs void.
+
+| p99 in ms | `baseline`: void, void, valid | fa3787e |
+|---|---|---|
+| Kill: map to write | 27, 35, 34 | 23, 23, 24 |
+| Kill: write stall | 47, 908, 55 | 46, 46, 46 |
+| Power loss: write stall | 154, 147, 146 | 159, 150, 147 |
+| Graceful stop: write stall | 48, 38, 35 | 36, 34, 39 |
+| Worst restart: write stall | 195, 28, 42 | 28, 36, 38 |
+| Worst restart: read stall | 208, 30, 63 | 27, 27, 28 |
+| Node CPU for each operation at 1,000 nodes, µs | 323, 300, 290 | 251, 258, 255 |
+| Peak mix: thousand operations a second | 648, 666, 819 | 814, 876, 881 |
+| Peak mix: node CPU for each operation, µs | 24.9, 21.2, 17.7 | 19.0, 16.7, 16.4 |
+
+Only the third pair had a quiet host. There the peak mix gained 7%, much less than the medians suggest.

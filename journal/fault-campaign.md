@@ -59,3 +59,6 @@ Each on an 8-core machine of its own:
 | 80a7761 | One uninterrupted hour, from seed 1000 | 51 rounds passed |
 | f378c40, with stand-in voters | Six machines for 11 minutes each | 54 rounds passed. Seed 11006 failed with one put of unknown outcome (`large-objects.md`). |
 | 51cf522, with that fixed | Eight machines for 7.5 minutes each | 56 rounds passed, seed 11006 among them. |
+
+An hour from seed 2000 was started at fa3787e, but its machine was shut down before the log was read, as was that of a 30-minute run for false down marks. So no
+full hour is on record for disk format 2.

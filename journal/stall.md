@@ -103,6 +103,10 @@ Write and read stall p99 of a rack kill, one run each on 30 cores, with the host
 | The first four rows of the table, without partitioned cores | 178 | 114 |
 | Both | 114 | 68 |
 
+Three alternating runs of `workloads/rack-failover.json` on 32 cores, release 0.1.0 against commit 88d4eaa, gave write stalls of 264 to 360 against 111 to 185 ms for
+the kill, 311 to 762 against 49 to 103 for the return, and 391 to 819 against 295 to 299 for the silent rack.
+
+- **Other partitions of the cores** (26 for nodes, or nodes on all of them) were no clear gain in six noisy runs each, and most made the generator lag.
 - **The lazy rows had a bug that the simulator found in 21 of 3,406 seeds.** A node deletes a group when the map's row omits it and is the newest that it knows.
   If a message had already brought a newer row, that row later arrived as another node's and was skipped, so the copy stayed for ever. A row is now urgent for
   as long as the node holds the group.
