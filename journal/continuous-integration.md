@@ -33,3 +33,8 @@ log tail, the pass missed it, and no read reached it because the primary serves 
 
 Real clusters under TSan (benchmarks with faults, power loss, S3 with TLS) and under ASan (a fault campaign, S3 with TLS) gave no
 report.
+
+## A fresh system
+
+In a new minimal Debian 12 root, `scripts/test` as the only command passed on 2 cores in 44 minutes (release 0.1.0). `scripts/demo` passed the same way on
+16 cores with disk format 2.
