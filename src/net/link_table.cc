@@ -1,0 +1,354 @@
+#include "net/link_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 5s;
+constexpr size_t kMaxHandshakeCount = 4096;  // Beyond this, an accepted connection ends the oldest handshake.
+constexpr Duration kMinBackoff = 10ms;
+constexpr Duration kMaxBackoff = 50ms;
+constexpr Duration kDeniedBackoff = 250ms;
+constexpr Duration kWarningInterval = 1s;
+
+// Indexed by Channel. The bulk limit is higher, so that transfers, which have windows of their own, do not pause
+// appends.
+constexpr std::array<size_t, 2> kCongestionSizes{size_t{4} << 20, size_t{32} << 20};
+constexpr size_t kMaxQueuedSize = size_t{256} << 20;
+
+const Chunk* FindChunk(const Message& message) {
+  if (const auto* read = std::get_if<ReadReply>(&message)) return read->chunk ? &*read->chunk : nullptr;
+  if (const auto* payload = std::get_if<PayloadReply>(&message)) return &payload->chunk;
+  if (const auto* stage = std::get_if<StageRequest>(&message)) return &stage->chunk;
+  return nullptr;
+}
+
+}  // namespace
+
+Status Session::HandleFrame(const Frame& frame) { return table_.HandleFrame(*this, frame); }
+
+void Session::HandleFailure(const Status& cause) { table_.FailSession(*this, cause); }
+
+LinkTable::LinkTable(EventLoop& loop, Authenticator& authenticator, const NetworkInjection& injection, Inbox& inbox)
+    : clock_(loop.GetClock()),
+      authenticator_(authenticator),
+      self_(authenticator.GetSelf()),
+      injection_(injection),
+      inbox_(inbox),
+      scheduler_(loop, injection) {}
+
+LinkTable::~LinkTable() {
+  for (const auto& session : handshakes_) session->Close();
+  for (const auto& session : established_) session->Close();
+}
+
+void LinkTable::SetAddress(PeerId id, const std::string& address) {
+  Peer& peer = GetPeer(id);
+  if (peer.address == address || std::exchange(peer.address, address).empty()) return;
+  for (const Channel channel : {Channel::kControl, Channel::kBulk}) {
+    Link& link = peer.GetLink(channel);
+    link.next_dial_time = {};
+    link.backoff = {};
+    if (link.session == nullptr) continue;
+    if (link.IsEstablished()) ReportDisconnect(id, {StatusCode::kUnavailable, "the address changed"});
+    CloseSession(*link.session);
+    QueueDial(id, channel, link);
+  }
+}
+
+void LinkTable::Connect(PeerId id) {
+  if (!IsServerRole(id.role) || id == self_) return;
+  Peer& peer = GetPeer(id);
+  for (Link& link : peer.links) {
+    if (link.session == nullptr || !IsTcpBackingOff(link.session->GetSocket())) continue;
+    FailLink(id, link, {StatusCode::kUnavailable, "the connection stalled"});
+  }
+  QueueDial(id, Channel::kControl, peer.GetLink(Channel::kControl));
+}
+
+// Returns where to append a message, or null if it must be dropped.
+FrameQueue* LinkTable::PrepareQueue(PeerId id, Channel channel) {
+  Peer* peer = IsServerRole(id.role) ? &GetPeer(id) : FindPeer(id);
+  if (peer == nullptr) return nullptr;
+  Link& link = peer->GetLink(channel);
+  if (link.GetQueuedSize() > kMaxQueuedSize) {
+    FailLink(id, link, MakeError(StatusCode::kUnavailable, "more than {} bytes are queued", kMaxQueuedSize));
+    return nullptr;
+  }
+  if (link.IsEstablished()) return &link.session->PrepareOutput();
+  if (!IsServerRole(id.role)) return nullptr;
+  QueueDial(id, channel, link);
+  return &link.waiting_frames;
+}
+
+bool LinkTable::IsCongested(PeerId id) const {
+  const Peer* peer = FindPeer(id);
+  return peer != nullptr &&
+         (peer->links[0].GetQueuedSize() > kCongestionSizes[0] || peer->links[1].GetQueuedSize() > kCongestionSizes[1]);
+}
+
+bool LinkTable::AcceptsAttachments(PeerId id) const {
+  const Peer* peer = FindPeer(id);
+  return peer != nullptr && std::ranges::any_of(peer->links, &Link::AcceptsAttachments);
+}
+
+void LinkTable::QueueMessage(PeerId id, const Message& message) {
+  const Channel channel = GetChannel(message);
+  FrameQueue* queue = PrepareQueue(id, channel);
+  if (queue == nullptr) return;
+  const Chunk* chunk = FindChunk(message);
+  const bool has_attachment = chunk != nullptr && chunk->size() >= Chunk::kMinAttachmentSize &&
+                              FindPeer(id)->GetLink(channel).AcceptsAttachments();
+  // The connection that asked for the extent has failed.
+  if (!has_attachment && chunk != nullptr && chunk->extent) return;
+  queue->AppendMessage(message, scheduler_.GetBufferPool(), has_attachment ? chunk : nullptr);
+}
+
+void LinkTable::QueueFrame(PeerId id, Channel channel, const Bytes& frame) {
+  if (FrameQueue* queue = PrepareQueue(id, channel)) queue->AppendFrame(frame);
+}
+
+std::optional<SocketAddress> LinkTable::ResolveAddress(PeerId id) {
+  const Peer* peer = FindPeer(id);
+  if (peer == nullptr || peer->address.empty()) return std::nullopt;
+  const std::optional<Result<SocketAddress>> address = resolver_.Resolve(peer->address, clock_.now);
+  if (!address || !address->ok()) return std::nullopt;
+  return **address;
+}
+
+void LinkTable::AcceptSocket(FileDescriptor socket) {
+  if (handshakes_.size() >= kMaxHandshakeCount) {
+    FailSession(*handshakes_.front(), {StatusCode::kUnavailable, "too many unfinished handshakes"});
+  }
+  if (const auto session = OpenSession(std::move(socket)); !session.ok()) LogWarning(session.status());
+}
+
+void LinkTable::ServeInput() {
+  scheduler_.ReadConnections();
+  while (!handshakes_.empty() && handshakes_.front()->handshake_deadline <= clock_.now) {
+    FailSession(*handshakes_.front(),
+                MakeError(StatusCode::kUnavailable, "no handshake within {} s", kHandshakeTimeout / 1s));
+  }
+  for (const PeerId id : disconnected_clients_) {
+    const Peer* peer = FindPeer(id);
+    if (peer != nullptr && peer->links[0].session == nullptr && peer->links[1].session == nullptr) peers_.erase(id);
+  }
+  disconnected_clients_.clear();
+}
+
+TimePoint LinkTable::FlushOutput() {
+  TimePoint deadline = dial_queue_.empty() ? kNever : DialQueuedLinks();
+  deadline = std::min(deadline, scheduler_.WriteConnections());
+  return handshakes_.empty() ? deadline : std::min(deadline, handshakes_.front()->handshake_deadline);
+}
+
+void LinkTable::LogWarning(const Status& cause) {
+  if (!IsServerRole(self_.role) || clock_.now < next_warning_time_) return;
+  next_warning_time_ = clock_.now + kWarningInterval;
+  spdlog::warn("{}", cause.message());
+}
+
+Status LinkTable::HandleFrame(Session& session, const Frame& frame) {
+  switch (session.state) {
+    case Session::State::kEstablished:
+      return inbox_.AddFrame(session.handshake.peer, frame);
+    case Session::State::kAwaitingHello:
+      return HandleHello(session, frame.body);
+    case Session::State::kAwaitingChallenge:
+      return HandleChallenge(session, frame.body);
+    case Session::State::kAwaitingProof:
+      KASKADE_RETURN_IF_ERROR(authenticator_.VerifyProof(frame.body, session.handshake));
+      EstablishSession(session);
+      return {};
+    case Session::State::kRefused:
+      break;
+  }
+  return {StatusCode::kCorrupted, "a frame follows a refused handshake"};
+}
+
+void LinkTable::FailSession(Session& session, const Status& cause) {
+  // Resets and timeouts are routine; the other errors need an operator.
+  if (cause.code() != StatusCode::kIoError && cause.code() != StatusCode::kUnavailable) LogFailure(session, cause);
+  if (session.link == nullptr) return CloseSession(session);
+  FailLink(session.handshake.peer, *session.link, cause);
+}
+
+LinkTable::Peer* LinkTable::FindPeer(PeerId id) const {
+  const auto found = peers_.find(id);
+  return found == peers_.end() ? nullptr : found->second.get();
+}
+
+LinkTable::Peer& LinkTable::GetPeer(PeerId id) {
+  std::unique_ptr<Peer>& peer = peers_[id];
+  if (!peer) peer = std::make_unique<Peer>();
+  return *peer;
+}
+
+void LinkTable::ReportDisconnect(PeerId id, const Status& cause) {
+  const std::string& address = GetPeer(id).address;
+  inbox_.AddDisconnect(id, cause.AddContext(DescribePeer(id) + (address.empty() ? "" : " at " + address)));
+  if (!IsServerRole(id.role)) disconnected_clients_.push_back(id);
+}
+
+void LinkTable::QueueDial(PeerId id, Channel channel, Link& link) {
+  if (link.session == nullptr && !std::exchange(link.dial_queued, true)) dial_queue_.emplace_back(id, channel);
+}
+
+// Returns the time of the next attempt.
+TimePoint LinkTable::DialQueuedLinks() {
+  if (injection_.DropsOutgoing()) return clock_.now + NetworkInjection::kSwitchCheckInterval;
+  TimePoint deadline = kNever;
+  std::erase_if(dial_queue_, [&](const std::pair<PeerId, Channel>& entry) {
+    Peer& peer = GetPeer(entry.first);
+    Link& link = peer.GetLink(entry.second);
+    if (link.session == nullptr && link.next_dial_time <= clock_.now) {
+      const Status status = DialLink(entry.first, entry.second, peer);
+      if (!status.ok()) FailLink(entry.first, link, status);
+      link.dial_queued = status.ok();
+    }
+    if (link.session != nullptr) link.dial_queued = false;
+    if (link.dial_queued) deadline = std::min(deadline, link.next_dial_time);
+    return !link.dial_queued;
+  });
+  return deadline;
+}
+
+Status LinkTable::DialLink(PeerId id, Channel channel, Peer& peer) {
+  if (peer.address.empty()) return {StatusCode::kUnavailable, "its address is not known"};
+  Link& link = peer.GetLink(channel);
+  const std::optional<Result<SocketAddress>> address = resolver_.Resolve(peer.address, clock_.now);
+  if (!address) {
+    link.next_dial_time = clock_.now + kMinBackoff;
+    return {};
+  }
+  KASKADE_RETURN_IF_ERROR(address->status());
+  Result<FileDescriptor> socket = ConnectTcp(**address, injection_.HasDelay());
+  // A local failure, such as a lack of descriptors, is no evidence about the peer.
+  if (!socket.ok()) return {StatusCode::kUnavailable, socket.status().message()};
+  const Result<Session*> opened = OpenSession(std::move(*socket));
+  KASKADE_RETURN_IF_ERROR(opened.status());
+  Session& session = **opened;
+  session.state = Session::State::kAwaitingChallenge;
+  session.handshake = {.peer = id, .channel = channel};
+  session.PrepareOutput().AppendFrame(MakeFrame(authenticator_.MakeHello(session.handshake)));
+  AssignSession(link, session);
+  return {};
+}
+
+Result<Session*> LinkTable::OpenSession(FileDescriptor socket) {
+  auto session = std::make_shared<Session>(*this, scheduler_);
+  KASKADE_RETURN_IF_ERROR(session->Open(std::move(socket)));
+  session->handshake_deadline = clock_.now + kHandshakeTimeout;
+  session->position = handshakes_.insert(handshakes_.end(), session);
+  return session.get();
+}
+
+// A receiver applies the injected delay, and wakes twice for it. To spare the many nodes that, their clients and
+// monitors apply it in both directions.
+void LinkTable::AssignInjectedDelay(Session& session) const {
+  const auto get_rank = [](Role role) { return role == Role::kNode ? 0 : (role == Role::kMonitor ? 1 : 2); };
+  const int own_rank = get_rank(self_.role);
+  const int peer_rank = get_rank(session.handshake.peer.role);
+  session.GetPolicy().delays_input = own_rank >= peer_rank;
+  session.GetPolicy().delays_output = own_rank > peer_rank;
+}
+
+Status LinkTable::HandleHello(Session& session, std::string_view frame) {
+  Handshake& handshake = session.handshake;
+  if (const Status status = authenticator_.VerifyHello(frame, handshake); !status.ok()) {
+    LogFailure(session, status);
+    session.state = Session::State::kRefused;
+    session.PrepareOutput().AppendFrame(MakeFrame(Authenticator::MakeRefusal(status)));
+    return {};
+  }
+  Peer* peer = FindPeer(handshake.peer);
+  handshake.already_connected = peer != nullptr && peer->GetLink(handshake.channel).IsEstablished();
+  session.state = Session::State::kAwaitingProof;
+  AssignInjectedDelay(session);
+  session.PrepareOutput().AppendFrame(MakeFrame(authenticator_.MakeChallenge(handshake)));
+  return {};
+}
+
+Status LinkTable::HandleChallenge(Session& session, std::string_view frame) {
+  Handshake& handshake = session.handshake;
+  KASKADE_RETURN_IF_ERROR(authenticator_.VerifyChallenge(frame, handshake));
+  AssignInjectedDelay(session);
+  // If both sides dial at once, exactly one gives way before any message is sent: the side whose peer has already
+  // completed its own connection, or else the side with the higher ID.
+  if (IsServerRole(self_.role) && (handshake.already_connected || self_ > handshake.peer)) {
+    const auto rival = std::ranges::find_if(handshakes_, [&](const std::shared_ptr<Session>& other) {
+      return other->state == Session::State::kAwaitingProof && other->handshake.peer == handshake.peer &&
+             other->handshake.channel == handshake.channel && other->handshake.peer_instance == handshake.peer_instance;
+    });
+    if (rival != handshakes_.end()) {
+      AssignSession(*session.link, **rival);
+      return {};
+    }
+  }
+  session.PrepareOutput().AppendFrame(MakeFrame(authenticator_.MakeProof(handshake)));
+  EstablishSession(session);
+  return {};
+}
+
+void LinkTable::EstablishSession(Session& session) {
+  Handshake& handshake = session.handshake;
+  Peer& peer = GetPeer(handshake.peer);
+  Link& link = peer.GetLink(handshake.channel);
+  for (Link& old : peer.links) {
+    if (old.IsEstablished() && (&old == &link || old.session->handshake.peer_instance != handshake.peer_instance)) {
+      FailLink(handshake.peer, old, {StatusCode::kUnavailable, "a new connection superseded the old one"});
+    }
+    old.next_dial_time = {};
+    old.backoff = {};
+  }
+  AssignSession(link, session);
+  established_.splice(established_.end(), handshakes_, session.position);
+  session.state = Session::State::kEstablished;
+  std::string().swap(handshake.transcript);
+  Connection::Policy& policy = session.GetPolicy();
+  policy.max_frame_size = GetMaxMessageSize(handshake.peer.role);
+  policy.channel = handshake.channel;
+  // Servers always read from each other: if both stopped for their output, neither would continue.
+  if (!IsServerRole(handshake.peer.role)) {
+    policy.max_output_while_reading = kCongestionSizes[static_cast<size_t>(handshake.channel)];
+  }
+  if (!link.waiting_frames.empty()) session.PrepareOutput().AppendQueue(link.waiting_frames);
+}
+
+// Closes the link's other session, if any. Requires: that session is not established.
+void LinkTable::AssignSession(Link& link, Session& session) {
+  if (link.session != nullptr && link.session != &session) CloseSession(*link.session);
+  link.session = &session;
+  session.link = &link;
+}
+
+// Drops the link's connection and messages. After an established connection, the next attempt is immediate.
+void LinkTable::FailLink(PeerId id, Link& link, const Status& cause) {
+  if (!link.IsEstablished()) {
+    link.backoff = cause.code() == StatusCode::kPermissionDenied
+                       ? kDeniedBackoff
+                       : std::clamp(2 * link.backoff, kMinBackoff, kMaxBackoff);
+    link.next_dial_time = clock_.now + link.backoff;
+  }
+  link.waiting_frames.ConsumeBytes(link.waiting_frames.size(), scheduler_.GetBufferPool());
+  ReportDisconnect(id, cause);
+  if (link.session != nullptr) CloseSession(*link.session);
+}
+
+// May destroy `session`.
+void LinkTable::CloseSession(Session& session) {
+  session.Close();
+  if (session.link != nullptr) std::exchange(session.link, nullptr)->session = nullptr;
+  (session.state == Session::State::kEstablished ? established_ : handshakes_).erase(session.position);
+}
+
+void LinkTable::LogFailure(const Session& session, const Status& cause) {
+  LogWarning(cause.AddContext("connection with " + DescribeRemoteAddress(session.GetSocket())));
+}
+
+}  // namespace kaskade

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/authenticator.h"
+#include "net/connection.h"
+#include "net/inbox.h"
+#include "net/resolver.h"
+
+namespace kaskade {
+
+class LinkTable;
+struct Link;
+
+// A connection with its handshake.
+class Session final : public Connection {
+ public:
+  enum class State : uint8_t { kAwaitingHello, kAwaitingChallenge, kAwaitingProof, kRefused, kEstablished };
+
+  Session(LinkTable& table, ConnectionScheduler& scheduler)
+      : Connection(scheduler, {.max_frame_size = kMaxHandshakeFrameSize}), table_(table) {}
+
+  State state = State::kAwaitingHello;
+  Handshake handshake;
+  TimePoint handshake_deadline;
+  Link* link = nullptr;  // Null while an accepted connection is not authenticated.
+  std::list<std::shared_ptr<Session>>::iterator position;
+
+ private:
+  Status HandleFrame(const Frame& frame) override;
+  void HandleFailure(const Status& cause) override;
+
+  LinkTable& table_;
+};
+
+// One channel to one peer, across reconnections.
+struct Link {
+  bool IsEstablished() const { return session != nullptr && session->state == Session::State::kEstablished; }
+  bool AcceptsAttachments() const { return IsEstablished() && (session->handshake.features & kAttachmentFeature) != 0; }
+  size_t GetQueuedSize() const { return IsEstablished() ? session->GetOutputSize() : waiting_frames.size(); }
+
+  Session* session = nullptr;
+  FrameQueue waiting_frames;  // Until `session` is established.
+  bool dial_queued = false;   // It is in LinkTable::dial_queue_.
+  TimePoint next_dial_time;
+  Duration backoff{};
+};
+
+// Keeps one authenticated connection for each peer and channel: dialing with backoff, handshakes, and replacement.
+// Frames of established connections, and disconnects, go to `inbox`.
+class LinkTable {
+ public:
+  LinkTable(EventLoop& loop, Authenticator& authenticator, const NetworkInjection& injection, Inbox& inbox);
+  ~LinkTable();
+
+  // As in Network.
+  void SetAddress(PeerId id, const std::string& address);
+  void Connect(PeerId id);
+  bool IsCongested(PeerId id) const;
+  bool AcceptsAttachments(PeerId id) const;
+
+  // Both drop their argument if `id` is a client without a connection, or too much is queued for it.
+  void QueueMessage(PeerId id, const Message& message);
+  void QueueFrame(PeerId id, Channel channel, const Bytes& frame);
+
+  // Returns nothing while the address of `id` is unknown or unresolved.
+  std::optional<SocketAddress> ResolveAddress(PeerId id);
+
+  void AcceptSocket(FileDescriptor socket);
+  void ServeInput();
+  // Returns when ServeInput and this function must run again at the latest.
+  TimePoint FlushOutput();
+
+  // Logs at most once a second. The client library reports errors to its caller, and never logs.
+  void LogWarning(const Status& cause);
+
+ private:
+  friend class Session;
+
+  struct Peer {
+    Link& GetLink(Channel channel) { return links[static_cast<size_t>(channel)]; }
+
+    std::string address;
+    std::array<Link, 2> links;
+  };
+
+  struct PeerIdHash {
+    size_t operator()(PeerId peer) const { return (peer.id * 4) + static_cast<size_t>(peer.role); }
+  };
+
+  Peer* FindPeer(PeerId id) const;
+  Peer& GetPeer(PeerId id);
+  FrameQueue* PrepareQueue(PeerId id, Channel channel);
+  void QueueDial(PeerId id, Channel channel, Link& link);
+  TimePoint DialQueuedLinks();
+  Status DialLink(PeerId id, Channel channel, Peer& peer);
+  void FailLink(PeerId id, Link& link, const Status& cause);
+  void ReportDisconnect(PeerId id, const Status& cause);
+
+  Result<Session*> OpenSession(FileDescriptor socket);
+  Status HandleFrame(Session& session, const Frame& frame);
+  Status HandleHello(Session& session, std::string_view frame);
+  Status HandleChallenge(Session& session, std::string_view frame);
+  void AssignInjectedDelay(Session& session) const;
+  void EstablishSession(Session& session);
+  void AssignSession(Link& link, Session& session);
+  void FailSession(Session& session, const Status& cause);
+  void CloseSession(Session& session);
+  void LogFailure(const Session& session, const Status& cause);
+
+  const Clock& clock_;
+  Authenticator& authenticator_;
+  const PeerId self_;
+  const NetworkInjection& injection_;
+  Inbox& inbox_;
+  ConnectionScheduler scheduler_;
+  Resolver resolver_;
+
+  boost::unordered_flat_map<PeerId, std::unique_ptr<Peer>, PeerIdHash> peers_;
+  std::list<std::shared_ptr<Session>> handshakes_;  // In deadline order.
+  std::list<std::shared_ptr<Session>> established_;
+  std::vector<std::pair<PeerId, Channel>> dial_queue_;
+  std::vector<PeerId> disconnected_clients_;  // To be erased from `peers_`, unless they have a connection by then.
+  TimePoint next_warning_time_;
+};
+
+}  // namespace kaskade
