@@ -30,7 +30,7 @@ bool ClientOperation::IsDue(TimePoint time) {
 bool ClientOperation::TryRepeat(TimePoint start_time, TimePoint& next_send_time) {
   const TimePoint now = context_.clock.now;
   if (now - start_time < context_.options.resend_interval || !context_.admission_queue_.IsCongested()) return true;
-  if (context_.repeat_limiter_.TryAdmit(now)) return true;
+  if (context_.repeat_limiter_.TryAdmit(now, context_.options.congested_repeat_interval)) return true;
   KASKADE_COVER("client_defers_repeated_request");
   next_send_time = context_.ComputeResendTime(1);
   IsDue(next_send_time);
@@ -56,7 +56,7 @@ ClientContext::ClientContext(const Clock& driver_clock, Network& driver_network,
       map_cache(clock, network, options, map, health, random),
       read_hedge_delay(options.read_hedge_delay),
       write_hedge_delay(options.write_hedge_delay),
-      list_limiter(options.list_request_interval, options.list_request_burst),
+      list_limiter(options.list_request_interval * (options.list_request_burst - 1)),
       client_id_(std::max<uint64_t>(random.DrawBits(), 1)),
       timers_(options.timer_resolution, clock.now) {
   KASKADE_CHECK(options.chunk_size > 0 && options.chunk_size <= kMaxChunkSize && options.window_chunks > 0);

@@ -6,11 +6,12 @@
 #include <utility>
 #include <vector>
 
+#include "base/rate_limiter.h"
+#include "client/adaptive_delay.h"
 #include "client/core_options.h"
 #include "client/map_cache.h"
 #include "client/node_health.h"
 #include "client/operation.h"
-#include "client/pacing.h"
 #include "client/random.h"
 #include "client/timer_wheel.h"
 
@@ -106,7 +107,7 @@ class ClientContext {
   uint64_t read_count_ = 0;
   std::vector<ReadCounter> read_counters_;
   bool cancelled_ = false;
-  RateLimiter repeat_limiter_{options.congested_repeat_interval, options.min_running_requests};
+  RateLimiter repeat_limiter_{options.congested_repeat_interval * (options.min_running_requests - 1)};
 
   TimerWheel timers_;
   OperationQueue admission_queue_{clock, options};

@@ -68,7 +68,7 @@ bool ListOperation::IsNeeded(const Stream& stream) const {
 
 void ListOperation::SendRequest(StreamIterator stream) {
   if (context_.map.GetNode(stream->node).address.empty()) return RecordFailure(*stream);
-  if (!context_.list_limiter.TryAdmit(context_.clock.now)) {
+  if (!context_.list_limiter.TryAdmit(context_.clock.now, context_.options.list_request_interval)) {
     stream->next_send_time = context_.list_limiter.GetAdmissionTime();
     return;
   }

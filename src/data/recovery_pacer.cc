@@ -9,7 +9,6 @@
 namespace kaskade {
 namespace {
 
-constexpr Duration kMaxBurstTime = 1ms;  // Unused time carries over up to this.
 constexpr uint64_t kObjectCostBytes = 4096;
 // After a reply that is slower than GroupOptions::target_recovery_delay, pulls pause for this multiple of the excess.
 constexpr int kPauseFactor = 4;
@@ -54,19 +53,21 @@ bool RecoveryPacer::HasClientTraffic() {
   return context_.clock.now < busy_until_;
 }
 
-void RecoveryPacer::CountPulledBytes(uint64_t size) { Delay(next_pull_time_, size, UpdateRateLimit(size)); }
+void RecoveryPacer::CountPulledBytes(uint64_t size) { ChargeBytes(pull_limiter_, size, UpdateRateLimit(size)); }
 
 void RecoveryPacer::CountServedBytes(uint64_t size) {
   const uint64_t busy_limit = HasClientTraffic() ? context_.options.busy_source_bytes_per_s : UINT64_MAX;
-  Delay(next_serve_time_, size, std::min(UpdateRateLimit(size), busy_limit));
+  ChargeBytes(serve_limiter_, size, std::min(UpdateRateLimit(size), busy_limit));
 }
 
 void RecoveryPacer::CountPulledObjects(size_t count) {
-  if (HasClientTraffic()) Delay(next_pull_time_, count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
+  if (HasClientTraffic())
+    ChargeBytes(pull_limiter_, count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
 }
 
 void RecoveryPacer::CountServedObjects(size_t count) {
-  if (HasClientTraffic()) Delay(next_serve_time_, count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
+  if (HasClientTraffic())
+    ChargeBytes(serve_limiter_, count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
 }
 
 size_t RecoveryPacer::GetWindow() { return HasClientTraffic() ? busy_window_ : context_.options.idle_recovery_window; }
@@ -80,7 +81,7 @@ void RecoveryPacer::HandleReplyDelay(Duration delay) {
   KASKADE_COVER("recovery: yield after a slow reply");
   busy_window_ = (busy_window_ + 1) / 2;
   const Duration pause = std::min(kPauseFactor * excess, kMaxPause);
-  next_pull_time_ = std::max(next_pull_time_, context_.clock.now + pause);
+  pull_limiter_.PauseUntil(context_.clock.now + pause);
 }
 
 uint64_t RecoveryPacer::UpdateRateLimit(uint64_t size) {
@@ -99,9 +100,9 @@ uint64_t RecoveryPacer::UpdateRateLimit(uint64_t size) {
   return node_limit == 0 ? rack_share_ : std::min(node_limit, rack_share_);
 }
 
-void RecoveryPacer::Delay(TimePoint& next_time, uint64_t size, uint64_t bytes_per_s) const {
-  next_time = std::max(next_time, context_.clock.now - kMaxBurstTime) +
-              std::chrono::duration_cast<Duration>(1s * static_cast<double>(size) / static_cast<double>(bytes_per_s));
+void RecoveryPacer::ChargeBytes(RateLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const {
+  limiter.ChargeCost(context_.clock.now, std::chrono::duration_cast<Duration>(1s * static_cast<double>(size) /
+                                                                              static_cast<double>(bytes_per_s)));
 }
 
 }  // namespace kaskade

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/rate_limiter.h"
 #include "group/node_context.h"
 
 namespace kaskade {
@@ -19,8 +20,8 @@ class RecoveryPacer {
   bool HasClientTraffic();
 
   // The earliest times at which the node may start to pull and to serve its next request.
-  TimePoint next_pull_time() const { return next_pull_time_; }
-  TimePoint next_serve_time() const { return next_serve_time_; }
+  TimePoint next_pull_time() const { return pull_limiter_.GetAdmissionTime(); }
+  TimePoint next_serve_time() const { return serve_limiter_.GetAdmissionTime(); }
 
   void CountPulledBytes(uint64_t size);
   void CountServedBytes(uint64_t size);
@@ -36,13 +37,15 @@ class RecoveryPacer {
   void ResetWindow() { busy_window_ = 1; }
 
  private:
+  static constexpr Duration kMaxBurstTime = 1ms;
+
   // Returns the limit that applies to `size` further bytes.
   uint64_t UpdateRateLimit(uint64_t size);
-  void Delay(TimePoint& next_time, uint64_t size, uint64_t bytes_per_s) const;
+  void ChargeBytes(RateLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const;
 
   const NodeContext& context_;
-  TimePoint next_pull_time_;
-  TimePoint next_serve_time_;
+  RateLimiter pull_limiter_{kMaxBurstTime};
+  RateLimiter serve_limiter_{kMaxBurstTime};
   uint64_t seen_request_count_ = 0;
   TimePoint busy_until_;
   size_t busy_window_ = 1;

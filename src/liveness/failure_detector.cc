@@ -26,11 +26,11 @@ void FailureDetector::SuspectNode(NodeId node) {
   if (peer == nullptr || peer->probe.IsOutstanding() || !IsProbeDue(*peer)) return;
   const TimePoint now = lag_meter_.GetRunningTime();
   if (now < peer->reset_expiry_time) return;
-  if (probe_budget_time_ >= now + options_.probe_burst * options_.probe_refill_time) return;
   // On an overloaded machine most requests are overdue, and probing their nodes would add to the load.
   const int64_t cost = 1 + options_.lag_factor * lag_meter_.GetRecentLag() / options_.report_delay;
-  probe_budget_time_ = std::max(probe_budget_time_, now) +
-                       std::min<int64_t>(cost, 2 * options_.probe_burst) * options_.probe_refill_time;
+  if (!probe_limiter_.TryAdmit(now, std::min<int64_t>(cost, 2 * options_.probe_burst) * options_.probe_refill_time)) {
+    return;
+  }
   SendProbe(node, *peer);
 }
 

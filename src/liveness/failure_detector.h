@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/rate_limiter.h"
 #include "liveness/lag_meter.h"
 #include "liveness/options.h"
 #include "liveness/probe_state.h"
@@ -94,7 +95,7 @@ class FailureDetector {
   TimePoint next_monitor_heartbeat_time_;
   Sequence announced_sequence_ = 0;
   TimePoint echo_time_ = lag_meter_.GetRunningTime();
-  TimePoint probe_budget_time_;  // When the budget is full again.
+  RateLimiter probe_limiter_{(options_.probe_burst - 1) * options_.probe_refill_time};
   TimePoint report_time_;
   bool report_changed_ = false;
 };

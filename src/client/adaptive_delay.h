@@ -25,23 +25,4 @@ class AdaptiveDelay {
   Duration delay_;
 };
 
-// Admits one event per `interval` on average, and up to `burst` at once.
-class RateLimiter {
- public:
-  RateLimiter(Duration interval, uint32_t burst) : interval_(interval), tolerance_(interval * (burst - 1)) {}
-
-  TimePoint GetAdmissionTime() const { return schedule_ - tolerance_; }
-
-  bool TryAdmit(TimePoint now) {
-    if (now < GetAdmissionTime()) return false;
-    schedule_ = std::max(schedule_, now) + interval_;
-    return true;
-  }
-
- private:
-  Duration interval_;
-  Duration tolerance_;
-  TimePoint schedule_ = TimePoint() - tolerance_;
-};
-
 }  // namespace kaskade
