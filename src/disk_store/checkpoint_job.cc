@@ -195,7 +195,9 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
     return;
 
   for (auto& [segment, file] : job.removed_segments) {
-    context.RequireOk(context.file_system.Remove(context.layout.GetSegmentPath(segment)));
+    const bool has_pending_read = file.use_count() > 1;
+    context.RequireOk(has_pending_read ? context.file_system.Remove(context.layout.GetSegmentPath(segment))
+                                       : context.spare_segments.Add(segment));
     file = nullptr;
   }
   size_t tombstone_budget = context.options.checkpoint_records / 2 + 1;

@@ -33,19 +33,23 @@ class CrashingFileSystem : public FileSystem {
   Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
     const auto lock = SaveImage("write", file.path());
     unsynced_offsets_.try_emplace(file.path(), offset);
+    SaveSyncedContent(file);
     return FileSystem::Write(file, offset, parts);
   }
 
   Status Resize(const File& file, uint64_t size) override {
     const auto lock = SaveImage("resize", file.path());
-    if (size < file.GetSize()) unsynced_truncations_[file.path()] = file.GetSize();
+    if (size < file.GetSize()) unsynced_truncations_[GetCurrentPath(file)] = file.GetSize();
+    SaveSyncedContent(file);
     return FileSystem::Resize(file, size);
   }
 
   Status Sync(const File& file) override {
     const auto lock = SaveImage("sync", file.path());
-    unsynced_truncations_.erase(file.path());
-    unsynced_offsets_.erase(file.path());
+    const fs::path path = GetCurrentPath(file);
+    unsynced_truncations_.erase(path);
+    unsynced_offsets_.erase(path);
+    synced_contents_.erase(path);
     return {};
   }
 
@@ -60,24 +64,61 @@ class CrashingFileSystem : public FileSystem {
     const auto lock = SaveImage("rename", from);
     EXPECT_FALSE(unsynced_offsets_.contains(from)) << from;
     unsynced_names_.insert(to);
+    if (IsSegment(from)) {
+      ++reuse_count;
+      KeepUnsyncedRemoval(from);
+      if (auto truncation = unsynced_truncations_.extract(from)) unsynced_truncations_[to] = truncation.mapped();
+      if (auto content = synced_contents_.extract(from)) synced_contents_[to] = content.mapped();
+    }
     return FileSystem::Rename(from, to);
   }
 
   Status Remove(const fs::path& path) override {
     const auto lock = SaveImage("remove", path);
     unsynced_offsets_.erase(path);
-    if (fs::is_regular_file(path) && !unsynced_names_.contains(path)) {
-      unsynced_removals_[path] = directory_.parent_path() / fmt::format("removed-{}", images_.size());
-      fs::create_hard_link(path, unsynced_removals_[path]);
-    }
+    synced_contents_.erase(path);
+    KeepUnsyncedRemoval(path);
     return FileSystem::Remove(path);
   }
 
   std::vector<CrashImage> TakeImages() { return std::move(images_); }
 
   std::atomic<size_t> durable_step = 0;
+  std::atomic<size_t> reuse_count = 0;  // Of segment files.
 
  private:
+  bool IsSegment(const fs::path& path) const { return path.parent_path() == Layout{directory_}.segments(); }
+
+  // A segment may have been renamed since it was opened.
+  static fs::path GetCurrentPath(const File& file) {
+    const fs::path path = fs::read_symlink(fmt::format("/proc/self/fd/{}", file.descriptor()));
+    return fs::exists(path) ? path : file.path();
+  }
+
+  void SaveSyncedContent(const File& file) {
+    if (!IsSegment(file.path())) return;
+    const auto [content, is_new] = synced_contents_.try_emplace(GetCurrentPath(file), file.GetSize(), '\0');
+    EXPECT_TRUE(!is_new || file.Read(0, content->second).ok());
+  }
+
+  void KeepUnsyncedRemoval(const fs::path& path) {
+    if (!fs::is_regular_file(path) || unsynced_names_.contains(path)) return;
+    unsynced_removals_[path] = directory_.parent_path() / fmt::format("removed-{}", images_.size());
+    fs::create_hard_link(path, unsynced_removals_[path]);
+  }
+
+  // Gives none, a third, two thirds or all of the sectors of `copy` their `synced_content` again.
+  void RestoreSectors(const fs::path& copy, std::string_view synced_content) {
+    constexpr size_t kSectorSize = 512;
+    const std::shared_ptr<File> file = *File::Open(copy);
+    synced_content = synced_content.substr(0, file->GetSize());
+    const uint64_t third_count = random_() % 4;
+    for (size_t offset = 0; offset < synced_content.size(); offset += kSectorSize) {
+      if (random_() % 3 >= third_count) continue;
+      EXPECT_TRUE(FileSystem().WriteBytes(*file, offset, synced_content.substr(offset, kSectorSize)).ok());
+    }
+  }
+
   std::unique_lock<std::mutex> SaveImage(std::string_view action, const fs::path& path) {
     std::unique_lock lock(mutex_);
     const fs::path image = directory_.parent_path() / fmt::format("image-{}", images_.size());
@@ -96,6 +137,9 @@ class CrashingFileSystem : public FileSystem {
     for (const auto& [file, old_size] : unsynced_truncations_) {
       if (fs::exists(map_path(file)) && random_() % 2 == 0) fs::resize_file(map_path(file), old_size);
     }
+    for (const auto& [file, content] : synced_contents_) {
+      if (fs::exists(map_path(file))) RestoreSectors(map_path(file), content);
+    }
     for (const fs::path& file : unsynced_names_) {
       if (random_() % 2 == 0) fs::remove(map_path(file));
     }
@@ -111,6 +155,7 @@ class CrashingFileSystem : public FileSystem {
   std::mt19937_64 random_;
   std::map<fs::path, uint64_t> unsynced_offsets_;
   std::map<fs::path, uint64_t> unsynced_truncations_;  // To the previous size.
+  std::map<fs::path, std::string> synced_contents_;    // Of the segments with unsynced changes.
   std::set<fs::path> unsynced_names_;
   std::map<fs::path, fs::path> unsynced_removals_;  // To a link that keeps the content.
   std::vector<CrashImage> images_;
@@ -129,7 +174,8 @@ TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
   const uint64_t store_id = store_->GetIdentity().store_id;
   RandomWorkload workload(store_, seed);
   std::vector<std::string> states = {workload.DescribeModel()};
-  for (size_t step = 1; step <= 700; ++step) {
+  for (size_t step = 1; step <= 700 || file_system->reuse_count < 5; ++step) {
+    ASSERT_LT(step, 5000) << "the journal does not reuse segments";
     workload.Mutate();
     states.push_back(workload.DescribeModel());
     if (workload.Draw(3) == 0) store_.Poll();

@@ -43,7 +43,7 @@ struct DiskStoreOptions {
   std::shared_ptr<FaultSwitches> fault_switches;  // May be null.
 
   // Tuning. Tests lower these values to reach rare paths.
-  uint64_t segment_bytes = 0;                       // 0 derives the journal segment size from the capacity and the use.
+  uint64_t segment_bytes = 0;                       // 0 derives it from the capacity, the use and the write rate.
   uint64_t index_file_bytes = 0;                    // 0 derives the size of index files from the reserve.
   uint64_t checkpoint_bytes = uint64_t{256} << 20;  // Bounds the journal bytes that a restart replays.
   uint64_t checkpoint_records = 100'000;            // Bounds the changed records that only memory and the journal hold.

@@ -116,7 +116,7 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   if (std::exchange(disk_was_full_, false)) retry_time_ = now + kRetryInterval;
   const uint64_t freeing_bytes = segments.collected_bytes() + checkpointer_.removing_bytes();
   const bool is_short = space_.available_bytes() + freeing_bytes < space_.reserve_bytes() * 7 / 4;
-  const uint64_t tolerated_bytes = std::max(segments.live_bytes(), state_.context.options.tolerated_garbage_bytes);
+  const uint64_t tolerated_bytes = std::max(segments.live_bytes(), space_.GetToleratedGarbageBytes());
   const bool is_due = is_short || segments.GetGarbageBytes() > tolerated_bytes;
 
   // Survivors take space at once, and their victim returns it only with the next checkpoint.
@@ -142,7 +142,10 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   if (segments.collected_bytes() != 0) {
     const bool is_urgent = space_.IsShort() && (segments.collected_bytes() >= space_.reserve_bytes() / 2 ||
                                                 (is_short && !running_) || space_.state() != SpaceState::kNormal);
-    checkpointer_.Request(is_urgent ? now : now + kMaxRemovalDelay);
+    const bool needs_spares =
+        segments.collected_bytes() >= state_.context.options.tolerated_garbage_bytes &&
+        state_.context.spare_segments.bytes() + checkpointer_.removing_bytes() <= 2 * space_.segment_bytes();
+    checkpointer_.Request(is_urgent || needs_spares ? now : now + kMaxRemovalDelay);
   }
   if (is_short && state_.has_unknown_predecessors) checkpointer_.Request(now + kRetryInterval);
   return may_start && !running_ ? retry_time_ : kNever;

@@ -176,11 +176,13 @@ bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches
     }
     const bool written = context_.RetryWhileDiskFull([this, start, previous_end]() -> Status {
       if (file_segment_ != GetSegment(start)) {
-        KASKADE_RETURN_IF_ERROR(RemoveZeros(previous_end));
+        KASKADE_RETURN_IF_ERROR(TruncateFile(previous_end));
+        if (GetOffset(start) == 0) KASKADE_RETURN_IF_ERROR(context_.spare_segments.Reuse(GetSegment(start)));
         const auto file = context_.file_system.CreateFile(context_.layout.GetSegmentPath(GetSegment(start)));
         if (!file.ok()) return file.status();
         file_ = *file;
         file_segment_ = GetSegment(start);
+        prewritten_size_ = file_->GetSize();
         directory_unsynced_ = true;
       }
       return context_.file_system.Write(*file_, GetOffset(start), parts_);
@@ -204,16 +206,18 @@ void JournalWriter::PrewriteZeros() {
   prewrite_end_ = written_.end + size;
   const TimePoint now = std::chrono::steady_clock::now();
   if (now < std::exchange(prewrite_time_, now) + size * kMinPrewriteTimePerByte) return;
-  has_zeros_ = true;
+  if (GetOffset(prewrite_end_) <= prewritten_size_) return;
+  prewritten_size_ = GetOffset(prewrite_end_);
   // After a failure, such as on a full disk, the batches extend the file as usual.
   std::ignore = context_.file_system.WriteBytes(*file_, GetOffset(written_.end), std::string(size, '\0'));
 }
 
-// Replay ends at the first zeros, so they must be gone before a batch of the next segment counts as durable.
-Status JournalWriter::RemoveZeros(Location end) {
-  if (!has_zeros_) return {};
+// Replay ends at the first bytes that are no valid batch, so they must be gone before a batch of the next segment
+// counts as durable.
+Status JournalWriter::TruncateFile(Location end) {
+  if (prewritten_size_ <= GetOffset(end)) return {};
   KASKADE_RETURN_IF_ERROR(context_.file_system.Resize(*file_, GetOffset(end)));
-  has_zeros_ = false;
+  prewritten_size_ = 0;
   MarkFileUnsynced();
   return {};
 }

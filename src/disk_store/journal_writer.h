@@ -81,7 +81,7 @@ class JournalWriter {
   void MarkFileUnsynced();
   void PrewriteZeros();
   // Truncates `file_`, whose last batch ends at `end`.
-  Status RemoveZeros(Location end);
+  Status TruncateFile(Location end);
   void SyncFiles();
 
   StoreContext& context_;
@@ -115,9 +115,9 @@ class JournalWriter {
   std::shared_ptr<File> file_;
   std::vector<std::shared_ptr<File>> unsynced_files_;
   bool directory_unsynced_ = false;
-  bool has_zeros_ = false;     // `file_` may be longer than its batches.
-  Location prewrite_end_ = 0;  // PrewriteZeros runs again when the batches reach this location.
-  TimePoint prewrite_time_;    // When it last ran.
+  uint64_t prewritten_size_ = 0;  // Up to here, zeros or the old bytes of a spare may follow the batches of `file_`.
+  Location prewrite_end_ = 0;     // PrewriteZeros runs again when the batches reach this location.
+  TimePoint prewrite_time_;       // When it last ran.
   std::vector<std::string_view> parts_;
 };
 

@@ -39,19 +39,20 @@ void SegmentTable::MarkCollected(SegmentId id) {
 }
 
 std::shared_ptr<File> SegmentTable::Remove(SegmentId id) {
-  Segment segment = std::move(segments_.at(id));
+  const Segment segment = std::move(segments_.at(id));
   segments_.erase(id);
   total_bytes_ -= segment.size;
   live_bytes_ -= segment.live_bytes;
   if (segment.collected) collected_bytes_ -= segment.size;
-  return std::move(segment.file);
+  return segment.last_file.lock();
 }
 
 Result<std::shared_ptr<File>> SegmentTable::GetFile(SegmentId id) {
   const auto segment = segments_.find(id);
   if (segment == segments_.end()) return MakeError(StatusCode::kCorrupted, "segment {:08x} does not exist", id);
   if (segment->second.file) return segment->second.file;
-  Result<std::shared_ptr<File>> file = File::Open(layout_.GetSegmentPath(id));
+  Result<std::shared_ptr<File>> file = segment->second.last_file.lock();
+  if (!*file) file = File::Open(layout_.GetSegmentPath(id));
   if (file.code() == StatusCode::kNotFound) return Status(StatusCode::kCorrupted, file.status().message());
   if (!file.ok()) return file;
   if (open_order_.size() >= max_open_count_) {
@@ -59,7 +60,7 @@ Result<std::shared_ptr<File>> SegmentTable::GetFile(SegmentId id) {
     open_order_.pop_front();
   }
   open_order_.push_back(id);
-  segment->second.file = *file;
+  segment->second.last_file = segment->second.file = *file;
   return file;
 }
 

@@ -16,9 +16,10 @@ struct Segment {
   uint64_t size = 0;
   // An upper bound. It only guides garbage collection, which checks each payload before it drops a segment.
   uint64_t live_bytes = 0;
-  uint64_t birth = 0;          // SegmentTable::written_bytes when it was created or loaded.
-  bool collected = false;      // Nothing refers to it any more. The next checkpoint deletes it.
-  std::shared_ptr<File> file;  // Null unless it is open for reading.
+  uint64_t birth = 0;             // SegmentTable::written_bytes when it was created or loaded.
+  bool collected = false;         // Nothing refers to it any more. The next checkpoint deletes it.
+  std::shared_ptr<File> file;     // Null unless it is open for reading.
+  std::weak_ptr<File> last_file;  // Pending reads may still hold it after `file` is reset.
 
   uint64_t GetGarbageBytes() const { return size - std::min(size, live_bytes); }
 };
@@ -34,7 +35,7 @@ class SegmentTable {
   void AddLiveBytes(SegmentId id, uint64_t bytes);
   void RemoveLiveBytes(SegmentId id, uint64_t bytes);
   void MarkCollected(SegmentId id);
-  // Returns the segment's file if it is open.
+  // Returns the segment's file if it is open, here or in a pending read.
   std::shared_ptr<File> Remove(SegmentId id);
 
   // Yields kCorrupted if the segment is gone.

@@ -1,6 +1,7 @@
 #include "disk_store/space_monitor.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace kaskade {
 namespace {
@@ -9,6 +10,11 @@ constexpr uint64_t kKibibyte = 1024;
 constexpr uint64_t kMebibyte = 1024 * kKibibyte;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kPollIntervalWhenShort = 100ms;
+constexpr uint64_t kMaxSpareSeconds = 60;  // Spare segments hold at most the writes of this time.
+// The start of a segment takes three syncs instead of one, so a small store that is written fast has larger segments.
+constexpr uint64_t kSegmentsPerSecond = 4;
+constexpr uint64_t kMaxRateSegmentBytes = 8 * kMebibyte;
+constexpr uint64_t kToleratedGarbageSegmentCount = 8;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -30,6 +36,12 @@ uint64_t SpaceMonitor::GetDiskAvailableBytes() const {
   return SubtractOrZero(disk_available_bytes_, CountUnmeasuredBytes());
 }
 
+uint64_t SpaceMonitor::GetToleratedGarbageBytes() const {
+  const DiskStoreOptions& options = state_.context.options;
+  if (options.segment_bytes != 0) return options.tolerated_garbage_bytes;
+  return std::max(options.tolerated_garbage_bytes, kToleratedGarbageSegmentCount * segment_bytes_);
+}
+
 void SpaceMonitor::Poll(TimePoint now) {
   const auto& switches = state_.context.options.fault_switches;
   const bool disk_full = switches && switches->disk_full;
@@ -46,9 +58,25 @@ void SpaceMonitor::Poll(TimePoint now) {
   if (disk_full != used_bytes_at_disk_full_.has_value()) {
     used_bytes_at_disk_full_ = disk_full ? std::optional(used_bytes_) : std::nullopt;
   }
+  MeasureWriteRate(now);
   MeasureSpace();
   UpdateSpaceState();
+  LimitSpareSegments();
   next_poll_time_ = now + (IsShort() ? kPollIntervalWhenShort : kPollInterval);
+}
+
+void SpaceMonitor::MeasureWriteRate(TimePoint now) {
+  const WriteSample sample{now, state_.segments.written_bytes()};
+  if (!rate_start_) rate_start_ = sample;
+  const uint64_t bytes = sample.written_bytes - rate_start_->written_bytes;
+  if (const Duration elapsed = now - rate_start_->time; elapsed >= 1s) {
+    bytes_per_second_ = bytes * 1000 / (elapsed / 1ms);
+    rate_start_ = sample;
+  } else {
+    bytes_per_second_ = std::max(bytes_per_second_, bytes);
+  }
+  const uint64_t size = std::min(std::bit_floor(bytes_per_second_ / kSegmentsPerSecond), kMaxRateSegmentBytes);
+  if (size > rate_segment_bytes_ || size < rate_segment_bytes_ / 4) rate_segment_bytes_ = size;
 }
 
 void SpaceMonitor::MeasureSpace() {
@@ -56,7 +84,8 @@ void SpaceMonitor::MeasureSpace() {
   const DiskSpace disk = context.file_system.GetSpace(context.layout.directory);
   uint64_t capacity_bytes = disk.total_bytes;
   available_bytes_ = disk_available_bytes_ =
-      SubtractOrZero(disk.available_bytes + context.reserve_file_bytes, state_.journal->unwritten_bytes());
+      SubtractOrZero(disk.available_bytes + context.reserve_file_bytes + context.spare_segments.bytes(),
+                     state_.journal->unwritten_bytes());
   const auto limit_capacity = [&](uint64_t limit) {
     capacity_bytes = std::min(capacity_bytes, limit);
     available_bytes_ = std::min(available_bytes_, SubtractOrZero(limit, used_bytes_));
@@ -74,7 +103,9 @@ void SpaceMonitor::MeasureSpace() {
 
   segment_bytes_ = context.options.segment_bytes;
   if (segment_bytes_ == 0) {
-    segment_bytes_ = std::clamp(std::min(used_bytes_ / 32, capacity_bytes / 1024), 128 * kKibibyte, 128 * kMebibyte);
+    // Powers of two change rarely, so a spare segment usually has the right size.
+    const uint64_t preferred_bytes = std::max(std::bit_floor(used_bytes_ / 32), rate_segment_bytes_);
+    segment_bytes_ = std::clamp(std::min(preferred_bytes, capacity_bytes / 1024), 128 * kKibibyte, 128 * kMebibyte);
   }
   state_.journal->set_segment_bytes(segment_bytes_);
   GrowReserveFile(disk.available_bytes);
@@ -95,6 +126,21 @@ void SpaceMonitor::UpdateSpaceState() {
     space_state_ = SpaceState::kNormal;
   }
   backlogged_ = uses_reserve && space_state_ == SpaceState::kNormal;
+}
+
+// Spares take no part of the reserve, and an idle store has none.
+void SpaceMonitor::LimitSpareSegments() {
+  StoreContext& context = state_.context;
+  const uint64_t max_bytes = std::min({kMaxSpareSeconds * bytes_per_second_, 2 * context.options.checkpoint_bytes,
+                                       SubtractOrZero(available_bytes_, reserve_bytes_)});
+  context.spare_segments.set_max_bytes(max_bytes);
+  if (context.spare_segments.bytes() <= max_bytes || std::exchange(trimming_spare_segments_, true)) return;
+  context.RunInBackground(
+      context.maintenance, [&context, max_bytes] { return context.spare_segments.Trim(max_bytes); },
+      [this, &context](const Status& status) {
+        context.RequireOk(status);
+        trimming_spare_segments_ = false;
+      });
 }
 
 // The reserve above is only a threshold. The file holds real space, for a disk that another program fills:

@@ -7,7 +7,8 @@
 
 namespace kaskade {
 
-// Derives the space state, the reserve and the segment size from the capacity and the use, and keeps the reserve file.
+// Derives the space state, the reserve and the segment size from the capacity and the use, keeps the reserve file,
+// and limits the spare segments. Both count as available space.
 class SpaceMonitor {
  public:
   // `count_other_bytes` returns the bytes outside the segment table and the index.
@@ -27,14 +28,23 @@ class SpaceMonitor {
   uint64_t available_bytes() const { return available_bytes_; }
   // What the file system can still take, the reserve file included and whatever the configured capacity.
   uint64_t GetDiskAvailableBytes() const;
+  // Garbage that is not worth collecting unless space is short, however little is live.
+  uint64_t GetToleratedGarbageBytes() const;
   uint64_t reserve_bytes() const { return reserve_bytes_; }
   uint64_t segment_bytes() const { return segment_bytes_; }
   uint64_t index_file_bytes() const { return state_.index_file_bytes; }
 
  private:
+  struct WriteSample {
+    TimePoint time;
+    uint64_t written_bytes = 0;
+  };
+
   uint64_t CountUnmeasuredBytes() const;
+  void MeasureWriteRate(TimePoint now);
   void MeasureSpace();
   void UpdateSpaceState();
+  void LimitSpareSegments();
   void GrowReserveFile(uint64_t disk_available_bytes);
 
   StoreState& state_;
@@ -45,6 +55,10 @@ class SpaceMonitor {
   uint64_t measured_segment_bytes_ = 0;
   std::optional<uint64_t> used_bytes_at_disk_full_;  // Set while FaultSwitches::disk_full is.
   bool growing_reserve_file_ = false;
+  bool trimming_spare_segments_ = false;
+  std::optional<WriteSample> rate_start_;
+  uint64_t bytes_per_second_ = 0;    // Written to segments.
+  uint64_t rate_segment_bytes_ = 0;  // The segment size for that rate, with hysteresis.
 
   SpaceState space_state_ = SpaceState::kNormal;
   bool backlogged_ = false;

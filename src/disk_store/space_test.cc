@@ -258,6 +258,38 @@ TEST_F(SpaceTest, OverwritesOfNearlyFullStoreStayWithinCapacity) {
   ExpectKeys(0, kKeyCount);
 }
 
+// Counts the bytes written to journal segments, and those of them that extended a file.
+class JournalObserver : public FileSystem {
+ public:
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    const uint64_t old_size = file.GetSize();
+    KASKADE_RETURN_IF_ERROR(FileSystem::Write(file, offset, parts));
+    if (file.path().string().find("/segments/0") == std::string::npos) return {};
+    for (const std::string_view part : parts) written_bytes += part.size();
+    allocated_bytes += file.GetSize() - old_size;
+    return {};
+  }
+
+  std::atomic<uint64_t> written_bytes = 0;
+  std::atomic<uint64_t> allocated_bytes = 0;
+};
+
+TEST_F(SpaceTest, JournalReusesSegmentsAndIdleStoreDeletesSpares) {
+  constexpr uint64_t kKeyCount = 500;
+  const auto file_system = std::make_shared<JournalObserver>();
+  options_.file_system = file_system;
+  options_.segment_bytes = 128 << 10;
+  Reopen();
+  for (uint64_t count = 0; count < kKeyCount || file_system->allocated_bytes > file_system->written_bytes / 2;
+       ++count) {
+    ASSERT_LT(count, 100 * kKeyCount);
+    Put(count % kKeyCount);
+  }
+  ExpectKeys(0, kKeyCount);
+  for (uint64_t key = 0; key < kKeyCount; ++key) Delete(key);
+  EXPECT_TRUE(store_.WaitUntil([&] { return CountFileBytes(GetLayout().segments()) < 2 * options_.segment_bytes; }));
+}
+
 TEST_F(SpaceTest, DeletedGroupGivesBackItsSpace) {
   options_.segment_bytes = 64 << 10;
   Reopen();

@@ -63,6 +63,8 @@ bool StoreContext::RetryWhileDiskFull(const std::function<Status()>& action) {
 void StoreContext::ReleaseReserve() {
   RequireOk(file_system.Remove(layout.reserve()));
   reserve_file_bytes = 0;
+  spare_segments.set_max_bytes(0);
+  RequireOk(spare_segments.Trim(0));
 }
 
 void StoreContext::RequireOk(const Status& status) {

@@ -9,6 +9,7 @@
 #include "disk_store/identity_file.h"
 #include "disk_store/layout.h"
 #include "disk_store/ordered_pool.h"
+#include "disk_store/spare_segments.h"
 #include "disk_store/worker_pool.h"
 
 namespace kaskade {
@@ -41,6 +42,7 @@ class StoreContext {
   // Repeats `action` while it yields kNoSpace, after releasing the reserve file. Any other error ends the process.
   // Returns false if the store is closing and the disk is still full.
   bool RetryWhileDiskFull(const std::function<Status()>& action);
+  // Deletes the reserve file and the spare segments.
   void ReleaseReserve();
 
   // Ends the process unless `status` is ok.
@@ -61,6 +63,7 @@ class StoreContext {
 
   std::atomic<bool> closing = false;
   std::atomic<uint64_t> reserve_file_bytes = 0;
+  SpareSegments spare_segments{file_system, layout};
 
   WorkerPool readers{"store-read", 16};     // Each thread keeps one read in the disk's queue.
   WorkerPool blob_readers{"blob-read", 4};  // Apart from `readers`, so that no small read waits for a large one.
