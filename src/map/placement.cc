@@ -14,6 +14,8 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kMaxChainsPerCall = 16;  // Each costs a pass over all groups.
+constexpr size_t kMinCopysetsPerNode = 16;
+constexpr size_t kMaxGroupsPerCopyset = 3;  // More would leave too few sources to copy a lost node's groups from.
 constexpr double kEpsilon = 1e-6;
 constexpr double kRelativeTolerance = 0.02;  // A node this near to its share, or within one replica, is balanced.
 
@@ -69,11 +71,13 @@ class Balancer {
     }
   }
 
-  // Moves replicas directly from nodes above their share to nodes below it.
-  void BalanceReplicas(bool allow_repeated_moves) {
+  // Moves replicas directly from nodes above their share to nodes below it. The first placement costs no copying, so it
+  // uses none of the tolerance: nodes at its edge would pass it with the next small change of the shares.
+  void BalanceReplicas(bool is_first_placement) {
+    const auto needs_move = [&](NodeId node) { return is_first_placement || IsUnbalanced(node); };
     std::vector<NodeId> sources(nodes_.size());
     std::iota(sources.begin(), sources.end(), 0);
-    if (std::ranges::none_of(sources, [&](NodeId node) { return IsUnbalanced(node); })) return;
+    if (std::ranges::none_of(sources, needs_move)) return;
     std::vector<std::vector<GroupId>> groups_by_node(nodes_.size());
     for (GroupId group = 0; group < groups_.size(); ++group) {
       for (const NodeId node : groups_[group].targets) groups_by_node[node].push_back(group);
@@ -87,8 +91,8 @@ class Balancer {
         std::iter_swap(
             source, std::ranges::max_element(source, sources.end(), {}, [&](NodeId node) { return GetExcess(node); }));
         if (GetExcess(*source) <= 0 || GetExcess(*source) - GetExcess(*destination) <= 1 + kEpsilon) break;
-        if (!IsUnbalanced(*source) && !IsUnbalanced(*destination)) break;
-        moved = MoveAnyReplica(groups_by_node[*source], *source, *destination, allow_repeated_moves);
+        if (!needs_move(*source) && !needs_move(*destination)) break;
+        moved = MoveAnyReplica(groups_by_node[*source], *source, *destination, is_first_placement);
       }
       if (!moved) destinations.erase(destination);
     }
@@ -279,16 +283,34 @@ class Balancer {
   std::set<GroupId> changed_;
 };
 
+// Returns how many groups share one set of targets. That divides the number of each node's peers, and so the resets,
+// handshakes and wake-ups when a rack fails or returns (journal/copysets.md).
+size_t ChooseGroupsPerCopyset(const std::vector<PlacementNode>& nodes, size_t group_count) {
+  const size_t node_count = std::ranges::count_if(nodes, [](const PlacementNode& node) { return node.weight > 0; });
+  const size_t groups_per_node = group_count * kReplicaCount / node_count;
+  if (node_count <= groups_per_node) return 1;  // Its groups share peers anyway.
+  return std::clamp<size_t>(groups_per_node / kMinCopysetsPerNode, 1, kMaxGroupsPerCopyset);
+}
+
+// Fills the empty targets of `groups`, and evens out replicas, primaries and successors.
+void CompletePlacement(const std::vector<PlacementNode>& nodes, std::vector<PlacementGroup>& groups, uint64_t seed) {
+  Balancer balancer(nodes, groups, groups.size() + 1, seed);
+  balancer.ReplaceInvalidTargets();
+  for (const PlacementGroup& group : groups) KASKADE_CHECK(!Contains(group.targets, kNoNode));
+  balancer.BalanceReplicas(/*is_first_placement=*/true);
+  balancer.BalancePrimaries();
+  balancer.SpreadSuccession();
+}
+
 }  // namespace
 
 std::vector<TargetSet> PlaceGroups(const std::vector<PlacementNode>& nodes, size_t group_count, uint64_t seed) {
+  const size_t groups_per_copyset = ChooseGroupsPerCopyset(nodes, group_count);
+  std::vector<PlacementGroup> copysets((group_count + groups_per_copyset - 1) / groups_per_copyset);
+  CompletePlacement(nodes, copysets, seed);
   std::vector<PlacementGroup> groups(group_count);
-  Balancer balancer(nodes, groups, group_count + 1, seed);
-  balancer.ReplaceInvalidTargets();
-  for (const PlacementGroup& group : groups) KASKADE_CHECK(!Contains(group.targets, kNoNode));
-  balancer.BalanceReplicas(/*allow_repeated_moves=*/true);
-  balancer.BalancePrimaries();
-  balancer.SpreadSuccession();
+  for (GroupId group = 0; group < group_count; ++group) groups[group] = copysets[group % copysets.size()];
+  CompletePlacement(nodes, groups, seed);
   std::vector<TargetSet> result;
   result.reserve(groups.size());
   for (const PlacementGroup& group : groups) result.push_back(group.targets);
@@ -299,7 +321,7 @@ std::vector<GroupId> RebalanceGroups(const std::vector<PlacementNode>& nodes, st
                                      size_t max_changes, uint64_t seed) {
   Balancer balancer(nodes, groups, max_changes, seed);
   balancer.ReplaceInvalidTargets();
-  balancer.BalanceReplicas(/*allow_repeated_moves=*/false);
+  balancer.BalanceReplicas(/*is_first_placement=*/false);
   balancer.BalancePrimaries();
   return balancer.GetChangedGroups();
 }

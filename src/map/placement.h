@@ -22,7 +22,8 @@ struct PlacementGroup {
 };
 
 // Returns the targets of `group_count` new groups: in distinct racks if there are at least 3, and in proportion to the
-// weights as far as that allows. Requires: at least 3 `nodes` have a rack and a weight and may receive.
+// weights as far as that allows. In a large cluster, up to 3 groups have the same targets. Requires: at least 3 `nodes`
+// have a rack and a weight and may receive.
 std::vector<TargetSet> PlaceGroups(const std::vector<PlacementNode>& nodes, size_t group_count, uint64_t seed);
 
 // Changes the targets of about `max_changes` of `groups` at most, and returns their IDs in order. It empties the nodes

@@ -127,16 +127,19 @@ TEST_P(PlacementShapeTest, MovesLittleMoreThanTheMinimum) {
   if (rack_count > 3) expect_minimal("drain a rack", nodes);
 }
 
-TEST(PlacementTest, SpreadsPeersAndSuccessors) {
+TEST(PlacementTest, BoundsPeersAndSpreadsSuccessors) {
   const std::vector<PlacementNode> nodes = MakeNodes(1000, 25);
   const std::vector<TargetSet> groups = PlaceGroups(nodes, 20000, 7);
   std::vector<std::set<NodeId>> peers(nodes.size());
   std::map<std::pair<NodeId, NodeId>, int> inherited_counts;
   for (const TargetSet& targets : groups) {
     for (const NodeId node : targets) peers[node].insert(targets.begin(), targets.end());
-    EXPECT_LE(++inherited_counts[std::pair(targets[0], targets[1])], 2);
+    EXPECT_LE(++inherited_counts[std::pair(targets[0], targets[1])], 3);
   }
-  for (const std::set<NodeId>& node_peers : peers) EXPECT_GE(node_peers.size(), 90);  // Of 120 at most.
+  for (const std::set<NodeId>& node_peers : peers) {
+    EXPECT_GE(node_peers.size(), 35);  // 20 copysets have 41 nodes at most.
+    EXPECT_LE(node_peers.size(), 45);
+  }
   for (const double count : CountInSlots(nodes.size(), groups, 1, 1)) EXPECT_NEAR(count, 20, 5);
 }
 
