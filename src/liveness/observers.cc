@@ -14,10 +14,12 @@ std::vector<NodeId> ChooseObservers(const ClusterMap& map, NodeId node, size_t c
   while (observers.size() < count) {
     std::optional<std::tuple<bool, bool, size_t, NodeId>> best;
     for (NodeId candidate = 0; candidate < map.nodes.size(); ++candidate) {
+      const size_t hash = boost::hash_value(std::pair(node, candidate));
+      // Only a higher hash beats a node of an unused rack, so most records need not be read.
+      if (best && std::get<0>(*best) && hash < std::get<size_t>(*best)) continue;
       const NodeRecord& record = map.nodes[candidate];
       if (!record.up || candidate == node || Contains(observers, candidate)) continue;
-      const std::tuple score(!Contains(used_racks, record.rack), record.rack != own_rack,
-                             boost::hash_value(std::pair(node, candidate)), candidate);
+      const std::tuple score(!Contains(used_racks, record.rack), record.rack != own_rack, hash, candidate);
       if (!best || score > *best) best = score;
     }
     if (!best) break;

@@ -11,12 +11,15 @@
 #include <csignal>
 #include <cstdint>
 
+#include "base/clock.h"
 #include "base/status.h"
 
 namespace kaskade {
 namespace {
 
 constexpr size_t kChildStackSize = size_t{64} * 1024;
+constexpr Duration kMinExitDelay = 200ms;
+constexpr Duration kExitDelaySpread = 500ms;
 
 // The sanitizers' runtimes take every clone for a fork, which corrupts their state if the memory is shared.
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
@@ -35,6 +38,10 @@ int RunChild(void* pipe_output) {
   syscall(SYS_sched_setscheduler, 0, SCHED_IDLE, &parameters);
   char byte = 0;
   syscall(SYS_read, STDIN_FILENO, &byte, 1);
+  // Even at idle priority it contends for the kernel's locks, so it waits until the failover is over. The delay differs
+  // between nodes that crash together.
+  const timespec delay{.tv_nsec = (kMinExitDelay + 1ms * (syscall(SYS_getpid) * 97 % (kExitDelaySpread / 1ms))) / 1ns};
+  syscall(SYS_nanosleep, &delay, nullptr);
   return 0;
 }
 
