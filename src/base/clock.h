@@ -24,6 +24,11 @@ inline uint64_t ToMicroseconds(Duration duration) {
 
 inline double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+// Returns the first multiple of `resolution` that is not before `time`. Requires: `resolution` is positive.
+inline TimePoint RoundUpTime(TimePoint time, Duration resolution) {
+  return time == kNever ? kNever : time + (resolution - time.time_since_epoch() % resolution) % resolution;
+}
+
 // Reads the system's clocks. For drivers only.
 inline Clock ReadSystemClock() {
   return {std::chrono::steady_clock::now(), ToMicroseconds(std::chrono::system_clock::now().time_since_epoch())};

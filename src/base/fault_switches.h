@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
 
+#include "base/clock.h"
 #include "kaskade/status.h"
 
 namespace kaskade {
@@ -22,5 +24,9 @@ struct FaultSwitches {
 
 // Maps `path`, creating it with zeros if it does not exist.
 Result<std::shared_ptr<FaultSwitches>> MapFaultSwitches(const std::filesystem::path& path);
+
+// An injected `delay` ends on a multiple of the result, and so never early. The processes on one core then share their
+// timer interrupts (journal/wake-ups.md).
+inline Duration GetInjectionResolution(Duration delay) { return std::clamp<Duration>(delay / 4, 1ns, 250us); }
 
 }  // namespace kaskade

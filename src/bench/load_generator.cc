@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "bench/payload.h"
+#include "testbed/core_partition.h"
 
 namespace kaskade {
 namespace {
@@ -19,8 +20,10 @@ LoadGenerator::LoadGenerator(const Load& load, RunRecord& record)
                .keys = KeySpace(record.run_id),
                .population = Population(load.preload_objects, record.generator_index, record.generator_count)} {}
 
-Status LoadGenerator::OpenClients(const std::string& config_path, const ClientOptions& options) {
+Status LoadGenerator::OpenClients(const std::string& config_path, const ClientOptions& options,
+                                  const ClusterLayout& layout) {
   for (uint32_t index = 0; index < record_.client_count; ++index) {
+    const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForClient(layout, index);
     Result<std::unique_ptr<Client>> client = Client::Open(config_path, options);
     if (!client.ok()) return client.status();
     workers_.push_back(std::make_unique<LoadWorker>(std::move(*client), options.timeout, context_,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/load_worker.h"
+#include "testbed/cluster_layout.h"
 
 namespace kaskade {
 
@@ -15,7 +16,7 @@ class LoadGenerator {
   // `load` and `record` must outlive this object.
   LoadGenerator(const Load& load, RunRecord& record);
 
-  Status OpenClients(const std::string& config_path, const ClientOptions& options);
+  Status OpenClients(const std::string& config_path, const ClientOptions& options, const ClusterLayout& layout);
   const KeySpace& GetKeys() const { return context_.keys; }
 
   Status Preload(uint32_t concurrency);

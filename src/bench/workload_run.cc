@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Between the preload and the load, so that the first does not disturb the second.
+constexpr uint32_t kMinClientCount = 2;
 constexpr uint64_t kSettleTimeNs = 300'000'000;
 // Requests that each client keeps in flight during the preload and the final read, unless the cluster is local.
 constexpr uint32_t kRemoteBatchWindow = 128;
@@ -31,10 +32,11 @@ uint32_t ChooseClientCount(const Workload& workload, uint32_t generator_count) {
   const Load& load = workload.load;
   const uint32_t core_count = std::thread::hardware_concurrency();
   // One of several generators has its machine to itself; a single one usually shares it with the cluster.
-  const uint32_t limit = std::max(2U, generator_count > 1 ? core_count : core_count / 3);
+  const uint32_t limit = std::max(kMinClientCount, generator_count > 1 ? core_count : core_count / 3);
   if (load.concurrency != 0) return std::min(limit, load.concurrency / 16 + 1);
   const double rate = load.GetPeakRate() / generator_count + (workload.faults.empty() ? 0 : kPeakProbeRate);
-  return static_cast<uint32_t>(std::clamp<double>(std::ceil(rate / kRatePerClient), 2, std::min(limit, 8U)));
+  return static_cast<uint32_t>(
+      std::clamp<double>(std::ceil(rate / kRatePerClient), kMinClientCount, std::min(limit, 8U)));
 }
 
 // One generator's run. Generator 0 also observes the cluster, and runs the faults and their probes.
@@ -191,10 +193,7 @@ Status WorkloadRun::WaitForOtherGenerators(Rendezvous::Stage stage) {
 Status WorkloadRun::RunStages(RunRecord& record, LoadGenerator& generator) {
   if (options_.generator_count > 1) KASKADE_RETURN_IF_ERROR(rendezvous_.emplace().Join(config_path_, record));
   if (options_.generator_index == 0) KASKADE_RETURN_IF_ERROR(ObserveCluster(generator));
-  {
-    const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForClients(layout_.value_or(ClusterLayout()));
-    KASKADE_RETURN_IF_ERROR(generator.OpenClients(config_path_, options_.client));
-  }
+  KASKADE_RETURN_IF_ERROR(generator.OpenClients(config_path_, options_.client, layout_.value_or(ClusterLayout())));
   const uint32_t batch_concurrency =
       layout_ ? std::max(256U, 2 * layout_->node_count) : kRemoteBatchWindow * record.client_count;
   KASKADE_RETURN_IF_ERROR(generator.Preload(batch_concurrency));
@@ -222,6 +221,10 @@ Status WorkloadRun::Run(RunRecord& record) {
   // A new cluster gets the same keys for the same seed. An existing one may hold those of earlier runs.
   const bool is_new = owns_cluster_ && layout_->disposable;
   record.run_id = options_.run_id.value_or(is_new ? workload_.load.seed : std::random_device()());
+  const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForObserver(layout_.value_or(ClusterLayout()));
+  if (!options_.client_count && layout_ && IsMachineOversubscribed(*layout_)) {
+    record.client_count = std::min(record.client_count, std::max(kMinClientCount, CountClientCores()));
+  }
   const auto generator = std::make_unique<LoadGenerator>(workload_.load, record);
   Status status = RunStages(record, *generator);
   // These call the generator from their threads.

@@ -10,10 +10,6 @@ namespace {
 // Timers fire on multiples of this, so that those of several groups share one wake-up of the process.
 constexpr Duration kTimerResolution = 2ms;
 
-TimePoint RoundUp(TimePoint time) {
-  return time + (kTimerResolution - time.time_since_epoch() % kTimerResolution) % kTimerResolution;
-}
-
 }  // namespace
 
 Group& GroupTable::Add(StoredGroup stored, const GroupRow& row) {
@@ -92,7 +88,7 @@ void GroupTable::PollSlot(GroupId group, Slot& slot) {
   const bool awaits_sync =
       slot.group.IsAwaitingSync() || (was_awaiting_sync && context_.store.GetDurableSequence() != durable_sequence_);
   if (awaits_sync && !std::exchange(slot.awaiting_sync, true)) awaiting_sync_.push_back(group);
-  const TimePoint timer = deadline == kNever ? kNever : RoundUp(deadline);
+  const TimePoint timer = RoundUpTime(deadline, kTimerResolution);
   // A timer that is early only costs a poll, but an idle process should not wake for one that is no longer needed.
   if (timer < slot.timer || timer - slot.timer > context_.options.suspicion_delay) {
     slot.timer = timer;

@@ -39,7 +39,9 @@ void StoreContext::PostBlocking(std::function<void()> task) {
 
 void StoreContext::DelaySync() const {
   const uint32_t switched_us = options.fault_switches ? options.fault_switches->sync_delay_us.load() : 0;
-  std::this_thread::sleep_for(switched_us != 0 ? std::chrono::microseconds(switched_us) : options.sync_delay);
+  const Duration delay = switched_us != 0 ? std::chrono::microseconds(switched_us) : options.sync_delay;
+  if (delay == Duration::zero()) return;
+  std::this_thread::sleep_until(RoundUpTime(std::chrono::steady_clock::now() + delay, GetInjectionResolution(delay)));
 }
 
 bool StoreContext::RetryWhileDiskFull(const std::function<Status()>& action) {

@@ -77,6 +77,8 @@ class EpollLoop final : public EventLoop {
 
   void Schedule(TimePoint time, std::function<void()> task) override { timers_.emplace(time, std::move(task)); }
 
+  void SetTimerResolution(Duration resolution) override { timer_resolution_ = resolution; }
+
   void AddInputHandler(std::function<void()> handler) override { input_handlers_.push_back(std::move(handler)); }
 
   void AddPoller(std::function<TimePoint()> poller) override { pollers_.push_back(std::move(poller)); }
@@ -207,7 +209,7 @@ class EpollLoop final : public EventLoop {
     lock.unlock();
     batch_thread_id_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     const TimePoint deadline = CallHandlers();
-    if (deadline > clock_.now) SetTimer(deadline);
+    if (deadline > clock_.now) SetTimer(RoundUpTime(deadline, timer_resolution_));
     batch_thread_id_.store({}, std::memory_order_relaxed);
     lock.lock();
     is_in_batch_ = false;
@@ -256,6 +258,7 @@ class EpollLoop final : public EventLoop {
   Clock clock_ = ReadSystemClock();
   std::atomic<std::thread::id> batch_thread_id_;
   TimePoint timer_deadline_ = kNever;
+  Duration timer_resolution_ = 1ns;
   std::vector<Watch> watches_;  // Indexed by descriptor.
   uint64_t watch_count_ = 0;
   std::vector<epoll_event> current_events_;

@@ -38,6 +38,8 @@ class EventLoop {
   // posts may wait until it returns. Requires: the mode is kWithBlockingTasks.
   virtual void PostBlocking(std::function<void()> task) = 0;
   virtual void Schedule(TimePoint time, std::function<void()> task) = 0;
+  // Lets the loop sleep past a deadline until the next multiple of `resolution`.
+  virtual void SetTimerResolution(Duration resolution) = 0;
 
   // Adds a function that runs in each batch after the descriptor handlers, and before tasks and pollers.
   virtual void AddInputHandler(std::function<void()> handler) = 0;

@@ -122,6 +122,7 @@ Result<std::unique_ptr<Transport>> Transport::Create(EventLoop& loop, const Conf
   NetworkInjection injection;
   if (config.injection) {
     injection = {std::chrono::microseconds(config.injection->network_delay_us), options.fault_switches};
+    loop.SetTimerResolution(GetInjectionResolution(injection.delay));
   }
   auto transport = std::make_unique<SocketTransport>(loop, std::move(*authenticator), injection);
   if (!options.listen_address.empty()) KASKADE_RETURN_IF_ERROR(transport->Listen(options.listen_address));

@@ -1,44 +1,58 @@
 #include "testbed/core_partition.h"
 
+#include <algorithm>
+
 namespace kaskade {
 namespace {
 
 constexpr size_t kOversubscribedNodesPerCore = 8;
-constexpr size_t kCoresPerClientCore = 4;
+constexpr size_t kCoresPerReservedCore = 4;  // Reserved for monitors and clients.
+constexpr size_t kCoresPerClientCore = 6;
 
-cpu_set_t GetAllowedCores() {
+cpu_set_t GetThreadCores() {
   cpu_set_t cores{};
   ::sched_getaffinity(0, sizeof(cores), &cores);
   return cores;
 }
 
-size_t CountAllowedCores() {
-  const cpu_set_t cores = GetAllowedCores();
-  return CPU_COUNT(&cores);
+// The first call precedes every restriction by ScopedCoreAffinity.
+const cpu_set_t& GetProcessCores() {
+  static const cpu_set_t cores = GetThreadCores();
+  return cores;
 }
 
-size_t CountNodeCores() { return CountAllowedCores() - (CountAllowedCores() / kCoresPerClientCore); }
+size_t CountCores() { return CPU_COUNT(&GetProcessCores()); }
+size_t CountNodeCores() { return CountCores() - (CountCores() / kCoresPerReservedCore); }
+size_t GetFirstClientCore() { return CountCores() - CountClientCores(); }
 
 }  // namespace
 
 bool IsMachineOversubscribed(const ClusterLayout& layout) {
-  return layout.node_count > kOversubscribedNodesPerCore * CountAllowedCores();
+  return layout.node_count > kOversubscribedNodesPerCore * CountCores() && CountNodeCores() < CountCores();
 }
 
-ScopedCoreAffinity ScopedCoreAffinity::CreateForClients(const ClusterLayout& layout) {
-  const bool has_own_cores = IsMachineOversubscribed(layout) && CountNodeCores() < CountAllowedCores();
-  return {has_own_cores ? CountNodeCores() : 0, SIZE_MAX};
+uint32_t CountClientCores() { return std::max<size_t>(1, CountCores() / kCoresPerClientCore); }
+
+ScopedCoreAffinity ScopedCoreAffinity::CreateForClient(const ClusterLayout& layout, uint32_t client_index) {
+  const size_t core = GetFirstClientCore() + (client_index % CountClientCores());
+  return {layout, core, core + 1};
 }
 
 ScopedCoreAffinity ScopedCoreAffinity::CreateForComponent(const ClusterLayout& layout, Component component) {
-  if (component.kind != Component::Kind::kNode || !IsMachineOversubscribed(layout)) return CreateForClients(layout);
-  return {0, CountNodeCores()};
+  if (component.kind == Component::Kind::kNode) return {layout, 0, CountNodeCores()};
+  return {layout, CountNodeCores(), std::max(GetFirstClientCore(), CountNodeCores() + 1)};
 }
 
-ScopedCoreAffinity::ScopedCoreAffinity(size_t first, size_t end) : original_cores_(GetAllowedCores()) {
+ScopedCoreAffinity ScopedCoreAffinity::CreateForObserver(const ClusterLayout& layout) {
+  return {layout, 0, GetFirstClientCore()};
+}
+
+ScopedCoreAffinity::ScopedCoreAffinity(const ClusterLayout& layout, size_t first, size_t end)
+    : original_cores_(GetThreadCores()) {
+  if (!IsMachineOversubscribed(layout)) return;
   cpu_set_t cores{};
   for (size_t core = 0, index = 0; core < CPU_SETSIZE; ++core) {
-    if (!CPU_ISSET(core, &original_cores_)) continue;
+    if (!CPU_ISSET(core, &GetProcessCores())) continue;
     if (index >= first && index < end) CPU_SET(core, &cores);
     ++index;
   }

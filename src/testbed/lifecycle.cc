@@ -15,8 +15,6 @@
 namespace kaskade {
 namespace {
 
-constexpr int kNodeNiceIncrement = 19;
-
 namespace fs = std::filesystem;
 
 Result<Process> SpawnComponent(const ClusterLayout& layout, Component component) {
@@ -83,9 +81,8 @@ Status StartComponents(const ClusterLayout& layout, std::span<const Component> c
     }
     Result<Process> process = SpawnComponent(layout, component);
     if (!process.ok()) return process.status();
-    // Monitors and clients would have machines of their own, so they should not queue behind hundreds of nodes.
-    if (component.kind == Component::Kind::kNode && IsMachineOversubscribed(layout))
-      process->LowerPriority(kNodeNiceIncrement);
+    // A node runs for about 50 us at a time, so preempting it only adds task switches (journal/wake-ups.md).
+    if (component.kind == Component::Kind::kNode && IsMachineOversubscribed(layout)) process->DisablePreemption();
     started.push_back({component, std::move(*process)});
   }
   return {};

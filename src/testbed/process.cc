@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <spawn.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -129,14 +129,15 @@ std::optional<Process> Process::Find(const fs::path& directory) {
   return process;
 }
 
-void Process::LowerPriority(int increment) const {
-  ::setpriority(PRIO_PROCESS, pid_, ::getpriority(PRIO_PROCESS, 0) + increment);
+void Process::DisablePreemption() const {
+  const sched_param parameters{};
+  ::sched_setscheduler(pid_, SCHED_BATCH, &parameters);
 }
 
-void Process::SendSignal(int signal) const {
-  // A process needs CPU time to die. Only root can undo LowerPriority; for others the crash just takes longer.
-  if (signal == SIGKILL && !HasExited()) ::setpriority(PRIO_PGRP, pid_, ::getpriority(PRIO_PROCESS, 0));
-  ::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal, nullptr, 0);
+void Process::SendSignal(int signal) const { ::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal, nullptr, 0); }
+
+void Process::KillGroup() const {
+  if (!HasExited()) ::killpg(pid_, SIGKILL);
 }
 
 bool Process::WaitForExit(TimePoint deadline) const {
@@ -174,8 +175,10 @@ uint64_t Process::GetResidentBytes() const {
 }
 
 void TerminateProcesses(std::span<const Process> processes, int signal, Duration timeout) {
-  for (const Process& process : processes) process.SendSignal(signal);
-  if (signal != SIGKILL) {
+  if (signal == SIGKILL) {
+    for (const Process& process : processes) process.KillGroup();
+  } else {
+    for (const Process& process : processes) process.SendSignal(signal);
     for (const Process& process : processes) process.SendSignal(SIGCONT);
   }
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;

@@ -24,9 +24,11 @@ class Process {
   // Returns the process recorded in `directory`, unless it has exited. Waits for one that is being killed.
   static std::optional<Process> Find(const std::filesystem::path& directory);
 
-  // Raises the nice value of the main thread, and of the threads that it starts later, by `increment`.
-  void LowerPriority(int increment) const;
+  // Keeps the wake-ups of the main thread, and of the threads that it starts later, from preempting other threads.
+  void DisablePreemption() const;
   void SendSignal(int signal) const;
+  // Sends SIGKILL to the process and its children.
+  void KillGroup() const;
   // Returns whether the process has exited, and closed its files, by `deadline`.
   bool WaitForExit(TimePoint deadline) const;
   bool HasExited() const { return WaitForExit(TimePoint()); }
