@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <numeric>
 #include <random>
 
 #include "disk_store/file_system.h"
@@ -18,6 +19,7 @@ namespace kaskade {
 namespace {
 
 constexpr uint64_t kOverheadBytes = 270;  // What a new object adds to the journal and the index, besides its payload.
+constexpr uint64_t kDeleteFlag = uint64_t{1} << 63;  // In an object number, has Write delete the object.
 
 struct Settings {
   std::string scenario;
@@ -28,6 +30,7 @@ struct Settings {
   uint64_t writes_per_second = 0;  // 0 means no limit.
   GroupId group_count = 64;
   bool skewed = false;
+  bool deletes = false;
   DiskStoreOptions store{.cluster_id = "benchmark"};
 };
 
@@ -68,6 +71,7 @@ class Benchmark {
     if (settings_.scenario == "blobs") return RunBlobs();
     Write("create", settings_.object_count, [](uint64_t number) { return number; });
     if (settings_.scenario == "cold") return RunCold();
+    if (settings_.deletes) return RunDeletes();
     Write("overwrite", settings_.operation_count, [this](uint64_t) { return DrawObject(); });
     if (settings_.scenario == "full") {
       return Write("overwrite again", settings_.operation_count, [this](uint64_t) { return DrawObject(); });
@@ -92,6 +96,7 @@ class Benchmark {
     const double start_time = GetSeconds();
     const double start_written = ReadProcessCounter("io", "wchar:");
     batch_seconds_.clear();
+    put_count_ = 0;
     run();
     const double seconds = GetSeconds() - start_time;
     const auto operations = static_cast<double>(count);
@@ -101,11 +106,12 @@ class Benchmark {
                ReadProcessCounter("status", "VmHWM:") / 1024);
     if (!batch_seconds_.empty()) {
       std::ranges::sort(batch_seconds_);
-      fmt::print(
-          ", WA {:.2f}, batch ms p50 {:.2f} p99 {:.2f} max {:.1f}, used {} MB, refused {}",
-          (ReadProcessCounter("io", "wchar:") - start_written) / operations / static_cast<double>(payload_.data.size()),
-          batch_seconds_[batch_seconds_.size() / 2] * 1e3, batch_seconds_[batch_seconds_.size() * 99 / 100] * 1e3,
-          batch_seconds_.back() * 1e3, store_->GetStatistics().used_bytes >> 20, refused_count_);
+      fmt::print(", WA {:.2f}, batch ms p50 {:.2f} p99 {:.2f} max {:.1f}, used {} MB, refused {}",
+                 (ReadProcessCounter("io", "wchar:") - start_written) /
+                     static_cast<double>(std::max<uint64_t>(put_count_ * payload_.data.size(), 1)),
+                 batch_seconds_[batch_seconds_.size() / 2] * 1e3,
+                 batch_seconds_[batch_seconds_.size() * 99 / 100] * 1e3, batch_seconds_.back() * 1e3,
+                 store_->GetStatistics().used_bytes >> 20, refused_count_);
     }
     fmt::print("\n");
   }
@@ -146,18 +152,41 @@ class Benchmark {
         refused_count_ += store_->GetSpaceState() != SpaceState::kNormal ? 1 : 0;
         WaitUntil([&] { return !store_->IsBacklogged() && store_->GetSpaceState() == SpaceState::kNormal; });
         for (; batch.size() < settings_.batch_size && number < count; ++number) {
-          const uint64_t object = choose_object(number);
-          const auto& [group, entry] = batch.emplace_back(GetGroup(object), MakeEntry(object));
+          const uint64_t choice = choose_object(number);
+          const uint64_t object = choice & ~kDeleteFlag;
+          auto& [group, entry] = batch.emplace_back(GetGroup(object), MakeEntry(object));
+          if (choice == object) {
+            ++put_count_;
+          } else {
+            entry.record = {entry.record.position, EntryKind::kDelete, entry.record.key, 0, 0, entry.issued_unix_us};
+            entry.payload.reset();
+          }
           store_->AppendEntry(group, entry);
         }
         store_.Sync();
         for (const auto& [group, entry] : batch) {
           store_->ApplyEntry(group, entry);
           if (entry.index() % 1024 == 0 && entry.index() > 16384) store_->TrimResults(group, entry.index() - 16384, 0);
+          if (settings_.deletes && entry.index() % 8192 == 0 && entry.index() > 65536) {
+            store_->PurgeTombstones(group, entry.index() - 65536);
+          }
         }
         batch_seconds_.push_back(GetSeconds() - start_time);
       }
     });
+  }
+
+  // The writes of workloads/full-store.json: of 8, one deletes an object, one creates one, and the others overwrite.
+  void RunDeletes() {
+    std::vector<uint64_t> objects(settings_.object_count);
+    std::iota(objects.begin(), objects.end(), 0);
+    uint64_t last_object = objects.back();
+    for (int pass = 1; pass <= 4; ++pass) {
+      Write(fmt::format("with deletes, {}", pass), settings_.operation_count, [&](uint64_t number) {
+        if (number % 8 == 0) return std::exchange(objects[DrawObject()], ++last_object) | kDeleteFlag;
+        return number % 8 == 1 ? last_object : objects[DrawObject()];
+      });
+    }
   }
 
   void Read(std::string_view name) {
@@ -298,6 +327,7 @@ class Benchmark {
   std::vector<LogIndex> last_indexes_;
   std::mt19937_64 random_{1};
   std::vector<double> batch_seconds_;
+  uint64_t put_count_ = 0;
   uint64_t refused_count_ = 0;  // Batches that found the store full.
 };
 
@@ -319,6 +349,7 @@ int RunBenchmark(int argument_count, char** arguments) {
   app.add_option("--cache-bytes", settings.store.record_cache_bytes);
   app.add_option("--payload-cache-bytes", settings.store.payload_cache_bytes);
   app.add_option("--checkpoint-records", settings.store.checkpoint_records);
+  app.add_flag("--deletes", settings.deletes, "After the creates, four passes of overwrites, deletes and creates");
   app.add_flag("--skewed", settings.skewed);
   CLI11_PARSE(app, argument_count, arguments);
   if (settings.scenario == "blobs" && (settings.object_bytes == 0 || settings.object_bytes % (1 << 20) != 0)) {
