@@ -184,6 +184,7 @@ TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
       store_.Sync();
       file_system->durable_step = step;
     }
+    if (step == 300) options_.compresses_index = true;
     if (step % 300 == 0) Reopen();
   }
   store_.Close();

@@ -50,6 +50,7 @@ struct DiskStoreOptions {
   uint64_t tolerated_garbage_bytes = uint64_t{16} << 20;  // Or as much as is live, unless space is short.
   // Zeros that a slowly growing journal keeps ahead of its end, for faster syncs. Unset means 256 KiB, or 0 on tmpfs.
   std::optional<uint64_t> prewrite_bytes;
+  std::optional<bool> compresses_index;  // Unset means once the store is two thirds full.
   uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
   Duration scrub_interval = 10min;  // From the end of one scrub pass, or from Open, to the next pass.
   Duration blob_retention = 10s;    // How long the blob of a replaced record stays readable.

@@ -45,7 +45,7 @@ Result<IdentityRecord> ReadIdentity(const File& file) {
     if (!block || !block->starts_with(kIdentityMagic)) continue;
     Decoder decoder(std::string_view(*block).substr(kIdentityMagic.size()));
     uint32_t version = 0;
-    decoder.Read(version);
+    Decoder(decoder.remaining()).Read(version);
     if (version == 0 || version > kStoreFormatVersion) {
       return MakeError(StatusCode::kInvalidArgument,
                        "{} has format version {}, but this release reads only versions 1 to {}", file.path().string(),
@@ -85,7 +85,7 @@ Result<std::unique_ptr<IdentityFile>> IdentityFile::Open(FileSystem& file_system
       return MakeError(StatusCode::kInvalidArgument, "data directory {} holds no store, but {} exists", directory,
                        path.string());
     }
-    record = IdentityRecord{cluster_id, node_id, GenerateRandomId(), 0, GenerateRandomId(), false};
+    record = IdentityRecord{kBaseFormatVersion, cluster_id, node_id, GenerateRandomId(), 0, GenerateRandomId(), false};
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory / ".."));
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory));
   }
@@ -106,9 +106,13 @@ IdentityRecord IdentityFile::GetRecord() const {
   return record_;
 }
 
-Status IdentityFile::RaiseFormatVersion() {
+Status IdentityFile::RaiseFormatVersion(uint32_t version) {
   const std::lock_guard lock(mutex_);
-  return WriteRecord();
+  if (record_.format_version >= version) return {};
+  const uint32_t old_version = std::exchange(record_.format_version, version);
+  Status status = WriteRecord();
+  if (!status.ok()) record_.format_version = old_version;
+  return status;
 }
 
 Status IdentityFile::CountBoot() {
@@ -131,8 +135,8 @@ Status IdentityFile::SetIndexDamaged(bool damaged) {
 
 // Overwrites in place, which works on a full disk. A damaged copy goes first, so that a valid one exists at all times.
 Status IdentityFile::WriteRecord() {
-  const std::string block =
-      SealBlock(std::string(kIdentityMagic) + Encode(kStoreFormatVersion) + Encode(record_), kCopySize);
+  record_.format_version = std::max(record_.format_version, kBaseFormatVersion);
+  const std::string block = SealBlock(std::string(kIdentityMagic) + Encode(record_), kCopySize);
   std::array<uint64_t, kCopyCount> offsets = {0, kCopySize};
   if (!ReadBlock(*file_, kCopySize, kCopySize)) std::ranges::reverse(offsets);
   for (const uint64_t offset : offsets) {

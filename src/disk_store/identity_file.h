@@ -11,9 +11,11 @@
 
 namespace kaskade {
 
-inline constexpr uint32_t kStoreFormatVersion = 2;  // Each start raises an older directory to it.
+inline constexpr uint32_t kBaseFormatVersion = 2;   // Each start raises an older directory to it.
+inline constexpr uint32_t kStoreFormatVersion = 3;  // A directory gets it before its first compressed index block.
 
 struct IdentityRecord {
+  uint32_t format_version = 0;
   std::string cluster_id;
   NodeId node_id = 0;
   uint64_t store_id = 0;
@@ -32,8 +34,8 @@ class IdentityFile {
       : file_system_(file_system), file_(std::move(file)), record_(std::move(record)) {}
 
   IdentityRecord GetRecord() const;
-  // Each change is durable on return, and raises the format version.
-  Status RaiseFormatVersion();
+  // Each change is durable on return, and raises the format version to at least kBaseFormatVersion.
+  Status RaiseFormatVersion(uint32_t version);
   Status CountBoot();
   Status RenewStoreId();
   Status SetIndexDamaged(bool damaged);

@@ -178,7 +178,7 @@ void RunWriter::Add(std::string_view key, IndexValue value) {
   const auto hash = IsPointLookupKey(key) ? std::optional(directory_.HashIndexKey(key)) : std::nullopt;
   if (Status status = writer_->Add(key, value, hash); !status.ok()) {
     status_ = std::move(status);
-  } else if (writer_->GetDataBytes() >= max_file_bytes_) {
+  } else if (writer_->IsFull(max_file_bytes_)) {
     status_ = FinishFile();
   }
 }
@@ -188,9 +188,11 @@ Status RunWriter::Finish() { return status_.ok() ? FinishFile() : status_; }
 Status RunWriter::StartFile() {
   StoreContext& context = directory_.context();
   if (created_ids_.empty()) KASKADE_RETURN_IF_ERROR(context.file_system.CreateDirectory(context.layout.index()));
+  const bool compresses = directory_.compresses();
+  if (compresses) KASKADE_RETURN_IF_ERROR(context.identity->RaiseFormatVersion(kStoreFormatVersion));
   const uint64_t id = created_ids_.emplace_back(directory_.AllocateId());
   const auto file = context.file_system.CreateFile(directory_.GetFilePath(id));
-  if (file.ok()) writer_.emplace(context.file_system, *file, id);
+  if (file.ok()) writer_.emplace(context.file_system, *file, id, compresses);
   return file.status();
 }
 

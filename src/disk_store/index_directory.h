@@ -36,6 +36,9 @@ class IndexDirectory {
   uint64_t AllocateId() { return ++last_id_; }
   uint64_t HashIndexKey(std::string_view key) const;
   std::filesystem::path GetFilePath(uint64_t id) const;
+  // Whether new files have compressed blocks.
+  bool compresses() const { return compresses_; }
+  void set_compresses(bool compresses) { compresses_ = compresses; }
   StoreContext& context() const { return context_; }
 
  private:
@@ -47,6 +50,7 @@ class IndexDirectory {
   std::atomic<uint64_t> last_id_ = 0;
   std::atomic<uint64_t> file_bytes_ = 0;
   std::atomic<uint64_t> version_id_ = 0;
+  std::atomic<bool> compresses_ = false;
   std::mutex install_mutex_;
   mutable std::mutex version_mutex_;
   std::shared_ptr<const IndexVersion> version_ = std::make_shared<IndexVersion>();
@@ -56,7 +60,7 @@ class IndexDirectory {
 class RunWriter {
  public:
   RunWriter(IndexDirectory& directory, uint64_t max_file_bytes)
-      : directory_(directory), max_file_bytes_(std::min(max_file_bytes, IndexFileWriter::kMaxFileBytes)) {}
+      : directory_(directory), max_file_bytes_(max_file_bytes) {}
   RunWriter(const RunWriter&) = delete;
   RunWriter& operator=(const RunWriter&) = delete;
   ~RunWriter();

@@ -1,5 +1,7 @@
 #include "disk_store/index_file.h"
 
+#include <lz4.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -12,9 +14,11 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kMinBlockBytes = 640;  // A lookup reads, verifies and searches one block.
+constexpr size_t kMinBlockBytesToCompress = 2048;
 constexpr size_t kWriteBytes = size_t{256} << 10;
 constexpr uint32_t kMaxReadaheadBlocks = 256;
-static_assert(IndexFileWriter::kMaxFileBytes / kMinBlockBytes < 0xFFFF);
+constexpr uint64_t kMaxFileBytes = uint64_t{32} << 20;
+constexpr size_t kMaxBlockCount = 0xFFFF;  // A slot has 16 bits for it.
 
 // A slot holds the low 16 bits of a key's hash, then its block's number plus 1. 0 is an empty slot.
 uint32_t MakeSlot(uint64_t hash, uint32_t block) { return static_cast<uint32_t>(hash << 16) | (block + 1); }
@@ -56,6 +60,31 @@ uint32_t ComputeBlockCrc(std::string_view entries, uint64_t file_id, uint32_t bl
   return ComputeCrc32c(entries, static_cast<uint32_t>(file_id << 16) | block);
 }
 
+// Replaces the entries from `start` of `buffer` with their size and their LZ4 block, if that is shorter. The first byte
+// of uncompressed entries is 0, since the first key shares nothing.
+void CompressEntries(std::string& buffer, size_t start) {
+  thread_local std::string compressed;
+  const std::string_view entries = std::string_view(buffer).substr(start);
+  const std::string encoded_size = Encode(entries.size());
+  compressed.resize(entries.size() - encoded_size.size() - 1);
+  const int size = LZ4_compress_default(entries.data(), compressed.data(), static_cast<int>(entries.size()),
+                                        static_cast<int>(compressed.size()));
+  if (size > 0) buffer.erase(start).append(encoded_size).append(compressed, 0, size);
+}
+
+// Requires: `block` has a verified checksum.
+void DecompressEntries(std::string_view block, std::string& entries) {
+  thread_local std::string output;
+  Decoder decoder(block);
+  uint32_t size = 0;
+  decoder.Read(size);
+  output.resize(size);
+  const std::string_view input = decoder.remaining();
+  KASKADE_CHECK(LZ4_decompress_safe(input.data(), output.data(), static_cast<int>(input.size()),
+                                    static_cast<int>(size)) == std::ssize(output));
+  entries.swap(output);
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const IndexFile>> IndexFile::Open(const std::filesystem::path& path, const IndexFileInfo& info) {
@@ -79,13 +108,18 @@ Status IndexFile::ReadBlocks(uint32_t first, uint32_t end, DiskWait wait, std::s
   return file_->ReadIfCached(tables_[first], buffer) ? Status() : Status(StatusCode::kUnavailable, {});
 }
 
-Result<std::string_view> IndexFile::VerifyBlock(std::string_view buffer, uint32_t first, uint32_t block) const {
+Result<std::string_view> IndexFile::DecodeBlock(std::string_view buffer, uint32_t first, uint32_t block,
+                                                std::string& decompressed) const {
   uint32_t crc = 0;
   const std::string_view entries =
       buffer.substr(tables_[block] - tables_[first], tables_[block + 1] - tables_[block] - sizeof(crc));
   std::memcpy(&crc, entries.data() + entries.size(), sizeof(crc));
-  if (crc == ComputeBlockCrc(entries, info_.id, block)) return entries;
-  return MakeError(StatusCode::kCorrupted, "block {} of {} has a wrong checksum", block, file_->path().string());
+  if (crc != ComputeBlockCrc(entries, info_.id, block)) {
+    return MakeError(StatusCode::kCorrupted, "block {} of {} has a wrong checksum", block, file_->path().string());
+  }
+  if (entries.front() == 0) return entries;
+  DecompressEntries(entries, decompressed);
+  return std::string_view(decompressed);
 }
 
 Result<bool> IndexFile::Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer,
@@ -95,7 +129,7 @@ Result<bool> IndexFile::Find(std::string_view key, uint64_t hash, DiskWait wait,
     const uint32_t block = (tables_[offset] & 0xFFFF) - 1;
     if (tables_[offset] != MakeSlot(hash, block)) continue;
     KASKADE_RETURN_IF_ERROR(ReadBlocks(block, block + 1, wait, buffer));
-    Result<std::string_view> entries = VerifyBlock(buffer, block, block);
+    Result<std::string_view> entries = DecodeBlock(buffer, block, block, buffer);
     if (!entries.ok()) return entries.status();
     // `matched_size` is what the previous entry's key shares with `key`, so no key has to be assembled.
     for (size_t matched_size = 0; !entries->empty();) {
@@ -137,7 +171,8 @@ Status IndexFileCursor::Advance() {
       buffered_end_ = std::min(next_block_ + count, file_->info_.block_count);
       KASKADE_RETURN_IF_ERROR(file_->ReadBlocks(first_buffered_block_, buffered_end_, wait_, buffer_));
     }
-    const Result<std::string_view> entries = file_->VerifyBlock(buffer_, first_buffered_block_, next_block_++);
+    const Result<std::string_view> entries =
+        file_->DecodeBlock(buffer_, first_buffered_block_, next_block_++, decompressed_);
     if (!entries.ok()) return entries.status();
     entries_ = *entries;
   }
@@ -160,7 +195,7 @@ Status IndexFileWriter::Add(std::string_view key, IndexValue value, std::optiona
   Encoder(buffer_).Write(BlockEntry{shared_size, key.substr(shared_size), value});
   last_key = key;
   if (hash) hashed_keys_.push_back({static_cast<uint32_t>(*hash >> 32), MakeSlot(*hash, block)});
-  if (GetDataBytes() - block_offsets_.back() < kMinBlockBytes) return {};
+  if (GetDataBytes() - block_offsets_.back() < (compresses_ ? kMinBlockBytesToCompress : kMinBlockBytes)) return {};
   SealBlock();
   if (buffer_.size() < kWriteBytes) return {};
   KASKADE_RETURN_IF_ERROR(file_system_.WriteBytes(*file_, written_bytes_, buffer_));
@@ -169,9 +204,15 @@ Status IndexFileWriter::Add(std::string_view key, IndexValue value, std::optiona
   return {};
 }
 
+bool IndexFileWriter::IsFull(uint64_t max_bytes) const {
+  return GetDataBytes() >= std::min(max_bytes, kMaxFileBytes) || block_offsets_.size() > kMaxBlockCount;
+}
+
 void IndexFileWriter::SealBlock() {
-  const uint32_t crc = ComputeBlockCrc(std::string_view(buffer_).substr(block_offsets_.back() - written_bytes_), id_,
-                                       static_cast<uint32_t>(block_offsets_.size() - 1));
+  const size_t start = block_offsets_.back() - written_bytes_;
+  if (compresses_) CompressEntries(buffer_, start);
+  const uint32_t crc =
+      ComputeBlockCrc(std::string_view(buffer_).substr(start), id_, static_cast<uint32_t>(block_offsets_.size() - 1));
   buffer_.append(reinterpret_cast<const char*>(&crc), sizeof(crc));
   block_offsets_.push_back(static_cast<uint32_t>(GetDataBytes()));
 }

@@ -64,8 +64,10 @@ class IndexFile {
   size_t GetSlotOffset(uint64_t hash) const { return info_.block_count + 1 + ((hash >> 32) * info_.slot_count >> 32); }
   // Replaces `buffer` with the blocks [`first`, `end`).
   Status ReadBlocks(uint32_t first, uint32_t end, DiskWait wait, std::string& buffer) const;
-  // Returns the entries of `block`, which is in the `buffer` that starts with the block `first`.
-  Result<std::string_view> VerifyBlock(std::string_view buffer, uint32_t first, uint32_t block) const;
+  // Returns the entries of `block`, which is in the `buffer` that starts with the block `first`. Those of a compressed
+  // block replace `decompressed`, which may be the string that `buffer` views.
+  Result<std::string_view> DecodeBlock(std::string_view buffer, uint32_t first, uint32_t block,
+                                       std::string& decompressed) const;
 
   const std::shared_ptr<File> file_;
   const IndexFileInfo info_;
@@ -89,6 +91,7 @@ class IndexFileCursor {
   const IndexFile* file_ = nullptr;
   DiskWait wait_ = DiskWait::kAllowed;
   std::string buffer_;
+  std::string decompressed_;
   uint32_t first_buffered_block_ = 0;
   uint32_t buffered_end_ = 0;
   uint32_t next_block_ = 0;
@@ -100,14 +103,13 @@ class IndexFileCursor {
 // Writes one file. Requires: keys ascend, and at least one is added.
 class IndexFileWriter {
  public:
-  static constexpr uint64_t kMaxFileBytes = uint64_t{32} << 20;  // Keeps block numbers within 16 bits.
+  IndexFileWriter(FileSystem& file_system, std::shared_ptr<File> file, uint64_t id, bool compresses)
+      : file_system_(file_system), file_(std::move(file)), id_(id), compresses_(compresses) {}
 
-  IndexFileWriter(FileSystem& file_system, std::shared_ptr<File> file, uint64_t id)
-      : file_system_(file_system), file_(std::move(file)), id_(id) {}
-
-  // Only a key with a `hash` can be found by IndexFile::Find. Requires: `GetDataBytes() < kMaxFileBytes`.
+  // Only a key with a `hash` can be found by IndexFile::Find. Requires: the file is not full.
   Status Add(std::string_view key, IndexValue value, std::optional<uint64_t> hash);
-  uint64_t GetDataBytes() const { return written_bytes_ + buffer_.size(); }
+  // Whether the blocks have reached `max_bytes`, or a limit of the format.
+  bool IsFull(uint64_t max_bytes) const;
   // Writes the tables and syncs the file.
   Result<std::shared_ptr<const IndexFile>> Finish();
 
@@ -117,11 +119,13 @@ class IndexFileWriter {
     uint32_t slot = 0;
   };
 
+  uint64_t GetDataBytes() const { return written_bytes_ + buffer_.size(); }
   void SealBlock();
 
   FileSystem& file_system_;
   const std::shared_ptr<File> file_;
   const uint64_t id_;
+  const bool compresses_;
   std::string buffer_;
   uint64_t written_bytes_ = 0;
   std::vector<uint32_t> block_offsets_ = {0};

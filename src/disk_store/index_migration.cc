@@ -49,7 +49,7 @@ Status MigrateFormat1Index(IndexDirectory& directory, uint64_t max_file_bytes) {
     return status.AddContext("cannot convert the index from disk format 1, which needs a second copy of it");
   }
   // The manifest overrides the database, so the previous release must be unable to change that from here on.
-  KASKADE_RETURN_IF_ERROR(context.identity->RaiseFormatVersion());
+  KASKADE_RETURN_IF_ERROR(context.identity->RaiseFormatVersion(kBaseFormatVersion));
   KASKADE_RETURN_IF_ERROR(directory.InstallVersion([&](IndexVersion& version) {
     if (!writer.files().empty()) version.runs.push_back({.id = directory.AllocateId(), .files = writer.files()});
   }));

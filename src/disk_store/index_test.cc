@@ -11,7 +11,8 @@
 namespace kaskade {
 namespace {
 
-class IndexFileTest : public StoreFixture {
+// The parameter says whether blocks are compressed.
+class IndexFileTest : public StoreFixture, public testing::WithParamInterface<bool> {
  protected:
   using Entries = std::map<std::string, std::optional<std::string>>;
 
@@ -31,7 +32,7 @@ class IndexFileTest : public StoreFixture {
       entries_[DrawKey()] = random_() % 4 == 0 ? std::nullopt : std::optional(std::string(size, 'v'));
     }
     FileSystem file_system;
-    IndexFileWriter writer(file_system, *file_system.CreateFile(GetPath()), 7);
+    IndexFileWriter writer(file_system, *file_system.CreateFile(GetPath()), 7, GetParam());
     for (const auto& [key, value] : entries_) EXPECT_TRUE(writer.Add(key, value, ComputeWeakHash(key)).ok());
     return *IndexFile::Open(GetPath(), (*writer.Finish())->info());
   }
@@ -42,8 +43,8 @@ class IndexFileTest : public StoreFixture {
   Entries entries_;
 };
 
-TEST_F(IndexFileTest, FindsAndSeeksLikeSortedMap) {
-  const std::shared_ptr<const IndexFile> file = WriteFile(1500);
+TEST_P(IndexFileTest, FindsAndSeeksLikeSortedMap) {
+  const std::shared_ptr<const IndexFile> file = WriteFile(GetParam() ? 4000 : 1500);
   ASSERT_GT(file->info().block_count, 4 * IndexFile::kBlocksPerSeekKey);
   std::string buffer;
   for (int count = 0; count < 500; ++count) {
@@ -62,7 +63,7 @@ TEST_F(IndexFileTest, FindsAndSeeksLikeSortedMap) {
   }
 }
 
-TEST_F(IndexFileTest, DetectsDamageOfAnyByte) {
+TEST_P(IndexFileTest, DetectsDamageOfAnyByte) {
   const IndexFileInfo info = WriteFile(60)->info();
   ASSERT_EQ(std::filesystem::file_size(GetPath()), info.GetFileBytes());
   for (uint64_t offset = 0; offset < info.GetFileBytes(); ++offset) {
@@ -75,6 +76,30 @@ TEST_F(IndexFileTest, DetectsDamageOfAnyByte) {
     FlipBit(GetPath(), offset);
   }
 }
+
+// Every 100th value is incompressible. The others shrink so much that the block count limits a compressed file.
+TEST_P(IndexFileTest, FindsEveryKeyOfFullFile) {
+  const auto make_key = [](uint64_t number) { return fmt::format("{:08}", number); };
+  const auto make_value = [](uint64_t number) {
+    return number % 100 == 0 ? std::string(MakePayload(number, 2100).view()) : std::string(2100, 'v');
+  };
+  FileSystem file_system;
+  IndexFileWriter writer(file_system, *file_system.CreateFile(GetPath()), 7, GetParam());
+  uint64_t key_count = 0;
+  for (; !writer.IsFull(UINT64_MAX); ++key_count) {
+    ASSERT_TRUE(writer.Add(make_key(key_count), make_value(key_count), HashKey(make_key(key_count))).ok());
+  }
+  const std::shared_ptr<const IndexFile> file = *writer.Finish();
+  EXPECT_EQ(file->info().data_bytes < key_count * 200, GetParam());
+  std::string buffer;
+  for (uint64_t number = 0; number < key_count; ++number) {
+    IndexValue value;
+    ASSERT_TRUE(*file->Find(make_key(number), HashKey(make_key(number)), DiskWait::kAllowed, buffer, value));
+    ASSERT_EQ(value, make_value(number));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Compression, IndexFileTest, testing::Bool());
 
 class IndexCompactionTest : public StoreFixture {};
 

@@ -13,6 +13,7 @@ TEST_P(ModelTest, MatchesReferenceModel) {
   if (seed % 4 == 1) options_.record_cache_bytes = 1 << 20;
   if (seed % 4 == 2) options_.checkpoint_records = 300;
   if (seed % 4 == 3) UseParentDirectory(testing::TempDir());  // A file system on which reads may wait.
+  options_.compresses_index = seed % 8 >= 4;
   Reopen();
   const uint64_t store_id = store_->GetIdentity().store_id;
   RandomWorkload workload(store_, seed);

@@ -106,6 +106,7 @@ void ExpectSample(StoreDriver& store) {
 
 // With KASKADE_SAMPLE_DIRECTORY set, this test saves the sample of the current format there.
 TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
+  options_.compresses_index = true;
   Reopen();
   WriteSample(store_, 1);
   store_.SkipTime(options_.scrub_interval);  // A scrub pass starts with a checkpoint.
@@ -121,6 +122,22 @@ TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
   }
   Reopen();
   ExpectSample(store_);
+}
+
+// A release that reads only format 2 would take a compressed block for damage, and can open the directory until then.
+TEST_F(OpenTest, FormatVersionRisesOnlyWhenStoreIsNearlyFull) {
+  options_.capacity_bytes = 16 << 20;
+  Reopen();
+  LogIndex index = 0;
+  for (const auto& [object_count, expected_version] : {std::pair<LogIndex, uint32_t>{2000, 2}, {3200, 3}}) {
+    while (index < object_count) {
+      ++index;
+      store_.AppendAndApply(0, MakePut(index, std::to_string(index), MakePayload(index, 4096)));
+      ASSERT_TRUE(store_.WaitUntil([&] { return !store_->IsBacklogged(); }));
+    }
+    Reopen();
+    EXPECT_EQ(ReadIdentity(**File::Open(GetLayout().identity()))->format_version, expected_version);
+  }
 }
 
 class StoredFormatTest : public OpenTest, public testing::WithParamInterface<const char*> {
@@ -213,7 +230,7 @@ TEST_F(OpenTest, ConversionOnFullDiskChangesNoFile) {
   ExpectSample(store_);
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, StoredFormatTest, testing::Values("format-1", "format-2"));
+INSTANTIATE_TEST_SUITE_P(Formats, StoredFormatTest, testing::Values("format-1", "format-2", "format-3"));
 
 }  // namespace
 }  // namespace kaskade

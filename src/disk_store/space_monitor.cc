@@ -100,6 +100,10 @@ void SpaceMonitor::MeasureSpace() {
   // A compaction keeps one partly merged file of each input run, and all those must fit in the reserve.
   state_.index_file_bytes =
       context.options.index_file_bytes != 0 ? context.options.index_file_bytes : reserve_bytes_ / 32;
+  // In a full store, the index takes its space from the garbage, and collection then copies more
+  // (journal/store-garbage-collection.md).
+  state_.index.directory().set_compresses(
+      context.options.compresses_index.value_or(available_bytes_ < used_bytes_ / 2));
 
   segment_bytes_ = context.options.segment_bytes;
   if (segment_bytes_ == 0) {
