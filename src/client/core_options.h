@@ -47,6 +47,8 @@ struct ClientCoreOptions {
   uint32_t hot_group_window = 1024;       // The number of reads over which each group's share is measured.
   // A read avoids a voter that has this many more unanswered reads than twice those of each other voter.
   uint32_t busy_voter_margin = 8;
+  // A replica that lacked a committed payload gets no reads for this time, if two other voters can answer.
+  Duration recovering_node_time = 1s;
 
   uint32_t chunk_size = 1024 * 1024;  // At most kMaxChunkSize.
   uint32_t window_chunks = 4;         // Chunks that one transfer keeps in flight.

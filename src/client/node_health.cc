@@ -49,6 +49,10 @@ void NodeHealth::RecordReadReply(NodeId node) {
   if (GetPendingReadCount(node) > 0) --nodes_[node].pending_read_count;
 }
 
+void NodeHealth::RecordMissingPayload(NodeId node) {
+  if (NodeState* state = FindState(node)) state->recovering_until = clock_.now + options_.recovering_node_time;
+}
+
 void NodeHealth::RecordDownMark(NodeId node) {
   if (NodeState* state = FindState(node)) SetSuspect(*state, false);
 }

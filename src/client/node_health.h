@@ -33,6 +33,11 @@ class NodeHealth {
   // The same for a read, which serves as the first ping, since a node answers it about as soon.
   void RecordOverdueRead(NodeId node, TimePoint send_time);
 
+  // Records that `node` answered a read without the committed payload. It probably lacks others, and is busy pulling
+  // them.
+  void RecordMissingPayload(NodeId node);
+  bool IsRecovering(NodeId node) const { return node < nodes_.size() && clock_.now < nodes_[node].recovering_until; }
+
   // Count the ReadRequests to `node` that are unanswered. A disconnect resets the count.
   void RecordReadRequest(NodeId node);
   void RecordReadReply(NodeId node);
@@ -54,6 +59,7 @@ class NodeHealth {
     TimePoint last_message_time = TimePoint::min();
     TimePoint last_transfer_time = TimePoint::min();
     TimePoint next_probe_time = TimePoint::min();
+    TimePoint recovering_until = TimePoint::min();
     uint32_t pending_read_count = 0;
     bool suspect = false;
     bool was_pinged = false;  // Since it became suspect.

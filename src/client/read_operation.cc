@@ -57,6 +57,12 @@ bool ReadOperation::IsHealthy(const Voter& voter) {
 // (journal/hot-keys.md).
 void ReadOperation::RemoveBusyVoter(VoterList& candidates) const {
   if (candidates.size() < kReplicaCount) return;
+  for (auto voter = candidates.begin(); voter != candidates.end(); ++voter) {
+    if (!context_.health.IsRecovering((*voter)->member.node) || (*voter)->member == GetRow().primary) continue;
+    KASKADE_COVER("client_avoids_recovering_voter");
+    candidates.erase(voter);
+    return;
+  }
   const auto get_count = [&](const Voter* voter) { return context_.health.GetPendingReadCount(voter->member.node); };
   const auto busiest = std::ranges::max_element(candidates, {}, get_count);
   if ((*busiest)->member == GetRow().primary && context_.NeedsPrimary(group_)) return;
@@ -83,6 +89,9 @@ void ReadOperation::SendFirstRequests() {
   size_t first = std::ranges::find(healthy, primary, &Voter::member) - healthy.begin();
   if ((!has_restarted_ && context_.RecordRead(group_)) || first == healthy.size())
     first = context_.random.DrawIndex(healthy.size());
+  // A stand-in has few payloads.
+  if (healthy[first]->member.node == GetRow().stand_in && healthy[first]->member != primary)
+    first = (first + 1) % healthy.size();
   const size_t second = (first + 1 + context_.random.DrawIndex(healthy.size() - 1)) % healthy.size();
   if (healthy[first]->member != primary) payload_replica_ = healthy[first]->member.node;
   SendRequest(*healthy[first], ReadPath::kPair, true);
@@ -199,6 +208,10 @@ void ReadOperation::HandleReply(ReadReply&& reply) {
     return;
   }
   if (voter->request_count == 1) context_.read_hedge_delay.AddSample(context_.clock.now - voter->send_time);
+  if (voter->asked_for_payload && range_.length != 0 && reply.committed && reply.record.kind == EntryKind::kPut &&
+      !reply.chunk && voter->member.node != GetRow().stand_in) {
+    context_.health.RecordMissingPayload(voter->member.node);
+  }
   voter->reply = std::move(reply);
   TryDecide(*voter);
 }

@@ -233,6 +233,27 @@ TEST_F(ReadTest, PayloadThatAReplicaLacksIsReadFromThePrimaryWithoutADownload) {
   EXPECT_GT(miss_count, 0);
 }
 
+TEST_F(ReadTest, AvoidsReplicaThatLackedAPayloadForALimitedTime) {
+  // Returns the number of requests for payloads that node 2 gets. It has none.
+  const auto count_misses = [&] {
+    int miss_count = 0;
+    for (int index = 0; index < 3000; ++index) {
+      for (auto requests = StartGet(); !requests.empty(); requests = TakeRequests<ReadRequest>()) {
+        for (const auto& sent : requests) {
+          const bool has_payload = sent.request.length > 0 && sent.node != 2;
+          miss_count += sent.request.length > 0 && !has_payload ? 1 : 0;
+          Deliver(sent.node, has_payload ? MakeReadReply(sent, record_, "value") : MakeReadReply(sent, record_));
+        }
+      }
+      EXPECT_EQ(GetPayload(), "value");
+    }
+    return miss_count;
+  };
+  EXPECT_EQ(count_misses(), 1);
+  AdvanceTime(options_.recovering_node_time);
+  EXPECT_EQ(count_misses(), 1);
+}
+
 TEST_F(ReadTest, AvoidsVoterWithManyUnansweredReadsUntilItAnswers) {
   options_.hot_group_window = 1 << 20;
   for (const NodeId busy_node : {0, 2}) {
