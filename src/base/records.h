@@ -93,6 +93,28 @@ struct Chunk {
   std::shared_ptr<const FileExtent> extent;
 };
 
+struct ObjectReference {
+  std::string key;
+  LogPosition position;
+};
+
+// The inline payloads of a list of objects, in one buffer.
+struct PackedPayloads {
+  // Returns the payload of each object. It is empty where the size is 0 or exceeds the rest of `chunk`.
+  std::vector<Bytes> SplitChunk() const {
+    std::vector<Bytes> payloads(sizes.size());
+    size_t offset = 0;
+    for (size_t index = 0; index < sizes.size() && sizes[index] <= chunk.data.size() - offset; ++index) {
+      if (sizes[index] != 0) payloads[index] = chunk.data.Slice(offset, sizes[index]);
+      offset += sizes[index];
+    }
+    return payloads;
+  }
+
+  std::vector<uint32_t> sizes;  // One for each object; 0 if `chunk` lacks its payload.
+  Chunk chunk;
+};
+
 enum class SpaceState : uint8_t {
   kNormal,
   kFull,       // Admit no new payloads. Writes in flight, deletes and garbage collection use the reserve.

@@ -101,7 +101,8 @@ TEST(BlobWriteTest, EachIncarnationUsesItsOwnTags) {
   std::vector<uint64_t> tags;
   cluster.SetFilter([&](NodeId, NodeId, const Message& message) {
     if (const auto* request = std::get_if<CatchUpRequest>(&message)) tags.push_back(request->tag);
-    return std::holds_alternative<CatchUpRequest>(message);
+    if (const auto* request = std::get_if<RefillRequest>(&message)) tags.push_back(request->page.tag);
+    return std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<RefillRequest>(message);
   });
   for (int boot = 0; boot < 2; ++boot) {
     cluster.Restart(2);
@@ -139,7 +140,7 @@ TEST(BlobWriteTest, PastMemberRequestsNoExpiry) {
   size_t expiry_count = 0;
   cluster.SetFilter([&](NodeId, NodeId, const Message& message) {
     expiry_count += std::holds_alternative<BlobExpiry>(message) ? 1 : 0;
-    return std::holds_alternative<RecoveryRequest>(message);
+    return std::holds_alternative<RecoveryRequest>(message) || std::holds_alternative<RefillRequest>(message);
   });
   StageBlob(cluster, MakeBlobPut(cluster, {2}), {2});
   SetTargets(cluster, {0, 1, 3});

@@ -26,6 +26,7 @@ concept GroupMessage = std::same_as<decltype(Body::header), GroupHeader>;
 // Each of these costs the event loop as much as about a hundred client requests.
 bool IsBackgroundWork(const Message& message) {
   return std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<CatchUpReply>(message) ||
+         std::holds_alternative<RefillRequest>(message) || std::holds_alternative<RefillReply>(message) ||
          std::holds_alternative<RecoveryReply>(message);
 }
 
@@ -71,20 +72,23 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   void DispatchMessage(PeerId sender, Message& message) {
     std::visit(
-        Overloaded{[&](ReadRequest& request) { HandleRequest<ReadReply>(sender, request); },
-                   [&](WriteRequest& request) { HandleRequest<WriteReply>(sender, request); },
-                   [&](StageRequest& request) { payload_server_.HandleStage(sender, std::move(request)); },
-                   [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
-                   [&](DamageReport& report) { payload_server_.HandleDamageReport(report); },
-                   [&](PayloadReply& reply) { blob_fetcher_.HandleReply(std::move(reply)); },
-                   [&](ListRequest& request) { ServeListing(context_, groups_, sender, std::move(request)); },
-                   [&](RecoveryRequest& request) { payload_server_.HandleRecoveryRequest(sender, std::move(request)); },
-                   [&](RecoveryReply& reply) { recovery_.HandleReply(std::move(reply)); },
-                   [&](CatchUpRequest& request) { HandleCatchUpRequest(sender, std::move(request)); },
-                   [&](CatchUpReply& reply) { HandleCatchUpReply(sender, std::move(reply)); },
-                   [&]<typename Body>(Body& body) {
-                     if constexpr (GroupMessage<Body>) HandleGroupMessage(sender, body.header, message);
-                   }},
+        Overloaded{
+            [&](ReadRequest& request) { HandleRequest<ReadReply>(sender, request); },
+            [&](WriteRequest& request) { HandleRequest<WriteReply>(sender, request); },
+            [&](StageRequest& request) { payload_server_.HandleStage(sender, std::move(request)); },
+            [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
+            [&](DamageReport& report) { payload_server_.HandleDamageReport(report); },
+            [&](PayloadReply& reply) { blob_fetcher_.HandleReply(std::move(reply)); },
+            [&](ListRequest& request) { ServeListing(context_, groups_, sender, std::move(request)); },
+            [&](RecoveryRequest& request) { payload_server_.HandleRecoveryRequest(sender, std::move(request)); },
+            [&](RecoveryReply& reply) { recovery_.HandleReply(std::move(reply)); },
+            [&](CatchUpRequest& request) { HandleCatchUpRequest(sender, request, /*with_payloads=*/false); },
+            [&](CatchUpReply& reply) { HandleCatchUpReply(sender, std::move(reply), {}); },
+            [&](RefillRequest& request) { HandleCatchUpRequest(sender, request.page, recovery_pacer_.MayRefill()); },
+            [&](RefillReply& reply) { HandleCatchUpReply(sender, std::move(reply.page), std::move(reply.payloads)); },
+            [&]<typename Body>(Body& body) {
+              if constexpr (GroupMessage<Body>) HandleGroupMessage(sender, body.header, message);
+            }},
         message);
   }
 
@@ -156,6 +160,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
   void RequestRowChange(const RowChangeRequest& request) override { row_changes_.requests.push_back(request); }
 
   void SendToNode(NodeId node, Message message) override {
+    if (const auto* reply = std::get_if<RefillReply>(&message))
+      recovery_pacer_.CountServedBytes(reply->payloads.chunk.size());
     if (node == context_.self.node) return loopback_.push_back(std::move(message));
     context_.network.Send(MakeNodePeer(node), std::move(message));
   }
@@ -169,6 +175,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
       recovery_.Recover(group, urgent_record);
     }
   }
+
+  bool MayRefill() override { return recovery_pacer_.MayRefill(); }
 
   // Creates, updates or deletes the group as its row in the map says.
   void ApplyMapRow(GroupId group_id) {
@@ -234,6 +242,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
       groups_.Find(group)->Sweep();
       groups_.Wake(group);
     }
+    recovery_pacer_.UpdateClientTraffic();
     partner_record_.Sweep(control_plane_.IsMonitored());
     // A failover must not wait for a connection between two replicas that have never talked.
     if (std::exchange(lost_connections_, false)) ConnectToPeers();
@@ -246,21 +255,25 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   // To the group, the time that a prefetch takes is network delay.
-  void HandleCatchUpRequest(PeerId sender, CatchUpRequest&& request) {
+  void HandleCatchUpRequest(PeerId sender, const CatchUpRequest& request, bool with_payloads) {
     if (sender.role != Role::kNode) return;
     const GroupHeader header = request.header;
-    const ScanQuery query{.after_index = std::min(request.cursor, request.previous_applied),
-                          .limit = context_.options.catch_up_page_records};
-    context_.store.PrefetchScan(header.group, query,
-                                [this, sender, header, message = Message(std::move(request))]() mutable {
-                                  HandleGroupMessage(sender, header, message);
-                                });
+    const ScanQuery query{
+        .after_index = std::min(request.cursor, request.previous_applied),
+        .limit = with_payloads ? context_.options.refill_page_records : context_.options.catch_up_page_records};
+    Message message = with_payloads ? Message(RefillRequest{request}) : Message(request);
+    context_.store.PrefetchScan(header.group, query, [this, sender, header, message = std::move(message)]() mutable {
+      HandleGroupMessage(sender, header, message);
+    });
   }
 
-  void HandleCatchUpReply(PeerId sender, CatchUpReply&& received_reply) {
+  // The group gets every page as a RefillReply, with or without payloads.
+  void HandleCatchUpReply(PeerId sender, CatchUpReply&& page, PackedPayloads payloads) {
     if (sender.role != Role::kNode) return;
-    const auto message = std::make_shared<Message>(std::move(received_reply));
-    const CatchUpReply& reply = std::get<CatchUpReply>(*message);
+    context_.counters.recovery_bytes += payloads.chunk.size();
+    recovery_pacer_.CountPulledBytes(payloads.chunk.size());
+    const auto message = std::make_shared<Message>(RefillReply{std::move(page), std::move(payloads)});
+    const CatchUpReply& reply = std::get<RefillReply>(*message).page;
     // A rebuild compares the page with this node's own records.
     const ScanQuery query{.after_index = reply.after_index, .limit = context_.options.catch_up_page_records};
     context_.store.PrefetchScan(reply.header.group, query, [this, sender, message, &reply] {

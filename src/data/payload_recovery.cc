@@ -4,8 +4,8 @@
 #include <span>
 #include <tuple>
 
-#include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "group/read.h"
 #include "wire/message_codec.h"
 
 namespace kaskade {
@@ -45,14 +45,15 @@ void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
     return;
   auto item = batches_.extract(found);
   Batch& batch = item.mapped();
-  pacer_.HandleReplyDelay(context_.clock.now - (batch.deadline - context_.options.request_hold_time));
+  pacer_.HandleReplyDelay(batch.sources.front(),
+                          context_.clock.now - (batch.deadline - context_.options.request_hold_time));
   reply.payloads.resize(batch.records.size());
   std::vector<ObjectRecord> remaining;
   for (size_t index = 0; index < batch.records.size(); ++index) {
     ObjectRecord& record = batch.records[index];
     const std::optional<Bytes>& payload = reply.payloads[index];
     context_.counters.recovery_bytes += payload ? Encode(payload->size()).size() + 1 + payload->size() : 1;
-    if (payload && payload->size() == record.size && ComputeCrc32c(payload->view()) == record.crc32c) {
+    if (payload && IsInlinePayloadOf(record, *payload)) {
       context_.counters.recovered_payload_bytes += record.size;
       Repair(batch.group, record, *payload);
     } else {
@@ -66,7 +67,7 @@ void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
 
 TimePoint PayloadRecovery::Poll() {
   if (batches_.empty() && passes_.empty() && urgent_records_.empty()) {
-    pacer_.ResetWindow();
+    pacer_.Reset();
     return kNever;
   }
   const TimePoint now = context_.clock.now;

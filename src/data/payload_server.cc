@@ -127,37 +127,27 @@ void PayloadServer::HandleDamageReport(const DamageReport& report) {
 }
 
 void PayloadServer::SendInlinePayloads(PeerId sender, RecoveryRequest&& request) {
-  if (groups_.Find(request.group) == nullptr || request.objects.empty()) {
-    return context_.network.Send(sender, RecoveryReply{request.tag});
+  const Group* group = groups_.Find(request.group);
+  if (group == nullptr) return context_.network.Send(sender, RecoveryReply{request.tag});
+  pacer_.CountServedObjects(request.objects.size());
+  RecoveryReply reply{request.tag};
+  // The log has payloads that the store does not return: those that are not applied yet, or already replaced.
+  for (const ObjectReference& object : request.objects) {
+    const LogEntry* entry = FindEntryWithPayload(group->replica().log, object.key, object.position);
+    reply.payloads.push_back(entry != nullptr ? entry->payload : std::nullopt);
   }
-  struct State {
-    RecoveryRequest request;
-    RecoveryReply reply;
-    size_t remaining_count;
+  auto send_reply = [this, sender, reply = std::move(reply)](const PackedPayloads& packed) mutable {
+    std::vector<Bytes> stored = packed.SplitChunk();
     uint64_t size = 0;
+    for (size_t index = 0; index < stored.size(); ++index) {
+      std::optional<Bytes>& payload = reply.payloads[index];
+      if (!stored[index].empty()) payload = std::move(stored[index]);
+      if (payload) size += payload->size();
+    }
+    pacer_.CountServedBytes(size);
+    context_.network.Send(sender, std::move(reply));
   };
-  const size_t count = request.objects.size();
-  pacer_.CountServedObjects(count);
-  RecoveryReply reply{request.tag, std::vector<std::optional<Bytes>>(count)};
-  const auto state = std::make_shared<State>(std::move(request), std::move(reply), count);
-  for (size_t index = 0; index < count; ++index) {
-    const auto add_payload = [this, sender, state, index](Result<Chunk> chunk) {
-      if (chunk.ok()) {
-        state->size += chunk->data.size();
-        state->reply.payloads[index] = std::move(chunk->data);
-      }
-      if (--state->remaining_count != 0) return;
-      pacer_.CountServedBytes(state->size);
-      context_.network.Send(sender, std::move(state->reply));
-    };
-    const ObjectReference& object = state->request.objects[index];
-    RunWhenCached(context_.store, state->request.group, object.key,
-                  [this, &object, group_id = state->request.group, add_payload] {
-                    Group* group = groups_.Find(group_id);
-                    if (group == nullptr) return add_payload(Status(StatusCode::kNotFound, {}));
-                    ReadInlinePayload(group->replica(), object.key, object.position, 0, kMaxChunkSize, add_payload);
-                  });
-  }
+  context_.store.ReadPackedPayloads(request.group, std::move(request.objects), std::move(send_reply));
 }
 
 ReplyCode PayloadServer::CheckChunk(const StageRequest& request) const {

@@ -10,9 +10,14 @@ namespace kaskade {
 namespace {
 
 constexpr uint64_t kObjectCostBytes = 4096;
-// After a reply that is slower than GroupOptions::target_recovery_delay, pulls pause for this multiple of the excess.
+// After a reply that is slower than the tolerated delay, pulls pause for this multiple of the excess.
 constexpr int kPauseFactor = 4;
 constexpr Duration kMaxPause = 200ms;
+// Refill pages are charged afterwards, several in one batch of events, and may exceed a rate limit by this time.
+constexpr Duration kMaxRefillDebt = 10ms;
+constexpr uint64_t kMinRefillBytesPerSecond =
+    100'000'000;                             // Under a lower limit, the first pages are too large a burst.
+constexpr Duration kBaseDelayInterval = 5s;  // A base delay follows a slower route after at most twice this time.
 
 // A member that lacks data is a learner, or has replaced a past member. One that returned before it was dropped from
 // the voters is not counted; it missed less than a minute of writes.
@@ -44,13 +49,22 @@ size_t CountRecoveringRackNodes(const ClusterMap& map, NodeId self) {
 
 }  // namespace
 
-bool RecoveryPacer::HasClientTraffic() {
-  // Every node with client traffic is a primary or a witness of reads, or appends entries.
-  const uint64_t request_count = context_.counters.reads + context_.counters.appended_entries;
+void RecoveryPacer::UpdateClientTraffic() {
+  // Every node with client traffic is a primary or a witness of reads, or appends their writes.
+  const uint64_t request_count = context_.counters.reads + context_.counters.appended_requests;
   if (std::exchange(seen_request_count_, request_count) != request_count) {
-    busy_until_ = context_.clock.now + context_.options.resend_interval;
+    busy_until_ = context_.clock.now + context_.options.client_traffic_timeout;
   }
+}
+
+bool RecoveryPacer::HasClientTraffic() {
+  UpdateClientTraffic();
   return context_.clock.now < busy_until_;
+}
+
+bool RecoveryPacer::MayRefill() {
+  return !HasClientTraffic() && GetRateLimit() >= kMinRefillBytesPerSecond &&
+         context_.clock.now + kMaxRefillDebt >= std::max(next_pull_time(), next_serve_time());
 }
 
 void RecoveryPacer::CountPulledBytes(uint64_t size) { ChargeBytes(pull_limiter_, size, UpdateRateLimit(size)); }
@@ -74,8 +88,24 @@ size_t RecoveryPacer::GetWindow() { return HasClientTraffic() ? busy_window_ : c
 
 void RecoveryPacer::GrowWindow() { busy_window_ = std::min(busy_window_ + 1, context_.options.busy_recovery_window); }
 
-void RecoveryPacer::HandleReplyDelay(Duration delay) {
-  const Duration excess = delay - context_.options.target_recovery_delay;
+void RecoveryPacer::Reset() {
+  busy_window_ = 1;
+  base_delays_.clear();
+}
+
+Duration RecoveryPacer::UpdateBaseDelay(NodeId source, Duration delay) {
+  BaseDelay& base = base_delays_[context_.map.GetNode(source).rack];
+  if (context_.clock.now >= base.interval_end) {
+    base = {.previous_minimum = base.minimum, .interval_end = context_.clock.now + kBaseDelayInterval};
+  }
+  base.minimum = std::min(base.minimum, delay);
+  return std::min(base.minimum, base.previous_minimum);
+}
+
+void RecoveryPacer::HandleReplyDelay(NodeId source, Duration delay) {
+  const Duration base_delay = UpdateBaseDelay(source, delay);
+  // Jitter and the clients' normal latency both grow with the round trip, and so does the tolerated queueing delay.
+  const Duration excess = delay - base_delay - std::max(base_delay, context_.options.recovery_queueing_delay);
   if (excess <= 0ms) return GrowWindow();
   if (!HasClientTraffic()) return;
   KASKADE_COVER("recovery: yield after a slow reply");
@@ -96,7 +126,11 @@ uint64_t RecoveryPacer::UpdateRateLimit(uint64_t size) {
     rack_share_ = std::max(options.rack_recovery_bytes_per_s / CountRecoveringRackNodes(map, context_.self.node),
                            options.min_rack_share_bytes_per_s);
   }
-  const uint64_t node_limit = map.settings.recovery_bytes_per_s;
+  return GetRateLimit();
+}
+
+uint64_t RecoveryPacer::GetRateLimit() const {
+  const uint64_t node_limit = context_.map.settings.recovery_bytes_per_s;
   return node_limit == 0 ? rack_share_ : std::min(node_limit, rack_share_);
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 
 #include "base/rate_limiter.h"
 #include "group/node_context.h"
@@ -16,8 +18,13 @@ class RecoveryPacer {
   explicit RecoveryPacer(const NodeContext& context)
       : context_(context), rack_share_(context.options.rack_recovery_bytes_per_s) {}
 
-  // Whether the node had client traffic within the last GroupOptions::resend_interval.
+  // Whether the node had client traffic within the last GroupOptions::client_traffic_timeout.
   bool HasClientTraffic();
+  // Requests count as recent when this or HasClientTraffic first sees them, so call it periodically.
+  void UpdateClientTraffic();
+
+  // Whether the node may send or serve a RefillRequest. It never waits for that, since metadata must not be delayed.
+  bool MayRefill();
 
   // The earliest times at which the node may start to pull and to serve its next request.
   TimePoint next_pull_time() const { return pull_limiter_.GetAdmissionTime(); }
@@ -31,16 +38,28 @@ class RecoveryPacer {
 
   // How many pulls may be in flight. With client traffic the window starts at 1, and follows the delay of the replies.
   size_t GetWindow();
-  // A slow reply shows a queue in which client requests wait too (journal/membership-changes.md).
-  void HandleReplyDelay(Duration delay);
+  // A reply that is much slower than the fastest from its rack shows a queue in which client requests wait too
+  // (journal/recovery-pacing.md).
+  void HandleReplyDelay(NodeId source, Duration delay);
   void GrowWindow();
-  void ResetWindow() { busy_window_ = 1; }
+  // Forgets the window and the delays. Call it when nothing is left to pull.
+  void Reset();
 
  private:
   static constexpr Duration kMaxBurstTime = 1ms;
 
+  // The lowest reply delays in the current and the previous interval.
+  struct BaseDelay {
+    Duration minimum = Duration::max();
+    Duration previous_minimum = Duration::max();
+    TimePoint interval_end;
+  };
+
+  // Adds the sample `delay`, and returns the delay of a reply from the rack of `source` that meets no queue.
+  Duration UpdateBaseDelay(NodeId source, Duration delay);
   // Returns the limit that applies to `size` further bytes.
   uint64_t UpdateRateLimit(uint64_t size);
+  uint64_t GetRateLimit() const;
   void ChargeBytes(RateLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const;
 
   const NodeContext& context_;
@@ -49,7 +68,8 @@ class RecoveryPacer {
   uint64_t seen_request_count_ = 0;
   TimePoint busy_until_;
   size_t busy_window_ = 1;
-  uint64_t rack_share_;  // In bytes a second.
+  std::map<std::string, BaseDelay> base_delays_;  // By the source's rack.
+  uint64_t rack_share_;                           // In bytes a second.
   uint64_t bytes_since_rack_share_ = 0;
   TimePoint next_rack_share_time_;
 };

@@ -9,12 +9,17 @@ constexpr size_t kObjectCount = 40;
 constexpr size_t kObjectSize = 16384;
 
 // Returns how long a returning node 2 takes to pull the objects one by one. `prepare` runs before its return.
+// Successive replies cycle through the extra `reply_delays`.
 template <typename Prepare>
-Duration MeasureRecovery(GroupOptions options, Prepare prepare, bool has_clients = false) {
+Duration MeasureRecovery(GroupOptions options, Prepare prepare, bool has_clients = false,
+                         const std::vector<Duration>& reply_delays = {0ms}) {
   options.recovery_batch_objects = 1;
   options.min_rack_share_bytes_per_s = 1;
   options.sweep_interval = 50ms;
   ScriptedCluster cluster(options);
+  cluster.SetExtraDelay([&, count = size_t{0}](const Message& message) mutable {
+    return std::holds_alternative<RecoveryReply>(message) ? reply_delays[count++ % reply_delays.size()] : 0ms;
+  });
   cluster.Crash(2);
   cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].evicted = true; });
   for (size_t index = 0; index < kObjectCount; ++index) {
@@ -53,17 +58,25 @@ TEST(RecoveryPacerTest, RackLimitIsSharedByTheNodesThatTakePart) {
 
 TEST(RecoveryPacerTest, SourcesYieldOnlyToClientTraffic) {
   // Each of two sources serves 10 objects a second, and the receiver would pull 50.
-  const GroupOptions options{.target_recovery_delay = 1h, .busy_source_bytes_per_s = 10 * (kObjectSize + 4096)};
+  const GroupOptions options{.recovery_queueing_delay = 1h, .busy_source_bytes_per_s = 10 * (kObjectSize + 4096)};
   EXPECT_LT(MeasureRecovery(options, SeparateRacks), 500ms);
   EXPECT_NEAR(MeasureRecovery(options, SeparateRacks, /*has_clients=*/true) / 1ms, 2000, 300);
 }
 
+constexpr GroupOptions kUnpacedOptions{.recovery_queueing_delay = 1h};
+
 TEST(RecoveryPacerTest, PullsYieldAfterSlowRepliesOnlyToClientTraffic) {
-  // Each reply takes 2 ms, and so causes a pause of 8 ms.
-  const GroupOptions options{.target_recovery_delay = 0ms};
-  EXPECT_EQ(MeasureRecovery(options, SeparateRacks), MeasureRecovery({}, SeparateRacks));
-  EXPECT_GT(MeasureRecovery(options, SeparateRacks, /*has_clients=*/true),
-            MeasureRecovery({}, SeparateRacks, /*has_clients=*/true) * 3 / 2);
+  const std::vector<Duration> delays = {0ms, 10ms, 10ms, 10ms, 10ms};
+  EXPECT_EQ(MeasureRecovery({}, SeparateRacks, /*has_clients=*/false, delays),
+            MeasureRecovery(kUnpacedOptions, SeparateRacks, /*has_clients=*/false, delays));
+  EXPECT_GT(MeasureRecovery({}, SeparateRacks, /*has_clients=*/true, delays),
+            MeasureRecovery(kUnpacedOptions, SeparateRacks, /*has_clients=*/true, delays) * 3 / 2);
+}
+
+TEST(RecoveryPacerTest, LongRoundTripWithJitterIsNoQueue) {
+  const std::vector<Duration> delays = {40ms, 60ms, 50ms};
+  EXPECT_EQ(MeasureRecovery({}, SeparateRacks, /*has_clients=*/true, delays),
+            MeasureRecovery(kUnpacedOptions, SeparateRacks, /*has_clients=*/true, delays));
 }
 
 TEST(RecoveryPacerTest, RefusedRequestsAreRepeatedUntilNothingIsMissing) {

@@ -100,6 +100,8 @@ class ScriptedCluster {
   void SetMonitored(bool is_monitored) { is_monitored_ = is_monitored; }
   // `is_dropped` sees each later message between two nodes when it arrives.
   void SetFilter(MessageFilter is_dropped) { filter_ = std::move(is_dropped); }
+  // Adds the result of `get_delay` to the network delay of each later message that a node sends.
+  void SetExtraDelay(std::function<Duration(const Message&)> get_delay) { get_extra_delay_ = std::move(get_delay); }
   void Heal() { isolated_.clear(); }
 
   WriteRequest MakePut(const std::string& key, const std::string& value) {
@@ -178,7 +180,8 @@ class ScriptedCluster {
     void Connect(PeerId /*peer*/) override {}
     void Send(PeerId peer, Message message) override {
       // A map commit costs a sync and a round trip among the monitors.
-      const Duration delay = peer == kMonitor ? 4 * kNetworkDelay + kSyncDelay : kNetworkDelay;
+      Duration delay = peer == kMonitor ? 4 * kNetworkDelay + kSyncDelay : kNetworkDelay;
+      if (cluster.get_extra_delay_) delay += cluster.get_extra_delay_(message);
       cluster.in_flight_.emplace(cluster.clock_.now + delay, Envelope{MakeNodePeer(node), peer, std::move(message)});
     }
     bool IsCongested(PeerId /*peer*/) const override { return false; }
@@ -255,6 +258,7 @@ class ScriptedCluster {
   std::map<NodeId, MemoryImage> disks_;
   std::set<uint64_t> isolated_;
   MessageFilter filter_;
+  std::function<Duration(const Message&)> get_extra_delay_;
   std::vector<Message> replies_;
   uint64_t last_tag_ = 0;
   bool is_monitored_ = true;

@@ -1,6 +1,5 @@
 #include "disk_store/blob_file.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -48,9 +47,7 @@ Status BlobFileWriter::WriteAt(uint64_t offset, std::string_view data, bool dire
   if (direct != is_direct_) is_direct_ = file_->SetDirect(direct);
   status_ = file_system_.WriteBytes(*file_, offset, data);
   // Starts the writeback now, so that the final sync has little left to do and delays no journal sync.
-  if (!is_direct_ && data.size() >= kBlockSize) {
-    ::sync_file_range(file_->descriptor(), static_cast<off_t>(offset), std::ssize(data), SYNC_FILE_RANGE_WRITE);
-  }
+  if (!is_direct_ && data.size() >= kBlockSize) file_->StartWriteback(offset, data.size());
   return status_;
 }
 

@@ -10,6 +10,7 @@
 #include "disk_store/garbage_collector.h"
 #include "disk_store/index_compactor.h"
 #include "disk_store/memory_prefetch.h"
+#include "disk_store/payload_batch.h"
 #include "disk_store/payload_reader.h"
 #include "disk_store/prefetcher.h"
 #include "disk_store/recovery.h"
@@ -104,8 +105,9 @@ class JournaledStore final : public DiskStore {
     Commit({.kind = OperationKind::kApply, .group = group_id, .missing = missing, .replaces = replaces});
   }
 
-  void InstallRecord(GroupId group_id, const ObjectRecord& record, bool replace_newer) override {
+  void InstallObject(GroupId group_id, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override {
     KASKADE_CHECK(record.ChangesKey());
+    KASKADE_CHECK(payload.empty() || (record.HasInlinePayload() && payload.size() == record.size));
     GroupStorage* group = state_.FindGroup(group_id);
     if (group != nullptr && record.position.index <= group->records.counts().max_index) {
       const CachedRecord* current = group->records.Find(record.key);
@@ -117,7 +119,8 @@ class JournaledStore final : public DiskStore {
     Commit({.kind = OperationKind::kSetRecord,
             .group = group_id,
             .data = EncodeRecord(record),
-            .missing = IsMissingWithoutPayload(group_id, record)});
+            .missing = payload.empty() && IsMissingWithoutPayload(group_id, record)},
+           payload);
   }
 
   void EraseRecord(GroupId group, std::string_view key) override {
@@ -175,7 +178,7 @@ class JournaledStore final : public DiskStore {
 
   StoreStatistics GetStatistics() const override {
     return {space_.used_bytes(), space_.available_bytes(), state_.journal->GetPendingSyncTime(),
-            state_.journal->last_sync_time()};
+            state_.journal->last_sync_time(), state_.journal->unwritten_bytes()};
   }
 
   bool IsCached(GroupId group_id, std::string_view key) const override {
@@ -232,6 +235,12 @@ class JournaledStore final : public DiskStore {
       return blobs_.ReadBlob(group, *record.blob, &record, offset, length, BlobStore::Verifier::kStore,
                              std::move(done));
     payload_reader_.Read(group, object, offset, length, std::move(done));
+  }
+
+  void ReadPackedPayloads(GroupId group, std::vector<ObjectReference> objects,
+                          std::function<void(PackedPayloads)> done) override {
+    flush_.has_new_calls = true;
+    ReadPayloadBatch(state_, prefetcher_, group, std::move(objects), std::move(done));
   }
 
   void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) override {

@@ -70,6 +70,14 @@ Status File::LoadIntoCache(uint64_t offset, size_t size) const {
   return {};
 }
 
+void File::StartWriteback(uint64_t offset, uint64_t size) const {
+  ::sync_file_range(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size), SYNC_FILE_RANGE_WRITE);
+}
+
+void File::StartReadahead(uint64_t offset, uint64_t size) const {
+  ::posix_fadvise(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
+}
+
 bool File::SetDirect(bool direct) const {
   const int flags = ::fcntl(descriptor(), F_GETFL) & ~O_DIRECT;
   return ::fcntl(descriptor(), F_SETFL, flags | (direct ? O_DIRECT : 0)) == 0 && direct;

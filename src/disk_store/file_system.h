@@ -28,6 +28,10 @@ class File {
   bool ReadIfCached(uint64_t offset, std::span<char> output) const;
   // Loads the range into the page cache. The errors are those of Read.
   Status LoadIntoCache(uint64_t offset, size_t size) const;
+  // Starts to write the range to the disk, so that a later sync has less to wait for. That sync reports any error.
+  void StartWriteback(uint64_t offset, uint64_t size) const;
+  // Starts to load the range into the page cache.
+  void StartReadahead(uint64_t offset, uint64_t size) const;
   uint64_t GetSize() const;
   // Sets whether I/O bypasses the page cache, and returns whether it now does. Some file systems cannot.
   bool SetDirect(bool direct) const;

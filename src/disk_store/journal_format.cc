@@ -109,6 +109,7 @@ void BatchBuilder::Add(JournalOperation& operation, const Bytes& payload) {
     operation.location = start_ + sizeof(BatchHeader) + header_.payload_bytes;
     payloads_.emplace_back(operation.location, payload);
     header_.payload_bytes += operation.payload_size;
+    if (operation.kind == OperationKind::kSetRecord) recovered_bytes_ += operation.payload_size;
   }
   Encoder encoder(operations_);
   VisitStoredFields(operation, [&]<typename T>(const T& field) {

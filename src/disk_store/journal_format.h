@@ -98,12 +98,15 @@ class BatchBuilder {
   Location start() const { return start_; }
   Location end() const { return start_ + header_.GetBatchSize(); }
   Sequence last_sequence() const { return header_.first_sequence + header_.operation_count - 1; }
+  // The payload bytes that came from recovery and not with log entries.
+  uint64_t recovered_bytes() const { return recovered_bytes_; }
 
  private:
   const Location start_;
   BatchHeader header_;
   std::vector<std::pair<Location, Bytes>> payloads_;
   std::string operations_;
+  uint64_t recovered_bytes_ = 0;
 };
 
 // A batch without its payloads.

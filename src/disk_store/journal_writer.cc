@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "disk_store/direct_append.h"
 
 namespace kaskade {
 
 constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
+constexpr uint64_t kMinDirectBytes = kMaxBatchBytes * 3 / 4;
 // Operations that nobody waits for, such as applies, usually share the write of the next requested sync.
 constexpr Duration kMaxBatchAge = 1s;
 constexpr uint64_t kDefaultPrewriteBytes = uint64_t{256} << 10;
@@ -170,11 +172,13 @@ bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches
     const Location start = (*batch)->start();
     const Location previous_end = written_.end;
     parts_.clear();
+    uint64_t recovered_bytes = 0;
     for (; batch != batches.end() && GetSegment((*batch)->start()) == GetSegment(start); ++batch) {
       (*batch)->AppendParts(parts_);
+      recovered_bytes += (*batch)->recovered_bytes();
       written_ = {(*batch)->last_sequence(), (*batch)->end()};
     }
-    const bool written = context_.RetryWhileDiskFull([this, start, previous_end]() -> Status {
+    const bool written = context_.RetryWhileDiskFull([&]() -> Status {
       if (file_segment_ != GetSegment(start)) {
         KASKADE_RETURN_IF_ERROR(TruncateFile(previous_end));
         if (GetOffset(start) == 0) KASKADE_RETURN_IF_ERROR(context_.spare_segments.Reuse(GetSegment(start)));
@@ -184,6 +188,10 @@ bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches
         file_segment_ = GetSegment(start);
         prewritten_size_ = file_->GetSize();
         directory_unsynced_ = true;
+      }
+      // Recovered payloads are not about to be read, and would cost a new page of the cache each (journal/refill.md).
+      if (recovered_bytes >= kMinDirectBytes && !context_.is_in_memory && file_->GetSize() == GetOffset(start)) {
+        return AppendDirectly(context_.file_system, *file_, parts_);
       }
       return context_.file_system.Write(*file_, GetOffset(start), parts_);
     });

@@ -118,6 +118,7 @@ class RandomWorkload {
     ASSERT_EQ(store_->HasCompleteBlob(group, blob), model_.HasCompleteBlob(group, blob));
     ASSERT_EQ(store_->GetStagedSize(group, blob), model_.GetStagedSize(group, blob));
     CompareLookup(group, key);
+    ComparePackedPayloads(group, index);
   }
 
   std::string DescribeModel(bool with_missing_flags = true) const {
@@ -233,7 +234,9 @@ class RandomWorkload {
     const std::vector<ObjectRecord> next = model_.ScanByIndex(group, index - 1, 1);
     if (!next.empty() && next[0].position.index == index) return Call(&Store::InstallRecord, group, next[0], true);
     installed_indexes_[group].insert(index);
-    Call(&Store::InstallRecord, group, DrawRecord(group, index), Draw(4) == 0);
+    const ObjectRecord record = DrawRecord(group, index);
+    const Bytes payload = record.HasInlinePayload() && Draw(2) == 0 ? MakeRecordPayload(record) : Bytes();
+    Call(&Store::InstallObject, group, record, Draw(4) == 0, payload);
   }
 
   void Repair(GroupId group) {
@@ -270,6 +273,19 @@ class RandomWorkload {
     ASSERT_TRUE(chunk.ok()) << chunk.status().message();
     ASSERT_TRUE(chunk->data.view() == MakeRecordPayload(actual->record).view().substr(offset, length));
     ASSERT_EQ(chunk->crc32c, ComputeCrc32c(chunk->data.view()));
+  }
+
+  void ComparePackedPayloads(GroupId group, LogIndex after_index) {
+    std::vector<ObjectReference> objects = {{DrawKey(), {9, 9}}};
+    for (const ObjectRecord& record : model_.ScanByIndex(group, after_index, 8)) {
+      objects.push_back({record.key, record.position});
+    }
+    PackedPayloads expected;
+    model_.ReadPackedPayloads(group, objects, [&](PackedPayloads packed) { expected = std::move(packed); });
+    const auto actual =
+        store_.Await<PackedPayloads>([&](const auto& done) { store_->ReadPackedPayloads(group, objects, done); });
+    ASSERT_EQ(actual.sizes, expected.sizes);
+    ASSERT_TRUE(actual.chunk.data == expected.chunk.data && actual.chunk.crc32c == expected.chunk.crc32c);
   }
 
   StoreDriver& store_;

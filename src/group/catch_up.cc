@@ -4,11 +4,42 @@
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "group/read.h"
 
 namespace kaskade {
 namespace {
 
 constexpr Duration kQueuePollInterval = 5ms;
+// Enough to keep the disk busy. More would only take new receive buffers instead of reusing warm ones.
+constexpr uint64_t kMaxRefillBacklog = uint64_t{12} << 20;
+constexpr Duration kRefillPollInterval = 1ms;
+
+// Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
+std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
+                                     size_t max_payload_bytes) {
+  if (!replica.HasHistory() || !replica.IsGateOpen()) return std::nullopt;
+  const GroupOptions& options = replica.options();
+  // After an unfinished catch-up of its own the source has records past its applied index. If the cursor is among them,
+  // entries that were applied since the previous page lie before it.
+  const bool has_applied_more = replica.log.commit_index() != request.previous_applied;
+  CatchUpReply reply{
+      .header = replica.MakeHeader(request.header.sender_incarnation),
+      .tag = request.tag,
+      .after_index = has_applied_more ? std::min(request.cursor, request.previous_applied) : request.cursor};
+  reply.records = replica.context.store.ScanByIndex(replica.group, reply.after_index, max_count);
+  size_t count = 0;
+  size_t payload_bytes = 0;
+  for (size_t size = 0; count < reply.records.size() && size < options.max_message_bytes; ++count) {
+    const ObjectRecord& record = reply.records[count];
+    if (record.HasInlinePayload()) payload_bytes += record.size;
+    if (count != 0 && payload_bytes > max_payload_bytes) break;
+    size += EstimateSize(record);
+  }
+  reply.is_last = count == reply.records.size() && count < max_count;
+  reply.records.resize(count);
+  reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
+  return reply;
+}
 
 }  // namespace
 
@@ -23,7 +54,7 @@ CatchUp::CatchUp(Replica& replica, Member source, Epoch source_incarnation, bool
   if (!replica_.HasHistory()) StartRebuild();
 }
 
-void CatchUp::HandleReply(const CatchUpReply& reply) {
+void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
   if (tag_ == 0 || reply.tag != tag_ || reply.snapshot.lineage != replica_.row.lineage) return;
   tag_ = 0;
   DataCounters& counters = replica_.context.counters;
@@ -41,7 +72,13 @@ void CatchUp::HandleReply(const CatchUpReply& reply) {
       reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
   if (needs_rebuild_ && (IsRebuilding() || KASKADE_PLANTED_BUG("rebuild_before_own_tail"))) return StartRebuild();
   if (IsRebuilding()) EraseUnlistedRecords(reply);
-  for (const ObjectRecord& record : reply.records) InstallRecord(record);
+  std::vector<Bytes> received = payloads.SplitChunk();
+  received.resize(reply.records.size());
+  for (size_t index = 0; index < received.size(); ++index) {
+    if (!IsInlinePayloadOf(reply.records[index], received[index])) received[index] = {};
+    counters.recovered_payload_bytes += received[index].size();
+    InstallRecord(reply.records[index], received[index]);
+  }
   if (needs_rebuild_ && is_past_tail) return StartRebuild();
   if (reply.is_last) return Finish(reply.snapshot);
   KASKADE_COVER("catch-up: several pages");
@@ -57,6 +94,7 @@ TimePoint CatchUp::Poll() {
     // Lets other groups proceed while this source does not answer.
     context.host.SuspectNode(source_.node);
     tag_ = 0;
+    has_timed_out_ = true;
     StopRunning();
     return replica_.now() + 2 * kQueuePollInterval;
   }
@@ -68,10 +106,26 @@ TimePoint CatchUp::Poll() {
     ++context.running_catch_ups;
   }
   if (!urgent_ && context.store.IsBacklogged()) return replica_.now() + kQueuePollInterval;
+  const bool refills = ShouldRefill();
+  if (refills && context.store.GetStatistics().unwritten_bytes > kMaxRefillBacklog)
+    return replica_.now() + kRefillPollInterval;
   tag_ = ++context.last_tag;
   request_deadline_ = replica_.now() + 5 * context.options.resend_interval;
-  replica_.Send(source_, CatchUpRequest{replica_.MakeHeader(source_incarnation_), tag_, cursor_, previous_applied_});
+  const CatchUpRequest request{replica_.MakeHeader(source_incarnation_), tag_, cursor_, previous_applied_};
+  replica_.Send(source_, refills ? Message(RefillRequest{request}) : Message(request));
   return request_deadline_;
+}
+
+// One pass over records and payloads costs a third of two, but delays the metadata (journal/refill.md). So the group
+// must not need this member to serve, and the member must lack and want all those payloads.
+bool CatchUp::ShouldRefill() const {
+  NodeContext& context = replica_.context;
+  const auto is_other_live = [&](Member voter) { return voter != context.self && context.map.IsLive(voter); };
+  return !urgent_ && !has_timed_out_ && context.host.MayRefill() &&
+         std::ranges::count_if(replica_.row.voters, is_other_live) >= 2 &&
+         Contains(replica_.row.targets, context.self.node) && context.store.GetSpaceState() == SpaceState::kNormal &&
+         context.network.AcceptsRefill(MakeNodePeer(source_.node)) &&
+         context.store.ScanByIndex(replica_.group, cursor_, 1).empty();
 }
 
 // A rebuild erases records, so the member first gives up its position. That never happens to a voter of the current
@@ -109,7 +163,7 @@ void CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
   }
 }
 
-void CatchUp::InstallRecord(const ObjectRecord& record) {
+void CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
   GroupLog& log = replica_.log;
   Store& store = replica_.context.store;
   if (record.position.index > log.commit_index() && log.Contains(record.position)) {
@@ -117,7 +171,12 @@ void CatchUp::InstallRecord(const ObjectRecord& record) {
     KASKADE_COVER("catch-up: commit own tail");
     return log.CommitThrough(record.position.index);
   }
-  store.InstallRecord(replica_.group, record, IsRebuilding());
+  if (payload.empty() || store.GetSpaceState() == SpaceState::kExhausted) {
+    store.InstallRecord(replica_.group, record, IsRebuilding());
+  } else {
+    KASKADE_COVER("catch-up: install a record with its payload");
+    store.InstallObject(replica_.group, record, IsRebuilding(), payload);
+  }
   for (const LogEntry& entry : dropped_tail_) {
     if (entry.record.position == record.position && entry.payload) {
       store.RepairPayload(replica_.group, record.key, record.position, *entry.payload);
@@ -145,24 +204,25 @@ void CatchUp::StopRunning() {
 }
 
 void ServeCatchUp(Replica& replica, const CatchUpRequest& request) {
-  if (!replica.HasHistory() || !replica.IsGateOpen()) return;
-  const GroupOptions& options = replica.options();
-  // After an unfinished catch-up of its own the source has records past its applied index. If the cursor is among them,
-  // entries that were applied since the previous page lie before it.
-  const bool has_applied_more = replica.log.commit_index() != request.previous_applied;
-  CatchUpReply reply{
-      .header = replica.MakeHeader(request.header.sender_incarnation),
-      .tag = request.tag,
-      .after_index = has_applied_more ? std::min(request.cursor, request.previous_applied) : request.cursor};
-  reply.records = replica.context.store.ScanByIndex(replica.group, reply.after_index, options.catch_up_page_records);
-  size_t count = 0;
-  for (size_t size = 0; count < reply.records.size() && size < options.max_message_bytes; ++count) {
-    size += EstimateSize(reply.records[count]);
-  }
-  reply.is_last = count == reply.records.size() && count < options.catch_up_page_records;
-  reply.records.resize(count);
-  reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
-  replica.Send(request.header.sender, std::move(reply));
+  if (auto page = MakePage(replica, request, replica.options().catch_up_page_records, SIZE_MAX))
+    replica.Send(request.header.sender, *std::move(page));
+}
+
+// To the receiver, the time that the read takes is network delay.
+void ServeRefill(Replica& replica, const RefillRequest& request) {
+  const size_t max_payload_bytes = std::min<size_t>(kMaxChunkSize, 4 * replica.options().max_message_bytes);
+  std::optional<CatchUpReply> page =
+      MakePage(replica, request.page, replica.options().refill_page_records, max_payload_bytes);
+  if (!page) return;
+  std::vector<ObjectReference> objects;
+  objects.reserve(page->records.size());
+  for (const ObjectRecord& record : page->records) objects.push_back({record.key, record.position});
+  replica.context.store.ReadPackedPayloads(replica.group, std::move(objects),
+                                           [&host = replica.context.host, receiver = request.page.header.sender.node,
+                                            page = *std::move(page)](PackedPayloads payloads) mutable {
+                                             host.SendToNode(receiver,
+                                                             RefillReply{std::move(page), std::move(payloads)});
+                                           });
 }
 
 }  // namespace kaskade

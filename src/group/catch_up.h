@@ -16,7 +16,8 @@ class CatchUp {
   CatchUp& operator=(const CatchUp&) = delete;
   ~CatchUp() { StopRunning(); }
 
-  void HandleReply(const CatchUpReply& reply);
+  // `payloads` are those of a RefillReply, or none.
+  void HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads = {});
   TimePoint Poll();
 
   bool IsDone() const { return done_; }
@@ -24,9 +25,10 @@ class CatchUp {
   Epoch source_incarnation() const { return source_incarnation_; }
 
  private:
+  bool ShouldRefill() const;
   void StartRebuild();
   void EraseUnlistedRecords(const CatchUpReply& page);
-  void InstallRecord(const ObjectRecord& record);
+  void InstallRecord(const ObjectRecord& record, const Bytes& payload);
   void Finish(GroupSnapshot snapshot);
   void StopRunning();
   bool IsRebuilding() const { return replica_.log.lineage() == kNoLineage; }
@@ -37,6 +39,7 @@ class CatchUp {
   const bool urgent_;
   bool running_ = false;
   bool done_ = false;
+  bool has_timed_out_ = false;
   bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
   uint64_t tag_ = 0;            // Of the request in flight, or 0.
   TimePoint request_deadline_;
@@ -47,7 +50,8 @@ class CatchUp {
   std::vector<LogEntry> dropped_tail_;  // After rule X it may hold the last copy of a payload.
 };
 
-// Answers `request` from the applied state of `replica`.
+// Both answer `request` from the applied state of `replica`.
 void ServeCatchUp(Replica& replica, const CatchUpRequest& request);
+void ServeRefill(Replica& replica, const RefillRequest& request);
 
 }  // namespace kaskade

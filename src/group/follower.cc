@@ -98,9 +98,9 @@ void Follower::HandleReportRequest(const ReportRequest& request) {
   if (request.round != 0) report_request_ = request;
 }
 
-void Follower::HandleCatchUpReply(const CatchUpReply& reply) {
+void Follower::HandleCatchUpReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
   if (!catch_up_) return;
-  catch_up_->HandleReply(reply);
+  catch_up_->HandleReply(reply, payloads);
   if (!catch_up_->IsDone()) return;
   catch_up_.reset();
   matched_index_ = 0;

@@ -15,7 +15,7 @@ class Follower {
 
   void HandleAppend(Append& append);
   void HandleReportRequest(const ReportRequest& request);
-  void HandleCatchUpReply(const CatchUpReply& reply);
+  void HandleCatchUpReply(const CatchUpReply& reply, const PackedPayloads& payloads = {});
   // Sends the log tail to the other replicas, once for each last entry. Requires: MayAnswerReads().
   void RelayTail();
   // Repeats what the primary may have missed.

@@ -84,9 +84,10 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                           if (follower_) follower_->HandleReportRequest(request);
                         },
                         [&](CatchUpRequest& request) { ServeCatchUp(replica_, request); },
-                        [&](CatchUpReply& reply) {
-                          if (follower_) follower_->HandleCatchUpReply(reply);
-                          if (peering_) peering_->HandleCatchUpReply(reply);
+                        [&](RefillRequest& request) { ServeRefill(replica_, request); },
+                        [&](RefillReply& reply) {
+                          if (follower_) follower_->HandleCatchUpReply(reply.page, reply.payloads);
+                          if (peering_) peering_->HandleCatchUpReply(reply.page);
                         },
                         [&](BlobRequest& request) { HandleBlobRequest(request); },
                         [&](BlobReply& reply) {

@@ -33,6 +33,8 @@ class GroupHost {
   virtual void FetchBlob(BlobSource source, std::function<void(bool)> done) = 0;
   // Starts to pull the group's missing payloads; `urgent_record`, if not null, before the others.
   virtual void RecoverPayloads(GroupId group, const ObjectRecord* urgent_record) = 0;
+  // Whether neither client traffic nor a rate limit stands against a RefillRequest of this node now.
+  virtual bool MayRefill() = 0;
 };
 
 // Totals since boot.
@@ -42,6 +44,7 @@ struct DataCounters {
   uint64_t writes = 0;
   uint64_t duplicate_writes = 0;
   uint64_t appended_entries = 0;
+  uint64_t appended_requests = 0;  // The entries other than no-ops.
   uint64_t refused_requests = 0;
   uint64_t peerings = 0;
   uint64_t peering_report_us = 0;  // From learning the term to having a blocking set of reports.

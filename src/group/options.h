@@ -15,11 +15,14 @@ struct GroupOptions {
   size_t max_message_bytes = size_t{256} << 10;    // Entries in one append or report; one entry always fits.
   size_t max_waiting_requests = 4096;              // Requests that a group keeps while it cannot answer them.
   size_t catch_up_page_records = 128;
+  size_t refill_page_records = 256;     // Of a page with payloads.
   size_t max_running_catch_ups = 12;    // Groups whose metadata one node pulls at a time.
   size_t recovery_batch_objects = 128;  // Inline payloads in one recovery request; half with client traffic.
   size_t busy_recovery_window = 8;      // Recovery requests in flight while the node has client traffic.
   size_t idle_recovery_window = 32;
-  Duration target_recovery_delay = 6ms;  // With client traffic, pulls slow down while replies take longer than this.
+  Duration client_traffic_timeout = 50ms;  // A node has client traffic for this time after each request.
+  // With client traffic, pulls slow down while replies exceed the fastest one by this time, and by its own delay.
+  Duration recovery_queueing_delay = 3ms;
   // What a node with client traffic serves for recovery, with 4 KiB added for each inline payload. It pulls at most as
   // many payloads as those 4 KiB allow.
   uint64_t busy_source_bytes_per_s = 400'000'000;

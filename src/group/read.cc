@@ -92,14 +92,20 @@ void ReadBlobFor(NodeContext& context, PeerId receiver, GroupId group, RequestId
   context.store.ReadBlob(group, blob, offset, length, std::move(done));
 }
 
+const LogEntry* FindEntryWithPayload(const GroupLog& log, std::string_view key, LogPosition position) {
+  if (position.index <= log.base().index || !log.Contains(position)) return nullptr;
+  const LogEntry& entry = log.GetEntry(position.index);
+  return entry.payload && entry.record.key == key ? &entry : nullptr;
+}
+
+bool IsInlinePayloadOf(const ObjectRecord& record, const Bytes& payload) {
+  return record.HasInlinePayload() && payload.size() == record.size && ComputeCrc32c(payload.view()) == record.crc32c;
+}
+
 void ReadInlinePayload(Replica& replica, std::string_view key, LogPosition position, uint64_t offset, uint32_t length,
                        Store::ReadCallback done) {
-  const GroupLog& log = replica.log;
-  if (position.index > log.base().index && log.Contains(position)) {
-    const LogEntry& entry = log.GetEntry(position.index);
-    if (entry.payload && entry.record.key == key) {
-      return done(SliceChunk(*entry.payload, entry.record.crc32c, offset, length));
-    }
+  if (const LogEntry* entry = FindEntryWithPayload(replica.log, key, position)) {
+    return done(SliceChunk(*entry->payload, entry->record.crc32c, offset, length));
   }
   Store& store = replica.context.store;
   const std::optional<StoredObject> stored = store.Lookup(replica.group, key);

@@ -21,4 +21,10 @@ void ReadInlinePayload(Replica& replica, std::string_view key, LogPosition posit
 void ReadBlobFor(NodeContext& context, PeerId receiver, GroupId group, RequestId blob, const ObjectRecord* record,
                  uint64_t offset, uint32_t length, Store::ReadCallback done);
 
+// Returns the entry of `key` at `position` if the log holds it in memory with its payload, or else null.
+const LogEntry* FindEntryWithPayload(const GroupLog& log, std::string_view key, LogPosition position);
+
+// Whether `record` has an inline payload with the size and the checksum of `payload`.
+bool IsInlinePayloadOf(const ObjectRecord& record, const Bytes& payload);
+
 }  // namespace kaskade

@@ -163,14 +163,16 @@ void MemoryStore::ApplyEntry(GroupId group, const LogEntry& entry) {
   }
 }
 
-void MemoryStore::InstallRecord(GroupId group, const ObjectRecord& record, bool replace_newer) {
+void MemoryStore::InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) {
   KASKADE_CHECK(record.ChangesKey());
   if (const MemoryObject* current = GetGroup(group).FindObject(record.key)) {
     const LogPosition position = current->stored.record.position;
     if (position == record.position || (position.index > record.position.index && !replace_newer)) return;
   }
-  const bool has_payload = record.blob ? HasCompleteBlob(group, *record.blob) : record.size == 0;
-  const MemoryObject object{{record, record.kind == EntryKind::kPut && !has_payload, image_.sequence + 1}, {}};
+  const bool has_payload = record.blob ? HasCompleteBlob(group, *record.blob) : record.size == payload.size();
+  KASKADE_CHECK(payload.empty() ||
+                (record.HasInlinePayload() && has_payload && ComputeCrc32c(payload.view()) == record.crc32c));
+  const MemoryObject object{{record, record.kind == EntryKind::kPut && !has_payload, image_.sequence + 1}, {payload}};
   RetainPayload(group, record.key);
   Mutate(group, [object](MemoryGroup& state) { state.SetObject(object); });
 }
@@ -309,6 +311,26 @@ void MemoryStore::DeliverRange(const MemoryPayload& payload, uint64_t offset, ui
     const Bytes range = payload.data.Slice(start, std::min<uint64_t>(length, payload.data.size() - start));
     done(Chunk{range, ComputeCrc32c(range.view())});
   });
+}
+
+void MemoryStore::ReadPackedPayloads(GroupId group, std::vector<ObjectReference> objects,
+                                     std::function<void(PackedPayloads)> done) {
+  PackedPayloads packed;
+  std::string bytes;
+  for (const ObjectReference& reference : objects) {
+    uint32_t& size = packed.sizes.emplace_back();
+    const MemoryObject* object = GetGroup(group).FindObject(reference.key);
+    if (object == nullptr || object->stored.missing) continue;
+    if (object->stored.record.position != reference.position || !object->stored.record.HasInlinePayload()) continue;
+    if (object->payload.is_corrupt) {
+      DiscardPayload(group, object, std::nullopt);
+      continue;
+    }
+    size = static_cast<uint32_t>(object->payload.data.size());
+    bytes += object->payload.data.view();
+  }
+  packed.chunk = {Bytes::Copy(bytes), ComputeCrc32c(bytes)};
+  RunCallback([packed = std::move(packed), done = std::move(done)] { done(packed); });
 }
 
 void MemoryStore::ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,

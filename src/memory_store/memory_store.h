@@ -60,7 +60,7 @@ class MemoryStore : public Store {
 
   void AppendEntry(GroupId group, const LogEntry& entry) override;
   void ApplyEntry(GroupId group, const LogEntry& entry) override;
-  void InstallRecord(GroupId group, const ObjectRecord& record, bool replace_newer) override;
+  void InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override;
   void EraseRecord(GroupId group, std::string_view key) override;
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override;
   void TrimResults(GroupId group, LogIndex through_index, uint64_t result_horizon_unix_us) override;
@@ -93,6 +93,8 @@ class MemoryStore : public Store {
 
   void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                    ReadCallback done) override;
+  void ReadPackedPayloads(GroupId group, std::vector<ObjectReference> objects,
+                          std::function<void(PackedPayloads)> done) override;
   void ReadBlobUnverified(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
                           ReadCallback done) override;
   void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) override;

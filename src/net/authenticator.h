@@ -21,6 +21,7 @@ inline constexpr size_t kMaxHandshakeFrameSize = 1024;
 
 // Bits of Handshake::features.
 inline constexpr uint64_t kAttachmentFeature = 1;  // Frames with attachments, and DamageReport.
+inline constexpr uint64_t kRefillFeature = 4;      // RefillRequest and RefillReply.
 
 // The state of one connection's three-frame handshake, and its outcome.
 struct Handshake {

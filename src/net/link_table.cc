@@ -25,6 +25,7 @@ const Chunk* FindChunk(const Message& message) {
   if (const auto* read = std::get_if<ReadReply>(&message)) return read->chunk ? &*read->chunk : nullptr;
   if (const auto* payload = std::get_if<PayloadReply>(&message)) return &payload->chunk;
   if (const auto* stage = std::get_if<StageRequest>(&message)) return &stage->chunk;
+  if (const auto* refill = std::get_if<RefillReply>(&message)) return &refill->payloads.chunk;
   return nullptr;
 }
 
@@ -92,9 +93,10 @@ bool LinkTable::IsCongested(PeerId id) const {
          (peer->links[0].GetQueuedSize() > kCongestionSizes[0] || peer->links[1].GetQueuedSize() > kCongestionSizes[1]);
 }
 
-bool LinkTable::AcceptsAttachments(PeerId id) const {
+bool LinkTable::HasFeature(PeerId id, uint64_t feature) const {
   const Peer* peer = FindPeer(id);
-  return peer != nullptr && std::ranges::any_of(peer->links, &Link::AcceptsAttachments);
+  return peer != nullptr &&
+         std::ranges::any_of(peer->links, [&](const Link& link) { return link.HasFeature(feature); });
 }
 
 void LinkTable::QueueMessage(PeerId id, const Message& message) {
@@ -103,7 +105,7 @@ void LinkTable::QueueMessage(PeerId id, const Message& message) {
   if (queue == nullptr) return;
   const Chunk* chunk = FindChunk(message);
   const bool has_attachment = chunk != nullptr && chunk->size() >= Chunk::kMinAttachmentSize &&
-                              FindPeer(id)->GetLink(channel).AcceptsAttachments();
+                              FindPeer(id)->GetLink(channel).HasFeature(kAttachmentFeature);
   // The connection that asked for the extent has failed.
   if (!has_attachment && chunk != nullptr && chunk->extent) return;
   queue->AppendMessage(message, scheduler_.GetBufferPool(), has_attachment ? chunk : nullptr);

@@ -42,7 +42,7 @@ class Session final : public Connection {
 // One channel to one peer, across reconnections.
 struct Link {
   bool IsEstablished() const { return session != nullptr && session->state == Session::State::kEstablished; }
-  bool AcceptsAttachments() const { return IsEstablished() && (session->handshake.features & kAttachmentFeature) != 0; }
+  bool HasFeature(uint64_t feature) const { return IsEstablished() && (session->handshake.features & feature) != 0; }
   size_t GetQueuedSize() const { return IsEstablished() ? session->GetOutputSize() : waiting_frames.size(); }
 
   Session* session = nullptr;
@@ -63,7 +63,7 @@ class LinkTable {
   void SetAddress(PeerId id, const std::string& address);
   void Connect(PeerId id);
   bool IsCongested(PeerId id) const;
-  bool AcceptsAttachments(PeerId id) const;
+  bool HasFeature(PeerId id, uint64_t feature) const;
 
   // Both drop their argument if `id` is a client without a connection, or too much is queued for it.
   void QueueMessage(PeerId id, const Message& message);

@@ -51,7 +51,7 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, MapUpdate>) return kNodeToClient | kMonitorToClient | kServerToServer;
   if (kIsOneOf<T, MapSubscription>) return kClientToMonitor | kNodeToMonitor | kMonitorToMonitor;
   if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, PartnerReport, ReportRequest, CatchUpRequest, CatchUpReply,
-               BlobRequest, BlobReply, BlobExpiry, RecoveryRequest, RecoveryReply>) {
+               BlobRequest, BlobReply, BlobExpiry, RecoveryRequest, RecoveryReply, RefillRequest, RefillReply>) {
     return kNodeToNode;
   }
   if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes>) return kNodeToMonitor;
@@ -74,7 +74,7 @@ template <typename T>
 constexpr MessageRule MakeRule() {
   static_assert(GetRoutes<T>() != 0, "add the message type to GetRoutes");
   constexpr bool kIsBulk = kIsOneOf<T, StageRequest, StageReply, PayloadRequest, PayloadReply, CatchUpRequest,
-                                    CatchUpReply, RecoveryRequest, RecoveryReply>;
+                                    CatchUpReply, RecoveryRequest, RecoveryReply, RefillRequest, RefillReply>;
   return {GetRoutes<T>(), kIsBulk ? Channel::kBulk : Channel::kControl};
 }
 

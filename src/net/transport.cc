@@ -68,7 +68,8 @@ class SocketTransport final : public Transport {
 
   bool IsCongested(PeerId id) const override { return links_.IsCongested(id); }
 
-  bool AcceptsAttachments(PeerId id) const override { return links_.AcceptsAttachments(id); }
+  bool AcceptsAttachments(PeerId id) const override { return links_.HasFeature(id, kAttachmentFeature); }
+  bool AcceptsRefill(PeerId id) const override { return links_.HasFeature(id, kRefillFeature); }
 
   void SendDatagram(PeerId id, const Message& message) override {
     if (!datagram_socket_) return;

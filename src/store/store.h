@@ -59,6 +59,7 @@ struct StoreStatistics {
   uint64_t available_bytes = 0;
   Duration pending_sync_time{};  // How long the oldest requested sync has been waiting.
   Duration last_sync_time{};     // How long the latest completed sync took.
+  uint64_t unwritten_bytes = 0;  // Of mutations that wait in memory for the disk.
 };
 
 // A node's durable state: for each group a log tail, the newest record of each key, payloads and request results.
@@ -96,7 +97,11 @@ class Store {
   // Sets the record of `record.key`, which was committed elsewhere. Does nothing if the key's record has the same
   // position, or a higher index unless `replace_newer`. A put becomes missing unless its blob is complete here or its
   // size is 0.
-  virtual void InstallRecord(GroupId group, const ObjectRecord& record, bool replace_newer) = 0;
+  void InstallRecord(GroupId group, const ObjectRecord& record, bool replace_newer) {
+    InstallObject(group, record, replace_newer, {});
+  }
+  // Like InstallRecord, but the same mutation stores the verified inline `payload`, unless that is empty.
+  virtual void InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) = 0;
 
   // Removes the key's record without leaving a tombstone.
   virtual void EraseRecord(GroupId group, std::string_view key) = 0;
@@ -164,6 +169,9 @@ class Store {
   // Succeeds even if the record is replaced before the callback. Requires: `object` is a put that is not missing.
   virtual void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                            ReadCallback done) = 0;
+  // Reads the inline payloads of those `objects` that are applied records here. Needs no prefetch.
+  virtual void ReadPackedPayloads(GroupId group, std::vector<ObjectReference> objects,
+                                  std::function<void(PackedPayloads)> done) = 0;
   // Reads a complete blob, or yields kNotFound. The blob of a replaced record stays readable for some seconds, and
   // longer while it is being read, unless space is short.
   virtual void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) = 0;

@@ -103,6 +103,16 @@ struct CatchUpReply {
   GroupSnapshot snapshot;             // Of the source; with results on the last page only.
 };
 
+// Asks for a page together with its inline payloads. The source may answer with a CatchUpReply instead.
+struct RefillRequest {
+  CatchUpRequest page;
+};
+
+struct RefillReply {
+  CatchUpReply page;
+  PackedPayloads payloads;  // Of `page.records`.
+};
+
 // Rule L. Asks a voter to reply once it holds the blob durably, and to copy it from `holders` if it does not.
 struct BlobRequest {
   GroupHeader header;
@@ -124,11 +134,6 @@ struct BlobReply {
 struct BlobExpiry {
   GroupHeader header;
   RequestId blob;
-};
-
-struct ObjectReference {
-  std::string key;
-  LogPosition position;
 };
 
 // Asks any node for inline payloads in the sender's missing set.

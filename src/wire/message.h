@@ -32,7 +32,7 @@ using Message = std::variant<
     // control_messages.h
     KnownNodes,
     // group_messages.h
-    PartnerReport>;
+    PartnerReport, RefillRequest, RefillReply>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

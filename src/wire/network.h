@@ -63,6 +63,8 @@ class Network {
 
   // Whether `peer` may be sent file extents and unverified chunks. Those of release 0.1.0 may not.
   virtual bool AcceptsAttachments(PeerId /*peer*/) const { return true; }
+  // Whether `peer` is known to understand RefillRequest.
+  virtual bool AcceptsRefill(PeerId /*peer*/) const { return true; }
 
   virtual void SendDatagram(PeerId peer, const Message& message) = 0;
   // Returns the datagrams that arrived since the last call. Their arrival does not wake the Actor.

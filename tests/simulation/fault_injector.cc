@@ -13,6 +13,7 @@ std::optional<GroupId> FindWindowGroup(const Message& message) {
   return std::visit(Overloaded{
                         [](const Report& report) -> Found { return report.header.group; },
                         [](const CatchUpReply& reply) -> Found { return reply.header.group; },
+                        [](const RefillReply& reply) -> Found { return reply.page.header.group; },
                         [](const BlobReply& reply) -> Found { return reply.header.group; },
                         [](const RecoveryRequest& request) -> Found { return request.group; },
                         [](const RowChangeBatch& batch) -> Found { return batch.requests.at(0).group; },
@@ -204,6 +205,7 @@ void FaultInjector::CutOffFollowers(const FollowerCut& cut) {
 
 void FaultInjector::RestartBeforeReplies(NodeProcess& node, TimePoint end_time) {
   cluster_.fabric.HoldMessages<CatchUpReply>(node, end_time);
+  cluster_.fabric.HoldMessages<RefillReply>(node, end_time);
   cluster_.fabric.HoldMessages<RecoveryReply>(node, end_time);
   cluster_.fabric.HoldMessages<PayloadReply>(node, end_time);
   environment_.ScheduleAt(environment_.GetFaultEnd(DrawProtocolDelay(2)),

@@ -16,9 +16,9 @@ class ObservedStore final : public MemoryStore {
     MemoryStore::ApplyEntry(group, entry);
   }
 
-  void InstallRecord(GroupId group, const ObjectRecord& record, bool replace_newer) override {
+  void InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override {
     observer_.HandleInstallRecord(node_, group, record);
-    MemoryStore::InstallRecord(group, record, replace_newer);
+    MemoryStore::InstallObject(group, record, replace_newer, payload);
   }
 
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {

@@ -23,6 +23,7 @@ void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   ShrinkLimit(random, group.max_message_bytes, 1, 2000);
   if (random.DrawFlag(0.3)) ShrinkLimit(random, group.max_waiting_requests, 1, 16);
   ShrinkLimit(random, group.catch_up_page_records, 1, 5);
+  ShrinkLimit(random, group.refill_page_records, 1, 6);
   ShrinkLimit(random, group.max_results, 1, 40);
   ShrinkLimit(random, group.tombstone_retention, 1, 20);
   if (random.DrawFlag(0.3)) group.result_retention = random.DrawDuration(100ms, 5s);
@@ -35,6 +36,7 @@ void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   group.min_rack_share_bytes_per_s = 5'000;
   group.commit_notice_delay = random.DrawDuration(1ms, 500ms);
   group.pending_read_sync_time = random.DrawFlag(0.7) ? 0ms : 1h;
+  group.client_traffic_timeout = random.DrawOneOf<Duration>({1ms, 50ms, 400ms});
   ShrinkTimer(random, group.suspicion_delay, 5ms);
   ShrinkTimer(random, group.resend_interval, 30ms);
   ShrinkTimer(random, group.request_hold_time, 100ms);
