@@ -24,6 +24,9 @@ them when the pipe closes.
 Costs: one more process for each node, which `ps` shows with the same RSS, so a sum over processes counts the memory twice. It is
 left out of sanitizer builds. It cannot help against the OOM killer, which kills all processes that share the memory.
 
+When 40 nodes of one machine die together, their children took 0.4 core-seconds in the middle of the failover, mostly under the kernel's spin locks, where idle priority does not help.
+Each now waits 0.2 to 0.7 s first.
+
 Considered and not built:
 
 - A thread does not work: SIGKILL ends all threads, and the last one frees the memory before the shared descriptors close.

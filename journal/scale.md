@@ -147,4 +147,4 @@ for each operation; in a profile three fifths of that were in the kernel.
 - **Every epoch goes to every node.** A rack's epoch of 28 KB to 12,000 nodes is 340 MB from 3 monitors, about 90 ms on 10 Gbit/s links. Failures also
   become 10 times as frequent, so this traffic grows with the square of the cluster. It is the first limit; nodes would have to get only their own rows.
 - **A client has a connection to every node** that it uses, and a listing asks all of them.
-- A node's own work does not grow: it has about 100 peers and 3 observers at any size.
+- A node's own work does not grow: it has about 40 peers and 3 observers at any size.

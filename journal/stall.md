@@ -115,6 +115,26 @@ the kill, 311 to 762 against 49 to 103 for the return, and 391 to 819 against 29
 - **Letting killed nodes die at nice +19** made their work compete less, but some took 180 ms to close their sockets, and the map took 8 epochs instead of 3.
   They die at normal priority, and only the release of their memory runs at idle priority.
 
+### The third attempt
+
+[Copysets](copysets.md), a later release of a dead node's memory, and [the test bed's scheduling](wake-ups.md) together. Three alternating runs of `workloads/rack-failover.json` on a quiet host, p99 in ms:
+
+| | fe821d6 | 84024ae |
+|---|---|---|
+| Crash: map to write | 93, 84, 124 | 46, 44, 47 |
+| Crash: write stall | 124, 112, 125 | 82, 81, 80 |
+| Crash: read stall | 84, 82, 100 | 19, 21, 19 |
+| Return: write stall | 91, 58, 50 | 32, 32, 32 |
+| Return: read stall | 72, 29, 44 | 16, 14, 17 |
+| Return: time to clean, s | 2.4, 1.5, 1.6 | 1.2, 1.2, 1.2 |
+| Silence: map to write | 116, 58, 67 | 38, 43, 46 |
+| Silence: write stall | 295, 217, 215 | 184, 191, 205 |
+| Silence: read stall | 118, 36, 44 | 27, 26, 30 |
+| Node CPU for each operation, µs | 289, 268, 272 | 238, 240, 245 |
+
+Two protocol changes were therefore not built. A voter that has a new term but none of its entries could still answer reads under the old row, which would save two messages of waiting. And a new primary
+could send its first append before any report, which would save one, but would have to withdraw entries of its own term if the voter's log is newer.
+
 ## Catch-up before payloads
 
 After a long outage, payload recovery of the first groups competed with the metadata of the others on the same event loop. Limiting recovery to one

@@ -97,6 +97,41 @@ much as 68 nodes, so the load balancer sees nothing wrong with a queue of 100 no
 A fixed core for each node is cheapest, but the p99 of an append without any fault rose from 2 ms to 4–24 ms, behind the hottest nodes. The test bed now
 partitions the cores. An earlier comparison showed no gain at all; the host took 10 times as much CPU time from the machine during those runs.
 
+## Timer interrupts, and no more nice values
+
+On this virtual machine every timer interrupt, and every change of the next one, leaves the guest. A write has 6.5 timers that serve only the injected delays. Effects between
+processes escape the paired method, so these variants were switched *within one run*, every second, three times each, at 55,000 operations a second with 32% writes.
+
+| Variant | Idle cores of the nodes' 24 | Of the other 8 | Read p99, ms |
+|---|---|---|---|
+| Unchanged, first run | 1.4–2.7 | 3.0 | 9.9 |
+| `SCHED_BATCH`: a wake-up preempts no running node | 2.0–2.4 | 3.1 | 7.0 |
+| Unchanged, second run | 1.1–1.4 | 2.8 | 10.7 |
+| Injected delays end on multiples of 250 µs | 2.2–3.1 | 4.4 | 9.5 |
+| The same, and one core for each node | 3.0–3.4 | 4.1 | 13.6 |
+| That with multiples of 500 µs | 4.5–5.8 | 4.3 | 18.3 |
+
+So two rows of "What gained nothing" were wrong, hidden by the noise between runs. `SCHED_BATCH` and 250 µs were kept. Delays are only ever rounded up, which added 0.5 ms to the median write.
+
+After that the median read during a rack's failover took 10 ms, and the p99 still 50 to 70. Nice +19 dated from before the partition, and had become harmful: a node waited behind
+any ordinary thread on its core, such as a dying node or the benchmark's observer. And 8 client threads on 8 cores, beside 3 monitors, waited for each other in whole time slices. A rack's crash, one run each on
+a disturbed host, with copysets; p99 in ms:
+
+| Nodes | Clients | Generator lag | Map to write | Write stall | Read stall |
+|---|---|---|---|---|---|
+| Nice +19, 26 cores | 4 on 6 shared cores | 12.8 | 112 | 155 | 113 |
+| Nice +19, 24 cores | 8 on 8 shared cores | 9.9 | 81 | 129 | 90 |
+| Nice +19 | 5 on 8 shared cores | 4.9 | 81 | 123 | 77 |
+| Nice 0 | 5 on 8 shared cores | 8.5 | 63 | 140 | 37 |
+| Nice 0 | 6, with a core each | 3.1 | 73 | 110 | 38 |
+| Nice 0, without `SCHED_BATCH` | 6, with a core each | 3.8 | 72 | 130 | 49 |
+| Nice 0 (chosen) | 5, with a core each | 2.1 | 54 | 112 | 38 |
+
+These are gains of the test bed, not of the product: they remove waits that separate machines would not have. The machine is still nearly full. While the host withheld 5 cores on average, the
+generator fell behind and requests waited for seconds.
+
+Huge pages for jemalloc's heap gained 4% with the paired method, for 7 MB on each node, and stay off.
+
 ## A crash that only this size showed
 
 One node of 1,000 died in `boost::container::bad_alloc`, and again after each restart. It was the node with the hottest key, and so the first to
