@@ -105,6 +105,16 @@ TEST_F(UploadTest, WriteOfUnknownOutcomeIsAbandonedIfItsHoldersAreUp) {
   EXPECT_TRUE(is_abandoned);
 }
 
+TEST_F(UploadTest, PutUploadsAgainUnderANewIdIfItsBlobHasExpired) {
+  StartPut();
+  const WriteRequest expired = StageUntilWrite();
+  staged_.clear();
+  Deliver(0, WriteReply{.header = MakeHeader(expired.header.tag), .result = StatusCode::kCancelled});
+  ASSERT_FALSE(result_);
+  EXPECT_NE(StageUntilWrite().request, expired.request);
+  EXPECT_EQ(staged_[0], payload_);
+}
+
 TEST_F(UploadTest, DropsTheLastSpareAtOnceIfItHasLeftTheGroup) {
   map_.nodes[1].up = false;
   StartClient();

@@ -202,7 +202,7 @@ bool WriteOperation::HandleDisconnect(NodeId node) {
 void WriteOperation::Finish(const WriteReply& reply) {
   // The record of an expiry has no timestamp, so once the group forgets it, it would run a delayed attempt.
   if (reply.result == StatusCode::kCancelled && !KASKADE_PLANTED_BUG("client_trusts_blob_expiry")) {
-    return Fail({StatusCode::kCancelled, "the uploaded payload expired before the write"});
+    return Fail({StatusCode::kUnavailable, "the uploaded payload expired before the write"});
   }
   Stop();
   switch (reply.result) {

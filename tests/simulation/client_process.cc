@@ -105,7 +105,7 @@ void ClientProcess::StartPut(uint32_t key, bool is_streamed, DoneCallback done) 
   Random& random = environment_.random;
   const uint32_t inline_limit = environment_.scenario.monitor.initial_settings.inline_limit;
   // The verifier's puts must succeed, which a blob need not if it expires within a few message delays.
-  const bool allows_blob = !is_verifier_ || environment_.scenario.node.group.blob_expiry >= 1s;
+  const bool allows_blob = !is_verifier_ || environment_.scenario.node.group.blob_expiry >= 200ms;
   const bool is_large = allows_blob && random.DrawFlag(environment_.scenario.blob_probability);
   const size_t size = is_large ? random.DrawInteger(inline_limit + 1, 400) : random.DrawInteger(0, inline_limit);
   Operation operation =
