@@ -150,7 +150,7 @@ json DescribeCluster(const ClusterView& view) {
   result["map_store"] = view.log.IsStoreBehind() ? "behind" : view.log.IsStoreAvailable() ? "ok" : "unavailable";
   if (result["map_store"] == "ok" && !view.verifier.IsVerified()) {
     result["map_store"] = "unverified";
-    result["silent_nodes"] = view.verifier.ListSilentNodes();
+    result["silent_nodes"] = view.verifier.GetSilentNodes();
   }
   json& monitors = result["monitors"] = json::array();
   for (uint32_t index = 0; index < view.options.monitor_count; ++index) {

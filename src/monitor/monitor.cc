@@ -48,7 +48,7 @@ class MonitorImpl final : public Monitor {
         sequences_(options_, clock, GetMap(), *arbiter_, store),
         boots_(options_, clock, GetState(), sequences_, network),
         planner_(options_, clock, GetState(), reports_, *arbiter_, boots_),
-        verifier_(GetMap()),
+        verifier_(options_, clock, GetMap(), network),
         rebuilder_(clock, log_, verifier_, reports_, network),
         admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_}, rebuilder_, network) {}
 
@@ -84,7 +84,10 @@ class MonitorImpl final : public Monitor {
       if (!is_started_) Start();
       deadline = std::min(deadline, sequences_.Poll());
     }
-    const bool is_ready = is_started_ && verifier_.CheckWitnesses() && sequences_.IsLoaded() && planner_.IsWarm();
+    // A witness that claims a newer epoch confirms nothing, and the other monitors rely on this one's result.
+    if (is_started_ && (HasNewestEpoch() || KASKADE_PLANTED_BUG("verify_map_despite_claim")))
+      verifier_.CheckWitnesses();
+    const bool is_ready = is_started_ && verifier_.IsVerified() && sequences_.IsLoaded() && planner_.IsWarm();
     // The beacon interval is also the tick of all policy timers.
     deadline = std::min(deadline, leadership_.SendBeacon(MakeBeacon(is_ready)));
     if (is_ready) planner_.JudgeBoots(is_leader_ && log_.CanCommit());
@@ -97,6 +100,7 @@ class MonitorImpl final : public Monitor {
   const ClusterMap& GetMap() const override { return GetState().map; }
   const MonitorState& GetState() const override { return log_.GetState(); }
   bool IsLeader() const override { return is_leader_; }
+  bool IsMapVerified() const override { return verifier_.IsVerified() && HasNewestEpoch(); }
   GroupCounts CountGroups() const override { return reports_.CountGroups(); }
   ClusterHealth GetHealth() override { return SummarizeHealth(admin_.GetView()); }
 
@@ -107,17 +111,19 @@ class MonitorImpl final : public Monitor {
   }
 
  private:
+  bool HasNewestEpoch() const { return !log_.IsStoreBehind() && log_.GetNewestEpoch() == GetMap().epoch; }
+
   void HandleNodeMessage(NodeId node, Message&& message) {
     if (auto* status = std::get_if<NodeStatus>(&message)) {
       for (const Epoch epoch : {status->map_epoch, status->newest_row_version}) log_.HandleNodeClaim(node, epoch);
-      verifier_.HandleRunningNode(node);
+      verifier_.HandleNodeClaim(node);
       boots_.HandleStatus(node);
       sequences_.HandleStatus(node, *status);
       reports_.HandleStatus(node, std::move(*status));
       planner_.HandleStatus(node);
     } else if (auto* boot = std::get_if<BootRequest>(&message); boot != nullptr && boot->node == node) {
       log_.HandleNodeClaim(node, FindNewestEpoch(*boot));
-      verifier_.HandleBootingNode(node);
+      verifier_.HandleNodeClaim(node);
       rebuilder_.HandleBootRequest(*boot);
       boots_.HandleRequest(std::move(*boot));
     } else if (const auto* batch = std::get_if<RowChangeBatch>(&message)) {

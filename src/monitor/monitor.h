@@ -34,6 +34,9 @@ class Monitor : public Actor {
   virtual ClusterHealth GetHealth() = 0;
   virtual const MonitorState& GetState() const = 0;
 
+  // Whether the witnesses have confirmed GetMap, and none claims a newer epoch. Only such a map may be saved as a
+  // backup, since a backup lowers the number of witnesses that the next start needs.
+  virtual bool IsMapVerified() const = 0;
   // Hands over a snapshot that was saved outside the store. Call it before the first Poll. The monitor uses it only if
   // the store turns out to end before it.
   virtual void SetBackup(const EpochRecord& snapshot) = 0;

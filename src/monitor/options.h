@@ -38,6 +38,8 @@ struct MonitorOptions {
   // Start. Boots are collected into one epoch until all nodes have asked, or none has for `cold_start_quiet_time`.
   Duration cold_start_quiet_time = 2s;
   Duration cold_start_timeout = 20s;
+  // After a majority of the nodes has confirmed the stored map, the others have this time to claim a newer epoch.
+  Duration witness_timeout = 1s;
   Duration boot_request_expiry = 5s;     // A BootRequest that is not repeated is forgotten after this time.
   Duration duplicate_node_timeout = 5s;  // A boot is refused if the node stays up at another address for this time.
   Duration settle_time = 500ms;          // A standby assumes that the leader has delivered an epoch after this time.

@@ -39,13 +39,16 @@ class ReplicationTest : public testing::Test {
       }
     }
   }
-  // Stops every process, and starts the monitors and the nodes below `node_count`.
-  void RestartCluster(NodeId node_count, bool keeps_backups) {
+  void ReplaceMonitors(bool keeps_backups) {
     const EpochRecord backup = cluster_.GetMonitor(0).GetState().MakeSnapshot();
     for (uint32_t index = 0; index < 3; ++index) {
       cluster_.StartMonitor(index);
       if (keeps_backups) cluster_.GetMonitor(index).SetBackup(backup);
     }
+  }
+  // Stops every process, and starts the monitors and the nodes below `node_count`.
+  void RestartCluster(NodeId node_count, bool keeps_backups) {
+    ReplaceMonitors(keeps_backups);
     for (ScriptedNode& node : cluster_.nodes) node.is_running = false;
     for (NodeId node = 0; node < node_count; ++node) cluster_.StartNode(node);
   }
@@ -210,6 +213,45 @@ TEST_F(ReplicationTest, AStoppedClusterNeedsAMajorityOfItsNodesOrWithoutABackupA
     cluster_.RunFor(5s);
     EXPECT_GT(cluster_.store.head, head);
   }
+}
+
+// The store and the backups go back to a snapshot. Only node 7 has seen a newer epoch, and it is cut off.
+class SoleWitnessTest : public ReplicationTest {
+ protected:
+  void RestartMonitorsWithoutWitness(bool keeps_backups) {
+    cluster_.nodes[7].status.newest_row_version = head_ + 1;
+    cluster_.is_reachable = [](PeerId from, PeerId) { return from != MakeNodePeer(7); };
+    ReplaceMonitors(keeps_backups);
+    cluster_.StartNode(0);  // Its boot asks for a commit.
+  }
+  void ExpectLossIsNoticedAfter(Duration delay) {
+    cluster_.RunFor(delay);
+    EXPECT_FALSE(cluster_.GetMonitor(0).IsMapVerified());
+    cluster_.is_reachable = [](PeerId, PeerId) { return true; };
+    cluster_.RunFor(5s);
+    EXPECT_FALSE(cluster_.GetMonitor(0).IsMapVerified());
+    EXPECT_EQ(cluster_.store.head, head_);
+  }
+
+  const Epoch head_ = cluster_.store.head;
+};
+
+TEST_F(SoleWitnessTest, MonitorsWithoutBackupsWaitForEveryNode) {
+  RestartMonitorsWithoutWitness(/*keeps_backups=*/false);
+  ExpectLossIsNoticedAfter(60s);
+}
+
+TEST_F(SoleWitnessTest, MonitorsWithOldBackupsWaitForANodeThatAnswersAfterTheMajority) {
+  RestartMonitorsWithoutWitness(/*keeps_backups=*/true);
+  ExpectLossIsNoticedAfter(cluster_.options.witness_timeout * 3 / 4);
+}
+
+TEST_F(SoleWitnessTest, AMonitorThatHearsTheWitnessDoesNotConfirmTheMapToTheOthers) {
+  cluster_.options.beacon_interval = 1ms;  // A beacon is due while the monitor reads the store to check the claim.
+  RestartMonitorsWithoutWitness(/*keeps_backups=*/false);
+  cluster_.RunFor(3s);
+  cluster_.is_reachable = [](PeerId from, PeerId to) { return from != MakeNodePeer(7) || to == MakeMonitorPeer(0); };
+  ExpectLossIsNoticedAfter(5s);
 }
 
 TEST_F(ReplicationTest, RecognizesALostEpochAfterTheHistoryHasPassedIt) {

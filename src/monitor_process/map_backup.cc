@@ -44,8 +44,10 @@ Status MapBackup::LoadFile() {
   return {};
 }
 
+bool MapBackup::IsWriteNeeded() const { return monitor_.GetMap().epoch > saved_epoch_ && monitor_.IsMapVerified(); }
+
 TimePoint MapBackup::Poll(TimePoint now) {
-  if (monitor_.GetMap().epoch <= saved_epoch_) return kNever;
+  if (!IsWriteNeeded()) return kNever;
   // The copy takes milliseconds, so it waits until the epoch is published.
   if (next_write_time_ == TimePoint()) next_write_time_ = now + kWriteInterval;
   if (now < next_write_time_) return next_write_time_;
@@ -60,7 +62,7 @@ TimePoint MapBackup::Poll(TimePoint now) {
 
 Status MapBackup::WriteFinalState() {
   thread_.reset();
-  return monitor_.GetMap().epoch > saved_epoch_ ? WriteSnapshot(monitor_.GetState().MakeSnapshot()) : Status();
+  return IsWriteNeeded() ? WriteSnapshot(monitor_.GetState().MakeSnapshot()) : Status();
 }
 
 Status MapBackup::WriteSnapshot(const EpochRecord& snapshot) {

@@ -23,6 +23,7 @@ class MapBackup {
   Status WriteFinalState();
 
  private:
+  bool IsWriteNeeded() const;
   Status WriteSnapshot(const EpochRecord& snapshot);
 
   const std::filesystem::path path_;

@@ -6,15 +6,13 @@ namespace kaskade::simulation {
 
 EtcdRestore::EtcdRestore(Cluster& cluster, const Invariants& invariants) : cluster_(cluster), invariants_(invariants) {
   Environment& environment = cluster.environment;
-  const Duration save_delay = environment.random.AddJitter(environment.scenario.fault_time / 4);
-  environment.Schedule(save_delay, [this] {
-    snapshot_epoch_ = cluster_.GetMap().epoch;
-    cluster_.etcd.SaveSnapshot();
+  environment.Schedule(environment.random.AddJitter(environment.scenario.fault_time / 4), [this, &environment] {
+    awaits_voter_change_ = environment.random.DrawFlag(0.5);
+    if (!awaits_voter_change_) SaveSnapshot(environment.random.DrawDuration(10ms, environment.scenario.fault_time / 2));
   });
-  environment.Schedule(save_delay + environment.random.DrawDuration(10ms, environment.scenario.fault_time / 2),
-                       [this] { RestoreSnapshot(); });
   cluster.fabric.AddObserver([this](PeerId sender, PeerId /*receiver*/, const Message& message) {
     if (const auto* reply = std::get_if<AdminReply>(&message)) HandleReply(*reply);
+    if (const auto* batch = std::get_if<RowChangeBatch>(&message)) HandleVoterChange(batch->requests.at(0));
     const auto* request = std::get_if<MapRequest>(&message);
     if (request == nullptr || sender.role != Role::kClient || request->known_epoch <= cluster_.GetMap().epoch) return;
     // The client holds a lost epoch that no node has kept.
@@ -26,23 +24,56 @@ EtcdRestore::EtcdRestore(Cluster& cluster, const Invariants& invariants) : clust
   });
 }
 
+void EtcdRestore::SaveSnapshot(Duration restore_delay) {
+  snapshot_epoch_ = cluster_.GetMap().epoch;
+  cluster_.etcd.SaveSnapshot();
+  cluster_.environment.Schedule(restore_delay, [this] { RestoreSnapshot(); });
+}
+
+void EtcdRestore::HandleVoterChange(const RowChangeRequest& request) {
+  Environment& environment = cluster_.environment;
+  if (!awaits_voter_change_ || !environment.AreFaultsActive()) return;
+  const GroupRow& row = cluster_.GetMap().groups[request.group];
+  const auto added = std::ranges::find_if(request.voters, [&](Member voter) { return !Contains(row.voters, voter); });
+  if (added == request.voters.end()) return;
+  awaits_voter_change_ = false;
+  const Duration restore_delay = (environment.fault_end_time - environment.GetTime()) / 3;
+  SaveSnapshot(restore_delay);
+  for (const NodeProcess& node : cluster_.nodes) {
+    if (node.GetNodeId() == row.primary.node || node.GetNodeId() == added->node) continue;
+    for (const Process* sender : cluster_.fabric.GetProcesses()) {
+      cluster_.fabric.GetLink(*sender, node).dropping_until = environment.GetTime() + restore_delay;
+    }
+  }
+}
+
+void EtcdRestore::CutOffWitnesses() {
+  std::vector<const Process*> witnesses;
+  for (const NodeProcess& node : cluster_.nodes) {
+    if (node.IsRunning() && node.GetNode()->GetMap().epoch > snapshot_epoch_) witnesses.push_back(&node);
+  }
+  for (const Process* witness : witnesses) {
+    for (const Process* other : cluster_.fabric.GetProcesses()) {
+      if (Contains(witnesses, other)) continue;
+      cluster_.fabric.GetLink(*witness, *other).dropping_until = cluster_.environment.fault_end_time;
+    }
+  }
+}
+
 void EtcdRestore::RestoreSnapshot() {
   // A rebuild gives up a group that fewer than 2 stores know.
   for (GroupId group = 0; group < cluster_.GetMap().groups.size(); ++group) {
     if (invariants_.GetLog(group).GetEntries().empty()) return;
   }
   KASKADE_TRACE(cluster_.environment, "FAULT etcd is restored from a snapshot");
-  // Running nodes protect the cluster only if each majority of them has a witness of the lost epochs.
-  const bool stops_nodes =
-      cluster_.environment.random.DrawFlag(0.5) || std::ranges::any_of(cluster_.nodes, [&](const NodeProcess& node) {
-        const MemoryGroup* marks = node.GetDurableImage().FindGroup(kEpochMarkGroup);
-        return marks == nullptr || marks->objects.begin()->second.stored.record.position.term <= snapshot_epoch_;
-      });
+  const bool stops_nodes = cluster_.environment.random.DrawFlag(0.5);
   for (Process* process : cluster_.fabric.GetProcesses()) {
     if (process->GetId().role == Role::kNode && !stops_nodes) continue;
     cluster_.fabric.ResetConnections(*process, /*loses_messages=*/true);
     RestartProcess(*process);
   }
+  for (MonitorProcess& monitor : cluster_.monitors) monitor.DeleteBackup();
+  if (cluster_.environment.random.DrawFlag(0.7)) CutOffWitnesses();
   cluster_.etcd.RestoreSnapshot();
   RebuildMapPeriodically();
 }

@@ -8,7 +8,15 @@ Actor& MonitorProcess::CreateActor() {
   options.index = GetId().id;
   options.seed = environment_.random.DrawBits();
   monitor_ = Monitor::Create(options, clock_, *this, *this);
+  if (backup_.delta.epoch != 0) monitor_->SetBackup(backup_);
   return *monitor_;
+}
+
+void MonitorProcess::Flush() {
+  if (environment_.GetTime() < next_backup_time_) return;
+  if (monitor_->GetMap().epoch <= backup_.delta.epoch || !monitor_->IsMapVerified()) return;
+  backup_ = monitor_->GetState().MakeSnapshot();
+  next_backup_time_ = environment_.GetTime() + environment_.random.DrawDuration(1ms, 1s);
 }
 
 template <typename Call, typename Done>

@@ -16,10 +16,13 @@ class MonitorProcess final : public Process, private EpochStore {
 
   // Returns null unless it is running.
   const Monitor* GetMonitor() const { return monitor_.get(); }
+  void DeleteBackup() { backup_ = {}; }
 
  private:
   Actor& CreateActor() override;
   void DestroyActor() override { monitor_.reset(); }
+  // Saves the backup, which lags behind the map.
+  void Flush() override;
 
   void Append(Epoch expected_head, StoredEpoch record, DoneCallback done) override;
   void Read(Epoch known_epoch, ReadCallback done) override;
@@ -32,6 +35,8 @@ class MonitorProcess final : public Process, private EpochStore {
 
   Etcd& etcd_;
   std::vector<std::string> known_sequences_;
+  EpochRecord backup_;
+  TimePoint next_backup_time_;
   std::unique_ptr<Monitor> monitor_;
 };
 

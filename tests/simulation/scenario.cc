@@ -80,6 +80,7 @@ void DrawMonitorOptions(KeyedRandom& random, MonitorOptions& monitor) {
   ShrinkLimit(random, monitor.retained_row_count, 1, 20);
   monitor.sequence_save_interval = random.DrawDuration(50ms, 500ms);
   monitor.cold_start_quiet_time = random.DrawDuration(10ms, 200ms);
+  monitor.witness_timeout = random.DrawDuration(4ms, 200ms);
   monitor.cold_start_timeout = 500ms;
   monitor.eviction_delay = random.DrawDuration(5ms, 2s);
   monitor.retarget_delay = monitor.eviction_delay + random.DrawDuration(10ms, 5s);
@@ -221,6 +222,14 @@ void FocusOnUndetectedRollback(KeyedRandom& random, Scenario& scenario) {
     GetWeight(scenario, kind) = 30;
 }
 
+// Several members pull payloads from busy sources, whose rate limit delays a request beyond its hold time.
+void FocusOnThrottledRecovery(KeyedRandom& random, Scenario& scenario) {
+  scenario.node.group.busy_source_bytes_per_s = random.DrawInteger(10'000, 50'000);
+  scenario.node.group.request_hold_time = 100ms;
+  scenario.node.group.max_retained_bytes = 1;
+  GetWeight(scenario, FaultKind::kRetarget) = 20;
+}
+
 // Voters change after a snapshot of etcd. No disk is lost, so that no operator must name a destroyed node.
 void FocusOnEtcdRestore(Scenario& scenario) {
   scenario.restores_etcd = true;
@@ -260,6 +269,8 @@ Scenario DrawScenario(uint32_t seed) {
     KeyedRandom fork = random.Fork("focus");
     if (fork.DrawFlag(0.1)) focus(fork, scenario);
   }
+  if (KeyedRandom fork = random.Fork("throttled recovery"); fork.DrawFlag(0.03))
+    FocusOnThrottledRecovery(fork, scenario);
   if (random.Fork("etcd restore").DrawFlag(0.05)) FocusOnEtcdRestore(scenario);
   return scenario;
 }
