@@ -152,6 +152,13 @@ TEST(BlobWriteTest, PastMemberRequestsNoExpiry) {
   EXPECT_GT(expiry_count, 0);
 }
 
+TEST(BlobWriteTest, ExpiryThatAFullLogRefusesIsRepeatedBeforeASecondExpiryTime) {
+  ScriptedCluster cluster({.max_uncommitted_bytes = 1, .blob_expiry = 16s});
+  for (int count = 0; count < 4; ++count) StageBlob(cluster, MakeBlobPut(cluster, {2}), {2});
+  cluster.RunFor(30s);
+  EXPECT_TRUE(cluster.GetStore(2).ListUnusedBlobs(0).empty());
+}
+
 TEST(BlobWriteTest, CopyEndsWhenItsStagedBytesAreDropped) {
   ScriptedCluster cluster({.max_message_bytes = 1});
   const WriteRequest request = MakeBlobPut(cluster, {2});

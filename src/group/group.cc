@@ -282,7 +282,8 @@ void Group::ExpireBlobs() {
     if (replica_.now() >= expiry_time && is_member && (primary_ || (follower_ && follower_->MayAnswerReads()))) {
       const Member primary = replica_.row.primary;
       replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
-      expiry_time = replica_.now() + options.blob_expiry;
+      // The primary drops the request while its log is full.
+      expiry_time = replica_.now() + options.blob_expiry / (KASKADE_PLANTED_BUG("repeat_blob_expiry_late") ? 1 : 8);
     }
     expiry_times.emplace(blob, expiry_time);
   }
