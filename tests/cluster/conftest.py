@@ -6,8 +6,5 @@ from cluster.deployment import Deployment
 @pytest.fixture
 def deployment():
     with Deployment() as new_deployment:
-        new_deployment.create(group_count=24)
-        new_deployment.start_etcd()
-        new_deployment.start_servers()
-        new_deployment.wait_until_clean()
+        new_deployment.start_new_cluster(group_count=24)
         yield new_deployment

@@ -99,6 +99,12 @@ class Deployment(Cluster):
         for node in INITIAL_NODES:
             self.start_node(node)
 
+    def start_new_cluster(self, group_count):
+        self.create(group_count)
+        self.start_etcd()
+        self.start_servers()
+        self.wait_until_clean()
+
     def restart_node(self, node):
         self.stop_processes(f"node-{node}")
         self.start_node(node)

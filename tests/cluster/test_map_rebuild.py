@@ -171,6 +171,22 @@ def test_a_snapshot_is_noticed_without_backups_running_nodes_or_a_new_term(deplo
     deployment.wait_until_clean()
 
 
+def test_monitors_without_backups_wait_for_a_paused_node_also_after_another_restart(deployment):
+    deployment.stop_processes(*MONITORS)
+    deployment.processes["node-5"].send_signal(signal.SIGSTOP)
+    for path in deployment.directory.glob("monitor-*.map"):
+        path.unlink()
+    for _ in range(2):
+        deployment.start_monitor(0)
+        wait_until(lambda: deployment.run_json("status").get("silent_nodes") == [5], "only node 5 is silent")
+        time.sleep(2)  # A monitor with a backup stops waiting after a second.
+        assert deployment.run_json("status")["map_store"] == "unverified"
+        deployment.stop_processes("monitor-0")
+    deployment.start_monitor(0)
+    deployment.processes["node-5"].send_signal(signal.SIGCONT)
+    wait_until(lambda: deployment.run_json("status")["map_store"] == "ok", "node 5 confirms the map")
+
+
 def test_a_late_node_reveals_a_snapshot_that_no_other_machine_could_notice(deployment):
     """etcd, the backups and the disks of all nodes but one go back together."""
     put_objects(deployment, "old")

@@ -1,13 +1,14 @@
-"""Upgrades from release 0.1.0.
+"""Upgrades from the releases with disk formats 1 and 2.
 
-KASKADE_RELEASED_BINARY names that release's `kaskade` program. The stored cluster needs no such program; to record it
-again, run `python3 -m cluster.test_upgrade` in tests/ with KASKADE_BINARY naming the release.
+KASKADE_RELEASED_BINARY names a release's `kaskade` program. The stored clusters need no such program; to record one,
+run `python3 -m cluster.test_upgrade ARCHIVE_PATH` in tests/ with KASKADE_BINARY naming the release.
 """
 
 import base64
 import json
 import os
 import ssl
+import sys
 import tarfile
 import urllib.request
 from pathlib import Path
@@ -18,7 +19,7 @@ from cluster import harness
 from cluster.deployment import INITIAL_NODES, MONITORS, NODES, Deployment
 from cluster.harness import wait_until
 
-ARCHIVE = Path(__file__).with_name("testdata") / "cluster-0.1.0.tar.xz"
+ARCHIVE_PATHS = [Path(__file__).with_name("testdata") / f"cluster-format-{version}.tar.xz" for version in (1, 2)]
 OBJECTS = {f"clip-{index}": bytes([index]) * (200_000 if index == 0 else 100 * index) for index in range(30)}
 
 
@@ -32,15 +33,16 @@ def call_etcd(deployment, method, request):
         return None
 
 
-def record_cluster():
+def start_cluster_with_objects(deployment, group_count):
+    deployment.start_new_cluster(group_count)
+    for key, data in OBJECTS.items():
+        deployment.put_object(key, data)
+
+
+def record_cluster(archive_path):
     """Stores the etcd contents, map backups and data directories of a stopped cluster with a drained node."""
     with Deployment() as deployment:
-        deployment.create(group_count=8)
-        deployment.start_etcd()
-        deployment.start_servers()
-        deployment.wait_until_clean()
-        for key, data in OBJECTS.items():
-            deployment.put_object(key, data)
+        start_cluster_with_objects(deployment, group_count=8)
         deployment.run("drain", "node:5")
         deployment.wait_until_clean()
         deployment.stop_processes(*NODES)
@@ -49,7 +51,7 @@ def record_cluster():
         pairs = call_etcd(deployment, "range", {"key": start, "range_end": end})["kvs"]
         (deployment.directory / "etcd.json").write_text(json.dumps({pair["key"]: pair["value"] for pair in pairs}))
         (deployment.directory / "id.toml").write_text(find_id_line(deployment))
-        with tarfile.open(ARCHIVE, "w:xz") as archive:
+        with tarfile.open(archive_path, "w:xz") as archive:
             for pattern in ("etcd.json", "id.toml", "monitor-*.map", "data-*"):
                 for path in sorted(deployment.directory.glob(pattern)):
                     archive.add(path, path.name, filter=lambda entry: None if "/reserve" in entry.name else entry)
@@ -60,10 +62,11 @@ def find_id_line(deployment):
 
 
 @pytest.mark.parametrize("source", ["etcd", "map_backups"])
-def test_a_cluster_that_the_release_stored_opens(source):
+@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
+def test_a_cluster_that_a_release_stored_opens(archive_path, source):
     with Deployment() as deployment:
         deployment.create(group_count=8)
-        with tarfile.open(ARCHIVE) as archive:
+        with tarfile.open(archive_path) as archive:
             archive.extractall(deployment.directory)
         id_line = (deployment.directory / "id.toml").read_text()
         deployment.config_path.write_text(deployment.config_path.read_text().replace(find_id_line(deployment), id_line))
@@ -87,12 +90,7 @@ def test_rolling_upgrade_under_load_from_old_and_new_clients(monkeypatch):
     new_binary = harness.BINARY
     monkeypatch.setattr(harness, "BINARY", Path(os.environ["KASKADE_RELEASED_BINARY"]))
     with Deployment() as deployment:
-        deployment.create(group_count=24)
-        deployment.start_etcd()
-        deployment.start_servers()
-        deployment.wait_until_clean()
-        for key, data in OBJECTS.items():
-            deployment.put_object(key, data)
+        start_cluster_with_objects(deployment, group_count=24)
         with deployment.run_verified_load():
             monkeypatch.setattr(harness, "BINARY", new_binary)
             with deployment.run_verified_load(seed=2):
@@ -117,4 +115,4 @@ def test_rolling_upgrade_under_load_from_old_and_new_clients(monkeypatch):
 
 
 if __name__ == "__main__":
-    record_cluster()
+    record_cluster(sys.argv[1])
