@@ -2,5 +2,7 @@
 find_library(ROCKSDB_ARCHIVE librocksdb.a REQUIRED)
 kaskade_add_module(disk_store kaskade_store ${ROCKSDB_ARCHIVE} snappy z bz2 lz4 zstd TEST_DEPENDS kaskade_memory_store)
 if(KASKADE_BUILD_TESTS)
-  target_compile_definitions(disk_store_test PRIVATE KASKADE_TEST_DATA_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/testdata")
+  file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/testdata/aged-stores.tar.xz)
+  target_compile_definitions(disk_store_test PRIVATE KASKADE_TEST_DATA_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/testdata"
+    KASKADE_AGED_STORES_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
 endif()

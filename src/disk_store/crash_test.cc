@@ -5,8 +5,11 @@
 #include <mutex>
 #include <set>
 
+#include "base/file.h"
 #include "disk_store/fault_injection.h"
+#include "disk_store/identity_file.h"
 #include "disk_store/random_workload.h"
+#include "disk_store/sync_tracker.h"
 
 namespace kaskade {
 namespace {
@@ -47,6 +50,7 @@ class CrashingFileSystem : public FileSystem {
   Status Sync(const File& file) override {
     const auto lock = SaveImage("sync", file.path());
     const fs::path path = GetCurrentPath(file);
+    if (IsSyncOmitted(path)) return {};
     unsynced_truncations_.erase(path);
     unsynced_offsets_.erase(path);
     synced_contents_.erase(path);
@@ -55,6 +59,7 @@ class CrashingFileSystem : public FileSystem {
 
   Status SyncDirectory(const fs::path& path) override {
     const auto lock = SaveImage("sync", path);
+    if (IsSyncOmitted(path)) return {};
     std::erase_if(unsynced_names_, [&](const fs::path& file) { return file.parent_path() == path; });
     std::erase_if(unsynced_removals_, [&](const auto& item) { return item.first.parent_path() == path; });
     return {};
@@ -84,9 +89,13 @@ class CrashingFileSystem : public FileSystem {
   std::vector<CrashImage> TakeImages() { return std::move(images_); }
 
   std::atomic<size_t> durable_step = 0;
-  std::atomic<size_t> reuse_count = 0;  // Of segment files.
+  std::atomic<size_t> reuse_count = 0;             // Of segment files.
+  std::optional<std::string> omitted_sync_suffix;  // A sync of a path with this suffix has no effect.
 
  private:
+  bool IsSyncOmitted(const fs::path& path) const {
+    return omitted_sync_suffix && path.native().ends_with(*omitted_sync_suffix);
+  }
   bool IsSegment(const fs::path& path) const { return path.parent_path() == Layout{directory_}.segments(); }
 
   // A segment may have been renamed since it was opened.
@@ -161,51 +170,101 @@ class CrashingFileSystem : public FileSystem {
   std::vector<CrashImage> images_;
 };
 
-class CrashTest : public StoreFixture, public testing::WithParamInterface<uint64_t> {};
+class CrashFixture : public StoreFixture {
+ protected:
+  void UseCrashingFileSystem(uint64_t seed) {
+    options_.file_system = file_system_ = std::make_shared<CrashingFileSystem>(options_.directory, seed);
+  }
+
+  void RunWorkload(uint64_t seed) {
+    options_.segment_bytes = 4 << 10;
+    Reopen();
+    store_id_ = store_->GetIdentity().store_id;
+    RandomWorkload workload(store_, seed);
+    states_ = {workload.DescribeModel()};
+    for (size_t step = 1; step <= 700 || file_system_->reuse_count < 5; ++step) {
+      ASSERT_LT(step, 5000) << "the journal does not reuse segments";
+      workload.Mutate();
+      states_.push_back(workload.DescribeModel());
+      if (workload.Draw(3) == 0) store_.Poll();
+      if (workload.Draw(20) == 0) store_.SkipTime(3s);
+      if (workload.Draw(20) == 0) {
+        store_.Sync();
+        file_system_->durable_step = step;
+      }
+      if (step == 300) options_.compresses_index = true;
+      if (step % 300 == 0) Reopen();
+    }
+  }
+
+  // Closes the store, and checks that each image recovers one of `states_`, at or after its durable step.
+  testing::AssertionResult RecoverImages() {
+    store_.Close();
+    options_.file_system = nullptr;
+    for (const CrashImage& image : file_system_->TakeImages()) {
+      auto failure = testing::AssertionFailure() << image.directory.filename() << " before " << image.boundary;
+      SCOPED_TRACE(failure.message());
+      options_.directory = image.directory;
+      const bool was_created = fs::exists(GetLayout().segments());
+      Reopen();
+      if (was_created && store_->GetIdentity().store_id != store_id_) return failure << " has a new store ID";
+      const std::string state = DescribeStore(*store_);
+      const auto allowed_states = std::span(states_).subspan(image.durable_step);
+      if (std::ranges::find(allowed_states, state) == allowed_states.end()) return failure << " holds\n" << state;
+      if (VerifyPayloads(store_) != 0) return failure << " has damaged payloads";
+      store_.Close();
+      fs::remove_all(image.directory);
+    }
+    return testing::AssertionSuccess();
+  }
+
+  std::shared_ptr<CrashingFileSystem> file_system_;
+  uint64_t store_id_ = 0;
+  std::vector<std::string> states_;
+};
+
+class CrashTest : public CrashFixture, public testing::WithParamInterface<uint64_t> {};
 
 TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
   const uint64_t seed = GetParam() + 1000 * GTEST_FLAG_GET(random_seed);
   SCOPED_TRACE(seed);
-  const auto file_system = std::make_shared<CrashingFileSystem>(options_.directory, seed);
-  options_.file_system = file_system;
-  options_.segment_bytes = 4 << 10;
+  UseCrashingFileSystem(seed);
   if (GetParam() % 2 == 1) options_.prewrite_bytes = 3 << 10;
-  Reopen();
-  const uint64_t store_id = store_->GetIdentity().store_id;
-  RandomWorkload workload(store_, seed);
-  std::vector<std::string> states = {workload.DescribeModel()};
-  for (size_t step = 1; step <= 700 || file_system->reuse_count < 5; ++step) {
-    ASSERT_LT(step, 5000) << "the journal does not reuse segments";
-    workload.Mutate();
-    states.push_back(workload.DescribeModel());
-    if (workload.Draw(3) == 0) store_.Poll();
-    if (workload.Draw(20) == 0) store_.SkipTime(3s);
-    if (workload.Draw(20) == 0) {
-      store_.Sync();
-      file_system->durable_step = step;
-    }
-    if (step == 300) options_.compresses_index = true;
-    if (step % 300 == 0) Reopen();
-  }
-  store_.Close();
-
-  options_.file_system = nullptr;
-  for (const CrashImage& image : file_system->TakeImages()) {
-    SCOPED_TRACE(image.directory.filename().string() + " before " + image.boundary);
-    options_.directory = image.directory;
-    const bool was_created = fs::exists(GetLayout().segments());
-    Reopen();
-    ASSERT_TRUE(!was_created || store_->GetIdentity().store_id == store_id);
-    const std::string state = DescribeStore(*store_);
-    const auto allowed_states = std::span(states).subspan(image.durable_step);
-    ASSERT_TRUE(std::ranges::find(allowed_states, state) != allowed_states.end()) << state;
-    ASSERT_EQ(VerifyPayloads(store_), 0);
-    store_.Close();
-    fs::remove_all(image.directory);
-  }
+  RunWorkload(seed);
+  EXPECT_TRUE(RecoverImages());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Values(0, 1));
+
+// Shows that CrashTest would notice a missing sync of the index.
+class OmittedSyncTest : public CrashFixture, public testing::WithParamInterface<const char*> {};
+
+TEST_P(OmittedSyncTest, LosesData) {
+  UseCrashingFileSystem(0);
+  file_system_->omitted_sync_suffix = GetParam();
+  RunWorkload(0);
+  EXPECT_FALSE(RecoverImages());
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, OmittedSyncTest, testing::Values(".run", "/index"));
+
+// Each directory is what a release left after 4,000 steps of RandomWorkload, with merged index files and survivor
+// segments. The text file beside it is that workload's DescribeModel.
+class AgedStoreTest : public CrashFixture, public testing::WithParamInterface<const char*> {};
+
+TEST_P(AgedStoreTest, OpensWholeAfterAPowerLossAtEachStepOfItsFirstStart) {
+  const fs::path sample = fs::path(KASKADE_AGED_STORES_DIRECTORY) / GetParam();
+  fs::copy(sample, options_.directory, fs::copy_options::recursive);
+  store_id_ = ReadIdentity(**File::Open(GetLayout().identity()))->store_id;
+  states_ = {*ReadFile(sample.string() + ".txt", 1 << 20)};
+  UseCrashingFileSystem(GTEST_FLAG_GET(random_seed));
+  Reopen();
+  EXPECT_EQ(DescribeStore(*store_), states_[0]);
+  EXPECT_EQ(VerifyPayloads(store_), 0);
+  EXPECT_TRUE(RecoverImages());
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, AgedStoreTest, testing::Values("aged-format-1", "aged-format-2"));
 
 class PowerLossTest : public StoreFixture {};
 
@@ -232,6 +291,35 @@ TEST_F(PowerLossTest, DropsOnlyUnsyncedWrites) {
   }
   EXPECT_EQ(*tail_sizes.begin(), 20);
   EXPECT_LT(*tail_sizes.rbegin(), 40);
+}
+
+TEST_F(PowerLossTest, DropsTheUnsyncedBytesAndNamesOfIndexFiles) {
+  Reopen();
+  store_.Close();
+  SyncTracker tracker(GetLayout());
+  const fs::path index = GetLayout().index();
+  const std::string content(2000, 'x');
+  std::map<std::string, std::set<std::string>> outcomes;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    fs::create_directory(index);
+    for (const std::string name : {"synced", "unsynced-bytes", "unsynced-name"}) {
+      const std::shared_ptr<File> file = *tracker.CreateFile(index / (name + ".new"));
+      ASSERT_TRUE(tracker.WriteBytes(*file, 0, content).ok());
+      ASSERT_TRUE(name == "unsynced-bytes" || tracker.Sync(*file).ok());
+      ASSERT_TRUE(tracker.Rename(file->path(), index / name).ok());
+      ASSERT_TRUE(name == "unsynced-name" || tracker.SyncDirectory(index).ok());
+      outcomes.try_emplace(name);
+    }
+    ASSERT_TRUE(SimulatePowerLoss(options_.directory, seed).ok());
+    for (auto& [name, seen] : outcomes) {
+      const Result<std::string> stored = ReadFile(index / name, content.size());
+      seen.insert(!stored.ok() ? "absent" : *stored == content ? "intact" : "damaged");
+    }
+    fs::remove_all(index);
+  }
+  EXPECT_EQ(outcomes["synced"], std::set<std::string>{"intact"});
+  EXPECT_EQ(outcomes["unsynced-bytes"], std::set<std::string>{"damaged"});
+  EXPECT_EQ(outcomes["unsynced-name"], (std::set<std::string>{"absent", "intact"}));
 }
 
 }  // namespace

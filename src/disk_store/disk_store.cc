@@ -16,6 +16,7 @@
 #include "disk_store/recovery.h"
 #include "disk_store/scrubber.h"
 #include "disk_store/space_monitor.h"
+#include "disk_store/sync_tracker.h"
 
 namespace kaskade {
 namespace {
@@ -354,6 +355,8 @@ Result<std::unique_ptr<DiskStore>> OpenStore(const DiskStoreOptions& options, co
 }  // namespace
 
 Result<std::unique_ptr<DiskStore>> DiskStore::Open(DiskStoreOptions options, const PostFunction& post) {
+  if (!options.file_system && options.fault_switches)
+    options.file_system = std::make_shared<SyncTracker>(Layout{options.directory});
   if (!options.file_system) options.file_system = std::make_shared<FileSystem>();
   Result<std::unique_ptr<DiskStore>> store = OpenStore(options, post);
   // On a full disk the first attempt has released the reserve file.

@@ -7,6 +7,7 @@
 #include "disk_store/blob_file.h"
 #include "disk_store/identity_file.h"
 #include "disk_store/journal_format.h"
+#include "disk_store/sync_tracker.h"
 
 namespace kaskade {
 namespace {
@@ -68,6 +69,21 @@ Result<std::vector<FileRange>> ListPayloads(const Layout& layout) {
   return payloads;
 }
 
+Status DamageTrackedFiles(const Layout& layout, std::mt19937_64& random) {
+  for (const auto& directory : {layout.index(), layout.segments()}) {
+    const auto paths = ListDirectory(directory);
+    if (!paths.ok()) return paths.status();
+    for (const auto& path : *paths) {
+      if (HasUnsyncedName(layout, path) && random() % 2 == 0) {
+        KASKADE_RETURN_IF_ERROR(FileSystem().Remove(path));
+      } else if (const std::optional<uint64_t> offset = ReadUnsyncedOffset(layout, path)) {
+        KASKADE_RETURN_IF_ERROR(DamageUnsyncedBytes(path, *offset, random));
+      }
+    }
+  }
+  return FileSystem().Remove(layout.unsynced());
+}
+
 }  // namespace
 
 Status DamageUnsyncedBytes(const std::filesystem::path& path, uint64_t synced_size, std::mt19937_64& random) {
@@ -110,7 +126,7 @@ Status SimulatePowerLoss(const std::filesystem::path& directory, uint64_t seed) 
   const auto staged_files = ListDirectory(layout.staging());
   if (!staged_files.ok()) return staged_files.status();
   for (const auto& path : *staged_files) KASKADE_RETURN_IF_ERROR(DamageUnsyncedBytes(path, 0, random));
-  return {};
+  return DamageTrackedFiles(layout, random);
 }
 
 Result<uint64_t> CorruptStoredObjects(const std::filesystem::path& directory, uint64_t seed) {

@@ -10,8 +10,8 @@
 
 namespace kaskade {
 
-// Drops, tears or reorders the journal and blob writes that the store in `directory` had not synced. Requires: its
-// process is dead.
+// Drops, tears or reorders the journal, blob and index writes that the store in `directory` had not synced. Requires:
+// its process is dead.
 Status SimulatePowerLoss(const std::filesystem::path& directory, uint64_t seed);
 
 // Does the same to the bytes of one file after `synced_size`.

@@ -34,6 +34,7 @@ struct Layout {
   std::filesystem::path segments() const { return directory / "segments"; }
   std::filesystem::path index() const { return directory / "index"; }
   std::filesystem::path staging() const { return directory / "staging"; }
+  std::filesystem::path unsynced() const { return directory / "unsynced"; }
   std::filesystem::path blobs() const { return directory / "blobs"; }
 
   std::filesystem::path GetSegmentPath(SegmentId segment) const;
