@@ -12,8 +12,9 @@
 
 namespace kaskade::liveness {
 
-enum class Verdict : uint8_t { kNone, kCrashed, kSilent, kPartitioned };
-inline constexpr std::array kVerdictNames = {"reachable again", "crashed", "silent", "partitioned"};
+enum class Verdict : uint8_t { kNone, kCrashed, kSilent, kPartitioned, kDeferred };
+inline constexpr std::array kVerdictNames = {"reachable again", "crashed", "silent", "partitioned",
+                                             "unreachable from the only rack that this monitor hears"};
 
 // A node that reports a suspect.
 struct Witness {

@@ -12,6 +12,7 @@
 #include "base/instrumentation.h"
 #include "liveness/evidence.h"
 #include "liveness/lag_meter.h"
+#include "liveness/loss_estimator.h"
 #include "liveness/probe_state.h"
 #include "liveness/round_trip_times.h"
 
@@ -31,6 +32,9 @@ constexpr size_t kMaxRecruitAttempts = 256;  // Node IDs may be consecutive in e
 // One witness may be in the monitor's own rack, and cut off together with it.
 constexpr size_t kSilenceWitnessCount = 2;
 constexpr Duration kStaleConnectionLifetime = 16s;
+// The lag of other nodes counts up to this multiple of the current round trip, or up to the minimum.
+constexpr int kSharedLagLimitFactor = 4;
+constexpr Duration kMinSharedLagLimit = 25ms;
 constexpr int kLagHalfLivesAfterPause = 8;
 
 class FailureArbiterImpl final : public FailureArbiter {
@@ -40,7 +44,8 @@ class FailureArbiterImpl final : public FailureArbiter {
         map_(map),
         network_(network),
         lag_meter_(options, clock),
-        round_trip_times_(options.lag_half_life) {
+        round_trip_times_(options.lag_half_life),
+        loss_estimator_(options.lag_half_life) {
     HandleMapChange();
   }
 
@@ -125,6 +130,9 @@ class FailureArbiterImpl final : public FailureArbiter {
     return request_time && GetTime() - *request_time <= options_.evidence_lifetime && GetTime() >= state.rejoin_time;
   }
 
+  bool MayBeCutOff() const override { return has_deferred_verdict_; }
+  void SetDeferring(bool is_deferring) override { defers_to_other_monitors_ = is_deferring; }
+
   void SetEchoing(bool is_echoing) override { is_echoing_ = is_echoing; }
 
   Sequence GetDurableSequence(NodeId node) const override {
@@ -166,6 +174,8 @@ class FailureArbiterImpl final : public FailureArbiter {
     state.durable_sequence = std::max(state.durable_sequence, heartbeat.durable_sequence);
     state.lag = std::chrono::microseconds(heartbeat.lag_us);
     state.evidence.heartbeat_time = GetTime();
+    if (std::exchange(heartbeat_domain_, state.domain) != state.domain) other_domain_heartbeat_time_ = heartbeat_time_;
+    heartbeat_time_ = GetTime();
     return true;
   }
 
@@ -179,7 +189,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   }
 
   void HandleProbeReply(NodeId node, const ProbeReply& reply) {
-    const Duration timeout = options_.probe_timeout + ComputeStretch(node, GetSharedLag());
+    const Duration timeout = options_.probe_timeout + ComputeSilenceStretch(node, GetSharedLag());
     if (!RecordHeartbeat(node, reply.heartbeat)) return;
     Evidence& evidence = nodes_[node].evidence;
     const std::optional<Duration> round_trip_time = evidence.probe.HandleReply(reply, GetTime());
@@ -216,9 +226,19 @@ class FailureArbiterImpl final : public FailureArbiter {
     for (const NodeId suspect : std::exchange(nodes_[reporter].suspects, {})) {
       if (suspect >= nodes_.size()) continue;
       if (std::ranges::find(report.suspicions, suspect, &Suspicion::node) != report.suspicions.end()) continue;
-      std::erase_if(nodes_[suspect].evidence.witnesses,
-                    [reporter](const Witness& witness) { return witness.node == reporter; });
+      std::vector<Witness>& witnesses = nodes_[suspect].evidence.witnesses;
+      const auto witness = std::ranges::find(witnesses, reporter, &Witness::node);
+      if (witness == witnesses.end()) continue;
+      if (HasStayedUp(reporter) && HasStayedUp(suspect)) {
+        loss_estimator_.RecordRetraction(reporter, suspect, std::min(GetTime() - witness->first_time, options_.max_lag),
+                                         GetTime());
+      }
+      witnesses.erase(witness);
     }
+  }
+
+  bool HasStayedUp(NodeId node) const {
+    return map_.GetNode(node).up && nodes_[node].evidence.up && !MayHaveStaleConnections(node);
   }
 
   bool AddWitness(Evidence& evidence, NodeId reporter, bool disconnected) {
@@ -282,15 +302,22 @@ class FailureArbiterImpl final : public FailureArbiter {
     cluster_lag_ = *percentile;
   }
 
-  Duration GetSharedLag() const {
-    return std::max({lag_meter_.GetRecentLag(), cluster_round_trip_time_, cluster_lag_});
+  Duration GetSharedLag() const { return std::max(cluster_round_trip_time_, cluster_lag_); }
+
+  // Witnesses are probed throughout a suspicion. If all answer quickly, an earlier overload of other nodes is over.
+  Duration ComputeSilenceStretch(NodeId node, Duration shared_lag) const {
+    const Duration limit = kSharedLagLimitFactor * round_trip_times_.GetCurrentValue(GetTime());
+    return ComputeStretch(node, shared_lag, std::max(limit, kMinSharedLagLimit));
   }
 
-  // Returns what is added to each timeout for `node`.
-  Duration ComputeStretch(NodeId node, Duration shared_lag) const {
+  // Returns what is added to a timeout for `node`. The lag of other nodes counts up to `limit`.
+  Duration ComputeStretch(NodeId node, Duration shared_lag, Duration limit) const {
     const NodeState& state = nodes_[node];
-    const Duration lag =
-        std::max({shared_lag, state.lag, round_trip_times_.GetLocalValue(node, state.domain, GetTime())});
+    const TimePoint now = GetTime();
+    const Duration lag_of_others =
+        std::min(limit, std::max(shared_lag, round_trip_times_.GetLocalValue(node, state.domain, now)));
+    const Duration lag = std::max(
+        {lag_of_others, lag_meter_.GetRecentLag(), state.lag, round_trip_times_.GetOwnValue(node, state.domain, now)});
     const bool is_booting = state.heard_incarnation != state.evidence.incarnation;
     return options_.lag_factor * lag + (is_booting ? options_.boot_timeout : Duration{});
   }
@@ -300,6 +327,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     cluster_round_trip_time_ = round_trip_times_.ComputeClusterValue(now);
     const Duration lag = GetSharedLag();
     failed_nodes_.clear();
+    has_deferred_verdict_ = false;
     std::erase_if(suspects_, [&](NodeId node) {
       Evidence& evidence = nodes_[node].evidence;
       std::erase_if(evidence.witnesses, [&](const Witness& witness) {
@@ -316,7 +344,8 @@ class FailureArbiterImpl final : public FailureArbiter {
       const bool is_overdue = nodes_[node].evidence.probe.GetSilence(now) >= options_.probe_timeout / 2 + lag;
       if (verdict != Verdict::kCrashed) ProbeWitnesses(node, is_overdue ? kSilenceWitnessCount : 1);
       if (std::exchange(nodes_[node].evidence.verdict, verdict) != verdict) LogVerdict(node);
-      if (verdict != Verdict::kNone) failed_nodes_.push_back(node);
+      has_deferred_verdict_ |= verdict == Verdict::kDeferred;
+      if (verdict != Verdict::kNone && verdict != Verdict::kDeferred) failed_nodes_.push_back(node);
       if (is_overdue) domains.insert(nodes_[node].domain);
     }
     for (const uint32_t domain : domains) SuspectDomain(domain);
@@ -382,7 +411,7 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   Verdict JudgeNode(NodeId node, Duration shared_lag) const {
     const Evidence& evidence = nodes_[node].evidence;
-    const Duration stretch = ComputeStretch(node, shared_lag);
+    const Duration stretch = ComputeSilenceStretch(node, shared_lag);
     if (HasCrashed(node)) {
       KASKADE_COVER("liveness.verdict_crashed");
       return Verdict::kCrashed;
@@ -391,17 +420,32 @@ class FailureArbiterImpl final : public FailureArbiter {
     const bool stays_silent =
         evidence.verdict == Verdict::kSilent && evidence.probe.GetSilence(GetTime()) >= options_.probe_timeout &&
         std::ranges::any_of(evidence.witnesses, [&](const Witness& witness) { return IsCredible(witness, false); });
-    if (stays_silent || IsSilent(evidence, options_.probe_timeout + stretch, kSilenceWitnessCount) ||
-        IsSilent(evidence, options_.partition_timeout + stretch, 1)) {
+    if (stays_silent || IsSilent(evidence, options_.probe_timeout + stretch, kSilenceWitnessCount)) {
       KASKADE_COVER("liveness.verdict_silent");
       return Verdict::kSilent;
     }
+    if (const Duration timeout = options_.partition_timeout + stretch; IsSilent(evidence, timeout, 1)) {
+      // Either all other domains have failed, or this monitor is cut off with the witness. In the second case, another
+      // monitor marks the witness down within `cut_off_timeout`.
+      const bool hears_one_domain = GetTime() - other_domain_heartbeat_time_ > timeout / 2;
+      const bool is_deferred = hears_one_domain && defers_to_other_monitors_ &&
+                               evidence.probe.GetSilence(GetTime()) < options_.cut_off_timeout + stretch;
+      return is_deferred ? Verdict::kDeferred : Verdict::kSilent;
+    }
+    return JudgePartition(node, shared_lag);
+  }
+
+  Verdict JudgePartition(NodeId node, Duration shared_lag) const {
+    // Each further loss on a connection doubles its stall.
+    const Duration stretch = ComputeStretch(node, shared_lag, Duration::max()) +
+                             options_.lag_factor * loss_estimator_.GetStallTime(GetTime());
     // With a large stretch, single connections stall for as long without any fault of the node.
     if (stretch < options_.lone_partition_timeout && IsCutOffAlone(node, options_.lone_partition_timeout + stretch)) {
       KASKADE_COVER("liveness.verdict_cut_off_alone");
       return Verdict::kPartitioned;
     }
-    return IsPartitioned(evidence, options_.partition_timeout + stretch) ? Verdict::kPartitioned : Verdict::kNone;
+    return IsPartitioned(nodes_[node].evidence, options_.partition_timeout + stretch) ? Verdict::kPartitioned
+                                                                                      : Verdict::kNone;
   }
 
   // Connections that timed out on one side of a partition are reset when it heals, although both ends live. So are
@@ -483,8 +527,14 @@ class FailureArbiterImpl final : public FailureArbiter {
   size_t domain_count_ = 0;
   std::set<NodeId> suspects_;
   bool is_echoing_ = false;
+  bool defers_to_other_monitors_ = false;
+  bool has_deferred_verdict_ = false;
+  uint32_t heartbeat_domain_ = 0;  // Of the newest heartbeat or probe reply.
+  TimePoint heartbeat_time_;
+  TimePoint other_domain_heartbeat_time_;  // Of the newest one from any other domain.
   std::vector<NodeId> failed_nodes_;
   RoundTripTimes round_trip_times_;
+  LossEstimator loss_estimator_;
   Duration cluster_round_trip_time_{};
   Duration cluster_lag_{};
   NodeId recruit_cursor_ = 0;

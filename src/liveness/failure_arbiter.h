@@ -39,6 +39,11 @@ class FailureArbiter {
   // node repeats often. A boot needs no permission.
   virtual bool MayMarkUp(NodeId node) const = 0;
 
+  // While `is_deferring`, another monitor may reach more nodes, so verdicts wait if this one hears only one rack.
+  virtual void SetDeferring(bool is_deferring) = 0;
+  // Whether a verdict waits for that reason. Another monitor should then lead.
+  virtual bool MayBeCutOff() const = 0;
+
   // Rule O. While `is_echoing`, it returns some heartbeats to their senders, to confirm that their sequences are saved.
   virtual void SetEchoing(bool is_echoing) = 0;
   // Rule O. Returns the highest durable sequence seen of the store generation that the map names for `node`, or 0.

@@ -280,8 +280,9 @@ TEST(RebootedMachineTest, ResetsOfLongIdleConnectionsAreNoCrash) {
   EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
 }
 
-// Returns the time to detect a silent node while the nodes of `slow_rack_count` other racks answer after 50 ms.
-Duration MeasureDetectionBesideSlowRacks(NodeId slow_rack_count) {
+// Returns the time to detect a node that goes silent `quiet_time` after nodes of `slow_rack_count` other racks took 50
+// ms to answer.
+Duration MeasureDetectionBesideSlowRacks(NodeId slow_rack_count, Duration quiet_time = {}) {
   constexpr NodeId kRackCount = 30;
   LivenessTestCluster cluster(4 * kRackCount, kRackCount);
   for (NodeId node = 0; node < 2 * kRackCount; ++node) {
@@ -290,6 +291,7 @@ Duration MeasureDetectionBesideSlowRacks(NodeId slow_rack_count) {
     cluster.GetNode(0).Send(kMonitor, FailureReport{{{node, 1, 0, false}}});
     cluster.RunFor(55ms);
   }
+  cluster.RunFor(quiet_time);
   cluster.GetNode(kVictim).suspended_until = kNever;
   cluster.SendHint(2, kVictim);
   const Duration time = cluster.RunUntilMarked(kVictim, false);
@@ -300,6 +302,10 @@ Duration MeasureDetectionBesideSlowRacks(NodeId slow_rack_count) {
 TEST(SlowRackTest, OnlyManySlowRacksStretchTimeoutsOfOthers) {
   EXPECT_LE(MeasureDetectionBesideSlowRacks(4), 110ms);
   EXPECT_GE(MeasureDetectionBesideSlowRacks(5), 180ms);
+}
+
+TEST(SlowRackTest, QuickWitnessesLimitTheStretchOfAPastOverload) {
+  EXPECT_LE(MeasureDetectionBesideSlowRacks(10, 300ms), 210ms);
 }
 
 TEST(RackFailureTest, MonitorThatIsBrieflyCutOffWithItsRackAccusesNobody) {
@@ -351,6 +357,37 @@ TEST(PacketLossTest, MonitorRepeatsLostProbesWithinItsTimeout) {
   cluster.RunFor(100ms);
   EXPECT_GT(lost_count, 2);
   EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
+}
+
+// The connections of `reporters` to `suspect` stall for `duration`.
+void StallConnections(LivenessTestCluster& cluster, const std::vector<NodeId>& reporters, NodeId suspect,
+                      Duration duration) {
+  for (Duration time{}; time < duration; time += 100ms) {
+    for (const NodeId reporter : reporters) cluster.GetNode(reporter).Send(kMonitor, FailureReport{{{suspect, 1}}});
+    cluster.RunFor(100ms);
+  }
+  for (const NodeId reporter : reporters) cluster.GetNode(reporter).Send(kMonitor, FailureReport{});
+}
+
+TEST(PacketLossTest, StallsOfUnrelatedConnectionsDelayThePartitionedVerdict) {
+  LivenessTestCluster cluster(12, 3);
+  StallConnections(cluster, {3}, 4, 200ms);
+  StallConnections(cluster, {5}, 6, 600ms);
+  StallConnections(cluster, {0, 2}, kVictim, 1400ms);
+  EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
+  StallConnections(cluster, {0, 2}, kVictim, 5s);
+  EXPECT_THAT(cluster.down_mark_counts, ElementsAre(testing::Key(kVictim)));
+}
+
+TEST(PacketLossTest, StallsOfOneNodeDoNotStretchTimeoutsOfOthers) {
+  LivenessTestCluster cluster(12, 3);
+  for (const NodeId peer : {4, 5, 7}) {
+    StallConnections(cluster, {3}, peer, 200ms);
+    StallConnections(cluster, {peer}, 3, 200ms);
+  }
+  cluster.GetNode(kVictim).suspended_until = kNever;
+  cluster.SendHint(0, kVictim);
+  EXPECT_LE(cluster.RunUntilMarked(kVictim, false), 110ms);
 }
 
 TEST(RackFailureTest, CrashedRackIsOneEpoch) {

@@ -31,6 +31,8 @@ struct LivenessOptions {
   Duration partition_timeout = 500ms;  // Or if reports from two racks last this long, although its probe is answered.
   Duration lone_partition_timeout = 100ms;  // The same for three racks, if nobody else accuses the reporters.
   Duration boot_timeout = 5s;               // Added to all three until the first heartbeat of an incarnation.
+  // A monitor that hears only one rack leaves the verdict to the other monitors for at most this time.
+  Duration cut_off_timeout = 10s;
   // After a verdict of partition a node stays down for a time that doubles with each repetition.
   Duration min_rejoin_delay = 1s;
   Duration max_rejoin_delay = 300s;

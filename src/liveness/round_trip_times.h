@@ -30,6 +30,12 @@ class SharedMaximum {
     return (higher.node == node ? higher : lower).maximum.GetValue(now);
   }
 
+  // Returns the maximum of `node` if it is one of the two highest, and otherwise 0.
+  Duration GetOwnValue(NodeId node, TimePoint now) const {
+    const auto entry = std::ranges::find(entries_, node, &Entry::node);
+    return entry == entries_.end() ? Duration{} : entry->maximum.GetValue(now);
+  }
+
   Duration GetHighestValue(TimePoint now) const {
     return std::max(entries_[0].maximum.GetValue(now), entries_[1].maximum.GetValue(now));
   }
@@ -54,7 +60,15 @@ class RoundTripTimes {
 
   void Record(NodeId node, uint32_t domain, Duration sample, TimePoint now) {
     domains_[domain].Record(node, sample, now);
+    current_.Record(sample, now);
   }
+
+  Duration GetOwnValue(NodeId node, uint32_t domain, TimePoint now) const {
+    return domains_[domain].GetOwnValue(node, now);
+  }
+
+  // Returns the longest round trip of any node within about the last probe timeout.
+  Duration GetCurrentValue(TimePoint now) const { return current_.GetValue(now); }
 
   // Returns the round trip that `node` itself, or two nodes of its domain, have reached.
   Duration GetLocalValue(NodeId node, uint32_t domain, TimePoint now) const {
@@ -75,6 +89,7 @@ class RoundTripTimes {
  private:
   const Duration half_life_;
   std::vector<SharedMaximum> domains_;
+  DecayingMaximum current_{half_life_ / 16};
 };
 
 }  // namespace kaskade

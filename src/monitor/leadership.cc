@@ -49,6 +49,15 @@ bool Leadership::ShouldLead(uint32_t last_committer) const {
 
 bool Leadership::IsAlive(uint32_t index) const { return index < peers_.size() && clock_.now < peers_[index].expiry; }
 
+bool Leadership::MayOtherMonitorLead() const {
+  size_t alive_count = 0;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (index != options_.index && CanLead(index)) return true;
+    alive_count += IsAlive(index) ? 1 : 0;
+  }
+  return 2 * alive_count <= peers_.size();
+}
+
 Epoch Leadership::GetNewestPeerEpoch() const {
   Epoch epoch = 0;
   for (uint32_t index = 0; index < peers_.size(); ++index) {

@@ -23,6 +23,8 @@ class Leadership {
   bool ShouldLead(uint32_t last_committer) const;
   // Whether monitor `index` has sent a beacon within the leader timeout.
   bool IsAlive(uint32_t index) const;
+  // Whether another monitor can lead, or this one hears no majority of the monitors and so cannot tell.
+  bool MayOtherMonitorLead() const;
   // The highest epoch in the latest beacons of the other monitors that are alive.
   Epoch GetNewestPeerEpoch() const;
 

@@ -79,6 +79,7 @@ class MonitorImpl final : public Monitor {
   }
 
   TimePoint Poll() override {
+    arbiter_->SetDeferring(leadership_.MayOtherMonitorLead());
     TimePoint deadline = std::min(log_.Poll(), arbiter_->Poll());
     if (log_.IsLoaded()) {
       if (!is_started_) Start();
@@ -167,7 +168,8 @@ class MonitorImpl final : public Monitor {
   }
 
   MonitorBeacon MakeBeacon(bool is_ready) const {
-    return {rebuilder_.GetNewestState().map.epoch, is_ready && log_.IsStoreAvailable() && !log_.IsStoreBehind()};
+    return {rebuilder_.GetNewestState().map.epoch,
+            is_ready && log_.IsStoreAvailable() && !log_.IsStoreBehind() && !arbiter_->MayBeCutOff()};
   }
 
   void UpdateLeadership(bool is_ready) {

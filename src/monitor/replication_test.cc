@@ -77,6 +77,43 @@ TEST_F(ReplicationTest, AStandbyTakesOverFromALeaderThatHearsNoNode) {
   EXPECT_EQ(std::ranges::count_if(map_.nodes, &NodeRecord::up), 29);
 }
 
+// The parameter says whether the monitors still hear each other.
+class SilentRacksTest : public ReplicationTest, public testing::WithParamInterface<bool> {
+ protected:
+  // Runs for 100 ms, in which node 0 and the nodes 1 and 2 of the other racks report each other.
+  void ExchangeReports() {
+    for (const NodeId node : {1, 2}) cluster_.SendToMonitors(MakeNodePeer(node), FailureReport{{{0, 1}}});
+    cluster_.SendToMonitors(MakeNodePeer(0), FailureReport{{{1, 1}, {2, 1}}});
+    cluster_.RunFor(100ms);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Beacons, SilentRacksTest, testing::Bool());
+
+TEST_P(SilentRacksTest, ALeaderThatReachesOnlyTheStoreAndItsRackMarksNoOtherRackDown) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) {
+    return (GetParam() && from.role == to.role) || (from.id % 3 == 0) == (to.id % 3 == 0);
+  };
+  bool was_own_rack_down = false;
+  for (int step = 0; step < 150; ++step) {
+    ExchangeReports();
+    const ClusterMap& map = cluster_.GetMonitor(1).GetMap();
+    ASSERT_TRUE(map.nodes[1].up && map.nodes[2].up) << step;
+    was_own_rack_down |= !map.nodes[0].up;
+  }
+  EXPECT_TRUE(was_own_rack_down);
+}
+
+TEST_P(SilentRacksTest, TwoRacksOfThreeThatNoMonitorHearsAreMarkedDown) {
+  cluster_.is_reachable = [](PeerId from, PeerId to) {
+    return from.role == to.role ? GetParam() : (from.role == Role::kNode ? from : to).id % 3 == 0;
+  };
+  const LivenessOptions& liveness = cluster_.options.liveness;
+  const Duration timeout = GetParam() ? liveness.partition_timeout : liveness.cut_off_timeout;
+  for (int step = 0; step < timeout / 100ms + 2; ++step) ExchangeReports();
+  EXPECT_TRUE(map_.nodes[0].up);
+  EXPECT_FALSE(map_.nodes[1].up || map_.nodes[2].up);
+}
+
 TEST_F(ReplicationTest, MonitorsThatAllLeadCommitEachChangeOnce) {
   cluster_.is_reachable = [](PeerId from, PeerId to) { return from.role != to.role; };
   cluster_.RunFor(1s);

@@ -58,6 +58,7 @@ void DrawNodeOptions(KeyedRandom& random, NodeOptions& node) {
   node.liveness.boot_timeout = random.DrawDuration(200ms, 1s);
   ShrinkTimer(random, node.liveness.echo_timeout, 300ms);
   node.liveness.echo_interval = node.liveness.echo_timeout / 3;
+  ShrinkTimer(random, node.liveness.cut_off_timeout, 600ms);
   node.liveness.min_rejoin_delay = 100ms;
   node.liveness.max_rejoin_delay = 1s;
   node.liveness.lag_half_life = 100ms;
