@@ -189,7 +189,7 @@ class JournaledStore final : public DiskStore {
 
   void Prefetch(GroupId group, std::string_view key, std::function<void()> done) override {
     flush_.has_new_calls = true;
-    prefetcher_.LoadRecord(group, key, std::move(done));
+    prefetcher_.LoadRecord(group, key, std::move(done), Prefetcher::Use::kOnlyInCallback);
   }
 
   void PrefetchForInstall(GroupId group, std::span<const ObjectRecord> records, std::function<void()> done) override {

@@ -100,5 +100,38 @@ TEST_F(PrefetchTest, LoadsEachKindOfScan) {
   expect_scan({ScanQuery::Kind::kMissing, 4000, "", "", kLimit}, [&] { return store_->ScanMissing(0, 4000, kLimit); });
 }
 
+class RecordAdmissionTest : public StoreFixture {};
+
+TEST_F(RecordAdmissionTest, FullCacheAdmitsFewKeysAndCallbacksSeeCurrentRecords) {
+  constexpr LogIndex kKeyCount = 1000;
+  const auto make_put = [](GroupId group, LogIndex index) {
+    return MakePut(index, std::to_string(index), MakePayload(group, 10));
+  };
+  Reopen();
+  for (LogIndex index = 1; index <= kKeyCount; ++index) {
+    for (const GroupId group : {0, 1}) store_.AppendAndApply(group, make_put(group, index));
+    ASSERT_TRUE(store_.WaitUntil([&] { return !store_->IsBacklogged(); }));
+  }
+  LogIndex last_index = kKeyCount;
+  size_t cached_count = 0;
+  for (LogIndex index = 1; index <= kKeyCount; ++index) {
+    const std::string key = std::to_string(index);
+    cached_count += store_.Await<int>([&](const auto& done) {
+      store_->Prefetch(0, key, [&, done] {
+        for (const GroupId group : {0, 1}) {
+          EXPECT_EQ(store_->Lookup(group, key).value().record, make_put(group, index).record);
+        }
+        EXPECT_FALSE(store_->Lookup(0, key + "-absent"));
+        done(store_->IsCached(0, key) ? 1 : 0);
+        store_.AppendAndApply(0, MakeDelete(++last_index, key));
+        EXPECT_EQ(store_->Lookup(0, key).value().record.kind, EntryKind::kDelete);
+      });
+    });
+    store_.Poll();
+  }
+  EXPECT_GT(cached_count, kKeyCount / 16);
+  EXPECT_LT(cached_count, kKeyCount / 2);
+}
+
 }  // namespace
 }  // namespace kaskade

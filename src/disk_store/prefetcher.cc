@@ -4,14 +4,27 @@ namespace kaskade {
 
 // On a file system without non-blocking reads, no trial of a scan succeeds.
 constexpr int kMaxScanAttemptCount = 3;
+constexpr uint32_t kMissesPerAdmission = 8;
 
-void Prefetcher::LoadRecord(GroupId group_id, std::string_view key, std::function<void()> done) {
+bool Prefetcher::ShouldAdmitRecord() {
+  const bool is_full = state_.totals.memory_bytes > state_.context.options.record_cache_bytes / 16 * 15;
+  return !is_full || random_() % kMissesPerAdmission == 0;
+}
+
+void Prefetcher::LoadRecord(GroupId group_id, std::string_view key, std::function<void()> done, Use use) {
   GroupStorage* group = state_.FindGroup(group_id);
   if (group == nullptr || group->records.IsCached(key)) return done();
   const GroupInstance instance = group->header.instance;
   if (RecordPointer record = ReadIndexedRecord(state_.index, instance, key, DiskWait::kForbidden)) {
-    group->records.AddFromIndex(std::move(record));
-    return done();
+    if (use == Use::kAnyTime || ShouldAdmitRecord()) {
+      group->records.AddFromIndex(std::move(record));
+    } else {
+      state_.totals.transient_instance = instance;
+      state_.totals.transient_record = std::move(record);
+    }
+    done();
+    state_.totals.transient_record = nullptr;
+    return;
   }
   state_.context.RunInBackground(
       state_.context.readers,

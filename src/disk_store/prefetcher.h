@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <random>
 #include <span>
 
 #include "disk_store/store_state.h"
@@ -13,13 +14,18 @@ class Prefetcher {
  public:
   explicit Prefetcher(StoreState& state) : state_(state) {}
 
-  void LoadRecord(GroupId group, std::string_view key, std::function<void()> done);
+  // If only `done` needs the record, a full cache admits it only now and then, so rarely read keys cause few evictions.
+  enum class Use : bool { kAnyTime, kOnlyInCallback };
+  void LoadRecord(GroupId group, std::string_view key, std::function<void()> done, Use use = Use::kAnyTime);
   void LoadPredecessors(GroupId group, std::span<const ObjectRecord> records, std::function<void()> done);
   // Brings the index's blocks into the page cache. `attempt_count` counts the loads that did not suffice.
   void LoadScan(GroupId group, ScanQuery query, std::function<void()> done, int attempt_count = 0);
 
  private:
+  bool ShouldAdmitRecord();
+
   StoreState& state_;
+  std::minstd_rand random_;
 };
 
 }  // namespace kaskade

@@ -84,6 +84,10 @@ const CachedRecord* RecordTable::Find(std::string_view key) {
   auto slot = records_.find(key);
   if (slot == records_.end()) {
     if (complete_) return nullptr;
+    if (const CachedRecord* record = totals_.transient_record.get();
+        record != nullptr && totals_.transient_instance == instance_ && record->key() == key) {
+      return record->exists() ? record : nullptr;
+    }
     slot = LoadFromIndex(key);
   }
   CachedRecord& record = *slot->record;

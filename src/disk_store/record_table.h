@@ -21,6 +21,9 @@ struct CacheTotals {
   uint64_t change_count = 0;  // In the active generation.
   uint64_t change_bytes = 0;
   uint64_t frozen_change_bytes = 0;  // In the checkpoint that is running.
+  // A record that was read from the index for the running callback of a prefetch, and is not worth caching.
+  GroupInstance transient_instance = 0;
+  RecordPointer transient_record;
 };
 
 // Stored with each checkpoint.
@@ -60,7 +63,7 @@ class RecordTable {
   // Whether Set does not read the index.
   bool CanSetWithoutIndex(std::string_view key) const { return HasAllMissingAndBlobs() || IsCached(key); }
 
-  // Returns the key's put or tombstone, or null. The pointer is valid until the next Set or Evict.
+  // Returns the key's put or tombstone, or null. The pointer is valid until the next Set, Evict or prefetch.
   const CachedRecord* Find(std::string_view key);
   // For PrefetchStoreMemory. FindByHash accesses no record, so it may return that of another key.
   static size_t ComputeHash(std::string_view key) { return SlotFunctions()(key); }

@@ -141,7 +141,7 @@ class Store {
   // Records. These calls are always correct, but may wait for the disk unless they were prefetched.
 
   virtual bool IsCached(GroupId group, std::string_view key) const = 0;
-  // Loads the key's record, or its absence, into the cache in the background.
+  // Loads the key's record, or its absence, in the background, so that a Lookup in `done` does not wait.
   virtual void Prefetch(GroupId group, std::string_view key, std::function<void()> done) = 0;
   // A hint that loads what `accesses` will touch into the CPU's cache. Requires: at most kMaxKeyAccessCount.
   virtual void PrefetchMemory(std::span<const KeyAccess> /*accesses*/) const {}
