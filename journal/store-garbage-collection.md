@@ -83,3 +83,29 @@ load has 6,000 overwrites, 1,000 deletes, 1,000 creates and 2,000 reads of unifo
   the 80%, like the request results.
 
 With the wide tiers I ran only 110 s. Seconds 51 to 101 gave 3.3, against 3.4 for seconds 51 to 111 of the run above.
+
+## Third pass: a compressed index
+
+Near this utilization each 1% of the capacity costs about 0.13. The index took 5 to 7%, and its own writes an estimated 0.4 more.
+
+`store_benchmark full --objects 244333 --groups 16 --operations 400000 --deletes --rate 14000` is a third of `workloads/full-store.json`, and
+its four passes stand for the 10 minutes. For these runs I patched in keys, metadata and checksums like those of `kaskade bench`. One run each,
+on a busy machine.
+
+| Version | Passes | Mean | Index after each, MB |
+|---|---|---|---|
+| Uncompressed | 3.11, 3.54, 3.53, 3.63 | 3.45 | 65–87 |
+| LZ4, blocks of 2 KiB (kept) | 2.68, 3.01, 3.02, 3.06 | 2.94 | 36–57 |
+| The same with blocks of 4 KiB | 2.67, 2.96, 3.02, 3.07 | 2.93 | 34–55 |
+| With tiers of 14.5 times, and a full merge at 55% | 2.67, 2.94, 2.99, 3.09 | 2.92 | 33–53 |
+| With free space at 13/8 of the reserve | 2.68, 3.01, 3.03, 3.15 | 2.97 | 35–55 |
+
+The mean meets the target of 3, and the steady state misses it by 2%. CPU for a write is unchanged, at 41 to 47 µs against 40 to 50 side by side.
+
+At half that size, the first two passes gave 3.06 and 3.45 uncompressed, 2.74 and 3.02 with LZ4, and 2.66 and 2.99 with zstd, for 30 to 50% more
+CPU. I expected half the reserve to gain 0.1. It gave 3.54 and 4.37, probably because checkpoints and index files shrink with it.
+
+Storing only the key in the order by index would shrink the index about as much, but every record of a catch-up would need a lookup. Not built.
+
+Compression needs format version 3, because an older release would misread the blocks. A store gains little from it until it is
+nearly full, so it starts at two thirds, and only then raises the version. Lookups and seeks then decode three times as many bytes; that was not timed by itself.

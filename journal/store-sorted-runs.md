@@ -124,3 +124,23 @@ did not profile it. The read pool has 16 threads instead of 2, which was not tim
 `PrefetchTest.LoadsEachKindOfScan` failed in 4 of 216 runs on a loaded 8-core machine, each time with one blocking read of 3 or 4 pages. Its
 fixture left a merge due, and a version that is installed between a prefetch and its scan is read at other offsets. With at most 3 runs,
 and so no merge, it failed in 1 of 2,283 runs. The cause of that one is not known. Such a read costs time, and gives the right answer.
+
+A second reading found that fixture change right: it leaves the assertions alone, and two runs cannot become due for a merge. The failure did
+not recur in 437 runs, nor in 14,500 instrumented scans on a loaded machine with a newer kernel. Each scan needed exactly one background load, and had
+no major fault, even after the test program was evicted from the page cache. So neither the limit of three attempts nor a page fault in
+the code explains it. The kernel may evict a page between the prefetch and the scan, which remains the likeliest cause, and is unproven.
+
+## Admission to the record cache
+
+In a profile of 3 nodes with 5 million objects and uniform keys, `pread` took about 18%, finding the block 5%, and inserting, evicting
+and allocating cached records about 6%. Only the last is avoidable. A full cache now admits one in 8 of the records that a read finds in the page cache,
+and keeps the others only for that read. A record that needed the disk is always admitted.
+
+One store with 2.5 million objects of 32 B and a cache of 30 MB, 6 alternating pairs of 250,000 reads in one process, busy machine, CPU µs:
+
+| Keys | Admit all | Admit one in 8 |
+|---|---|---|
+| Uniform | 8.60, 7.68, 6.81, 8.26, 7.46, 6.76 | 7.11, 6.12, 6.29, 6.48, 6.60, 6.06 |
+| Zipf | 3.68, 3.73, 3.37, 3.41, 3.42, 3.23 | 3.64, 3.40, 3.32, 3.28, 3.27, 3.21 |
+
+A read that waits at the primary looks its key up a second time. The cluster with 25 million objects was not measured again.

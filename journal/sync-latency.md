@@ -16,7 +16,7 @@ a commit needs only the faster two. A separate background write would need a sec
 - Replay already treats zeros as a torn end. But it would then ignore all later segments, so the writer truncates a segment before it starts
   the next, and syncs both. The crash test now also undoes unsynced truncations, and runs one of its seeds with zeros.
   It fails if the sync after the truncation is removed.
-- Reusing collected segments would give the same at any rate for free, but old batches would then follow the journal's end. Not built.
+- Reusing collected segments gives the same at any rate, while there is garbage to collect ([segment-reuse.md](segment-reuse.md)).
 
 ## Measurements
 
