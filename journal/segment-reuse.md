@@ -42,7 +42,7 @@ without the truncation of a spare, without the directory sync after the rename, 
 |---|---|---|---|---|
 | Mix, 4 s, 3 clients | Before | 204 | 48.3 | 6.7, 12 |
 | | Reuse | 193 | 50.6 | 6.7, 28 |
-| | And segments of 8 MiB instead of 2 | 207 | 47.4 | 5.7, 23 |
+| | And segments of 8 MiB instead of about 2 | 207 | 47.4 | 5.7, 23 |
 | | Reuse on tmpfs | 250 | 44.2 | 2.2, 7.2 |
 | Writes, 7 s, 3 clients | Before | 51.9 | 176 | 8.7, 32 |
 | | Reuse, segments of 8 MiB | 60.3 | 134 | 7.5, 23 |

@@ -107,6 +107,7 @@ TEST_F(RecordAdmissionTest, FullCacheAdmitsFewKeysAndCallbacksSeeCurrentRecords)
   const auto make_put = [](GroupId group, LogIndex index) {
     return MakePut(index, std::to_string(index), MakePayload(group, 10));
   };
+  options_.record_cache_bytes = 0;  // The cache then counts as full even right after an eviction.
   Reopen();
   for (LogIndex index = 1; index <= kKeyCount; ++index) {
     for (const GroupId group : {0, 1}) store_.AppendAndApply(group, make_put(group, index));
