@@ -42,7 +42,7 @@ class Encoder {
     std::optional<uint32_t> crc32c;  // Of `bytes`, if they are a Chunk's.
   };
 
-  static constexpr size_t kMinReferenceSize = size_t{16} * 1024;
+  static constexpr size_t kMinReferenceSize = 2048;
 
   // If `references` is not null, it receives Bytes values of kMinReferenceSize or more, for a gathering write.
   // The bytes of the Chunk at `attachment`, if any, are left out.
@@ -228,8 +228,10 @@ class Decoder {
   }
 
  private:
+  static constexpr size_t kMinSharedSize = size_t{16} * 1024;
+
   [[gnu::noinline]] Bytes ShareOrCopy(std::string_view view) const {
-    const bool share = owner_ != nullptr && view.size() >= Encoder::kMinReferenceSize;
+    const bool share = owner_ != nullptr && view.size() >= kMinSharedSize;
     return share ? owner_->Slice(view.data() - owner_->data(), view.size()) : Bytes::Copy(view);
   }
 

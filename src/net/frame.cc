@@ -111,77 +111,74 @@ std::optional<Frame> FrameReader::ReadAttachment(std::string_view& input) {
   return Frame{body_.view(), std::exchange(body_, {}), std::exchange(attachment_, {})};
 }
 
-std::string BufferPool::AcquireBuffer() {
-  if (buffers_.empty()) return {};
-  std::string buffer = std::move(buffers_.back());
+std::unique_ptr<FrameBuffer> BufferPool::AcquireBuffer() {
+  if (buffers_.empty()) return std::make_unique<FrameBuffer>();
+  std::unique_ptr<FrameBuffer> buffer = std::move(buffers_.back());
   buffers_.pop_back();
-  total_capacity_ -= buffer.capacity();
+  total_capacity_ -= buffer->GetCapacity();
   return buffer;
 }
 
-void BufferPool::ReleaseBuffer(std::string buffer) {
-  if (buffer.capacity() <= std::string().capacity() || total_capacity_ + buffer.capacity() > kMaxPoolCapacity) return;
-  buffer.clear();
-  total_capacity_ += buffer.capacity();
+void BufferPool::ReleaseBuffer(std::unique_ptr<FrameBuffer> buffer) {
+  if (total_capacity_ + buffer->GetCapacity() > kMaxPoolCapacity) return;
+  buffer->bytes.clear();
+  buffer->references.clear();
+  total_capacity_ += buffer->GetCapacity();
   buffers_.push_back(std::move(buffer));
 }
 
 void FrameQueue::AppendFrame(const Bytes& frame) {
   SealTail();
   AppendSegment(frame);
+  size_ += frame.size();
 }
 
 void FrameQueue::AppendMessage(const Message& message, BufferPool& pool, const Chunk* attachment) {
-  if (tail_.size() >= kMaxTailSize) SealTail();
-  if (tail_.capacity() <= std::string().capacity() && tail_.empty()) tail_ = pool.AcquireBuffer();
-  const size_t header_offset = tail_.size();
-  tail_.append(kFrameHeaderSize, '\0');
-  std::vector<Encoder::Reference> references;
-  Encoder encoder(tail_, &references, attachment);
+  if (!tail_) tail_ = pool.AcquireBuffer();
+  auto& [bytes, references] = *tail_;
+  const size_t header_offset = bytes.size();
+  const size_t first_reference = references.size();
+  bytes.append(kFrameHeaderSize, '\0');
+  Encoder encoder(bytes, &references, attachment);
   EncodeMessage(message, encoder);
   if (attachment != nullptr) {
     const boost::endian::little_uint32_buf_t size(static_cast<uint32_t>(attachment->size()));
-    tail_.append(reinterpret_cast<const char*>(size.data()), sizeof(size));
+    bytes.append(reinterpret_cast<const char*>(size.data()), sizeof(size));
   }
 
-  const std::string_view encoded = tail_;
+  const std::string_view encoded = bytes;
   size_t offset = header_offset + kFrameHeaderSize;
   size_t body_size = encoded.size() - offset;
   uint32_t crc32c = 0;
-  for (const Encoder::Reference& reference : references) {
+  for (const Encoder::Reference& reference : std::span(references).subspan(first_reference)) {
     crc32c = ComputeCrc32c(encoded.substr(offset, reference.offset - offset), crc32c);
     crc32c = reference.crc32c ? CombineCrc32c(crc32c, *reference.crc32c, reference.bytes.size())
                               : ComputeCrc32c(reference.bytes.view(), crc32c);
     body_size += reference.bytes.size();
     offset = reference.offset;
   }
+  size_ += kFrameHeaderSize + body_size;
   if (attachment != nullptr) body_size |= kAttachmentFlag;
-  StoreHeader(&tail_[header_offset], body_size, ComputeCrc32c(encoded.substr(offset), crc32c));
+  StoreHeader(&bytes[header_offset], body_size, ComputeCrc32c(encoded.substr(offset), crc32c));
 
-  offset = 0;
-  for (Encoder::Reference& reference : references) {
-    AppendSegment(Bytes::Copy(encoded.substr(offset, reference.offset - offset)));
-    AppendSegment(std::move(reference.bytes));
-    offset = reference.offset;
-  }
-  if (offset > 0) tail_.erase(0, offset);
+  if (attachment != nullptr || bytes.size() >= kMaxTailSize) SealTail();
   if (attachment == nullptr) return;
-  AppendSegment(Bytes::Copy(tail_));
-  tail_.clear();
   AppendSegment(attachment->data, attachment->extent);
+  size_ += attachment->size();
 }
 
 void FrameQueue::AppendQueue(FrameQueue& other) {
   SealTail();
-  other.SealTail();
   segments_.splice(segments_.end(), other.segments_);
-  segments_size_ += std::exchange(other.segments_size_, 0);
+  tail_ = std::move(other.tail_);
+  size_ += std::exchange(other.size_, 0);
 }
 
 std::span<iovec> FrameQueue::GatherBytes(std::span<iovec> vectors, size_t max_size) const {
   size_t count = 0;
   const auto add_vector = [&](std::string_view bytes) {
-    if (count == vectors.size() || max_size == 0 || bytes.empty()) return false;
+    if (count == vectors.size() || max_size == 0) return false;
+    if (bytes.empty()) return true;
     vectors[count] = {const_cast<char*>(bytes.data()), std::min(bytes.size(), max_size)};
     max_size -= vectors[count++].iov_len;
     return true;
@@ -189,7 +186,14 @@ std::span<iovec> FrameQueue::GatherBytes(std::span<iovec> vectors, size_t max_si
   const auto add_segment = [&](const Segment& segment) {
     return !segment.extent && add_vector(segment.bytes.view().substr(segment.consumed_size));
   };
-  if (std::ranges::all_of(segments_, add_segment)) add_vector(tail_);
+  if (!std::ranges::all_of(segments_, add_segment) || !tail_) return vectors.first(count);
+  const std::string_view encoded = tail_->bytes;
+  size_t offset = 0;
+  for (const Encoder::Reference& reference : tail_->references) {
+    if (!add_vector(encoded.substr(offset, reference.offset - offset)) || !add_vector(reference.bytes.view())) break;
+    offset = reference.offset;
+  }
+  add_vector(encoded.substr(offset));
   return vectors.first(count);
 }
 
@@ -201,26 +205,37 @@ std::optional<FileExtent> FrameQueue::GetLeadingExtent() const {
 }
 
 void FrameQueue::ConsumeBytes(size_t size, BufferPool& pool) {
-  while (size > 0 && !segments_.empty()) {
+  size_ -= size;
+  if (size_ == 0) {
+    segments_.clear();
+    if (tail_) pool.ReleaseBuffer(std::move(tail_));
+    return;
+  }
+  while (size > 0) {
+    if (segments_.empty()) SealTail();
     Segment& segment = segments_.front();
     const size_t consumed_size = std::min(size, segment.GetRemainingSize());
     size -= consumed_size;
-    segments_size_ -= consumed_size;
     segment.consumed_size += consumed_size;
     if (segment.GetRemainingSize() == 0) segments_.pop_front();
   }
-  if (size == 0 && !tail_.empty()) return;
-  AppendSegment(Bytes::Copy(std::string_view(tail_).substr(size)));
-  pool.ReleaseBuffer(std::exchange(tail_, {}));
 }
 
 void FrameQueue::AppendSegment(Bytes bytes, std::shared_ptr<const FileExtent> extent) {
-  if (bytes.empty() && !extent) return;
-  segments_size_ += segments_.emplace_back(Segment{std::move(bytes), std::move(extent)}).GetRemainingSize();
+  if (!bytes.empty() || extent) segments_.push_back({std::move(bytes), std::move(extent)});
 }
 
 void FrameQueue::SealTail() {
-  if (!tail_.empty()) AppendSegment(Bytes::FromString(std::exchange(tail_, {})));
+  if (!tail_) return;
+  const Bytes encoded = Bytes::Copy(tail_->bytes);  // The buffer's capacity may be far larger than its contents.
+  size_t offset = 0;
+  for (Encoder::Reference& reference : tail_->references) {
+    AppendSegment(encoded.Slice(offset, reference.offset - offset));
+    AppendSegment(std::move(reference.bytes));
+    offset = reference.offset;
+  }
+  AppendSegment(encoded.Slice(offset, encoded.size() - offset));
+  tail_.reset();
 }
 
 }  // namespace kaskade

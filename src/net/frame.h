@@ -7,12 +7,14 @@
 #include <array>
 #include <cstdint>
 #include <list>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/codec.h"
 #include "kaskade/bytes.h"
 #include "kaskade/status.h"
 #include "net/attachment_pool.h"
@@ -58,14 +60,22 @@ class FrameReader {
   std::span<char> missing_body_;
 };
 
+// Encoded frames, and the payloads that belong between their bytes.
+struct FrameBuffer {
+  size_t GetCapacity() const { return bytes.capacity() + (references.capacity() * sizeof(Encoder::Reference)); }
+
+  std::string bytes;
+  std::vector<Encoder::Reference> references;
+};
+
 // Keeps the buffers of drained FrameQueues for reuse, up to a fixed total capacity.
 class BufferPool {
  public:
-  std::string AcquireBuffer();
-  void ReleaseBuffer(std::string buffer);
+  std::unique_ptr<FrameBuffer> AcquireBuffer();
+  void ReleaseBuffer(std::unique_ptr<FrameBuffer> buffer);
 
  private:
-  std::vector<std::string> buffers_;
+  std::vector<std::unique_ptr<FrameBuffer>> buffers_;
   size_t total_capacity_ = 0;
 };
 
@@ -88,7 +98,7 @@ class FrameQueue {
   std::optional<FileExtent> GetLeadingExtent() const;
   void ConsumeBytes(size_t size, BufferPool& pool);
 
-  size_t size() const { return segments_size_ + tail_.size(); }
+  size_t size() const { return size_; }
   bool empty() const { return size() == 0; }
 
  private:
@@ -100,12 +110,13 @@ class FrameQueue {
     size_t GetRemainingSize() const { return (extent ? extent->size : bytes.size()) - consumed_size; }
   };
 
+  // Neither changes `size_`.
   void AppendSegment(Bytes bytes, std::shared_ptr<const FileExtent> extent = nullptr);
   void SealTail();
 
   std::list<Segment> segments_;
-  size_t segments_size_ = 0;
-  std::string tail_;  // Follows `segments_`.
+  std::unique_ptr<FrameBuffer> tail_;  // Follows `segments_`. Null or not empty, and never partly consumed.
+  size_t size_ = 0;
 };
 
 }  // namespace kaskade
