@@ -27,6 +27,9 @@ namespace kaskade {
 template <typename T>
 concept EncodedAsSequence = requires(T& sequence) { sequence.emplace_back(); };
 
+template <typename T>
+concept EncodedAsOptional = requires(T& optional) { optional.has_value(); };
+
 // The rest of the input, without a length. It must be the last field of the outermost value.
 struct TrailingBytes {
   Bytes bytes;
@@ -113,8 +116,8 @@ class Encoder {
     return Buffer(Buffer(end, chunk.data, chunk.crc32c), chunk.crc32c);
   }
 
-  template <typename T>
-  char* Buffer(char* end, const std::optional<T>& value) {
+  template <EncodedAsOptional T>
+  char* Buffer(char* end, const T& value) {
     end = Buffer(end, value.has_value());
     return value ? Buffer(end, *value) : end;
   }
@@ -191,8 +194,8 @@ class Decoder {
     Read(chunk.crc32c);
   }
 
-  template <typename T>
-  void Read(std::optional<T>& value) {
+  template <EncodedAsOptional T>
+  void Read(T& value) {
     bool present = false;
     Read(present);
     value.reset();

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
+#include "base/heap_optional.h"
 #include "base/records.h"
 
 namespace kaskade {
@@ -47,6 +48,14 @@ TEST(CodecTest, DecodesEveryVarintLengthWhateverFollows) {
 TEST(CodecTest, RejectsOverflowAndOversizedCounts) {
   EXPECT_FALSE(Decode<uint32_t>(Encode(uint64_t{1} << 32)));
   EXPECT_FALSE(Decode<std::vector<uint64_t>>(Encode(uint64_t{1} << 60)));
+}
+
+TEST(CodecTest, EncodesHeapOptionalLikeOptional) {
+  for (const std::optional<std::string>& value : {std::optional<std::string>(), std::optional<std::string>("row")}) {
+    EXPECT_EQ(Encode(HeapOptional<std::string>(value)), Encode(value));
+    const auto decoded = Decode<HeapOptional<std::string>>(Encode(value));
+    EXPECT_EQ(Encode(decoded.value_or(std::string("malformed"))), Encode(value));
+  }
 }
 
 TEST(CodecTest, ReferencesLargeBytesInsteadOfCopying) {

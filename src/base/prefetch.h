@@ -24,10 +24,13 @@ void PrefetchObject(const T& object) {
   PrefetchBytes(&object, sizeof(object));
 }
 
-// Prefetches the first `prefix_size` bytes and, for a result of Bytes::Allocate, the reference count before them.
+// Prefetches the first `prefix_size` bytes and, for a result of Bytes::Allocate, the reference count, which libstdc++
+// places after the array.
 inline void PrefetchPayloadStart(const Bytes& payload, size_t prefix_size) {
-  constexpr size_t kControlBlockSize = 32;
-  if (!payload.empty()) PrefetchBytes(payload.data() - kControlBlockSize, kControlBlockSize + prefix_size);
+  constexpr size_t kControlBlockSize = 40;
+  if (payload.empty()) return;
+  PrefetchBytes(payload.data() + payload.size(), kControlBlockSize);
+  PrefetchBytes(payload.data(), prefix_size);
 }
 
 }  // namespace kaskade

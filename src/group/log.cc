@@ -184,17 +184,17 @@ void GroupLog::Synchronize() {
   }
   if (pending_syncs_.empty()) return;
   const Sequence durable_sequence = context_.store.GetDurableSequence();
-  while (!pending_syncs_.empty() &&
-         (pending_syncs_.front().sequence <= durable_sequence || KASKADE_PLANTED_BUG("skip_sync"))) {
-    durable_index_ = std::max(durable_index_, pending_syncs_.front().last_index);
-    durable_commit_index_ = pending_syncs_.front().commit_index;
-    pending_syncs_.pop_front();
+  auto sync = pending_syncs_.begin();
+  for (; sync != pending_syncs_.end() && (sync->sequence <= durable_sequence || KASKADE_PLANTED_BUG("skip_sync"));
+       ++sync) {
+    durable_index_ = std::max(durable_index_, sync->last_index);
+    durable_commit_index_ = sync->commit_index;
   }
+  pending_syncs_.erase(pending_syncs_.begin(), sync);
 }
 
 void GroupLog::PrefetchEnds() const {
   if (!entries_.empty()) PrefetchBytes(&entries_.back(), 2 * sizeof(LogEntry));  // And the next one.
-  if (!pending_syncs_.empty()) PrefetchObject(pending_syncs_.front());
   if (!results_.results().empty()) PrefetchBytes(&results_.results().back(), 2 * sizeof(RequestResult));
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <boost/container/deque.hpp>
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <limits>
 #include <span>
 #include <string_view>
@@ -113,7 +113,7 @@ class GroupLog {
   boost::container::deque<LogEntry, void, BlockSize> entries_;
   boost::unordered_flat_map<std::string_view, LogIndex> uncommitted_keys_;  // Each view is of that entry's key.
   ResultTable results_;
-  std::deque<PendingSync> pending_syncs_;
+  boost::container::small_vector<PendingSync, 2> pending_syncs_;
   LogIndex commit_index_ = 0;
   LogIndex durable_index_ = 0;
   LogIndex durable_commit_index_ = 0;

@@ -69,7 +69,7 @@ VoterSet Membership::ChooseVoters() const {
   const auto is_live_voter = [&](const Progress& progress) {
     return progress.live && Contains(row.voters, progress.member);
   };
-  const std::vector<Progress>& members = replicator_.members();
+  const std::span<const Progress> members = replicator_.members();
   if (std::all_of(members.begin(), members.end(), is_live_voter)) return row.voters;
 
   VoterSet chosen = {replica_.context.self};
@@ -162,7 +162,7 @@ bool Membership::AreVotersTheTargets() const {
 }
 
 bool Membership::AreVotersComplete() const {
-  const std::vector<Progress>& members = replicator_.members();
+  const std::span<const Progress> members = replicator_.members();
   return replicator_.IsFirstEntryCommitted() && replica_.log.durable_index() >= replicator_.first_index() &&
          replica_.GetMissingCount() == 0 && std::all_of(members.begin(), members.end(), [&](const Progress& progress) {
            return replicator_.IsCurrent(progress) && progress.missing_count == 0;

@@ -117,7 +117,8 @@ void Replicator::UpdateMembers() {
   for (const NodeId target : replica_.row.targets) expected.push_back(map.GetMember(target));
   if (replica_.row.stand_in != kNoNode) expected.push_back(map.GetMember(replica_.row.stand_in));
 
-  std::erase_if(members_, [&](const Progress& progress) { return !Contains(expected, progress.member); });
+  const auto has_left = [&](const Progress& progress) { return !Contains(expected, progress.member); };
+  members_.erase(std::remove_if(members_.begin(), members_.end(), has_left), members_.end());
   for (const Member member : expected) {
     if (member.node != replica_.context.self.node && FindProgress(member) == nullptr) members_.push_back({member});
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+#include <span>
 #include <vector>
 
 #include "group/replica.h"
@@ -66,7 +68,7 @@ class Replicator {
   uint64_t GetConfirmation() const;
   LogIndex first_index() const { return first_index_; }
   bool IsFirstEntryCommitted() const { return replica_.log.commit_index() >= first_index_; }
-  const std::vector<Progress>& members() const { return members_; }
+  std::span<const Progress> members() const { return {members_.data(), members_.size()}; }
   const Progress* FindProgress(Member member) const;
   // Whether the member is live and streams the log without lagging far behind.
   bool IsFollowing(const Progress& progress) const;
@@ -86,7 +88,7 @@ class Replicator {
 
   Replica& replica_;
   const TimePoint start_time_;
-  std::vector<Progress> members_;
+  boost::container::small_vector<Progress, kReplicaCount - 1> members_;
   LogIndex first_index_ = 0;
   LogIndex required_commit_index_ = 0;
   LogIndex swap_index_ = 0;  // The last index at the latest voter swap.

@@ -120,7 +120,7 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) const {
   const auto has_space = [&](const Progress& progress) {
     return progress.live && progress.space == SpaceState::kNormal && Contains(replica_.row.voters, progress.member);
   };
-  const std::vector<Progress>& members = replicator_.members();
+  const std::span<const Progress> members = replicator_.members();
   if (store.GetSpaceState() != SpaceState::kNormal || std::none_of(members.begin(), members.end(), has_space)) {
     KASKADE_COVER("writer: no space");
     return ReplyCode::kNoSpace;

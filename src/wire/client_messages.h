@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/heap_optional.h"
 #include "base/records.h"
 #include "map/cluster_map.h"
 #include "wire/map_update.h"
@@ -38,9 +39,9 @@ struct RequestHeader {
 struct ReplyHeader {
   uint64_t tag = 0;
   ReplyCode code = ReplyCode::kOk;
-  Epoch map_epoch = 0;          // Of the node's map; a client that is behind sends a MapRequest.
-  Epoch row_version = 0;        // Of the row under which the node answered.
-  std::optional<GroupRow> row;  // That row, unless the request named its version.
+  Epoch map_epoch = 0;         // Of the node's map; a client that is behind sends a MapRequest.
+  Epoch row_version = 0;       // Of the row under which the node answered.
+  HeapOptional<GroupRow> row;  // That row, unless the request named its version.
 };
 
 // Rule R.

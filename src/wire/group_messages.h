@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/heap_optional.h"
 #include "base/records.h"
 #include "map/cluster_map.h"
 #include "wire/client_messages.h"
@@ -19,7 +20,7 @@ struct GroupHeader {
   Member sender;
   Epoch sender_incarnation = 0;
   Epoch receiver_incarnation = 0;  // Rule B: any other incarnation ignores the message.
-  std::optional<GroupRow> row;     // The sender's row, if the receiver may lack it.
+  HeapOptional<GroupRow> row;      // The sender's row, if the receiver may lack it.
 };
 
 // Tells the sender of a message of an older term about the newer row.
