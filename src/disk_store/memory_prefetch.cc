@@ -29,6 +29,7 @@ void PrefetchStoreMemory(const StoreState& state, const PayloadCache& payload_ca
   for (KeyLookup& lookup : lookups) lookup.hash = RecordTable::ComputeHash(lookup.access->key);
   for (const KeyLookup& lookup : lookups) {
     const GroupStorage& group = *lookup.group;
+    if (lookup.access->kind == KeyAccess::Kind::kRead) payload_cache.PrefetchSlot(lookup.hash);
     if (lookup.access->kind == KeyAccess::Kind::kRead || group.tail.empty()) continue;
     PrefetchObject(group.tail.front());
     PrefetchObject(group.tail.back());
@@ -42,13 +43,10 @@ void PrefetchStoreMemory(const StoreState& state, const PayloadCache& payload_ca
     if (lookup.access->kind != KeyAccess::Kind::kApply) continue;
     if (const CachedRecord* entry = lookup.group->FindTailRecord(lookup.access->index)) entry->PrefetchMemory();
   }
-  const auto visit_read_locations = [&](auto visit) {
-    for (const KeyLookup& lookup : lookups) {
-      if (lookup.record != nullptr && lookup.access->kind == KeyAccess::Kind::kRead) visit(lookup.record->location);
-    }
-  };
-  visit_read_locations([&](Location location) { payload_cache.PrefetchSlot(location); });
-  visit_read_locations([&](Location location) { payload_cache.PrefetchPayload(location); });
+  for (const KeyLookup& lookup : lookups) {
+    if (lookup.record == nullptr || lookup.access->kind != KeyAccess::Kind::kRead) continue;
+    payload_cache.PrefetchPayload(lookup.hash, lookup.record->location);
+  }
 }
 
 }  // namespace kaskade

@@ -30,7 +30,7 @@ void PayloadReader::Read(GroupId group, const StoredObject& object, uint64_t off
   const ObjectRecord& record = object.record;
   if (record.size == 0) return done(Chunk());
   const Bytes* in_memory = state_.journal->FindUnwrittenPayload(object.location);
-  if (in_memory == nullptr) in_memory = cache_.Find(object.location);
+  if (in_memory == nullptr) in_memory = cache_.Find(RecordTable::ComputeHash(record.key), object.location);
   if (in_memory != nullptr) return done(SliceVerifiedPayload(*in_memory, record.crc32c, offset, length));
 
   const auto finish = [&](Result<Bytes> payload) {
@@ -56,7 +56,7 @@ Result<Chunk> PayloadReader::FinishRead(GroupId group, const StoredObject& objec
   const ObjectRecord& record = object.record;
   if (payload.code() == StatusCode::kCorrupted) state_.MarkMissing(group, record.key, record.position, object.location);
   if (!payload.ok()) return payload.status();
-  cache_.Offer(object.location, *payload);
+  cache_.Offer(RecordTable::ComputeHash(record.key), object.location, *payload);
   return SliceVerifiedPayload(std::move(*payload), record.crc32c, offset, length);
 }
 
