@@ -139,6 +139,7 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
   root.ReadPath("cluster_key_file", config.cluster_key_file);
   root.ReadInteger("group_count", config.group_count, kMaxGroupCount);
   root.ReadInteger("initial_node_count", config.initial_node_count, kMaxNodeCount);
+  root.ReadMilliseconds("busy_poll_ms", config.busy_poll_us);
   root.ReadMilliseconds("read_lease_ms", config.read_lease_us);
   root.ReadBoolean("stand_in_voters", config.stand_in_voters);
   root.ReadBoolean("wait_for_all_voters", config.wait_for_all_voters);
@@ -220,6 +221,8 @@ Status SaveConfig(const Config& config, const fs::path& path) {
                    {"stand_in_voters", config.stand_in_voters},
                    {"wait_for_all_voters", config.wait_for_all_voters}};
   if (config.rack_recovery_mb_per_s != 0) root.insert("rack_recovery_mb_per_s", config.rack_recovery_mb_per_s);
+  // Earlier releases reject the setting as unknown.
+  if (config.busy_poll_us != 0) root.insert("busy_poll_ms", config.busy_poll_us / 1000.0);
   InsertPath(root, "client_key_file", config.client_key_file, directory);
   InsertPath(root, "admin_key_file", config.admin_key_file, directory);
   InsertPath(root, "cluster_key_file", config.cluster_key_file, directory);

@@ -33,6 +33,10 @@ struct Config {
   bool wait_for_all_voters = false;  // GroupOptions::wait_for_all_voters.
   // GroupOptions::rack_recovery_bytes_per_s, in MB. 0 keeps its default.
   uint32_t rack_recovery_mb_per_s = 0;
+  // Nodes and clients poll their sockets for this time after a message, instead of sleeping. That spares a request
+  // three wake-ups. Off by default, since each such process then uses a whole core; turn it on where cores are reserved
+  // and latency at low load matters (journal/busy-polling.md).
+  uint32_t busy_poll_us = 0;
 
   struct Etcd {
     std::vector<std::string> endpoints;  // "http://host:port" or "https://host:port".

@@ -33,6 +33,7 @@ Status Inbox::AddFrame(PeerId sender, const Frame& frame) {
     DeliverDisconnects();
     batch_.push_back(std::move(newest));
   }
+  has_new_frame_ = true;
   batch_size_ += frame.body.size() + frame.attachment.size();
   if (batch_.size() == kMaxMessageBatchSize || batch_size_ >= kMaxBatchBytes) DeliverBatch();
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "net/frame.h"
@@ -24,6 +25,8 @@ class Inbox {
   // Events that the actor causes meanwhile may remain.
   void DeliverEvents();
   bool HasEvents() const { return !disconnects_.empty() || !own_messages_.empty(); }
+  // Returns whether a frame was added since the previous call.
+  bool TakeFrameFlag() { return std::exchange(has_new_frame_, false); }
 
  private:
   struct Disconnect {
@@ -38,6 +41,7 @@ class Inbox {
   Actor* actor_ = nullptr;
   std::vector<ReceivedMessage> batch_;
   size_t batch_size_ = 0;  // Of its frames, in bytes.
+  bool has_new_frame_ = false;
   std::vector<Disconnect> disconnects_;
   std::vector<Message> own_messages_;
 };

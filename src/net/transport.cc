@@ -13,8 +13,11 @@ namespace {
 
 class SocketTransport final : public Transport {
  public:
-  SocketTransport(EventLoop& loop, Authenticator authenticator, NetworkInjection injection)
-      : loop_(loop), authenticator_(std::move(authenticator)), injection_(std::move(injection)) {}
+  SocketTransport(EventLoop& loop, Authenticator authenticator, NetworkInjection injection, Duration busy_poll_time)
+      : loop_(loop),
+        authenticator_(std::move(authenticator)),
+        injection_(std::move(injection)),
+        busy_poll_time_(busy_poll_time) {}
 
   ~SocketTransport() override { FlushOutput(); }
 
@@ -96,13 +99,17 @@ class SocketTransport final : public Transport {
   TimePoint FlushOutput() {
     const TimePoint deadline = links_.FlushOutput();
     if (datagram_socket_) datagram_socket_->FlushPackets();
-    return inbox_.HasEvents() ? TimePoint::min() : deadline;
+    const TimePoint now = loop_.GetClock().now;
+    if (inbox_.TakeFrameFlag()) busy_poll_end_time_ = now + busy_poll_time_;
+    return inbox_.HasEvents() || now < busy_poll_end_time_ ? TimePoint::min() : deadline;
   }
 
   EventLoop& loop_;
   Authenticator authenticator_;
   const PeerId self_ = authenticator_.GetSelf();
   const NetworkInjection injection_;
+  const Duration busy_poll_time_;
+  TimePoint busy_poll_end_time_;
   Inbox inbox_{self_};
   LinkTable links_{loop_, authenticator_, injection_, inbox_};
   FileDescriptor listening_socket_;  // Until Attach.
@@ -125,7 +132,8 @@ Result<std::unique_ptr<Transport>> Transport::Create(EventLoop& loop, const Conf
     injection = {std::chrono::microseconds(config.injection->network_delay_us), options.fault_switches};
     loop.SetTimerResolution(GetInjectionResolution(injection.delay));
   }
-  auto transport = std::make_unique<SocketTransport>(loop, std::move(*authenticator), injection);
+  const std::chrono::microseconds busy_poll_time(options.self.role == Role::kMonitor ? 0 : config.busy_poll_us);
+  auto transport = std::make_unique<SocketTransport>(loop, std::move(*authenticator), injection, busy_poll_time);
   if (!options.listen_address.empty()) KASKADE_RETURN_IF_ERROR(transport->Listen(options.listen_address));
   for (uint32_t index = 0; index < config.monitors.size(); ++index) {
     transport->SetAddress(MakeMonitorPeer(index), config.monitors[index]);

@@ -281,6 +281,27 @@ TEST_F(TransportTest, NewConnectionSupersedesStaleOne) {
   Deliver(*node, kNode1, *restarted);
 }
 
+TEST_F(TransportTest, BusyPollsOnlyAfterMessage) {
+  config_.busy_poll_us = 60'000'000;
+  loop_ = *EventLoop::Create();  // Without the fixture's periodic wake-up.
+  const auto node = Start(kNode0);
+  const auto client = Start(kClient);
+  constexpr int kMaxBatchCount = 1000;
+  int batch_count = 0;
+  loop_->AddPoller([&] {
+    if (++batch_count == kMaxBatchCount) loop_->Stop();
+    return kNever;
+  });
+  loop_->Schedule(GetNow() + 100ms, [&] { loop_->Stop(); });
+  loop_->Run();
+  ASSERT_LT(batch_count, 10);
+
+  client->transport->Send(kNode0, MapRequest{});
+  loop_->Schedule(GetNow() + 20s, [&] { loop_->Stop(); });
+  loop_->Run();
+  EXPECT_EQ(batch_count, kMaxBatchCount);
+}
+
 TEST_F(TransportTest, MulticastKeepsTheOrderOfEachPeer) {
   const auto monitor = Start(MakeMonitorPeer(0), config_.monitors[0]);
   const std::array nodes{Start(kNode0), Start(kNode1)};
