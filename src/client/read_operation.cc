@@ -11,6 +11,7 @@ namespace kaskade {
 namespace {
 
 constexpr uint32_t kRepliesPerBackoffStep = 6;
+constexpr uint8_t kMaxPendingReplies = 5;
 
 }  // namespace
 
@@ -186,7 +187,7 @@ void ReadOperation::SendRequest(Voter& voter, ReadPath path, bool with_payload) 
                                     .offset = with_payload ? range_.offset : 0,
                                     .length = with_payload ? static_cast<uint32_t>(range_.length) : 0,
                                     .relay_tail = voter.is_ahead,
-                                    .allow_pending = !escalated_});
+                                    .allow_pending = pending_reply_count_ < kMaxPendingReplies});
 }
 
 void ReadOperation::HandleReply(ReadReply&& reply) {
@@ -231,10 +232,12 @@ void ReadOperation::TryDecide(Voter& replied) {
   }
 }
 
-// The primary is then asked again at once, and this time waits for the commit.
+// The primary is then asked again at once. The entry is already durable on one voter, so it commits sooner than the
+// key's newest entry, for which the primary waits after kMaxPendingReplies (journal/recovery-pacing.md).
 bool ReadOperation::DiscardIfPending(Voter& voter) {
   if (voter.reply->pending_index == 0) return false;
   KASKADE_COVER("client_rereads_after_pending_entry");
+  ++pending_reply_count_;
   voter.reply.reset();
   voter.next_send_time = TimePoint::min();
   escalated_ = true;

@@ -79,6 +79,7 @@ class ReadOperation : public ClientOperation {
   Epoch row_version_ = 0;  // Of the row that `voters_` reflects; 0 before the first Advance.
   TimePoint start_time_;
   TimePoint hedge_time_ = kNever;
+  uint8_t pending_reply_count_ = 0;  // Replies of the primary that were discarded for their `pending_index`.
   bool has_restarted_ = false;
   bool escalated_ = false;
   NodeId payload_replica_ = kNoNode;  // The replica that was first asked for the payload, if not the primary.

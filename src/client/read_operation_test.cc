@@ -233,6 +233,21 @@ TEST_F(ReadTest, PayloadThatAReplicaLacksIsReadFromThePrimaryWithoutADownload) {
   EXPECT_GT(miss_count, 0);
 }
 
+TEST_F(ReadTest, PrimaryWaitsForACommitOnlyAfterSeveralPendingReplies) {
+  std::vector<bool> allowed;
+  for (auto requests = StartGet(); !requests.empty(); requests = TakeRequests<ReadRequest>()) {
+    for (const auto& sent : requests) {
+      ReadReply reply = sent.node == 0 ? MakeReadReply(sent, record_, "value") : MakeReadReply(sent);
+      reply.durable_index = 6;
+      reply.pending_index = sent.node == 0 && sent.request.allow_pending ? 6 : 0;
+      if (sent.node == 0) allowed.push_back(sent.request.allow_pending);
+      Deliver(sent.node, reply);
+    }
+  }
+  EXPECT_THAT(allowed, ElementsAre(true, true, true, true, true, false));
+  EXPECT_EQ(GetPayload(), "value");
+}
+
 TEST_F(ReadTest, AvoidsReplicaThatLackedAPayloadForALimitedTime) {
   // Returns the number of requests for payloads that node 2 gets. It has none.
   const auto count_misses = [&] {
