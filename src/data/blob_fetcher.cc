@@ -42,8 +42,12 @@ void BlobFetcher::HandleReply(PayloadReply&& reply) {
   context_.counters.recovery_bytes += chunk.data.size();
   context_.counters.recovered_payload_bytes += chunk.data.size();
   if (transfer.request_offset > context_.store.GetStagedSize(source.group, source.blob)) return Advance(id);
-  context_.store.StageChunk(source.group, source.blob, transfer.request_offset, std::move(reply.chunk),
-                            MakeStoreCallback(id, /*completes_blob=*/false));
+  // The completion need not wait for the write of the last chunk, and reports its error too.
+  const bool is_last = transfer.request_offset + chunk.size() >= source.digest.size;
+  context_.store.StageChunk(
+      source.group, source.blob, transfer.request_offset, std::move(reply.chunk),
+      is_last ? [](const Status& /*status*/) {} : MakeStoreCallback(id, /*completes_blob=*/false));
+  if (is_last) Advance(id);
 }
 
 void BlobFetcher::CancelGroup(GroupId group) {

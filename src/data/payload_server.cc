@@ -38,18 +38,20 @@ void PayloadServer::HandleStage(PeerId client, StageRequest&& request) {
 
   const size_t size = request.chunk.data.size();
   staging_bytes_ += size;
-  store.StageChunk(group, request.blob, request.offset, std::move(request.chunk),
-                   [this, group, size, blob = request.blob, digest = request.digest, send_reply](const Status& status) {
+  const RequestId blob = request.blob;
+  store.StageChunk(group, blob, request.offset, std::move(request.chunk),
+                   [this, size, is_last = request.digest.has_value(), send_reply](const Status& status) {
                      staging_bytes_ -= size;
-                     if (!status.ok() || !digest) return send_reply(ToReplyCode(status.code()));
-                     if (groups_.Find(group) == nullptr) return send_reply(ReplyCode::kNotServing);
-                     context_.store.CompleteBlob(group, blob, digest->size, digest->crc32c,
-                                                 [this, group, send_reply](const Status& completion) {
-                                                   send_reply(ToReplyCode(completion.code()));
-                                                   // The write may have been applied before this copy was complete.
-                                                   context_.host.RecoverPayloads(group, nullptr);
-                                                 });
+                     if (!status.ok() || !is_last) send_reply(ToReplyCode(status.code()));
                    });
+  if (!request.digest || store.GetStagedSize(group, blob) < request.offset + size) return;
+  // The journal's sync overlaps the write of the last chunk.
+  store.CompleteBlob(group, blob, request.digest->size, request.digest->crc32c,
+                     [this, group, send_reply](const Status& status) {
+                       send_reply(ToReplyCode(status.code()));
+                       // The write may have been applied before this copy was complete.
+                       context_.host.RecoverPayloads(group, nullptr);
+                     });
 }
 
 void PayloadServer::HandlePayloadRequest(PeerId sender, const PayloadRequest& request) {

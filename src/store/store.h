@@ -189,7 +189,8 @@ class Store {
                           std::function<void(Status)> done) = 0;
   // Counts the chunks of all earlier calls, written or not.
   virtual uint64_t GetStagedSize(GroupId group, RequestId blob) const = 0;
-  // Makes the blob complete. Yields kCorrupted, and deletes an incomplete blob, if `size` or `crc32c` do not match.
+  // Makes the blob complete, once its chunks are written. Yields kCorrupted, and deletes an incomplete blob, if `size`
+  // or `crc32c` do not match.
   virtual void CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c,
                             std::function<void(Status)> done) = 0;
   virtual bool HasCompleteBlob(GroupId group, RequestId blob) const = 0;
