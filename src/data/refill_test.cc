@@ -75,6 +75,32 @@ TEST_F(RefillTest, PayloadDamagedAtTheSourceComesFromAnotherVoter) {
   EXPECT_EQ(pulled_count_, 1);
 }
 
+// A voter swap with an uncommitted entry closes the primary's gate for one sync.
+TEST(CatchUpTest, NoRequestIsLostDuringAVoterSwap) {
+  ScriptedCluster cluster({.max_retained_bytes = 1, .catch_up_page_records = 1, .refill_page_records = 1});
+  for (int index = 0; index < 100; ++index) Put(cluster, std::to_string(index), "value");
+  int unanswered_count = 0;
+  cluster.SetFilter([&](NodeId /*sender*/, NodeId /*receiver*/, const Message& message) {
+    unanswered_count +=
+        std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<RefillRequest>(message);
+    unanswered_count -= std::holds_alternative<CatchUpReply>(message) || std::holds_alternative<RefillReply>(message);
+    return false;
+  });
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) {
+    map.nodes[2].evicted = true;
+    map.groups[0].targets = {0, 1, 3};
+  });
+  for (int count = 0; count < 100; ++count) {
+    cluster.SendRequest(0, cluster.MakePut("other", "value"));
+    cluster.RunFor(1ms);
+  }
+  ASSERT_EQ(cluster.row().voters.size(), 2);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+  EXPECT_EQ(unanswered_count, 0);
+}
+
 // No frame checksum covers an attachment.
 TEST_F(RefillTest, PayloadsDamagedInTransitArePulledAgain) {
   is_dropped_ = [this, is_first = true](RefillReply reply) mutable {

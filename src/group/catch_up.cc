@@ -17,7 +17,7 @@ constexpr Duration kRefillPollInterval = 1ms;
 // Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
 std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
                                      size_t max_payload_bytes) {
-  if (!replica.HasHistory() || !replica.IsGateOpen()) return std::nullopt;
+  if (!replica.HasHistory()) return std::nullopt;
   const GroupOptions& options = replica.options();
   // After an unfinished catch-up of its own the source has records past its applied index. If the cursor is among them,
   // entries that were applied since the previous page lie before it.

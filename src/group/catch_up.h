@@ -50,7 +50,7 @@ class CatchUp {
   std::vector<LogEntry> dropped_tail_;  // After rule X it may hold the last copy of a payload.
 };
 
-// Both answer `request` from the applied state of `replica`.
+// Both answer `request` from the applied state of `replica`. Requires: its gate is open.
 void ServeCatchUp(Replica& replica, const CatchUpRequest& request);
 void ServeRefill(Replica& replica, const RefillRequest& request);
 

@@ -62,6 +62,13 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
     return replica_.Send(header.sender, RowNotice{replica_.MakeHeader(header.sender_incarnation, /*with_row=*/true)});
   }
   if (header.term != replica_.row.term) return;
+  // Without a reply the sender would wait for its timeout, and the gate opens within one sync.
+  if ((std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<RefillRequest>(message)) &&
+      !replica_.IsGateOpen()) {
+    KASKADE_COVER("group: defer a catch-up request until the gate opens");
+    if (gated_messages_.size() < replica_.options().max_waiting_requests) gated_messages_.emplace_back(header, message);
+    return;
+  }
   std::visit(Overloaded{[&](Append& append) {
                           if (!follower_) return;
                           const bool could_answer = follower_->MayAnswerReads();
@@ -134,6 +141,9 @@ TimePoint Group::Poll() {
   if (replica_.has_unsynced_repairs && store.GetMissingCount(replica_.group) == 0) {
     replica_.has_unsynced_repairs = false;
     replica_.repair_sequence = store.RequestSync();
+  }
+  if (!gated_messages_.empty() && replica_.IsGateOpen()) {
+    for (auto& [header, message] : std::exchange(gated_messages_, {})) HandleMessage(header, message);
   }
   TimePoint deadline = kNever;
   if (peering_) {

@@ -82,7 +82,8 @@ class Group {
   size_t held_bytes_ = 0;
   TimePoint held_deadline_ = kNever;
   bool admission_changed_ = false;
-  std::map<RequestId, TimePoint> blob_expiry_times_;  // Of the complete blobs that no record uses.
+  std::map<RequestId, TimePoint> blob_expiry_times_;             // Of the complete blobs that no record uses.
+  std::vector<std::pair<GroupHeader, Message>> gated_messages_;  // Catch-up requests that wait for Replica::IsGateOpen.
 };
 
 }  // namespace kaskade

@@ -37,6 +37,7 @@ void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   group.commit_notice_delay = random.DrawDuration(1ms, 500ms);
   group.pending_read_sync_time = random.DrawFlag(0.7) ? 0ms : 1h;
   group.client_traffic_timeout = random.DrawOneOf<Duration>({1ms, 50ms, 400ms});
+  if (group.busy_source_bytes_per_s != GroupOptions().busy_source_bytes_per_s) group.client_traffic_timeout = 1s;
   ShrinkTimer(random, group.suspicion_delay, 5ms);
   ShrinkTimer(random, group.resend_interval, 30ms);
   ShrinkTimer(random, group.request_hold_time, 100ms);
