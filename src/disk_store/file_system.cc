@@ -78,6 +78,10 @@ void File::StartReadahead(uint64_t offset, uint64_t size) const {
   ::posix_fadvise(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
 }
 
+void File::EvictFromCache(uint64_t offset, uint64_t size) const {
+  ::posix_fadvise(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
+}
+
 bool File::SetDirect(bool direct) const {
   const int flags = ::fcntl(descriptor(), F_GETFL) & ~O_DIRECT;
   return ::fcntl(descriptor(), F_SETFL, flags | (direct ? O_DIRECT : 0)) == 0 && direct;

@@ -32,6 +32,8 @@ class File {
   void StartWriteback(uint64_t offset, uint64_t size) const;
   // Starts to load the range into the page cache.
   void StartReadahead(uint64_t offset, uint64_t size) const;
+  // Drops the clean pages of the range from the page cache.
+  void EvictFromCache(uint64_t offset, uint64_t size) const;
   uint64_t GetSize() const;
   // Sets whether I/O bypasses the page cache, and returns whether it now does. Some file systems cannot.
   bool SetDirect(bool direct) const;

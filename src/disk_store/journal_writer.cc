@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "base/status.h"
-#include "disk_store/direct_append.h"
 
 namespace kaskade {
 
 constexpr uint64_t kMaxBatchBytes = uint64_t{1} << 20;
-constexpr uint64_t kMinDirectBytes = kMaxBatchBytes * 3 / 4;
+constexpr uint64_t kMinStreamedBytes = kMaxBatchBytes * 3 / 4;
 // Operations that nobody waits for, such as applies, usually share the write of the next requested sync.
 constexpr Duration kMaxBatchAge = 1s;
 constexpr uint64_t kDefaultPrewriteBytes = uint64_t{256} << 10;
@@ -189,13 +188,13 @@ bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches
         prewritten_size_ = file_->GetSize();
         directory_unsynced_ = true;
       }
-      // Recovered payloads are not about to be read, and would cost a new page of the cache each (journal/refill.md).
-      if (recovered_bytes >= kMinDirectBytes && !context_.is_in_memory && file_->GetSize() == GetOffset(start)) {
-        return AppendDirectly(context_.file_system, *file_, parts_);
-      }
       return context_.file_system.Write(*file_, GetOffset(start), parts_);
     });
     if (!written) return false;
+    // Unlike the payloads of client writes, recovered ones are not about to be read.
+    if (const uint64_t size = written_.end - start; size >= kMinStreamedBytes && recovered_bytes > size / 8 * 7) {
+      write_behind_.AddRange(file_, GetOffset(start), size);
+    }
     MarkFileUnsynced();
   }
   if (!batches.empty() && written_.end >= prewrite_end_) PrewriteZeros();
@@ -235,6 +234,7 @@ void JournalWriter::SyncFiles() {
   context_.DelaySync();
   for (const auto& file : unsynced_files_) context_.RequireOk(file_system.Sync(*file));
   unsynced_files_.clear();
+  write_behind_.EvictAll();
   if (std::exchange(directory_unsynced_, false)) {
     context_.RequireOk(file_system.SyncDirectory(context_.layout.segments()));
   }

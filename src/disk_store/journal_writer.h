@@ -9,6 +9,7 @@
 
 #include "disk_store/journal_format.h"
 #include "disk_store/store_context.h"
+#include "disk_store/write_behind.h"
 
 namespace kaskade {
 
@@ -114,6 +115,7 @@ class JournalWriter {
   SegmentId file_segment_ = 0;
   std::shared_ptr<File> file_;
   std::vector<std::shared_ptr<File>> unsynced_files_;
+  WriteBehind write_behind_;
   bool directory_unsynced_ = false;
   uint64_t prewritten_size_ = 0;  // Up to here, zeros or the old bytes of a spare may follow the batches of `file_`.
   Location prewrite_end_ = 0;     // PrewriteZeros runs again when the batches reach this location.

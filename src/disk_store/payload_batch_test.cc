@@ -7,12 +7,11 @@ namespace {
 
 class PayloadBatchTest : public StoreFixture {
  protected:
-  // On a disk, so that large writes are direct and later reads miss the page cache.
+  // On a disk, so that large writes leave the page cache and later reads miss it.
   PayloadBatchTest() {
     UseParentDirectory("/var/tmp");
     options_.segment_bytes = 8 << 20;
     options_.checkpoint_records = 10'000;
-    options_.prewrite_bytes = 0;
     Reopen();
   }
 
