@@ -35,6 +35,8 @@ constexpr Duration kStaleConnectionLifetime = 16s;
 // The lag of other nodes counts up to this multiple of the current round trip, or up to the minimum.
 constexpr int kSharedLagLimitFactor = 4;
 constexpr Duration kMinSharedLagLimit = 25ms;
+// Long round trips mean full queues, which drop packets before any stall has ended and been measured.
+constexpr int kCongestionFactor = 16;
 constexpr int kLagHalfLivesAfterPause = 8;
 
 class FailureArbiterImpl final : public FailureArbiter {
@@ -444,8 +446,8 @@ class FailureArbiterImpl final : public FailureArbiter {
       KASKADE_COVER("liveness.verdict_cut_off_alone");
       return Verdict::kPartitioned;
     }
-    return IsPartitioned(nodes_[node].evidence, options_.partition_timeout + stretch) ? Verdict::kPartitioned
-                                                                                      : Verdict::kNone;
+    const Duration timeout = options_.partition_timeout + stretch + kCongestionFactor * cluster_round_trip_time_;
+    return IsPartitioned(nodes_[node].evidence, timeout) ? Verdict::kPartitioned : Verdict::kNone;
   }
 
   // Connections that timed out on one side of a partition are reset when it heals, although both ends live. So are

@@ -379,6 +379,16 @@ TEST(PacketLossTest, StallsOfUnrelatedConnectionsDelayThePartitionedVerdict) {
   EXPECT_THAT(cluster.down_mark_counts, ElementsAre(testing::Key(kVictim)));
 }
 
+TEST(PacketLossTest, LongRoundTripsDelayThePartitionedVerdictBeforeAnyStallHasEnded) {
+  LivenessTestCluster cluster(12, 3);
+  for (const NodeId node : {4, 5}) {
+    cluster.GetNode(node).suspended_until = cluster.clock.now + 60ms;
+    StallConnections(cluster, {3}, node, 100ms);
+  }
+  StallConnections(cluster, {0, 2}, kVictim, 1100ms);
+  EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
+}
+
 TEST(PacketLossTest, StallsOfOneNodeDoNotStretchTimeoutsOfOthers) {
   LivenessTestCluster cluster(12, 3);
   for (const NodeId peer : {4, 5, 7}) {
