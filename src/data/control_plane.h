@@ -14,6 +14,8 @@ class ControlPlane {
 
   // Called before the store is changed under `row`.
   virtual void RecordRow(const GroupRow& row) = 0;
+  // Called when a peer shows that `epoch` was committed, before the map has reached it.
+  virtual void RecordEpoch(Epoch epoch) = 0;
 
   // Whether a monitor has recently confirmed that it records this node's durable sequence (rule O).
   virtual bool IsMonitored() const = 0;

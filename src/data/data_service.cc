@@ -290,6 +290,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
     const Epoch known_version = (group != nullptr ? group->row() : context_.map.groups[header.group]).version;
     const bool has_newer_row = header.row && header.row->version > known_version;
     if (has_newer_row) control_plane_.RecordRow(*header.row);
+    // The group will ignore lower incarnations of the sender, so the monitors must never assign one.
+    if (header.sender_incarnation > context_.map.epoch && !KASKADE_PLANTED_BUG("forget_peer_incarnation")) {
+      control_plane_.RecordEpoch(header.sender_incarnation);
+    }
     if (group == nullptr) {
       if (!has_newer_row || !NamesNode(*header.row, context_.self.node)) return;
       group = &AddGroup(header.group, *header.row);

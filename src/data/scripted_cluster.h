@@ -188,6 +188,7 @@ class ScriptedCluster {
     void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
     std::vector<Datagram> ReceiveDatagrams() override { return {}; }
     void SuspectNode(NodeId /*node*/) override {}
+    void RecordEpoch(Epoch /*epoch*/) override {}
     // Stands for the write of the epoch mark.
     void RecordRow(const GroupRow& /*row*/) override { store.PurgeTombstones(kEpochMarkGroup, 0); }
     bool IsMonitored() const override { return cluster.is_monitored_; }

@@ -44,6 +44,10 @@ void EpochMark::RecordRow(const GroupRow& row) {
   if (is_changed) WriteRecord(row.version);
 }
 
+void EpochMark::RecordEpoch(Epoch epoch) {
+  if (epoch > GetEpoch()) WriteRecord(epoch);
+}
+
 void EpochMark::RecordMap(const ClusterMap& map) {
   // An older map does not prove that a node was removed.
   if (map.epoch >= GetEpoch()) contents_.node_bitmap.clear();

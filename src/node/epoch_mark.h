@@ -20,6 +20,7 @@ class EpochMark {
 
   // Call before any mutation under `row`. The store keeps a prefix of the mutations, so this needs no sync.
   void RecordRow(const GroupRow& row);
+  void RecordEpoch(Epoch epoch);
   void RecordMap(const ClusterMap& map);
   // Records and syncs `map` once the mark has been behind it or unsynced for `delay`, so that no failover waits for it.
   void SyncMapAfterDelay(const ClusterMap& map, Duration delay);

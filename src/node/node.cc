@@ -132,6 +132,7 @@ class NodeImpl final : public Node, private ControlPlane {
   }
 
   void RecordRow(const GroupRow& row) override { epoch_mark_.RecordRow(row); }
+  void RecordEpoch(Epoch epoch) override { epoch_mark_.RecordEpoch(epoch); }
   bool IsMonitored() const override { return detector_->IsMonitored(); }
   void SendToMonitors(Message message) override { network_.Multicast(monitors_, message); }
 

@@ -97,6 +97,14 @@ class NodeTest : public testing::Test, private Network {
   std::vector<Datagram> ReceiveDatagrams() override { return {}; }
 };
 
+TEST_F(NodeTest, ClaimsTheEpochOfAPeerIncarnationThatItsMapLacks) {
+  Boot();
+  Deliver(MakeNodePeer(1),
+          RowNotice{{.sender = {1, 1}, .sender_incarnation = 99, .receiver_incarnation = kIncarnation}});
+  Deliver(MakeMonitorPeer(0), StatusRequest{kIncarnation});
+  EXPECT_EQ(TakeSent<NodeStatus>().at(0).newest_row_version, 99);
+}
+
 TEST_F(NodeTest, RefusesRequestsUntilMapReachesBootEpoch) {
   ReplyToBoot(BootReply::Outcome::kRegistered);
   DeliverSnapshot(kIncarnation - 1);

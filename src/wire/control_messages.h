@@ -70,7 +70,7 @@ struct NodeStatus {
   std::vector<GroupHealth> groups;  // All that it leads.
   uint64_t store_id = 0;            // As in its BootRequest; for monitors that have lost their map.
   uint64_t boot_count = 0;
-  Epoch newest_row_version = 0;  // Above `map_epoch` if a peer's message carried a newer row.
+  Epoch newest_row_version = 0;  // Above `map_epoch` if a peer's message carried a newer row or incarnation.
 };
 
 // Asks a node to send its NodeStatus now.
