@@ -23,6 +23,10 @@ that time.
 | 14 | An intact store became a new member. Its disk had been wiped and then restored from an older snapshot, so its store ID returned. A boot request from before the wipe, delayed by 400 ms, was registered, and the next real boot looked rolled back. With a second disk lost the group needed an operator. This had been listed below as a false alarm, and the invariant excused it. | Request timeout | Seed 1646 of one commit | From the second generation on, every boot is confirmed; the excuse is gone | `register_delayed_boot` |
 | 15 | After `rebuild-map` took the map of a running node, each intact node that had restarted became a new member. Two of them in one group leave no blocking set. | The first runs that restored etcd | 12 in 5,000 | A store keeps its identity if its generation is unchanged, or if it has served the map's incarnation | `rebuild_retires_booting_stores` |
 | 16 | An acknowledged write was lost when etcd lost only the epoch of a voter swap, and all power failed. Entries that were already durable on the new voters committed on seeing the swap, with no further sync, so no disk held its epoch. | Entry-copies invariant | 4 in 200,000; 1 was traced | Those entries wait for the primary's next sync | `commit_before_swap_is_durable` |
+| 17 | A put failed with `CANCELLED`, "the client was closed", when its blob had expired before the write, although it had the payload and time left. | Final puts | 4 in 30,000 | It is `UNAVAILABLE`, so `Put` uploads again | `transfer_test.cc` |
+| 18 | Unused blobs were released one for each expiry time. A primary with a full log drops the requests. | Convergence check | 1 in 300,000 | Ask again after an eighth of that time | `repeat_blob_expiry_late` |
+| 19 | Monitors continued from a restored etcd. One heard the last witness, and told the others that the map was verified while it still read etcd to check that witness's newer epoch. | Entry-copies invariant | 1 in 20,000 | No verification while a claim is above the map | `verify_map_despite_claim` |
+| 20 | A primary ignored a voter for the rest of its term. etcd had lost the epoch of that voter's boot, the voter had crashed before syncing it, and its next incarnation was lower than the one that the primary remembered. | Convergence check | 1 in 650,000 | A peer's incarnation is a claim, like a peer's row. The seed's schedule had changed by then, so only a unit test shows the fix | `forget_peer_incarnation` |
 
 The cause of 8 was inferred from the trace and the code: the saved sequence was above the disk's when the disk was rolled
 back, and the restarted monitor still admitted it.
@@ -30,9 +34,12 @@ back, and the restarted monitor still admitted it.
 Client histories showed only bug 4. The invariants over the disks show a lost copy at once, where a history needs a second
 failure and a read as well.
 
-**Open.** Monitors without backups continue from a restored snapshot once a running majority has seen nothing newer, although the other nodes
-may have changed voters. I first blamed that for bug 16. The manual forbids a restore under running nodes, and the simulator now makes one
-only if every node is a witness. Closing it would take every node after each restart of such monitors.
+I first blamed bug 16 on monitors that trusted a running majority. That was a bug too, and [map-rebuild.md](map-rebuild.md#a-majority-is-no-witness) closes it.
+
+An earlier run had hit bug 17, and the simulator avoided it by making its final puts inline when blobs expired within a second. The limit is now 200 ms.
+
+The refusal of a recovery request at the rate limit was reached by 4 to 6 of 20,000 seeds, so any change of schedules could fail the coverage check. 3% of the
+scenarios now combine a slow source, a short hold time and many moves, and about 280 seeds reach it. The rarest mark has 92 to 107.
 
 ## False alarms
 

@@ -108,3 +108,45 @@ stalls of 18, 31, 16, 18, 15 and 41 ms, in the order of the table.
 24 nodes on 2 cores, 20,692 operations a second after a closed loop of 25,865, with the 60 ms timeout (commit 2c6a026): no false down mark and no failed request
 in 38 million. The slowest answer of a suspect took 115 ms of a timeout of 146. Other benchmarks used the machine's other cores, so the cluster was at times overloaded:
 the read p99 was 194 ms, and the longest wait 13 s. The detector's later changes, such as the second witness for a silent verdict, were not part of this run.
+
+## Packet loss, second attempt
+
+The setup of `overload.md` (`tbf rate 100mbit burst 64k limit 250k`, 12 nodes, 16 clients), 20 s with two phases at twice saturation. Old and new programs ran at
+the same time in separate namespaces, on a busy machine. Every false verdict was *partitioned* with two witnesses.
+
+| Detector | Runs | With a false verdict at any monitor | False down marks |
+|---|---|---|---|
+| Before | 19 | 7 | 5 |
+| Retracted reports stretch the partition timeouts | 12 | 2 | 1 |
+| And 16 times the cluster's round trip | 12 | 0 | 0 |
+
+The monitor's own probes are small and repeated, so they hardly notice the loss. A retracted report measures a stalled connection directly, but only once it
+ends; the round trip warns earlier. Stalls count only if two pairs share no node, so one broken node delays no verdict. Twelve runs show a lower rate, not zero.
+The price: for some seconds after an overload, a node that reaches only the monitors is marked down later.
+
+Not built: probes over UDP. They would keep a node up whose TCP is broken, as behind a wrong MTU.
+
+## A monitor that hears one rack
+
+A leader that reached etcd and only its own rack marked the other racks down after 500 ms, on one witness, before a standby took over at 1.5 s. By itself it
+cannot tell this from the failure of all other racks. A longer timeout would slow that case, so it asks the other monitors: it withholds the verdict and says
+in its beacon that it cannot lead. If a majority of the monitors says the same, the verdict stands one beacon later. Without a majority it stands after 10 s.
+With fewer than 3 racks each node is a witness by itself, and this rule does not apply.
+
+## The stretch of a past overload
+
+1,000 nodes at 30,000 operations a second; every 2.6 s another node goes silent for 0.6 s, so each fault comes 2 s after a return. The returns stretched
+nothing: the cluster's round trip fell steadily, through 114, 51, 21, 9 and 3 ms. The peak was older than the first fault, so it came from the start or the preload,
+and a half-life of 2 s keeps it for 10 s. Write stall p99 in ms of the five faults, one run in each row, none with a false down mark:
+
+| Detector | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Before | 616 | 370 | 237 | 174 | 153 |
+| Others' lag limited to 6 times the current round trip; retracted reports stretch *silent* too | 583 | 375 | 270 | 198 | 165 |
+| Limited to 4 times; retracted reports stretch only *partitioned* | 268 | 253 | 206 | 171 | 164 |
+| The same again | 339 | 263 | 218 | 172 | 157 |
+| The same, void: the generator lagged by 12 ms | 504 | 393 | 325 | 721 | 224 |
+
+A wrong guess: that only packet loss causes long retracted reports. A lack of CPU time does too, and they cancelled the whole gain. The suspect's own lag and
+round trip are not limited, since one hot node can be slow beside quick witnesses; that is the 721 ms. No false mark came from `rack-failover.json`,
+`rack-with-leaders.json`, or 18 s of a closed loop on 2 cores. The 30 minutes at 80% were not repeated.

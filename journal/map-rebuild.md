@@ -109,6 +109,23 @@ other holders have not. The same check for a witness that is still running has n
 The stored-cluster test found one more bug, older than this work: after a power cut, a node at a new address was refused as a
 duplicate, because the map said "up" and no witness existed to change that. A refusal now needs a status from the other process.
 
+## A majority is no witness
+
+A voter change needs only two nodes, the primary and the added voter. So a running majority that has seen nothing newer proves nothing. The simulator had
+avoided the case. It now takes the snapshot just before a swap, hides later epochs from all other nodes, and cuts off the two witnesses after the restore.
+With the old rule (`trust_majority_without_backup`), 20 of 17,831 seeds fail.
+
+| Option | Result |
+|---|---|
+| Wait a second for the other nodes | Misses a witness that is cut off. Kept for monitors that have a backup, where it costs that second after a restart of all monitors beside a dead node |
+| All nodes but one, since two have seen the row | The second may be a node that the snapshot does not know |
+| Without a backup, every node | Chosen. It costs an operator's `rebuild-map` only if all monitors lose their files while a node is dead |
+
+Reading the code for this found a second way in: a monitor saved the unverified map as its backup after a second, so one more restart lowered the requirement to
+a majority. Only a verified map is saved now. The new schedules found bugs 19 and 20 of `bugs-simulator.md`.
+
+What remains: backups that go back together with etcd while every witness is unreachable, or witnesses whose disks are lost too.
+
 ## Tests
 
 `tests/cluster/test_map_rebuild.py` runs all of this on real processes: an empty or restored etcd under verified load, with and

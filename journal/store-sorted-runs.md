@@ -144,3 +144,14 @@ One store with 2.5 million objects of 32 B and a cache of 30 MB, 6 alternating p
 | Zipf | 3.68, 3.73, 3.37, 3.41, 3.42, 3.23 | 3.64, 3.40, 3.32, 3.28, 3.27, 3.21 |
 
 A read that waits at the primary looks its key up a second time. The cluster with 25 million objects was not measured again.
+
+## Power loss and the index
+
+The crash test sees every index write since the index uses `FileSystem`. `OmittedSyncTest` proves it: ignoring the syncs of run files, or of their directory,
+makes it fail. The test bed's `power-loss` runs in another process and knew only the journal's sync mark, so it never touched the index.
+
+- **Damage the files that no manifest names.** Rejected: it assumes the order of syncs that it should test.
+- **Marker files.** Chosen. A node with a fault file records each unsynced name and the first unsynced offset of index files and survivor segments. Journal writes pay
+  only a comparison of their path. Unsynced removals are still undone only by the crash test.
+
+Neither this nor a power loss at each step of the conversion from format 1 found a bug.
