@@ -19,6 +19,12 @@ def generator(request):
 
 
 @pytest.fixture
+def disk_directory(monkeypatch, tmp_path):
+    """Puts the test's clusters in the temporary directory. On tmpfs no read of a store waits for the disk."""
+    monkeypatch.setenv("KASKADE_TEST_DIRECTORY", os.environ.get("KASKADE_TEST_DIRECTORY", str(tmp_path)))
+
+
+@pytest.fixture
 def record_load(start_cluster, generator, request):
     """Yields a context manager that starts a cluster under load. At its end it reads every key and checks."""
 

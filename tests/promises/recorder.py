@@ -32,6 +32,7 @@ class Recorder:
         self.outages: list[tuple[float, float]] = []
         self.unique_keys: list[str] = []
         self.key_padding_bytes = 0  # Added to each new unique key, to fill the index sooner.
+        self.is_load_suspended = False  # The threads of run_load start no request meanwhile.
         self.acknowledged_count = 0
         self.serial_numbers = itertools.count()
 
@@ -118,7 +119,8 @@ class Recorder:
 
         def run_thread(client: Client, generator: random.Random) -> None:
             while not stop_event.wait(0.002):
-                self.send_random_request(client, generator)
+                if not self.is_load_suspended:
+                    self.send_random_request(client, generator)
 
         with concurrent.futures.ThreadPoolExecutor(len(clients)) as pool:
             futures = [

@@ -1,5 +1,6 @@
 """Crashes during index merges and the index conversion, and damage to the index and to large objects."""
 
+import concurrent.futures
 import contextlib
 import io
 import os
@@ -14,10 +15,24 @@ import pytest
 from cluster import harness
 from cluster.harness import wait_until
 from promises.clients import create_payload
-from promises.history import Outcome
+from promises.history import ANSWERS, Outcome
 from promises.test_faults import apply_faults, assert_no_new_members, damage_file, send_signal
 
 BLOCK_SIZE = 2**16
+
+requires_release = pytest.mark.skipif(
+    "KASKADE_RELEASED_BINARY" not in os.environ, reason="KASKADE_RELEASED_BINARY is not set"
+)
+
+
+def read_format_version(cluster, node):
+    return (cluster.directory / f"node-{node}/data/identity").read_bytes()[len(b"KASKADE-STORE\n")]
+
+
+def assert_no_damage_reports(cluster):
+    """A node repairs a damaged payload from the others, which hides the damage from every client."""
+    for path in cluster.directory.glob("node-*/log"):
+        assert not [line for line in path.read_text().splitlines() if "damaged" in line], path
 
 
 def read_all_keys_without_each_node(cluster, recorder):
@@ -80,6 +95,36 @@ def test_crashes_during_index_merges(record_load, generator):
         recorder.key_padding_bytes = 0
         read_all_keys_without_each_node(cluster, recorder)
         assert_no_new_members(cluster)
+
+
+def fill_until_format_3(cluster, recorder):
+    while {read_format_version(cluster, node) for node in range(3)} != {3}:
+        recorder.create_objects(16, 120_000)
+
+
+def test_crashes_of_nearly_full_stores_with_a_compressed_index(record_load, generator):
+    """Merges read uncompressed and compressed runs. The stores then fill up, and all lose power."""
+    with record_load(nodes=3, capacity_bytes=64 << 20, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
+        recorder.key_padding_bytes, recorder.size_weights = 2000, {0: 1, 100: 20}
+        fill_until_format_3(cluster, recorder)
+        for node in generator.sample(range(3), 3):
+            for key in generator.sample(recorder.unique_keys, 10):
+                recorder.delete(recorder.client, key)
+            pause_during_merge(cluster, node)
+            apply_faults(cluster, "power-loss", node)
+            apply_faults(cluster, "restart", node)
+        recorder.key_padding_bytes = 0
+        cluster.wait_until_clean()
+        assert any("code 6" in recorder.create(recorder.client, 120_000).detail for _ in range(300))
+        cluster.apply_fault("power-loss", "all")
+        cluster.apply_fault("restart", "all")
+        recorder.read_all_keys()
+        with concurrent.futures.ThreadPoolExecutor(16) as pool:
+            for reply in pool.map(lambda key: recorder.delete(recorder.client, key), recorder.unique_keys[::2]):
+                assert reply.outcome in ANSWERS, reply
+        read_all_keys_without_each_node(cluster, recorder)
+        assert_no_new_members(cluster)
+        assert_no_damage_reports(cluster)
 
 
 @contextlib.contextmanager
@@ -149,11 +194,13 @@ def kill_during_conversion(cluster, node, pattern, file_count):
     apply_faults(cluster, "power-loss", node)
 
 
-@pytest.mark.skipif("KASKADE_RELEASED_BINARY" not in os.environ, reason="KASKADE_RELEASED_BINARY is not set")
+@requires_release
 def test_crashes_during_the_index_conversion(record_load, generator, monkeypatch):
     new_binary = harness.BINARY
     monkeypatch.setattr(harness, "BINARY", Path(os.environ["KASKADE_RELEASED_BINARY"]))
     with record_load(nodes=3, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
+        if read_format_version(cluster, 0) != 1:
+            pytest.skip("KASKADE_RELEASED_BINARY does not write disk format 1")
         recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 50, 4096: 10, 140_000: 1}
         recorder.create_objects(3000, 100_000)  # The release writes its first checkpoint after 256 MiB of journal.
         wait_until(lambda: len(list(cluster.directory.glob("node-*/data/index/*.sst"))) >= 3, "an index on each node")

@@ -1,0 +1,100 @@
+"""Faults in a cluster of this build and of the release that KASKADE_RELEASED_BINARY names."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from cluster import harness
+from promises.test_faults import apply_faults, assert_no_new_members
+from promises.test_segment_reuse import CAPACITY_BYTES, run_overwrites, wait_for_segment_reuse
+from promises.test_storage import (
+    assert_no_damage_reports,
+    fill_until_format_3,
+    read_all_keys_without_each_node,
+    read_format_version,
+    requires_release,
+)
+
+pytestmark = requires_release
+BINARIES = {"new": harness.BINARY, "old": Path(os.environ.get("KASKADE_RELEASED_BINARY", ""))}
+
+
+@pytest.fixture
+def select_release(monkeypatch):
+    """Returns a function that selects the programs of later commands and starts. The old release comes first."""
+    monkeypatch.setattr(harness, "BINARY", BINARIES["old"])
+    return lambda release: monkeypatch.setattr(harness, "BINARY", BINARIES[release])
+
+
+def test_refills_between_releases(record_load, generator, select_release):
+    """A new node is refilled from two old ones, then from one of each, and an old node from two new ones."""
+    with record_load(nodes=3) as (cluster, recorder):
+        for node, release in zip(generator.sample(range(3), 3), ("new", "new", "old")):
+            recorder.create_objects(100, 30_000)
+            select_release(release)
+            cluster.apply_fault("kill", f"monitor:{node}")
+            cluster.apply_fault("restart", f"monitor:{node}")
+            apply_faults(cluster, "power-loss", node)
+            apply_faults(cluster, "restart", node)
+            recorder.wait_for_writes()
+            cluster.wait_until_clean()
+            recorder.is_load_suspended = True
+            for action in ("kill", "wipe", "restart"):
+                apply_faults(cluster, action, node)
+            cluster.wait_until_clean()
+            recorder.is_load_suspended = False
+        select_release("new")
+        read_all_keys_without_each_node(cluster, recorder)
+        assert [node["generation"] for node in cluster.run_json("status")["nodes"]] == [2, 2, 2]
+        for path in cluster.directory.glob("*/log"):  # A retry hides such a message from every client.
+            assert "unknown message type" not in path.read_text(), path
+        assert_no_damage_reports(cluster)
+
+
+def upgrade_nodes_from_format_2(cluster, select_release):
+    if read_format_version(cluster, 0) != 2:
+        pytest.skip("KASKADE_RELEASED_BINARY does not write disk format 2")
+    select_release("new")
+    for node in range(3):
+        apply_faults(cluster, "stop", node)
+        apply_faults(cluster, "restart", node)
+
+
+def test_downgrade_after_a_crash_in_reused_segments(record_load, select_release):
+    with record_load(nodes=3, capacity_bytes=CAPACITY_BYTES, sync_delay_ms=0) as (cluster, recorder):
+        recorder.size_weights = {100: 1, 4096: 1}
+        upgrade_nodes_from_format_2(cluster, select_release)
+        with run_overwrites(recorder):
+            for node in range(3):
+                wait_for_segment_reuse(cluster, node)
+            cluster.apply_fault("kill", "all")
+            select_release("old")
+            cluster.apply_fault("restart", "all")
+        read_all_keys_without_each_node(cluster, recorder)
+        assert_no_new_members(cluster)
+        assert_no_damage_reports(cluster)
+
+
+def test_release_refuses_format_3_and_changes_no_file(record_load, select_release):
+    with record_load(nodes=3, capacity_bytes=64 << 20, sync_delay_ms=0) as (cluster, recorder):
+        recorder.size_weights = {100: 1}
+        upgrade_nodes_from_format_2(cluster, select_release)
+        recorder.key_padding_bytes = 2000
+        fill_until_format_3(cluster, recorder)
+        recorder.key_padding_bytes = 0
+        apply_faults(cluster, "kill", 0)
+
+        def read_files():
+            return {path: path.read_bytes() for path in cluster.directory.glob("node-0/data/**/*") if path.is_file()}
+
+        old_files = read_files()
+        select_release("old")
+        harness.run_kaskade("cluster", "fault", cluster.directory, "restart", "node:0", check=False)
+        harness.wait_until(lambda: not cluster.is_running("node-0"), "the old release exits")
+        assert "has format version 3" in (cluster.directory / "node-0/log").read_text()
+        assert not {path for path, _ in old_files.items() ^ read_files().items()}
+        select_release("new")
+        apply_faults(cluster, "restart", 0)
+        read_all_keys_without_each_node(cluster, recorder)
+        assert_no_new_members(cluster)
