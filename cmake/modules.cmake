@@ -72,3 +72,12 @@ function(kaskade_add_fuzzer source)
   add_test(NAME ${program} COMMAND ${program} ${arguments})
   set_tests_properties(${program} PROPERTIES LABELS fuzz)
 endfunction()
+
+# glibc's allocator took a tenth of the time of a busy node or load generator (journal/cpu-per-operation.md). Sanitizers
+# bring their own.
+function(kaskade_link_jemalloc program)
+  if(NOT KASKADE_SANITIZERS)
+    find_library(JEMALLOC_LIBRARY libjemalloc.a REQUIRED)
+    target_link_libraries(${program} PRIVATE ${JEMALLOC_LIBRARY})
+  endif()
+endfunction()

@@ -18,3 +18,4 @@ target_link_libraries(kaskade PRIVATE
   kaskade_command_line
   kaskade_monitor_process
 )
+kaskade_link_jemalloc(kaskade)

@@ -8,9 +8,4 @@ target_link_libraries(kaskade-node PRIVATE kaskade_base kaskade_map kaskade_wire
 target_link_options(kaskade-node PRIVATE -no-pie -Wl,-z,max-page-size=2097152 -Wl,-z,separate-loadable-segments)
 # A private copy of the C++ library spares each wake-up the page walks for a shared one.
 target_link_options(kaskade-node PRIVATE -static-libstdc++ -Wl,--exclude-libs,libstdc++.a -Wl,-z,now)
-
-# glibc's allocator took a tenth of a busy node's time (journal/cpu-per-operation.md). Sanitizers bring their own.
-if(NOT KASKADE_SANITIZERS)
-  find_library(JEMALLOC_LIBRARY libjemalloc.a REQUIRED)
-  target_link_libraries(kaskade-node PRIVATE ${JEMALLOC_LIBRARY})
-endif()
+kaskade_link_jemalloc(kaskade-node)
