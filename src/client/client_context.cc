@@ -30,7 +30,11 @@ bool ClientOperation::IsDue(TimePoint time) {
 bool ClientOperation::TryRepeat(TimePoint start_time, TimePoint& next_send_time) {
   const TimePoint now = context_.clock.now;
   if (now - start_time < context_.options.resend_interval || !context_.admission_queue_.IsCongested()) return true;
-  if (context_.repeat_limiter_.TryAdmit(now, context_.options.congested_repeat_interval)) return true;
+  if (context_.repeat_limiter_.TryAdmit(now, context_.options.congested_repeat_interval)) {
+    // The wait for the limiter is no latency of the cluster. Counting it would prolong the congestion that caused it.
+    if (ticket_) ticket_->start_time = now;
+    return true;
+  }
   KASKADE_COVER("client_defers_repeated_request");
   next_send_time = context_.ComputeResendTime(1);
   IsDue(next_send_time);

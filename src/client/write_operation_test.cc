@@ -75,6 +75,27 @@ TEST_F(WriteTest, CongestionBoundsResends) {
   EXPECT_LE(resend_count, 5s / options_.congested_repeat_interval + options_.min_running_requests);
 }
 
+TEST_F(WriteTest, DeferredResendsDoNotProlongCongestion) {
+  constexpr size_t kWriteCount = 2000;
+  Reply(StartPut(), ReplyCode::kOk);
+  AdvanceTime(options_.backlog_age);
+  size_t success_count = 0;
+  for (size_t count = 0; count < kWriteCount; ++count) {
+    client_->Put("key", Bytes::Copy("value"), {}, [&](const Result<Version>& result) { success_count += result.ok(); });
+  }
+  const auto attempts = TakeRequests<WriteRequest>();
+  for (const auto& late_attempt : std::span(attempts).first(20)) {
+    AdvanceTime(options_.backlog_age);
+    Reply(late_attempt, ReplyCode::kOk);
+  }
+  network_.messages.clear();
+  // The cluster now answers at once. At the rate for congestion, the resends would take 40 s.
+  for (const TimePoint end = clock_.now + 8s; clock_.now < end; AdvanceTime(1ms)) {
+    for (const auto& resend : TakeRequests<WriteRequest>()) Reply(resend, ReplyCode::kOk);
+  }
+  EXPECT_EQ(success_count, kWriteCount);
+}
+
 TEST_F(WriteTest, GoesToThePrimaryOnly) {
   const auto sent = StartPut();
   EXPECT_EQ(sent.node, 0);
