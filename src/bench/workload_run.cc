@@ -28,6 +28,7 @@ void PrintProgress(const std::string& message) { fmt::print(stderr, "bench: {}\n
 
 uint32_t ChooseClientCount(const Workload& workload, uint32_t generator_count) {
   constexpr double kRatePerClient = 5000;
+  constexpr double kMaxRatePerClient = 100'000;
   constexpr double kPeakProbeRate = 20'000;
   const Load& load = workload.load;
   const uint32_t core_count = std::thread::hardware_concurrency();
@@ -35,8 +36,8 @@ uint32_t ChooseClientCount(const Workload& workload, uint32_t generator_count) {
   const uint32_t limit = std::max(kMinClientCount, generator_count > 1 ? core_count : core_count / 3);
   if (load.concurrency != 0) return std::min(limit, load.concurrency / 16 + 1);
   const double rate = load.GetPeakRate() / generator_count + (workload.faults.empty() ? 0 : kPeakProbeRate);
-  return static_cast<uint32_t>(
-      std::clamp<double>(std::ceil(rate / kRatePerClient), kMinClientCount, std::min(limit, 8U)));
+  const double count = std::max(std::min(rate / kRatePerClient, 8.0), rate / kMaxRatePerClient);
+  return static_cast<uint32_t>(std::clamp<double>(std::ceil(count), kMinClientCount, limit));
 }
 
 // One generator's run. Generator 0 also observes the cluster, and runs the faults and their probes.
