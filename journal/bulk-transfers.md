@@ -129,7 +129,7 @@ None reaches 80% of its limit.
 - With 1 MiB in `/dev/shm`, the boot and the metadata take 0.1 to 0.2 s of about 1.2, and the rest is spread over the receiver's loop and its 8 writer
   threads, with many wake-ups. A refill of 2.3 GB was slower, at 955 MB/s on a disturbed host, so fixed costs do not explain the gap.
 - With 4 KiB the receiver's loop is the limit, at about 2 µs for a record and 6 for its payload, in a flat profile. The limit allows 1.7 µs for
-  both. That needs records and payloads in one pass, written directly to a segment by another thread, and was not built.
+  both. That needs records and payloads in one pass, written directly to a segment by another thread. [refill.md](refill.md) continues from here.
 
 ## The command line
 

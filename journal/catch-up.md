@@ -62,7 +62,7 @@ The returning node was then still saturated by its own pulls while it answered r
 
 That run also has the new index, the prefetched scans and the pacing by reply delay, so it does not show these changes alone. Reads still miss the
 target of 1.5, and the cause is not diagnosed. Part of it is no recovery: the read p99 of the whole run, mostly on five nodes, is 6.8 ms. The
-30 s also include the return of 17 primaries.
+30 s also include the return of 17 primaries. [recovery-pacing.md](recovery-pacing.md) continues from here.
 
 ## Limits at the source and for each rack
 

@@ -24,7 +24,7 @@ pauses the pulls. The time to clean did not change, since most of it is voter ch
 were not measured apart.
 
 The cost: where every reply is slow, as from a rotating disk or over a long link, a busy node keeps one request in flight and
-pauses up to 200 ms after each. An idle node is not paced.
+pauses up to 200 ms after each. An idle node is not paced. [recovery-pacing.md](recovery-pacing.md) removes that cost for long links.
 
 ## What still misses
 
