@@ -142,3 +142,83 @@ On 32 cores, with 1.5 to 2 s of load on 100,000 to 150,000 objects. Each row is 
 Reads meet their target, and the closed loop passes the peak rate. The mix and the writes still miss, and the open loop fell behind. What is left
 of a node on the mix: `sendto` 18 to 22%, `pwritev` 10 to 13%, `pread` 9%, waking the sync thread 4%, copies and CRC 7%, and no other function
 above 2%. Writes alone still send 1.6 to 1.8 segments for each operation, with a p99 of ten times the p50; that was not diagnosed.
+
+## Third round: a newer processor, and the same limit
+
+On a 32-core AMD EPYC of family 26 the mix cost as much as before. A cache miss takes 350 ns there, and a copy of 4 KiB takes 75 ns in the cache, 0.7 µs
+to cold memory and 1.1 µs from it. Shares of node CPU:
+
+| | User | `send` | `pwritev` | `pread` | `recv` | Waking the sync thread |
+|---|---|---|---|---|---|---|
+| Mix | 40% | 24% | 11% | 8% | 7% | 6% |
+| Writes | 45% | 18% | 20% | | 8% | 5% |
+
+**The guess that fewer segments would close the gap was wrong.** 6,000 requests in flight, or 5 clients, cut the segments for each operation from 0.71 to
+0.50 and 0.48, and the CPU only from 20.9 to 20.4 and 20.1 µs. Even 3 nodes with one client took at least 17 µs. Larger batches probably lose in cache misses
+what they save in calls.
+
+Side by side, on 3 nodes and one client each, beside other load. Three copies of one build differed by up to 4%, so only the gain on writes is established.
+
+| Change | Gain on the mix | On writes | Kept |
+|---|---|---|---|
+| Payloads from 2 KiB are sent without a copy | 1.5% | 4.9%, 4.4% | Yes |
+| Headers hold their row on the heap; members and pending syncs are inline; a corrected hint ([prefetching.md](prefetching.md)) | 1.0%, −0.5%, 1.0% | 2.3%, 3.1% | Yes |
+| The payload cache is indexed by key, so that an overwrite of a hot key costs one miss | 1.8%, −0.9%, 0.6% | | Yes |
+| Reno instead of BBR | 2.3% | | No |
+| Larger thread caches and slabs in jemalloc | 0.1%, −0.4% | | No |
+| jemalloc on huge pages | −5.6%; on 32 cores −30% and −42%, with a write p99 of over 50 ms | | No |
+| jemalloc in the generator | 0% and 4% of its own CPU; glibc's allocator was 15% of it under overload | | Yes |
+
+Changes to the scheduling need all 12 nodes. They were switched at random every 80 ms within one run, through shared memory. Cells are the median of 11
+slices of the mix or 6 of writes: thousand operations a second, and node µs. The quartiles lie 10% or more from the medians. None was kept.
+
+| Variant | Mix | Writes |
+|---|---|---|
+| Unchanged | 741, 20.4 | 322, 52.6 |
+| A node writes to a client right after reading from it | 672, 21.6 | |
+| The loop takes finished syncs after its input, not before | 717, 20.1 | 309, 54.0 |
+| A sync at most every 1.5 ms | 695, 20.0 | 311, 54.1 |
+| The same, and sends to other nodes too | 725, 20.2 | |
+| A node's batch at most every 1 ms | 594, 20.5 | 274, 54.1 |
+| The same at 1.2 ms (mix) or 1.4 ms, without payload copies, and with rows 2 (mix only) and 3 | 608, 21.4 | 292, 45.4 |
+| A client's batch every 0.9 ms (mix) or 1.2 ms | 651, 22.1 | 326, 51.5 |
+| The loop writes and syncs the journal itself | 616, 19.3 | 259, 47.4 |
+
+Two variants meet the target for writes by giving up 9% and 20% of the throughput, and the last is safe only on tmpfs. An earlier run of this series took 30 to
+35 µs for every variant of the mix, probably because tmpfs grew into memory that the host had not backed yet.
+
+The tree before and after this round, alternating on 32 cores; the later one also has changes to the store. Thousand operations a second, with node µs:
+
+| Load | Before | After |
+|---|---|---|
+| Mix, 2 s on 100,000 objects | 616 (23.5), 813 (18.0), 723 (20.1) | 626 (23.0), 815 (18.0), 807 (18.2) |
+| Writes, the same | 256 (64.7), 356 (50.2), 322 (52.6) | 258 (65.7), 375 (48.1), 328 (51.7) |
+| Reads, the same | | 1,860 (5.2) |
+| Mix, 10 s on 500,000 objects | 610 (23.8) | 625 (23.4) |
+| The same for 15 s | | 536 (27.4) |
+
+### The open loop at 1.08 million a second
+
+Eight client threads at 8.6 µs cannot exceed 930,000 a second, so the generator now takes up to a third of the cores. Runs of 3 s, the first of 2 s:
+
+| Build | Nodes, clients | Thousand ops/s | Generator lag p99, ms |
+|---|---|---|---|
+| Before | 20, 8 | 903 | 610 |
+| After, with glibc's allocator in the generator | 20, 10 | 1,079; 830 under `perf` | 89; 840 |
+| | 18, 10; 20, 12; 24, 11 | 912; 849; 1,002 | 606; 848; 905 |
+| After | 20, 10; 20, 8 | 1,056; 1,031 | 358; 477 |
+| After, 900,000 offered | 20, 9 | 899, with a read p99 of 11 ms | 5.5 |
+
+Nodes and clients together take 27 to 35 µs, and 32 cores allow 29.6. So the peak is at the machine's limit, and by its lag every run at it is void. These runs
+showed a bug in the client ([overload.md](overload.md#congestion-that-sustained-itself)).
+
+### Why the p99 of writes is 5 to 15 times their p50
+
+The closed loop's 2,048 requests collect at whichever node is slowest at the moment. A node completes about 25,000 writes a second, so half of them wait 40 ms there.
+
+- It is not the hot keys: the three hottest had a p99 of 23 to 38 ms, against 28 ms for all.
+- It is not the guest's scheduler: 10 of 49,000 waits for a core exceeded 3 ms.
+- In a log of all batches, 93% took under 1.2 ms, and 38 of 32,000 over 9.6 ms, with a mean of 567 messages and 480 page faults. A message costs 21 µs in those
+  against 13 µs, so a node that is behind catches up slowly.
+- Reading at most 32 KiB from a client in a batch lowered the p50 from 3.8 to 2.9 ms, and raised the p99 from 46 to 60 ms: the queue only moves into the socket.
+- An open loop of 200,000 writes a second, about 60% of the limit, has a p50 of 1.4 ms and a p99 of 6.3 ms.

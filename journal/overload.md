@@ -111,3 +111,12 @@ call it normal: the backlog has to use the link's rest to meet its deadlines.
 
 Still open: one slow connection can fill a client's small window. Some clients completed under 20 requests a second for several seconds while others completed
 900. A window for each node would fix that.
+
+## Congestion that sustained itself
+
+After 3 s of 1.08 million requests a second on a machine that served 850,000, the longest write had waited 2.3 s and the longest read 31 s; in another
+run, 1.4 and 6.7 s. Reads of hot keys often need a second message, and old ones shared the 50 a second. When the load had ended they were the only requests
+left. Each reported its wait for the limiter as latency, which kept the client congested, and the limiter on.
+
+A request's latency now counts from its last admitted repetition. In a scripted test with 2,000 deferred writes and a cluster that answers at once, 419
+were complete after 8 s before the change, and all after it. That the long reads of the real runs had this cause is inferred from the code and this test.

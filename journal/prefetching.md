@@ -44,3 +44,6 @@ decoded messages overflowed glibc's thread cache, and the allocator's share rose
 
 Found by review, before it was merged: delivering the pending disconnects before a frame was decoded could close the session, which a
 malformed frame then closed a second time. The frame is now decoded first.
+
+The hint for a payload's reference count named the bytes before the payload. libstdc++ puts the control block of an array after it, which showed as the
+largest single miss of a profile, in `GroupLog::Trim`.
