@@ -109,3 +109,19 @@ Storing only the key in the order by index would shrink the index about as much,
 
 Compression needs format version 3, because an older release would misread the blocks. A store gains little from it until it is
 nearly full, so it starts at two thirds, and only then raises the version. Lookups and seeks then decode three times as many bytes; that was not timed by itself.
+
+## Victims that have left the page cache
+
+All runs above were on tmpfs. `workloads/full-store.json` with its three nodes on one ext4 disk and 4 cores held its rate for six minutes, at a write amplification of
+2.41, 2.91, 2.97, 2.98, 3.03 and 3.01. It then wrote a third less, and 407,000 requests timed out. That machine evicts pages that are idle for minutes, so the probable
+cause is that victims began to come from the disk, as they always do in a large store. A step reads each header and each payload by itself, on the thread that also runs the checkpoints.
+
+Another thread now reads the victim and its likely successor ahead, and the survivors' writeback starts at once. `store_benchmark full` on ext4 at saturation, 244,333 objects, one run each:
+
+| Overwrites a second; p99 of a batch in ms | Segments evicted | Segments cached |
+|---|---|---|
+| Before, two series | 8,450; 27 and 8,220; 24 | 11,450; 13 and 8,600; 18 |
+| Reading ahead, in the first series | 10,300; 14 | |
+| And early writeback, in the second | 10,750; 12 | 10,800; 13 |
+
+Collection and checkpoints still share one thread, so a full store on this disk takes a third of the overwrites of an empty one.

@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kMaxStepPayloadCount = 96;  // Bounds the time that a step takes on the node's thread.
 constexpr uint64_t kMaxStepBytes = uint64_t{4} << 20;
-constexpr uint64_t kMinGarbageDivisor = 32;  // A victim is at least 1/32 garbage.
+constexpr uint64_t kReadaheadBytes = uint64_t{1} << 20;  // The kernel shortens a much larger request.
+constexpr uint64_t kMinGarbageDivisor = 32;              // A victim is at least 1/32 garbage.
 constexpr uint64_t kMinGarbageBytes = uint64_t{16} << 10;
 constexpr uint64_t kMinCheckpointBytes = uint64_t{32} << 10;
 constexpr Duration kRetryInterval = 100ms;
@@ -83,6 +84,8 @@ Status CopySurvivors(StoreContext& context, const RecordIndex& index, const File
     KASKADE_RETURN_IF_ERROR(context.file_system.Resize(**file, GetOffset(end)));
     return status;
   }
+  // The next checkpoint must sync these bytes, and collection waits meanwhile.
+  if (!context.is_in_memory) (*file)->StartWriteback(GetOffset(end), batch.end() - end);
   end = batch.end();
   return {};
 }
@@ -127,11 +130,13 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   const bool may_start = is_due && !awaits_checkpoint && !compactor_.IsBacklogged();
 
   if (may_start && !running_ && now >= retry_time_) {
-    const std::optional<SegmentId> victim = ChooseVictim();
+    const std::optional<SegmentId> victim = ChooseVictim(/*excluded=*/std::nullopt);
     if (victim == GetSegment(state_.journal->end())) state_.journal->SealSegment();
     if (victim == GetSegment(survivor_end_)) survivor_end_ = 0;
     if (victim && (*victim >= kFirstSurvivorSegment || *victim < state_.journal->GetFirstUnwrittenSegment())) {
       running_ = true;
+      LoadSegment(*victim);
+      if (const std::optional<SegmentId> next_victim = ChooseVictim(victim)) LoadSegment(*next_victim);
       StartStep(std::make_shared<Step>(
           Step{MakeLocation(*victim, 0), MakeLocation(*victim, segments.segments().at(*victim).size)}));
     } else {
@@ -151,12 +156,26 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   return may_start && !running_ ? retry_time_ : kNever;
 }
 
-std::optional<SegmentId> GarbageCollector::ChooseVictim() const {
+// A victim has usually left the page cache, and the steps would wait for the disk once for each small read
+// (journal/store-garbage-collection.md). They also report any error.
+void GarbageCollector::LoadSegment(SegmentId segment) {
+  StoreContext& context = state_.context;
+  if (context.is_in_memory || std::exchange(loaded_segment_, segment) == segment) return;
+  context.blob_readers.Submit(
+      [path = context.layout.GetSegmentPath(segment), size = state_.segments.segments().at(segment).size] {
+        const auto file = File::Open(path);
+        for (uint64_t offset = 0; file.ok() && offset < size; offset += kReadaheadBytes) {
+          (*file)->StartReadahead(offset, kReadaheadBytes);
+        }
+      });
+}
+
+std::optional<SegmentId> GarbageCollector::ChooseVictim(std::optional<SegmentId> excluded) const {
   std::optional<SegmentId> victim;
   double best_score = 0;
   for (const auto& [id, segment] : state_.segments.segments()) {
     const uint64_t garbage_bytes = segment.GetGarbageBytes();
-    if (segment.collected || garbage_bytes * kMinGarbageDivisor < segment.size) continue;
+    if (id == excluded || segment.collected || garbage_bytes * kMinGarbageDivisor < segment.size) continue;
     const uint64_t required_bytes = segment.live_bytes * 9 / 8 + 2 * state_.totals.change_bytes + kMinCheckpointBytes;
     if (segment.live_bytes != 0 && required_bytes > space_.GetDiskAvailableBytes()) continue;
     // Space gained for each byte copied, weighted by age: a young segment will soon hold more garbage by itself.

@@ -26,7 +26,8 @@ class GarbageCollector {
   struct Step;
 
   // Considers only segments whose survivors fit on the disk and leave room for a checkpoint.
-  std::optional<SegmentId> ChooseVictim() const;
+  std::optional<SegmentId> ChooseVictim(std::optional<SegmentId> excluded) const;
+  void LoadSegment(SegmentId segment);
   void StartStep(const std::shared_ptr<Step>& step);
   void FinishStep(const std::shared_ptr<Step>& step);
   // Drops the candidates that the tail and the cache show to be dead.
@@ -36,6 +37,7 @@ class GarbageCollector {
   Checkpointer& checkpointer_;
   const IndexCompactor& compactor_;
   const SpaceMonitor& space_;
+  std::optional<SegmentId> loaded_segment_;  // By the latest LoadSegment.
   bool running_ = false;
   bool disk_was_full_ = false;
   TimePoint retry_time_;
