@@ -69,10 +69,17 @@ def test_power_loss_and_corruption_in_reused_segments(record_load, generator):
             wait_for_segment_reuse(cluster, corrupted_node)
             assert_no_damage_reports(cluster)
             apply_faults(cluster, "kill", corrupted_node)
-            for _ in range(3):
+            for _ in range(10):
                 cluster.apply_fault("corrupt", f"node:{corrupted_node}", seed=generator.randrange(2**31))
             apply_faults(cluster, "restart", corrupted_node)
             wait_for_segment_reuse(cluster, corrupted_node)  # Collection has copied damaged payloads by now.
+        cluster.wait_until_clean()
+        apply_faults(cluster, "kill", first_node, second_node)  # Makes the corrupted node the primary of every group.
+        for node in (first_node, second_node):
+            cluster.wait_for_node(node, up=False)
+        apply_faults(cluster, "restart", first_node)
+        recorder.read_all_keys()
+        apply_faults(cluster, "restart", second_node)
         read_all_keys_without_each_node(cluster, recorder)
         assert "is now missing" in (cluster.directory / f"node-{corrupted_node}/log").read_text(), "no damage was read"
         assert_no_new_members(cluster)

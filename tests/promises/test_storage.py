@@ -68,9 +68,9 @@ def pause_during_merge(cluster, node):
     index_directory = cluster.directory / f"node-{node}/data/index"
     deadline = time.monotonic() + harness.TIMEOUT_S
     while time.monotonic() < deadline:
+        send_signal(cluster, signal.SIGSTOP, node)  # A merge may take less time than one check.
         try:
             if is_merge_incomplete(index_directory):
-                send_signal(cluster, signal.SIGSTOP, node)
                 time.sleep(0.005)
                 if is_merge_incomplete(index_directory):
                     return
