@@ -187,3 +187,74 @@ or directory is left to the store's crash tests. Recovery pacing runs in every s
 | The corruption scenario lost its outage branch | Stricter: it requires generation 1, and that damage was read |
 | The `wait_for_all_voters` scenario moved, beside the partner record | Still tests the setting: without it, 6 of 6 runs fail |
 | The deployment tests moved; a paused download waits 20 s, not 14 | The four rebuild cases under load and the two after a stop are unchanged; the longer wait is stricter |
+
+## The repetition after segment reuse and disk format 3
+
+By a reader who wrote none of the changes since `fe821d6`. The promises are those of the tables above, and these new ones. No earlier
+scenario was built to reuse a segment, compress an index or refill an idle node.
+
+| Promise | New scenario |
+|---|---|
+| A reused segment loses no write, and revives none | Overwrites on ext4. Hard links show when the newest segment is a reused file. One node then crashes, then all lose power, and none may report damage. Last, one is corrupted, collects garbage, and is made the primary. |
+| A compressed index survives crashes; a full store serves reads and deletes | Stores of 64 MiB reach format 3, lose power during a merge, fill up until code 6, and all lose power |
+| A refill may be interrupted | Once the wiped node has records with their payloads, both sources lose power, or it does, or writes and deletes begin. Its segments must then hold a sample of the payloads. |
+| Releases work together | A new node is refilled from old ones, and an old one from new ones. No process may log an unknown message. |
+| A directory stays at format 2 until it is two thirds full | `fe821d6` starts on nodes that were killed while they reused segments. It refuses format 3, and changes no file. |
+
+The runs include the checker's own tests and `tests/cluster/test_upgrade.py`.
+
+| Commit | Seed | Setup | Tests passed | Records | Operations | Violations |
+|---|---|---|---|---|---|---|
+| `d93c55a` | 600 | tmpfs, with `fe821d6` as the release | 65 of 65 | 43 | 336,316 | 0 |
+| `d93c55a` | 601 | ext4; the long outage on tmpfs, after I had cut off its ext4 run at 54 s | 66 of 66 | 44 | 366,905 | 0 |
+| `d93c55a` | 602 | Only the tests that need a release, with `b61a19c` | 3 of 3 | 2 | 116,401 | 0 |
+
+| Fault in the product | Result |
+|---|---|
+| A reused segment is not truncated | After the power loss two nodes get a new store ID, and the scenario cannot finish |
+| A bit of each large write of recovered payloads is flipped | All 3 refill scenarios fail |
+| No page carries payloads | All 3 fail, so they do reach that path |
+| `RefillRequest` goes to old nodes too | At first this passed, because the node falls back after its timeout. It fails since the scenario reads the logs. |
+| Decompression changes a key | Two nodes exit and the scenario cannot finish, which says nothing about its checks |
+
+Not checked: a full record cache on real processes. The test bed's power loss truncates or zeroes unsynced bytes, so only `CrashTest`
+brings back the old sectors of a reused file.
+
+### Findings
+
+No lost write and no wrong answer. After 22 s of 15,000 operations a second and 9 faults, each node had under 45 MB of anonymous memory,
+40 descriptors and 60 MiB of segments.
+
+**1. The test bed halved the write rate of a small, nearly full store.** I suspected the compression. Three stores of 300 MB, 75% full, on
+tmpfs, with 64 writes in flight; each row is one series of simultaneous single runs, in writes a second:
+
+| `fe821d6` | New | Without compression | Without `SyncTracker` | It lists its markers |
+|---|---|---|---|---|
+| 10,000 | 6,100 | 3,700 | 10,800 | |
+| 12,900 | 6,900 | | 13,900 | 12,200 |
+
+Each sync of the index directory tried to remove a marker for every index file. That delay had also made merges easy to catch, so
+`pause_during_merge` now stops the node before it looks.
+
+**2. A store with a fifth of garbage can be marked full. Open, and as in `fe821d6`.** The same stores got 3,600 writes a second and a fault every 2 s.
+Nodes were marked full in every run of both versions: `kFull` lasts until 9/8 of the reserve is free, here 3.4 MB, whatever the garbage. While finding 1
+slowed collection, up to 2,115 writes of a run failed with "no space; not applied". With its fix, on a quieter machine, no write failed in 2 runs of each
+version; the longest waits were 0.6 and 5.9 s, against 0.6 and 3.0 s in `fe821d6`. Keeping a full follower backlogged did not reduce the full marks, and was not kept.
+
+Three failures were faults of my scenarios. One deleted a key whose put had been refused. One started the refill while the sources still counted
+the preload as client traffic. In one the corrupted node never served a payload.
+
+### Review of the changed tests
+
+| Change | Verdict |
+|---|---|
+| `CrashTest` has a fixture, restores old sectors and runs until 5 segments are reused | Stricter. All three assertions are kept, and `OmittedSyncTest` shows that it can fail. Both passed in 6 of 6 runs. |
+| `IndexFileTest` and `StoredFormatTest` have a parameter for compression | Stricter; the old cases are unchanged |
+| `ModelTest` compresses in 4 of its 8 seeds | Each of its 4 configurations runs once in each format, instead of twice in one |
+| `RecordAdmissionTest` has a cache of 0 bytes | Both bounds can still fail. No test covers the threshold of 15/16, which affects only speed. |
+| `BoundsPeersAndSpreadsSuccessors` | Weaker on purpose: at least 35 peers instead of 90, and 3 inherited groups instead of 2 (`copysets.md`) |
+| `PullsYieldAfterSlowRepliesOnlyToClientTraffic` | The same comparisons and factor, now with delayed replies and the default threshold |
+| `BlobWriteTest` also drops `RefillRequest` | Needed to keep both preconditions |
+| `PayloadCacheTest` passes a key hash | The same assertions. A new test reads each version of one key. |
+| `rate_limiter_test`, `liveness_test`, `replication_test` and `test_upgrade.py` | Only new cases and moved helpers |
+| The simulator restores etcd while few nodes have seen the lost epochs, and its final puts use blobs more often | Stricter |
