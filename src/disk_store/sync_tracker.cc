@@ -49,10 +49,15 @@ Status SyncTracker::Sync(const File& file) {
 
 Status SyncTracker::SyncDirectory(const fs::path& path) {
   if (path != layout_.index()) return FileSystem::SyncDirectory(path);
-  const auto files = ListDirectory(path);
-  KASKADE_RETURN_IF_ERROR(files.status());
+  // Lists the markers, since a full store has hundreds of index files and syncs this directory often.
+  std::vector<fs::path> markers;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(layout_.unsynced(), error)) {
+    const fs::path& marker = entry.path();
+    if (marker.extension() == ".name" && fs::exists(path / marker.stem())) markers.push_back(marker);
+  }
   KASKADE_RETURN_IF_ERROR(FileSystem::SyncDirectory(path));
-  for (const fs::path& file : *files) KASKADE_RETURN_IF_ERROR(FileSystem::Remove(GetNameMarker(layout_, file)));
+  for (const fs::path& marker : markers) KASKADE_RETURN_IF_ERROR(FileSystem::Remove(marker));
   return {};
 }
 
