@@ -208,6 +208,8 @@ The runs include the checker's own tests and `tests/cluster/test_upgrade.py`.
 | `d93c55a` | 600 | tmpfs, with `fe821d6` as the release | 65 of 65 | 43 | 336,316 | 0 |
 | `d93c55a` | 601 | ext4; the long outage on tmpfs, after I had cut off its ext4 run at 54 s | 66 of 66 | 44 | 366,905 | 0 |
 | `d93c55a` | 602 | Only the tests that need a release, with `b61a19c` | 3 of 3 | 2 | 116,401 | 0 |
+| `a9d4f9f` | 610 | tmpfs, with `fe821d6` | 66 of 66 | 44 | 481,726 | 0 |
+| `a9d4f9f` | 611 | ext4, without the long outage | 65 of 65 | 43 | 366,444 | 0 |
 
 | Fault in the product | Result |
 |---|---|
@@ -225,7 +227,7 @@ brings back the old sectors of a reused file.
 No lost write and no wrong answer. After 22 s of 15,000 operations a second and 9 faults, each node had under 45 MB of anonymous memory,
 40 descriptors and 60 MiB of segments.
 
-**1. The test bed halved the write rate of a small, nearly full store.** I suspected the compression. Three stores of 300 MB, 75% full, on
+**1. The test bed halved the write rate of a small, nearly full store. Fixed.** I suspected the compression. Three stores of 300 MB, 75% full, on
 tmpfs, with 64 writes in flight; each row is one series of simultaneous single runs, in writes a second:
 
 | `fe821d6` | New | Without compression | Without `SyncTracker` | It lists its markers |
