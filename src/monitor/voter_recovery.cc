@@ -4,6 +4,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/instrumentation.h"
 #include "base/status.h"
 #include "monitor/voter_changes.h"
 
@@ -73,13 +74,19 @@ bool HasDiverged(const std::vector<Holder>& holders, const std::map<NodeId, Epoc
   });
 }
 
-// The same for lost epochs that are above those of `map`: a holder that `map` has down has seen one, and a pair of
-// other holders that has not may have committed entries.
+// Whether the ends of two logs prove that the first is a prefix of the second.
+bool IsPrefix(LogPosition first, LogPosition second) {
+  if (KASKADE_PLANTED_BUG("take_prefix_for_divergence")) return first == second;
+  return first.term == second.term && first.index <= second.index;
+}
+
+// Like HasDiverged, for lost epochs that are above those of `map`: a holder that `map` has down has seen one, and a
+// pair of other holders that has not may have committed entries that it lacks.
 bool HasDivergedAbove(const std::vector<Holder>& holders, const ClusterMap& map) {
   return std::ranges::any_of(holders, [&](const Holder& witness) {
     if (witness.newest_epoch <= map.epoch || map.GetNode(witness.member.node).up) return false;
     return std::ranges::count_if(holders, [&](const Holder& other) {
-             return other.newest_epoch <= map.epoch && other.last != witness.last;
+             return other.newest_epoch <= map.epoch && !IsPrefix(other.last, witness.last);
            }) >= 2;
   });
 }

@@ -18,6 +18,7 @@ MapFollower::MapFollower(const NodeOptions& options, const Clock& clock, Network
 
 void MapFollower::Start(uint32_t monitor_index, Epoch epoch) {
   started_ = true;
+  expected_epoch_ = 0;
   fetch_monitor_ = monitor_index;
   Subscribe(monitor_index);
   ExpectEpoch(epoch);

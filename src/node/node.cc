@@ -104,6 +104,9 @@ class NodeImpl final : public Node, private ControlPlane {
 
   TimePoint Poll() override {
     if (exit_status_) return kNever;
+    // If etcd has lost the epoch of the boot, no map may ever reach it. Otherwise the same request gets the same reply.
+    if (!data_service_ && clock_.now >= boot_map_deadline_ && !KASKADE_PLANTED_BUG("await_lost_boot"))
+      detector_.reset();
     if (!detector_) return PollBoot();
     const TimePoint data_deadline = data_service_ ? data_service_->Poll() : kNever;
     if (clock_.now >= control_deadline_) control_deadline_ = PollControl();
@@ -204,6 +207,7 @@ class NodeImpl final : public Node, private ControlPlane {
     switch (reply.outcome) {
       case BootReply::Outcome::kRegistered:
         incarnation_ = reply.incarnation;
+        boot_map_deadline_ = clock_.now + options_.boot_map_timeout;
         detector_.emplace(options_.liveness, FailureDetector::Identity{options_.id, incarnation_, monitors_}, clock_,
                           GetMap(), network_, [this] { return store_.GetDurableSequence(); });
         map_follower_.Start(static_cast<uint32_t>(monitor.id), incarnation_);
@@ -316,6 +320,7 @@ class NodeImpl final : public Node, private ControlPlane {
   uint64_t boot_nonce_;
   Epoch confirmed_incarnation_ = 0;
   TimePoint next_boot_request_time_;
+  TimePoint boot_map_deadline_;
   std::set<PeerId> denying_monitors_;
 
   Epoch incarnation_ = 0;

@@ -24,6 +24,7 @@ struct NodeOptions {
   Duration status_check_interval = 100ms;   // The least time between checks for a change of its status.
   Duration status_interval = 5s;            // An unchanged status is repeated after this time.
   Duration snapshot_timeout = 2s;           // It asks another monitor if the first map with groups takes this long.
+  Duration boot_map_timeout = 15s;          // It registers again if no map has reached its boot by then.
   size_t max_retained_delta_rows = 16384;   // Bounds the deltas that it keeps for clients.
   // The rows of other nodes' groups are applied after a random time between this and twice this.
   Duration foreign_row_delay = 1s;
