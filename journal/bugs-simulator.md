@@ -89,3 +89,18 @@ A pinned scenario, the best of up to 5, catches a bug 25 to 160 times as often a
 | `forget_second_blob_release` | 5 of 4,440 | 57 of 1,000 |
 | `ignore_wait_for_all_voters` | 5 of 3,091 | 40 of 1,000 |
 | `client_ignores_pending_voters` | 5 of 1,489 | 322 of 1,000 |
+
+## Half a million seeds
+
+With stricter etcd restores, one of the usual 100,000 seeds failed, so I ran 500,000 (104 s on 32 cores). Five failed in all.
+
+| Seed | Failure | Cause | Change |
+|---|---|---|---|
+| 52349 | Two keys stayed unreadable | A rebuild took two logs for divergent because they were shorter than a late witness's. It restarted the group from that log, and so committed two unacknowledged entries whose only payloads were damaged. | A log that ends earlier in the same term is a prefix. Ordinary peering then drops such entries. |
+| 242494 | A node never came up | etcd lost the epoch of its boot before any map had reached the node. It waited for that epoch, and claimed only that of its map. | It registers again after 15 s |
+| 321597 | A blob was never released | The one empty append after a catch-up was lost, and the primary expected no reply. The follower could not serve until the next write. | The follower asks again in each sweep |
+| 408330 | Monitors continued from a restored map | The simulator: it dropped the messages in flight only on open links, so one from before the restore reached a new process | It drops them all |
+| 302868 | A read timed out | The simulator: it wiped a pending voter and damaged the only other copy, which is outside the fault model | It counts copies on destroyed disks |
+
+The first fix removes a needless restart, not its effect. A group that must restart by rule X still commits a damaged entry of its source's tail. Dropping it could lose an
+acknowledged write that a past member holds, and asking the other survivors first was not built.

@@ -114,7 +114,8 @@ nearly full, so it starts at two thirds, and only then raises the version. Looku
 
 All runs above were on tmpfs. `workloads/full-store.json` with its three nodes on one ext4 disk and 4 cores held its rate for six minutes, at a write amplification of
 2.41, 2.91, 2.97, 2.98, 3.03 and 3.01. It then wrote a third less, and 407,000 requests timed out. That machine evicts pages that are idle for minutes, so the probable
-cause is that victims began to come from the disk, as they always do in a large store. A step reads each header and each payload by itself, on the thread that also runs the checkpoints.
+cause is that victims began to come from the disk, as they always do in a large store. (That build's test bed also slowed every sync of the index directory.)
+A step reads each header and each payload by itself, on the thread that also runs the checkpoints.
 
 Another thread now reads the victim and its likely successor ahead, and the survivors' writeback starts at once. `store_benchmark full` on ext4 at saturation, 244,333 objects, one run each:
 

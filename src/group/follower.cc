@@ -117,6 +117,10 @@ void Follower::Sweep() {
   if (accepted_append_ && !catch_up_ && (tail_is_stuck || missing_count != 0 || space != last_reply_.space)) {
     reply_due_ = true;
   }
+  // After a catch-up the primary does not repeat an append without entries, but this member needs one to serve.
+  if (primary_incarnation_ != 0 && !accepted_append_ && !catch_up_ && !KASKADE_PLANTED_BUG("await_lost_first_append")) {
+    SendReply(AppendReply::State::kMismatched);
+  }
 }
 
 TimePoint Follower::Poll() {

@@ -120,6 +120,20 @@ TEST_F(NodeTest, RefusesRequestsUntilMapReachesBootEpoch) {
   EXPECT_EQ(addresses_[MakeNodePeer(2)], "127.0.0.1:1");
 }
 
+TEST_F(NodeTest, RegistersAgainIfNoMapReachesItsBootEpoch) {
+  Deliver(MakeMonitorPeer(0), BootReply{BootReply::Outcome::kRegistered, options_.seed, kIncarnation + 1000});
+  DeliverSnapshot(kIncarnation - 1);
+  sent_.clear();
+  RunFor(options_.boot_map_timeout);
+  const auto requests = TakeSent<BootRequest>();
+  ASSERT_THAT(requests, SizeIs(1));
+  EXPECT_EQ(requests[0].boot_nonce, options_.seed);
+
+  Deliver(MakeMonitorPeer(0), BootReply{BootReply::Outcome::kRegistered, options_.seed, kIncarnation});
+  DeliverOwnRecord(MakeRecord());
+  EXPECT_NE(node_->GetDataService(), nullptr);
+}
+
 TEST_F(NodeTest, RolledBackStoreIsRenewedOnce) {
   const BootRequest first = TakeSent<BootRequest>().back();
   const BootReply reply = {BootReply::Outcome::kRolledBack, first.boot_nonce};

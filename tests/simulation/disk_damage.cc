@@ -130,7 +130,11 @@ void DiskDamage::CorruptTail(NodeProcess& node, GroupId group) {
     if (!entry.payload || entry.record.size == 0 || cluster_.environment.random.DrawFlag(0.3)) continue;
     if (cluster_.corrupted_versions.contains({group, entry.index()})) continue;
     const bool is_committed = invariants_.GetLog(group).FindEntry(entry.record.position) != nullptr;
-    if (is_committed && !HasOtherCopy(group, entry.record, node.GetNodeId())) continue;
+    // The other holder may have been a learner that is about to become a voter.
+    const bool has_lost_copy = std::ranges::any_of(cluster_.destroyed_disks, [&](const auto& disk) {
+      return HoldsPayload(disk.second.FindGroup(group), entry.record);
+    });
+    if ((is_committed || has_lost_copy) && !HasOtherCopy(group, entry.record, node.GetNodeId())) continue;
     KASKADE_TRACE(cluster_.environment, "FAULT n{} corrupts the unapplied {}", node.GetNodeId(), Describe(entry));
     entry.payload.reset();
     cluster_.corrupted_versions.emplace(group, entry.index());

@@ -70,6 +70,8 @@ void EtcdRestore::RestoreSnapshot() {
   for (Process* process : cluster_.fabric.GetProcesses()) {
     if (process->GetId().role == Role::kNode && !stops_nodes) continue;
     cluster_.fabric.ResetConnections(*process, /*loses_messages=*/true);
+    // A link that was already closed may still carry a delayed beacon, which TCP could not give to a new process.
+    for (const Process* peer : cluster_.fabric.GetProcesses()) ++cluster_.fabric.GetLink(*peer, *process).connection;
     RestartProcess(*process);
   }
   for (MonitorProcess& monitor : cluster_.monitors) monitor.DeleteBackup();
