@@ -136,10 +136,28 @@ for each operation; in a profile three fifths of that were in the kernel.
 - At the peak a group's longest wait mostly measures the busiest machines: a flap that makes no group peer "stalls" as long as a crash. Judging the stall
   targets at this rate needs a real network, or more cores for each rack.
 - Recovery became slower between the second and third set of machines. A rack was clean 4.1 to 4.8 s after its return at the peak, and then 10.6 to 12.8 s;
-  at 270,000, 2.0 to 2.5 s and then 4.5 to 6.6 s. Recovery pacing by reply delay came in between, and the batcher's jitter exceeds its target. That cause
-  was not tested.
+  at 270,000, 2.0 to 2.5 s and then 4.5 to 6.6 s. Recovery pacing by reply delay came in between, and the batcher's jitter exceeds its target.
 - The timeout is four times a decaying *maximum*, so one disturbance of several racks delays a verdict for seconds afterwards.
 - If a cut-off monitor can still write to etcd while it reaches only its own rack, that rack's witnesses suffice after 500 ms.
+
+## With copysets, at three sizes
+
+docs/performance.md has the runs of commit d93c55a, each at the peak's load for a node. Against the runs above, a rack is clean after 2.6 to 4.0 s instead of 11 to 13,
+which confirms that [pacing](recovery-pacing.md) was the cause. A crash stalled writes for 220 ms instead of 215 to 460. A silent rack was worse, at 1,032 and 1,114 ms instead of 614 to 983;
+in the second of those the map alone took 945 ms. Percent of each machine's cores in the valid run, in the 2.5 s before the first fault:
+
+- Racks: 60 76 66 76 65 81 69 40 63 81 69 64 48 53 74 48 80 87 40 64 69 74 70 71 89 88 66 86 75 80. Their hosts' share of that was up to 21.
+- Generators: 37 43 23 64 39 42 47 28 38 42 37 50 45 40 42 40 40 55 51 51.
+
+Stalls grow with the size, although no process has more to do. So does the ordinary p99, and equally loaded racks use 27 to 90% of their cores; I take the growth for that of a maximum over more machines, but have not proven it.
+
+Shorter ticks of the batcher did not help. At 160 nodes on an earlier commit, one run each:
+
+| Send and receive tick, ms | Racks busy, % | Read p50, p99, ms | Write stall of a crash, and of a silent rack, ms |
+|---|---|---|---|
+| 4, 2 | 40–73 | 18, 49 | 117, 639 |
+| 1, 0.5 | 73–84 | 12, 50 | 268, 713 |
+| The same with `SCHED_BATCH` | 69–86 | 11, 48 | 265, 659 |
 
 ## Beyond 1,200 nodes (extrapolated)
 
