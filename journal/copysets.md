@@ -43,6 +43,11 @@ A cluster with no more nodes than groups for each node keeps independent placeme
 Only the first placement makes copysets. The balancer moves single groups, so that it still moves the minimum, and a cluster drifts toward independent placement as it grows.
 A replaced node takes over its predecessor's groups, and keeps them together.
 
+## A cost that I had not expected
+
+After one node's power loss at 1,000 nodes, map to write p99 went from 25–33 ms to 31–40, and its median is now near 30 too. The probable cause is that a successor now sends the held probes of
+three groups, about 300 KB, over one connection, so that they miss the follower's first sync. That was not traced. The write stall is 155 to 157 ms, against 147 to 159.
+
 ## A mistake that a test caught
 
 At 1,200 nodes the share is 50 replicas, and whole copysets give 48 or 51. My first version evened that out only to the balancer's tolerance, 49 to 51. Adding one node then lowered the share to 49.96,

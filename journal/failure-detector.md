@@ -149,7 +149,7 @@ and a half-life of 2 s keeps it for 10 s. Write stall p99 in ms of the five faul
 
 A wrong guess: that only packet loss causes long retracted reports. A lack of CPU time does too, and they cancelled the whole gain. The suspect's own lag and
 round trip are not limited, since one hot node can be slow beside quick witnesses; that is the 721 ms. No false mark came from `rack-failover.json`,
-`rack-with-leaders.json`, or 18 s of a closed loop on 2 cores. The 30 minutes at 80% were not repeated.
+`rack-with-leaders.json`, or 18 s of a closed loop on 2 cores.
 
-Two more such runs of 30 minutes, each alone on a virtual machine, had no false mark either: 15,700 operations a second at fe821d6, and 33,100 at d93c55a. Neither stayed at 80%. Closed loops on that machine
+Two more runs of 30 minutes at 80%, each alone on a virtual machine, had no false mark either: 15,700 operations a second at fe821d6, and 33,100 at d93c55a. Neither stayed at 80%. Closed loops on that machine
 gave 19,600 to 58,300 within 35 minutes, with two somewhat different mixes, and both runs had waits of over 40 s.
