@@ -52,13 +52,14 @@ Changes to the planner change what a seed means.
 
 ## On single commits
 
-Each on an 8-core machine of its own:
+Each on a machine of its own, of 8 cores unless stated:
 
 | Commit | Run | Result |
 |---|---|---|
 | 80a7761 | One uninterrupted hour, from seed 1000 | 51 rounds passed |
 | f378c40, with stand-in voters | Six machines for 11 minutes each | 54 rounds passed. Seed 11006 failed with one put of unknown outcome (`large-objects.md`). |
 | 51cf522, with that fixed | Eight machines for 7.5 minutes each | 56 rounds passed, seed 11006 among them. |
-
-An hour from seed 2000 was started at fa3787e, but its machine was shut down before the log was read, as was that of a 30-minute run for false down marks. So no
-full hour is on record for disk format 2.
+| fe821d6, with disk format 2 | One uninterrupted hour on 4 cores, from seed 2000 | 50 rounds passed |
+| 84024ae, with reused segments | 25 minutes on ext4 | 20 rounds passed |
+| d93c55a | One uninterrupted hour on 4 cores, from seed 5000 | 50 rounds passed, with 2.5 million requests |
+| 4acca42, after the simulator's last three fixes | Three campaigns of 24 minutes at once, on 4 cores | 63 rounds passed, with 3.8 million requests |

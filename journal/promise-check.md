@@ -260,3 +260,10 @@ the preload as client traffic. In one the corrupted node never served a payload.
 | `PayloadCacheTest` passes a key hash | The same assertions. A new test reads each version of one key. |
 | `rate_limiter_test`, `liveness_test`, `replication_test` and `test_upgrade.py` | Only new cases and moved helpers |
 | The simulator restores etcd while few nodes have seen the lost epochs, and its final puts use blobs more often | Stricter |
+
+### After the simulator's last fixes
+
+At 4acca42 the unchanged scenarios and the upgrade tests against fe821d6 passed with seed 620: 65 tests, and 2 skipped. The author of those fixes started that run.
+
+A second reader found the three fixes safe, and the two changes to the simulator justified. It noted that a write whose two copies are destroyed before its commit is still acknowledged, which the fault model
+now states. And a node that registers again, while it already holds a map of its new incarnation, would wait for one more epoch; that was not reproduced.

@@ -143,7 +143,7 @@ One store with 2.5 million objects of 32 B and a cache of 30 MB, 6 alternating p
 | Uniform | 8.60, 7.68, 6.81, 8.26, 7.46, 6.76 | 7.11, 6.12, 6.29, 6.48, 6.60, 6.06 |
 | Zipf | 3.68, 3.73, 3.37, 3.41, 3.42, 3.23 | 3.64, 3.40, 3.32, 3.28, 3.27, 3.21 |
 
-A read that waits at the primary looks its key up a second time. The cluster with 25 million objects was not measured again.
+A read that waits at the primary looks its key up a second time. On another machine, the cluster with 25 million objects and uniform keys then took 15.9 µs against 7.9 and 8.2 with 250,000: a ratio of 2.0.
 
 ## Power loss and the index
 
