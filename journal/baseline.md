@@ -61,3 +61,23 @@ Three alternating runs again. The host took CPU time from the machine during the
 | Peak mix: node CPU for each operation, µs | 24.9, 21.2, 17.7 | 19.0, 16.7, 16.4 |
 
 Only the third pair had a quiet host. There the peak mix gained 7%, much less than the medians suggest.
+
+## Commits a9d4f9f and 4acca42
+
+Two more series of three alternating runs. The first cut off its own figures for the kill, so those of the newer commit come from the second, whose middle run was void.
+
+| p99 in ms | `baseline` | Now |
+|---|---|---|
+| Kill: map to write | 28, 25, 24 | 31, 31, 23 |
+| Kill: write stall | 52, 45, 42 | 51, 73, 43 |
+| Power loss: map to write | 49, 45, 25 | 32, 32, 31 |
+| Power loss: write stall | 248, 168, 144 | 157, 156, 155 |
+| Power loss: read stall | 43, 38, 26 | 11, 11, 15 |
+| Graceful stop: write stall | 42, 36, 36 | 30, 32, 30 |
+| Worst restart: write stall | 35, 29, 54 | 23, 28, 25 |
+| Worst restart: read stall | 33, 30, 35 | 16, 16, 17 |
+| Node CPU for each operation at 1,000 nodes, µs; also from different series | 327, 306, 298 | 217, 264, 215 |
+| Peak mix: thousand operations a second | 496, 548, 700 | 799, 692, 854 |
+| Peak mix: node CPU for each operation, µs | 35.5, 25.1, 20.4 | 20.9, 18.9, 17.5 |
+
+Again only the third pair of the peak mix had a quiet host; it shows a gain of 22%.
