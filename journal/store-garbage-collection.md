@@ -127,4 +127,5 @@ Another thread now reads the victim and its likely successor ahead, and the surv
 
 Collection and checkpoints still share one thread, so a full store on this disk takes a third of the overwrites of an empty one.
 
-The cluster was not run on ext4 again. On tmpfs it held its rate for all 10 minutes, at a write amplification of 2.40, 2.92, 2.99, 3.01, 3.05, 3.02, 3.06, 3.06, 3.10 and 3.20.
+On ext4 with 8 cores of another machine, the cluster then held its rate for all 10 minutes with a write p99 of 6 ms. Nearly all victims were cached there, so that does not confirm the cause.
+On tmpfs it did too, at a write amplification of 2.40, 2.92, 2.99, 3.01, 3.05, 3.02, 3.06, 3.06, 3.10 and 3.20.
