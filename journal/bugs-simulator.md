@@ -92,7 +92,7 @@ A pinned scenario, the best of up to 5, catches a bug 25 to 160 times as often a
 
 ## Half a million seeds
 
-With stricter etcd restores, one of the usual 100,000 seeds failed, so I ran 500,000 (104 s on 32 cores). Five failed in all.
+With stricter etcd restores, one of the usual 100,000 seeds failed, so I ran 500,000 (104 s on 32 cores). Five failed in all, and none does after these changes.
 
 | Seed | Failure | Cause | Change |
 |---|---|---|---|
