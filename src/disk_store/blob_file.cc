@@ -8,6 +8,8 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/status.h"
+#include "disk_store/arithmetic.h"
+#include "store/chunk.h"
 
 namespace kaskade {
 namespace {
@@ -18,8 +20,6 @@ constexpr uint64_t kCrcSize = sizeof(uint32_t);
 
 // Each checksum starts with the blob's ID and the block's number, so that a block is valid only where it belongs.
 uint32_t ComputeBlockSeed(RequestId id, uint64_t block) { return ComputeCrc32c(Encode(id) + Encode(block)); }
-
-uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) { return (dividend + divisor - 1) / divisor; }
 
 }  // namespace
 
@@ -66,12 +66,12 @@ Status BlobFileWriter::Finish(const BlockChecksums& checksums) {
 }
 
 uint64_t GetBlobSize(uint64_t file_size) {
-  return file_size - std::min(file_size, DivideRoundingUp(file_size, kBlockSize + kCrcSize) * kCrcSize);
+  return SubtractOrZero(file_size, DivideRoundingUp(file_size, kBlockSize + kCrcSize) * kCrcSize);
 }
 
 Result<std::shared_ptr<BlobFileReader>> BlobFileReader::Open(const std::filesystem::path& path, RequestId id,
                                                              std::optional<uint64_t> expected_size) {
-  const auto file = File::Open(path);
+  const auto file = expected_size ? File::OpenRequired(path) : File::Open(path);
   if (!file.ok()) return file.status();
   auto reader = std::make_shared<BlobFileReader>(*file, id);
   if (expected_size && reader->size_ != *expected_size) {
@@ -99,19 +99,17 @@ Result<Chunk> BlobFileReader::ReadVerified(uint64_t offset, uint32_t length) con
   const uint64_t end = std::min(offset + length, size_);
   if (offset == end) return Chunk();
   const uint64_t start = offset / kBlockSize * kBlockSize;
-  char* memory = nullptr;
-  const Bytes blocks =
-      Bytes::Allocate(std::min(DivideRoundingUp(end, kBlockSize) * kBlockSize, size_) - start, &memory);
-  KASKADE_RETURN_IF_ERROR(file_->Read(start, {memory, blocks.size()}));
+  const Result<Bytes> blocks =
+      file_->ReadBytes(start, std::min(DivideRoundingUp(end, kBlockSize) * kBlockSize, size_) - start);
+  if (!blocks.ok()) return blocks.status();
   // The range's checksum is computed first, so that the block checksums vouch for the bytes that it covers.
-  const Bytes range = blocks.Slice(offset - start, end - offset);
-  const uint32_t range_crc = ComputeCrc32c(range.view());
+  Chunk range = SliceChunk(*blocks, offset - start, length);
   for (uint64_t block = start / kBlockSize; block * kBlockSize < end; ++block) {
-    const std::string_view data = blocks.view().substr(block * kBlockSize - start, kBlockSize);
+    const std::string_view data = blocks->view().substr(block * kBlockSize - start, kBlockSize);
     if (ComputeCrc32c(data, ComputeBlockSeed(id_, block)) == block_crcs_[block]) continue;
     return MakeError(StatusCode::kCorrupted, "block {} of {} has a wrong checksum", block, file_->path().string());
   }
-  return Chunk{range, range_crc};
+  return range;
 }
 
 Result<Chunk> BlobFileReader::ReadUnverified(uint64_t offset, uint32_t length) const {
@@ -132,7 +130,7 @@ std::optional<Chunk> BlobFileReader::FindCachedExtent(uint64_t offset, uint32_t 
 }
 
 size_t BlobFileReader::GetExtentSize(uint64_t offset, uint32_t length) const {
-  const size_t size = std::min<uint64_t>(length, size_ - std::min(offset, size_));
+  const size_t size = std::min<uint64_t>(length, SubtractOrZero(size_, offset));
   const bool has_whole_blocks = offset % kBlockSize == 0 && (size % kBlockSize == 0 || offset + size == size_);
   return has_whole_blocks && size >= Chunk::kMinAttachmentSize ? size : 0;
 }

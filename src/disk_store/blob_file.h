@@ -56,7 +56,8 @@ uint64_t GetBlobSize(uint64_t file_size);
 // An open blob file with its block checksums. Ranges are clipped to the blob's size. Thread-safe.
 class BlobFileReader {
  public:
-  // Yields kNotFound if the file does not exist, and kCorrupted if the size is not `expected_size`.
+  // With an `expected_size`, an absent file or another size yields kCorrupted. Without, an absent file yields
+  // kNotFound.
   static Result<std::shared_ptr<BlobFileReader>> Open(const std::filesystem::path& path, RequestId id,
                                                       std::optional<uint64_t> expected_size);
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kCloseInterval = 1s;
+constexpr Duration kIncompleteBlobTimeout = 10min;
 constexpr size_t kMaxOpenFileCount = 1024;
 
 Status MakeSizeError(uint64_t stored_size, uint64_t size, uint32_t crc32c) {
@@ -165,8 +166,8 @@ Status BlobStore::PublishFile(const std::filesystem::path& staged_path, BlobKey 
 
 void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, Status status) {
   const std::vector<StatusCallback> waiters = std::exchange(staged_blobs_.at(key).waiters, {});
-  const GroupStorage* group = state_.FindGroup(key.first);
-  if (group == nullptr || group->header.instance != instance) {
+  const GroupStorage* group = state_.FindGroup(key.first, instance);
+  if (group == nullptr) {
     // Only this file: the group's other blobs must stay until its deletion is durable.
     context_.blob_writers.Submit(key.second, [this, path = context_.layout.GetBlobPath(instance, key.second)] {
       context_.RequireOk(context_.file_system.Remove(path));
@@ -213,9 +214,6 @@ void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* r
       [this, key, size, offset, length, verifier, reader]() -> Outcome {
         if (reader) return {reader->ReadUnverified(offset, length), nullptr};
         const auto opened = BlobFileReader::Open(context_.layout.GetBlobPath(key.instance, key.id), key.id, size);
-        if (opened.code() == StatusCode::kNotFound && size) {
-          return {Status(StatusCode::kCorrupted, opened.status().message()), nullptr};
-        }
         if (!opened.ok()) return {opened.status(), nullptr};
         if (verifier == Verifier::kStore) return {(*opened)->ReadVerified(offset, length), nullptr};
         return {(*opened)->ReadUnverified(offset, length), *opened};
@@ -264,7 +262,7 @@ TimePoint BlobStore::Poll(TimePoint now, bool space_is_short) {
 
   for (auto staged = staged_blobs_.begin(); staged != staged_blobs_.end();) {
     auto& [key, blob] = *staged++;
-    blob.deadline = std::min(blob.deadline, now + context_.options.incomplete_blob_timeout);
+    blob.deadline = std::min(blob.deadline, now + kIncompleteBlobTimeout);
     if (now >= blob.deadline) DropStagedBlob(StagedKey(key));
   }
   std::set<RequestId> completing;

@@ -51,7 +51,6 @@ class BlobStore {
     std::vector<StatusCallback> waiters;  // Not empty while the blob is being completed.
   };
   using StagedKey = std::pair<GroupId, RequestId>;
-  using StagedMap = std::map<StagedKey, StagedBlob>;
 
   std::optional<uint64_t> FindCompleteSize(GroupId group, RequestId blob) const;
   StagedBlob& GetOrCreateStagedBlob(const StagedKey& key);
@@ -65,7 +64,7 @@ class BlobStore {
 
   StoreState& state_;
   StoreContext& context_;
-  StagedMap staged_blobs_;
+  std::map<StagedKey, StagedBlob> staged_blobs_;
   uint64_t next_staging_number_ = 0;
   uint64_t unwritten_bytes_ = 0;
   std::map<BlobKey, size_t> read_counts_;

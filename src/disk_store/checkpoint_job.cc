@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "disk_store/arithmetic.h"
 
 namespace kaskade {
 namespace {
@@ -181,7 +182,7 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
   }
   for (SavedSegment& segment : job.checkpoint.segments) {
     const auto dead = job.dead_bytes.find(segment.id);
-    if (dead != job.dead_bytes.end()) segment.live_bytes -= std::min(segment.live_bytes, dead->second);
+    if (dead != job.dead_bytes.end()) segment.live_bytes = SubtractOrZero(segment.live_bytes, dead->second);
   }
 
   const auto fill_update = [&](RunWriter& writer) {

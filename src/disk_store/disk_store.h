@@ -52,9 +52,8 @@ struct DiskStoreOptions {
   std::optional<uint64_t> prewrite_bytes;
   std::optional<bool> compresses_index;  // Unset means once the store is two thirds full.
   uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
-  Duration scrub_interval = 10min;  // From the end of one scrub pass, or from Open, to the next pass.
-  Duration blob_retention = 10s;    // How long the blob of a replaced record stays readable.
-  Duration incomplete_blob_timeout = 10min;
+  Duration scrub_interval = 10min;          // From the end of one scrub pass, or from Open, to the next pass.
+  Duration blob_retention = 10s;            // How long the blob of a replaced record stays readable.
   std::shared_ptr<FileSystem> file_system;  // Null means the operating system's.
 };
 

@@ -40,6 +40,12 @@ Result<std::shared_ptr<File>> OpenWithFlags(const std::filesystem::path& path, i
 
 Result<std::shared_ptr<File>> File::Open(const std::filesystem::path& path) { return OpenWithFlags(path, O_RDWR); }
 
+Result<std::shared_ptr<File>> File::OpenRequired(const std::filesystem::path& path) {
+  auto file = Open(path);
+  if (file.code() == StatusCode::kNotFound) return Status(StatusCode::kCorrupted, file.status().message());
+  return file;
+}
+
 Status File::Read(uint64_t offset, std::span<char> output) const {
   while (!output.empty()) {
     const ssize_t size = ::pread(descriptor(), output.data(), output.size(), static_cast<off_t>(offset));
@@ -50,6 +56,13 @@ Status File::Read(uint64_t offset, std::span<char> output) const {
     offset += size;
   }
   return {};
+}
+
+Result<Bytes> File::ReadBytes(uint64_t offset, size_t size) const {
+  char* memory = nullptr;
+  Bytes bytes = Bytes::Allocate(size, &memory);
+  KASKADE_RETURN_IF_ERROR(Read(offset, {memory, size}));
+  return bytes;
 }
 
 bool File::ReadIfCached(uint64_t offset, std::span<char> output) const {
@@ -157,6 +170,16 @@ DiskSpace FileSystem::GetSpace(const std::filesystem::path& path) {
 Status FileSystem::CreateDirectory(const std::filesystem::path& path) {
   if (::mkdir(path.c_str(), 0700) == 0) return SyncDirectory(path.parent_path());
   return errno == EEXIST ? Status() : MakeFileError("create", path);
+}
+
+Status FileSystem::RemoveEntries(const std::filesystem::path& directory,
+                                 const std::function<bool(const std::filesystem::path&)>& should_remove) {
+  const auto paths = ListDirectory(directory);
+  if (!paths.ok()) return paths.status();
+  for (const std::filesystem::path& path : *paths) {
+    if (should_remove(path)) KASKADE_RETURN_IF_ERROR(Remove(path));
+  }
+  return {};
 }
 
 Result<std::vector<std::filesystem::path>> ListDirectory(const std::filesystem::path& directory) {

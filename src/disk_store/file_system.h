@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "kaskade/bytes.h"
 #include "kaskade/status.h"
 
 namespace kaskade {
@@ -21,9 +23,13 @@ class File {
 
   // Yields kNotFound if `path` does not exist.
   static Result<std::shared_ptr<File>> Open(const std::filesystem::path& path);
+  // For a file that the store's state refers to: yields kCorrupted if `path` does not exist.
+  static Result<std::shared_ptr<File>> OpenRequired(const std::filesystem::path& path);
 
   // Fills `output`. Yields kCorrupted if the file is too short or the medium is unreadable.
   Status Read(uint64_t offset, std::span<char> output) const;
+  // Like Read, into a new buffer.
+  Result<Bytes> ReadBytes(uint64_t offset, size_t size) const;
   // Fills `output` and returns true if the page cache holds the whole range.
   bool ReadIfCached(uint64_t offset, std::span<char> output) const;
   // Loads the range into the page cache. The errors are those of Read.
@@ -75,6 +81,9 @@ class FileSystem {
   }
   // Creates the directory durably, unless it exists. Its parent must exist.
   Status CreateDirectory(const std::filesystem::path& path);
+  // Removes the entries of `directory` for which `should_remove` returns true.
+  Status RemoveEntries(const std::filesystem::path& directory,
+                       const std::function<bool(const std::filesystem::path&)>& should_remove);
 };
 
 // Returns the sorted entries of `directory`, or none if it does not exist.

@@ -60,17 +60,15 @@ Status CopySurvivors(StoreContext& context, const RecordIndex& index, const File
       candidate.indexed_record = ReadIndexedRecord(index, candidate.instance, candidate.key);
       if (candidate.indexed_record->location != candidate.location) continue;
     }
-    char* memory = nullptr;
-    const Bytes payload = Bytes::Allocate(candidate.size, &memory);
-    const Status status = victim.Read(GetOffset(candidate.location), {memory, candidate.size});
-    if (status.code() == StatusCode::kCorrupted) {
+    const Result<Bytes> payload = victim.ReadBytes(GetOffset(candidate.location), candidate.size);
+    if (payload.code() == StatusCode::kCorrupted) {
       found_damage = true;
       continue;
     }
-    KASKADE_RETURN_IF_ERROR(status);
+    if (!payload.ok()) return payload.status();
     JournalOperation operation{
         .kind = OperationKind::kSurvivor, .group = candidate.group, .data = candidate.key, .index = candidate.index};
-    batch.Add(operation, payload);
+    batch.Add(operation, *payload);
     candidate.new_location = operation.location;
     is_empty = false;
   }
@@ -218,8 +216,8 @@ void GarbageCollector::FinishStep(const std::shared_ptr<Step>& step) {
     state_.unsynced_survivor_segments.insert(GetSegment(survivor_end_));
   }
   for (Candidate& candidate : step->copying) {
-    GroupStorage* group = state_.FindGroup(candidate.group);
-    if (candidate.new_location == 0 || group == nullptr || group->header.instance != candidate.instance) continue;
+    GroupStorage* group = state_.FindGroup(candidate.group, candidate.instance);
+    if (candidate.new_location == 0 || group == nullptr) continue;
     // Checkpoints share the step's thread, so none was committed since the step read this record.
     if (candidate.indexed_record) group->records.AddFromIndex(std::move(candidate.indexed_record));
     state_.RelocatePayload(*group, candidate.key, candidate.index, candidate.location, candidate.new_location);

@@ -81,7 +81,7 @@ bool IndexCompactor::HasSpaceForStep() const {
 
 bool IndexCompactor::IsBacklogged() const {
   if (merges_.empty() || !HasSpaceForStep()) return false;
-  if (run_count_ > kMaxBackloggedRunCount || space_.available_bytes() < space_.reserve_bytes() * 3 / 4) return true;
+  if (run_count_ > kMaxBackloggedRunCount || IsReserveLow()) return true;
   return space_.IsShort() && waiting_bytes_ > std::max(space_.reserve_bytes(), directory_.file_bytes()) / 4;
 }
 
@@ -120,8 +120,7 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
 // The newer runs replace entries of the oldest, so their size bounds the index's garbage.
 uint64_t IndexCompactor::GetMaxNewerBytes(uint64_t oldest_run_bytes) const {
   const uint64_t min_bytes = space_.reserve_bytes() / 4;
-  if (space_.state() != SpaceState::kNormal || space_.available_bytes() < space_.reserve_bytes() * 3 / 4)
-    return min_bytes;
+  if (space_.state() != SpaceState::kNormal || IsReserveLow()) return min_bytes;
   if (IsNearlyFull()) return std::max(min_bytes, oldest_run_bytes * 2 / 3);
   return std::max(directory_.context().options.tolerated_garbage_bytes, 2 * oldest_run_bytes);
 }

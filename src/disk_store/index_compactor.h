@@ -36,6 +36,7 @@ class IndexCompactor {
 
   // Unlike SpaceMonitor::IsShort, it stays true while garbage collection holds the free space at its target.
   bool IsNearlyFull() const { return space_.available_bytes() < 3 * space_.reserve_bytes(); }
+  bool IsReserveLow() const { return space_.available_bytes() < space_.reserve_bytes() * 3 / 4; }
   bool HasSpaceForStep() const;
   // Adds a merge of the runs that are newer than all those being merged, if one is due.
   void PlanMerge(const IndexVersion& version);

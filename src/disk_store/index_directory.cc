@@ -90,12 +90,8 @@ Status IndexDirectory::Load() {
 Status IndexDirectory::RemoveUnusedFiles() {
   std::set<std::filesystem::path> used_paths = {GetManifestPath(version_->id)};
   for (const auto& file : CollectFiles(*version_)) used_paths.insert(GetFilePath(file->info().id));
-  const auto paths = ListDirectory(context_.layout.index());
-  if (!paths.ok()) return paths.status();
-  for (const std::filesystem::path& path : *paths) {
-    if (!used_paths.contains(path)) KASKADE_RETURN_IF_ERROR(context_.file_system.Remove(path));
-  }
-  return {};
+  return context_.file_system.RemoveEntries(context_.layout.index(),
+                                            [&](const auto& path) { return !used_paths.contains(path); });
 }
 
 Status IndexDirectory::Destroy() {

@@ -88,8 +88,7 @@ void DecompressEntries(std::string_view block, std::string& entries) {
 }  // namespace
 
 Result<std::shared_ptr<const IndexFile>> IndexFile::Open(const std::filesystem::path& path, const IndexFileInfo& info) {
-  const auto file = File::Open(path);
-  if (file.code() == StatusCode::kNotFound) return Status(StatusCode::kCorrupted, file.status().message());
+  const auto file = File::OpenRequired(path);
   if (!file.ok()) return file.status();
   std::vector<uint32_t> tables(size_t{info.block_count} + 1 + info.slot_count);
   std::string encoded(info.directory_bytes, '\0');
@@ -228,7 +227,7 @@ Result<std::shared_ptr<const IndexFile>> IndexFileWriter::Finish() {
   std::vector<uint32_t> tables(block_offsets_.size() + info.slot_count);
   const std::span<uint32_t> slots(std::ranges::copy(block_offsets_, tables.begin()).out, tables.end());
   for (const HashedKey& key : hashed_keys_) {
-    size_t position = uint64_t{key.position} * slots.size() >> 32;
+    size_t position = MapHashToSlot(key.position, slots.size());
     while (slots[position] != 0) position = position + 1 < slots.size() ? position + 1 : 0;
     slots[position] = key.slot;
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "disk_store/arithmetic.h"
 #include "disk_store/file_system.h"
 
 namespace kaskade {
@@ -61,7 +62,9 @@ class IndexFile {
 
   static constexpr size_t kTypicalProbeBytes = 64;
 
-  size_t GetSlotOffset(uint64_t hash) const { return info_.block_count + 1 + ((hash >> 32) * info_.slot_count >> 32); }
+  size_t GetSlotOffset(uint64_t hash) const {
+    return info_.block_count + 1 + MapHashToSlot(hash >> 32, info_.slot_count);
+  }
   // Replaces `buffer` with the blocks [`first`, `end`).
   Status ReadBlocks(uint32_t first, uint32_t end, DiskWait wait, std::string& buffer) const;
   // Returns the entries of `block`, which is in the `buffer` that starts with the block `first`. Those of a compressed

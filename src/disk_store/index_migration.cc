@@ -15,15 +15,6 @@ Status ConvertStatus(const rocksdb::Status& status) {
   return MakeError(is_damage ? StatusCode::kCorrupted : StatusCode::kIoError, "index: {}", status.ToString());
 }
 
-Status RemoveRunFiles(StoreContext& context) {
-  const auto paths = ListDirectory(context.layout.index());
-  if (!paths.ok()) return paths.status();
-  for (const std::filesystem::path& path : *paths) {
-    if (path.extension() == ".run") KASKADE_RETURN_IF_ERROR(context.file_system.Remove(path));
-  }
-  return {};
-}
-
 }  // namespace
 
 Status MigrateFormat1Index(IndexDirectory& directory, uint64_t max_file_bytes) {
@@ -31,7 +22,9 @@ Status MigrateFormat1Index(IndexDirectory& directory, uint64_t max_file_bytes) {
   const auto current = File::Open(context.layout.index() / "CURRENT");
   if (!current.ok()) return current.code() == StatusCode::kNotFound ? Status() : current.status();
   spdlog::info("store: converting the index in {} from disk format 1", context.layout.index().string());
-  KASKADE_RETURN_IF_ERROR(RemoveRunFiles(context));  // Of an interrupted call.
+  // An interrupted call may have left run files.
+  KASKADE_RETURN_IF_ERROR(context.file_system.RemoveEntries(
+      context.layout.index(), [](const auto& path) { return path.extension() == ".run"; }));
 
   rocksdb::Options options;
   options.compaction_style = rocksdb::kCompactionStyleUniversal;

@@ -112,14 +112,7 @@ void BatchBuilder::Add(JournalOperation& operation, const Bytes& payload) {
     if (operation.kind == OperationKind::kSetRecord) recovered_bytes_ += operation.payload_size;
   }
   Encoder encoder(operations_);
-  VisitStoredFields(operation, [&]<typename T>(const T& field) {
-    if constexpr (std::is_same_v<T, std::string_view>) {
-      encoder.Write(field.size());
-      operations_.append(field);
-    } else {
-      encoder.Write(field);
-    }
-  });
+  VisitStoredFields(operation, [&](const auto& field) { encoder.Write(field); });
   ++header_.operation_count;
   header_.operation_bytes = static_cast<uint32_t>(operations_.size());
 }
@@ -173,10 +166,10 @@ Result<ParsedBatch> ReadBatch(const File& file, uint64_t salt, Location start) {
   const BatchHeader& header = batch.header;
   KASKADE_RETURN_IF_ERROR(file.Read(GetOffset(start), {reinterpret_cast<char*>(&batch.header), sizeof(header)}));
   if (!IsValidHeader(header, salt, start)) return make_error("an invalid batch header");
-  char* memory = nullptr;
-  batch.buffer = Bytes::Allocate(header.operation_bytes, &memory);
-  KASKADE_RETURN_IF_ERROR(
-      file.Read(GetOffset(start) + sizeof(header) + header.payload_bytes, {memory, header.operation_bytes}));
+  Result<Bytes> buffer =
+      file.ReadBytes(GetOffset(start) + sizeof(header) + header.payload_bytes, header.operation_bytes);
+  if (!buffer.ok()) return buffer.status();
+  batch.buffer = std::move(*buffer);
   if (ComputeCrc32c(batch.buffer.view()) != header.operation_crc) return make_error("a batch with a wrong checksum");
   auto operations = ParseOperations(header, start, batch.buffer.view());
   if (!operations) return make_error("a batch with malformed operations");
@@ -207,18 +200,15 @@ Result<Sequence> FindDurableSequence(const File& file, uint64_t salt, Location s
 }
 
 Result<Bytes> ReadInlinePayload(const File& file, Location location, uint64_t size, uint32_t crc32c) {
-  char* memory = nullptr;
-  Bytes payload = Bytes::Allocate(size, &memory);
-  KASKADE_RETURN_IF_ERROR(file.Read(GetOffset(location), {memory, size}));
-  if (ComputeCrc32c(payload.view()) == crc32c) return payload;
+  Result<Bytes> payload = file.ReadBytes(GetOffset(location), size);
+  if (!payload.ok() || ComputeCrc32c(payload->view()) == crc32c) return payload;
   return MakeError(StatusCode::kCorrupted, "the payload at offset {} of {} has a wrong checksum", GetOffset(location),
                    file.path().string());
 }
 
 Result<Bytes> ReadInlinePayload(const Layout& layout, Location location, const RecordView& record) {
   if (record.size == 0) return Bytes();
-  const auto file = File::Open(layout.GetSegmentPath(GetSegment(location)));
-  if (file.code() == StatusCode::kNotFound) return Status(StatusCode::kCorrupted, file.status().message());
+  const auto file = File::OpenRequired(layout.GetSegmentPath(GetSegment(location)));
   if (!file.ok()) return file.status();
   return ReadInlinePayload(**file, location, record.size, record.crc32c);
 }

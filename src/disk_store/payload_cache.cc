@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "disk_store/arithmetic.h"
 
 namespace kaskade {
 namespace {
@@ -13,7 +14,7 @@ constexpr uint32_t kMaxHitCount = 7;
 
 }  // namespace
 
-size_t PayloadCache::GetSlotIndex(uint64_t key_hash) const { return (key_hash >> 32) * slots_.size() >> 32; }
+size_t PayloadCache::GetSlotIndex(uint64_t key_hash) const { return MapHashToSlot(key_hash >> 32, slots_.size()); }
 
 void PayloadCache::PrefetchSlot(uint64_t key_hash) const {
   if (!slots_.empty()) PrefetchObject(slots_[GetSlotIndex(key_hash)]);

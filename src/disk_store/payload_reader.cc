@@ -1,18 +1,10 @@
 #include "disk_store/payload_reader.h"
 
-#include <algorithm>
-
 #include "base/checksum.h"
+#include "store/chunk.h"
 
 namespace kaskade {
 namespace {
-
-Chunk SliceVerifiedPayload(Bytes payload, uint32_t crc32c, uint64_t offset, uint32_t length) {
-  if (offset == 0 && length >= payload.size()) return {std::move(payload), crc32c};
-  offset = std::min<uint64_t>(offset, payload.size());
-  const Bytes range = payload.Slice(offset, std::min<uint64_t>(length, payload.size() - offset));
-  return {range, ComputeCrc32c(range.view())};
-}
 
 // Returns nothing if the read would wait for the disk, or if the payload is damaged.
 std::optional<Bytes> ReadFromPageCache(const File& file, const StoredObject& object) {
@@ -31,7 +23,7 @@ void PayloadReader::Read(GroupId group, const StoredObject& object, uint64_t off
   if (record.size == 0) return done(Chunk());
   const Bytes* in_memory = state_.journal->FindUnwrittenPayload(object.location);
   if (in_memory == nullptr) in_memory = cache_.Find(RecordTable::ComputeHash(record.key), object.location);
-  if (in_memory != nullptr) return done(SliceVerifiedPayload(*in_memory, record.crc32c, offset, length));
+  if (in_memory != nullptr) return done(SliceChunk(*in_memory, record.crc32c, offset, length));
 
   const auto finish = [&](Result<Bytes> payload) {
     done(FinishRead(group, object, std::move(payload), offset, length));
@@ -57,7 +49,7 @@ Result<Chunk> PayloadReader::FinishRead(GroupId group, const StoredObject& objec
   if (payload.code() == StatusCode::kCorrupted) state_.MarkMissing(group, record.key, record.position, object.location);
   if (!payload.ok()) return payload.status();
   cache_.Offer(RecordTable::ComputeHash(record.key), object.location, *payload);
-  return SliceVerifiedPayload(std::move(*payload), record.crc32c, offset, length);
+  return SliceChunk(std::move(*payload), record.crc32c, offset, length);
 }
 
 }  // namespace kaskade

@@ -31,10 +31,9 @@ void Prefetcher::LoadRecord(GroupId group_id, std::string_view key, std::functio
       [this, instance, key = std::string(key)] { return ReadIndexedRecord(state_.index, instance, key); },
       [this, group_id, instance, generation = state_.totals.committed_generation,
        done = std::move(done)](RecordPointer record) mutable {
-        GroupStorage* current = state_.FindGroup(group_id);
+        GroupStorage* current = state_.FindGroup(group_id, instance);
         // After a checkpoint the record may be stale: a newer version may have been written, committed and evicted.
-        if (generation != state_.totals.committed_generation || current == nullptr ||
-            current->header.instance != instance) {
+        if (generation != state_.totals.committed_generation || current == nullptr) {
           return LoadRecord(group_id, record->key(), std::move(done));
         }
         current->records.AddFromIndex(std::move(record));

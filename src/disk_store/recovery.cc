@@ -183,9 +183,7 @@ class Recovery {
   }
 
   Status CheckBlobFiles() {
-    const auto staged_files = ListDirectory(layout_.staging());
-    if (!staged_files.ok()) return staged_files.status();
-    for (const auto& path : *staged_files) KASKADE_RETURN_IF_ERROR(file_system_.Remove(path));
+    KASKADE_RETURN_IF_ERROR(file_system_.RemoveEntries(layout_.staging(), [](const auto& /*path*/) { return true; }));
     const auto directories = ListDirectory(layout_.blobs());
     if (!directories.ok()) return directories.status();
     for (const auto& directory : *directories) {

@@ -31,7 +31,7 @@ struct Scrubber::StepResult {
                                                        record.size, cursor.blob_offset, kStepBytes)
                                               .code()
                                         : ReadInlinePayload(layout, indexed.location, record).code();
-    if (code == StatusCode::kCorrupted || code == StatusCode::kNotFound) {
+    if (code == StatusCode::kCorrupted) {
       suspects.push_back(CachedRecord::Create(record, false, indexed.location));
       return true;
     }
@@ -80,15 +80,14 @@ TimePoint Scrubber::Poll(TimePoint now) {
 
 void Scrubber::RecordSuspectTails() {
   for (const auto& [id, group] : state_.groups) {
-    if (!group->tail.empty()) suspect_tails_[id] = group->header.snapshot.applied.index + group->tail.size();
+    if (!group->tail.empty()) suspect_tails_[id] = group->last_index();
   }
 }
 
 bool Scrubber::HaveSuspectTailsBeenApplied() {
   const size_t applied_count = std::erase_if(suspect_tails_, [&](const auto& tail) {
-    const auto group = state_.groups.find(tail.first);
-    return group == state_.groups.end() || group->second->tail.empty() ||
-           group->second->header.snapshot.applied.index >= tail.second;
+    const GroupStorage* group = state_.FindGroup(tail.first);
+    return group == nullptr || group->tail.empty() || group->header.snapshot.applied.index >= tail.second;
   });
   return applied_count > 0 && suspect_tails_.empty();
 }

@@ -52,8 +52,7 @@ Result<std::shared_ptr<File>> SegmentTable::GetFile(SegmentId id) {
   if (segment == segments_.end()) return MakeError(StatusCode::kCorrupted, "segment {:08x} does not exist", id);
   if (segment->second.file) return segment->second.file;
   Result<std::shared_ptr<File>> file = segment->second.last_file.lock();
-  if (!*file) file = File::Open(layout_.GetSegmentPath(id));
-  if (file.code() == StatusCode::kNotFound) return Status(StatusCode::kCorrupted, file.status().message());
+  if (!*file) file = File::OpenRequired(layout_.GetSegmentPath(id));
   if (!file.ok()) return file;
   if (open_order_.size() >= max_open_count_) {
     if (const auto oldest = segments_.find(open_order_.front()); oldest != segments_.end()) oldest->second.file.reset();

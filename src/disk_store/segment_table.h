@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "disk_store/arithmetic.h"
 #include "disk_store/file_system.h"
 #include "disk_store/layout.h"
 
@@ -21,7 +22,7 @@ struct Segment {
   std::shared_ptr<File> file;     // Null unless it is open for reading.
   std::weak_ptr<File> last_file;  // Pending reads may still hold it after `file` is reset.
 
-  uint64_t GetGarbageBytes() const { return size - std::min(size, live_bytes); }
+  uint64_t GetGarbageBytes() const { return SubtractOrZero(size, live_bytes); }
 };
 
 // The segments' sizes and open files. For the node's thread only.
@@ -46,7 +47,7 @@ class SegmentTable {
   uint64_t written_bytes() const { return written_bytes_; }
   uint64_t collected_bytes() const { return collected_bytes_; }
   uint64_t live_bytes() const { return live_bytes_; }
-  uint64_t GetGarbageBytes() const { return total_bytes_ - std::min(total_bytes_, collected_bytes_ + live_bytes_); }
+  uint64_t GetGarbageBytes() const { return SubtractOrZero(total_bytes_, collected_bytes_ + live_bytes_); }
 
  private:
   const Layout& layout_;

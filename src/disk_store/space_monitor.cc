@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "disk_store/arithmetic.h"
+
 namespace kaskade {
 namespace {
 
@@ -15,8 +17,6 @@ constexpr uint64_t kMaxSpareSeconds = 60;  // Spare segments hold at most the wr
 constexpr uint64_t kSegmentsPerSecond = 4;
 constexpr uint64_t kMaxRateSegmentBytes = 8 * kMebibyte;
 constexpr uint64_t kToleratedGarbageSegmentCount = 8;
-
-uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 // 1% of a disk that the store fills, but little of a large disk that is nearly full of other data.
 uint64_t ComputeReserveBytes(uint64_t capacity_bytes, uint64_t used_bytes) {
@@ -121,7 +121,7 @@ void SpaceMonitor::UpdateSpaceState() {
   // Garbage collection frees this much for certain, because some segment then has its minimum share of garbage.
   const uint64_t total_bytes = state_.segments.total_bytes();
   const bool has_garbage =
-      total_bytes - std::min(total_bytes, state_.segments.live_bytes()) > reserve_bytes_ + total_bytes / 32;
+      SubtractOrZero(total_bytes, state_.segments.live_bytes()) > reserve_bytes_ + total_bytes / 32;
   if (available_bytes_ < reserve_bytes_ / 2) {
     space_state_ = SpaceState::kExhausted;
   } else if (uses_reserve && (!has_garbage || space_state_ != SpaceState::kNormal)) {

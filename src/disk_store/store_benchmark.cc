@@ -1,7 +1,6 @@
 // Measures the disk store alone, driven as a node drives it. CPU times are the whole process's, background work and
 // the benchmark's own key generation included. See docs/performance.md.
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -250,7 +249,7 @@ class Benchmark {
     Open(settings_.store);
     for (const auto& entry : std::filesystem::recursive_directory_iterator(settings_.store.directory)) {
       const auto file = File::Open(entry.path());
-      if (file.ok()) ::posix_fadvise((*file)->descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+      if (file.ok()) (*file)->EvictFromCache(0, (*file)->GetSize());
     }
   }
 

@@ -11,10 +11,9 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "disk_store/disk_store.h"
+#include "store/chunk.h"
 
 namespace kaskade {
-
-inline Chunk MakeChunk(const Bytes& data) { return {data, ComputeCrc32c(data.view())}; }
 
 inline LogEntry MakePut(LogIndex index, std::string key, const Bytes& payload) {
   return {.record = {.position = {1, index},

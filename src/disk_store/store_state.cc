@@ -75,7 +75,7 @@ void StoreState::Execute(const JournalOperation& operation) {
       RecordPointer record = create_record();
       KASKADE_CHECK(record->index > snapshot.applied.index);
       TruncateTail(group, record->index);
-      KASKADE_CHECK(record->index == snapshot.applied.index + group.tail.size() + 1);
+      KASKADE_CHECK(record->index == group.last_index() + 1);
       group.tail.push_back({std::move(record), operation.request, operation.unix_us, operation.result});
       return;
     }
@@ -122,6 +122,11 @@ void StoreState::Execute(const JournalOperation& operation) {
 GroupStorage* StoreState::FindGroup(GroupId id) const {
   const auto group = groups.find(id);
   return group == groups.end() ? nullptr : group->second.get();
+}
+
+GroupStorage* StoreState::FindGroup(GroupId id, GroupInstance instance) const {
+  GroupStorage* group = FindGroup(id);
+  return group != nullptr && group->header.instance == instance ? group : nullptr;
 }
 
 GroupStorage* StoreState::FindInstance(GroupInstance instance) const {
@@ -188,7 +193,7 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
 }
 
 void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index) {
-  while (!group.tail.empty() && group.header.snapshot.applied.index + group.tail.size() >= first_dropped_index) {
+  while (!group.tail.empty() && group.last_index() >= first_dropped_index) {
     RemoveLiveBytes(*group.tail.back().record);
     group.tail.pop_back();
   }

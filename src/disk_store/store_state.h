@@ -27,6 +27,7 @@ struct GroupStorage {
                bool is_new)
       : header(std::move(group_header)), records(index, totals, header.instance, counts, is_new) {}
 
+  LogIndex last_index() const { return header.snapshot.applied.index + tail.size(); }
   // Returns the tail's record at `index`, or null.
   CachedRecord* FindTailRecord(LogIndex index) const;
 
@@ -75,6 +76,8 @@ class StoreState {
   void Commit(JournalOperation operation, const Bytes& payload = {});
 
   GroupStorage* FindGroup(GroupId id) const;
+  // Returns null if `instance` of the group was deleted, even if the group was created again.
+  GroupStorage* FindGroup(GroupId id, GroupInstance instance) const;
   GroupStorage* FindInstance(GroupInstance instance) const;
   // Returns the key's put or tombstone, or null. May read the index.
   const CachedRecord* FindRecord(GroupId id, std::string_view key) const;

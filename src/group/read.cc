@@ -5,15 +5,10 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "store/chunk.h"
 
 namespace kaskade {
 namespace {
-
-Chunk SliceChunk(const Bytes& payload, uint32_t payload_crc32c, uint64_t offset, uint32_t length) {
-  offset = std::min<uint64_t>(offset, payload.size());
-  const Bytes data = payload.Slice(offset, std::min<uint64_t>(length, payload.size() - offset));
-  return {data, data.size() == payload.size() ? payload_crc32c : ComputeCrc32c(data.view())};
-}
 
 // Returns a callback that sends `reply` with the chunk, or without one if the read failed.
 Store::ReadCallback MakeReplySender(NodeContext& context, PeerId client, ReadReply&& reply) {

@@ -5,11 +5,14 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/status.h"
+#include "store/chunk.h"
 
 namespace kaskade {
 namespace {
 
 constexpr uint64_t kCapacityBytes = uint64_t{1} << 40;
+
+double MapToUnitInterval(uint64_t bits) { return static_cast<double>(bits >> 11) * 0x1p-53; }
 
 }  // namespace
 
@@ -25,7 +28,7 @@ MemoryStore::MemoryStore(MemoryImage image, const MemoryStoreOptions& options)
 
 void MemoryStore::RenewStoreId() { image_.identity.store_id = durable_image_.identity.store_id = random_() | 1; }
 
-bool MemoryStore::DrawFlag(double probability) { return static_cast<double>(random_() >> 11) * 0x1p-53 < probability; }
+bool MemoryStore::DrawFlag(double probability) { return MapToUnitInterval(random_()) < probability; }
 
 void MemoryStore::CompleteSync(Sequence sequence) {
   KASKADE_CHECK(sequence <= image_.sequence);
@@ -252,8 +255,7 @@ const MemoryPayload* MemoryStore::FindBlob(GroupId group, RequestId blob) const 
 bool MemoryStore::IsCached(GroupId /*group*/, std::string_view key) const {
   const uint64_t hash = HashKey(key);
   const uint64_t draw = (hash ^ cache_salt_) * 0x9E3779B97F4A7C15ULL;
-  return static_cast<double>(draw >> 11) * 0x1p-53 >= options_.cache_miss_probability ||
-         loaded_key_hashes_.contains(hash);
+  return MapToUnitInterval(draw) >= options_.cache_miss_probability || loaded_key_hashes_.contains(hash);
 }
 
 void MemoryStore::Prefetch(GroupId /*group*/, std::string_view key, std::function<void()> done) {
@@ -307,9 +309,7 @@ uint64_t MemoryStore::GetMissingCount(GroupId group) const {
 void MemoryStore::DeliverRange(const MemoryPayload& payload, uint64_t offset, uint32_t length, ReadCallback done) {
   RunCallback([payload, offset, length, done = std::move(done)] {
     if (payload.is_corrupt) return done(MakeError(StatusCode::kCorrupted, "the payload fails its checksum"));
-    const uint64_t start = std::min<uint64_t>(offset, payload.data.size());
-    const Bytes range = payload.data.Slice(start, std::min<uint64_t>(length, payload.data.size() - start));
-    done(Chunk{range, ComputeCrc32c(range.view())});
+    done(SliceChunk(payload.data, offset, length));
   });
 }
 
@@ -329,7 +329,7 @@ void MemoryStore::ReadPackedPayloads(GroupId group, std::vector<ObjectReference>
     size = static_cast<uint32_t>(object->payload.data.size());
     bytes += object->payload.data.view();
   }
-  packed.chunk = {Bytes::Copy(bytes), ComputeCrc32c(bytes)};
+  packed.chunk = MakeChunk(Bytes::Copy(bytes));
   RunCallback([packed = std::move(packed), done = std::move(done)] { done(packed); });
 }
 

@@ -17,7 +17,7 @@ namespace kaskade {
 struct MemoryStoreOptions {
   uint64_t seed = 1;                     // Also chooses store IDs, so give each open its own.
   double late_callback_probability = 0;  // A late callback waits for RunNextCallback.
-  double cache_miss_probability = 0;     // That a key is not cached until it is prefetched or looked up.
+  double cache_miss_probability = 0;     // That a key is not cached until it is prefetched.
 };
 
 // A deterministic Store in memory: the simulator's disk, and the reference model for the real store. Nothing happens by
