@@ -7,6 +7,7 @@
 #include "disk_store/blob_file.h"
 #include "disk_store/identity_file.h"
 #include "disk_store/journal_format.h"
+#include "disk_store/sync_mark.h"
 #include "disk_store/sync_tracker.h"
 
 namespace kaskade {

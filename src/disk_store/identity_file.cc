@@ -6,16 +6,15 @@
 #include <array>
 #include <random>
 
-#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/status.h"
+#include "disk_store/sealed_block.h"
 
 namespace kaskade {
 namespace {
 
 constexpr size_t kCopySize = 4096;
 constexpr size_t kCopyCount = 2;
-constexpr size_t kSyncMarkSize = 32;
 constexpr size_t kMaxClusterIdSize = 1024;
 constexpr std::string_view kIdentityMagic = "KASKADE-STORE\n";
 
@@ -24,24 +23,11 @@ uint64_t GenerateRandomId() {
   return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
-// Pads `content` with zeros and ends it with its checksum.
-std::string SealBlock(std::string content, size_t block_size) {
-  content.resize(block_size - sizeof(uint32_t));
-  const uint32_t crc = ComputeCrc32c(content);
-  return content.append(reinterpret_cast<const char*>(&crc), sizeof(crc));
-}
-
-std::optional<std::string> ReadBlock(const File& file, uint64_t offset, size_t block_size) {
-  std::string block(block_size, '\0');
-  if (!file.Read(offset, block).ok() || SealBlock(block, block_size) != block) return std::nullopt;
-  return block;
-}
-
 }  // namespace
 
 Result<IdentityRecord> ReadIdentity(const File& file) {
   for (size_t copy = 0; copy < kCopyCount; ++copy) {
-    const auto block = ReadBlock(file, copy * kCopySize, kCopySize);
+    const auto block = ReadSealedBlock(file, copy * kCopySize, kCopySize);
     if (!block || !block->starts_with(kIdentityMagic)) continue;
     Decoder decoder(std::string_view(*block).substr(kIdentityMagic.size()));
     uint32_t version = 0;
@@ -138,22 +124,12 @@ Status IdentityFile::WriteRecord() {
   record_.format_version = std::max(record_.format_version, kBaseFormatVersion);
   const std::string block = SealBlock(std::string(kIdentityMagic) + Encode(record_), kCopySize);
   std::array<uint64_t, kCopyCount> offsets = {0, kCopySize};
-  if (!ReadBlock(*file_, kCopySize, kCopySize)) std::ranges::reverse(offsets);
+  if (!ReadSealedBlock(*file_, kCopySize, kCopySize)) std::ranges::reverse(offsets);
   for (const uint64_t offset : offsets) {
     KASKADE_RETURN_IF_ERROR(file_system_.WriteBytes(*file_, offset, block));
     KASKADE_RETURN_IF_ERROR(file_system_.Sync(*file_));
   }
   return {};
-}
-
-Status WriteSyncMark(FileSystem& file_system, const File& file, const SyncMark& mark) {
-  return file_system.WriteBytes(file, 0, SealBlock(Encode(mark), kSyncMarkSize));
-}
-
-SyncMark ReadSyncMark(const File& file) {
-  SyncMark mark;
-  if (const auto block = ReadBlock(file, 0, kSyncMarkSize)) Decoder(*block).Read(mark);
-  return mark;
 }
 
 }  // namespace kaskade

@@ -1,7 +1,5 @@
 #pragma once
 
-// The two small files that are overwritten in place: the identity and the sync mark (docs/formats.md).
-
 #include <memory>
 #include <mutex>
 #include <string>
@@ -51,15 +49,5 @@ class IdentityFile {
 
 // Reads the identity without locking the directory.
 Result<IdentityRecord> ReadIdentity(const File& file);
-
-// Written after each journal sync and not synced itself, so it is a lower bound of what is durable.
-struct SyncMark {
-  Sequence sequence = 0;
-  Location end = 0;
-};
-
-Status WriteSyncMark(FileSystem& file_system, const File& file, const SyncMark& mark);
-// Returns zeros if the file is empty or damaged.
-SyncMark ReadSyncMark(const File& file);
 
 }  // namespace kaskade

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "disk_store/index_keys.h"
+#include "disk_store/run_writer.h"
 
 namespace kaskade {
 namespace {

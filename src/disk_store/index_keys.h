@@ -5,7 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "disk_store/journal_format.h"
+#include "disk_store/layout.h"
+#include "disk_store/record_view.h"
 
 namespace kaskade {
 

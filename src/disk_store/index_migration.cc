@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
+#include "disk_store/run_writer.h"
 
 namespace kaskade {
 namespace {

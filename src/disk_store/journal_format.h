@@ -11,28 +11,11 @@
 #include "base/records.h"
 #include "disk_store/file_system.h"
 #include "disk_store/layout.h"
+#include "disk_store/record_view.h"
 
 namespace kaskade {
 
 static_assert(std::endian::native == std::endian::little, "Fixed-width fields are stored in host byte order");
-
-// An encoded ObjectRecord, parsed without copying.
-struct RecordView {
-  std::string_view encoded;
-  LogPosition position;
-  EntryKind kind = EntryKind::kNoop;
-  std::string_view key;
-  uint64_t size = 0;
-  uint32_t crc32c = 0;
-  uint64_t modified_unix_us = 0;
-  std::string_view metadata;
-  std::optional<RequestId> blob;
-
-  static std::optional<RecordView> Parse(std::string_view encoded);
-  // Requires: `encoded` is valid, because this process encoded it or verified its checksum.
-  static RecordView ParseTrusted(std::string_view encoded);
-  ObjectRecord ToRecord() const;
-};
 
 // Operations record outcomes, not requests: replaying one takes no decision that depends on files or on the cache.
 enum class OperationKind : uint8_t {

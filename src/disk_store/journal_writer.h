@@ -9,6 +9,7 @@
 
 #include "disk_store/journal_format.h"
 #include "disk_store/store_context.h"
+#include "disk_store/sync_mark.h"
 #include "disk_store/write_behind.h"
 
 namespace kaskade {

@@ -8,6 +8,7 @@
 
 #include "disk_store/index_directory.h"
 #include "disk_store/index_keys.h"
+#include "disk_store/run_writer.h"
 
 namespace kaskade {
 

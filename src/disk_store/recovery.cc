@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/status.h"
 #include "disk_store/blob_file.h"
+#include "disk_store/sync_mark.h"
 
 namespace kaskade {
 namespace {
