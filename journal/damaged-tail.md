@@ -26,6 +26,35 @@ Three details came from working through the cases, before any test failed:
 
 The simulator's payload invariant used to skip a corrupted version. It now requires 2 copies less the number damaged.
 
+## A write that was acknowledged with no copy
+
+A second reader of the promise check noted that a retry could be told "ok" for a write that was never on 2 disks. There were two ways:
+
+1. One voter holds the uncommitted entry and its payload is damaged, and another voter's disk is replaced. The entry may have been committed, so
+   peering keeps it. The retry then found its request in the log, with the result `kOk`.
+2. `declare-lost` or `rebuild-map` commits the whole tail of one member, with its results. This needs no damage: one copy was acknowledged.
+
+The simulator missed both. It never wiped a disk beside a damaged uncommitted entry, and it did not check acknowledgements in a restarted group.
+
+| Option | Verdict |
+|---|---|
+| Drop the entry | Wrong if it was committed: an older value would be read |
+| Repair from the retry, and answer "ok" once 2 voters report no missing payload | The doubt is in memory, so the next primary answers "ok" with one copy. One other lost payload would block the answer for ever. |
+| Ask the voters for the payload before answering any duplicate | A new message, and one more round in ordinary failovers |
+| Change the result inside the kept entry | Other holders keep the old result at the same position |
+| Append the retry as a new write | Applied twice, under two versions |
+| Append a refusal entry with the result `kOutcomeUnknown` before the no-op; rule X rewrites the results in its snapshot | Chosen. A request's newest entry already stands for it, also in the released versions, so no format changes. An ordinary peering pays one comparison. |
+
+The retry also repairs the payload, so the key is readable again, but its answer stays "unknown". Rule X does not tell apart results that were
+committed before it, since their payloads may be gone too.
+
+One hole came from reading, not from a seed. Peering commits what two voters have acknowledged, which could be two damaged entries and only the
+first of their two refusals. It no longer commits through such a refusal (`UnknownOutcomeTest`).
+
+With the new fault and check, the old behaviour fails 28 (way 1) and 76 (way 2) of 20,000 seeds. Of 100,000 seeds, 604 keep an entry without a
+payload; a retry repairs an entry in 230 and a record in 41. The first run failed 5 of 20,000 with timeouts. The 3 that I traced had the new fault wipe a
+disk in a run that restores etcd, where no simulated operator names destroyed nodes. It is now off there, like the other faults that lose a disk.
+
 ## The voter-change loop
 
 With V = {A, B down, C's old store}, A started to promote C's new store, which no blocking set could acknowledge, and aborted after

@@ -18,7 +18,7 @@ enum class EntryKind : uint8_t {
   kNoop,     // Starts a term, or is the barrier of a voter change.
   kPut,      // Replaces the whole object.
   kDelete,   // Leaves a tombstone.
-  kRefusal,  // Records that a request had no effect. Releases the blob staged under the request's ID, if any.
+  kRefusal,  // Records a result other than kOk. Releases the unused blob staged under the request's ID, if any.
 };
 
 // One version of a key, without its payload. With kind kPut or kDelete it is also a record of the compacted log.

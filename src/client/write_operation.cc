@@ -213,6 +213,9 @@ void WriteOperation::Finish(const WriteReply& reply) {
     case StatusCode::kUnavailable:
       return done_(MakeError(reply.result, "write in group {}: no voter holds the uploaded payload; not applied",
                              request_.header.group));
+    case StatusCode::kOutcomeUnknown:
+      return done_(MakeError(reply.result, "write in group {}: disks that held it were lost; it may have been applied",
+                             request_.header.group));
     default:
       return done_(Status(reply.result, DescribeStatusCode(reply.result)));
   }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "data/scripted_cluster.h"
 
 namespace kaskade {
@@ -73,6 +75,102 @@ TEST_P(DamagedTailTest, DestroyedOtherHolderCostsOnlyThatObject) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Primaries, DamagedTailTest, testing::Values(0, 2));
+
+// Only node 0 ever holds `write_`, but no survivor can tell that once the disk of node 1 is replaced.
+class DestroyedPayloadTest : public DamagedTailTest {
+ protected:
+  DestroyedPayloadTest() {
+    cluster_.Isolate(0);
+    cluster_.SendRequest(0, write_);
+    cluster_.RunFor(20ms);
+    RestartWithDamage();
+  }
+
+  void ReplaceDiskOfNode1() {
+    cluster_.CommitEpoch([](ClusterMap& map) { ++map.nodes[1].generation; });
+  }
+
+  void ExpectRetryToRepairBothSurvivors(const WriteReply& reply) {
+    EXPECT_EQ(reply.header.code, ReplyCode::kOk);
+    EXPECT_EQ(reply.result, StatusCode::kOutcomeUnknown);
+    cluster_.RunFor(2s);
+    EXPECT_EQ(cluster_.Read(cluster_.row().primary.node, "key"), "new");
+    for (const NodeId node : {0, 2}) EXPECT_EQ(cluster_.GetStore(node).GetMissingCount(0), 0);
+  }
+
+  const WriteRequest write_ = cluster_.MakePut("key", "new");
+};
+
+TEST_P(DestroyedPayloadTest, RetryDuringPeeringIsNotAcknowledged) {
+  cluster_.SendRequest(GetParam(), write_);
+  cluster_.RunFor(20ms);
+  ReplaceDiskOfNode1();
+  ExpectRetryToRepairBothSurvivors(cluster_.AwaitReply<WriteReply>().value_or(WriteReply{}));
+}
+
+TEST_P(DestroyedPayloadTest, RetryAtALaterPrimaryIsNotAcknowledged) {
+  ReplaceDiskOfNode1();
+  EXPECT_EQ(cluster_.Read(GetParam(), "key"), "unavailable");
+  const NodeId next_primary = 2 - GetParam();
+  cluster_.Crash(next_primary);
+  cluster_.Restart(next_primary);
+  cluster_.Appoint(next_primary);
+  ExpectRetryToRepairBothSurvivors(cluster_.Write(next_primary, write_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Primaries, DestroyedPayloadTest, testing::Values(0, 2));
+
+TEST(UnknownOutcomeTest, PrimaryThatFailsBetweenTwoOutcomesLeavesBothUnknown) {
+  ScriptedCluster cluster({.max_message_bytes = 1});
+  cluster.Isolate(2);
+  cluster.SetFilter(
+      [](NodeId, NodeId, const Message& message) { return std::holds_alternative<AppendReply>(message); });
+  const std::array writes{cluster.MakePut("first", "value"), cluster.MakePut("second", "value")};
+  for (const WriteRequest& write : writes) cluster.SendRequest(0, write);
+  cluster.RunFor(20ms);
+  for (const NodeId node : {0, 1}) {
+    cluster.Crash(node);
+    for (size_t count = 0; count < writes.size(); ++count) cluster.DamageTail(node);
+    cluster.Restart(node);
+  }
+  cluster.Heal();
+  cluster.SetFilter([&](NodeId, NodeId, const Message& message) {
+    const auto* append = std::get_if<Append>(&message);
+    return append != nullptr && std::ranges::any_of(append->entries, [&](const LogEntry& entry) {
+             return entry.request == writes[1].request && entry.result == StatusCode::kOutcomeUnknown;
+           });
+  });
+  cluster.Appoint(0);
+  cluster.RunFor(2s);
+  cluster.Crash(0);
+  cluster.SetFilter({});
+  cluster.Appoint(1);
+  cluster.RunFor(1s);
+  cluster.Restart(0);
+  cluster.RunFor(2s);
+  for (const WriteRequest& write : writes) EXPECT_EQ(cluster.Write(1, write).result, StatusCode::kOutcomeUnknown);
+}
+
+TEST(LineageTest, RetryOfAWriteThatOnlyTheSourceHeldIsNotAcknowledged) {
+  ScriptedCluster cluster;
+  const WriteRequest write = cluster.MakePut("key", "value");
+  cluster.Isolate(0);
+  cluster.SendRequest(0, write);
+  cluster.RunFor(20ms);
+  for (const NodeId node : {0, 1, 2}) cluster.Crash(node);
+  cluster.DamageTail(0);
+  cluster.Heal();
+  cluster.Restart(0);
+  cluster.CommitEpoch([](ClusterMap& map) {
+    GroupRow& row = map.groups[0];
+    row.term = row.lineage = map.epoch;
+    row.lineage_source = row.primary;
+    row.voters = {row.primary, map.GetMember(3)};
+    row.targets = {0, 3};
+  });
+  EXPECT_EQ(cluster.Write(0, write).result, StatusCode::kOutcomeUnknown);
+  EXPECT_EQ(cluster.Read(0, "key"), "value");
+}
 
 TEST(DamagedFollowerTest, AcknowledgesOnlyOnceThePayloadIsDurableAgain) {
   ScriptedCluster cluster;

@@ -221,8 +221,7 @@ void PayloadRecovery::Repair(GroupId group_id, const ObjectRecord& record, const
   Store& store = context_.store;
   if (group == nullptr || store.GetSpaceState() == SpaceState::kExhausted) return;
   KASKADE_COVER("recovery: repair a payload");
-  store.RepairPayload(group_id, record.key, record.position, payload);
-  group->replica().has_unsynced_repairs = true;
+  group->replica().RepairPayload(record, payload);
   if (store.GetMissingCount(group_id) == 0) groups_.Wake(group_id);
 }
 

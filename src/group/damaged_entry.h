@@ -24,4 +24,11 @@ struct DamageVerdict {
 DamageVerdict JudgeDamagedEntry(const Replica& replica, const std::vector<Report>& reports,
                                 const VoterSet& voters_without_history, LogPosition position);
 
+// Returns an entry with the result kOutcomeUnknown for each uncommitted entry of `log` that lacks its payload. That
+// payload may never have been on 2 voters, so a retry of its write must not be acknowledged.
+std::vector<LogEntry> MakeUnknownOutcomeEntries(const GroupLog& log);
+
+// Stores the payload of `retry` if this member has the entry or record of that request without it.
+void RepairFromRetry(Replica& replica, const WriteRequest& retry);
+
 }  // namespace kaskade

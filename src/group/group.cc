@@ -255,6 +255,12 @@ void Group::AdoptLineage() {
   snapshot.lineage = replica_.row.lineage;
   // Requests in the lost part of the log may be retried, and their outcome is unknown.
   snapshot.result_horizon_unix_us = std::max(snapshot.result_horizon_unix_us, replica_.context.clock.unix_us);
+  // A write in the surviving part has one copy at most, so a retry of it must not be acknowledged either.
+  for (RequestResult& result : snapshot.results) {
+    if (result.result == StatusCode::kOk && !KASKADE_PLANTED_BUG("acknowledge_across_lineages")) {
+      result.result = StatusCode::kOutcomeUnknown;
+    }
+  }
   log.InstallSnapshot(snapshot);
   replica_.acknowledged = {};
   replica_.gate_sequence = store.RequestSync();

@@ -261,6 +261,10 @@ void Peering::CommitProvenEntries() {
       const LogPosition shared = std::min(other, report.acknowledged);
       if (other.term != report.acknowledged.term || shared.index <= log.commit_index() || !log.Contains(shared))
         continue;
+      // The unknown outcomes of a term commit only with its no-op, so that no damaged entry commits without its own.
+      if (log.GetEntry(shared.index).result == StatusCode::kOutcomeUnknown &&
+          !KASKADE_PLANTED_BUG("commit_some_unknown_outcomes"))
+        continue;
       KASKADE_COVER("peering: commit entries that two voters acknowledged");
       log.CommitThrough(shared.index);
     }

@@ -37,6 +37,12 @@ struct Replica {
     if (log.RepairEntries(entries)) gate_sequence = context.store.RequestSync();
   }
 
+  // Takes `record` out of the missing set. See Store::RepairPayload.
+  void RepairPayload(const ObjectRecord& record, const Bytes& payload) {
+    context.store.RepairPayload(group, record.key, record.position, payload);
+    has_unsynced_repairs = true;
+  }
+
   GroupHeader MakeHeader(Epoch receiver_incarnation, bool with_row = false) const {
     GroupHeader header{group, row.term, row.version, context.self, context.incarnation, receiver_incarnation};
     if (with_row) header.row = row;

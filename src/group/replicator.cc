@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/instrumentation.h"
+#include "group/damaged_entry.h"
 
 namespace kaskade {
 namespace {
@@ -24,6 +25,8 @@ Replicator::Replicator(Replica& replica, const std::vector<Report>& reports)
     Rewind(*progress, report.last, report.commit_index);
     progress->probing = false;
   }
+  // These precede the no-op, so that they commit together with the damaged entries.
+  for (LogEntry& entry : MakeUnknownOutcomeEntries(replica_.log)) Append(std::move(entry));
   first_index_ = AppendBarrier();
 }
 

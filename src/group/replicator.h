@@ -40,7 +40,7 @@ struct Progress {
 // Rule W: sends a primary's log to the other voters and to learners, and commits what 2 voters hold durably.
 class Replicator {
  public:
-  // Appends the term's first entry. Requires: peering is complete, with `reports`.
+  // Appends the term's no-op, at `first_index()`. Requires: peering is complete, with `reports`.
   Replicator(Replica& replica, const std::vector<Report>& reports);
 
   // Gives `entry` the next position, which it returns. Poll sends it.

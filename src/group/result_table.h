@@ -23,7 +23,7 @@ class ResultTable {
   bool Trim(size_t max_count, uint64_t oldest_unix_us);
 
   // Only a primary looks requests up, so only it pays for the hash table. While the table is enabled, Register must be
-  // called for each request that enters the log. A request's own entry stands for it, and otherwise the
+  // called for each request that enters the log. A request's newest own entry stands for it, and otherwise the
   // first release of its blob.
   void EnableLookup();
   void DisableLookup() { indexes_.reset(); }

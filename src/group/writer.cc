@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "group/damaged_entry.h"
 
 namespace kaskade {
 namespace {
@@ -92,6 +93,7 @@ bool Writer::HandleDuplicate(PeerId client, const WriteRequest& request) {
     if (result != StatusCode::kCancelled || !is_forgotten) {
       KASKADE_COVER("writer: duplicate request");
       ++replica_.context.counters.duplicate_writes;
+      if (result == StatusCode::kOutcomeUnknown) RepairFromRetry(replica_, request);
       AwaitCommit(client, request.header, is_committed ? results.GetResult(*index).position : log.GetPosition(*index),
                   result);
       return true;

@@ -161,8 +161,8 @@ struct WriteRequest {
 
 struct WriteReply {
   ReplyHeader header;
-  // With code kOk, the committed outcome: kOk, kNotFound, kConditionFailed, kUnavailable if abandoned, or kCancelled if
-  // the staged blob expired.
+  // With code kOk, the committed outcome: kOk, kNotFound, kConditionFailed, kUnavailable if abandoned, kCancelled if
+  // the staged blob expired, or kOutcomeUnknown if the write is in the log but may never have been on 2 voters.
   StatusCode result = StatusCode::kOk;
   LogPosition position;
   uint64_t suggested_unix_us = 0;  // With kStaleRequest.

@@ -53,13 +53,16 @@ void ClientProcess::ScheduleRandomRequest() {
 
 void ClientProcess::StartRequest(RequestKind kind, uint32_t key, DoneCallback done) {
   ++pending_count_;
-  DoneCallback finish = [this, start_time = environment_.GetTime(), done = std::move(done)](const Status& status) {
+  DoneCallback finish = [this, kind, key, start_time = environment_.GetTime(),
+                         done = std::move(done)](const Status& status) {
     --pending_count_;
     const bool is_late = environment_.GetTime() >= start_time + kLongTimeout;
     const bool is_impossible = status.code() == StatusCode::kInvalidArgument ||
                                status.code() == StatusCode::kCorrupted || status.code() == StatusCode::kIoError ||
                                status.code() == StatusCode::kPermissionDenied;
-    if ((is_late || is_impossible) && cluster_.lost_groups.empty()) {
+    const bool may_be_unreadable = (kind == RequestKind::kGet || kind == RequestKind::kDownload) &&
+                                   cluster_.destroyed_payloads.contains(history_.GetKeys()[key]);
+    if ((is_late || is_impossible) && cluster_.lost_groups.empty() && !may_be_unreadable) {
       throw Failure("request {}: {}: {}", is_late ? "timeout" : "error", Describe(GetId()), status.message());
     }
     done(status);

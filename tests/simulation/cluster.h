@@ -40,6 +40,8 @@ struct Cluster {
   // What one member held before a rollback that the monitors may miss. No disk is damaged after it.
   std::optional<std::pair<Member, MemoryImage>> rolled_back_disk;
   std::multiset<std::pair<GroupId, LogIndex>> corrupted_versions;
+  // By key, the puts that may have lost every copy of their payload before they were committed.
+  std::map<std::string, std::set<LogPosition>> destroyed_payloads;
   // Groups that lost more copies than the fault model allows, so that acknowledged writes may be gone.
   std::set<GroupId> lost_groups;
 };

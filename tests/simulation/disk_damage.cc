@@ -135,11 +135,33 @@ void DiskDamage::CorruptTail(NodeProcess& node, GroupId group) {
       return HoldsPayload(disk.second.FindGroup(group), entry.record);
     });
     if ((is_committed || has_lost_copy) && !HasOtherCopy(group, entry.record, node.GetNodeId())) continue;
-    KASKADE_TRACE(cluster_.environment, "FAULT n{} corrupts the unapplied {}", node.GetNodeId(), Describe(entry));
-    entry.payload.reset();
-    cluster_.corrupted_versions.emplace(group, entry.index());
+    CorruptEntry(node, group, entry);
   }
   node.ReplaceDisk(std::move(image));
+}
+
+bool DiskDamage::DestroyUncommittedPayloads(NodeProcess& holder, NodeProcess& other, GroupId group) {
+  MemoryImage image = holder.GetImage();
+  const auto stored = image.groups.find(group);
+  if (&holder == &other || stored == image.groups.end() || !CanLoseDisk(other)) return false;
+  bool has_damaged = false;
+  for (LogEntry& entry : stored->second.tail) {
+    if (!entry.payload || entry.record.size == 0) continue;
+    if (entry.index() <= invariants_.GetLog(group).GetLastPosition().index) continue;
+    CorruptEntry(holder, group, entry);
+    cluster_.destroyed_payloads[entry.record.key].insert(entry.record.position);
+    has_damaged = true;
+  }
+  if (!has_damaged) return false;
+  holder.ReplaceDisk(std::move(image));
+  ReplaceDisk(other, {});
+  return true;
+}
+
+void DiskDamage::CorruptEntry(const NodeProcess& node, GroupId group, LogEntry& entry) {
+  KASKADE_TRACE(cluster_.environment, "FAULT n{} corrupts the unapplied {}", node.GetNodeId(), Describe(entry));
+  entry.payload.reset();
+  cluster_.corrupted_versions.emplace(group, entry.index());
 }
 
 std::vector<Member> DiskDamage::DestroyVoters(GroupId group) {

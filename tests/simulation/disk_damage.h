@@ -7,7 +7,7 @@
 
 namespace kaskade::simulation {
 
-// The faults that destroy data. All but DestroyVoters do nothing unless the fault model promises to survive them.
+// The faults that destroy data. All but the Destroy calls do nothing unless the fault model promises to survive them.
 class DiskDamage {
  public:
   DiskDamage(Cluster& cluster, const Invariants& invariants);
@@ -18,6 +18,9 @@ class DiskDamage {
   void CorruptPayload(NodeProcess& node, GroupId group);
   // Damages payloads of unapplied entries. Requires: `node` is not running.
   void CorruptTail(NodeProcess& node, GroupId group);
+  // Damages all uncommitted payloads of `group` on `holder`, and kills and wipes `other`. Returns false if it did
+  // nothing. Requires: `holder` is not running.
+  bool DestroyUncommittedPayloads(NodeProcess& holder, NodeProcess& other, GroupId group);
   // Kills and wipes at least two voters of `group`, and returns them.
   std::vector<Member> DestroyVoters(GroupId group);
 
@@ -28,6 +31,7 @@ class DiskDamage {
   bool HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const;
   // Requires: the scenario waits for all voters, which promises to survive this.
   bool RollBackUndetectably(NodeProcess& node, const MemoryImage& snapshot);
+  void CorruptEntry(const NodeProcess& node, GroupId group, LogEntry& entry);
   void ReplaceDisk(NodeProcess& node, MemoryImage image);
 
   Cluster& cluster_;

@@ -101,6 +101,12 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
     case FaultKind::kCorruptTail:
       KillUntil(node, random_.DrawFlag(0.5), end_time);
       return damage_.CorruptTail(node, group);
+    case FaultKind::kDestroyUncommittedPayloads: {
+      KillUntil(node, random_.DrawFlag(0.5), end_time);
+      NodeProcess& other = cluster_.nodes[random_.DrawElement(cluster_.GetMap().groups[group].voters).node];
+      if (damage_.DestroyUncommittedPayloads(node, other, group)) KillUntil(other, false, end_time);
+      return;
+    }
     case FaultKind::kWipe:
     case FaultKind::kRollBack:
       if (kind == FaultKind::kWipe ? damage_.Wipe(node) : damage_.RollBack(node)) KillUntil(node, false, end_time);

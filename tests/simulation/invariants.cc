@@ -32,7 +32,7 @@ void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const Lo
   const auto request = requests_.find(entry.request);
   log.Append(entry, request == requests_.end() ? nullptr : &request->second);
   CheckEntryCopies(group, entry.record.position);
-  CheckPayloadCopies(group, entry.record);
+  CheckCommittedPayload(group, entry.record);
 }
 
 void Invariants::HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) {
@@ -67,6 +67,10 @@ void Invariants::HandleWriteReply(PeerId client, const WriteReply& reply) {
   if (reply.header.code != ReplyCode::kOk || reply.result != StatusCode::kOk) return;
   const WriteRequest& request = requests_.at(requests_by_tag_.at({client, reply.header.tag}));
   const GroupId group = request.header.group;
+  const Epoch lineage = cluster_.GetMap().groups[group].lineage;
+  if (reply.header.row_version >= lineage && reply.position.term < lineage) {
+    throw Failure("lost lineage: {} of G{} is acknowledged in lineage {}", Describe(reply.position), group, lineage);
+  }
   ClaimCommitted(group, reply.position, "an acknowledgement");
   const ObjectRecord* newest = logs_[group].FindRecord(request.key);
   if (newest != nullptr && newest->position.index > reply.position.index) return;
@@ -120,9 +124,15 @@ void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) c
   }
 }
 
+void Invariants::CheckCommittedPayload(GroupId group, const ObjectRecord& record) const {
+  const auto destroyed = cluster_.destroyed_payloads.find(record.key);
+  if (destroyed != cluster_.destroyed_payloads.end() && destroyed->second.contains(record.position)) return;
+  CheckPayloadCopies(group, record);
+}
+
 void Invariants::CheckAllPayloadsPeriodically() {
   for (GroupId group = 0; group < logs_.size(); ++group) {
-    for (const auto& [key, record] : logs_[group].GetRecords()) CheckPayloadCopies(group, *record);
+    for (const auto& [key, record] : logs_[group].GetRecords()) CheckCommittedPayload(group, *record);
   }
   cluster_.environment.Schedule(40ms, [this] { CheckAllPayloadsPeriodically(); });
 }

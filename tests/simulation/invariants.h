@@ -41,6 +41,8 @@ class Invariants final : public StoreObserver {
   void HandleEpoch(const ClusterMap& previous, const MapDelta& delta);
   void CheckEntryCopies(GroupId group, LogPosition position) const;
   void CheckPayloadCopies(GroupId group, const ObjectRecord& record) const;
+  // Like CheckPayloadCopies, but a destroyed payload may commit as long as it is not acknowledged.
+  void CheckCommittedPayload(GroupId group, const ObjectRecord& record) const;
   void CheckAllPayloadsPeriodically();
   bool IsLost(GroupId group) const { return cluster_.lost_groups.contains(group); }
 

@@ -236,7 +236,8 @@ void FocusOnThrottledRecovery(KeyedRandom& random, Scenario& scenario) {
 void FocusOnEtcdRestore(Scenario& scenario) {
   scenario.restores_etcd = true;
   GetWeight(scenario, FaultKind::kRetarget) = 20;
-  for (const FaultKind kind : {FaultKind::kWipe, FaultKind::kRollBack, FaultKind::kDestroyVoters, FaultKind::kDrain}) {
+  for (const FaultKind kind : {FaultKind::kWipe, FaultKind::kRollBack, FaultKind::kDestroyVoters,
+                               FaultKind::kDestroyUncommittedPayloads, FaultKind::kDrain}) {
     GetWeight(scenario, kind) = 0;
   }
 }

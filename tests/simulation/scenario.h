@@ -42,6 +42,7 @@ enum class FaultKind : uint8_t {
   kPowerLossEverywhere,
   kCutOffFollowers,
   kRestartBeforeReplies,
+  kDestroyUncommittedPayloads,
   kCount,
 };
 

@@ -68,11 +68,12 @@ class Simulation {
   void VerifyCluster() {
     ClientProcess& verifier = clients_.emplace_back(cluster_, history_, clients_.size(), true);
     const std::vector<std::string>& keys = history_.GetKeys();
-    if (!cluster_.lost_groups.empty()) {
+    if (!cluster_.lost_groups.empty() || !cluster_.destroyed_payloads.empty()) {
       // Payloads that are gone for good keep a group from being clean until they are overwritten.
       history_.ForgetLostKeys();
       RunRequests(verifier, RequestKind::kPut, [&](uint32_t key) {
-        return cluster_.lost_groups.contains(cluster_.GetMap().GetGroupOfKey(keys[key]));
+        return cluster_.lost_groups.contains(cluster_.GetMap().GetGroupOfKey(keys[key])) ||
+               cluster_.destroyed_payloads.contains(keys[key]);
       });
     }
     // The cluster must become clean while it is idle, since requests could hide a lost wake-up.
