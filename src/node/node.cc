@@ -211,6 +211,8 @@ class NodeImpl final : public Node, private ControlPlane {
         detector_.emplace(options_.liveness, FailureDetector::Identity{options_.id, incarnation_, monitors_}, clock_,
                           GetMap(), network_, [this] { return store_.GetDurableSequence(); });
         map_follower_.Start(static_cast<uint32_t>(monitor.id), incarnation_);
+        // After a repeated registration the map may already have `incarnation_`, and then no delta follows.
+        if (GetMap().GetNode(options_.id).incarnation == incarnation_) HandleMapDelta({});
         return;
       case BootReply::Outcome::kRolledBack:
         KASKADE_COVER("node.boot_rolled_back");

@@ -134,6 +134,30 @@ TEST_F(NodeTest, RegistersAgainIfNoMapReachesItsBootEpoch) {
   EXPECT_NE(node_->GetDataService(), nullptr);
 }
 
+class RepeatedRegistrationTest : public NodeTest {
+ protected:
+  // The first registration is lost. The node has a map of `map_epoch` before the second one returns `incarnation`.
+  void RegisterTwice(Epoch map_epoch, Epoch incarnation) {
+    Deliver(MakeMonitorPeer(0), BootReply{BootReply::Outcome::kRegistered, options_.seed, kIncarnation + 1000});
+    DeliverSnapshot(map_epoch);
+    RunFor(options_.boot_map_timeout);
+    ASSERT_EQ(node_->GetDataService(), nullptr);
+    Deliver(MakeMonitorPeer(0), BootReply{BootReply::Outcome::kRegistered, options_.seed, incarnation});
+  }
+};
+
+TEST_F(RepeatedRegistrationTest, ServesAtOnceIfTheMapAlreadyHasTheIncarnation) {
+  RegisterTwice(kIncarnation, kIncarnation);
+  EXPECT_NE(node_->GetDataService(), nullptr);
+  EXPECT_THAT(TakeSent<NodeStatus>(), ElementsAre(testing::Field(&NodeStatus::incarnation, kIncarnation)));
+}
+
+TEST_F(RepeatedRegistrationTest, WaitsIfAMapFromALostEpochLacksTheIncarnation) {
+  RegisterTwice(kIncarnation + 999, kIncarnation + 1);
+  EXPECT_EQ(node_->GetDataService(), nullptr);
+  EXPECT_FALSE(node_->GetExitStatus());
+}
+
 TEST_F(NodeTest, RolledBackStoreIsRenewedOnce) {
   const BootRequest first = TakeSent<BootRequest>().back();
   const BootReply reply = {BootReply::Outcome::kRolledBack, first.boot_nonce};
