@@ -11,7 +11,7 @@
 
 namespace kaskade::liveness {
 
-// What one monitor has observed of all nodes. FailureArbiter collects it, and VerdictRules judges it.
+// What one monitor has observed of all nodes. EvidenceCollector records it, and VerdictRules judges it.
 struct ArbiterState {
   ArbiterState(const LivenessOptions& liveness_options, const Clock& clock)
       : options(liveness_options),
@@ -35,6 +35,11 @@ struct ArbiterState {
 
   Duration GetSharedLag() const { return std::max(cluster_round_trip_time, cluster_lag); }
 
+  void AddSuspect(NodeId node) {
+    const bool added = suspects.insert(node).second;
+    if (added || nodes[node].evidence.disconnect_count > 0) next_verdict_time = {};
+  }
+
   const LivenessOptions options;
   LagMeter lag_meter;
   RoundTripTimes round_trip_times;
@@ -44,6 +49,7 @@ struct ArbiterState {
   size_t up_count = 0;
   size_t domain_count = 0;
   std::set<NodeId> suspects;
+  TimePoint next_verdict_time;  // When `suspects` are judged again.
   bool defers_to_other_monitors = false;
   uint32_t heartbeat_domain = 0;  // Of the newest heartbeat or probe reply.
   TimePoint heartbeat_time;

@@ -30,7 +30,7 @@ struct LivenessOptions {
   Duration probe_timeout = 70ms;       // A monitor marks a reported node down if its own probe is unanswered this long.
   Duration partition_timeout = 500ms;  // Or if reports from two racks last this long, although its probe is answered.
   Duration lone_partition_timeout = 100ms;  // The same for three racks, if nobody else accuses the reporters.
-  Duration boot_timeout = 5s;               // Added to all three until the first heartbeat of an incarnation.
+  Duration boot_timeout = 5s;               // Added to all three until a heartbeat shows the map of its boot.
   // A monitor that hears only one rack leaves the verdict to the other monitors for at most this time.
   Duration cut_off_timeout = 10s;
   // After a verdict of partition a node stays down for a time that doubles with each repetition.
