@@ -28,12 +28,20 @@ const NodeRecord& ClusterMap::GetNode(NodeId node) const {
   return node < nodes.size() ? nodes[node] : kUnused;
 }
 
+size_t ClusterMap::CountLiveVoters(const GroupRow& row) const {
+  return std::ranges::count_if(row.voters, [&](Member voter) { return IsLive(voter); });
+}
+
+bool ClusterMap::AreTargetsLiveVoters(const GroupRow& row) const {
+  return std::ranges::all_of(row.targets, [&](NodeId target) { return GetNode(target).up && IsVoter(row, target); });
+}
+
 bool ClusterMap::CanEverPeer(const GroupRow& row) const {
-  return std::ranges::count_if(row.voters, [&](Member voter) { return GetMember(voter.node) != voter; }) <= 1;
+  return std::ranges::count_if(row.voters, [&](Member voter) { return !IsCurrent(voter); }) <= 1;
 }
 
 bool ClusterMap::HasLostLineageSource(const GroupRow& row) const {
-  return Contains(row.voters, row.lineage_source) && GetMember(row.lineage_source.node) != row.lineage_source;
+  return Contains(row.voters, row.lineage_source) && !IsCurrent(row.lineage_source);
 }
 
 GroupId ClusterMap::GetGroupOfKey(std::string_view key) const {

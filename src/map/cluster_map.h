@@ -116,11 +116,18 @@ struct ClusterMap {
   // Returns an unused record for an unknown `node`.
   const NodeRecord& GetNode(NodeId node) const;
   Member GetMember(NodeId node) const { return {node, GetNode(node).generation}; }
+  // Whether `member` is the current store of its node, up or not.
+  bool IsCurrent(Member member) const { return GetMember(member.node) == member; }
   // Whether `member` is the current store of a node that is up.
   bool IsLive(Member member) const {
     const NodeRecord& record = GetNode(member.node);
     return record.up && record.generation == member.generation;
   }
+
+  // Whether the current store of `node` is a voter of `row`.
+  bool IsVoter(const GroupRow& row, NodeId node) const { return Contains(row.voters, GetMember(node)); }
+  size_t CountLiveVoters(const GroupRow& row) const;
+  bool AreTargetsLiveVoters(const GroupRow& row) const;
 
   // Whether the stores of a blocking set of `row`'s voters still exist, up or not. If not, only rule X restarts it.
   bool CanEverPeer(const GroupRow& row) const;

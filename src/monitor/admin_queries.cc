@@ -6,20 +6,13 @@
 #include <set>
 
 #include "base/status.h"
+#include "monitor/id_list.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {
 namespace {
 
 using nlohmann::json;
-
-constexpr size_t kMaxListedGroups = 10;
-
-std::string FormatFirstGroups(std::vector<GroupId> groups) {
-  const bool is_truncated = groups.size() > kMaxListedGroups;
-  groups.resize(std::min(groups.size(), kMaxListedGroups));
-  return fmt::format("{}{}", fmt::join(groups, ", "), is_truncated ? ", ..." : "");
-}
 
 const char* GetStateName(GroupState state) {
   if (state == GroupState::kPeering) return "unavailable";
@@ -97,7 +90,7 @@ std::string ExplainDegradation(const ClusterView& view, GroupId group) {
     if (!map.GetNode(target).up) return fmt::format("it serves, but its target, node {}, is down", target);
   }
   for (const NodeId target : row.targets) {
-    if (Contains(row.voters, map.GetMember(target))) continue;
+    if (map.IsVoter(row, target)) continue;
     return fmt::format("it serves, while node {} catches up to become a voter", target);
   }
   const uint64_t missing_count = view.reports.FindHealth(group)->missing_count;
@@ -157,7 +150,7 @@ json DescribeCluster(const ClusterView& view) {
     monitors.push_back({{"index", index}, {"up", view.leadership.IsAlive(index)}});
   }
   json& unavailable = result["first_unavailable_groups"] = json::array();
-  for (GroupId group = 0; group < map.groups.size() && unavailable.size() < kMaxListedGroups; ++group) {
+  for (GroupId group = 0; group < map.groups.size() && unavailable.size() < kMaxListedIds; ++group) {
     if (view.reports.GetGroupState(group) == GroupState::kPeering) unavailable.push_back(group);
   }
   result["nodes"] = DescribeNodes(view);
@@ -194,7 +187,7 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
   }
   if (blocking_groups.empty()) return {};
   return MakeError(StatusCode::kConditionFailed, "{} groups would keep fewer than 2 complete live voters: {}",
-                   blocking_groups.size(), FormatFirstGroups(blocking_groups));
+                   blocking_groups.size(), FormatFirstIds(blocking_groups));
 }
 
 Status CheckSafeToDestroy(const ClusterMap& map, const std::vector<NodeId>& nodes) {
@@ -209,7 +202,7 @@ Status CheckSafeToDestroy(const ClusterMap& map, const std::vector<NodeId>& node
   if (blocking_groups.empty()) return {};
   return MakeError(StatusCode::kConditionFailed,
                    "{} groups still use these nodes; drain them and wait until the cluster is clean: {}",
-                   blocking_groups.size(), FormatFirstGroups(blocking_groups));
+                   blocking_groups.size(), FormatFirstIds(blocking_groups));
 }
 
 }  // namespace kaskade

@@ -10,10 +10,6 @@ EpochBuilder::EpochBuilder(const MonitorState& base, Epoch epoch)
       ledgers_(base.ledgers),
       edited_rows_(base.map.groups.size()) {}
 
-size_t EpochBuilder::CountLiveVoters(const GroupRow& row) const {
-  return std::ranges::count_if(row.voters, [&](Member voter) { return IsLive(voter); });
-}
-
 void EpochBuilder::AddNode(NodeId node) {
   if (node < next_.nodes.size()) return;
   next_.nodes.resize(size_t{node} + 1);

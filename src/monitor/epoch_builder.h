@@ -23,11 +23,12 @@ class EpochBuilder {
   const NodeRecord& GetNode(NodeId node) const { return next_.GetNode(node); }
   Member GetMember(NodeId node) const { return next_.GetMember(node); }
   bool IsLive(Member member) const { return next_.IsLive(member); }
-  // Whether `member` is the current store of its node, up or not.
-  bool IsCurrent(Member member) const { return GetMember(member.node) == member; }
+  bool IsCurrent(Member member) const { return next_.IsCurrent(member); }
+  bool IsVoter(const GroupRow& row, NodeId node) const { return next_.IsVoter(row, node); }
+  bool AreTargetsLiveVoters(const GroupRow& row) const { return next_.AreTargetsLiveVoters(row); }
   bool CanEverPeer(const GroupRow& row) const { return next_.CanEverPeer(row); }
   bool HasLostLineageSource(const GroupRow& row) const { return next_.HasLostLineageSource(row); }
-  size_t CountLiveVoters(const GroupRow& row) const;
+  size_t CountLiveVoters(const GroupRow& row) const { return next_.CountLiveVoters(row); }
   const NodeLedger& GetLedger(NodeId node) const { return ledgers_.at(node); }
 
   // Extends the node table so that it has `node`.

@@ -55,13 +55,13 @@ class EpochLog {
   // Notes that a node or a monitor knows `epoch` as committed.
   void HandleEpochClaim(Epoch epoch) { claimed_epoch_ = std::max(claimed_epoch_, epoch); }
   void HandleNodeClaim(NodeId node, Epoch epoch);
-  // Reads the store as soon as possible.
-  void RequestRead() { next_read_time_ = clock_.now; }
 
   // Returns when to call it again at the latest.
   TimePoint Poll();
 
  private:
+  // Reads the store as soon as possible.
+  void RequestRead() { next_read_time_ = clock_.now; }
   void ApplyRecord(const EpochRecord& record);
   void HandleRead(Epoch newest_epoch_at_start, const Result<EpochRange>& range);
   Status ApplyStoredRecords(const EpochRange& range);

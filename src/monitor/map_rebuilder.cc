@@ -1,7 +1,5 @@
 #include "monitor/map_rebuilder.h"
 
-#include <fmt/ranges.h>
-
 #include <ranges>
 #include <utility>
 
@@ -10,6 +8,7 @@
 #include "map/node_selection.h"
 #include "monitor/admin_changes.h"
 #include "monitor/boot_registry.h"
+#include "monitor/id_list.h"
 #include "monitor/voter_changes.h"
 #include "monitor/voter_recovery.h"
 
@@ -22,12 +21,6 @@ constexpr Duration kMaxStatusAge = 15s;
 // A booting node repeats its request several times within this time.
 constexpr Duration kMaxBootAge = 3s;
 constexpr const char* kRestartAdvice = "restart all nodes, so that they report what their stores hold";
-
-std::string FormatNodes(std::vector<NodeId> nodes) {
-  constexpr size_t kMaxListedNodes = 10;
-  nodes.resize(std::min(nodes.size(), kMaxListedNodes));
-  return fmt::format("{}", fmt::join(nodes, ", "));
-}
 
 // Returns 0 if the store has none: it is empty, or was last opened by release 0.1.0.
 Epoch GetEpochMark(const BootRequest& request) {
@@ -224,13 +217,13 @@ Status MapRebuilder::CheckEveryNodeIsAccountedFor(const MonitorState& state, con
   if (!silent_nodes.empty()) {
     return MakeError(StatusCode::kUnavailable,
                      "{} nodes have not reported, among them {}; start them, or name those that are destroyed",
-                     silent_nodes.size(), FormatNodes(silent_nodes));
+                     silent_nodes.size(), FormatFirstIds(silent_nodes));
   }
   if (damaged_nodes.empty()) return {};
   return MakeError(StatusCode::kUnavailable,
                    "{} nodes have an empty or damaged store, among them {}; restore their disks, or name them as "
                    "destroyed",
-                   damaged_nodes.size(), FormatNodes(damaged_nodes));
+                   damaged_nodes.size(), FormatFirstIds(damaged_nodes));
 }
 
 // A write under newer voters than those of `map` needs two nodes that have seen the newer row. So `map` is safe to

@@ -16,7 +16,7 @@ std::set<NodeId> ListWitnesses(const ClusterMap& map) {
   }
   for (const GroupRow& row : map.groups) {
     for (const Member voter : row.voters) {
-      if (voter == map.GetMember(voter.node)) nodes.insert(voter.node);
+      if (map.IsCurrent(voter)) nodes.insert(voter.node);
     }
   }
   return nodes;

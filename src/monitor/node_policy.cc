@@ -1,10 +1,10 @@
 #include "monitor/node_policy.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "monitor/mass_failure.h"
 
 namespace kaskade {
 namespace {
@@ -19,10 +19,6 @@ void MarkUp(EpochBuilder& builder, NodeId node) {
 }
 
 }  // namespace
-
-bool IsMassFailure(const MonitorOptions& options, size_t count, size_t total) {
-  return count > 1 && count * 100 > total * options.max_down_percent;
-}
 
 NodePolicy::NodePolicy(const MonitorOptions& options, const Clock& clock, const ReportTable& reports,
                        const FailureArbiter& arbiter)
@@ -71,7 +67,7 @@ void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest
     if (builder.GetBase().map.GetNode(request.node).up) CountFlap(builder, request.node);
     NodeRecord& record = builder.EditNode(request.node);
     NodeLedger& ledger = builder.EditLedger(request.node);
-    if (record.generation == 0 || (ledger.store_id != 0 && ledger.store_id != request.store_id)) {
+    if (NeedsNewGeneration(record, ledger, request.store_id)) {
       ++record.generation;
       ledger.load_percent = 100;
       record.slow = record.full = false;
@@ -130,33 +126,17 @@ void NodePolicy::AdmitJoiningNodes(EpochBuilder& builder) const {
 }
 
 void NodePolicy::ApplyDownTimers(EpochBuilder& builder) const {
-  struct RackCounts {
-    size_t node_count = 0;
-    size_t up_count = 0;
-  };
-  std::map<std::string, RackCounts> racks;
-  size_t in_count = 0;
-  std::vector<NodeId> down_nodes;
-  size_t down_in_count = 0;
-  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
-    const NodeRecord& record = builder.GetNode(node);
-    if (record.address.empty()) continue;
-    if (!record.up && !builder.GetBase().map.GetNode(node).up) down_nodes.push_back(node);
-    if (!record.in) continue;
-    ++in_count;
-    down_in_count += record.up ? 0 : 1;
-    ++racks[record.rack].node_count;
-    racks[record.rack].up_count += record.up ? 1 : 0;
-  }
-  const bool may_move_data = !builder.GetSettings().maintenance && in_count > kReplicaCount &&
-                             !IsMassFailure(options_, down_in_count, in_count);
-  for (const NodeId node : down_nodes) {
+  const std::vector<NodeRecord>& nodes = builder.GetNodes();
+  const size_t in_count = std::ranges::count_if(nodes, &NodeRecord::in);
+  const bool may_move_data =
+      !builder.GetSettings().maintenance && in_count > kReplicaCount && !AreTooManyNodesDown(options_, nodes);
+  const std::set<std::string_view> failed_racks = FindFailedRacks(nodes);
+  for (NodeId node = 0; node < nodes.size(); ++node) {
     NodeRecord& record = builder.EditNode(node);
+    if (record.address.empty() || record.up || builder.GetBase().map.GetNode(node).up) continue;
     const Duration down_time = clock_.now - std::max(reports_.GetObservation(node).changed_time, majority_time_);
     if (down_time >= options_.eviction_delay) record.evicted = true;
-    const RackCounts& rack = racks[record.rack];
-    const bool is_rack_down = rack.node_count > 1 && rack.up_count == 0;
-    if (record.in && may_move_data && !is_rack_down && down_time >= options_.retarget_delay) {
+    if (record.in && may_move_data && !failed_racks.contains(record.rack) && down_time >= options_.retarget_delay) {
       KASKADE_COVER("monitor: down node marked out");
       record.in = false;
       builder.EditLedger(node).out_while_down = true;

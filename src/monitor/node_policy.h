@@ -41,7 +41,4 @@ class NodePolicy {
   TimePoint majority_time_;  // When `is_mostly_down_` last became false.
 };
 
-// Whether `count` of `total` nodes are too many for the monitor to move their data by itself.
-bool IsMassFailure(const MonitorOptions& options, size_t count, size_t total);
-
 }  // namespace kaskade

@@ -103,13 +103,11 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
   if (health == nullptr || health->state == GroupState::kPeering || !map.IsLive(row.primary)) {
     return GroupState::kPeering;
   }
-  if (std::ranges::count_if(row.voters, [&](Member voter) { return map.IsLive(voter); }) < 2) {
-    return GroupState::kPeering;
-  }
+  if (map.CountLiveVoters(row) < 2) return GroupState::kPeering;
   const bool is_clean = health->state == GroupState::kClean && health->row_version == row.version &&
-                        row.past_members.empty() && std::ranges::all_of(row.targets, [&](NodeId target) {
-                          return map.GetNode(target).up && Contains(row.voters, map.GetMember(target)) &&
-                                 GetObservation(target).changed_epoch <= groups_[group].map_epoch;
+                        row.past_members.empty() && map.AreTargetsLiveVoters(row) &&
+                        std::ranges::all_of(row.targets, [&](NodeId target) {
+                          return GetObservation(target).changed_epoch <= groups_[group].map_epoch;
                         });
   return is_clean ? GroupState::kClean : GroupState::kDegraded;
 }
@@ -140,7 +138,7 @@ double ReportTable::GetRecoveryRate() const {
     count += static_cast<double>(sample.recovered_count);
     window = std::max(window, clock_.now - sample.time);
   }
-  return count / std::chrono::duration<double>(window).count();
+  return count / ToSeconds(window);
 }
 
 }  // namespace kaskade

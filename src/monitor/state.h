@@ -29,6 +29,11 @@ struct NodeLedger {
   bool operator==(const NodeLedger&) const = default;
 };
 
+// Rule O: whether a node that boots with `store_id` becomes a new member.
+inline bool NeedsNewGeneration(const NodeRecord& record, const NodeLedger& ledger, uint64_t store_id) {
+  return record.generation == 0 || (ledger.store_id != 0 && ledger.store_id != store_id);
+}
+
 struct LedgerChange {
   NodeId node = 0;
   NodeLedger ledger;

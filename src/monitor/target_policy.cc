@@ -4,18 +4,15 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
-#include "monitor/node_policy.h"
+#include "monitor/mass_failure.h"
 
 namespace kaskade {
 namespace {
 
 std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const MonitorOptions& options) {
   const std::vector<NodeRecord>& records = builder.GetNodes();
-  const size_t in_count = std::ranges::count_if(records, [](const NodeRecord& record) { return record.in; });
-  const size_t full_count =
-      std::ranges::count_if(records, [](const NodeRecord& record) { return record.in && record.full; });
   // When many disks are full, moving their groups would only fill the others.
-  const bool empties_full_nodes = !IsMassFailure(options, full_count, in_count);
+  const bool empties_full_nodes = !AreTooManyNodesFull(options, records);
   std::vector<PlacementNode> nodes(records.size());
   for (NodeId node = 0; node < records.size(); ++node) {
     const NodeRecord& record = records[node];
@@ -26,13 +23,6 @@ std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const Moni
     nodes[node].may_receive = record.up && !record.full && !record.slow;
   }
   return nodes;
-}
-
-// Whether all targets of `row` are live voters.
-bool IsSettled(const EpochBuilder& builder, const GroupRow& row) {
-  return std::ranges::all_of(row.targets, [&](NodeId target) {
-    return builder.GetNode(target).up && Contains(row.voters, builder.GetMember(target));
-  });
 }
 
 bool HasLoneVoter(const EpochBuilder& builder, const GroupRow& row) {
@@ -65,7 +55,7 @@ bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options) {
   groups.reserve(builder.GetGroupCount());
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
-    groups.push_back({row.targets, IsSettled(builder, row)});
+    groups.push_back({row.targets, builder.AreTargetsLiveVoters(row)});
   }
   const std::vector<GroupId> changed = RebalanceGroups(DescribeNodes(builder, options), groups,
                                                        options.retargets_per_epoch, options.seed + builder.GetEpoch());
@@ -97,7 +87,7 @@ void RetargetLoneVoters(EpochBuilder& builder) {
     if (!HasLoneVoter(builder, row)) continue;
     // Replace the target that left the voters first, since it has the least data.
     const auto replaced = std::ranges::min_element(row.targets, {}, [&](NodeId target) {
-      return std::tuple(target == row.primary.node, Contains(row.voters, builder.GetMember(target)));
+      return std::tuple(target == row.primary.node, builder.IsVoter(row, target));
     });
     const size_t slot = replaced - row.targets.begin();
     const NodeId best = ChooseSubstitute(builder, group, *replaced);

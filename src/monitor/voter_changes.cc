@@ -54,9 +54,8 @@ void RowChangeQueue::ApplyRequests(EpochBuilder& builder) const {
     GroupRow& row = builder.EditRow(group);
     if (!request.voters.empty() && request.voters != row.voters) {
       if (IsValidVoterSet(builder, row, request.voters)) SetVoters(row, request.voters);
-    } else if (request.clear_past_members && std::ranges::all_of(row.targets, [&](NodeId target) {
-                 return Contains(row.voters, builder.GetMember(target));
-               })) {
+    } else if (request.clear_past_members &&
+               std::ranges::all_of(row.targets, [&](NodeId target) { return builder.IsVoter(row, target); })) {
       row.past_members.clear();
     }
   }

@@ -26,7 +26,7 @@ void RegisterStore(const BootRequest& boot, MonitorState& state) {
   NodeLedger& ledger = state.ledgers[boot.node];
   record.up = true;
   if (ledger.store_id == boot.store_id) return;
-  if (record.generation == 0 || ledger.store_id != 0) ++record.generation;
+  if (NeedsNewGeneration(record, ledger, boot.store_id)) ++record.generation;
   ledger = {.store_id = boot.store_id};
   if (!record.address.empty()) return;
   record.address = boot.address;
@@ -57,7 +57,7 @@ void RecoverRow(const std::vector<Holder>& holders, const VoterSet& absent_voter
   }
   // They may hold the only copies of payloads.
   for (const Holder& holder : holders) {
-    if (!Contains(ListMemberNodes(row), holder.member.node)) row.past_members.push_back(holder.member);
+    if (!NamesNode(row, holder.member.node)) row.past_members.push_back(holder.member);
   }
   if (holders[0].lineage > row.lineage) {
     row.lineage = holders[0].lineage;
