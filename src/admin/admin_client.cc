@@ -24,9 +24,9 @@ class AdminClientImpl final : public AdminClient, private Actor {
       : loop_(std::move(loop)),
         transport_(std::move(transport)),
         on_delta_(std::move(on_delta)),
+        monitors_(MakeMonitorPeers(config.monitors.size())),
         subscription_times_(config.monitors.size()),
         denials_(config.monitors.size()) {
-    for (uint32_t index = 0; index < config.monitors.size(); ++index) monitors_.push_back(MakeMonitorPeer(index));
     transport_->Attach(*this);
     thread_ = std::jthread([this] { loop_->Run(); });
   }
@@ -139,7 +139,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   const std::unique_ptr<EventLoop> loop_;
   const std::unique_ptr<Transport> transport_;
   const DeltaCallback on_delta_;
-  std::vector<PeerId> monitors_;
+  const std::vector<PeerId> monitors_;
   std::vector<TimePoint> subscription_times_;
 
   std::mutex mutex_;  // Guards the following. Only the loop's thread changes `map_`, so it reads it without the lock.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <random>
 #include <set>
-#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -13,7 +12,7 @@
 #include "liveness/failure_detector.h"
 #include "node/epoch_mark.h"
 #include "node/map_follower.h"
-#include "node/slow_disk_detector.h"
+#include "node/status_reporter.h"
 
 namespace kaskade {
 namespace {
@@ -45,12 +44,6 @@ std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, Ep
   return logs;
 }
 
-// Whether the monitors must learn of the difference at once.
-bool DiffersInHealth(const NodeStatus& left, const NodeStatus& right) {
-  return std::tie(left.slow, left.stopping, left.space, left.groups) !=
-         std::tie(right.slow, right.stopping, right.space, right.groups);
-}
-
 class NodeImpl final : public Node, private ControlPlane {
  public:
   NodeImpl(NodeOptions options, const Clock& clock, Store& store, Network& network)
@@ -61,12 +54,10 @@ class NodeImpl final : public Node, private ControlPlane {
         map_follower_(
             options_, clock, network, [this](const MapDelta& delta) { HandleMapDelta(delta); },
             [this](GroupId group) { return data_service_ && data_service_->HoldsGroup(group); }),
-        slow_disk_detector_(options_),
         recovered_groups_(store.TakeRecoveredGroups()),
         epoch_mark_(clock, store),
         boot_nonce_(options_.seed) {
     std::erase_if(recovered_groups_, [](const StoredGroup& stored) { return stored.group == kEpochMarkGroup; });
-    for (uint32_t index = 0; index < options_.monitor_count; ++index) monitors_.push_back(MakeMonitorPeer(index));
   }
 
   void HandleMessage(PeerId sender, Message&& message) override {
@@ -96,7 +87,7 @@ class NodeImpl final : public Node, private ControlPlane {
       return;
     }
     if (peer.role == Role::kNode && detector_ && cause.code() == StatusCode::kIoError) {
-      PostponeStatus();
+      if (reporter_) reporter_->PostponeStatus();
       detector_->HandleDisconnect(static_cast<NodeId>(peer.id));
     }
     if (data_service_) data_service_->HandleDisconnect(peer, cause);
@@ -120,7 +111,7 @@ class NodeImpl final : public Node, private ControlPlane {
       return;
     }
     stop_deadline_ = clock_.now + options_.stop_timeout;
-    next_status_check_time_ = {};
+    reporter_->MarkStopping();
     control_deadline_ = {};
   }
 
@@ -156,7 +147,7 @@ class NodeImpl final : public Node, private ControlPlane {
       if (!detector_ && from_monitor && boot->boot_nonce == boot_nonce_) HandleBootReply(sender, *boot);
     } else if (const auto* status = std::get_if<StatusRequest>(&message)) {
       map_follower_.ExpectEpoch(status->map_epoch);
-      if (data_service_) network_.Send(sender, MakeStatus());
+      if (data_service_) network_.Send(sender, reporter_->MakeStatus());
       // Only a monitor that rebuilds the map sends epoch 0.
       if (!detector_ && status->map_epoch == 0) network_.Send(sender, epoch_mark_.MakeKnownNodes(boot_nonce_));
     } else if (const auto* inspect = std::get_if<InspectRequest>(&message); inspect != nullptr && data_service_) {
@@ -199,7 +190,10 @@ class NodeImpl final : public Node, private ControlPlane {
     map_follower_.ExpectEpoch(detector_->GetNewestEpoch());
     deadline = std::min(deadline, map_follower_.Poll());
     // The status has no timer of its own: the heartbeats wake an idle node often enough.
-    if (data_service_ && clock_.now >= next_status_check_time_) CheckStatus();
+    if (reporter_ && reporter_->IsCheckDue()) {
+      epoch_mark_.SyncMapAfterDelay(GetMap(), options_.epoch_mark_delay);
+      reporter_->CheckStatus();
+    }
     return stop_deadline_ ? std::min(deadline, PollStop()) : deadline;
   }
 
@@ -246,54 +240,16 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     if (data_service_) {
       data_service_->HandleMapDelta(delta);
-      if (delta.nodes.size() > 1) PostponeStatus();
+      if (delta.nodes.size() > 1) reporter_->PostponeStatus();
       return;
     }
     generation_ = record.generation;
     epoch_mark_.RecordMap(map);
+    ControlPlane& control_plane = *this;
     data_service_ = DataService::Create(options_.group, map.GetMember(options_.id), incarnation_, clock_, map, store_,
-                                        std::move(recovered_groups_), network_, *this);
-  }
-
-  NodeStatus MakeStatus() const {
-    const StoreStatistics statistics = store_.GetStatistics();
-    const StoreIdentity identity = store_.GetIdentity();
-    return {.incarnation = incarnation_,
-            .map_epoch = GetMap().epoch,
-            .durable_sequence = store_.GetDurableSequence(),
-            .slow = slow_disk_detector_.IsSlow(clock_.now),
-            .stopping = stop_deadline_.has_value(),
-            .space = store_.GetSpaceState(),
-            .used_bytes = statistics.used_bytes,
-            .available_bytes = statistics.available_bytes,
-            .groups = data_service_->CollectHealth(),
-            .store_id = identity.store_id,
-            .boot_count = identity.boot_count,
-            .newest_row_version = epoch_mark_.GetEpoch()};
-  }
-
-  // During a failover the health of a node's groups changes several times, and nothing urgent depends on that.
-  void PostponeStatus() {
-    if (stop_deadline_ || !GetMap().GetNode(options_.id).up) return;
-    const TimePoint latest_time = status_check_time_ + 8 * options_.status_check_interval;
-    next_status_check_time_ =
-        std::max(next_status_check_time_, std::min(clock_.now + 4 * options_.status_check_interval, latest_time));
-  }
-
-  void CheckStatus() {
-    status_check_time_ = clock_.now;
-    next_status_check_time_ = clock_.now + options_.status_check_interval;
-    epoch_mark_.SyncMapAfterDelay(GetMap(), options_.epoch_mark_delay);
-    slow_disk_detector_.AddSample(store_.GetStatistics(), store_.GetDurableSequence(), detector_->GetRecentLag(),
-                                  clock_.now);
-    NodeStatus status = MakeStatus();
-    // It asks to be marked up, or to be marked down.
-    const bool awaits_mark = GetMap().GetNode(options_.id).up == status.stopping;
-    const Duration interval = awaits_mark ? options_.monitor_retry_interval : options_.status_interval;
-    if (sent_status_ && !DiffersInHealth(status, *sent_status_) && clock_.now < status_time_ + interval) return;
-    SendToMonitors(status);
-    sent_status_ = std::move(status);
-    status_time_ = clock_.now;
+                                        std::move(recovered_groups_), network_, control_plane);
+    reporter_.emplace(options_, incarnation_, clock_, map, store_, epoch_mark_, *detector_, *data_service_,
+                      control_plane);
   }
 
   TimePoint PollStop() {
@@ -303,7 +259,7 @@ class NodeImpl final : public Node, private ControlPlane {
     const bool has_monitor = disconnected_monitors_.size() < monitors_.size();
     if (has_monitor && clock_.now < *stop_deadline_) return *stop_deadline_;
     data_service_->PrepareExit();
-    SendToMonitors(MakeStatus());  // Rule O: the last durable sequence.
+    SendToMonitors(reporter_->MakeStatus());  // Rule O: the last durable sequence.
     exit_status_ = Status();
     return kNever;
   }
@@ -312,10 +268,9 @@ class NodeImpl final : public Node, private ControlPlane {
   const Clock& clock_;
   Store& store_;
   Network& network_;
-  std::vector<PeerId> monitors_;
+  const std::vector<PeerId> monitors_ = MakeMonitorPeers(options_.monitor_count);
   std::set<PeerId> disconnected_monitors_;  // Those not heard from since a disconnect.
   MapFollower map_follower_;
-  SlowDiskDetector slow_disk_detector_;
 
   std::vector<StoredGroup> recovered_groups_;  // Until the data service takes them.
   EpochMark epoch_mark_;
@@ -329,11 +284,8 @@ class NodeImpl final : public Node, private ControlPlane {
   uint32_t generation_ = 0;
   std::optional<FailureDetector> detector_;    // Set once the boot is committed.
   std::unique_ptr<DataService> data_service_;  // Set once the map has reached `incarnation_` (rule B).
+  std::optional<StatusReporter> reporter_;     // Set together with `data_service_`.
 
-  std::optional<NodeStatus> sent_status_;
-  TimePoint status_time_;
-  TimePoint status_check_time_;
-  TimePoint next_status_check_time_;
   std::optional<TimePoint> stop_deadline_;
   TimePoint control_deadline_;  // Until then a Poll for the data path touches none of the state above.
   std::optional<Status> exit_status_;

@@ -26,6 +26,12 @@ struct PeerId {
 inline PeerId MakeNodePeer(NodeId node) { return {Role::kNode, node}; }
 inline PeerId MakeMonitorPeer(uint32_t index) { return {Role::kMonitor, index}; }
 
+inline std::vector<PeerId> MakeMonitorPeers(size_t monitor_count) {
+  std::vector<PeerId> peers(monitor_count);
+  for (uint32_t index = 0; index < monitor_count; ++index) peers[index] = MakeMonitorPeer(index);
+  return peers;
+}
+
 struct Datagram {
   PeerId sender;
   Message message;

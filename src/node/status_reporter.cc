@@ -1,0 +1,75 @@
+#include "node/status_reporter.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace kaskade {
+namespace {
+
+// Whether the monitors must learn of the difference at once.
+bool DiffersInHealth(const NodeStatus& left, const NodeStatus& right) {
+  return std::tie(left.slow, left.stopping, left.space, left.groups) !=
+         std::tie(right.slow, right.stopping, right.space, right.groups);
+}
+
+}  // namespace
+
+StatusReporter::StatusReporter(const NodeOptions& options, Epoch incarnation, const Clock& clock, const ClusterMap& map,
+                               const Store& store, const EpochMark& epoch_mark, const FailureDetector& detector,
+                               DataService& data_service, ControlPlane& control_plane)
+    : options_(options),
+      incarnation_(incarnation),
+      clock_(clock),
+      map_(map),
+      store_(store),
+      epoch_mark_(epoch_mark),
+      detector_(detector),
+      data_service_(data_service),
+      control_plane_(control_plane) {}
+
+NodeStatus StatusReporter::MakeStatus() const {
+  const StoreStatistics statistics = store_.GetStatistics();
+  const StoreIdentity identity = store_.GetIdentity();
+  return {.incarnation = incarnation_,
+          .map_epoch = map_.epoch,
+          .durable_sequence = store_.GetDurableSequence(),
+          .slow = slow_disk_detector_.IsSlow(clock_.now),
+          .stopping = is_stopping_,
+          .space = store_.GetSpaceState(),
+          .used_bytes = statistics.used_bytes,
+          .available_bytes = statistics.available_bytes,
+          .groups = data_service_.CollectHealth(),
+          .store_id = identity.store_id,
+          .boot_count = identity.boot_count,
+          .newest_row_version = epoch_mark_.GetEpoch()};
+}
+
+void StatusReporter::PostponeStatus() {
+  if (is_stopping_ || !map_.GetNode(options_.id).up) return;
+  const TimePoint latest_time = status_check_time_ + 8 * options_.status_check_interval;
+  next_status_check_time_ =
+      std::max(next_status_check_time_, std::min(clock_.now + 4 * options_.status_check_interval, latest_time));
+}
+
+void StatusReporter::CheckStatus() {
+  status_check_time_ = clock_.now;
+  next_status_check_time_ = clock_.now + options_.status_check_interval;
+  slow_disk_detector_.AddSample(store_.GetStatistics(), store_.GetDurableSequence(), detector_.GetRecentLag(),
+                                clock_.now);
+  NodeStatus status = MakeStatus();
+  // It asks to be marked up, or to be marked down.
+  const bool awaits_mark = map_.GetNode(options_.id).up == status.stopping;
+  const Duration interval = awaits_mark ? options_.monitor_retry_interval : options_.status_interval;
+  if (sent_status_ && !DiffersInHealth(status, *sent_status_) && clock_.now < status_time_ + interval) return;
+  control_plane_.SendToMonitors(status);
+  sent_status_ = std::move(status);
+  status_time_ = clock_.now;
+}
+
+void StatusReporter::MarkStopping() {
+  is_stopping_ = true;
+  next_status_check_time_ = {};
+}
+
+}  // namespace kaskade
