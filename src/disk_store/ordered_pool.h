@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "disk_store/worker_pool.h"
+#include "base/worker_pool.h"
 
 namespace kaskade {
 

@@ -4,13 +4,13 @@
 #include <functional>
 #include <memory>
 
+#include "base/worker_pool.h"
 #include "disk_store/disk_store.h"
 #include "disk_store/file_system.h"
 #include "disk_store/identity_file.h"
 #include "disk_store/layout.h"
 #include "disk_store/ordered_pool.h"
 #include "disk_store/spare_segments.h"
-#include "disk_store/worker_pool.h"
 
 namespace kaskade {
 

@@ -18,7 +18,7 @@ EtcdEpochStore::EtcdEpochStore(const Config& config, uint32_t monitor_index,
 
 template <typename Outcome, typename Operation>
 void EtcdEpochStore::RunOperation(Channel& channel, Operation operation, std::function<void(Outcome)> done) {
-  channel.thread.Post([this, &channel, operation = std::move(operation), done = std::move(done)]() mutable {
+  channel.thread.Submit([this, &channel, operation = std::move(operation), done = std::move(done)]() mutable {
     const auto run = [&]() -> Outcome {
       try {
         return operation(channel.log);
@@ -35,7 +35,7 @@ void EtcdEpochStore::Append(Epoch expected_head, StoredEpoch record, DoneCallbac
       append_channel_,
       [expected_head, record = std::move(record)](EtcdLog& log) { return log.Append(expected_head, record); },
       [this, start_time = ReadSystemClock().now, done = std::move(done)](const Status& status) {
-        commit_seconds_.AddObservation(std::chrono::duration<double>(ReadSystemClock().now - start_time).count());
+        commit_seconds_.AddObservation(ToSeconds(ReadSystemClock().now - start_time));
         failed_commit_count_ += status.ok() ? 0 : 1;
         done(status);
       });

@@ -4,10 +4,10 @@
 #include <memory>
 #include <stop_token>
 
+#include "base/worker_pool.h"
 #include "metrics/metrics.h"
 #include "monitor/epoch_store.h"
 #include "monitor_process/etcd_log.h"
-#include "monitor_process/worker_thread.h"
 
 namespace kaskade {
 
@@ -34,7 +34,7 @@ class EtcdEpochStore final : public EpochStore {
  private:
   struct Channel {
     EtcdLog log;
-    WorkerThread thread;
+    WorkerPool thread{"etcd", 1, WorkerPool::kNoIdleTimeout};
   };
 
   template <typename Outcome, typename Operation>

@@ -53,7 +53,7 @@ TimePoint MapBackup::Poll(TimePoint now) {
   if (now < next_write_time_) return next_write_time_;
   next_write_time_ = {};
   if (is_writing_.exchange(true)) return now + kWriteInterval;
-  thread_->Post([this, snapshot = monitor_.GetState().MakeSnapshot()] {
+  thread_.Submit([this, snapshot = monitor_.GetState().MakeSnapshot()] {
     if (const Status status = WriteSnapshot(snapshot); !status.ok()) spdlog::error("map backup: {}", status.message());
     is_writing_ = false;
   });
@@ -61,7 +61,7 @@ TimePoint MapBackup::Poll(TimePoint now) {
 }
 
 Status MapBackup::WriteFinalState() {
-  thread_.reset();
+  thread_.Stop();
   return IsWriteNeeded() ? WriteSnapshot(monitor_.GetState().MakeSnapshot()) : Status();
 }
 

@@ -2,11 +2,10 @@
 
 #include <atomic>
 #include <filesystem>
-#include <optional>
 #include <string>
 
+#include "base/worker_pool.h"
 #include "monitor/monitor.h"
-#include "monitor_process/worker_thread.h"
 
 namespace kaskade {
 
@@ -32,7 +31,7 @@ class MapBackup {
   TimePoint next_write_time_;
   std::atomic<Epoch> saved_epoch_ = 0;
   std::atomic<bool> is_writing_ = false;
-  std::optional<WorkerThread> thread_{std::in_place};
+  WorkerPool thread_{"map-backup", 1};
 };
 
 }  // namespace kaskade

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/fault_switches.h"
+#include "config/config.h"
 
 namespace kaskade {
 
@@ -19,5 +20,8 @@ struct NetworkInjection {
   bool DropsIncoming() const { return switches && switches->drop_incoming.load(std::memory_order_relaxed); }
   bool DropsOutgoing() const { return switches && switches->drop_outgoing.load(std::memory_order_relaxed); }
 };
+
+// Maps the file of the option --fault-file, which `config` must permit. Returns null if `path` is empty.
+Result<std::shared_ptr<FaultSwitches>> MapFaultFile(const Config& config, const std::filesystem::path& path);
 
 }  // namespace kaskade

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "disk_store/disk_store.h"
 #include "metrics/metrics_endpoint.h"
+#include "net/injection.h"
 #include "net/socket.h"
 #include "net/transport.h"
 #include "node/node.h"
@@ -30,7 +31,7 @@ class NodeProcess final : private Actor {
     RaiseDescriptorLimit();
     KASKADE_RETURN_IF_ERROR(MoveValue(EventLoop::Create(EventLoop::Mode::kWithBlockingTasks), loop_));
     for (const int signal : {SIGTERM, SIGINT}) loop_->WatchSignal(signal, [this] { RequestStop(); });
-    KASKADE_RETURN_IF_ERROR(MapFaultFile());
+    KASKADE_RETURN_IF_ERROR(MoveValue(MapFaultFile(config_, options_.fault_file), fault_switches_));
     KASKADE_RETURN_IF_ERROR(OpenStore());
     const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
                                                 .listen_address = options_.node.address,
@@ -58,14 +59,6 @@ class NodeProcess final : private Actor {
     if (!result.ok()) return result.status();
     value = *std::move(result);
     return {};
-  }
-
-  Status MapFaultFile() {
-    if (options_.fault_file.empty()) return {};
-    if (!config_.injection) {
-      return MakeError(StatusCode::kInvalidArgument, "--fault-file needs the table [injection] in the configuration");
-    }
-    return MoveValue(MapFaultSwitches(options_.fault_file), fault_switches_);
   }
 
   Status OpenStore() {
@@ -118,9 +111,7 @@ class NodeProcess final : private Actor {
       report.suspicions.push_back(
           {.node = peer, .incarnation = node_->GetMap().GetNode(peer).incarnation, .disconnected = true});
     }
-    for (uint32_t index = 0; index < options_.node.monitor_count; ++index) {
-      transport_->Send(MakeMonitorPeer(index), report);
-    }
+    transport_->Multicast(MakeMonitorPeers(options_.node.monitor_count), report);
   }
 
   void LogMapState() {

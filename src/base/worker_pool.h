@@ -7,12 +7,18 @@
 #include <thread>
 #include <vector>
 
+#include "base/clock.h"
+
 namespace kaskade {
 
-// Runs tasks on threads that start on demand and end when they are idle. A pool of one thread keeps the tasks' order.
+// Runs tasks on threads that start on demand and end after `idle_timeout` without a task. A pool of one thread keeps
+// the tasks' order.
 class WorkerPool {
  public:
-  WorkerPool(const char* thread_name, size_t max_thread_count) : thread_name_(thread_name), slots_(max_thread_count) {}
+  static constexpr Duration kNoIdleTimeout = std::chrono::years(100);
+
+  WorkerPool(const char* thread_name, size_t max_thread_count, Duration idle_timeout = 5s)
+      : thread_name_(thread_name), idle_timeout_(idle_timeout), slots_(max_thread_count) {}
   ~WorkerPool() { Stop(); }
 
   void Submit(std::function<void()> task);
@@ -28,6 +34,7 @@ class WorkerPool {
   void RunTasks(Slot& slot);
 
   const char* const thread_name_;
+  const Duration idle_timeout_;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<std::function<void()>> tasks_;

@@ -1,14 +1,10 @@
-#include "disk_store/worker_pool.h"
+#include "base/worker_pool.h"
 
 #include <pthread.h>
 
 #include <algorithm>
 
-#include "base/clock.h"
-
 namespace kaskade {
-
-constexpr Duration kIdleTimeout = 5s;
 
 void WorkerPool::Submit(std::function<void()> task) {
   {
@@ -42,7 +38,7 @@ void WorkerPool::RunTasks(Slot& slot) {
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_count_;
-    condition_.wait_for(lock, kIdleTimeout, [this] { return stopped_ || !tasks_.empty(); });
+    condition_.wait_for(lock, idle_timeout_, [this] { return stopped_ || !tasks_.empty(); });
     --idle_count_;
     if (stopped_ || tasks_.empty()) break;
     std::function<void()> task = std::move(tasks_.front());
