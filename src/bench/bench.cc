@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "bench/merge.h"
+#include "bench/record_file.h"
 #include "bench/report.h"
 #include "bench/report_html.h"
 #include "bench/report_text.h"

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "bench/affected_groups.h"
 #include "bench/periodic_thread.h"
 
 namespace kaskade {

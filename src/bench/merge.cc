@@ -2,15 +2,11 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
-#include "base/codec.h"
-#include "base/file.h"
 #include "base/status.h"
 
 namespace kaskade {
 namespace {
 
-constexpr std::string_view kRecordMagic = "kaskade bench record 1\n";
 constexpr uint64_t kUnboundedEndNs = uint64_t{1} << 62;
 
 // Relates the clock of another generator to that of generator 0.
@@ -62,26 +58,6 @@ Status CheckRecordSet(const std::vector<RunRecord>& records) {
 }
 
 }  // namespace
-
-Status SaveRecord(const std::filesystem::path& path, const RunRecord& record) {
-  std::string contents(kRecordMagic);
-  Encoder(contents).Write(record);
-  contents += fmt::format("{:08x}", ComputeCrc32c(contents));
-  return WriteFile(path, contents);
-}
-
-Result<RunRecord> LoadRecord(const std::filesystem::path& path) {
-  constexpr size_t kChecksumSize = 8;
-  const Result<std::string> contents = ReadFile(path, SIZE_MAX);
-  if (!contents.ok()) return contents.status();
-  const std::string_view body = std::string_view(*contents).substr(0, contents->size() - kChecksumSize);
-  std::optional<RunRecord> record;
-  if (body.starts_with(kRecordMagic) && contents->ends_with(fmt::format("{:08x}", ComputeCrc32c(body)))) {
-    record = Decode<RunRecord>(body.substr(kRecordMagic.size()));
-  }
-  if (record) return std::move(*record);
-  return MakeError(StatusCode::kCorrupted, "{} is not a complete file from `bench --record`", path.string());
-}
 
 Result<MergedRun> MergeRecords(std::vector<RunRecord> records) {
   std::ranges::sort(records, {}, &RunRecord::generator_index);

@@ -1,14 +1,10 @@
 #pragma once
 
-#include <filesystem>
 #include <vector>
 
 #include "bench/run_record.h"
 
 namespace kaskade {
-
-Status SaveRecord(const std::filesystem::path& path, const RunRecord& record);
-Result<RunRecord> LoadRecord(const std::filesystem::path& path);
 
 // A whole run, on the clock of generator 0.
 struct MergedRun {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 
 namespace kaskade {
 namespace {
@@ -15,26 +14,6 @@ constexpr double kNewPrimaryIntervalMs = 12;
 constexpr uint64_t kNewPrimaryProbeCount = 4;
 
 }  // namespace
-
-std::vector<NodeId> ListMembers(const GroupRow& row) {
-  std::vector<NodeId> members(row.targets.begin(), row.targets.end());
-  for (const Member& voter : row.voters) {
-    if (!Contains(members, voter.node)) members.push_back(voter.node);
-  }
-  return members;
-}
-
-std::vector<AffectedGroup> FindAffectedGroups(const ClusterMap& map, const std::vector<NodeId>& nodes) {
-  const std::set<NodeId> node_set(nodes.begin(), nodes.end());
-  std::vector<AffectedGroup> groups;
-  for (GroupId group = 0; group < map.groups.size(); ++group) {
-    std::vector<NodeId> members = ListMembers(map.groups[group]);
-    if (std::ranges::any_of(members, [&](NodeId node) { return node_set.contains(node); })) {
-      groups.push_back({.group = group, .members = std::move(members)});
-    }
-  }
-  return groups;
-}
 
 Prober::Prober(LoadGenerator& generator, const ProbeSettings& settings, const ClusterMap& map, uint64_t seed)
     : generator_(generator),

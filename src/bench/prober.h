@@ -7,12 +7,6 @@
 
 namespace kaskade {
 
-// Returns the voters and targets of `row`.
-std::vector<NodeId> ListMembers(const GroupRow& row);
-
-// Returns the groups that have a member among `nodes`.
-std::vector<AffectedGroup> FindAffectedGroups(const ClusterMap& map, const std::vector<NodeId>& nodes);
-
 // Decides which groups are probed, and when. Thread-safe.
 class Prober {
  public:
@@ -23,7 +17,7 @@ class Prober {
   void ProbeFault(std::vector<AffectedGroup>& groups, uint64_t fault_ns);
 
   // Call when `group` has a new primary. Outside the probes of a fault, such as when a primary is handed back after a
-  // probation, it sends a single probe. Returns whether a probe measures when the new primary serves.
+  // probation, it sends a few probes. Returns whether a probe measures when the new primary serves.
   bool ProbeNewPrimary(GroupId group);
 
  private:

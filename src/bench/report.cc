@@ -158,6 +158,14 @@ uint64_t FindFirstDisturbance(const Workload& workload, const RunRecord& record)
   return time_ns;
 }
 
+uint64_t ComputeLagP99Ns(const RunRecord& record) {
+  Histogram lag;
+  for (const Sample& sample : record.samples) {
+    if (sample.IsMeasured()) lag.Add(sample.operation.start_ns - sample.GetScheduledNs());
+  }
+  return lag.GetQuantileNs(0.99);
+}
+
 }  // namespace
 
 void AssignGroups(RunRecord& record) {
@@ -168,13 +176,9 @@ void AssignGroups(RunRecord& record) {
 
 Json BuildGeneratorReport(const Workload& workload, const RunRecord& record) {
   const IntervalSummary all(workload.load, record, record.load_start_ns, record.load_end_ns);
-  Histogram lag;
-  for (const Sample& sample : record.samples) {
-    if (sample.IsMeasured()) lag.Add(sample.operation.start_ns - sample.GetScheduledNs());
-  }
   return {{"failed_requests", std::ranges::count_if(record.samples, &Sample::HasFailed)},
           {"completed_ops_per_s", FormatRatio(all.completed_count, all.seconds)},
-          {"generator_lag_p99_ms", ToMilliseconds(lag.GetQuantileNs(0.99))},
+          {"generator_lag_p99_ms", ToMilliseconds(ComputeLagP99Ns(record))},
           {"read_ms", all.waits.reads.FormatSummary()},
           {"write_ms", all.waits.writes.FormatSummary()}};
 }
@@ -182,7 +186,7 @@ Json BuildGeneratorReport(const Workload& workload, const RunRecord& record) {
 Json BuildReport(const Workload& workload, const RunRecord& record, const CheckReport& check) {
   const IntervalSummary all(workload.load, record, record.load_start_ns, record.load_end_ns);
   const IntervalSummary normal(workload.load, record, record.load_start_ns, FindFirstDisturbance(workload, record));
-  Histogram lag;
+  const uint64_t lag_p99_ns = ComputeLagP99Ns(record);
   uint64_t failed_count = 0;
   std::map<std::string, uint64_t> failure_counts;
   double served_count = 0;  // With the probes, since they cost CPU time too.
@@ -191,9 +195,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
       ++failed_count;
       ++failure_counts[DescribeStatusCode(sample.code)];
     }
-    if (!sample.IsMeasured()) continue;
-    lag.Add(sample.operation.start_ns - sample.GetScheduledNs());
-    served_count += !sample.HasFailed() && sample.operation.end_ns < record.load_end_ns ? 1 : 0;
+    served_count += sample.IsMeasured() && !sample.HasFailed() && sample.operation.end_ns < record.load_end_ns ? 1 : 0;
   }
   const ClusterRecord& cluster = record.cluster;
   const ResourceUsage& usage = record.usage;
@@ -202,9 +204,9 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
       {"violations", check.violations.size()},
       {"failed_requests", failed_count},
       {"unexpected_exits", cluster.unexpected_exits.size()},
-      {"void", lag.GetQuantileNs(0.99) > kMaxValidLagNs},
+      {"void", lag_p99_ns > kMaxValidLagNs},
       {"completed_ops_per_s", FormatRatio(all.completed_count, all.seconds)},
-      {"generator_lag_p99_ms", ToMilliseconds(lag.GetQuantileNs(0.99))},
+      {"generator_lag_p99_ms", ToMilliseconds(lag_p99_ns)},
       {"node_cpu_us_per_op", FormatUsage(usage.node_cpu_us, served_count)},
       {"false_down_marks", cluster.faults_inferred ? Json() : Json(CountFalseDownMarks(cluster))},
       {"read_ms", all.waits.reads.FormatSummary()},

@@ -18,8 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Between the preload and the load, so that the first does not disturb the second.
 constexpr uint32_t kMinClientCount = 2;
+// Between the preload and the load, so that the first does not disturb the second.
 constexpr uint64_t kSettleTimeNs = 300'000'000;
 // Requests that each client keeps in flight during the preload and the final read, unless the cluster is local.
 constexpr uint32_t kRemoteBatchWindow = 128;

@@ -1,8 +1,8 @@
 #include <filesystem>
 #include <memory>
-#include <random>
 
 #include "base/log.h"
+#include "base/random.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
 #include "monitor_process/monitor_process.h"
@@ -37,8 +37,7 @@ Status CreateCluster(InitOptions options) {
   for (fs::path* file : {&config.etcd.ca_file, &config.etcd.certificate_file, &config.etcd.key_file}) {
     if (!file->empty()) *file = fs::absolute(*file, error);
   }
-  std::random_device random;
-  config.cluster_id = fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+  config.cluster_id = GenerateRandomHex(16);
   if (config.group_count == 0) {
     config.group_count = std::max(kMinDefaultGroupCount, config.initial_node_count * kDefaultGroupsPerNode);
   }

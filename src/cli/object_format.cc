@@ -2,34 +2,25 @@
 
 #include <fmt/chrono.h>
 
-#include <boost/algorithm/hex.hpp>
-#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
 #include "base/status.h"
+#include "base/text.h"
 
 namespace kaskade {
-namespace {
-
-bool ParseNumber(std::string_view text, uint64_t& number) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  return error == std::errc() && end == text.end();
-}
-
-}  // namespace
 
 std::string FormatVersion(Version version) { return fmt::format("{}.{}", version.term, version.index); }
 
 Result<Version> ParseVersion(const std::string& text) {
-  const size_t dot = text.find('.');
-  Version version;
-  if (dot == std::string::npos || !ParseNumber(text.substr(0, dot), version.term) ||
-      !ParseNumber(text.substr(dot + 1), version.index)) {
+  std::string_view index_text = text;
+  const std::optional<uint64_t> term = ParseUnsigned(TakeToken(index_text, '.'));
+  const std::optional<uint64_t> index = ParseUnsigned(index_text);
+  if (!term || !index) {
     return MakeError(StatusCode::kInvalidArgument, "version '{}' is not TERM.INDEX, as `head` prints it",
                      EscapeText(text));
   }
-  return version;
+  return Version{*term, *index};
 }
 
 std::string FormatUnixTime(uint64_t unix_us) {
@@ -56,7 +47,7 @@ std::string FormatObjectJson(const ObjectInfo& info) {
                {"modified_unix_us", info.modified_unix_us},
                {"metadata", info.metadata}};
   if (dump(json["key"], Json::error_handler_t::replace) != dump(json["key"], Json::error_handler_t::ignore)) {
-    json["key_hex"] = boost::algorithm::hex_lower(info.key);
+    json["key_hex"] = EncodeHex(info.key);
   }
   return dump(json, Json::error_handler_t::replace);
 }

@@ -19,37 +19,6 @@ Status MakeCancellation() { return {StatusCode::kCancelled, "the client was clos
 
 }  // namespace
 
-uint64_t ClientOperation::CreateTag() { return (++context_.last_tag_serial_ << ClientContext::kSlotBits) | slot_; }
-
-bool ClientOperation::IsDue(TimePoint time) {
-  if (time <= context_.clock.now) return true;
-  wake_time_ = std::min(wake_time_, time);
-  return false;
-}
-
-bool ClientOperation::TryRepeat(TimePoint start_time, TimePoint& next_send_time) {
-  const TimePoint now = context_.clock.now;
-  if (now - start_time < context_.options.resend_interval || !context_.admission_queue_.IsCongested()) return true;
-  if (context_.repeat_limiter_.TryAdmit(now, context_.options.congested_repeat_interval)) {
-    // The wait for the limiter is no latency of the cluster. Counting it would prolong the congestion that caused it.
-    if (ticket_) ticket_->start_time = now;
-    return true;
-  }
-  KASKADE_COVER("client_defers_repeated_request");
-  next_send_time = context_.ComputeResendTime(1);
-  IsDue(next_send_time);
-  return false;
-}
-
-void ClientOperation::RefreshMapIfStuck(TimePoint progress_time) {
-  const Duration interval = context_.options.map_refresh_interval;
-  if (!IsDue(progress_time + interval)) return;
-  context_.map_cache.RequestRefresh();
-  IsDue(context_.clock.now + interval);
-}
-
-void ClientOperation::Stop() { context_.StopOperation(*this); }
-
 ClientContext::ClientContext(const Clock& driver_clock, Network& driver_network, const ClientCoreOptions& core_options,
                              uint64_t seed)
     : clock(driver_clock),
@@ -243,31 +212,6 @@ TimePoint ClientContext::ComputeRetryTime(uint32_t failure_count) {
 TimePoint ClientContext::ComputeResendTime(uint32_t resend_count) {
   if (resend_count == 0) return clock.now + options.resend_interval;
   return clock.now + random.AddJitter(options.resend_interval * (1 << std::min(resend_count, 3U)));
-}
-
-void ClientContext::RecordReplicaMiss(GroupId group) {
-  constexpr int kPrimaryReadsPerMiss = 64;
-  uint16_t& count = read_counters_[group].primary_read_count;
-  count = std::min(count + kPrimaryReadsPerMiss, 16 * kPrimaryReadsPerMiss);
-}
-
-bool ClientContext::RecordRead(GroupId group) {
-  read_counters_.resize(map.groups.size());
-  const auto window = static_cast<uint32_t>(read_count_++ / options.hot_group_window);
-  ReadCounter& counter = read_counters_[group];
-  if (counter.window != window) {
-    counter.previous_count = counter.window + 1 == window ? counter.count : 0;
-    counter.count = 0;
-    counter.window = window;
-  }
-  ++counter.count;
-  if (counter.primary_read_count > 0) {
-    --counter.primary_read_count;
-    return false;
-  }
-  // Hot means half of an average node's share of all reads, and enough reads to tell that from chance.
-  const size_t count = std::max(counter.count, counter.previous_count);
-  return count * 2 * map.nodes.size() > options.hot_group_window && count * 128 > options.hot_group_window;
 }
 
 }  // namespace kaskade

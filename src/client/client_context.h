@@ -9,6 +9,7 @@
 #include "base/rate_limiter.h"
 #include "client/adaptive_delay.h"
 #include "client/core_options.h"
+#include "client/hot_group_tracker.h"
 #include "client/map_cache.h"
 #include "client/node_health.h"
 #include "client/operation.h"
@@ -42,27 +43,18 @@ class ClientContext {
   TimePoint Poll();
   void CancelAll();
 
-  uint64_t GetStartedCount() const { return read_count_ + last_request_sequence_; }
+  uint64_t GetStartedCount() const { return hot_groups.GetReadCount() + last_request_sequence_; }
   size_t GetRunningCount() const {
     return GetOperationCount() - std::min(admission_queue_.GetQueuedCount(), GetOperationCount());
   }
 
+  uint64_t GetNodeUnixMicroseconds() const { return clock.unix_us + clock_offset_us; }
   TimePoint ComputeDeadline() const { return clock.now + options.client.timeout; }
   RequestId CreateRequestId() { return {.client = client_id_, .sequence = ++last_request_sequence_}; }
   // Returns when to repeat an attempt after `failure_count` refusals in a row.
   TimePoint ComputeRetryTime(uint32_t failure_count);
   // Returns when to repeat an attempt that is sent now, after `resend_count` unanswered ones.
   TimePoint ComputeResendTime(uint32_t resend_count);
-
-  // Counts a read of `group`, and returns whether the group has so large a share that its primary needs relief.
-  bool RecordRead(GroupId group);
-  // Whether a recent RecordReplicaMiss still applies to `group`.
-  bool NeedsPrimary(GroupId group) const {
-    return group < read_counters_.size() && read_counters_[group].primary_read_count > 0;
-  }
-  // Records that a replica could not serve a read of the hot `group`, as happens while its key is being written. The
-  // next reads of the group then go to the primary.
-  void RecordReplicaMiss(GroupId group);
 
   const Clock& clock;
   Network& network;
@@ -71,6 +63,7 @@ class ClientContext {
   ClusterMap map;  // Written by `map_cache` only.
   NodeHealth health;
   MapCache map_cache;
+  HotGroupTracker hot_groups{options, map};
   AdaptiveDelay read_hedge_delay;
   AdaptiveDelay write_hedge_delay;
   RateLimiter list_limiter;
@@ -78,13 +71,6 @@ class ClientContext {
 
  private:
   friend class ClientOperation;
-
-  struct ReadCounter {
-    uint32_t window = 0;
-    uint16_t count = 0;
-    uint16_t previous_count = 0;
-    uint16_t primary_read_count = 0;  // Reads that must still go to the primary after a miss.
-  };
 
   static constexpr int kSlotBits = 24;
 
@@ -104,8 +90,6 @@ class ClientContext {
   uint64_t client_id_;
   uint64_t last_request_sequence_ = 0;
   uint64_t last_tag_serial_ = 0;
-  uint64_t read_count_ = 0;
-  std::vector<ReadCounter> read_counters_;
   bool cancelled_ = false;
   RateLimiter repeat_limiter_{options.congested_repeat_interval * (options.min_running_requests - 1)};
 

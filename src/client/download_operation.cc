@@ -55,11 +55,15 @@ void DownloadOperation::Fail(const Status& cause) {
   if (done_) context_.DeferCallback(std::exchange(done_, nullptr), error_);
 }
 
+bool DownloadOperation::HasAllPieces() const {
+  return std::ranges::all_of(pieces_, [](const Piece& piece) { return piece.data.has_value(); });
+}
+
 void DownloadOperation::Advance() {
   DeliverData();
   if (abandoned_ && !done_) Stop();
   if (!IsRunning()) return;
-  const bool was_idle = std::ranges::all_of(pieces_, [](const Piece& piece) { return piece.data.has_value(); });
+  const bool was_idle = HasAllPieces();
   if (was_idle) progress_time_ = context_.clock.now;
   if (!was_idle || next_offset_ < end_offset_) KeepBlobAlive();
   while (pieces_.size() < context_.options.window_chunks && next_offset_ < end_offset_) {
@@ -69,7 +73,7 @@ void DownloadOperation::Advance() {
     pieces_.push_back({.range = {.offset = next_offset_, .length = length}});
     next_offset_ += length;
   }
-  if (std::ranges::all_of(pieces_, [](const Piece& piece) { return piece.data.has_value(); })) return;
+  if (HasAllPieces()) return;
   SendRequests();
   RefreshMapIfStuck(progress_time_);
 }
@@ -146,7 +150,7 @@ std::vector<Member> DownloadOperation::ListLiveHolders() const {
 void DownloadOperation::KeepBlobAlive() {
   if (!record_.blob || !IsDue(keep_alive_time_)) return;
   KASKADE_COVER("client_download_keeps_blob_alive");
-  const bool is_waiting = std::ranges::any_of(pieces_, [](const Piece& piece) { return !piece.data; });
+  const bool is_waiting = !HasAllPieces();
   for (const Member holder : ListLiveHolders()) {
     // Its reply would count as progress, and postpone the timeout of a lost request.
     if (is_waiting && holder.node == source_) continue;

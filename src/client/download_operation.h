@@ -39,6 +39,7 @@ class DownloadOperation final : public ClientOperation, public std::enable_share
   };
 
   const GroupRow& GetRow() const { return context_.map.groups[group_]; }
+  bool HasAllPieces() const;
   void DeliverData();
   void LeaveSource();
   bool ChooseSource();

@@ -59,6 +59,10 @@ class ClientOperation : public Timer {
   // (journal/overload.md).
   bool TryRepeat(TimePoint start_time, TimePoint& next_send_time);
 
+  // Returns whether an operation that began at `start_time` and waits for `node` may ask another node. After
+  // `resend_interval` that needs no hedge budget.
+  bool TryHedge(TimePoint start_time, NodeId node);
+
   // Looks for a newer map if the operation has made no progress for a while since `progress_time`.
   void RefreshMapIfStuck(TimePoint progress_time);
 

@@ -66,7 +66,7 @@ void ReadOperation::RemoveBusyVoter(VoterList& candidates) const {
   }
   const auto get_count = [&](const Voter* voter) { return context_.health.GetPendingReadCount(voter->member.node); };
   const auto busiest = std::ranges::max_element(candidates, {}, get_count);
-  if ((*busiest)->member == GetRow().primary && context_.NeedsPrimary(group_)) return;
+  if ((*busiest)->member == GetRow().primary && context_.hot_groups.NeedsPrimary(group_)) return;
   for (const Voter* other : candidates) {
     if (other != *busiest && get_count(*busiest) < (2 * get_count(other)) + context_.options.busy_voter_margin) return;
   }
@@ -88,7 +88,7 @@ void ReadOperation::SendFirstRequests() {
   if (!has_restarted_) RemoveBusyVoter(healthy);
   const Member primary = GetRow().primary;
   size_t first = std::ranges::find(healthy, primary, &Voter::member) - healthy.begin();
-  if ((!has_restarted_ && context_.RecordRead(group_)) || first == healthy.size())
+  if ((!has_restarted_ && context_.hot_groups.RecordRead(group_)) || first == healthy.size())
     first = context_.random.DrawIndex(healthy.size());
   // A stand-in has few payloads.
   if (healthy[first]->member.node == GetRow().stand_in && healthy[first]->member != primary)
@@ -110,7 +110,7 @@ bool ReadOperation::ShouldEscalate() {
     context_.health.RecordOverdueRead(overdue_node, voter.send_time);
   }
   const Duration age = context_.clock.now - start_time_;
-  if (age >= context_.options.resend_interval || context_.health.TryHedge(overdue_node)) {
+  if (TryHedge(start_time_, overdue_node)) {
     KASKADE_COVER("client_hedges_read");
     return true;
   }
@@ -160,7 +160,7 @@ bool ReadOperation::DeferRepeatedRequest(Voter& replica) {
   const auto primary = std::ranges::find(voters_, GetRow().primary, &Voter::member);
   if (!replica.reply || replica.path != ReadPath::kPair || primary == voters_.end() || primary->tag == 0) return false;
   const Duration age = context_.clock.now - start_time_;
-  if (age >= context_.options.resend_interval || context_.health.TryHedge(primary->member.node)) return false;
+  if (TryHedge(start_time_, primary->member.node)) return false;
   replica.next_send_time = context_.clock.now + std::max(age / 2, context_.options.min_backoff);
   return !IsDue(replica.next_send_time);
 }
@@ -316,7 +316,7 @@ void ReadOperation::Finish(ReadReply& winner) {
   }
   const bool has_waited_for_commit = winner.from_primary && winner.chunk.has_value();
   if (payload_replica_ != kNoNode && (escalated_ || !outcome.data || has_waited_for_commit))
-    context_.RecordReplicaMiss(group_);
+    context_.hot_groups.RecordReplicaMiss(group_);
   if (!outcome.data && !winner.record.blob && RestartAtPrimary()) return;
   Stop();
   outcome.key = std::move(key_);

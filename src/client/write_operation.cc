@@ -23,7 +23,7 @@ WriteOperation::WriteOperation(ClientContext& context, TimePoint deadline, Write
 void WriteOperation::Advance() {
   if (term_ == 0) {
     request_.header.group = context_.map.GetGroupOfKey(request_.key);
-    request_.issued_unix_us = context_.clock.unix_us + context_.clock_offset_us;
+    request_.issued_unix_us = context_.GetNodeUnixMicroseconds();
     start_time_ = context_.clock.now;
   }
   if (stale_deadline_ != kNever && !ResolveStaleTimestamp()) return;
@@ -73,7 +73,7 @@ void WriteOperation::StartTerm() {
 bool WriteOperation::ResolveStaleTimestamp() {
   if (!MayHaveEffect()) {
     KASKADE_COVER("client_refreshes_stale_timestamp");
-    request_.issued_unix_us = context_.clock.unix_us + context_.clock_offset_us;
+    request_.issued_unix_us = context_.GetNodeUnixMicroseconds();
     stale_deadline_ = kNever;
     return true;
   }
@@ -94,8 +94,7 @@ void WriteOperation::UpdateHedgeCount() {
   const Target& target = GetTarget(primary);
   const bool is_overdue = target.tag != 0 && context_.clock.now >= hedge_time_;
   if (is_overdue) context_.health.RecordOverdue(primary, target.send_time, row);
-  const bool is_old = context_.clock.now - start_time_ >= context_.options.resend_interval;
-  if ((is_overdue || has_failed) && (is_old || context_.health.TryHedge(primary))) {
+  if ((is_overdue || has_failed) && TryHedge(start_time_, primary)) {
     KASKADE_COVER("client_hedges_write");
     ++hedge_count_;
     hedge_time_ = context_.clock.now + kSecondHedgeFactor * delay;

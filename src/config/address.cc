@@ -1,9 +1,8 @@
 #include "config/address.h"
 
-#include <charconv>
-
 #include "base/log.h"
 #include "base/status.h"
+#include "base/text.h"
 
 namespace kaskade {
 
@@ -14,10 +13,8 @@ Result<HostAndPort> ParseAddress(std::string_view address) {
   const bool has_brackets = host.starts_with('[') && host.ends_with(']');
   if (has_brackets) host = host.substr(1, host.size() - 2);
 
-  HostAndPort result{.host = std::string(host)};
-  const auto [end, error] = std::from_chars(port.begin(), port.end(), result.port);
-  if (host.empty() || host.find_first_of(has_brackets ? " /" : " /:") != std::string_view::npos ||
-      error != std::errc() || end != port.end() || result.port == 0) {
+  HostAndPort result{.host = std::string(host), .port = ParseUnsigned<uint16_t>(port).value_or(0)};
+  if (host.empty() || host.find_first_of(has_brackets ? " /" : " /:") != std::string_view::npos || result.port == 0) {
     return MakeError(StatusCode::kInvalidArgument, "address '{}' is not HOST:PORT with a port from 1 to 65535",
                      EscapeText(address));
   }

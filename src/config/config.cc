@@ -1,7 +1,6 @@
 #include "config/config.h"
 
 #include <toml++/toml.h>
-#include <unistd.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/predicate.hpp>
@@ -12,7 +11,9 @@
 
 #include "base/file.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "base/status.h"
+#include "base/text.h"
 #include "config/address.h"
 
 namespace kaskade {
@@ -188,9 +189,7 @@ toml::array MakeArray(const std::vector<std::string>& values) {
 }
 
 Status GenerateKeyFile(const fs::path& path) {
-  SecretKey key;
-  if (::getentropy(key.data(), key.size()) != 0) return MakeErrnoError("cannot generate a key");
-  return ReplaceFile(path, fmt::format("{:02x}\n", fmt::join(key, "")), 0600);
+  return ReplaceFile(path, GenerateRandomHex(sizeof(SecretKey)) + "\n", 0600);
 }
 
 }  // namespace
@@ -245,9 +244,7 @@ Status SaveConfig(const Config& config, const fs::path& path) {
 Result<SecretKey> LoadKey(const fs::path& path) {
   Result<std::string> text = ReadFile(path, kMaxFileSize);
   KASKADE_RETURN_IF_ERROR(text.status());
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text->starts_with(kByteOrderMark)) text->erase(0, kByteOrderMark.size());
-  boost::trim(*text);
+  *text = boost::trim_copy(std::string(RemoveByteOrderMark(*text)));
   SecretKey key;
   if (text->size() != 2 * key.size() || !boost::all(*text, boost::is_xdigit())) {
     return MakeError(StatusCode::kInvalidArgument, "key file {} must hold exactly {} hexadecimal digits", path.string(),

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <random>
 
 #include "base/codec.h"
+#include "base/random.h"
 #include "base/status.h"
 #include "disk_store/sealed_block.h"
 
@@ -18,10 +18,7 @@ constexpr size_t kCopyCount = 2;
 constexpr size_t kMaxClusterIdSize = 1024;
 constexpr std::string_view kIdentityMagic = "KASKADE-STORE\n";
 
-uint64_t GenerateRandomId() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1)(device);
-}
+uint64_t GenerateRandomId() { return std::max<uint64_t>(GenerateRandomInteger(), 1); }
 
 }  // namespace
 

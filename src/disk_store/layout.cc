@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
+#include "base/text.h"
 #include "disk_store/file_system.h"
 
 namespace kaskade {
@@ -11,10 +10,7 @@ namespace {
 
 template <typename T>
 std::optional<T> ParseHexadecimal(std::string_view text) {
-  T value = 0;
-  const char* end = text.data() + text.size();
-  if (text.size() != 2 * sizeof(T) || std::from_chars(text.data(), end, value, 16).ptr != end) return std::nullopt;
-  return value;
+  return text.size() == 2 * sizeof(T) ? ParseUnsigned<T>(text, 16) : std::nullopt;
 }
 
 }  // namespace

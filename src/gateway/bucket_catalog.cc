@@ -1,8 +1,8 @@
 #include "gateway/bucket_catalog.h"
 
 #include "base/clock.h"
+#include "base/random.h"
 #include "gateway/s3_request.h"
-#include "gateway/text.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -22,7 +22,7 @@ void ThrowTooManyConflicts() {
 }
 
 Task<bool> BucketCatalog::Create(std::string name, std::string location) {
-  const BucketRecord record{EncodeHex(GenerateRandomBytes(8)), ReadSystemClock().unix_us, std::move(location)};
+  const BucketRecord record{GenerateRandomHex(8), ReadSystemClock().unix_us, std::move(location)};
   const auto version =
       co_await storage_.Put(GetBucketKey(name), Bytes(), EncodeRecord(record), RequireVersion(std::nullopt));
   co_return version.has_value();

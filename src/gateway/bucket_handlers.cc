@@ -1,5 +1,7 @@
+#include "gateway/date.h"
 #include "gateway/handlers.h"
 #include "gateway/key_listing.h"
+#include "gateway/responses.h"
 
 namespace kaskade::gateway {
 namespace {

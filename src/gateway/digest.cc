@@ -3,7 +3,6 @@
 #include <isa-l/crc.h>
 #include <nettle/hmac.h>
 #include <openssl/evp.h>
-#include <openssl/rand.h>
 
 #include <boost/endian/conversion.hpp>
 #include <utility>
@@ -150,12 +149,6 @@ std::string CombineCrcs(Algorithm algorithm, std::string_view first, std::string
     if ((second_size & 1) != 0) crc = multiply(crc, power);
   }
   return EncodeCrc(crc ^ DecodeCrc(second), info.digest_size);
-}
-
-std::string GenerateRandomBytes(size_t size) {
-  std::string bytes(size, '\0');
-  KASKADE_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(bytes.data()), static_cast<int>(size)) == 1);
-  return bytes;
 }
 
 }  // namespace kaskade::gateway

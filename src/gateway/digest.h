@@ -46,7 +46,4 @@ std::string ComputeHmacSha256(std::string_view key, std::string_view data);
 // Returns the CRC of a concatenation from the CRCs of its two pieces. Requires: `IsCrc(algorithm)`.
 std::string CombineCrcs(Algorithm algorithm, std::string_view first, std::string_view second, uint64_t second_size);
 
-// Returns bytes from a cryptographic generator.
-std::string GenerateRandomBytes(size_t size);
-
 }  // namespace kaskade::gateway

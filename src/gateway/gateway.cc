@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "base/service_manager.h"
 #include "gateway/s3_service.h"
-#include "gateway/socket_stream.h"
+#include "gateway/sweep_scheduler.h"
 #include "library/client_loop.h"
 #include "metrics/metrics_endpoint.h"
 #include "net/event_loop.h"
@@ -17,53 +17,10 @@ namespace {
 // Below the 60 s after which AWS SDKs stop waiting, so that they receive the error.
 constexpr std::chrono::seconds kClusterTimeout{50};
 
-// Runs the sweeper on the main thread's loop, and stops the loop when no pass is running.
-class SweepScheduler final {
- public:
-  SweepScheduler(EventLoop& loop, Client& client, const SweepOptions& options)
-      : loop_(loop),
-        interval_(options.interval),
-        executor_(loop),
-        storage_(client, executor_),
-        sweeper_(storage_, options) {
-    SchedulePass();
-  }
-
-  void StopLoop() {
-    stopping_ = true;
-    sweeper_.Stop();
-    if (!running_) loop_.Stop();
-  }
-
-  const Sweeper& GetSweeper() const { return sweeper_; }
-
- private:
-  void SchedulePass() {
-    loop_.Schedule(std::chrono::steady_clock::now() + interval_, [this] {
-      if (!stopping_) StartDetached(RunPass());
-    });
-  }
-
-  Task<> RunPass() {
-    running_ = true;
-    co_await sweeper_.RunPassIfDue();
-    running_ = false;
-    stopping_ ? loop_.Stop() : SchedulePass();
-  }
-
-  EventLoop& loop_;
-  const Duration interval_;
-  LoopExecutor executor_;
-  Storage storage_;
-  Sweeper sweeper_;
-  bool running_ = false;
-  bool stopping_ = false;
-};
-
 }  // namespace
 
 Status RunGateway(const GatewayOptions& options) {
-  const Result<Credentials> credentials = LoadCredentials(options.credentials_file);
+  const Result<S3Credentials> credentials = LoadS3Credentials(options.credentials_file);
   if (!credentials.ok()) return credentials.status();
   RaiseDescriptorLimit();
   const Result<std::unique_ptr<EventLoop>> created_loop = EventLoop::Create();

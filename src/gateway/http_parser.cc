@@ -7,8 +7,15 @@
 #include "gateway/text.h"
 
 namespace kaskade::gateway {
+namespace {
 
 namespace beast = boost::beast;
+
+[[noreturn]] void ThrowHeaderTooLarge() {
+  throw S3Error(kHeaderSectionTooLarge, "The header section exceeds {} bytes.", kMaxHeaderSize);
+}
+
+}  // namespace
 
 class HttpParser::Implementation final : public beast::http::basic_parser<true> {
  public:
@@ -26,7 +33,7 @@ class HttpParser::Implementation final : public beast::http::basic_parser<true> 
     input.remove_prefix(size);
     const bool incomplete = error == beast::http::error::need_more;
     if (error == beast::http::error::header_limit || (incomplete && input.size() > kMaxHeaderSize)) {
-      throw S3Error(kHeaderSectionTooLarge, "The header section exceeds {} bytes.", kMaxHeaderSize);
+      ThrowHeaderTooLarge();
     }
     if (error && !incomplete) throw S3Error(kBadRequest, "The HTTP request is malformed: {}.", error.message());
     return !incomplete;
@@ -79,7 +86,7 @@ bool HttpParser::ParseHeader(std::string_view& input) {
   // Beast applies its limit to the request line and to the headers apart, so it gets a complete section or nothing.
   if (input.substr(0, kMaxHeaderSize).find("\r\n\r\n") == std::string_view::npos) {
     if (input.size() < kMaxHeaderSize) return false;
-    throw S3Error(kHeaderSectionTooLarge, "The header section exceeds {} bytes.", kMaxHeaderSize);
+    ThrowHeaderTooLarge();
   }
   Implementation& parser = *implementation_;
   if (!parser.Parse(input) || !parser.is_header_done()) throw S3Error(kBadRequest, "The HTTP header is malformed.");

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "gateway/date.h"
 #include "gateway/http_parser.h"
 #include "gateway/socket_stream.h"
 #include "gateway/text.h"

@@ -40,6 +40,11 @@ struct BucketIdentity {
   std::string id;
 };
 
+// The inverse of BucketIdentity::GetUploadIndexKey.
+inline std::string ExtractUploadId(const std::string& index_key) {
+  return index_key.substr(index_key.size() - std::min(index_key.size(), kUploadIdSize));
+}
+
 // Also the prefix of the keys of the upload's parts.
 inline std::string GetUploadKey(std::string_view upload_id) { return fmt::format("{}{}/", kUploadPrefix, upload_id); }
 inline std::string GetPartDataKey(std::string_view upload_id, std::string_view data_id) {

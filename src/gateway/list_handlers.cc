@@ -1,5 +1,8 @@
+#include "gateway/date.h"
 #include "gateway/handlers.h"
 #include "gateway/key_listing.h"
+#include "gateway/request_options.h"
+#include "gateway/responses.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -74,10 +77,6 @@ class Listing {
   Context& context_;
   bool url_encoded_ = false;
 };
-
-std::string GetUploadId(const ObjectInfo& index_entry) {
-  return index_entry.key.substr(index_entry.key.size() - kUploadIdSize);
-}
 
 }  // namespace
 
@@ -154,7 +153,7 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
   const auto read_upload = [&](size_t index) -> Task<> {
     const std::optional<ObjectInfo>& info = entries[index].info;
     if (!info) co_return;
-    const std::optional<StoredUpload> upload = co_await context.uploads.Find(GetUploadId(*info));
+    const std::optional<StoredUpload> upload = co_await context.uploads.Find(ExtractUploadId(info->key));
     if (upload && upload->record.IsActive()) uploads[index] = upload->record;
   };
   co_await RunConcurrently(context.storage.GetExecutor(), entries.size(), read_upload);
@@ -166,7 +165,7 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
   if (listing.page.truncated) {
     const KeyEntry& last = entries.back();
     listing.AddKey("NextKeyMarker", last.key);
-    xml.Add("NextUploadIdMarker", last.info ? GetUploadId(*last.info) : "");
+    xml.Add("NextUploadIdMarker", last.info ? ExtractUploadId(last.info->key) : "");
   }
   for (const std::optional<UploadRecord>& upload : uploads) {
     if (!upload) continue;

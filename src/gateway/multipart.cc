@@ -5,6 +5,7 @@
 #include "base/base64.h"
 #include "base/clock.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "gateway/text.h"
 
 namespace kaskade::gateway {
@@ -69,7 +70,7 @@ Task<std::string> MultipartStore::Create(const ObjectName& name, ObjectRecord ob
   record.key = name.key;
   record.created_unix_us = ReadSystemClock().unix_us;
   // S3 lists the uploads of one key in the order of their creation.
-  const std::string id = fmt::format("{:014x}{}", record.created_unix_us, EncodeHex(GenerateRandomBytes(9)));
+  const std::string id = fmt::format("{:014x}{}", record.created_unix_us, GenerateRandomHex(9));
   record.object = std::move(object);
   record.object.upload_id = id;
   co_await storage_.Put(GetUploadKey(id), Bytes(), EncodeRecord(record));
@@ -113,7 +114,7 @@ Task<bool> MultipartStore::SetPhase(StoredUpload& upload, UploadPhase phase) {
 }
 
 Task<Content> MultipartStore::WritePart(const StoredUpload& upload, uint32_t number, const ContentSource& source) {
-  PartRecord part{number, EncodeHex(GenerateRandomBytes(8))};
+  PartRecord part{number, GenerateRandomHex(8)};
   ContentWriter writer(storage_, GetPartDataKey(upload.id, part.data_id));
   part.content = co_await writer.Receive(source);
   const PartDataRecord data_record{upload.record.GetObjectKey()};

@@ -1,4 +1,8 @@
+#include "gateway/copy_source.h"
+#include "gateway/date.h"
 #include "gateway/handlers.h"
+#include "gateway/request_options.h"
+#include "gateway/responses.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -56,10 +60,7 @@ CompletionRequest ParseCompletion(const S3Request& request, std::string_view doc
   }
   if (completion.parts.empty()) throw S3Error(kMalformedXml, "The request lists no part.");
   completion.condition = GetWriteCondition(request);
-  if (const auto size = request.FindHeader("x-amz-mp-object-size")) {
-    completion.size = ParseUnsigned(*size);
-    if (!completion.size) throw S3Error(kInvalidArgument, "x-amz-mp-object-size is not a number.");
-  }
+  completion.size = request.FindNumericHeader("x-amz-mp-object-size");
   if (const auto type = request.FindHeader("x-amz-checksum-type")) completion.composite_checksum = *type == "COMPOSITE";
   StatedChecksum checksum = FindChecksumHeader(request);
   completion.checksum_algorithm = checksum.algorithm;
@@ -96,10 +97,7 @@ Task<HttpResponse> HandleUploadPart(Context& context) {
     source.checksum_algorithm = algorithm;
   }
   const Content content = co_await context.uploads.WritePart(upload, number, source);
-  HttpResponse response;
-  response.AddHeader("ETag", FormatEtag(content));
-  AddChecksumHeader(response, content.checksum);
-  co_return response;
+  co_return MakeUploadResponse(content);
 }
 
 Task<HttpResponse> HandleUploadPartCopy(Context& context) {

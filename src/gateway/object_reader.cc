@@ -1,5 +1,7 @@
 #include "gateway/object_reader.h"
 
+#include "gateway/date.h"
+
 namespace kaskade::gateway {
 namespace {
 

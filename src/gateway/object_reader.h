@@ -7,6 +7,7 @@
 #include <string>
 
 #include "gateway/bucket_catalog.h"
+#include "gateway/date.h"
 #include "gateway/s3_request.h"
 #include "gateway/text.h"
 

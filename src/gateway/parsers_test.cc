@@ -1,8 +1,11 @@
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "gateway/aws_chunked.h"
+#include "gateway/date.h"
 #include "gateway/http_parser.h"
 #include "gateway/operations.h"
+#include "gateway/xml.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -23,7 +26,8 @@ TEST(DigestTest, CrcsHaveTheirPublishedCheckValues) {
 }
 
 TEST(DigestTest, CombinedAndIncrementalCrcsEqualThatOfTheWhole) {
-  const std::string data = GenerateRandomBytes(1000);
+  std::string data(1000, 0);
+  for (char& byte : data) FillRandom(&byte, 1);
   for (const Algorithm algorithm : {Algorithm::kCrc32, Algorithm::kCrc32c, Algorithm::kCrc64Nvme}) {
     for (const size_t size : {0, 1, 13, 512, 1000}) {
       const std::string first = data.substr(0, size);
@@ -145,7 +149,7 @@ class SignedChunksTest : public testing::Test {
           "AWS4-HMAC-SHA256 Credential=EXAMPLE/20130524/us-east-1/s3/aws4_request,SignedHeaders=content-encoding;"
           "content-length;host;x-amz-content-sha256;x-amz-date;x-amz-decoded-content-length;x-amz-storage-class,"
           "Signature=4f232c4386841ef735655705268965c44a0e4690baa4adea153f7db9fa80a0a9"}}};
-    Authenticator authenticator(Credentials{{"EXAMPLE", {"wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}}});
+    Authenticator authenticator(S3Credentials{{"EXAMPLE", {"wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}}});
     AwsChunkedDecoder decoder(authenticator.Authenticate(ParseS3Request(http, {}), 1'369'353'600).chain, "");
     std::string payload;
     for (size_t offset = 0; offset < body.size(); offset += piece_size) {
@@ -179,13 +183,13 @@ TEST_F(SignedChunksTest, RefusesChangedDroppedAndTruncatedChunks) {
 }
 
 TEST(CredentialsTest, AcceptsWindowsFilesAndNeverQuotesASecret) {
-  const auto credentials = ParseCredentials("\xEF\xBB\xBF# Comment\r\n\r\nreader\t0123456789abcdef read-only\r\n");
+  const auto credentials = ParseS3Credentials("\xEF\xBB\xBF# Comment\r\n\r\nreader\t0123456789abcdef read-only\r\n");
   ASSERT_TRUE(credentials.ok());
   EXPECT_EQ(credentials->at("reader").secret, "0123456789abcdef");
   EXPECT_TRUE(credentials->at("reader").read_only);
-  EXPECT_EQ(ParseCredentials("\nkey 0123456789abcdef").status().message(),
+  EXPECT_EQ(ParseS3Credentials("\nkey 0123456789abcdef").status().message(),
             "line 2: expected an access key, a secret key, and read-write or read-only");
-  EXPECT_FALSE(ParseCredentials("# None").ok());
+  EXPECT_FALSE(ParseS3Credentials("# None").ok());
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 #include <set>
 
+#include "gateway/date.h"
 #include "gateway/handlers.h"
+#include "gateway/request_options.h"
+#include "gateway/responses.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -63,14 +66,9 @@ Selection SelectBytes(const S3Request& request, const StoredObject& object, cons
 }
 
 void AddPartAttributes(const S3Request& request, const Manifest& parts, XmlWriter& xml) {
-  const auto get_number = [&](std::string_view name, uint64_t default_value) {
-    const auto text = request.FindHeader(name);
-    const std::optional<uint64_t> number = text ? ParseUnsigned(*text) : default_value;
-    if (!number) throw S3Error(kInvalidArgument, "{} must be a non-negative integer.", name);
-    return *number;
-  };
-  const uint64_t max_count = std::min(get_number("x-amz-max-parts", kMaxPageSize), kMaxPageSize);
-  const uint64_t begin = std::min(get_number("x-amz-part-number-marker", 0), parts.size());
+  const uint64_t max_count =
+      std::min(request.FindNumericHeader("x-amz-max-parts").value_or(kMaxPageSize), kMaxPageSize);
+  const uint64_t begin = std::min(request.FindNumericHeader("x-amz-part-number-marker").value_or(0), parts.size());
   const uint64_t end = std::min(begin + max_count, parts.size());
   xml.Open("ObjectParts").AddNumber("PartsCount", parts.size()).AddNumber("MaxParts", max_count);
   xml.AddNumber("PartNumberMarker", begin).AddNumber("NextPartNumberMarker", end);

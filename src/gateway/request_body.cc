@@ -62,9 +62,7 @@ RequestBody::RequestBody(const S3Request& request, Authentication authentication
     std::optional<SignatureChain> chain;
     if (hash != kUnsignedChunksWithTrailer) chain = std::move(authentication.chain);
     decoder_.emplace(std::move(chain), trailer_name);
-    const auto size_text = request.FindHeader("x-amz-decoded-content-length");
-    size_ = size_text ? ParseUnsigned(*size_text) : std::nullopt;
-    if (size_text && !size_) throw S3Error(kInvalidArgument, "x-amz-decoded-content-length is not a number.");
+    size_ = request.FindNumericHeader("x-amz-decoded-content-length");
   } else if (hash.starts_with("STREAMING-")) {
     throw S3Error(kNotImplemented, "The x-amz-content-sha256 {} is not supported.", hash);
   } else if (hash != kUnsignedPayload) {

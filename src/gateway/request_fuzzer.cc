@@ -4,6 +4,7 @@
 #include "gateway/fake_client.h"
 #include "gateway/http_parser.h"
 #include "gateway/operations.h"
+#include "gateway/request_options.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -34,7 +35,7 @@ void ParseRequest(const HttpRequest& http, std::string_view body_bytes) {
     }
   });
   IgnoreRefusal([&] {
-    Authenticator(Credentials{{"key", {"secret"}}}).Authenticate(request, 1'369'353'600);
+    Authenticator(S3Credentials{{"key", {"secret"}}}).Authenticate(request, 1'369'353'600);
     KASKADE_CHECK(!"a guessed signature was accepted");
   });
   StringSource source(body_bytes);

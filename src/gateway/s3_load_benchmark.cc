@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/file_descriptor.h"
+#include "gateway/date.h"
 #include "gateway/digest.h"
 #include "gateway/s3_error.h"
 #include "gateway/signature.h"
@@ -111,9 +112,7 @@ void RunLoad(const Options& options) {
   connections.reserve(options.connection_count);
   while (connections.size() < options.connection_count) connections.emplace_back(options);
   const TimePoint start = std::chrono::steady_clock::now();
-  const auto get_seconds = [start] {
-    return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
-  };
+  const auto get_seconds = [start] { return ToSeconds(std::chrono::steady_clock::now() - start); };
   std::atomic<uint64_t> request_count = 0;
   const auto run_connection = [&](size_t seed) {
     std::mt19937_64 random(seed);

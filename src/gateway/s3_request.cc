@@ -39,14 +39,21 @@ std::string GetBucketOfHost(std::string_view host_header, const std::vector<std:
   return host.substr(0, bucket_size.value_or(0));
 }
 
-}  // namespace
-
-std::optional<uint64_t> S3Request::FindNumericParameter(std::string_view name) const {
-  const auto text = FindParameter(name);
+std::optional<uint64_t> ParseNumericField(std::string_view name, std::optional<std::string_view> text) {
   if (!text) return std::nullopt;
   const auto number = ParseUnsigned(*text);
   if (!number) throw S3Error(kInvalidArgument, "{} must be a non-negative integer, not '{}'.", name, *text);
   return number;
+}
+
+}  // namespace
+
+std::optional<uint64_t> S3Request::FindNumericHeader(std::string_view name) const {
+  return ParseNumericField(name, FindHeader(name));
+}
+
+std::optional<uint64_t> S3Request::FindNumericParameter(std::string_view name) const {
+  return ParseNumericField(name, FindParameter(name));
 }
 
 S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>& domains) {

@@ -22,7 +22,8 @@ struct S3Request {
     return value ? value : FindField(query_headers, name);
   }
   std::optional<std::string_view> FindParameter(std::string_view name) const { return FindField(parameters, name); }
-  // Returns nothing if the parameter is absent, and throws if it is not a number.
+  // Each returns nothing if the field is absent, and throws if it is not a number.
+  std::optional<uint64_t> FindNumericHeader(std::string_view name) const;
   std::optional<uint64_t> FindNumericParameter(std::string_view name) const;
 
   const HttpRequest& http;

@@ -2,29 +2,14 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "base/random.h"
+#include "gateway/date.h"
 #include "gateway/operations.h"
+#include "gateway/xml.h"
 
 namespace kaskade::gateway {
 
-void RequestMetrics::RecordRequest(std::string_view operation, int status, double seconds) {
-  const std::scoped_lock lock(mutex_);
-  ++counts_[{operation, status}];
-  durations_[operation].AddObservation(seconds);
-}
-
-void RequestMetrics::Write(MetricsWriter& writer) const {
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [key, count] : counts_) {
-    writer.AddCounter("kaskade_s3_requests_total", "S3 requests answered", static_cast<double>(count),
-                      {{"operation", std::string(key.first)}, {"status", std::to_string(key.second)}});
-  }
-  for (const auto& [operation, histogram] : durations_) {
-    writer.AddHistogram("kaskade_s3_response_seconds", "Time from a request's header to the start of its response",
-                        histogram, {{"operation", std::string(operation)}});
-  }
-}
-
-S3Service::S3Service(Client& client, Executor& executor, Credentials credentials, std::vector<std::string> domains,
+S3Service::S3Service(Client& client, Executor& executor, S3Credentials credentials, std::vector<std::string> domains,
                      RequestMetrics& metrics)
     : storage_(client, executor),
       buckets_(storage_),
@@ -32,7 +17,7 @@ S3Service::S3Service(Client& client, Executor& executor, Credentials credentials
       authenticator_(std::move(credentials)),
       domains_(std::move(domains)),
       metrics_(metrics),
-      request_id_prefix_(EncodeHex(GenerateRandomBytes(4))) {}
+      request_id_prefix_(GenerateRandomHex(4)) {}
 
 Task<HttpResponse> S3Service::HandleRequest(const HttpRequest& http, ByteSource& http_body) {
   const Clock start = ReadSystemClock();
@@ -57,8 +42,7 @@ Task<HttpResponse> S3Service::HandleRequest(const HttpRequest& http, ByteSource&
     spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::debug, "{} {}: {}: {}", operation_name,
                 EscapeText(TakeToken(target, '?')), error.code().name, EscapeText(error.what()));
   }
-  const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start.now;
-  metrics_.RecordRequest(operation_name, response.status, duration.count());
+  metrics_.RecordRequest(operation_name, response.status, ToSeconds(std::chrono::steady_clock::now() - start.now));
   co_return response;
 }
 

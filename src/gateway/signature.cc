@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "gateway/date.h"
 #include "gateway/digest.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"

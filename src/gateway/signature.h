@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "gateway/credentials.h"
+#include "config/s3_credentials.h"
 #include "gateway/s3_request.h"
 
 namespace kaskade::gateway {
@@ -49,13 +49,13 @@ struct Authentication {
 // Verifies the signatures of requests. It accepts any region in a credential's scope. Not thread-safe.
 class Authenticator {
  public:
-  explicit Authenticator(Credentials credentials) : credentials_(std::move(credentials)) {}
+  explicit Authenticator(S3Credentials credentials) : credentials_(std::move(credentials)) {}
 
   // Throws S3Error unless `request` has a valid signature, in its Authorization header or its query, at `now_unix_s`.
   Authentication Authenticate(const S3Request& request, int64_t now_unix_s);
 
  private:
-  const Credentials credentials_;
+  const S3Credentials credentials_;
   std::map<std::string, std::string, std::less<>> signing_keys_;  // By "ACCESS_KEY/SCOPE"; verified ones only.
 };
 

@@ -147,9 +147,7 @@ Task<std::optional<std::string>> Sweeper::SweepObjects(std::string cursor) {
     bucket.id = TakeToken(rest, '/');
     const bool alive = co_await IsBucketAlive(bucket);
     cursor = alive ? std::max(info.key, bucket.GetObjectKey(kAfterAllKeys)) : info.key;
-    if (alive) continue;
-    const bool deleted = co_await storage_.Delete(info.key);
-    deleted_key_count_ += static_cast<uint64_t>(deleted);
+    if (!alive) co_await DeleteKey(info.key);
   }
   if (!page.truncated) co_return std::nullopt;
   co_return cursor;
@@ -160,7 +158,7 @@ Task<std::optional<std::string>> Sweeper::SweepUploadIndex(std::string cursor) {
   std::vector<std::string> keys;
   const auto check_entry = [&](size_t index) -> Task<> {
     const std::string& key = page.objects[index].key;
-    const auto upload = co_await uploads_.Find(key.substr(key.size() - std::min(key.size(), kUploadIdSize)));
+    const auto upload = co_await uploads_.Find(ExtractUploadId(key));
     if (!upload || !upload->record.IsActive()) keys.push_back(key);
   };
   const auto check_and_log = [&](size_t index) { return LogFailure(check_entry(index)); };
@@ -174,11 +172,13 @@ Task<bool> Sweeper::IsBucketAlive(const BucketIdentity& bucket) {
   co_return current && current->id == bucket.id;
 }
 
+Task<> Sweeper::DeleteKey(const std::string& key) {
+  const bool deleted = co_await storage_.Delete(key);
+  deleted_key_count_ += static_cast<uint64_t>(deleted);
+}
+
 Task<> Sweeper::DeleteKeys(std::vector<std::string> keys) {
-  const auto delete_key = [&](size_t index) -> Task<> {
-    const bool deleted = co_await storage_.Delete(keys[index]);
-    deleted_key_count_ += static_cast<uint64_t>(deleted);
-  };
+  const auto delete_key = [&](size_t index) { return DeleteKey(keys[index]); };
   co_await RunConcurrently(storage_.GetExecutor(), keys.size(), delete_key);
 }
 

@@ -44,6 +44,7 @@ class Sweeper {
   Task<> SweepCompletedUpload(StoredUpload& upload, std::span<const ObjectInfo> entries);
   Task<> DeleteParts(std::string upload_id, std::span<const ObjectInfo> entries);
   Task<bool> IsBucketAlive(const BucketIdentity& bucket);
+  Task<> DeleteKey(const std::string& key);
   Task<> DeleteKeys(std::vector<std::string> keys);
 
   Storage& storage_;

@@ -1,4 +1,8 @@
+#include "gateway/copy_source.h"
+#include "gateway/date.h"
 #include "gateway/handlers.h"
+#include "gateway/request_options.h"
+#include "gateway/responses.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -44,10 +48,7 @@ Task<HttpResponse> HandlePutObject(Context& context) {
   const WriteCondition condition = GetWriteCondition(context.request);
   const Content content = co_await WriteObject(context.storage, context.buckets, context.name, source,
                                                GetStoredHeaders(context.request), condition);
-  HttpResponse response;
-  response.AddHeader("ETag", FormatEtag(content));
-  AddChecksumHeader(response, content.checksum);
-  co_return response;
+  co_return MakeUploadResponse(content);
 }
 
 Task<HttpResponse> HandleCopyObject(Context& context) {

@@ -7,7 +7,7 @@
 
 #include "base/log.h"
 #include "cli/command.h"
-#include "gateway/credentials.h"
+#include "config/s3_credentials.h"
 #include "gateway/gateway.h"
 
 namespace kaskade {
@@ -20,7 +20,7 @@ Result<std::string> GetCredentialsPath(const CommandLine& command_line, const st
   return std::filesystem::path(*config_path).replace_filename("s3.keys").string();
 }
 
-void AddCredentialsOption(CLI::App& command, std::string& path) {
+void AddS3CredentialsOption(CLI::App& command, std::string& path) {
   command.add_option("--credentials", path, "The file of S3 keys (default: s3.keys beside the configuration)");
 }
 
@@ -50,7 +50,7 @@ void AddServeCommand(CommandLine& command_line) {
   CLI::App& command = command_line.AddCommand(command_line.GetRoot(), "gateway", "Serve the S3 API",
                                               [&command_line, options] { return ServeS3(command_line, *options); });
   command.add_option("--listen", server.address, "HOST:PORT to serve on")->capture_default_str();
-  AddCredentialsOption(command, options->credentials_file);
+  AddS3CredentialsOption(command, options->credentials_file);
   CLI::Option* certificate =
       command.add_option("--tls-certificate", server.certificate_file, "Serve HTTPS with this PEM certificate chain");
   CLI::Option* private_key = command.add_option("--tls-key", server.private_key_file, "The certificate's PEM key");
@@ -82,12 +82,12 @@ void AddKeyCommand(CommandLine& command_line) {
       command_line.GetRoot(), "gateway-key", "Add an S3 key and print it", [&command_line, options]() -> Status {
         const Result<std::string> path = GetCredentialsPath(command_line, options->credentials_file);
         if (!path.ok()) return path.status();
-        const auto key = gateway::AddCredential(*path, options->read_only);
+        const auto key = AddS3Credential(*path, options->read_only);
         if (!key.ok()) return key.status();
         fmt::print("AWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n", key->first, key->second);
         return {};
       });
-  AddCredentialsOption(command, options->credentials_file);
+  AddS3CredentialsOption(command, options->credentials_file);
   command.add_flag("--read-only", options->read_only, "The key can only read and list");
 }
 

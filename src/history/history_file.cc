@@ -4,19 +4,18 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <fstream>
 #include <limits>
 #include <string_view>
 
 #include "base/status.h"
+#include "base/text.h"
 
 namespace kaskade {
 namespace {
 
 constexpr std::string_view kHeader = "kaskade-history 1";
 constexpr std::string_view kTrailerPrefix = "end ";
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kMaxLineSize = 255;
 constexpr uint64_t kMaxTime = std::numeric_limits<int64_t>::max() - 1;
 
@@ -39,18 +38,16 @@ class FieldParser {
 
   template <typename T>
   T ParseNumber(std::string_view name, T maximum = std::numeric_limits<T>::max()) {
-    const std::string_view field = TakeField();
-    T number = 0;
-    const auto [end, error] = std::from_chars(field.begin(), field.end(), number);
-    if (error != std::errc() || end != field.end() || number > maximum) {
-      Fail(fmt::format("{} is {:?}, expected a number from 0 to {}", name, field, maximum));
-    }
-    return number;
+    const std::string_view field = TakeToken(rest_, ' ');
+    const std::optional<T> number = ParseUnsigned<T>(field);
+    if (number && *number <= maximum) return *number;
+    Fail(fmt::format("{} is {:?}, expected a number from 0 to {}", name, field, maximum));
+    return 0;
   }
 
   template <typename T>
   T ParseName(std::string_view name, std::span<const std::string_view> names) {
-    const std::string_view field = TakeField();
+    const std::string_view field = TakeToken(rest_, ' ');
     const auto found = std::ranges::find(names, field);
     if (found != names.end()) return static_cast<T>(found - names.begin());
     Fail(fmt::format("{} is {:?}, expected one of {}", name, field, fmt::join(names, ", ")));
@@ -67,12 +64,6 @@ class FieldParser {
   }
 
  private:
-  std::string_view TakeField() {
-    const std::string_view field = rest_.substr(0, rest_.find(' '));
-    rest_.remove_prefix(std::min(field.size() + 1, rest_.size()));
-    return field;
-  }
-
   std::string_view rest_;
   Status status_;
 };
@@ -143,8 +134,8 @@ Result<std::vector<Operation>> ReadHistoryFile(const std::filesystem::path& path
     if (line.ends_with('\r')) line.remove_suffix(1);
     Status status;
     if (line_number == 1) {
-      if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
-      if (line != kHeader) status = MakeError(StatusCode::kInvalidArgument, "expected the header {:?}", kHeader);
+      if (RemoveByteOrderMark(line) != kHeader)
+        status = MakeError(StatusCode::kInvalidArgument, "expected the header {:?}", kHeader);
     } else if (line.empty() || line.starts_with('#')) {
       continue;
     } else if (has_trailer) {

@@ -1,7 +1,5 @@
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <limits>
 #include <memory>
-#include <mutex>
 #include <new>
 #include <string>
 #include <utility>
@@ -12,6 +10,7 @@
 #include "kaskade/client.h"
 #include "kaskade/kaskade.h"
 #include "library/blocking_upload.h"
+#include "library/result_registry.h"
 
 struct kaskade_client {  // NOLINT(readability-identifier-naming)
   std::unique_ptr<kaskade::Client> client;
@@ -28,38 +27,6 @@ static_assert(KASKADE_IF_ABSENT == static_cast<int>(Condition::Kind::kAbsent) &&
               KASKADE_IF_VERSION == static_cast<int>(Condition::Kind::kVersionEquals));
 
 thread_local std::string last_error;
-
-// Keeps the owners of the results that callers hold, so that payloads are handed out without a copy.
-class ResultRegistry {
- public:
-  // It is never destroyed, so that kaskade_free works during exit too.
-  static ResultRegistry& GetInstance() {
-    static auto* const registry = new ResultRegistry;
-    return *registry;
-  }
-
-  // Keeps `*result` alive until it is released.
-  template <typename T>
-  T* Publish(std::shared_ptr<T> result) {
-    T* address = result.get();
-    const std::lock_guard lock(mutex_);
-    owners_.emplace(address, std::move(result));
-    return address;
-  }
-
-  void Release(void* address) {
-    std::shared_ptr<void> owner;  // Destroyed after the lock.
-    const std::lock_guard lock(mutex_);
-    const auto entry = owners_.find(address);
-    if (entry == owners_.end()) return;
-    owner = std::move(entry->second);
-    owners_.erase(entry);
-  }
-
- private:
-  std::mutex mutex_;
-  boost::unordered_flat_map<void*, std::shared_ptr<void>> owners_;
-};
 
 // A ListPage with its view for C.
 struct PageView {

@@ -1,11 +1,11 @@
 #include "monitor_process/etcd_log.h"
 
 #include <nlohmann/json.hpp>
-#include <random>
 
 #include "base/base64.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/random.h"
 #include "base/status.h"
 
 namespace kaskade {
@@ -173,8 +173,7 @@ Result<std::string> EtcdLog::PackValue(const StoredEpoch& record) {
   size_t offset = 0;
   if (record.value.size() > kChunkSize) {
     // Two monitors may write chunks for the same epoch. Those of the loser are deleted by the next compaction.
-    std::random_device random;
-    packed.chunk_prefix = fmt::format("{}/{:08x}{:08x}/", MakeEpochKey("chunks", record.epoch), random(), random());
+    packed.chunk_prefix = fmt::format("{}/{}/", MakeEpochKey("chunks", record.epoch), GenerateRandomHex(8));
   }
   for (; record.value.size() - offset > kChunkSize; offset += kChunkSize) {
     const std::string key = packed.chunk_prefix + std::to_string(packed.chunk_count++);

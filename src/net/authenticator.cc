@@ -1,12 +1,11 @@
 #include "net/authenticator.h"
 
 #include <nettle/memops.h>
-#include <sys/random.h>
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "base/status.h"
 #include "wire/message_codec.h"
 
@@ -61,8 +60,6 @@ struct SignedBytes {
   std::string_view content;
   std::string_view mac;
 };
-
-void FillRandom(void* destination, size_t size) { KASKADE_CHECK(::getentropy(destination, size) == 0); }
 
 std::string GenerateNonce() {
   std::string nonce(kNonceSize, '\0');

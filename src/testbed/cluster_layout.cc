@@ -83,12 +83,8 @@ std::vector<Component> ClusterLayout::ListComponents() const {
   return components;
 }
 
-uint16_t ClusterLayout::GetPort(Component component) const {
-  return kFirstPorts[static_cast<size_t>(component.kind)] + component.index;
-}
-
 std::string ClusterLayout::GetAddress(Component component) const {
-  return fmt::format("{}:{}", host, GetPort(component));
+  return fmt::format("{}:{}", host, kFirstPorts[static_cast<size_t>(component.kind)] + component.index);
 }
 
 std::vector<std::string> ClusterLayout::BuildArguments(Component component) const {
@@ -111,7 +107,7 @@ std::vector<std::string> ClusterLayout::BuildArguments(Component component) cons
   } else {
     add_option("--id", std::to_string(component.index));
     add_option("--address", GetAddress(component));
-    add_option("--rack", std::to_string(component.index % rack_count));
+    add_option("--rack", std::to_string(GetRack(component)));
     add_option("--data", GetDataDirectory(component));
     if (capacity_bytes != 0) add_option("--capacity-bytes", std::to_string(capacity_bytes));
   }

@@ -40,7 +40,7 @@ struct ClusterLayout {
 
   // In the order in which they start.
   std::vector<Component> ListComponents() const;
-  uint16_t GetPort(Component component) const;
+  uint32_t GetRack(Component node) const { return node.index % rack_count; }
   std::string GetAddress(Component component) const;
   std::vector<std::string> BuildArguments(Component component) const;
   std::optional<Process> FindProcess(Component component) const { return Process::Find(GetDirectory(component)); }

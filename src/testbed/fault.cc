@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <cmath>
 
 #include "base/status.h"
+#include "base/text.h"
 
 namespace kaskade {
 namespace {
@@ -19,12 +19,11 @@ constexpr auto kTargetNames = std::to_array<std::string_view>({"node:", "rack:",
 Result<FaultTarget> ParseTarget(std::string_view text) {
   for (size_t kind = 0; kind < kTargetNames.size(); ++kind) {
     const std::string_view name = kTargetNames[kind];
-    FaultTarget target{.kind = static_cast<FaultTarget::Kind>(kind)};
+    const FaultTarget target{.kind = static_cast<FaultTarget::Kind>(kind)};
     if (!name.ends_with(':')) {
       if (text == name) return target;
     } else if (text.starts_with(name)) {
-      const auto [end, error] = std::from_chars(text.begin() + name.size(), text.end(), target.index);
-      if (error == std::errc() && end == text.end()) return target;
+      if (const auto index = ParseUnsigned<uint32_t>(text.substr(name.size()))) return FaultTarget{target.kind, *index};
     }
   }
   return MakeError(StatusCode::kInvalidArgument,

@@ -203,7 +203,7 @@ Result<std::vector<Component>> ResolveTarget(const ClusterLayout& layout, const 
   std::vector<Component> components = layout.ListComponents();
   std::erase_if(components, [&](Component component) {
     if (component.kind != kNode) return target.kind == Kind::kRack || IsNodeAction(fault.action);
-    return target.kind == Kind::kRack && component.index % layout.rack_count != target.index;
+    return target.kind == Kind::kRack && layout.GetRack(component) != target.index;
   });
   return components;
 }

@@ -1,6 +1,5 @@
 #include "testbed/lifecycle.h"
 
-#include <arpa/inet.h>
 #include <sys/socket.h>
 
 #include <csignal>
@@ -10,6 +9,7 @@
 #include "base/fault_switches.h"
 #include "base/status.h"
 #include "disk_store/fault_injection.h"
+#include "net/socket.h"
 #include "testbed/core_partition.h"
 
 namespace kaskade {
@@ -23,10 +23,10 @@ Result<Process> SpawnComponent(const ClusterLayout& layout, Component component)
 }
 
 Status ProbePort(const ClusterLayout& layout, Component component) {
-  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(layout.GetPort(component))};
-  ::inet_pton(AF_INET, layout.host.c_str(), &address.sin_addr);
+  const Result<SocketAddress> address = ResolveAddress(layout.GetAddress(component));
+  if (!address.ok()) return address.status();
   const FileDescriptor connection(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (::connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+  if (::connect(connection.get(), &address->generic, address->GetSize()) != 0) {
     return MakeErrnoError("{} does not listen on {}", component.GetName(), layout.GetAddress(component));
   }
   return {};

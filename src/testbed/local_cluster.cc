@@ -5,13 +5,14 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <random>
 
 #include "admin/admin_client.h"
 #include "base/file.h"
+#include "base/random.h"
 #include "base/status.h"
 #include "config/config.h"
+#include "config/s3_credentials.h"
 #include "net/socket.h"
 #include "testbed/fault_injector.h"
 #include "testbed/lifecycle.h"
@@ -26,13 +27,6 @@ constexpr uint32_t kDefaultNodeCount = 6;
 constexpr uint32_t kDefaultGroupsPerNode = 16;
 constexpr uint32_t kMaxGroupCount = 1'000'000;
 constexpr Duration kStartTimeout = 180s;
-
-std::string GenerateHexString(size_t length) {
-  std::random_device random;
-  std::string text;
-  while (text.size() < length) text += fmt::format("{:08x}", random());
-  return text.substr(0, length);
-}
 
 std::string GenerateLoopbackHost() {
   std::random_device random;
@@ -65,7 +59,7 @@ Status PlanCluster(const fs::path& directory, const ClusterOptions& options, Clu
             .node_count = options.node_count.value_or(std::max(kDefaultNodeCount, options.rack_count.value_or(0))),
             .rack_count = options.rack_count.value_or(kReplicaCount),
             .disposable = options.disposable};
-  config = {.cluster_id = GenerateHexString(32),
+  config = {.cluster_id = GenerateRandomHex(16),
             .client_key_file = directory / "client.key",
             .admin_key_file = directory / "admin.key",
             .cluster_key_file = directory / "cluster.key",
@@ -113,17 +107,15 @@ Status RemoveCluster(const ClusterLayout& layout) {
 
 Status WriteGatewayFiles(const ClusterLayout& layout) {
   const fs::path keys_path = layout.directory / "s3.keys";
-  if (!fs::exists(keys_path)) {
-    KASKADE_RETURN_IF_ERROR(
-        ReplaceFile(keys_path, fmt::format("{} {} read-write\n", GenerateHexString(20), GenerateHexString(40)), 0600));
-  }
-  std::string access_key;
-  std::string secret_key;
-  std::ifstream(keys_path) >> access_key >> secret_key;
+  if (!fs::exists(keys_path)) KASKADE_RETURN_IF_ERROR(AddS3Credential(keys_path, /*read_only=*/false).status());
+  const Result<S3Credentials> credentials = LoadS3Credentials(keys_path);
+  if (!credentials.ok()) return credentials.status();
+  const auto& [access_key, credential] =
+      *std::ranges::min_element(*credentials, {}, [](const auto& entry) { return entry.second.line_number; });
   return ReplaceFile(layout.directory / "s3.env",
                      fmt::format("AWS_ENDPOINT_URL=http://{}\nAWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n"
                                  "AWS_DEFAULT_REGION=us-east-1\n",
-                                 layout.GetAddress({kGateway, 0}), access_key, secret_key),
+                                 layout.GetAddress({kGateway, 0}), access_key, credential.secret),
                      0600);
 }
 

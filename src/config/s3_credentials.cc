@@ -1,23 +1,25 @@
-#include "gateway/credentials.h"
+#include "config/s3_credentials.h"
 
 #include <fcntl.h>
 
 #include <iterator>
 #include <sstream>
+#include <vector>
 
 #include "base/file.h"
 #include "base/file_descriptor.h"
+#include "base/random.h"
 #include "base/status.h"
-#include "gateway/digest.h"
-#include "gateway/text.h"
+#include "base/text.h"
 
-namespace kaskade::gateway {
+namespace kaskade {
 
-Result<Credentials> ParseCredentials(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+Result<S3Credentials> ParseS3Credentials(std::string_view text) {
+  constexpr std::string_view kAccessKeyCharacters =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-._~";
   constexpr size_t kMinSecretSize = 16;
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  Credentials credentials;
+  text = RemoveByteOrderMark(text);
+  S3Credentials credentials;
   for (int line_number = 1; !text.empty(); ++line_number) {
     std::istringstream line{std::string(TakeToken(text, '\n'))};
     const std::vector<std::string> words(std::istream_iterator<std::string>(line), {});
@@ -28,12 +30,12 @@ Result<Credentials> ParseCredentials(std::string_view text) {
     if (words.size() != 3 || (words[2] != "read-write" && words[2] != "read-only")) {
       return refuse("expected an access key, a secret key, and read-write or read-only");
     }
-    if (EncodeUri(words[0], UriComponent::kQuery) != words[0]) {
+    if (words[0].find_first_not_of(kAccessKeyCharacters) != std::string::npos) {
       return refuse("an access key may have only letters, digits and -._~");
     }
     if (words[1].size() < kMinSecretSize)
       return refuse(fmt::format("a secret key needs {} characters", kMinSecretSize));
-    if (!credentials.emplace(words[0], Credential{words[1], words[2] == "read-only"}).second) {
+    if (!credentials.emplace(words[0], S3Credential{words[1], words[2] == "read-only", line_number}).second) {
       return refuse("an earlier line has the same access key");
     }
   }
@@ -41,16 +43,16 @@ Result<Credentials> ParseCredentials(std::string_view text) {
   return credentials;
 }
 
-Result<Credentials> LoadCredentials(const std::filesystem::path& path) {
+Result<S3Credentials> LoadS3Credentials(const std::filesystem::path& path) {
   const Result<std::string> text = ReadFile(path, size_t{1} << 20);
   if (!text.ok()) return text.status().AddContext("no S3 keys (`kaskade gateway-key` creates them)");
-  Result<Credentials> credentials = ParseCredentials(*text);
+  Result<S3Credentials> credentials = ParseS3Credentials(*text);
   if (!credentials.ok()) return credentials.status().AddContext(path.string());
   return credentials;
 }
 
-Result<std::pair<std::string, std::string>> AddCredential(const std::filesystem::path& path, bool read_only) {
-  const std::pair key(EncodeHex(GenerateRandomBytes(10)), EncodeHex(GenerateRandomBytes(20)));
+Result<std::pair<std::string, std::string>> AddS3Credential(const std::filesystem::path& path, bool read_only) {
+  const std::pair key(GenerateRandomHex(10), GenerateRandomHex(20));
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!file.is_open()) return MakeErrnoError("cannot open {}", path.string());
   char last_byte = '\n';
@@ -65,4 +67,4 @@ Result<std::pair<std::string, std::string>> AddCredential(const std::filesystem:
   return key;
 }
 
-}  // namespace kaskade::gateway
+}  // namespace kaskade

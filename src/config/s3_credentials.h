@@ -10,21 +10,22 @@
 
 #include "kaskade/status.h"
 
-namespace kaskade::gateway {
+namespace kaskade {
 
-struct Credential {
+struct S3Credential {
   std::string secret;
   bool read_only = true;
+  int line_number = 0;
 };
 
 // By access key.
-using Credentials = std::map<std::string, Credential, std::less<>>;
+using S3Credentials = std::map<std::string, S3Credential, std::less<>>;
 
 // An error names the line, but never quotes it. A file without keys is an error.
-Result<Credentials> ParseCredentials(std::string_view text);
-Result<Credentials> LoadCredentials(const std::filesystem::path& path);
+Result<S3Credentials> ParseS3Credentials(std::string_view text);
+Result<S3Credentials> LoadS3Credentials(const std::filesystem::path& path);
 
 // Appends a random key to `path`, which is created readable by its owner only. Returns the access key and the secret.
-Result<std::pair<std::string, std::string>> AddCredential(const std::filesystem::path& path, bool read_only);
+Result<std::pair<std::string, std::string>> AddS3Credential(const std::filesystem::path& path, bool read_only);
 
-}  // namespace kaskade::gateway
+}  // namespace kaskade

@@ -1,6 +1,6 @@
-#include "gateway/handlers.h"
+#include "gateway/request_options.h"
 
-#include "base/clock.h"
+#include "gateway/date.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -15,16 +15,6 @@ std::string RemoveAwsChunked(std::string_view encodings) {
   std::vector<std::string_view> items = SplitList(encodings);
   if (std::erase(items, "aws-chunked") == 0) return std::string(encodings);
   return fmt::format("{}", fmt::join(items, ", "));
-}
-
-ByteRange GetCopyRange(const S3Request& request) {
-  const auto header = request.FindHeader("x-amz-copy-source-range");
-  if (!header) return {};
-  const std::optional<RangeHeader> range = ParseRange(*header);
-  if (!range || !range->first || !range->last || *range->last - *range->first >= kMaxObjectSize) {
-    throw S3Error(kInvalidArgument, "x-amz-copy-source-range must be bytes=FIRST-LAST, of at most 5 GiB.");
-  }
-  return {*range->first, *range->last - *range->first + 1};
 }
 
 }  // namespace
@@ -98,61 +88,6 @@ bool CheckReadConditions(const S3Request& request, std::string_view prefix, cons
   if (const auto etags = find_header("if-none-match")) return !MatchesEtag(*etags, object.GetEtag());
   const auto date = find_date("if-modified-since");
   return !date || object.GetModifiedUnixSeconds() > *date;
-}
-
-Task<CopySource> OpenCopySource(Context& context) {
-  const ObjectName name = ParseCopySource(context.request.FindHeader("x-amz-copy-source").value_or(""));
-  const ByteRange requested = GetCopyRange(context.request);
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    CopySource source;
-    source.reader = co_await ObjectReader::Open(context.storage, context.buckets, name, requested);
-    const StoredObject& object = source.reader->GetObject();
-    if (!CheckReadConditions(context.request, "x-amz-copy-source-", object)) ThrowPreconditionFailed();
-    const uint64_t size = object.record.content.size;
-    source.size = requested.length == ByteRange().length ? size : requested.length;
-    if (requested.offset > size || source.size > size - requested.offset) {
-      throw S3Error(kInvalidRange, "x-amz-copy-source-range exceeds the source's {} bytes.", size);
-    }
-    const ByteRange range{requested.offset, source.size};
-    const bool selected = co_await source.reader->SelectRange(range);
-    if (selected) co_return source;
-  }
-  ThrowTooManyConflicts();
-}
-
-HttpResponse MakeCopyResponse(std::string_view root_name, const Content& content) {
-  XmlWriter xml(root_name);
-  xml.Add("LastModified", FormatIsoDate(ReadSystemClock().unix_us)).Add("ETag", FormatEtag(content));
-  AddChecksumElement(xml, content.checksum);
-  return xml.Finish();
-}
-
-HttpResponse MakeEmptyResponse(int status) {
-  HttpResponse response;
-  response.status = status;
-  return response;
-}
-
-std::string_view GetChecksumTypeName(const Checksum& checksum) {
-  return checksum.composite ? "COMPOSITE" : "FULL_OBJECT";
-}
-
-void AddChecksumHeader(HttpResponse& response, const Checksum& checksum, uint32_t part_count) {
-  if (checksum.algorithm == Algorithm::kNone) return;
-  response.AddHeader(GetChecksumHeaderName(checksum.algorithm), FormatChecksum(checksum, part_count));
-}
-
-void AddChecksumElement(XmlWriter& xml, const Checksum& checksum, uint32_t part_count) {
-  if (checksum.algorithm == Algorithm::kNone) return;
-  xml.Add(GetChecksumElementName(checksum.algorithm), FormatChecksum(checksum, part_count));
-}
-
-std::string GetChecksumElementName(Algorithm algorithm) {
-  return fmt::format("Checksum{}", GetAlgorithmName(algorithm));
-}
-
-void AddOwner(XmlWriter& xml, std::string_view element_name) {
-  xml.Open(element_name).Add("ID", "kaskade").Add("DisplayName", "kaskade").Close();
 }
 
 }  // namespace kaskade::gateway

@@ -1,0 +1,75 @@
+#pragma once
+
+// The Upload and the Download that a ClientCore returns.
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "client/download_operation.h"
+#include "client/upload_operation.h"
+
+namespace kaskade {
+
+// Starts an operation, and abandons it on destruction unless the core is already gone.
+template <typename TransferOperation>
+class TransferHandle {
+ public:
+  TransferHandle(const std::shared_ptr<ClientContext>& context, std::shared_ptr<TransferOperation> operation)
+      : context_(context), operation_(std::move(operation)) {
+    context->StartOperation(operation_);
+  }
+  TransferHandle(const TransferHandle&) = delete;
+  TransferHandle& operator=(const TransferHandle&) = delete;
+  ~TransferHandle() {
+    if (!context_.expired()) operation_->Abandon();
+  }
+
+  // Applies `call` to the operation, and advances it.
+  template <typename Call>
+  void Update(Call call) {
+    call(*operation_);
+    context_.lock()->AdvanceOperation(*operation_);
+  }
+
+ private:
+  std::weak_ptr<ClientContext> context_;
+  std::shared_ptr<TransferOperation> operation_;
+};
+
+class UploadHandle final : public Upload {
+ public:
+  UploadHandle(const std::shared_ptr<ClientContext>& context, std::string key)
+      : handle_(context, std::make_shared<UploadOperation>(*context, std::move(key))) {}
+
+  void Write(Bytes data, Callback<Status> done) override {
+    handle_.Update([&](UploadOperation& upload) { upload.Write(std::move(data), std::move(done)); });
+  }
+  void Finish(PutOptions options, Callback<Result<Version>> done) override {
+    handle_.Update([&](UploadOperation& upload) { upload.Finish(options, std::move(done)); });
+  }
+
+ private:
+  TransferHandle<UploadOperation> handle_;
+};
+
+class DownloadHandle final : public Download {
+ public:
+  DownloadHandle(const std::shared_ptr<ClientContext>& context, ObjectInfo info, ReadOutcome&& outcome, ByteRange range)
+      : info_(std::move(info)),
+        handle_(context, std::make_shared<DownloadOperation>(*context, std::move(outcome), range)) {}
+
+  const ObjectInfo& GetInfo() const override { return info_; }
+  void Read(Callback<Result<Bytes>> done) override {
+    handle_.Update([&](DownloadOperation& download) { download.Read(std::move(done)); });
+  }
+  void WaitForData(Callback<Result<Bytes>> done) {
+    handle_.Update([&](DownloadOperation& download) { download.WaitForData(std::move(done)); });
+  }
+
+ private:
+  ObjectInfo info_;
+  TransferHandle<DownloadOperation> handle_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/handlers.h"
+
+namespace kaskade::gateway {
+
+struct CopySource {
+  std::unique_ptr<ObjectReader> reader;
+  uint64_t size = 0;
+};
+
+// Opens the bytes that the x-amz-copy-source* headers select.
+Task<CopySource> OpenCopySource(Context& context);
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,50 @@
+#include "gateway/responses.h"
+
+#include "base/clock.h"
+#include "gateway/date.h"
+
+namespace kaskade::gateway {
+
+HttpResponse MakeUploadResponse(const Content& content) {
+  HttpResponse response;
+  response.AddHeader("ETag", FormatEtag(content));
+  AddChecksumHeader(response, content.checksum);
+  return response;
+}
+
+HttpResponse MakeCopyResponse(std::string_view root_name, const Content& content) {
+  XmlWriter xml(root_name);
+  xml.Add("LastModified", FormatIsoDate(ReadSystemClock().unix_us)).Add("ETag", FormatEtag(content));
+  AddChecksumElement(xml, content.checksum);
+  return xml.Finish();
+}
+
+HttpResponse MakeEmptyResponse(int status) {
+  HttpResponse response;
+  response.status = status;
+  return response;
+}
+
+std::string_view GetChecksumTypeName(const Checksum& checksum) {
+  return checksum.composite ? "COMPOSITE" : "FULL_OBJECT";
+}
+
+void AddChecksumHeader(HttpResponse& response, const Checksum& checksum, uint32_t part_count) {
+  if (checksum.algorithm == Algorithm::kNone) return;
+  response.AddHeader(GetChecksumHeaderName(checksum.algorithm), FormatChecksum(checksum, part_count));
+}
+
+void AddChecksumElement(XmlWriter& xml, const Checksum& checksum, uint32_t part_count) {
+  if (checksum.algorithm == Algorithm::kNone) return;
+  xml.Add(GetChecksumElementName(checksum.algorithm), FormatChecksum(checksum, part_count));
+}
+
+std::string GetChecksumElementName(Algorithm algorithm) {
+  return fmt::format("Checksum{}", GetAlgorithmName(algorithm));
+}
+
+void AddOwner(XmlWriter& xml, std::string_view element_name) {
+  xml.Open(element_name).Add("ID", "kaskade").Add("DisplayName", "kaskade").Close();
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,29 @@
+#pragma once
+
+// Responses, and parts of responses, that several operations have.
+
+#include <string>
+#include <string_view>
+
+#include "gateway/layout.h"
+#include "gateway/xml.h"
+
+namespace kaskade::gateway {
+
+// Answers a request that stored an object or a part from its body.
+HttpResponse MakeUploadResponse(const Content& content);
+HttpResponse MakeCopyResponse(std::string_view root_name, const Content& content);
+HttpResponse MakeEmptyResponse(int status);
+std::string_view GetChecksumTypeName(const Checksum& checksum);
+
+// These do nothing if there is no checksum.
+void AddChecksumHeader(HttpResponse& response, const Checksum& checksum, uint32_t part_count = 0);
+void AddChecksumElement(XmlWriter& xml, const Checksum& checksum, uint32_t part_count = 0);
+
+// Returns a name such as "ChecksumCRC32C".
+std::string GetChecksumElementName(Algorithm algorithm);
+
+// All keys belong to one account.
+void AddOwner(XmlWriter& xml, std::string_view element_name = "Owner");
+
+}  // namespace kaskade::gateway
