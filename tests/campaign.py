@@ -17,17 +17,8 @@ import time
 from pathlib import Path
 from typing import Any, Iterator, Optional
 
-from cluster.harness import Cluster
+from cluster.harness import RECOVERY_ACTIONS, Cluster
 
-RECOVERY_ACTIONS = {
-    "kill": "restart",
-    "stop": "restart",
-    "power-loss": "restart",
-    "pause": "resume",
-    "isolate": "heal",
-    "slow-disk": "heal",
-    "fill-disk": "heal",
-}
 FATAL_ACTIONS = ["kill", "stop", "power-loss"]
 MONITOR_TARGETS = ["monitor:0", "monitor:1", "monitor:2"]
 # The fault model excludes a disk that loses only writes that the monitors have not yet heard of.

@@ -4,7 +4,9 @@ import contextlib
 
 import pytest
 
+from cluster import harness
 from cluster.harness import Cluster
+from cluster.releases import BINARIES
 
 
 def create_cluster_factory():
@@ -41,6 +43,13 @@ def unstarted_cluster():
     """An empty directory for a cluster, cleaned up like that of a running one."""
     with Cluster() as new_cluster:
         yield new_cluster
+
+
+@pytest.fixture
+def select_release(monkeypatch):
+    """Returns a function that selects the programs of later commands and starts. The old release comes first."""
+    monkeypatch.setattr(harness, "BINARY", BINARIES["old"])
+    return lambda release: monkeypatch.setattr(harness, "BINARY", BINARIES[release])
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -7,11 +7,11 @@ import contextlib
 import json
 import re
 import time
-import urllib.request
 from typing import Any, Iterator
 
 from cluster import harness
 from cluster.deployment import Deployment
+from cluster.harness import fetch_metrics
 
 RACK_COUNT = 5
 RACK_SIZE = 6
@@ -33,9 +33,7 @@ class MeasuredDeployment(Deployment):
 
     def start_nodes(self, nodes: range, rack: str) -> None:
         for node in nodes:
-            options: tuple[object, ...] = ("--id", node, "--address", f"{self.host}:{9100 + node}", "--rack", rack)
-            options += ("--data", f"data-{node}", "--metrics-address", f"{self.host}:{9500 + node}")
-            self.start_process(f"node-{node}", harness.BINARY, "-c", self.config_path, "node", *options)
+            self.start_node(node, "--metrics-address", f"{self.host}:{9500 + node}", rack=rack)
         self.running_nodes |= set(nodes)
 
     def wait_until_all_are_up(self) -> None:
@@ -43,9 +41,8 @@ class MeasuredDeployment(Deployment):
         harness.wait_until(lambda: self.run_json("status")["up_node_count"] == count, f"{count} nodes are up")
 
     def read_recovery_bytes(self) -> float:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        pages = (opener.open(f"http://{self.host}:{9500 + node}/metrics").read() for node in self.running_nodes)
-        return sum(float(re.findall(rb"\nkaskade_node_recovery_bytes_total (\S+)", page)[0]) for page in pages)
+        pages = (fetch_metrics(f"{self.host}:{9500 + node}") for node in self.running_nodes)
+        return sum(float(re.findall(r"\nkaskade_node_recovery_bytes_total (\S+)", page)[0]) for page in pages)
 
     def get_copy_counts(self) -> dict[int, int]:
         return {node["id"]: node["target_count"] for node in self.run_json("status")["nodes"]}
@@ -75,8 +72,7 @@ def main() -> None:
         with deployment.config_path.open("a") as config:
             config.write("\n[injection]\nnetwork_delay_ms = 1\nsync_delay_ms = 8\n")
         deployment.start_etcd()
-        for index in range(3):
-            deployment.start_monitor(index)
+        deployment.start_monitors()
         for rack in range(RACK_COUNT):
             deployment.start_nodes(range(rack * RACK_SIZE, (rack + 1) * RACK_SIZE), f"r{rack}")
         deployment.wait_until_clean()

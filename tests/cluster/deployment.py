@@ -88,14 +88,20 @@ class Deployment(Cluster):
         arguments = ("--index", index, "--metrics-address", f"{self.host}:{9050 + index}")
         self.start_process(f"monitor-{index}", harness.BINARY, "-c", self.config_path, "monitor", *arguments)
 
-    def start_node(self, node):
-        arguments = ("--id", node, "--address", f"{self.host}:{9100 + node}", "--rack", f"r{node % 3}")
-        arguments += ("--data", f"data-{node}")
+    def start_monitors(self):
+        for index in range(len(MONITORS)):
+            self.start_monitor(index)
+
+    def wait_until_monitors_are_up(self):
+        wait_until(lambda: all(monitor["up"] for monitor in self.run_json("status")["monitors"]), "all monitors are up")
+
+    def start_node(self, node, *options, rack=None):
+        arguments = ("--id", node, "--address", f"{self.host}:{9100 + node}", "--rack", rack or f"r{node % 3}")
+        arguments += ("--data", f"data-{node}", *options)
         self.start_process(f"node-{node}", harness.BINARY, "-c", self.config_path, "node", *arguments)
 
     def start_servers(self):
-        for index in range(3):
-            self.start_monitor(index)
+        self.start_monitors()
         for node in INITIAL_NODES:
             self.start_node(node)
 
@@ -115,6 +121,3 @@ class Deployment(Cluster):
         self.run_etcdctl("snapshot save etcd.snapshot")
         self.run("drain", "node:0")
         return self.run_json("wait-clean")["epoch"]
-
-    def wait_until_store_is_behind(self):
-        wait_until(lambda: self.run_json("status")["map_store"] == "behind", "the monitors notice the lost epochs")

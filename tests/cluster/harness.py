@@ -12,8 +12,11 @@ import signal
 import subprocess
 import tempfile
 import time
+import urllib.request
 from pathlib import Path
 from typing import Any, Callable, ClassVar, Iterator, Optional, TypeVar
+
+from cluster.processes import has_exited, kill_child
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("KASKADE_BINARY", REPOSITORY / "build/release/bin/kaskade"))
@@ -25,6 +28,16 @@ DEFAULT_LOAD = {
     "mix": {"get": 0.5, "head": 0.05, "create": 0.1, "overwrite": 0.3, "delete": 0.05},
     "sizes": [{"bytes": 2000, "weight": 0.98}, {"bytes": 300_000, "weight": 0.02}],
     "popularity": {"zipf": 0.99, "recent_fraction": 0.2},
+}
+
+RECOVERY_ACTIONS = {
+    "kill": "restart",
+    "stop": "restart",
+    "power-loss": "restart",
+    "pause": "resume",
+    "isolate": "heal",
+    "slow-disk": "heal",
+    "fill-disk": "heal",
 }
 
 T = TypeVar("T")
@@ -53,6 +66,28 @@ def wait_until(get_value: Callable[[], Optional[T]], description: str, timeout_s
         assert time.monotonic() < deadline, f"timeout after {timeout_s} s: {description}"
         time.sleep(0.05)
     return value
+
+
+def start_bench(log_path: Path, *arguments: object) -> subprocess.Popen[bytes]:
+    """Starts the program, and returns its process once the load runs or the process has exited."""
+    with log_path.open("wb") as log:
+        process = subprocess.Popen([BINARY, *map(str, arguments)], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+    with contextlib.ExitStack() as stack:
+        stack.callback(kill_child, process)
+        wait_until(lambda: process.poll() is not None or "load started" in log_path.read_text(), "load start")
+        stack.pop_all()
+    return process
+
+
+def fetch_metrics(address: str) -> str:
+    """Returns the page of the metrics endpoint at `address`, which is HOST:PORT. It ignores proxy settings."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{address}/metrics", timeout=10) as response:
+        return str(response.read().decode())
+
+
+def read_environment_file(path: Path) -> dict[str, str]:
+    return dict(line.split("=", 1) for line in path.read_text().splitlines())
 
 
 def assert_no_errors(report: dict[str, Any], allow_no_space: bool = False) -> None:
@@ -90,9 +125,18 @@ class Cluster:
     def apply_fault(self, action: str, target: str, **options: object) -> None:
         run_kaskade("cluster", "fault", self.directory, action, target, *format_options(options))
 
+    def replace_disk(self, node: int) -> None:
+        """Kills `node`, and starts it with an empty data directory."""
+        for action in ("kill", "wipe", "restart"):
+            self.apply_fault(action, f"node:{node}")
+
     def run(self, *arguments: object, stdin: bytes = b"", check: bool = True) -> Completed:
         """Runs `kaskade -c CONFIG ARGUMENTS`."""
         return run_kaskade("-c", self.config_path, *arguments, stdin=stdin, check=check)
+
+    def start_command(self, *arguments: object, **options: Any) -> subprocess.Popen[bytes]:
+        """Starts `kaskade -c CONFIG ARGUMENTS`. `options` go to subprocess.Popen."""
+        return subprocess.Popen([BINARY, "-c", self.config_path, *map(str, arguments)], **options)
 
     def run_json(self, *arguments: object) -> Any:
         return json.loads(self.run(*arguments, "--json").stdout)
@@ -103,8 +147,12 @@ class Cluster:
     def get_object(self, key: str) -> bytes:
         return self.run("get", key, "-").stdout
 
+    def get_nodes(self) -> dict[int, dict[str, Any]]:
+        """Returns the entries of `status` by node ID."""
+        return {entry["id"]: entry for entry in self.run_json("status")["nodes"]}
+
     def get_node_status(self, node: int) -> dict[str, Any]:
-        return next(entry for entry in self.run_json("status")["nodes"] if entry["id"] == node)
+        return self.get_nodes()[node]
 
     def wait_for_node(self, node: int, **expected: object) -> None:
         """Waits until the node's entry in `status` has the `expected` fields, such as up=False."""
@@ -113,16 +161,16 @@ class Cluster:
     def wait_until_clean(self) -> None:
         self.run("wait-clean", "--timeout-s", TIMEOUT_S - 10)
 
+    def wait_until_store_is_behind(self) -> None:
+        wait_until(lambda: self.run_json("status")["map_store"] == "behind", "the monitors notice the lost epochs")
+
     def get_pid(self, name: str) -> int:
         """`name` is that of the process's directory, such as "node-3" or "monitor-0"."""
         return int((self.directory / name / "pid").read_text())
 
     def is_running(self, name: str) -> bool:
         """Whether the process exists and has not exited. A paused process counts as running."""
-        try:
-            return Path(f"/proc/{self.get_pid(name)}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
-        except (FileNotFoundError, ProcessLookupError):
-            return False
+        return (self.directory / name / "pid").exists() and not has_exited(self.get_pid(name))
 
     def list_process_names(self) -> list[str]:
         return sorted(path.parent.name for path in self.directory.glob("*/pid"))
@@ -132,8 +180,7 @@ class Cluster:
         return str(json.loads((self.directory / "cluster.json").read_text())["host"])
 
     def read_s3_environment(self) -> dict[str, str]:
-        lines = (self.directory / "s3.env").read_text().splitlines()
-        return dict(line.split("=", 1) for line in lines) | {"AWS_EC2_METADATA_DISABLED": "true"}
+        return read_environment_file(self.directory / "s3.env") | {"AWS_EC2_METADATA_DISABLED": "true"}
 
     def read_log_tails(self, line_count: int = 12) -> str:
         tails = []
@@ -162,11 +209,10 @@ class Cluster:
         directory = Path(tempfile.mkdtemp(prefix="load-", dir=self.directory))
         workload_path, report_path, log_path = directory / "workload.json", directory / "report.json", directory / "log"
         workload_path.write_text(json.dumps({"load": {"duration_s": 3600, **DEFAULT_LOAD, **load}}))
-        command = [BINARY, "-c", self.config_path, "bench", workload_path, "--json", report_path, *arguments]
-        with log_path.open("wb") as log:
-            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        process = start_bench(
+            log_path, "-c", self.config_path, "bench", workload_path, "--json", report_path, *arguments
+        )
         try:
-            wait_until(lambda: process.poll() is not None or "load started" in log_path.read_text(), "load start")
             assert process.poll() is None, log_path.read_text()
             report: dict[str, Any] = {}
             yield report
@@ -175,5 +221,4 @@ class Cluster:
             report.update(json.loads(report_path.read_text()))
             assert_no_errors(report, allow_no_space)
         finally:
-            process.kill()
-            process.wait()
+            kill_child(process)

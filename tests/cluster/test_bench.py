@@ -2,14 +2,13 @@
 
 import json
 import signal
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from xml.etree import ElementTree
 
 import pytest
 
-from cluster.harness import BINARY, DEFAULT_LOAD, TIMEOUT_S, assert_no_errors, run_kaskade, wait_until
+from cluster.harness import DEFAULT_LOAD, TIMEOUT_S, assert_no_errors, run_kaskade, start_bench
 
 
 def make_workload(duration_s, faults=(), **load):
@@ -25,14 +24,6 @@ def write_workload(directory, workload):
     path = directory / "workload.json"
     path.write_text(json.dumps(workload))
     return path
-
-
-def start_bench(log_path, *arguments):
-    """Returns the process once its load runs."""
-    with log_path.open("wb") as log:
-        process = subprocess.Popen(list(map(str, [BINARY, *arguments])), stdout=log, stderr=log)
-    wait_until(lambda: process.poll() is not None or "load started" in log_path.read_text(), "load start")
-    return process
 
 
 @pytest.mark.parametrize("peering", ["pipelined", "serial"])

@@ -5,45 +5,30 @@ import contextlib
 import ctypes
 import random
 import subprocess
-from ctypes import POINTER, byref, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import POINTER, byref, c_size_t, c_uint64, c_void_p
 
 import pytest
 
+from cluster.c_api import (
+    IF_ABSENT,
+    IF_VERSION,
+    LIBRARY_PATH,
+    CListPage,
+    CObjectInfo,
+    CPair,
+    CPutOptions,
+    CVersion,
+    load_library,
+)
 from cluster.harness import BINARY, REPOSITORY, wait_until
-
-LIBRARY_PATH = BINARY.parents[1] / "lib/libkaskade.so"
-OK, NOT_FOUND, CONDITION_FAILED, INVALID_ARGUMENT, UNAVAILABLE = range(5)
-IF_ABSENT, IF_VERSION = 1, 2
+from cluster.status_codes import CONDITION_FAILED, INVALID_ARGUMENT, NOT_FOUND, OK, UNAVAILABLE
 
 pytestmark = pytest.mark.skipif("release" not in BINARY.parts, reason="Python cannot load a sanitized library")
 
 
-class Version(ctypes.Structure):
-    _fields_ = [("term", c_uint64), ("index", c_uint64)]
-
-
-class Pair(ctypes.Structure):
-    _fields_ = [("name", c_char_p), ("name_size", c_size_t), ("value", c_char_p), ("value_size", c_size_t)]
-
-
-class PutOptions(ctypes.Structure):
-    _fields_ = [("kind", c_int), ("version", Version), ("metadata", POINTER(Pair)), ("metadata_count", c_size_t)]
-
-
-class Info(ctypes.Structure):
-    _fields_ = [("key", c_void_p), ("key_size", c_size_t), ("version", Version), ("size", c_uint64),
-                ("modified_unix_us", c_uint64), ("crc32c", c_uint32), ("metadata", POINTER(Pair)),
-                ("metadata_count", c_size_t)]
-
-
-class Page(ctypes.Structure):
-    _fields_ = [("objects", POINTER(Info)), ("object_count", c_size_t), ("truncated", c_int)]
-
-
 class Client:
     def __init__(self, config_path, timeout_ms=60_000):
-        self.library = ctypes.CDLL(str(LIBRARY_PATH))
-        self.library.kaskade_last_error.restype = self.library.kaskade_strerror.restype = c_char_p
+        self.library = load_library()
         self.handle = c_void_p()
         self.open_code = self.library.kaskade_open_with_timeout(bytes(config_path), timeout_ms, byref(self.handle))
 
@@ -73,17 +58,12 @@ class Client:
     def list_keys(self, prefix, limit):
         keys, truncated = [], True
         while truncated:
-            page, cursor = POINTER(Page)(), keys[-1] if keys else b""
+            page, cursor = POINTER(CListPage)(), keys[-1] if keys else b""
             assert self.call("list", prefix, cursor, c_size_t(len(cursor)), limit, byref(page)) == OK
             keys += [ctypes.string_at(info.key, info.key_size) for info in page[0].objects[:page[0].object_count]]
             truncated = page[0].truncated
             self.library.kaskade_free(page)
         return keys
-
-
-@pytest.fixture(scope="module")
-def shared(start_module_cluster):
-    return start_module_cluster()
 
 
 @pytest.fixture
@@ -113,15 +93,15 @@ def test_round_trip(client, size):
 
 
 def test_conditions_metadata_and_head(client):
-    version, info = Version(), POINTER(Info)()
-    options = PutOptions(IF_ABSENT, Version(), (Pair * 1)(Pair(b"type", 4, b"clip", 4)), 1)
+    version, info = CVersion(), POINTER(CObjectInfo)()
+    options = CPutOptions(IF_ABSENT, CVersion(), (CPair * 1)(CPair(b"type", 4, b"clip", 4)), 1)
     assert client.put(b"guarded", b"123456789", options, byref(version)) == OK
     assert client.put(b"guarded", b"other", options) == CONDITION_FAILED
     assert client.call("head", b"guarded", byref(info)) == OK
     assert (info[0].size, info[0].crc32c, bytes(info[0].version)) == (9, 0xE3069283, bytes(version))
     assert [(pair.name, pair.value) for pair in info[0].metadata[:info[0].metadata_count]] == [(b"type", b"clip")]
     client.library.kaskade_free(info)
-    assert client.call("delete_if_version", b"guarded", Version(version.term, version.index + 1)) == CONDITION_FAILED
+    assert client.call("delete_if_version", b"guarded", CVersion(version.term, version.index + 1)) == CONDITION_FAILED
     assert client.call("delete_if_version", b"guarded", version) == OK
 
 
@@ -131,7 +111,7 @@ def test_bad_arguments_are_refused(client, tmp_path):
     assert client.call("put", b"key", None, c_size_t(1)) == INVALID_ARGUMENT
     assert client.call("put", b"key", b"x", c_size_t(1 << 60)) == INVALID_ARGUMENT
     assert client.call("get", b"key", None, None) == INVALID_ARGUMENT
-    assert client.put(b"key", b"x", PutOptions(kind=9)) == INVALID_ARGUMENT
+    assert client.put(b"key", b"x", CPutOptions(kind=9)) == INVALID_ARGUMENT
     assert client.get(b"key") == NOT_FOUND
     assert client.library.kaskade_strerror(256) == b"unknown status code"
     missing = Client(tmp_path / "missing.toml")
@@ -162,9 +142,9 @@ def test_increments_apply_once_through_failovers(cluster):
     def increment_until_done(faults):
         success_count = 0
         while not faults.done():
-            info = POINTER(Info)()
+            info = POINTER(CObjectInfo)()
             value = int(client.get(b"counter", (0, 100), byref(info)))
-            code = client.put(b"counter", b"%d" % (value + 1), PutOptions(IF_VERSION, info[0].version))
+            code = client.put(b"counter", b"%d" % (value + 1), CPutOptions(IF_VERSION, info[0].version))
             client.library.kaskade_free(info)
             assert code in (OK, CONDITION_FAILED)
             success_count += code == OK

@@ -2,10 +2,9 @@
 
 import json
 import signal
-import urllib.request
 
 from cluster.deployment import Deployment
-from cluster.harness import run_kaskade, wait_until
+from cluster.harness import fetch_metrics, run_kaskade, wait_until
 
 
 def test_init_creates_private_keys_and_overwrites_nothing(tmp_path):
@@ -43,10 +42,9 @@ def test_replace_each_monitor_at_a_new_address(deployment):
             if index == 0:
                 deployment.config_path.write_text(deployment.config_path.read_text().replace(":9000", ":9010"))
             deployment.start_monitor(index)
-            wait_until(lambda: all(monitor["up"] for monitor in deployment.run_json("status")["monitors"]), "all up")
+            deployment.wait_until_monitors_are_up()
             deployment.restart_node(index)
         deployment.stop_processes("monitor-1", "monitor-2")
         deployment.restart_node(0)
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        metrics = opener.open(f"http://{deployment.host}:9050/metrics").read().decode()
+        metrics = fetch_metrics(f"{deployment.host}:9050")
         assert "kaskade_monitor_leader 1" in metrics and 'kaskade_monitor_nodes{state="up"} 6' in metrics

@@ -5,36 +5,20 @@ import os
 import signal
 import subprocess
 import time
-import urllib.request
 from pathlib import Path
 
 import pytest
 
-from cluster.harness import BINARY, TIMEOUT_S, wait_until
-
-
-@pytest.fixture(scope="module")
-def shared(start_module_cluster):
-    return start_module_cluster()
-
-
-def get_nodes(cluster):
-    return {node["id"]: node for node in cluster.run_json("status")["nodes"]}
+from cluster.harness import BINARY, TIMEOUT_S, fetch_metrics, wait_until
+from cluster.processes import has_exited, kill_child
 
 
 def get_down_nodes(cluster):
-    return {node_id for node_id, node in get_nodes(cluster).items() if not node["up"]}
+    return {node_id for node_id, node in cluster.get_nodes().items() if not node["up"]}
 
 
 def wait_until_down(cluster, expected):
     wait_until(lambda: get_down_nodes(cluster) == expected, f"exactly the nodes {expected} are down")
-
-
-def has_exited(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return True
 
 
 def run_extra_node(cluster, directory, *arguments):
@@ -47,16 +31,16 @@ def run_extra_node(cluster, directory, *arguments):
     [("pause", {}, "resume"), ("isolate", {"direction": "in"}, "heal"), ("isolate", {"direction": "out"}, "heal")],
 )
 def test_idle_silent_node_stays_down_until_it_is_repaired(shared, action, options, repair):
-    incarnation = get_nodes(shared)[1]["incarnation"]
+    incarnation = shared.get_nodes()[1]["incarnation"]
     shared.apply_fault(action, "node:1", **options)
     wait_until_down(shared, {1})
-    flap_count = get_nodes(shared)[1]["flap_count"]
+    flap_count = shared.get_nodes()[1]["flap_count"]
     time.sleep(2)
-    node = get_nodes(shared)[1]
+    node = shared.get_nodes()[1]
     assert (node["up"], node["flap_count"]) == (False, flap_count)
     shared.apply_fault(repair, "node:1")
     wait_until_down(shared, set())
-    assert get_nodes(shared)[1]["incarnation"] == incarnation
+    assert shared.get_nodes()[1]["incarnation"] == incarnation
 
 
 def test_killed_node_is_judged_crashed_and_leaves_no_process(shared):
@@ -74,7 +58,7 @@ def test_false_accusations_mark_no_node_down(cluster):
     cluster.apply_fault("accuse-peers", "node:1")
     wait_until(lambda: "accusing" in (cluster.directory / "node-1/log").read_text(), "node 1 accuses its peers")
     time.sleep(2)
-    assert all(node["up"] and node["flap_count"] == 0 for node in get_nodes(cluster).values())
+    assert all(node["up"] and node["flap_count"] == 0 for node in cluster.get_nodes().values())
 
 
 def test_resumed_monitors_mark_no_node_down(cluster):
@@ -82,7 +66,7 @@ def test_resumed_monitors_mark_no_node_down(cluster):
         for index in range(3):
             os.kill(cluster.get_pid(f"monitor-{index}"), signal.SIGSTOP if action == "pause" else signal.SIGCONT)
         time.sleep(3)  # Longer than the heartbeat timeout.
-    assert [node["flap_count"] for node in get_nodes(cluster).values()] == [0] * 6
+    assert [node["flap_count"] for node in cluster.get_nodes().values()] == [0] * 6
 
 
 def test_two_of_three_nodes_go_silent(start_cluster):
@@ -98,9 +82,9 @@ def test_two_of_three_nodes_go_silent(start_cluster):
 def test_slow_disk_loses_its_primaries_and_stays_up(cluster):
     with cluster.run_verified_load():
         cluster.apply_fault("slow-disk", "node:3", sync_delay_ms=2000)
-        wait_until(lambda: get_nodes(cluster)[3]["slow"], "node 3 is slow")
-        wait_until(lambda: get_nodes(cluster)[3]["primary_count"] == 0, "node 3 leads no group")
-        assert get_nodes(cluster)[3]["up"]
+        wait_until(lambda: cluster.get_nodes()[3]["slow"], "node 3 is slow")
+        wait_until(lambda: cluster.get_nodes()[3]["primary_count"] == 0, "node 3 leads no group")
+        assert cluster.get_nodes()[3]["up"]
         cluster.apply_fault("slow-disk", "node:3", sync_delay_ms=1)
 
 
@@ -110,14 +94,14 @@ def test_stopping_node_is_marked_down_before_it_exits(cluster):
         os.kill(pid, signal.SIGTERM)
         wait_until(lambda: has_exited(pid), "node 4 exits")
     assert "marked down" in (cluster.directory / "node-4/log").read_text()
-    assert get_nodes(cluster)[4]["primary_count"] == 0
+    assert cluster.get_nodes()[4]["primary_count"] == 0
 
 
 def test_second_process_cannot_take_the_id_of_a_running_node(shared, tmp_path):
-    before = get_nodes(shared)[0]
+    before = shared.get_nodes()[0]
     result = run_extra_node(shared, tmp_path / "data", "--id", "0")
     assert result.returncode != 0 and b"refuse node 0" in result.stderr
-    after = get_nodes(shared)[0]
+    after = shared.get_nodes()[0]
     assert (after["incarnation"], after["generation"]) == (before["incarnation"], before["generation"])
 
 
@@ -130,11 +114,10 @@ def test_node_serves_metrics(cluster, tmp_path):
     host = cluster.get_host()
     arguments = ["--id=6", f"--address={host}:10000", "--rack=0", f"--data={tmp_path}/data"]
     command = [BINARY, "-c", cluster.config_path, "node", *arguments, f"--metrics-address={host}:10001"]
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     def read_metrics_once_up():
-        with contextlib.suppress(OSError), opener.open(f"http://{host}:10001/metrics", timeout=10) as response:
-            lines = response.read().decode().splitlines()
+        with contextlib.suppress(OSError):
+            lines = fetch_metrics(f"{host}:10001").splitlines()
             return lines if "kaskade_node_up 1" in lines else None
         return None
 
@@ -146,5 +129,4 @@ def test_node_serves_metrics(cluster, tmp_path):
         process.terminate()
         assert process.wait(TIMEOUT_S) == 0
     finally:
-        process.kill()
-        process.wait()
+        kill_child(process)

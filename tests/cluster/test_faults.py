@@ -8,9 +8,7 @@ import time
 import pytest
 
 from cluster.harness import wait_until
-
-UNAVAILABLE_EXIT_CODE = 4
-NO_SPACE_EXIT_CODE = 6
+from cluster.status_codes import NO_SPACE, UNAVAILABLE
 
 
 def put_objects(cluster, prefix, sizes):
@@ -23,12 +21,6 @@ def put_objects(cluster, prefix, sizes):
 
 def assert_objects_intact(cluster, objects):
     assert [key for key, data in objects.items() if cluster.get_object(key) != data] == []
-
-
-def replace_disk(cluster, node):
-    for action in ("kill", "wipe", "restart"):
-        cluster.apply_fault(action, f"node:{node}")
-    cluster.wait_until_clean()
 
 
 def wait_for_writes(cluster):
@@ -128,7 +120,7 @@ def test_old_or_empty_disk_waits_for_the_newest_write(start_cluster, damage):
     cluster.wait_for_node(1, up=True, generation=2)
     cluster.wait_for_node(2, up=True)
     early_read = cluster.run("get", "key/0", "-", "--timeout-s=2", check=False)
-    assert early_read.returncode == UNAVAILABLE_EXIT_CODE, early_read
+    assert early_read.returncode == UNAVAILABLE, early_read
 
     cluster.apply_fault("restart", "node:0")
     cluster.wait_until_clean()
@@ -154,7 +146,8 @@ def test_corrupted_payloads_are_never_returned_and_are_repaired(start_cluster):
         return count_intact_copies() == 12
 
     wait_until(read_and_count, "the reads make node 0 repair its payloads")
-    replace_disk(cluster, 1)
+    cluster.replace_disk(1)
+    cluster.wait_until_clean()
     assert_objects_intact(cluster, objects)
 
 
@@ -191,7 +184,7 @@ def test_full_cluster_refuses_writes_and_recovers_after_deletes(start_cluster):
         if result.returncode != 0:
             break
         keys.append(f"key/{index}")
-    assert result.returncode == NO_SPACE_EXIT_CODE, result.stderr
+    assert result.returncode == NO_SPACE, result.stderr
     assert cluster.run("ls").stdout.decode().count("key/") == len(keys) > 8
     assert_objects_intact(cluster, dict.fromkeys(keys, data))
 

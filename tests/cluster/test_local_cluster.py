@@ -39,6 +39,16 @@ def test_cluster_keeps_its_data_and_layout_across_stop(start_cluster):
     assert cluster.get_pid("node-0") == pid
 
 
+def test_s3_environment_has_the_first_key_of_an_edited_key_file(start_cluster):
+    cluster = start_cluster(nodes=3, s3=True)
+    expected = cluster.read_s3_environment()
+    cluster.stop()
+    path = cluster.directory / "s3.keys"
+    path.write_bytes(b"\xef\xbb\xbf# Test keys\r\n" + path.read_bytes() + b"0 0123456789abcdef read-only\n")
+    cluster.start()
+    assert cluster.read_s3_environment() == expected
+
+
 def test_failed_start_names_the_cause_and_leaves_no_process(cluster):
     cluster.stop()
     with socket.create_server((cluster.get_host(), 20002)):

@@ -68,16 +68,14 @@ def lose_etcd(deployment, backups, restores_snapshot=True):
     deployment.replace_etcd(restores_snapshot)
     for path in deployment.directory.glob("monitor-*.map"):
         path.write_bytes(backups[path]) if path in backups else path.unlink()
-    for index in range(3):
-        deployment.start_monitor(index)
+    deployment.start_monitors()
 
 
 def save_etcd_and_backups(deployment):
     deployment.stop_processes(*MONITORS)
     backups = {path: path.read_bytes() for path in deployment.directory.glob("monitor-*.map")}
     deployment.run_etcdctl("snapshot save etcd.snapshot")
-    for index in range(3):
-        deployment.start_monitor(index)
+    deployment.start_monitors()
     return backups
 
 

@@ -12,30 +12,24 @@ import time
 
 import pytest
 
-from cluster.harness import BINARY, run_kaskade, wait_until
+from cluster.harness import BINARY, RECOVERY_ACTIONS, run_kaskade, wait_until
+from cluster.processes import read_peak_memory_bytes
+from cluster.status_codes import (
+    CONDITION_FAILED,
+    INVALID_ARGUMENT,
+    IO_ERROR,
+    NOT_FOUND,
+    OUTCOME_UNKNOWN,
+    PERMISSION_DENIED,
+    UNAVAILABLE,
+)
 
 KIB = 1024
 MIB = 1024 * KIB
-NOT_FOUND, CONDITION_FAILED, INVALID_ARGUMENT, UNAVAILABLE, OUTCOME_UNKNOWN = range(1, 6)
-PERMISSION_DENIED, IO_ERROR = 7, 9
-
-
-@pytest.fixture(scope="module")
-def shared(start_module_cluster):
-    return start_module_cluster()
 
 
 def make_payload(size):
     return random.Random(size).randbytes(size)
-
-
-def start_command(cluster, *arguments, **options):
-    return subprocess.Popen([BINARY, "-c", cluster.config_path, *arguments], **options)
-
-
-def read_peak_memory(process):
-    with open(f"/proc/{process.pid}/status") as status:
-        return next(int(line.split()[1]) * KIB for line in status if line.startswith("VmHWM"))
 
 
 def get_voters(cluster, key):
@@ -60,17 +54,17 @@ def test_file_round_trip(shared, tmp_path, size):
 def test_memory_does_not_grow_with_object_size(shared):
     block, block_count = make_payload(MIB), 160
     expected, actual = hashlib.md5(), hashlib.md5()
-    with start_command(shared, "put", "stream", "-", stdin=subprocess.PIPE) as put:
+    with shared.start_command("put", "stream", "-", stdin=subprocess.PIPE) as put:
         peaks = []
         for index in range(block_count):
             numbered = bytes([index]) + block
             put.stdin.write(numbered)
             expected.update(numbered)
-            peaks.append(read_peak_memory(put))
-    with start_command(shared, "get", "stream", "-", stdout=subprocess.PIPE) as get:
+            peaks.append(read_peak_memory_bytes(put.pid))
+    with shared.start_command("get", "stream", "-", stdout=subprocess.PIPE) as get:
         for _ in range(block_count - 1):
             actual.update(get.stdout.read(MIB))
-            peaks.append(read_peak_memory(get))
+            peaks.append(read_peak_memory_bytes(get.pid))
         actual.update(get.stdout.read())
     assert (put.returncode, get.returncode, actual.digest()) == (0, 0, expected.digest())
     if "release" in BINARY.parts:  # Sanitizers keep freed memory.
@@ -158,7 +152,7 @@ def test_get_replaces_a_file_only_on_success(shared, tmp_path):
 def test_progress_appears_only_at_a_terminal(shared):
     terminal, secondary = pty.openpty()
     for stderr in (secondary, subprocess.PIPE):
-        with start_command(shared, "put", "slow", "-", stdin=subprocess.PIPE, stderr=stderr) as put:
+        with shared.start_command("put", "slow", "-", stdin=subprocess.PIPE, stderr=stderr) as put:
             put.stdin.write(make_payload(2 * MIB))
             time.sleep(0.6)
             assert not put.communicate(b"end")[1]
@@ -183,16 +177,16 @@ def test_wrong_credentials_are_refused(shared, tmp_path, mistake):
 @pytest.mark.parametrize("action", ["kill", "pause"])
 def test_transfers_survive_the_loss_of_the_primary(cluster, action):
     payload = make_payload(32 * MIB)
-    with start_command(cluster, "put", "clip", "-", stdin=subprocess.PIPE) as put:
+    with cluster.start_command("put", "clip", "-", stdin=subprocess.PIPE) as put:
         put.stdin.write(payload[:16 * MIB])  # A pipe cannot be read again, so the upload cannot restart.
         victim = get_voters(cluster, "clip")[0]
         cluster.apply_fault(action, f"node:{victim}")
         put.stdin.write(payload[16 * MIB:])
     assert put.returncode == 0
-    cluster.apply_fault("restart" if action == "kill" else "resume", f"node:{victim}")
+    cluster.apply_fault(RECOVERY_ACTIONS[action], f"node:{victim}")
     cluster.wait_until_clean()
 
-    with start_command(cluster, "get", "clip", "-", stdout=subprocess.PIPE) as get:
+    with cluster.start_command("get", "clip", "-", stdout=subprocess.PIPE) as get:
         received = get.stdout.read(MIB)
         cluster.apply_fault(action, f"node:{get_voters(cluster, 'clip')[0]}")
         received += get.stdout.read()
@@ -203,7 +197,7 @@ def test_put_of_a_file_starts_again_if_every_staged_copy_is_lost(cluster, tmp_pa
     payload = make_payload(8 * MIB)
     (tmp_path / "input").write_bytes(payload * 16)
     voters = get_voters(cluster, "clip")
-    with open(tmp_path / "input", "rb") as source, start_command(cluster, "put", "clip", "-", stdin=source) as put:
+    with open(tmp_path / "input", "rb") as source, cluster.start_command("put", "clip", "-", stdin=source) as put:
         while os.lseek(source.fileno(), 0, os.SEEK_CUR) < len(payload) and put.poll() is None:
             pass
         put.send_signal(signal.SIGSTOP)
@@ -223,7 +217,7 @@ def test_unavailable_group_gives_errors_and_leaves_no_file(cluster, tmp_path):
     assert cluster.run("get", "key", tmp_path / "output", "--timeout-s=1", check=False).returncode == UNAVAILABLE
     assert cluster.run("ls", "--timeout-s=1", check=False).returncode == UNAVAILABLE
     assert cluster.run("rm", "key", "--timeout-s=1", check=False).returncode in (UNAVAILABLE, OUTCOME_UNKNOWN)
-    with start_command(cluster, "get", "key", tmp_path / "output") as get:
+    with cluster.start_command("get", "key", tmp_path / "output") as get:
         wait_until(lambda: list(tmp_path.iterdir()), "the temporary file")
         time.sleep(0.2)
         get.send_signal(signal.SIGTERM)

@@ -5,20 +5,15 @@ import time
 
 import pytest
 
-from cluster.harness import wait_until
+from cluster.harness import RECOVERY_ACTIONS, wait_until
+from cluster.status_codes import CANCELLED, CONDITION_FAILED
 
 GROUP_COUNT = 48
-CONDITION_FAILED = 2
-CANCELLED = 11
 
 
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(nodes=8, racks=4, groups=GROUP_COUNT)
-
-
-def get_nodes(cluster):
-    return {node["id"]: node for node in cluster.run_json("status")["nodes"]}
 
 
 def get_replicas(cluster):
@@ -27,7 +22,7 @@ def get_replicas(cluster):
 
 
 def wait_until_down(cluster, *nodes):
-    wait_until(lambda: not any(get_nodes(cluster)[node]["up"] for node in nodes), f"nodes {nodes} are marked down")
+    wait_until(lambda: not any(cluster.get_nodes()[node]["up"] for node in nodes), f"nodes {nodes} are marked down")
 
 
 def assert_refused(cluster, *arguments, message):
@@ -92,7 +87,7 @@ def test_drain_and_remove(cluster, target, nodes):
         cluster.apply_fault("stop", target)
         wait_until_down(cluster, *nodes)
         cluster.run("remove", target)
-        assert set(get_nodes(cluster)) == set(range(8)) - nodes
+        assert set(cluster.get_nodes()) == set(range(8)) - nodes
 
 
 def test_new_nodes_join_by_themselves(cluster):
@@ -102,7 +97,7 @@ def test_new_nodes_join_by_themselves(cluster):
         cluster.wait_until_clean()
         moved = get_replicas(cluster) - before
         assert all(node >= 8 for _, node in moved)
-        assert {node["target_count"] for node in get_nodes(cluster).values()} == {12}
+        assert {node["target_count"] for node in cluster.get_nodes().values()} == {12}
 
 
 def test_replace_a_node_and_add_it_again(cluster):
@@ -110,19 +105,19 @@ def test_replace_a_node_and_add_it_again(cluster):
         before = get_replicas(cluster)
         cluster.run("maintenance", "on")
         cluster.start(nodes=9)
-        assert cluster.run_json("status")["maintenance"] and get_nodes(cluster)[8]["joining"]
+        assert cluster.run_json("status")["maintenance"] and cluster.get_nodes()[8]["joining"]
         cluster.run("replace", "node:0", "node:8")
         cluster.run("maintenance", "off")
         cluster.wait_until_clean()
         assert get_replicas(cluster) == {(group, 8 if node == 0 else node) for group, node in before}
         cluster.run("add", "node:0")
         cluster.wait_until_clean()
-        assert get_nodes(cluster)[0]["target_count"] >= 14
+        assert cluster.get_nodes()[0]["target_count"] >= 14
 
 
 def test_rolling_restart_rack_by_rack(cluster):
     with cluster.run_verified_load():
-        incarnations = {node: record["incarnation"] for node, record in get_nodes(cluster).items()}
+        incarnations = {node: record["incarnation"] for node, record in cluster.get_nodes().items()}
         cluster.run("maintenance", "on")
         for rack in range(4):
             wait_until(lambda: cluster.run("ok-to-stop", f"rack:{rack}", check=False).returncode == 0, "ok-to-stop")
@@ -132,7 +127,7 @@ def test_rolling_restart_rack_by_rack(cluster):
             cluster.apply_fault("restart", f"rack:{rack}")
             cluster.wait_until_clean()
         cluster.run("maintenance", "off")
-        for node, record in get_nodes(cluster).items():
+        for node, record in cluster.get_nodes().items():
             assert record["incarnation"] > incarnations[node] and record["generation"] == 1
 
 
@@ -211,6 +206,6 @@ def test_a_standby_monitor_takes_over(cluster, action):
         wait_until_down(cluster, 3)
         status = cluster.run_json("status")
         assert status["leader_index"] != leader and not status["monitors"][leader]["up"]
-        cluster.apply_fault({"kill": "restart", "pause": "resume", "isolate": "heal"}[action], f"monitor:{leader}")
+        cluster.apply_fault(RECOVERY_ACTIONS[action], f"monitor:{leader}")
         cluster.apply_fault("restart", "node:3")
         cluster.wait_until_clean()

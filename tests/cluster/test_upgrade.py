@@ -6,7 +6,6 @@ run `python3 -m cluster.test_upgrade ARCHIVE_PATH` in tests/ with KASKADE_BINARY
 
 import base64
 import json
-import os
 import ssl
 import sys
 import tarfile
@@ -15,9 +14,9 @@ from pathlib import Path
 
 import pytest
 
-from cluster import harness
 from cluster.deployment import INITIAL_NODES, MONITORS, NODES, Deployment
 from cluster.harness import wait_until
+from cluster.releases import requires_release
 
 ARCHIVE_PATHS = [Path(__file__).with_name("testdata") / f"cluster-format-{version}.tar.xz" for version in (1, 2)]
 OBJECTS = {f"clip-{index}": bytes([index]) * (200_000 if index == 0 else 100 * index) for index in range(30)}
@@ -85,19 +84,17 @@ def test_a_cluster_that_a_release_stored_opens(archive_path, source):
         assert [(node["generation"], node["in"]) for node in nodes] == [(1, node != 5) for node in INITIAL_NODES]
 
 
-@pytest.mark.skipif("KASKADE_RELEASED_BINARY" not in os.environ, reason="KASKADE_RELEASED_BINARY is not set")
-def test_rolling_upgrade_under_load_from_old_and_new_clients(monkeypatch):
-    new_binary = harness.BINARY
-    monkeypatch.setattr(harness, "BINARY", Path(os.environ["KASKADE_RELEASED_BINARY"]))
+@requires_release
+def test_rolling_upgrade_under_load_from_old_and_new_clients(select_release):
     with Deployment() as deployment:
         start_cluster_with_objects(deployment, group_count=24)
         with deployment.run_verified_load():
-            monkeypatch.setattr(harness, "BINARY", new_binary)
+            select_release("new")
             with deployment.run_verified_load(seed=2):
                 for index in range(3):
                     deployment.stop_processes(f"monitor-{index}")
                     deployment.start_monitor(index)
-                    wait_until(lambda: all(entry["up"] for entry in deployment.run_json("status")["monitors"]), "up")
+                    deployment.wait_until_monitors_are_up()
                     deployment.run("maintenance", "off" if index == 1 else "on")
                 for rack in range(3):
                     wait_until(lambda: not deployment.run("ok-to-stop", f"rack:r{rack}", check=False).returncode, "ok")

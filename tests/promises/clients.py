@@ -2,10 +2,9 @@
 
 import ctypes
 import dataclasses
-import functools
 import hashlib
 import random
-from ctypes import POINTER, byref, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import POINTER, byref, c_size_t, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any, Callable, Optional
 
@@ -14,7 +13,19 @@ import botocore.config
 import botocore.exceptions
 import urllib3
 
-from cluster.harness import BINARY
+from cluster import status_codes
+from cluster.c_api import (
+    ALWAYS,
+    IF_ABSENT,
+    IF_VERSION,
+    CListPage,
+    CObjectInfo,
+    CPair,
+    CPutOptions,
+    CVersion,
+    load_library,
+    read_key,
+)
 from promises.history import ABSENT, Outcome, Version
 
 
@@ -45,39 +56,13 @@ def verify_read(reply: Reply, size: int, data: Optional[bytes] = None, offset: i
     return reply
 
 
-def define_structure(**fields: Any) -> Any:
-    return type("Structure", (ctypes.Structure,), {"_fields_": list(fields.items())})
-
-
-CVersion = define_structure(term=c_uint64, index=c_uint64)
-CPair = define_structure(name=c_char_p, name_size=c_size_t, value=c_char_p, value_size=c_size_t)
-CPutOptions = define_structure(kind=c_int, version=CVersion, metadata=POINTER(CPair), metadata_count=c_size_t)
-CObjectInfo = define_structure(
-    key=c_char_p,
-    key_size=c_size_t,
-    version=CVersion,
-    size=c_uint64,
-    modified_unix_us=c_uint64,
-    crc32c=c_uint32,
-    metadata=POINTER(CPair),
-    metadata_count=c_size_t,
-)
-CListPage = define_structure(objects=POINTER(CObjectInfo), object_count=c_size_t, truncated=c_int)
-
 OUTCOMES_BY_CODE = {
-    0: Outcome.OK,
-    1: Outcome.NOT_FOUND,
-    2: Outcome.CONDITION_FAILED,
-    5: Outcome.UNKNOWN,
-    **dict.fromkeys((4, 6, 8), Outcome.NOT_APPLIED),  # UNAVAILABLE, NO_SPACE and CORRUPTED.
+    status_codes.OK: Outcome.OK,
+    status_codes.NOT_FOUND: Outcome.NOT_FOUND,
+    status_codes.CONDITION_FAILED: Outcome.CONDITION_FAILED,
+    status_codes.OUTCOME_UNKNOWN: Outcome.UNKNOWN,
+    **dict.fromkeys((status_codes.UNAVAILABLE, status_codes.NO_SPACE, status_codes.CORRUPTED), Outcome.NOT_APPLIED),
 }
-
-
-@functools.cache
-def load_library() -> ctypes.CDLL:
-    library = ctypes.CDLL(str(BINARY.parents[1] / "lib/libkaskade.so"))
-    library.kaskade_last_error.restype = c_char_p
-    return library
 
 
 def encode_text(text: str) -> tuple[bytes, c_size_t]:
@@ -101,9 +86,10 @@ class NativeClient:
         return Reply(OUTCOMES_BY_CODE.get(code, Outcome.WRONG_ANSWER), detail=detail)
 
     def put(self, key: str, value: str, expected: Optional[Reply]) -> Reply:
-        options = CPutOptions(0, CVersion(), ctypes.pointer(CPair(b"value", 5, *encode_text(value))), 1)
+        options = CPutOptions(ALWAYS, CVersion(), ctypes.pointer(CPair(b"value", 5, *encode_text(value))), 1)
         if expected is not None:
-            options.kind, options.version = (2, CVersion(*expected.version)) if expected.version else (1, CVersion())
+            options.kind = IF_VERSION if expected.version else IF_ABSENT
+            options.version = CVersion(*expected.version or ())
         data, version = create_payload(value), CVersion()
         reply = self.call("put_with_options", key, data, c_size_t(len(data)), byref(options), byref(version))
         reply.version = (version.term, version.index) if reply.outcome is Outcome.OK else None
@@ -147,7 +133,7 @@ class NativeClient:
             if reply.outcome is not Outcome.OK:
                 return reply, []
             for info in page[0].objects[:page[0].object_count]:
-                entries.append((info.key.decode(), verify_read(self.convert_info(info, "list"), info.size)))
+                entries.append((read_key(info).decode(), verify_read(self.convert_info(info, "list"), info.size)))
             is_truncated = page[0].truncated
             self.library.kaskade_free(page)
             if not is_truncated:

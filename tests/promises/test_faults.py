@@ -9,32 +9,15 @@ import time
 
 import pytest
 
-from cluster.harness import BINARY, wait_until
+from cluster.harness import RECOVERY_ACTIONS, wait_until
 from promises.clients import NativeClient, create_payload
+from promises.faults import apply_faults, assert_no_new_members, damage_file, send_signal
 from promises.history import Outcome
-
-UNDO_ACTIONS = {"kill": "restart", "stop": "restart", "power-loss": "restart", "pause": "resume", "isolate": "heal"}
-
-
-def send_signal(cluster, signal_number, *nodes):
-    for pid in [cluster.get_pid(f"node-{node}") for node in nodes]:
-        os.kill(pid, signal_number)
-
-
-def apply_faults(cluster, action, *nodes):
-    for node in nodes:
-        cluster.apply_fault(action, f"node:{node}")
-
-
-def assert_no_new_members(cluster):
-    """A node that loses its store is refilled by the others, which hides the loss from every client."""
-    generations = [node["generation"] for node in cluster.run_json("status")["nodes"]]
-    assert set(generations) == {1}, f"a store was given up; the generations are {generations}"
 
 
 def test_node_rack_and_monitor_failures(record_load, generator):
     with record_load(nodes=generator.choice((4, 6))) as (cluster, recorder):
-        for action in generator.sample(list(UNDO_ACTIONS), 5):
+        for action in generator.sample(("kill", "stop", "power-loss", "pause", "isolate"), 5):
             target = generator.choice(("node", "rack")) + f":{generator.randrange(3)}"
             direction = generator.choice(({}, {"direction": "in"}, {"direction": "out"})) if action == "isolate" else {}
             monitor_action = generator.choice((None, None, "kill", "pause"))
@@ -42,9 +25,9 @@ def test_node_rack_and_monitor_failures(record_load, generator):
                 cluster.apply_fault(monitor_action, "monitor:leader")
             cluster.apply_fault(action, target, **direction)
             recorder.wait_for_writes(60)
-            cluster.apply_fault(UNDO_ACTIONS[action], target)
+            cluster.apply_fault(RECOVERY_ACTIONS[action], target)
             if monitor_action:
-                cluster.apply_fault(UNDO_ACTIONS[monitor_action], "monitor:leader")
+                cluster.apply_fault(RECOVERY_ACTIONS[monitor_action], "monitor:leader")
         cluster.wait_until_clean()
         assert_no_new_members(cluster)
 
@@ -74,9 +57,9 @@ def test_no_answer_with_one_live_replica(record_load, generator):
             with recorder.expect_outage():
                 time.sleep(0.6)
             # The node that returns lacks the latest writes, and is one of the only 2 live replicas.
-            apply_faults(cluster, UNDO_ACTIONS[action], first_node)
+            apply_faults(cluster, RECOVERY_ACTIONS[action], first_node)
             recorder.wait_for_writes(20)
-            apply_faults(cluster, UNDO_ACTIONS[action], second_node)
+            apply_faults(cluster, RECOVERY_ACTIONS[action], second_node)
         cluster.wait_until_clean()
         assert_no_new_members(cluster)
 
@@ -209,18 +192,6 @@ def test_rollback_directly_after_acknowledgements_and_loss_of_another_node(recor
             cluster.wait_until_clean()
 
 
-def damage_file(path, generator):
-    data = bytearray(path.read_bytes())
-    damage = generator.choice(("flip", "flip", "zero", "truncate", "unlink"))
-    offset = generator.randrange(len(data))
-    if damage == "flip":
-        data[offset] ^= 1 << generator.randrange(8)
-    elif damage == "zero":
-        data[offset:offset + 4096] = bytes(len(data[offset:offset + 4096]))
-    print(damage, path, offset)
-    path.unlink() if damage == "unlink" else path.write_bytes(data[:offset] if damage == "truncate" else data)
-
-
 def test_damaged_files_with_one_other_holder(record_load, generator):
     """Damages the files of a dead node, and lets it form a majority with a node that lacks the latest writes."""
     with record_load(nodes=3) as (cluster, recorder):
@@ -264,8 +235,7 @@ def test_random_overlapping_faults(record_load, generator):
         for step in range(24):
             node = generator.randrange(3)
             if step == wipe_step:
-                for action in ("kill", "wipe", "restart"):
-                    apply_faults(cluster, action, node)
+                cluster.replace_disk(node)
                 undo_actions.pop(node, None)
             elif node in undo_actions:
                 apply_faults(cluster, undo_actions.pop(node), node)
@@ -276,7 +246,7 @@ def test_random_overlapping_faults(record_load, generator):
                     "slow-disk": {"sync_delay_ms": 300},
                 }
                 cluster.apply_fault(action, f"node:{node}", **options.get(action, {}))
-                undo_actions[node] = UNDO_ACTIONS.get(action, "heal")
+                undo_actions[node] = RECOVERY_ACTIONS[action]
             time.sleep(generator.choice((0, 0.02, 0.15, 0.3)))
         cluster.apply_fault("restart", "all")
 
@@ -309,12 +279,11 @@ def test_command_transfers_a_clip_through_failures(start_cluster, generator):
     old_clip, clip = (create_payload(f"{name}:{32 * 2**20}") for name in ("old", "new"))
     middle, nodes = len(clip) // 2, generator.sample(range(3), 3)
     cluster.put_object("clip", old_clip)
-    command = [BINARY, "-c", cluster.config_path]
-    with subprocess.Popen([*command, "put", "clip", "-"], stdin=subprocess.PIPE) as upload:
+    with cluster.start_command("put", "clip", "-", stdin=subprocess.PIPE) as upload:
         upload.stdin.write(clip[:middle])
         upload.kill()
     assert cluster.get_object("clip") == old_clip
-    with subprocess.Popen([*command, "put", "clip", "-"], stdin=subprocess.PIPE) as upload:
+    with cluster.start_command("put", "clip", "-", stdin=subprocess.PIPE) as upload:
         upload.stdin.write(clip[:middle])
         apply_faults(cluster, "power-loss", nodes[0])
         upload.stdin.write(clip[middle:])
@@ -323,7 +292,7 @@ def test_command_transfers_a_clip_through_failures(start_cluster, generator):
     apply_faults(cluster, "wipe", nodes[1])
     apply_faults(cluster, "restart", nodes[0], nodes[1])
     cluster.wait_until_clean()
-    with subprocess.Popen([*command, "get", "clip", "-"], stdout=subprocess.PIPE) as download:
+    with cluster.start_command("get", "clip", "-", stdout=subprocess.PIPE) as download:
         data = download.stdout.read(middle)
         apply_faults(cluster, "kill", nodes[2])
         data += download.stdout.read()
@@ -349,8 +318,7 @@ def test_outage_past_eviction_and_tombstone_purge(record_load, generator):
         apply_faults(cluster, "restart", second_node)
         cluster.wait_until_clean()
         for node in (second_node, third_node):
-            for action in ("kill", "wipe", "restart"):
-                apply_faults(cluster, action, node)
+            cluster.replace_disk(node)
             cluster.wait_until_clean()
 
 

@@ -1,30 +1,24 @@
 """Faults in a cluster of this build and of the release that KASKADE_RELEASED_BINARY names."""
 
-import os
-from pathlib import Path
-
 import pytest
 
 from cluster import harness
-from promises.test_faults import apply_faults, assert_no_new_members
-from promises.test_segment_reuse import CAPACITY_BYTES, run_overwrites, wait_for_segment_reuse
-from promises.test_storage import (
+from cluster.releases import requires_release
+from promises.faults import (
+    apply_faults,
     assert_no_damage_reports,
-    fill_until_format_3,
+    assert_no_new_members,
     read_all_keys_without_each_node,
+)
+from promises.stores import (
+    CAPACITY_BYTES,
+    fill_until_format_3,
     read_format_version,
-    requires_release,
+    run_overwrites,
+    wait_for_segment_reuse,
 )
 
 pytestmark = requires_release
-BINARIES = {"new": harness.BINARY, "old": Path(os.environ.get("KASKADE_RELEASED_BINARY", ""))}
-
-
-@pytest.fixture
-def select_release(monkeypatch):
-    """Returns a function that selects the programs of later commands and starts. The old release comes first."""
-    monkeypatch.setattr(harness, "BINARY", BINARIES["old"])
-    return lambda release: monkeypatch.setattr(harness, "BINARY", BINARIES[release])
 
 
 def test_refills_between_releases(record_load, generator, select_release):
@@ -40,8 +34,7 @@ def test_refills_between_releases(record_load, generator, select_release):
             recorder.wait_for_writes()
             cluster.wait_until_clean()
             recorder.is_load_suspended = True
-            for action in ("kill", "wipe", "restart"):
-                apply_faults(cluster, action, node)
+            cluster.replace_disk(node)
             cluster.wait_until_clean()
             recorder.is_load_suspended = False
         select_release("new")

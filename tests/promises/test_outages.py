@@ -7,10 +7,9 @@ import time
 
 import pytest
 
-from cluster.harness import wait_until
+from cluster.harness import RECOVERY_ACTIONS, wait_until
 from promises.clients import NativeClient
-from promises.test_faults import UNDO_ACTIONS, apply_faults, assert_no_new_members
-from promises.test_rollback import apply_monitor_faults, wait_for_partner_records
+from promises.faults import apply_faults, apply_monitor_faults, assert_no_new_members, wait_for_partner_records
 
 
 @pytest.mark.parametrize("earlier_outage", ["node", "monitors"])
@@ -91,7 +90,7 @@ def test_etcd_is_restored_to_voters_that_no_longer_hold_the_data(record_load, ge
         apply_monitor_faults(cluster, "kill")
         copy_etcd_directories(cluster, "snapshot", "data")
         cluster.apply_fault("restart", "all")
-        wait_until(lambda: cluster.run_json("status")["map_store"] == "behind", "the monitors notice the lost epochs")
+        cluster.wait_until_store_is_behind()
         if not has_power_cut:
             recorder.wait_for_writes()
         cluster.run("rebuild-map")
@@ -114,7 +113,7 @@ def test_groups_move_back_and_forth_among_mostly_idle_nodes(record_load, generat
             apply_faults(cluster, action, failed_node)
             cluster.run("drain", drained_rack)
             recorder.wait_for_writes(generator.choice((5, 60)))
-            apply_faults(cluster, UNDO_ACTIONS[action], failed_node)
+            apply_faults(cluster, RECOVERY_ACTIONS[action], failed_node)
             cluster.run("add", drained_rack)
             recorder.wait_for_writes(generator.choice((5, 60)))
         cluster.wait_until_clean()

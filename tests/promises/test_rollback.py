@@ -5,21 +5,7 @@ import time
 
 import pytest
 
-from cluster.harness import wait_until
-from promises.test_faults import apply_faults, send_signal
-
-
-def apply_monitor_faults(cluster, action):
-    # Restarted monitors that have no backup of the map wait for every node.
-    backup_paths = [cluster.directory / f"monitor-{monitor}/map-backup" for monitor in range(3)]
-    wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
-    for monitor in range(3):
-        cluster.apply_fault(action, f"monitor:{monitor}")
-
-
-def wait_for_partner_records(cluster, *nodes):
-    log_paths = [cluster.directory / f"node-{node}/log" for node in nodes]
-    wait_until(lambda: all("after a crash, 12 groups" in path.read_text() for path in log_paths), "partners are saved")
+from promises.faults import apply_faults, apply_monitor_faults, send_signal, wait_for_partner_records
 
 
 def roll_back_and_expect_outage(cluster, recorder, stale_node, damaged_node, intact_node, has_monitors):

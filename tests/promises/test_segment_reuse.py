@@ -1,56 +1,14 @@
 """Power loss and corruption while the journal overwrites the files of collected segments."""
 
-import concurrent.futures
-import contextlib
-import itertools
-import os
-import tempfile
-import threading
-from pathlib import Path
-
 import pytest
 
-from cluster.harness import wait_until
-from promises.test_faults import apply_faults, assert_no_new_members
-from promises.test_storage import assert_no_damage_reports, read_all_keys_without_each_node
-
-CAPACITY_BYTES = 2**30  # Limits segments to 1 MiB, so that collection starts after 16 MiB of garbage.
-
-
-@contextlib.contextmanager
-def run_overwrites(recorder):
-    """Overwrites inline objects during the `with` block. A read precedes each put, which would hide a lost write."""
-    stop_event = threading.Event()
-
-    def overwrite_keys(thread_index):
-        keys = [f"overwritten/{thread_index}/{index}" for index in range(8)]
-        recorder.unique_keys.extend(keys)
-        for key in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.cycle(keys)):
-            recorder.get(recorder.client, key)
-            recorder.put(recorder.client, key, 120_000)
-
-    with concurrent.futures.ThreadPoolExecutor(4) as pool:
-        results = pool.map(overwrite_keys, range(4))
-        try:
-            yield
-        finally:
-            stop_event.set()
-        list(results)
-
-
-def wait_for_segment_reuse(cluster, node):
-    """Returns when the newest journal segment is a file that had another name. Hard links identify the files."""
-    with tempfile.TemporaryDirectory(dir=cluster.directory) as link_directory:
-
-        def is_newest_segment_reused():
-            paths = sorted((cluster.directory / f"node-{node}/data/segments").glob("0*"))
-            for path in paths:
-                with contextlib.suppress(FileExistsError, FileNotFoundError):
-                    os.link(path, Path(link_directory, path.name))
-            with contextlib.suppress(FileNotFoundError):
-                return paths and paths[-1].stat().st_nlink > 2
-
-        wait_until(is_newest_segment_reused, f"node {node} reuses a segment", timeout_s=40)
+from promises.faults import (
+    apply_faults,
+    assert_no_damage_reports,
+    assert_no_new_members,
+    read_all_keys_without_each_node,
+)
+from promises.stores import CAPACITY_BYTES, run_overwrites, wait_for_segment_reuse
 
 
 @pytest.mark.usefixtures("disk_directory")

@@ -3,44 +3,29 @@
 import concurrent.futures
 import contextlib
 import io
-import os
 import signal
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 import pytest
 
 from cluster import harness
 from cluster.harness import wait_until
+from cluster.releases import requires_release
 from promises.clients import create_payload
+from promises.faults import (
+    apply_faults,
+    assert_no_damage_reports,
+    assert_no_new_members,
+    damage_file,
+    read_all_keys_without_each_node,
+    send_signal,
+)
 from promises.history import ANSWERS, Outcome
-from promises.test_faults import apply_faults, assert_no_new_members, damage_file, send_signal
+from promises.stores import fill_until_format_3, read_format_version
 
 BLOCK_SIZE = 2**16
-
-requires_release = pytest.mark.skipif(
-    "KASKADE_RELEASED_BINARY" not in os.environ, reason="KASKADE_RELEASED_BINARY is not set"
-)
-
-
-def read_format_version(cluster, node):
-    return (cluster.directory / f"node-{node}/data/identity").read_bytes()[len(b"KASKADE-STORE\n")]
-
-
-def assert_no_damage_reports(cluster):
-    """A node repairs a damaged payload from the others, which hides the damage from every client."""
-    for path in cluster.directory.glob("node-*/log"):
-        assert not [line for line in path.read_text().splitlines() if "damaged" in line], path
-
-
-def read_all_keys_without_each_node(cluster, recorder):
-    for node in range(3):
-        cluster.wait_until_clean()
-        apply_faults(cluster, "kill", node)
-        recorder.read_all_keys()
-        apply_faults(cluster, "restart", node)
 
 
 def read_integer(stream):
@@ -95,11 +80,6 @@ def test_crashes_during_index_merges(record_load, generator):
         recorder.key_padding_bytes = 0
         read_all_keys_without_each_node(cluster, recorder)
         assert_no_new_members(cluster)
-
-
-def fill_until_format_3(cluster, recorder):
-    while {read_format_version(cluster, node) for node in range(3)} != {3}:
-        recorder.create_objects(16, 120_000)
 
 
 def test_crashes_of_nearly_full_stores_with_a_compressed_index(record_load, generator):
@@ -169,8 +149,7 @@ def test_damaged_index_with_one_other_holder(record_load, generator, pattern):
             cluster.wait_until_clean()
             recorder.read_all_keys()
             print("generation of the damaged node:", cluster.get_node_status(damaged_node)["generation"])
-        for action in ("kill", "wipe", "restart"):
-            apply_faults(cluster, action, damaged_node)
+        cluster.replace_disk(damaged_node)
 
 
 def kill_during_conversion(cluster, node, pattern, file_count):
@@ -195,9 +174,7 @@ def kill_during_conversion(cluster, node, pattern, file_count):
 
 
 @requires_release
-def test_crashes_during_the_index_conversion(record_load, generator, monkeypatch):
-    new_binary = harness.BINARY
-    monkeypatch.setattr(harness, "BINARY", Path(os.environ["KASKADE_RELEASED_BINARY"]))
+def test_crashes_during_the_index_conversion(record_load, generator, select_release):
     with record_load(nodes=3, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
         if read_format_version(cluster, 0) != 1:
             pytest.skip("KASKADE_RELEASED_BINARY does not write disk format 1")
@@ -207,7 +184,7 @@ def test_crashes_during_the_index_conversion(record_load, generator, monkeypatch
         for key in generator.sample(recorder.unique_keys, 500):
             recorder.delete(recorder.client, key)
         recorder.key_padding_bytes = 0
-        monkeypatch.setattr(harness, "BINARY", new_binary)
+        select_release("new")
         for monitor in range(3):
             cluster.apply_fault("stop", f"monitor:{monitor}")
             cluster.apply_fault("restart", f"monitor:{monitor}")
@@ -287,7 +264,6 @@ def test_damaged_large_objects_are_neither_served_nor_copied(record_load, genera
         wait_until(lambda: len(find_blob_paths(cluster, wiped_node, values)) == len(keys), "the copies are intact")
         for node in damaged_nodes:  # Leaves only the copies that recovery made.
             cluster.wait_until_clean()
-            for action in ("kill", "wipe", "restart"):
-                apply_faults(cluster, action, node)
+            cluster.replace_disk(node)
         cluster.wait_until_clean()
         assert [recorder.get(recorder.client, key).value for key in keys] == values

@@ -4,23 +4,17 @@ Usage, in tests/: python3 -m s3.benchmark S3_ENV_FILE GATEWAY_PID [CONNECTIONS]
 """
 
 import json
-import os
 import sys
 import uuid
 from pathlib import Path
 
-from cluster.harness import BINARY
+from cluster.harness import BINARY, read_environment_file
+from cluster.processes import read_cpu_seconds
 from s3.endpoint import MIB, Endpoint
 
 
-def read_cpu_seconds(pid: str) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def main(environment_file: str, pid: str, connection_count: str = "96") -> None:
-    values = dict(line.split("=", 1) for line in Path(environment_file).read_text().splitlines())
-    endpoint = Endpoint(values["AWS_ENDPOINT_URL"], values["AWS_ACCESS_KEY_ID"], values["AWS_SECRET_ACCESS_KEY"])
+    endpoint = Endpoint.from_environment(read_environment_file(Path(environment_file)))
     host, port = endpoint.get_address()
     bucket = f"load-{uuid.uuid4().hex[:8]}"
     assert endpoint.send_signed("PUT", f"/{bucket}", {})[0] == 200

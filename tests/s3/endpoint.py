@@ -21,6 +21,7 @@ from botocore.credentials import Credentials
 from botocore.exceptions import ClientError
 
 from cluster.harness import BINARY, TIMEOUT_S, Cluster, wait_until
+from cluster.processes import kill_child
 
 MIB = 1 << 20
 REGION = "us-east-1"
@@ -53,7 +54,10 @@ class Endpoint:
 
     @classmethod
     def from_cluster(cls, cluster: Cluster) -> "Endpoint":
-        values = cluster.read_s3_environment()
+        return cls.from_environment(cluster.read_s3_environment())
+
+    @classmethod
+    def from_environment(cls, values: dict[str, str]) -> "Endpoint":
         return cls(values["AWS_ENDPOINT_URL"], values["AWS_ACCESS_KEY_ID"], values["AWS_SECRET_ACCESS_KEY"])
 
     def get_address(self) -> tuple[str, int]:
@@ -141,8 +145,7 @@ def run_gateway(
         process.terminate()
         assert process.wait(TIMEOUT_S) == exit_code
     finally:
-        process.kill()
-        process.wait()
+        kill_child(process)
 
 
 def format_header(method: str, target: str, headers: dict[str, str]) -> bytes:

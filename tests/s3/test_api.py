@@ -4,14 +4,13 @@ import hashlib
 import io
 import subprocess
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from botocore.exceptions import ClientError
 
-from cluster.harness import wait_until
+from cluster.harness import fetch_metrics, wait_until
+from cluster.processes import read_peak_memory_bytes
 from s3.endpoint import MIB, Endpoint, expect_error, find_free_port, generate_bytes, run_gateway
 
 UNUSUAL_KEYS = ["a b+c%20d", "/lead//double/", "../up/./x", "<&>\"'?#=;", "line\r\nbreak\t", " ", "日本語/🎬", "k" * 1024]
@@ -185,10 +184,6 @@ def test_https_with_trailing_checksums_and_bounded_memory(s3_cluster, bucket, tm
     data = generate_bytes(MIB) * 96
     with run_gateway(s3_cluster, "--tls-certificate", certificate, "--tls-key", key, ca_file=certificate) as (tls, pid):
         client = tls.create_client()
-
-        def read_peak_memory():
-            return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
-
         for algorithm in ("CRC32", "SHA1", "SHA256"):
             stored = client.put_object(Bucket=bucket, Key="a", Body=data[:70_000], ChecksumAlgorithm=algorithm)
             response = client.get_object(Bucket=bucket, Key="a", ChecksumMode="ENABLED")
@@ -196,15 +191,15 @@ def test_https_with_trailing_checksums_and_bounded_memory(s3_cluster, bucket, tm
             assert response[f"Checksum{algorithm}"] == stored[f"Checksum{algorithm}"]
         client.upload_fileobj(io.BytesIO(data[:9 * MIB]), bucket, "multipart")
         assert read_object(client, bucket, "multipart") == data[:9 * MIB]
-        initial_peak = read_peak_memory()
+        initial_peak = read_peak_memory_bytes(pid)
         client.put_object(Bucket=bucket, Key="a", Body=data, ChecksumAlgorithm="CRC32")
         assert read_object(client, bucket, "a") == data
-        assert read_peak_memory() - initial_peak < len(data) // 2
+        assert read_peak_memory_bytes(pid) - initial_peak < len(data) // 2
 
 
 def test_metrics_count_requests(s3_cluster, bucket):
     address = f"{s3_cluster.get_host()}:{find_free_port(s3_cluster)}"
     with run_gateway(s3_cluster, "--metrics-address", address) as (other, _):
         other.create_client().head_bucket(Bucket=bucket)
-        text = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}/metrics").read()
-    assert b'kaskade_s3_requests_total{operation="HeadBucket",status="200"} 1' in text
+        text = fetch_metrics(address)
+    assert 'kaskade_s3_requests_total{operation="HeadBucket",status="200"} 1' in text

@@ -1,0 +1,60 @@
+"""Faults that several tests inject, and the checks that follow them."""
+
+import os
+
+from cluster.harness import wait_until
+
+
+def send_signal(cluster, signal_number, *nodes):
+    for pid in [cluster.get_pid(f"node-{node}") for node in nodes]:
+        os.kill(pid, signal_number)
+
+
+def apply_faults(cluster, action, *nodes):
+    for node in nodes:
+        cluster.apply_fault(action, f"node:{node}")
+
+
+def apply_monitor_faults(cluster, action):
+    # Restarted monitors that have no backup of the map wait for every node.
+    backup_paths = [cluster.directory / f"monitor-{monitor}/map-backup" for monitor in range(3)]
+    wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
+    for monitor in range(3):
+        cluster.apply_fault(action, f"monitor:{monitor}")
+
+
+def wait_for_partner_records(cluster, *nodes):
+    log_paths = [cluster.directory / f"node-{node}/log" for node in nodes]
+    wait_until(lambda: all("after a crash, 12 groups" in path.read_text() for path in log_paths), "partners are saved")
+
+
+def damage_file(path, generator):
+    data = bytearray(path.read_bytes())
+    damage = generator.choice(("flip", "flip", "zero", "truncate", "unlink"))
+    offset = generator.randrange(len(data))
+    if damage == "flip":
+        data[offset] ^= 1 << generator.randrange(8)
+    elif damage == "zero":
+        data[offset:offset + 4096] = bytes(len(data[offset:offset + 4096]))
+    print(damage, path, offset)
+    path.unlink() if damage == "unlink" else path.write_bytes(data[:offset] if damage == "truncate" else data)
+
+
+def assert_no_new_members(cluster):
+    """A node that loses its store is refilled by the others, which hides the loss from every client."""
+    generations = [node["generation"] for node in cluster.run_json("status")["nodes"]]
+    assert set(generations) == {1}, f"a store was given up; the generations are {generations}"
+
+
+def assert_no_damage_reports(cluster):
+    """A node repairs a damaged payload from the others, which hides the damage from every client."""
+    for path in cluster.directory.glob("node-*/log"):
+        assert not [line for line in path.read_text().splitlines() if "damaged" in line], path
+
+
+def read_all_keys_without_each_node(cluster, recorder):
+    for node in range(3):
+        cluster.wait_until_clean()
+        apply_faults(cluster, "kill", node)
+        recorder.read_all_keys()
+        apply_faults(cluster, "restart", node)

@@ -1,0 +1,58 @@
+"""Brings the stores of a cluster to disk format 3, or to the reuse of journal segments."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import os
+import tempfile
+import threading
+from pathlib import Path
+
+from cluster.harness import wait_until
+
+CAPACITY_BYTES = 2**30  # Limits segments to 1 MiB, so that collection starts after 16 MiB of garbage.
+
+
+def read_format_version(cluster, node):
+    return (cluster.directory / f"node-{node}/data/identity").read_bytes()[len(b"KASKADE-STORE\n")]
+
+
+def fill_until_format_3(cluster, recorder):
+    while {read_format_version(cluster, node) for node in range(3)} != {3}:
+        recorder.create_objects(16, 120_000)
+
+
+@contextlib.contextmanager
+def run_overwrites(recorder):
+    """Overwrites inline objects during the `with` block. A read precedes each put, which would hide a lost write."""
+    stop_event = threading.Event()
+
+    def overwrite_keys(thread_index):
+        keys = [f"overwritten/{thread_index}/{index}" for index in range(8)]
+        recorder.unique_keys.extend(keys)
+        for key in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.cycle(keys)):
+            recorder.get(recorder.client, key)
+            recorder.put(recorder.client, key, 120_000)
+
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        results = pool.map(overwrite_keys, range(4))
+        try:
+            yield
+        finally:
+            stop_event.set()
+        list(results)
+
+
+def wait_for_segment_reuse(cluster, node):
+    """Returns when the newest journal segment is a file that had another name. Hard links identify the files."""
+    with tempfile.TemporaryDirectory(dir=cluster.directory) as link_directory:
+
+        def is_newest_segment_reused():
+            paths = sorted((cluster.directory / f"node-{node}/data/segments").glob("0*"))
+            for path in paths:
+                with contextlib.suppress(FileExistsError, FileNotFoundError):
+                    os.link(path, Path(link_directory, path.name))
+            with contextlib.suppress(FileNotFoundError):
+                return paths and paths[-1].stat().st_nlink > 2
+
+        wait_until(is_newest_segment_reused, f"node {node} reuses a segment", timeout_s=40)
