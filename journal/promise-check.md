@@ -266,4 +266,6 @@ the preload as client traffic. In one the corrupted node never served a payload.
 At 4acca42 the unchanged scenarios and the upgrade tests against fe821d6 passed with seed 620: 65 tests, and 2 skipped. The author of those fixes started that run.
 
 A second reader found the three fixes safe, and the two changes to the simulator justified. It noted that a write whose two copies are destroyed before its commit is still acknowledged, which the fault model
-now states. And a node that registers again, while it already holds a map of its new incarnation, would wait for one more epoch; that was not reproduced.
+now states. And a node that registers again, while it already holds a map of its new incarnation, would wait for one more epoch. `RepeatedRegistrationTest` reproduces that: only a delta started the data service.
+The reply to the registration now starts it too, if the map has that incarnation. Comparing only the epochs would be wrong: a map from a lost epoch
+can be newer than the incarnation and lack it, and the node would exit as if another process had taken its ID.
