@@ -125,8 +125,11 @@ class TableReader {
 Status ValidateAddress(const std::string& address) { return ParseAddress(address).status(); }
 
 Status ValidateUrl(const std::string& url) {
-  if (url.starts_with("http://") || url.starts_with("https://")) return {};
-  return MakeError(StatusCode::kInvalidArgument, "'{}' does not start with http:// or https://", EscapeText(url));
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (url.starts_with(scheme) && url.size() > scheme.size() && url[scheme.size()] != '/') return {};
+  }
+  return MakeError(StatusCode::kInvalidArgument, "'{}' does not start with http://HOST or https://HOST",
+                   EscapeText(url));
 }
 
 Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
@@ -147,6 +150,8 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
   root.ReadInteger<uint32_t>("rack_recovery_mb_per_s", config.rack_recovery_mb_per_s, UINT32_MAX);
   if (auto etcd = root.OpenTable("etcd")) {
     etcd->ReadStrings("endpoints", config.etcd.endpoints, ValidateUrl);
+    // Request paths are appended to these URLs, and etcd does not serve a path that starts with "//".
+    for (std::string& url : config.etcd.endpoints) url.erase(url.find_last_not_of('/') + 1);
     etcd->ReadPath("ca_file", config.etcd.ca_file);
     etcd->ReadPath("certificate_file", config.etcd.certificate_file);
     etcd->ReadPath("key_file", config.etcd.key_file);

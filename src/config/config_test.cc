@@ -75,6 +75,18 @@ TEST_F(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(LoadKey(WriteFile("\xEF\xBB\xBF" + std::string(64, 'A') + "\r\n"))->back(), 0xAA);
 }
 
+TEST_F(ConfigTest, RemovesTrailingSlashesOfEtcdEndpoints) {
+  const std::string etcd_table = "[etcd]\nendpoints = ['http://a:1/', 'https://b/prefix//']";
+  EXPECT_THAT(LoadConfig(WriteFile(kMinimalConfig + etcd_table))->etcd.endpoints,
+              ElementsAre("http://a:1", "https://b/prefix"));
+}
+
+TEST_F(ConfigTest, SavesAndLoadsFractionalBusyPollTime) {
+  const Config config = *LoadConfig(WriteFile(std::string(kMinimalConfig) + "busy_poll_ms = 0.05"));
+  ASSERT_TRUE(SaveConfig(config, directory_ / "kaskade.toml").ok());
+  EXPECT_EQ(LoadConfig(directory_ / "kaskade.toml")->busy_poll_us, 50);
+}
+
 TEST_F(ConfigTest, ErrorsNameTheLineAndTheSetting) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"group_cuont = 1", "file:3: setting 'group_cuont' is unknown"},
@@ -87,6 +99,7 @@ TEST_F(ConfigTest, ErrorsNameTheLineAndTheSetting) {
       {"[etcd]\nendpoints = 'http://a'", "'etcd.endpoints' must be an array"},
       {"[etcd]\nendpoints = ['a:1']", "'a:1' does not start with http://"},
       {"[etcd]\nendpoints = ['http://a', 'http://a']", "lists 'http://a' twice"},
+      {"[etcd]\nendpoints = ['http://']", "'http://' does not start with http://HOST"},
       {"[injection]\nsync_delay_ms = nan", "'injection.sync_delay_ms' must be a number"},
       {"\"\\u001b[2J\" = 1", R"('\x1b[2J' is unknown)"},
       {"group_count = ", "file:3: invalid TOML"}};
