@@ -2,10 +2,12 @@
 
 #include <memory>
 #include <ranges>
+#include <tuple>
 
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
+#include "client/object_codec.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {
@@ -15,6 +17,7 @@ using nlohmann::json;
 
 constexpr double kDefaultCleanTimeoutSeconds = 600;
 constexpr Duration kInspectionTimeout = 2s;
+constexpr Duration kReportTimeout = 2s;
 
 // Writes runs of consecutive IDs as ranges, and fits one line.
 std::string FormatNodeList(const std::vector<NodeId>& nodes) {
@@ -99,8 +102,19 @@ std::string FormatRecovery(const json& status, const ClusterHealth& health) {
   return text;
 }
 
+// The monitor counts a group as unavailable until its new primary reports, and nodes postpone their reports during a
+// failover. So such a count is confirmed with new reports, except with --json, which programs poll.
+Result<json> FetchStatus(const AdminSession& session) {
+  const json request = {{"command", "status"}};
+  Result<json> status = session.CallMonitor(request);
+  if (!status.ok() || session.prints_json || status->at("first_unavailable_groups").empty()) return status;
+  // The status is shown even if some nodes do not report.
+  std::ignore = session.client.WaitForHealth([](const ClusterHealth&) { return true; }, kReportTimeout);
+  return session.CallMonitor(request);
+}
+
 Status ShowStatus(const AdminSession& session) {
-  const Result<json> status = session.CallMonitor({{"command", "status"}});
+  const Result<json> status = FetchStatus(session);
   KASKADE_RETURN_IF_ERROR(status.status());
   const auto health = status->get<ClusterHealth>();
   constexpr double kGibibyte = 1 << 30;
@@ -150,6 +164,7 @@ std::string FormatMember(const ClusterMap& map, const GroupRow& row, NodeId node
 }
 
 Status LocateKey(const AdminSession& session, const std::string& key) {
+  KASKADE_RETURN_IF_ERROR(ValidateKey(key));
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
   if (map->groups.empty()) return MakeError(StatusCode::kUnavailable, "the groups are not placed yet");
