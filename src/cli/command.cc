@@ -1,10 +1,46 @@
 #include "cli/command.h"
 
+#include <charconv>
+#include <cmath>
+#include <cstdlib>
 #include <utility>
 
+#include "base/log.h"
 #include "base/status.h"
 
 namespace kaskade {
+namespace {
+
+// CLI11 would read "" as 0, "010" as 8, and "-1" or an overflow as 2^64 - 1. It validates a suffix, such as a unit.
+std::string ValidateInteger(const std::string& text) {
+  uint64_t value = 0;
+  const std::errc error = std::from_chars(text.data(), text.data() + text.size(), value).ec;
+  if (error == std::errc() && value == std::strtoull(text.c_str(), nullptr, /*base=*/0)) return {};
+  return fmt::format("'{}' is not a non-negative 64-bit decimal integer without leading zeros", EscapeText(text));
+}
+
+// CLI11 would read "" as an absent value, and NaN passes its range checks.
+std::string ValidateFloat(const std::string& text) {
+  double value = 0;
+  const std::errc error = std::from_chars(text.data(), text.data() + text.size(), value).ec;
+  if (error == std::errc() && std::isfinite(value)) return {};
+  return fmt::format("'{}' is not a finite number", EscapeText(text));
+}
+
+// Covers every numeric option of `command` and its subcommands. A transform runs before the option's own validators.
+void AddNumberValidators(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("UINT") || type_name.starts_with("INT")) {
+      option->transform(CLI::Validator(ValidateInteger, ""));
+    } else if (type_name.starts_with("FLOAT")) {
+      option->transform(CLI::Validator(ValidateFloat, ""));
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{})) AddNumberValidators(*subcommand);
+}
+
+}  // namespace
 
 CommandLine::CommandLine()
     : root_("Kaskade: a replicated object store that keeps serving through failures", "kaskade") {
@@ -22,13 +58,23 @@ CLI::App& CommandLine::AddCommand(CLI::App& parent, const std::string& name, con
 }
 
 Result<std::string> CommandLine::GetConfigPath() const {
-  if (config_path_.empty()) return MakeError(StatusCode::kInvalidArgument, "this command needs -c PATH/kaskade.toml");
+  if (config_path_.empty())
+    return MakeError(StatusCode::kInvalidArgument, "this command needs -c PATH/kaskade.toml or KASKADE_CONFIG");
   return config_path_;
 }
 
 int CommandLine::Run(int argc, char** argv) {
+  AddNumberValidators(root_);
   try {
     root_.parse(argc, argv);
+  } catch (const CLI::RequiredError& error) {
+    // CLI11 would report a misspelled subcommand or option only as a missing one.
+    if (const std::vector<std::string> unknown_arguments = root_.remaining(/*recurse=*/true);
+        !unknown_arguments.empty() && unknown_arguments.front() != "--") {
+      fmt::print(stderr, "Unknown argument '{}'\n", EscapeText(unknown_arguments.front()));
+    }
+    root_.exit(error);
+    return static_cast<int>(StatusCode::kInvalidArgument);
   } catch (const CLI::ParseError& error) {
     return root_.exit(error) == 0 ? 0 : static_cast<int>(StatusCode::kInvalidArgument);
   }

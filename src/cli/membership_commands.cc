@@ -87,12 +87,7 @@ void AddSettingCommands(CommandLine& command_line) {
                   })
       .add_option("BYTES_PER_S", *rate, "Such as 50MB or 1GiB; 0 removes the limit")
       ->required()
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
-      // The last transform runs first. CLI11 would read "-1" as a large unsigned number.
-      ->transform([](const std::string& text) {
-        if (text.starts_with('-')) throw CLI::ValidationError("the rate is negative; 0 removes the limit");
-        return text;
-      });
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
 }
 
 }  // namespace

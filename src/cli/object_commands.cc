@@ -159,16 +159,6 @@ Status RunList(Client& client, const Arguments& arguments) {
   return {};
 }
 
-// CLI11 would read "-1" as a large unsigned number.
-const CLI::Validator kUnsignedNumber(
-    [](const std::string& text) {
-      const bool is_valid = !text.empty() && text.size() < 20 &&
-                            text.find_first_not_of("0123456789") == std::string::npos &&
-                            (text.size() == 1 || text.front() != '0');
-      return is_valid ? std::string() : "'" + EscapeText(text) + "' is not a non-negative decimal number";
-    },
-    "");
-
 }  // namespace
 
 void AddObjectCommands(CommandLine& command_line) {
@@ -207,8 +197,8 @@ void AddObjectCommands(CommandLine& command_line) {
 
   CLI::App& get = add_command("get", "Fetch an object into a file", RunGet);
   get.add_option("FILE", arguments->file, "Replaced only on success; - writes to standard output")->required();
-  get.add_option("--offset", arguments->range.offset, "The first byte to fetch")->check(kUnsignedNumber);
-  get.add_option("--length", arguments->range.length, "The most bytes to fetch")->check(kUnsignedNumber);
+  get.add_option("--offset", arguments->range.offset, "The first byte to fetch");
+  get.add_option("--length", arguments->range.length, "The most bytes to fetch");
 
   add_command("head", "Show an object's size, version, checksum and metadata", RunHead);
 
@@ -219,7 +209,7 @@ void AddObjectCommands(CommandLine& command_line) {
   CLI::App& list = add_command("ls", "List keys in bytewise order", RunList);
   list.add_option("PREFIX", arguments->list.prefix, "Only keys that start with this");
   list.add_option("--start-after", arguments->list.start_after, "Only keys that follow this one");
-  list.add_option("--limit", arguments->list_limit, "The most keys to list")->check(kUnsignedNumber);
+  list.add_option("--limit", arguments->list_limit, "The most keys to list");
   list.add_flag("-l,--long", arguments->long_format, "Also show the size and the modification time");
   list.add_flag("-0,--null", arguments->null_separated, "End each entry with a zero byte instead of a line break");
 }

@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "cli/command.h"
+#include "monitor/boot_registry.h"
 #include "node_process/node_process.h"
 
 // Options of jemalloc. The two threads of the event loop free each other's memory, so they share one arena.
@@ -38,7 +39,9 @@ void AddNodeCommand(CommandLine& command_line) {
                                                 SetUpLogging(fmt::format("node-{}", options->node.id));
                                                 return RunNodeProcess(*config, *options);
                                               });
-  command.add_option("--id", options->node.id, "The node's number, unique in the cluster; keep them small")->required();
+  command.add_option("--id", options->node.id, "The node's number, unique in the cluster; keep them small")
+      ->required()
+      ->check(CLI::Range(NodeId{0}, kMaxNodeCount - 1));
   command.add_option("--address", options->node.address, "HOST:PORT on which others reach it, for TCP and UDP")
       ->required();
   command.add_option("--rack", options->node.rack, "Its failure domain; copies go to different racks")->required();

@@ -58,6 +58,13 @@ def test_status_locate_and_explain_follow_failures(cluster):
     cluster.wait_until_clean()
 
 
+def test_status_counts_groups_as_serving_right_after_a_rack_failover(cluster):
+    cluster.wait_until_clean()
+    cluster.apply_fault("kill", "rack:1")
+    cluster.run("ls")  # Succeeds only after every group has served.
+    assert b" 0 unavailable" in cluster.run("status").stdout
+
+
 def test_bad_arguments_change_nothing(cluster):
     epoch = cluster.run_json("wait-clean")["epoch"]
     assert_refused(cluster, "drain", "node:8", message="the cluster has no node:8")
@@ -67,8 +74,9 @@ def test_bad_arguments_change_nothing(cluster):
     assert_refused(cluster, "remove", "node:1", message="groups still use these nodes")
     assert_refused(cluster, "declare-lost", "--yes", "node:1", message="node 1 is up")
     assert_refused(cluster, "explain", GROUP_COUNT, message="not below the group count 48")
+    assert_refused(cluster, "locate", "", message="key size is 0")
     assert cluster.run("throttle", "fast", check=False).returncode != 0
-    assert b"is negative" in cluster.run("throttle", "-1", check=False).stderr
+    assert b"not a non-negative" in cluster.run("throttle", "-1", check=False).stderr
     assert cluster.run_json("rebuild-map")["epoch"] == epoch
 
 
