@@ -20,6 +20,7 @@ install(FILES ${PROJECT_BINARY_DIR}/kaskade.pc DESTINATION ${CMAKE_INSTALL_LIBDI
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/kaskade)
 install(DIRECTORY docs examples TYPE DOC)
+install(FILES CHANGELOG.md TYPE DOC)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -29,6 +29,7 @@ def clone_prefix(tmp_path):
 @pytest.mark.parametrize("prefix_fixture", ["package_prefix", "clone_prefix"])
 def test_installation_serves_through_a_failure(prefix_fixture, request, monkeypatch, tmp_path, start_cluster):
     prefix = request.getfixturevalue(prefix_fixture)
+    assert (prefix / "share/doc/kaskade/CHANGELOG.md").is_file()
     examples = prefix / "share/doc/kaskade/examples"
     run_program("cmake", "-S", examples, "-B", tmp_path / "build", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
     run_program("cmake", "--build", tmp_path / "build")
