@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "base/checksum.h"
 #include "base/instrumentation.h"
 #include "data/blob_fetcher.h"
 #include "data/group_table.h"
@@ -13,12 +12,10 @@
 #include "data/payload_recovery.h"
 #include "data/payload_server.h"
 #include "data/peer_index.h"
+#include "data/request_router.h"
 
 namespace kaskade {
 namespace {
-
-constexpr size_t kMaxPrefetchingRequests = 16384;
-constexpr size_t kMaxEncodedMetadataSize = 2 * kMaxMetadataSize;
 
 template <typename Body>
 concept GroupMessage = std::same_as<decltype(Body::header), GroupHeader>;
@@ -73,8 +70,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
   void DispatchMessage(PeerId sender, Message& message) {
     std::visit(
         Overloaded{
-            [&](ReadRequest& request) { HandleRequest<ReadReply>(sender, request); },
-            [&](WriteRequest& request) { HandleRequest<WriteReply>(sender, request); },
+            [&](ReadRequest& request) { request_router_.HandleRead(sender, request); },
+            [&](WriteRequest& request) { request_router_.HandleWrite(sender, request); },
             [&](StageRequest& request) { payload_server_.HandleStage(sender, std::move(request)); },
             [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
             [&](DamageReport& report) { payload_server_.HandleDamageReport(report); },
@@ -303,72 +300,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
     if (has_newer_row) UpdatePeers(header.group, *group);
   }
 
-  ReplyCode Validate(const ReadRequest& request) const {
-    return request.path <= ReadPath::kConfirm && request.length <= kMaxChunkSize ? ReplyCode::kOk : ReplyCode::kInvalid;
-  }
-
-  ReplyCode Validate(const WriteRequest& request) const {
-    const bool is_put = request.kind == EntryKind::kPut;
-    if ((!is_put && (request.kind != EntryKind::kDelete || request.payload)) || request.request == RequestId{} ||
-        request.key.empty() || request.key.size() > kMaxKeySize || request.metadata.size() > kMaxEncodedMetadataSize ||
-        request.condition.kind > Condition::Kind::kVersionEquals ||
-        request.digest.size > (request.payload ? kMaxChunkSize : kMaxObjectSize) ||
-        context_.map.GetGroupOfKey(request.key) != request.header.group) {
-      return ReplyCode::kInvalid;
-    }
-    if (!request.payload) return ReplyCode::kOk;
-    const BlobDigest digest{request.payload->size(), ComputeCrc32c(request.payload->view())};
-    return digest == request.digest ? ReplyCode::kOk : ReplyCode::kBadChecksum;
-  }
-
-  static bool NeedsLookup(const ReadRequest& request) { return request.path != ReadPath::kConfirm; }
-  static bool NeedsLookup(const WriteRequest& request) {
-    return request.kind == EntryKind::kDelete || request.condition.kind != Condition::Kind::kNone;
-  }
-
-  template <typename Reply, typename Request>
-  void HandleRequest(PeerId client, Request& request) {
-    const GroupId group = request.header.group;
-    if (group >= context_.map.groups.size()) return Refuse<Reply>(client, request.header, ReplyCode::kNotServing);
-    if (const ReplyCode code = Validate(request); code != ReplyCode::kOk) {
-      return Refuse<Reply>(client, request.header, code);
-    }
-    if (!NeedsLookup(request) || groups_.Find(group) == nullptr || context_.store.IsCached(group, request.key)) {
-      return Deliver<Reply>(client, request);
-    }
-    if (prefetching_count_ >= kMaxPrefetchingRequests)
-      return Refuse<Reply>(client, request.header, ReplyCode::kOverloaded);
-    ++prefetching_count_;
-    const std::string key = request.key;
-    context_.store.Prefetch(group, key, [this, client, request = std::move(request)]() mutable {
-      --prefetching_count_;
-      Deliver<Reply>(client, request);
-    });
-  }
-
-  // Moves from `request`.
-  template <typename Reply, typename Request>
-  void Deliver(PeerId client, Request& request) {
-    const GroupId group_id = request.header.group;
-    Group* group = groups_.Find(group_id);
-    if (group == nullptr) return Refuse<Reply>(client, request.header, ReplyCode::kNotServing);
-    if constexpr (std::is_same_v<Request, ReadRequest>) {
-      if (group->HandleRead(client, std::move(request))) return;
-    } else {
-      group->HandleWrite(client, std::move(request));
-    }
-    groups_.Wake(group_id);
-  }
-
-  template <typename Reply>
-  void Refuse(PeerId client, const RequestHeader& request, ReplyCode code) {
-    ++context_.counters.refused_requests;
-    context_.network.Send(client, Reply{groups_.MakeReplyHeader(request, code)});
-  }
-
   NodeContext context_;
   ControlPlane& control_plane_;
   GroupTable groups_{context_};
+  RequestRouter request_router_{context_, groups_};
   PartnerRecord partner_record_{context_, groups_};
   BlobFetcher blob_fetcher_{context_};
   RecoveryPacer recovery_pacer_{context_};
@@ -380,7 +315,6 @@ class DataServiceImpl final : public DataService, private GroupHost {
   std::deque<ReceivedMessage> background_messages_;  // Bounded by the windows of catch-up and recovery.
   RowChangeBatch row_changes_;
   TimePoint next_sweep_time_;
-  size_t prefetching_count_ = 0;
   bool lost_connections_ = false;
   bool has_new_messages_ = false;  // Since the last RunBackgroundStep.
   bool has_deferred_step_ = false;

@@ -32,7 +32,8 @@ void PartnerRecord::Sweep(bool is_monitored) {
   for (const GroupId group : groups_.ids()) {
     Replica& replica = groups_.Find(group)->replica();
     if (replica.restarted) continue;
-    TargetSet partners = replica.IsVoter() ? FindPartners(replica.row, is_monitored) : TargetSet();
+    TargetSet partners = replica.ListOtherLiveNodes(replica.row.voters);
+    if (!replica.IsVoter() || (is_monitored && partners.size() != 1)) partners.clear();
     if (partners == replica.partners) continue;
     const auto previous = previous_changes.find(group);
     const bool is_confirmed = !is_monitored || (previous != previous_changes.end() && previous->second == partners);
@@ -47,14 +48,6 @@ void PartnerRecord::Clear() {
     if (!replica.restarted) replica.partners.clear();
   }
   Save();
-}
-
-TargetSet PartnerRecord::FindPartners(const GroupRow& row, bool is_monitored) const {
-  TargetSet live_nodes;
-  for (const Member voter : row.voters) {
-    if (voter != context_.self && context_.map.IsLive(voter)) live_nodes.push_back(voter.node);
-  }
-  return live_nodes.size() == 1 || !is_monitored ? live_nodes : TargetSet();
 }
 
 void PartnerRecord::Save() {

@@ -29,7 +29,6 @@ class PartnerRecord {
     bool operator==(const Entry&) const = default;
   };
 
-  TargetSet FindPartners(const GroupRow& row, bool is_monitored) const;
   void Save();
 
   NodeContext& context_;

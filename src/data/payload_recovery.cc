@@ -119,10 +119,8 @@ size_t PayloadRecovery::GetWindow() {
 
 std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass() {
   const auto get_rank = [&](const std::pair<const GroupId, Pass>& pass) {
-    size_t live_count = 0;
-    if (const Group* group = groups_.Find(pass.first)) {
-      for (const Member voter : group->row().voters) live_count += voter != context_.self && context_.map.IsLive(voter);
-    }
+    const Group* group = groups_.Find(pass.first);
+    const size_t live_count = group == nullptr ? 0 : group->replica().ListOtherLiveNodes(group->row().voters).size();
     return std::tuple(pass.second.page == Pass::Page::kLoading, std::min<size_t>(live_count, 2), pass.second.last_turn);
   };
   return std::min_element(passes_.begin(), passes_.end(),
@@ -181,10 +179,9 @@ std::vector<NodeId> PayloadRecovery::ListSources(const GroupRow& row) const {
 void PayloadRecovery::StartBatch(GroupId group_id, std::vector<ObjectRecord> records) {
   Group* group = groups_.Find(group_id);
   if (group == nullptr || records.empty()) return;
-  const GroupRow& row = group->row();
   // A past member's records are outdated, and the group is about to be deleted here.
-  if (!group->replica().IsVoter() && !Contains(row.targets, context_.self.node)) return;
-  std::vector<NodeId> sources = ListSources(row);
+  if (!group->replica().IsVoterOrTarget()) return;
+  std::vector<NodeId> sources = ListSources(group->row());
   if (sources.empty()) return;
   uint64_t size = 0;
   for (const ObjectRecord& record : records) size += record.size;

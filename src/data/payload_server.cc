@@ -24,6 +24,13 @@ ReplyCode ToReplyCode(StatusCode code) {
   }
 }
 
+// Runs `task` once the record of `key` can be looked up without waiting for the disk.
+template <typename Task>
+void RunWhenCached(Store& store, GroupId group, std::string_view key, Task task) {
+  if (store.IsCached(group, key)) return task();
+  store.Prefetch(group, key, std::move(task));
+}
+
 }  // namespace
 
 void PayloadServer::HandleStage(PeerId client, StageRequest&& request) {

@@ -44,11 +44,4 @@ class PayloadServer {
   size_t staging_bytes_ = 0;  // Accepted, but not yet written.
 };
 
-// Runs `task` once the record of `key` can be looked up without waiting for the disk.
-template <typename Task>
-void RunWhenCached(Store& store, GroupId group, std::string_view key, Task task) {
-  if (store.IsCached(group, key)) return task();
-  store.Prefetch(group, key, std::move(task));
-}
-
 }  // namespace kaskade

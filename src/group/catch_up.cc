@@ -120,9 +120,8 @@ TimePoint CatchUp::Poll() {
 // must not need this member to serve, and the member must lack and want all those payloads.
 bool CatchUp::ShouldRefill() const {
   NodeContext& context = replica_.context;
-  const auto is_other_live = [&](Member voter) { return voter != context.self && context.map.IsLive(voter); };
   return !urgent_ && !has_timed_out_ && context.host.MayRefill() &&
-         std::ranges::count_if(replica_.row.voters, is_other_live) >= 2 &&
+         replica_.ListOtherLiveNodes(replica_.row.voters).size() >= 2 &&
          Contains(replica_.row.targets, context.self.node) && context.store.GetSpaceState() == SpaceState::kNormal &&
          context.network.AcceptsRefill(MakeNodePeer(source_.node)) &&
          context.store.ScanByIndex(replica_.group, cursor_, 1).empty();

@@ -7,6 +7,7 @@
 
 #include "base/instrumentation.h"
 #include "base/prefetch.h"
+#include "group/lineage.h"
 #include "group/read.h"
 
 namespace kaskade {
@@ -78,14 +79,10 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                         [&](AppendReply& reply) {
                           if (primary_) primary_->replicator.HandleReply(reply);
                         },
-                        [&](Report& report) {
-                          if (primary_) primary_->replicator.HandleReport(report);
-                          if (peering_) peering_->HandleReport(std::move(report));
-                        },
+                        [&](Report& report) { HandleReport(std::move(report), {}); },
                         [&](PartnerReport& wrapper) {
                           wrapper.report.header = header;
-                          if (primary_) primary_->replicator.HandleReport(wrapper.report);
-                          if (peering_) peering_->HandleReport(std::move(wrapper.report), wrapper.partners);
+                          HandleReport(std::move(wrapper.report), wrapper.partners);
                         },
                         [&](ReportRequest& request) {
                           if (follower_) follower_->HandleReportRequest(request);
@@ -96,7 +93,7 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                           if (follower_) follower_->HandleCatchUpReply(reply.page, reply.payloads);
                           if (peering_) peering_->HandleCatchUpReply(reply.page);
                         },
-                        [&](BlobRequest& request) { HandleBlobRequest(request); },
+                        [&](BlobRequest& request) { staged_blobs_.HandleRequest(request); },
                         [&](BlobReply& reply) {
                           if (primary_) primary_->writer.HandleBlobReply(reply);
                         },
@@ -129,7 +126,7 @@ void Group::Sweep() {
   replica_.log.ExpireResults();
   if (follower_) follower_->Sweep();
   if (primary_) primary_->replicator.Sweep();
-  ExpireBlobs();
+  staged_blobs_.ExpireUnused(/*is_serving=*/primary_ || (follower_ && follower_->MayAnswerReads()));
   if (replica_.context.store.GetMissingCount(replica_.group) != 0) {
     replica_.context.host.RecoverPayloads(replica_.group, nullptr);
   }
@@ -224,7 +221,7 @@ void Group::StartTerm() {
   peering_.reset();
   Store& store = replica_.context.store;
   if (!replica_.HasHistory() && replica_.row.lineage_source == replica_.context.self && replica_.IsVoter())
-    AdoptLineage();
+    AdoptLineage(replica_);
   if (replica_.HasSerialStep(kSyncMap)) {
     // Stands for the write of the map: a mutation that changes nothing, and its sync.
     store.TrimResults(replica_.group, 0, replica_.log.results().horizon_unix_us());
@@ -237,73 +234,9 @@ void Group::StartTerm() {
   }
 }
 
-// Rule X: all that this member holds becomes the committed start of a new history.
-void Group::AdoptLineage() {
-  KASKADE_COVER("group: start a new lineage");
-  GroupLog& log = replica_.log;
-  Store& store = replica_.context.store;
-  log.CommitThrough(log.last().index);
-  LogIndex highest_index = log.last().index;
-  for (std::vector<ObjectRecord> records;
-       !(records = store.ScanByIndex(replica_.group, highest_index, replica_.options().catch_up_page_records))
-            .empty();) {
-    highest_index = records.back().position.index;
-  }
-  GroupSnapshot snapshot = log.MakeSnapshot(/*with_results=*/true);
-  // Just below the first term of the lineage, and above every term before it.
-  snapshot.applied = {replica_.row.lineage - 1, highest_index + 1};
-  snapshot.lineage = replica_.row.lineage;
-  // Requests in the lost part of the log may be retried, and their outcome is unknown.
-  snapshot.result_horizon_unix_us = std::max(snapshot.result_horizon_unix_us, replica_.context.clock.unix_us);
-  // A write in the surviving part has one copy at most, so a retry of it must not be acknowledged either.
-  for (RequestResult& result : snapshot.results) {
-    if (result.result == StatusCode::kOk && !KASKADE_PLANTED_BUG("acknowledge_across_lineages")) {
-      result.result = StatusCode::kOutcomeUnknown;
-    }
-  }
-  log.InstallSnapshot(snapshot);
-  replica_.acknowledged = {};
-  replica_.gate_sequence = store.RequestSync();
-}
-
-void Group::HandleBlobRequest(const BlobRequest& request) {
-  // A refusal that this member has yet to apply, and that the primary has forgotten, could release the blob.
-  if (!replica_.HasHistory() || replica_.log.commit_index() < request.result_index) return;
-  // So could one that it applies again after a crash. The primary repeats the request.
-  if (replica_.log.durable_commit_index() < request.result_index &&
-      !KASKADE_PLANTED_BUG("confirm_blob_before_durable_commit")) {
-    return replica_.log.RequestDurableCommitIndex();
-  }
-  BlobSource source{replica_.group, request.blob, request.digest, {request.holders.begin(), request.holders.end()}};
-  for (const Member voter : replica_.row.voters) {
-    if (!Contains(source.nodes, voter.node)) source.nodes.push_back(voter.node);
-  }
-  GroupHost& host = replica_.context.host;
-  BlobReply reply{replica_.MakeHeader(request.header.sender_incarnation), request.blob, request.nonce};
-  host.FetchBlob(std::move(source), [&host, primary = request.header.sender.node, reply](bool held) mutable {
-    reply.held = held;
-    host.SendToNode(primary, reply);
-  });
-}
-
-void Group::ExpireBlobs() {
-  const GroupOptions& options = replica_.options();
-  std::map<RequestId, TimePoint> expiry_times;
-  for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group)) {
-    const auto known = blob_expiry_times_.find(blob);
-    TimePoint expiry_time = known != blob_expiry_times_.end() ? known->second : replica_.now() + options.blob_expiry;
-    // A past member receives no entries; its blobs go with the group.
-    const bool is_member = replica_.IsVoter() || Contains(replica_.row.targets, replica_.context.self.node) ||
-                           KASKADE_PLANTED_BUG("past_member_expires_blobs");
-    if (replica_.now() >= expiry_time && is_member && (primary_ || (follower_ && follower_->MayAnswerReads()))) {
-      const Member primary = replica_.row.primary;
-      replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
-      // The primary drops the request while its log is full.
-      expiry_time = replica_.now() + options.blob_expiry / (KASKADE_PLANTED_BUG("repeat_blob_expiry_late") ? 1 : 8);
-    }
-    expiry_times.emplace(blob, expiry_time);
-  }
-  blob_expiry_times_ = std::move(expiry_times);
+void Group::HandleReport(Report&& report, const TargetSet& partners) {
+  if (primary_) primary_->replicator.HandleReport(report);
+  if (peering_) peering_->HandleReport(std::move(report), partners);
 }
 
 Group::Admission Group::Admit(const ReadRequest& request) const {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-#include <map>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -11,6 +9,7 @@
 #include "group/peering.h"
 #include "group/primary.h"
 #include "group/replica.h"
+#include "group/staged_blobs.h"
 
 namespace kaskade {
 
@@ -60,9 +59,7 @@ class Group {
   enum class Admission : uint8_t { kRun, kHold, kRefuse };
 
   void StartTerm();
-  void AdoptLineage();
-  void HandleBlobRequest(const BlobRequest& request);
-  void ExpireBlobs();
+  void HandleReport(Report&& report, const TargetSet& partners);
 
   Admission Admit(const ReadRequest& request) const;
   Admission Admit(const WriteRequest& request) const;
@@ -82,7 +79,7 @@ class Group {
   size_t held_bytes_ = 0;
   TimePoint held_deadline_ = kNever;
   bool admission_changed_ = false;
-  std::map<RequestId, TimePoint> blob_expiry_times_;             // Of the complete blobs that no record uses.
+  StagedBlobs staged_blobs_{replica_};
   std::vector<std::pair<GroupHeader, Message>> gated_messages_;  // Catch-up requests that wait for Replica::IsGateOpen.
 };
 

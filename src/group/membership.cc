@@ -66,9 +66,7 @@ GroupHealth Membership::GetHealth() const {
 VoterSet Membership::ChooseVoters() const {
   const GroupRow& row = replica_.row;
   const ClusterMap& map = replica_.context.map;
-  const auto is_live_voter = [&](const Progress& progress) {
-    return progress.live && Contains(row.voters, progress.member);
-  };
+  const auto is_live_voter = [&](const Progress& progress) { return replicator_.IsLiveVoter(progress); };
   const std::span<const Progress> members = replicator_.members();
   if (std::all_of(members.begin(), members.end(), is_live_voter)) return row.voters;
 
@@ -124,9 +122,7 @@ void Membership::StartChange(const VoterSet& voters) {
 }
 
 size_t Membership::CountLiveVoters(const VoterSet& voters) const {
-  return std::count_if(voters.begin(), voters.end(), [&](Member voter) {
-    return voter == replica_.context.self || replica_.context.map.IsLive(voter);
-  });
+  return 1 + replica_.ListOtherLiveNodes(voters).size();  // The primary is in every set.
 }
 
 bool Membership::MustAbort() const {

@@ -79,10 +79,7 @@ std::string Peering::Describe() const {
 bool Peering::AdoptLog() {
   GroupLog& log = replica_.log;
   if (catch_up_) {
-    const Member source = catch_up_->source();
-    const bool source_is_gone =
-        !replica_.context.map.IsLive(source) || replica_.GetIncarnation(source) > catch_up_->source_incarnation();
-    if (!catch_up_->IsDone() && !source_is_gone) return false;
+    if (!catch_up_->IsDone() && replica_.IsRunning(catch_up_->source(), catch_up_->source_incarnation())) return false;
     catch_up_.reset();
     next_request_time_ = replica_.now();
   }
@@ -102,8 +99,7 @@ bool Peering::AdoptLog() {
       CommitProvenEntries();
       return true;
     }
-    const Member sender = best->header.sender;
-    if (replica_.context.map.IsLive(sender) && replica_.GetIncarnation(sender) <= best->header.sender_incarnation) {
+    if (replica_.IsRunning(best->header.sender, best->header.sender_incarnation)) {
       FetchTail(*best);
       return false;
     }

@@ -17,7 +17,7 @@ class Peering {
  public:
   explicit Peering(Replica& replica);
 
-  void HandleReport(Report&& report, const TargetSet& partners = {});
+  void HandleReport(Report&& report, const TargetSet& partners);
   void HandleCatchUpReply(const CatchUpReply& reply);
   TimePoint Poll();
 

@@ -31,9 +31,8 @@ struct Primary {
 
   // A write that cannot commit is better not appended: its client then learns that it was not applied.
   bool HasLiveQuorum() const {
-    return std::any_of(replicator.members().begin(), replicator.members().end(), [&](const Progress& progress) {
-      return progress.live && Contains(replica.row.voters, progress.member);
-    });
+    return std::any_of(replicator.members().begin(), replicator.members().end(),
+                       [&](const Progress& progress) { return replicator.IsLiveVoter(progress); });
   }
 
   Replica& replica;

@@ -16,6 +16,7 @@ struct Replica {
   const GroupOptions& options() const { return context.options; }
 
   bool IsVoter() const { return Contains(row.voters, context.self); }
+  bool IsVoterOrTarget() const { return IsVoter() || Contains(row.targets, context.self.node); }
   // Rule B: a restarted primary never resumes its term.
   bool IsAppointed() const { return row.primary == context.self && context.incarnation <= row.term; }
   // Whether the log belongs to the group's history. If not, it counts for nothing until a full catch-up.
@@ -25,6 +26,19 @@ struct Replica {
   // False once the map shows that the store of `member` was replaced or declared lost.
   bool MayReturn(Member member) const { return context.map.GetNode(member.node).generation <= member.generation; }
   Epoch GetIncarnation(Member member) const { return context.map.GetNode(member.node).incarnation; }
+  // Whether `member` is up, and has not restarted since `incarnation`.
+  bool IsRunning(Member member, Epoch incarnation) const {
+    return context.map.IsLive(member) && GetIncarnation(member) <= incarnation;
+  }
+
+  // Returns the nodes of the live `voters` other than this member.
+  TargetSet ListOtherLiveNodes(const VoterSet& voters) const {
+    TargetSet nodes;
+    for (const Member voter : voters) {
+      if (voter != context.self && context.map.IsLive(voter)) nodes.push_back(voter.node);
+    }
+    return nodes;
+  }
 
   // Counts a repair that is not yet durable as missing, because past members delete their copies once this is 0.
   uint64_t GetMissingCount() const {

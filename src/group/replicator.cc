@@ -99,9 +99,8 @@ void Replicator::HandleDisconnect(NodeId node) {
     if (progress.member.node == node) progress.probing = true;
   }
   // The member has probably crashed. While another voter follows, reconnecting at once would only add to the failover.
-  const bool has_quorum = std::ranges::any_of(members_, [this](const Progress& progress) {
-    return progress.live && !progress.probing && Contains(replica_.row.voters, progress.member);
-  });
+  const bool has_quorum = std::ranges::any_of(
+      members_, [this](const Progress& progress) { return IsLiveVoter(progress) && !progress.probing; });
   for (Progress& progress : members_) {
     if (has_quorum && progress.member.node == node) progress.send_time = replica_.now();
   }

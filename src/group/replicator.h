@@ -70,6 +70,9 @@ class Replicator {
   bool IsFirstEntryCommitted() const { return replica_.log.commit_index() >= first_index_; }
   std::span<const Progress> members() const { return {members_.data(), members_.size()}; }
   const Progress* FindProgress(Member member) const;
+  bool IsLiveVoter(const Progress& progress) const {
+    return progress.live && Contains(replica_.row.voters, progress.member);
+  }
   // Whether the member is live and streams the log without lagging far behind.
   bool IsFollowing(const Progress& progress) const;
   // Whether it also holds all that RequireApplied and barriers have named.

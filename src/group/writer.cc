@@ -120,7 +120,7 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) const {
   }
   if (!request.payload) return ReplyCode::kOk;  // A blob has its space already, and deletes must work on a full disk.
   const auto has_space = [&](const Progress& progress) {
-    return progress.live && progress.space == SpaceState::kNormal && Contains(replica_.row.voters, progress.member);
+    return replicator_.IsLiveVoter(progress) && progress.space == SpaceState::kNormal;
   };
   const std::span<const Progress> members = replicator_.members();
   if (store.GetSpaceState() != SpaceState::kNormal || std::none_of(members.begin(), members.end(), has_space)) {

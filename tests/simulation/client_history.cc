@@ -104,9 +104,7 @@ void ClientHistory::FinishList(Operation operation, const ListOptions& options, 
   }
 }
 
-bool ClientHistory::IsLost(uint32_t key) const {
-  return cluster_.lost_groups.contains(cluster_.GetMap().GetGroupOfKey(keys_[key]));
-}
+bool ClientHistory::IsLost(uint32_t key) const { return cluster_.IsKeyInLostGroup(keys_[key]); }
 
 void ClientHistory::ForgetLostKeys() {
   for (Operation& operation : operations_) {

@@ -26,6 +26,7 @@ struct Cluster {
   const MemoryGroup* FindRolledBackGroup(Member member, GroupId group) const {
     return rolled_back_disk && rolled_back_disk->first == member ? rolled_back_disk->second.FindGroup(group) : nullptr;
   }
+  bool IsKeyInLostGroup(const std::string& key) const { return lost_groups.contains(GetMap().GetGroupOfKey(key)); }
   bool IsIntact(Member member) const {
     return GetMap().GetMember(member.node) == member && !destroyed_disks.contains(member);
   }

@@ -72,8 +72,7 @@ class Simulation {
       // Payloads that are gone for good keep a group from being clean until they are overwritten.
       history_.ForgetLostKeys();
       RunRequests(verifier, RequestKind::kPut, [&](uint32_t key) {
-        return cluster_.lost_groups.contains(cluster_.GetMap().GetGroupOfKey(keys[key])) ||
-               cluster_.destroyed_payloads.contains(keys[key]);
+        return cluster_.IsKeyInLostGroup(keys[key]) || cluster_.destroyed_payloads.contains(keys[key]);
       });
     }
     // The cluster must become clean while it is idle, since requests could hide a lost wake-up.
