@@ -3,9 +3,8 @@
 import pytest
 
 from cluster.harness import run_kaskade
+from cluster.status_codes import INVALID_ARGUMENT, IO_ERROR
 
-INVALID_ARGUMENT = 3
-IO_ERROR = 9
 NODE_COMMAND = ["node", "--address", "127.0.0.1:1", "--rack", "r", "--data", "/nonexistent/data", "--id"]
 
 
