@@ -238,7 +238,7 @@ tmpfs, with 64 writes in flight; each row is one series of simultaneous single r
 Each sync of the index directory tried to remove a marker for every index file. That delay had also made merges easy to catch, so
 `pause_during_merge` now stops the node before it looks.
 
-**2. A store with a fifth of garbage can be marked full. Open, and as in `fe821d6`.** The same stores got 3,600 writes a second and a fault every 2 s.
+**2. A store with a fifth of garbage can be marked full, as in `fe821d6`. Since [made rare](store-garbage-collection.md#small-stores-that-are-marked-full).** The same stores got 3,600 writes a second and a fault every 2 s.
 Nodes were marked full in every run of both versions: `kFull` lasts until 9/8 of the reserve is free, here 3.4 MB, whatever the garbage. While finding 1
 slowed collection, up to 2,115 writes of a run failed with "no space; not applied". With its fix, on a quieter machine, no write failed in 2 runs of each
 version; the longest waits were 0.6 and 5.9 s, against 0.6 and 3.0 s in `fe821d6`. Keeping a full follower backlogged did not reduce the full marks, and was not kept.

@@ -129,3 +129,27 @@ Collection and checkpoints still share one thread, so a full store on this disk 
 
 On ext4 with 8 cores of another machine, the cluster then held its rate for all 10 minutes with a write p99 of 6 ms. Nearly all victims were cached there, so that does not confirm the cause.
 On tmpfs it did too, at a write amplification of 2.40, 2.92, 2.99, 3.01, 3.05, 3.02, 3.06, 3.06, 3.10 and 3.20.
+
+## Small stores that are marked full
+
+Stores of 300 MB were marked full after faults, although a fifth of each was garbage. The first guess was the hysteresis of `kFull`.
+A log of each change of the space state showed something else: the stores went from normal straight to exhausted, after 1.2 to 2 MB of
+repairs. A backlog stops new recovery requests, but the replies to those in flight are stored. They hold up to 2 MB with client traffic
+and 16 MB without, and only half the reserve, here 1.5 MB, lies between backlogged and exhausted.
+
+Three nodes, 48 groups, 55,000 objects of 4 KB on tmpfs, 3,600 overwrites a second for 25 s, with a kill, a pause and an isolation of 2 s each.
+Five series, each with the three versions at once, on 32 cores with a load average of 48 to 131:
+
+| Version | Times that a store left the normal state | Failed writes | Write p99, s |
+|---|---|---|---|
+| Before | 14, 11, 10, 9, 10 | 0, 946, 60, 6, 0 | 6.7, 9.9, 9.6, 10.6, 21.1 |
+| At most one request in flight for each MiB of free space (kept) | 2, 0, 1, 0, 2 | 0, 0, 0, 0, 1 | 8.6, 0.5, 12.8, 14.2, 16.4 |
+| A reserve of 1/32 of the capacity, up to 16 MiB | 0, 1, 3, 1, 1 | 0 in all | 5.1, 0.2, 3.5, 10.9, 5.1 |
+
+The larger reserve has the shorter waits, but takes 2% more of a small store, and repairs still overran it. The limit removes that cause
+at no cost in space. It cannot apply from 3.4 GB on, where a store that is not backlogged has room for all 32 requests. The measured build
+also limited the requests for which a client waits; the kept one does not.
+
+Still open: twice a follower stored about 3 MB of appends before its store measured its space again, and twice the repairs that the limit
+allowed were enough. The waits did not shrink, and several runs had them before the first fault: collection in so small a store needs a
+checkpoint for every few segments, and falls behind without a free core.

@@ -93,7 +93,7 @@ TimePoint PayloadRecovery::Poll() {
   TimePoint deadline = kNever;
   // The count bounds the loop when batches end at once, as they do without a live source.
   for (size_t count = 0; !passes_.empty() && batches_.size() < window; ++count) {
-    if (now < pacer_.next_pull_time() || context_.store.IsBacklogged() || count == window) {
+    if (now < pacer_.next_pull_time() || context_.store.IsBacklogged() || !HasSpaceForBatch() || count == window) {
       deadline = now < pacer_.next_pull_time() ? pacer_.next_pull_time() : now + kBacklogPollInterval;
       break;
     }
@@ -115,6 +115,13 @@ size_t PayloadRecovery::GetWindow() {
   // Metadata comes first: until a group has it, new writes have only 2 copies.
   if (context_.running_catch_ups != 0) return 1;
   return pacer_.GetWindow();
+}
+
+// Replies are stored even while the store is backlogged, so together they may take only half of its free space
+// (journal/store-garbage-collection.md).
+bool PayloadRecovery::HasSpaceForBatch() const {
+  return batches_.empty() ||
+         (batches_.size() + 1) * GetMaxBatchBytes() <= context_.store.GetStatistics().available_bytes / 2;
 }
 
 std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass() {
@@ -148,7 +155,7 @@ std::vector<ObjectRecord> PayloadRecovery::TakeRecords(GroupId group, Pass& pass
   size_t count = 1;
   if (!records.front().blob) {
     for (uint64_t size = records.front().size;
-         count < records.size() && !records[count].blob && size < 2 * context_.options.max_message_bytes; ++count) {
+         count < records.size() && !records[count].blob && size < GetMaxBatchBytes(); ++count) {
       size += records[count].size;
     }
   }

@@ -43,6 +43,9 @@ class PayloadRecovery {
   };
 
   size_t GetWindow();
+  // A batch of inline payloads ends with the payload that reaches this size.
+  uint64_t GetMaxBatchBytes() const { return 2 * context_.options.max_message_bytes; }
+  bool HasSpaceForBatch() const;
   // Returns the pass whose turn it is. Requires: `passes_` is not empty.
   std::map<GroupId, Pass>::iterator ChoosePass();
   void LoadPage(GroupId group, Pass& pass);

@@ -8,6 +8,16 @@ namespace {
 constexpr size_t kObjectCount = 40;
 constexpr size_t kObjectSize = 16384;
 
+void RestartAfterMissedWrites(ScriptedCluster& cluster) {
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].evicted = true; });
+  for (size_t index = 0; index < kObjectCount; ++index) {
+    Put(cluster, std::to_string(index), std::string(kObjectSize, 'x'));
+  }
+  cluster.RunFor(1s);
+  cluster.Restart(2);
+}
+
 // Returns how long a returning node 2 takes to pull the objects one by one. `prepare` runs before its return.
 // Successive replies cycle through the extra `reply_delays`.
 template <typename Prepare>
@@ -20,13 +30,7 @@ Duration MeasureRecovery(GroupOptions options, Prepare prepare, bool has_clients
   cluster.SetExtraDelay([&, count = size_t{0}](const Message& message) mutable {
     return std::holds_alternative<RecoveryReply>(message) ? reply_delays[count++ % reply_delays.size()] : 0ms;
   });
-  cluster.Crash(2);
-  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].evicted = true; });
-  for (size_t index = 0; index < kObjectCount; ++index) {
-    Put(cluster, std::to_string(index), std::string(kObjectSize, 'x'));
-  }
-  cluster.RunFor(1s);
-  cluster.Restart(2);
+  RestartAfterMissedWrites(cluster);
   cluster.CommitEpoch(prepare);
   const TimePoint start = cluster.now();
   while (cluster.GetCounter(2, "recovered_payload_bytes") < kObjectCount * kObjectSize &&
@@ -83,6 +87,30 @@ TEST(RecoveryPacerTest, RefusedRequestsAreRepeatedUntilNothingIsMissing) {
   // One object a second is less than the window needs, so most requests wait too long.
   const GroupOptions options{.busy_source_bytes_per_s = kObjectSize + 4096};
   EXPECT_NEAR(MeasureRecovery(options, SeparateRacks, /*has_clients=*/true) / 1s, 20, 4);
+}
+
+// Returns the most recovery requests that a returning node 2 with `available_bytes` has in flight.
+size_t MeasureMaxRequestsInFlight(uint64_t available_bytes) {
+  ScriptedCluster cluster(GroupOptions{.recovery_batch_objects = 1});
+  size_t pending_count = 0;
+  size_t max_count = 0;
+  cluster.SetFilter([&](auto /*sender*/, auto /*receiver*/, const Message& message) {
+    if (std::holds_alternative<RecoveryRequest>(message)) max_count = std::max(max_count, ++pending_count);
+    if (std::holds_alternative<RecoveryReply>(message)) --pending_count;
+    return std::holds_alternative<RefillRequest>(message);  // A refill would carry the payloads itself.
+  });
+  RestartAfterMissedWrites(cluster);
+  cluster.GetStore(2).SetAvailableBytes(available_bytes);
+  cluster.CommitEpoch(SeparateRacks);
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.GetCounter(2, "recovered_payload_bytes"), kObjectCount * kObjectSize);
+  return max_count;
+}
+
+TEST(RecoveryPacerTest, FreeSpaceLimitsRequestsInFlight) {
+  EXPECT_EQ(MeasureMaxRequestsInFlight(512 << 10), 1);
+  EXPECT_EQ(MeasureMaxRequestsInFlight(3 << 20), 3);
+  EXPECT_EQ(MeasureMaxRequestsInFlight(32 << 20), GroupOptions().idle_recovery_window);
 }
 
 }  // namespace

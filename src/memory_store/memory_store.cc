@@ -10,8 +10,6 @@
 namespace kaskade {
 namespace {
 
-constexpr uint64_t kCapacityBytes = uint64_t{1} << 40;
-
 double MapToUnitInterval(uint64_t bits) { return static_cast<double>(bits >> 11) * 0x1p-53; }
 
 }  // namespace
@@ -113,7 +111,7 @@ bool MemoryStore::CorruptPayload(GroupId group, std::string_view key) {
 
 StoreStatistics MemoryStore::GetStatistics() const {
   StoreStatistics statistics = statistics_;
-  statistics.available_bytes = space_state_ == SpaceState::kNormal ? kCapacityBytes : 0;
+  statistics.available_bytes = space_state_ == SpaceState::kNormal ? available_bytes_ : 0;
   return statistics;
 }
 

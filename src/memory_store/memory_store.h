@@ -42,6 +42,7 @@ class MemoryStore : public Store {
 
   void SetBacklogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
   void SetSpaceState(SpaceState state) { space_state_ = state; }
+  void SetAvailableBytes(uint64_t available_bytes) { available_bytes_ = available_bytes; }
   void SetSyncTimes(Duration pending_sync_time, Duration last_sync_time);
   // Damages the payload of the key's applied record. Returns false if the store holds none.
   bool CorruptPayload(GroupId group, std::string_view key);
@@ -154,6 +155,7 @@ class MemoryStore : public Store {
 
   bool is_backlogged_ = false;
   SpaceState space_state_ = SpaceState::kNormal;
+  uint64_t available_bytes_ = uint64_t{1} << 40;  // While `space_state_` is kNormal.
   StoreStatistics statistics_;
 };
 
