@@ -148,8 +148,14 @@ Five series, each with the three versions at once, on 32 cores with a load avera
 
 The larger reserve has the shorter waits, but takes 2% more of a small store, and repairs still overran it. The limit removes that cause
 at no cost in space. It cannot apply from 3.4 GB on, where a store that is not backlogged has room for all 32 requests. The measured build
-also limited the requests for which a client waits; the kept one does not.
+also limited the requests for which a client waits; the kept one does not. Three more series ran that one, with other unrelated
+changes, at a load average of about 40:
 
-Still open: twice a follower stored about 3 MB of appends before its store measured its space again, and twice the repairs that the limit
+| Version | Times that a store left the normal state | Failed writes | Write p99, s | Longest write, s |
+|---|---|---|---|---|
+| Before | 10, 15, 9 | 9, 741, 265 | 3.8, 8.8, 2.5 | Failed |
+| Kept | 0 in all | 0 in all | 0.43, 0.36, 0.51 | 1.6, 0.8, 2.6 |
+
+Still open, from the first five series: twice a follower stored about 3 MB of appends before its store measured its space again, and twice the repairs that the limit
 allowed were enough. The waits did not shrink, and several runs had them before the first fault: collection in so small a store needs a
 checkpoint for every few segments, and falls behind without a free core.
