@@ -9,22 +9,25 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/crc_polynomial.h"
 
 namespace kaskade::gateway {
 namespace {
+
+constexpr CrcPolynomial<uint32_t> kCrc32Polynomial(0xEDB88320);
+constexpr CrcPolynomial<uint64_t> kCrc64NvmePolynomial(0x9A6C9329AC4BC9B5);
 
 struct AlgorithmInfo {
   std::string_view name;
   std::string_view header_name;
   size_t digest_size = 0;
-  uint64_t polynomial = 0;  // Of a CRC, bit-reflected.
 };
 
 constexpr std::array<AlgorithmInfo, 7> kAlgorithms = {{
     {"", "", 0},
-    {"CRC32", "x-amz-checksum-crc32", 4, 0xEDB88320},
-    {"CRC32C", "x-amz-checksum-crc32c", 4, 0x82F63B78},
-    {"CRC64NVME", "x-amz-checksum-crc64nvme", 8, 0x9A6C9329AC4BC9B5},
+    {"CRC32", "x-amz-checksum-crc32", 4},
+    {"CRC32C", "x-amz-checksum-crc32c", 4},
+    {"CRC64NVME", "x-amz-checksum-crc64nvme", 8},
     {"SHA1", "x-amz-checksum-sha1", 20},
     {"SHA256", "x-amz-checksum-sha256", 32},
     {"MD5", "content-md5", 16},
@@ -43,17 +46,13 @@ const EVP_MD* GetOpenSslDigest(Algorithm algorithm) {
   return algorithm == Algorithm::kSha256 ? sha256 : md5;
 }
 
-constexpr uint64_t MultiplyByX(uint64_t value, uint64_t polynomial) {
-  return (value >> 1) ^ ((value & 1) != 0 ? polynomial : 0);
-}
-
 // Entry [n][b] is the remainder of byte b followed by n zero bytes. ISA-L 2.30 lacks this polynomial.
 constexpr auto kCrc64Tables = [] {
   std::array<std::array<uint64_t, 256>, 8> tables{};
   for (size_t byte = 0; byte < 256; ++byte) {
     uint64_t value = byte;
     for (auto& table : tables) {
-      for (int bit = 0; bit < 8; ++bit) value = MultiplyByX(value, GetInfo(Algorithm::kCrc64Nvme).polynomial);
+      for (int bit = 0; bit < 8; ++bit) value = kCrc64NvmePolynomial.MultiplyByX(value);
       table[byte] = value;
     }
   }
@@ -88,7 +87,9 @@ uint64_t DecodeCrc(std::string_view digest) {
 
 std::string_view GetAlgorithmName(Algorithm algorithm) { return GetInfo(algorithm).name; }
 std::string_view GetChecksumHeaderName(Algorithm algorithm) { return GetInfo(algorithm).header_name; }
-bool IsCrc(Algorithm algorithm) { return GetInfo(algorithm).polynomial != 0; }
+bool IsCrc(Algorithm algorithm) {
+  return algorithm == Algorithm::kCrc32 || algorithm == Algorithm::kCrc32c || algorithm == Algorithm::kCrc64Nvme;
+}
 
 Hasher::Hasher(Algorithm algorithm) : algorithm_(algorithm), context_(nullptr, EVP_MD_CTX_free) {
   if (algorithm == Algorithm::kNone || IsCrc(algorithm)) return;
@@ -132,23 +133,14 @@ std::string ComputeHmacSha256(std::string_view key, std::string_view data) {
   return digest;
 }
 
-// CRC(A + B) = CRC(A) * x^(8 * size of B) + CRC(B), modulo the polynomial.
 std::string CombineCrcs(Algorithm algorithm, std::string_view first, std::string_view second, uint64_t second_size) {
   KASKADE_CHECK(IsCrc(algorithm));
-  const AlgorithmInfo& info = GetInfo(algorithm);
-  const uint64_t one = uint64_t{1} << (8 * info.digest_size - 1);
-  const auto multiply = [&](uint64_t left, uint64_t right) {
-    uint64_t product = 0;
-    for (uint64_t bit = one; bit != 0; bit >>= 1, right = MultiplyByX(right, info.polynomial)) {
-      if ((left & bit) != 0) product ^= right;
-    }
-    return product;
+  const auto combine = [&](const auto& polynomial) {
+    return EncodeCrc(polynomial.CombineCrcs(DecodeCrc(first), DecodeCrc(second), second_size),
+                     GetInfo(algorithm).digest_size);
   };
-  uint64_t crc = DecodeCrc(first);
-  for (uint64_t power = one >> 8; second_size != 0; second_size >>= 1, power = multiply(power, power)) {
-    if ((second_size & 1) != 0) crc = multiply(crc, power);
-  }
-  return EncodeCrc(crc ^ DecodeCrc(second), info.digest_size);
+  if (algorithm == Algorithm::kCrc64Nvme) return combine(kCrc64NvmePolynomial);
+  return combine(algorithm == Algorithm::kCrc32 ? kCrc32Polynomial : kCastagnoliPolynomial);
 }
 
 }  // namespace kaskade::gateway

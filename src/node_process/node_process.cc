@@ -3,10 +3,10 @@
 #include <csignal>
 #include <memory>
 #include <optional>
-#include <random>
 #include <utility>
 
 #include "base/log.h"
+#include "base/random.h"
 #include "base/service_manager.h"
 #include "base/status.h"
 #include "disk_store/disk_store.h"
@@ -42,8 +42,7 @@ class NodeProcess final : private Actor {
       options_.node.group.rack_recovery_bytes_per_s = uint64_t{config_.rack_recovery_mb_per_s} * 1'000'000;
     }
     options_.node.monitor_count = static_cast<uint32_t>(config_.monitors.size());
-    std::random_device random;
-    options_.node.seed = std::uniform_int_distribution<uint64_t>()(random);
+    options_.node.seed = GenerateRandomInteger();
     node_ = Node::Create(options_.node, loop_->GetClock(), *store_, *transport_);
     KASKADE_RETURN_IF_ERROR(ServeMetrics());
     transport_->Attach(*this);

@@ -182,6 +182,9 @@ class Cluster:
     def read_s3_environment(self) -> dict[str, str]:
         return read_environment_file(self.directory / "s3.env") | {"AWS_EC2_METADATA_DISABLED": "true"}
 
+    def read_log(self, name: str) -> str:
+        return (self.directory / name / "log").read_text()
+
     def read_log_tails(self, line_count: int = 12) -> str:
         tails = []
         for path in sorted(self.directory.glob("*/log")):

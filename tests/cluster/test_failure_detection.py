@@ -56,7 +56,7 @@ def test_killed_node_is_judged_crashed_and_leaves_no_process(shared):
 
 def test_false_accusations_mark_no_node_down(cluster):
     cluster.apply_fault("accuse-peers", "node:1")
-    wait_until(lambda: "accusing" in (cluster.directory / "node-1/log").read_text(), "node 1 accuses its peers")
+    wait_until(lambda: "accusing" in cluster.read_log("node-1"), "node 1 accuses its peers")
     time.sleep(2)
     assert all(node["up"] and node["flap_count"] == 0 for node in cluster.get_nodes().values())
 
@@ -93,7 +93,7 @@ def test_stopping_node_is_marked_down_before_it_exits(cluster):
     with cluster.run_verified_load():
         os.kill(pid, signal.SIGTERM)
         wait_until(lambda: has_exited(pid), "node 4 exits")
-    assert "marked down" in (cluster.directory / "node-4/log").read_text()
+    assert "marked down" in cluster.read_log("node-4")
     assert cluster.get_nodes()[4]["primary_count"] == 0
 
 

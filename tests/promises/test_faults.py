@@ -109,7 +109,7 @@ def test_corruption_and_loss_of_a_good_copy(record_load, generator):
         apply_faults(cluster, "restart", intact_node)
         recorder.read_all_keys()
         assert cluster.get_node_status(corrupted_node)["generation"] == 1, "damaged payloads made the node a new member"
-        assert "is now missing" in (cluster.directory / f"node-{corrupted_node}/log").read_text(), "no damage was read"
+        assert "is now missing" in cluster.read_log(f"node-{corrupted_node}"), "no damage was read"
         apply_faults(cluster, "wipe", wiped_node)
         apply_faults(cluster, "restart", wiped_node)
 
@@ -127,7 +127,7 @@ def test_damaged_log_tail_with_another_node_down(start_cluster, generator):
         path.write_bytes(path.read_bytes().replace(payload[:2000], payload[1999::-1]))
         apply_faults(cluster, "restart", *killed_nodes)
         assert cluster.get_object("key") == payload
-        log_text = (cluster.directory / f"node-{damaged_node}/log").read_text()
+        log_text = cluster.read_log(f"node-{damaged_node}")
         assert log_text.count("the payload of unapplied index") == round_index + 1
         assert cluster.get_node_status(damaged_node)["generation"] == 1
     apply_faults(cluster, "restart", down_node)

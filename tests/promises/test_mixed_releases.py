@@ -85,7 +85,7 @@ def test_release_refuses_format_3_and_changes_no_file(record_load, select_releas
         select_release("old")
         harness.run_kaskade("cluster", "fault", cluster.directory, "restart", "node:0", check=False)
         harness.wait_until(lambda: not cluster.is_running("node-0"), "the old release exits")
-        assert "has format version 3" in (cluster.directory / "node-0/log").read_text()
+        assert "has format version 3" in cluster.read_log("node-0")
         assert not {path for path, _ in old_files.items() ^ read_files().items()}
         select_release("new")
         apply_faults(cluster, "restart", 0)

@@ -39,5 +39,5 @@ def test_power_loss_and_corruption_in_reused_segments(record_load, generator):
         recorder.read_all_keys()
         apply_faults(cluster, "restart", second_node)
         read_all_keys_without_each_node(cluster, recorder)
-        assert "is now missing" in (cluster.directory / f"node-{corrupted_node}/log").read_text(), "no damage was read"
+        assert "is now missing" in cluster.read_log(f"node-{corrupted_node}"), "no damage was read"
         assert_no_new_members(cluster)
