@@ -55,6 +55,13 @@ With the new fault and check, the old behaviour fails 28 (way 1) and 76 (way 2) 
 payload; a retry repairs an entry in 230 and a record in 41. The first run failed 5 of 20,000 with timeouts. The 3 that I traced had the new fault wipe a
 disk in a run that restores etcd, where no simulated operator names destroyed nodes. It is now off there, like the other faults that lose a disk.
 
+A second reader tested that explanation with temporary changes to the simulator, on 100,000 seeds:
+
+- The fault was on in those runs, and the operator named the node that `rebuild-map` reported as empty. No seed timed out. In 13 seeds a group started a
+  new lineage, as `rebuild-map` intends beside a destroyed store, and each source held the newest committed entry. One seed failed the check of generations,
+  which does not know that the operator gave up that node's new store.
+- No primary answered "outcome unknown" in a group without a new lineage or a damaged payload, nor after one damaged copy without a lost disk.
+
 ## The voter-change loop
 
 With V = {A, B down, C's old store}, A started to promote C's new store, which no blocking set could acknowledge, and aborted after
