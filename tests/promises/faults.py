@@ -1,6 +1,7 @@
 """Faults that several tests inject, and the checks that follow them."""
 
 import os
+import shutil
 
 from cluster.harness import wait_until
 
@@ -21,6 +22,12 @@ def apply_monitor_faults(cluster, action):
     wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
     for monitor in range(3):
         cluster.apply_fault(action, f"monitor:{monitor}")
+
+
+def copy_etcd_directories(cluster, source_name, destination_name):
+    for directory in cluster.directory.glob("etcd-*"):
+        shutil.rmtree(directory / destination_name, ignore_errors=True)
+        shutil.copytree(directory / source_name, directory / destination_name)
 
 
 def wait_for_partner_records(cluster, *nodes):

@@ -1,4 +1,4 @@
-"""Brings the stores of a cluster to disk format 3, or to the reuse of journal segments."""
+"""Reads the stores of a cluster, and brings them to disk format 3, or to the reuse of journal segments."""
 
 import concurrent.futures
 import contextlib
@@ -11,6 +11,14 @@ from pathlib import Path
 from cluster.harness import wait_until
 
 CAPACITY_BYTES = 2**30  # Limits segments to 1 MiB, so that collection starts after 16 MiB of garbage.
+
+
+def list_segments(cluster, node):
+    return sorted((cluster.directory / f"node-{node}/data/segments").glob("*"))
+
+
+def read_segments(cluster, node):
+    return b"".join(path.read_bytes() for path in list_segments(cluster, node))
 
 
 def read_format_version(cluster, node):

@@ -69,9 +69,19 @@ def test_downgrade_after_a_crash_in_reused_segments(record_load, select_release)
         assert_no_damage_reports(cluster)
 
 
+def fill_stores_of_release(cluster, recorder):
+    """Fills over two thirds of stores of 64 MiB, and returns the set of their format versions."""
+    recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 1}
+    recorder.create_objects(390, 120_000)
+    recorder.create_objects(500, 100)
+    recorder.key_padding_bytes = 0
+    return {read_format_version(cluster, node) for node in range(3)}
+
+
 def test_release_refuses_format_3_and_changes_no_file(record_load, select_release):
     with record_load(nodes=3, capacity_bytes=64 << 20, sync_delay_ms=0) as (cluster, recorder):
-        recorder.size_weights = {100: 1}
+        if fill_stores_of_release(cluster, recorder) == {3}:
+            pytest.skip("KASKADE_RELEASED_BINARY writes disk format 3")
         upgrade_nodes_from_format_2(cluster, select_release)
         recorder.key_padding_bytes = 2000
         fill_until_format_3(cluster, recorder)
@@ -91,3 +101,19 @@ def test_release_refuses_format_3_and_changes_no_file(record_load, select_releas
         apply_faults(cluster, "restart", 0)
         read_all_keys_without_each_node(cluster, recorder)
         assert_no_new_members(cluster)
+
+
+def test_format_3_stores_of_the_release_open_after_a_power_cut(record_load, generator, select_release):
+    """All nodes change their build at once, so none can be refilled. They then return to the release."""
+    with record_load(nodes=3, capacity_bytes=64 << 20, sync_delay_ms=0) as (cluster, recorder):
+        if fill_stores_of_release(cluster, recorder) != {3}:
+            pytest.skip("KASKADE_RELEASED_BINARY does not write disk format 3")
+        for release in ("new", "old"):
+            for key in generator.sample(recorder.unique_keys, 30):
+                recorder.delete(recorder.client, key)
+            cluster.apply_fault("power-loss", "all")
+            select_release(release)
+            cluster.apply_fault("restart", "all")
+            read_all_keys_without_each_node(cluster, recorder)
+        assert_no_new_members(cluster)
+        assert_no_damage_reports(cluster)

@@ -2,14 +2,19 @@
 
 import concurrent.futures
 import contextlib
-import shutil
 import time
 
 import pytest
 
 from cluster.harness import RECOVERY_ACTIONS, wait_until
 from promises.clients import NativeClient
-from promises.faults import apply_faults, apply_monitor_faults, assert_no_new_members, wait_for_partner_records
+from promises.faults import (
+    apply_faults,
+    apply_monitor_faults,
+    assert_no_new_members,
+    copy_etcd_directories,
+    wait_for_partner_records,
+)
 
 
 @pytest.mark.parametrize("earlier_outage", ["node", "monitors"])
@@ -67,12 +72,6 @@ def test_power_cut_after_which_a_rack_and_a_monitor_never_return(record_load, ge
         cluster.wait_until_clean()
         cluster.run("safe-to-destroy", f"rack:{lost_rack}")
         cluster.apply_fault("restart", "all")
-
-
-def copy_etcd_directories(cluster, source_name, destination_name):
-    for directory in cluster.directory.glob("etcd-*"):
-        shutil.rmtree(directory / destination_name, ignore_errors=True)
-        shutil.copytree(directory / source_name, directory / destination_name)
 
 
 @pytest.mark.parametrize("has_power_cut", [False, True])

@@ -9,23 +9,15 @@ import pytest
 
 from cluster.harness import wait_until
 from promises.clients import create_payload
-from promises.test_faults import apply_faults, send_signal
-from promises.test_storage import assert_no_damage_reports, read_all_keys_without_each_node
+from promises.faults import apply_faults, assert_no_damage_reports, read_all_keys_without_each_node, send_signal
+from promises.stores import list_segments, read_segments
 
 OBJECT_COUNT = 300
 OBJECT_SIZE = 100_000
 
 
-def list_segments(cluster, node):
-    return sorted((cluster.directory / f"node-{node}/data/segments").glob("*"))
-
-
 def count_segment_bytes(cluster, node):
     return sum(path.stat().st_size for path in list_segments(cluster, node))
-
-
-def read_segments(cluster, node):
-    return b"".join(path.read_bytes() for path in list_segments(cluster, node))
 
 
 @pytest.mark.usefixtures("disk_directory")
