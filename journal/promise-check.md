@@ -269,3 +269,42 @@ A second reader found the three fixes safe, and the two changes to the simulator
 now states. And a node that registers again, while it already holds a map of its new incarnation, would wait for one more epoch. `RepeatedRegistrationTest` reproduces that: only a delta started the data service.
 The reply to the registration now starts it too, if the map has that incarnation. Comparing only the epochs would be wrong: a map from a lost epoch
 can be newer than the incarnation and lack it, and the node would exit as if another process had taken its ID.
+
+## The repetition after unknown outcomes for retries
+
+By a reader who wrote none of the product, at `b3f7cd4`. The promises are those of the tables above, and these. No earlier scenario
+retried a write across `declare-lost` or `rebuild-map`, and the checker accepts an unknown outcome, so none required a retry to succeed.
+
+| Promise | New check |
+|---|---|
+| A retry of a write that was never on 2 voters is not acknowledged, and restores its payload | Only the primary syncs 24 overwrites. Followers are wiped, and its payloads are damaged or intact. The group recovers by peering, `declare-lost` or `rebuild-map`. Each put must end with code 5, and its value must be readable without that primary. |
+| A retry through a failover succeeds, and is applied once | 16 threads put if absent, with 30 ms syncs, through 7 faults of 5 kinds. Every put must succeed. |
+| Both hold among nodes of the release | The same, with the monitors and the other nodes at `1e8a494`. In the first, the survivor runs the new build. |
+| Format 3 of the release opens whole | All nodes lose power and start with the new build, and then again with the release. CI had only a sample store, and now also a stored cluster that `1e8a494` wrote. |
+
+With `1e8a494` on every node, 4 of the first check's 5 cases fail with an acknowledgement, and the fifth met finding 1. So that promise holds only
+once the survivor is upgraded.
+
+| Seeds | Setup | Tests | Records | Operations | Violations |
+|---|---|---|---|---|---|
+| 700 to 702 | The unchanged tests with the long outage, `1e8a494` as the release, a load average of up to 200; 702 in `/tmp` | 195 passed, 3 failed, 3 skipped | 132 | 1,482,883 | 0 |
+| 703 | Conversion, rolling upgrade, refills and failovers with `b61a19c` | 4 passed, 3 skipped | 3 | 108,548 | 0 |
+| 710 to 712 | All, old and new, with the long outage and `1e8a494` | 196 passed, 6 skipped | 168 | 1,553,684 | 0 |
+
+The 3 failures were `test_release_refuses_format_3_and_changes_no_file`, which assumed that no release reads format 3. It now fills the stores with the
+release first, and skips if that wrote format 3. It still passes with `fe821d6`. Each skipped test needs another release.
+
+Not checked: a retry of a blob or a delete across a new lineage, a client of the release that receives the new result, and the node metrics.
+
+### Findings
+
+**1. `declare-lost` can erase the surviving copy, also in `1e8a494`.** A node that has restarted but not yet registered answers an inspection with an
+empty reply, which `AssessLoss` takes for a node without a copy. If the map still shows its previous incarnation as up, the command reports "no copy
+survives", and with `--yes` restarts the group empty. Pause the monitors, kill 3 nodes, wipe 2, start everything with the survivor last, and run the
+command at once: 8 of 40 runs lost an acknowledged object. The check of the row's version stopped 2 more. I saw no such plan when the survivor had been
+marked down first.
+
+**2. `rebuild-map` needs 2 surviving stores.** With etcd restored and 2 of 3 disks wiped, it fails with "fewer than 2 stores have reported" although both
+nodes are named. `operations.md` does not state that limit. The scenario uses a fourth node.
+
+One failure was a fault of my scenario: it killed every process within a second of the only lost epoch, so no witness of it remained.
