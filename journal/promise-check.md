@@ -304,7 +304,10 @@ survives", and with `--yes` restarts the group empty. Pause the monitors, kill 3
 command at once: 8 of 40 runs lost an acknowledged object. The check of the row's version stopped 2 more. I saw no such plan when the survivor had been
 marked down first.
 
+`InspectNodes` now leaves such a refusal out, as it does a node that does not answer. That covers every caller: `explain` had also said that such a node
+"does not store the group". A check in `AssessLoss` alone would have missed it. The test is `test_declare_lost.py`; it failed 6 of 6 runs before.
+
 **2. `rebuild-map` needs 2 surviving stores.** With etcd restored and 2 of 3 disks wiped, it fails with "fewer than 2 stores have reported" although both
-nodes are named. `operations.md` does not state that limit. The scenario uses a fourth node.
+nodes are named. `operations.md` now states that limit. The scenario uses a fourth node.
 
 One failure was a fault of my scenario: it killed every process within a second of the only lost epoch, so no witness of it remained.

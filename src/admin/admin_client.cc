@@ -76,6 +76,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
         });
       }
     } while (!WaitForResend(lock, deadline, [&] { return replies.size() == groups_by_node.size(); }));
+    std::erase_if(replies, [](const auto& entry) { return entry.second.IsRefusal(); });
     return std::move(inspect_replies_.extract(tag).mapped());
   }
 

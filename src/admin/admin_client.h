@@ -33,7 +33,8 @@ class AdminClient {
   // Sends an AdminRequest ({"command": NAME, ...}) to the leading monitor and returns its result.
   virtual Result<nlohmann::json> CallMonitor(const nlohmann::json& request, Duration timeout) = 0;
 
-  // Sends an InspectRequest for the given groups to each node at once. Nodes that do not answer are left out.
+  // Sends an InspectRequest for the given groups to each node at once. Nodes that do not answer, or are still
+  // starting, are left out.
   virtual std::map<NodeId, InspectReply> InspectNodes(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                       Duration timeout) = 0;
 

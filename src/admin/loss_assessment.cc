@@ -37,7 +37,9 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
   const std::map<NodeId, InspectReply> replies = client.InspectNodes(groups_by_node, timeout);
   for (const auto& [node, requested_groups] : groups_by_node) {
     const auto reply = replies.find(node);
-    if (reply == replies.end()) return MakeError(StatusCode::kUnavailable, "node {} does not answer", node);
+    if (reply == replies.end()) {
+      return MakeError(StatusCode::kUnavailable, "node {} does not answer, or is still starting; try again", node);
+    }
     for (const GroupInspection& copy : reply->second.groups) {
       if (copy.last.index > 0 && groups.contains(copy.group)) groups[copy.group].survivors.push_back(copy);
     }

@@ -73,6 +73,9 @@ struct InspectReply {
   std::vector<Counter> counters;
   std::vector<Counter> gauges;          // Current values; among them "missing_payloads".
   std::vector<GroupInspection> groups;  // Those of the requested groups that the node stores.
+
+  // A node that has not loaded its groups yet sends only `tag`. That says nothing about the groups on its disk.
+  bool IsRefusal() const { return counters.empty(); }
 };
 
 }  // namespace kaskade
