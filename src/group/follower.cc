@@ -71,7 +71,7 @@ void Follower::RelayTail() {
     if (voter == replica_.context.self || voter == replica_.row.primary) continue;
     replica_.Send(voter, Append{.header = replica_.MakeHeader(replica_.GetIncarnation(voter)),
                                 .previous = log.GetPosition(tail_after),
-                                .entries = log.CopyEntriesAfter(tail_after, replica_.options().max_message_bytes),
+                                .entries = log.CopyEntriesAfter(tail_after),
                                 .commit_index = log.commit_index(),
                                 .pending_voters = replica_.pending_voters});
   }
@@ -210,7 +210,7 @@ void Follower::SendReport(const ReportRequest& request) {
   if (request.tail_after) tail_after = std::clamp(*request.tail_after, log.base().index, log.last().index);
   report.tail_previous = log.GetPosition(tail_after);
   report.tail_starts_at_base = tail_after == log.base().index;
-  report.tail = log.CopyEntriesAfter(tail_after, replica_.options().max_message_bytes);
+  report.tail = log.CopyEntriesAfter(tail_after);
   if (!replica_.restarted || replica_.partners.empty()) return replica_.Send(replica_.row.primary, std::move(report));
   replica_.Send(replica_.row.primary, PartnerReport{report.header, replica_.partners, std::move(report)});
 }

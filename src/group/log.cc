@@ -79,9 +79,9 @@ bool GroupLog::RepairEntries(std::span<const LogEntry> entries) {
   return has_repaired;
 }
 
-std::vector<LogEntry> GroupLog::CopyEntriesAfter(LogIndex index, size_t max_bytes) const {
+std::vector<LogEntry> GroupLog::CopyEntriesAfter(LogIndex index) const {
   LogIndex end = index;
-  for (size_t size = 0; end < last().index && size < max_bytes;) {
+  for (size_t size = 0; end < last().index && size < context_.options.max_message_bytes;) {
     size += EstimateSize(GetEntry(++end));
   }
   const auto first = entries_.begin() + static_cast<ptrdiff_t>(index - base_.index);

@@ -64,8 +64,8 @@ class GroupLog {
   // Drops the entries after `index`, which cannot be committed. The store keeps them until the next Append.
   void TruncateAfter(LogIndex index);
 
-  // Returns the entries after `index`, up to the one with which they reach `max_bytes`.
-  std::vector<LogEntry> CopyEntriesAfter(LogIndex index, size_t max_bytes) const;
+  // Returns the entries after `index`, as many as fit into a message.
+  std::vector<LogEntry> CopyEntriesAfter(LogIndex index) const;
   // Returns the lowest index after which all entries fit into a message.
   LogIndex FindTailStart() const;
   GroupSnapshot MakeSnapshot(bool with_results) const;

@@ -13,7 +13,6 @@ struct GroupOptions {
   size_t max_retained_bytes = size_t{2} << 20;  // Committed entries that a group keeps in memory for lagging members.
   size_t max_uncommitted_bytes = size_t{8} << 20;  // Beyond this a primary refuses writes as overloaded.
   size_t max_message_bytes = size_t{256} << 10;    // Entries in one append or report; one entry always fits.
-  size_t first_append_bytes = size_t{8} << 10;     // The same for a term's first append (journal/first-append.md).
   size_t max_waiting_requests = 4096;              // Requests that a group keeps while it cannot answer them.
   size_t catch_up_page_records = 128;
   size_t refill_page_records = 256;     // Of a page with payloads.

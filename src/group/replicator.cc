@@ -275,20 +275,12 @@ TimePoint Replicator::PollMember(Progress& progress, LogIndex retention_index) {
       deadline = now + kCongestionPollInterval;
       break;
     }
-    // Groups that fail over together share a connection. The oldest held writes of each precede the other writes of
-    // all, so that they reach the member's first sync.
-    const bool is_first = progress.next_index == first_index_;
-    SendAppend(progress, retention_index, is_first ? options.first_append_bytes : options.max_message_bytes,
-               std::exchange(reply_now, false));
-    if (is_first && progress.next_index <= log.last().index) {
-      deadline = now;
-      break;
-    }
+    SendAppend(progress, retention_index, /*with_entries=*/true, std::exchange(reply_now, false));
   }
   const bool needs_notice =
       !progress.probing && now >= progress.send_time + options.commit_notice_delay &&
       (progress.sent_commit_index < log.commit_index() || progress.sent_retention_index < retention_index);
-  if (reply_now || needs_notice) SendAppend(progress, retention_index, /*max_entry_bytes=*/0, reply_now);
+  if (reply_now || needs_notice) SendAppend(progress, retention_index, /*with_entries=*/false, reply_now);
 
   if (!AwaitsReply(progress)) {
     progress.overdue_since = kNever;
@@ -304,7 +296,7 @@ TimePoint Replicator::PollMember(Progress& progress, LogIndex retention_index) {
   return deadline;
 }
 
-void Replicator::SendAppend(Progress& progress, LogIndex retention_index, size_t max_entry_bytes, bool reply_now) {
+void Replicator::SendAppend(Progress& progress, LogIndex retention_index, bool with_entries, bool reply_now) {
   const GroupLog& log = replica_.log;
   kaskade::Append append{
       .header = replica_.MakeHeader(progress.incarnation, /*with_row=*/progress.row_version < replica_.row.version),
@@ -316,7 +308,7 @@ void Replicator::SendAppend(Progress& progress, LogIndex retention_index, size_t
       .pending_voters = replica_.pending_voters,
       .confirmation = confirmation_,
       .reply_now = reply_now};
-  append.entries = log.CopyEntriesAfter(append.previous.index, max_entry_bytes);
+  if (with_entries) append.entries = log.CopyEntriesAfter(append.previous.index);
   progress.next_index += append.entries.size();
   progress.send_now = false;
   progress.sent_commit_index = append.commit_index;

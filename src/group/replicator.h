@@ -87,7 +87,7 @@ class Replicator {
   bool AwaitsReply(const Progress& progress) const;
   LogIndex GetRetentionIndex() const;
   TimePoint PollMember(Progress& progress, LogIndex retention_index);
-  void SendAppend(Progress& progress, LogIndex retention_index, size_t max_entry_bytes, bool reply_now);
+  void SendAppend(Progress& progress, LogIndex retention_index, bool with_entries, bool reply_now);
 
   Replica& replica_;
   const TimePoint start_time_;
