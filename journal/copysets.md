@@ -46,7 +46,7 @@ A replaced node takes over its predecessor's groups, and keeps them together.
 ## A cost that I had not expected
 
 After one node's power loss at 1,000 nodes, map to write p99 went from 25–33 ms to 31–40, and its median is now near 30 too. The probable cause is that a successor now sends the held probes of
-three groups, about 300 KB, over one connection, so that they miss the follower's first sync. That was not traced. The write stall is 155 to 157 ms, against 147 to 159.
+three groups, about 300 KB, over one connection, so that they miss the follower's first sync. An experiment later spoke against that ([first-append.md](first-append.md)). The write stall is 155 to 157 ms, against 147 to 159.
 
 ## A mistake that a test caught
 
