@@ -311,3 +311,55 @@ marked down first.
 nodes are named. `operations.md` now states that limit. The scenario uses a fourth node.
 
 One failure was a fault of my scenario: it killed every process within a second of the only lost epoch, so no witness of it remained.
+
+## The repetition after the fix of `declare-lost`
+
+By a reader who wrote neither the product nor the scenarios, at `d923548`, with `1e8a494` as the release and a load average of 75 to 130.
+
+The fix is right: a node loads all its groups before it answers with counters, and a refusal has none. But the first reproduction depends on
+timing, and this time lost nothing with the release either, so it needed controls. The table counts runs that planned "no copy survives".
+
+| Reproduction | Release | `d923548` |
+|---|---|---|
+| The first one, which had lost 8 of 40 | 0 of 40 | 0 of 80 |
+| Without waiting for the wiped nodes to register | 2 of 80 | 0 of 80; 5 said "still starting" |
+| With 20 ms of network delay | 10 of 40 | 0 of 40; 12 said "still starting" |
+| `test_declare_lost.py` | 6 of 6 | 0 of 6 |
+
+The check of the row's version stopped the release's 12 wrong plans in the second and third rows.
+
+| Seeds | Tests | Records | Operations | Violations |
+|---|---|---|---|---|
+| 720 to 722, with the long outage and the upgrade tests | 241 passed, 2 failed (finding 3), 6 skipped for need of another release | 166 | 1,546,487 | 0 |
+
+The tables above have every promise of the brief and the README. They lacked those that `operations.md` makes for its commands. These checks
+are single scripts, without load:
+
+| Promise | Result |
+|---|---|
+| `safe-to-destroy` and `ok-to-stop` fail for nodes that a group needs | Finding 1. `ok-to-stop` did fail right after another voter was killed, paused, isolated or cut from power, and after a kill while etcd was down. |
+| `wait-clean` and `remove` do not succeed on an outdated map | Both failed in all 6 runs with a restored etcd |
+| `declare-lost` restarts a group from its best surviving copy | Finding 2. A plan whose best survivor, the primary, was wiped before the confirmation was refused in 3 of 3 runs. |
+| A retry of a blob or a delete across a new lineage is not acknowledged | Code 5 in 3 of 3 cases, and the write is visible. With the blob's only copy damaged the key is unreadable, as the fault model says. |
+| A client of the release understands that result | Code 5 in 4 of 4 cases, and its retry repairs a damaged inline payload |
+
+Reading `rebuild-map` showed no path that takes a silent node for an empty one. The node metrics in the code are those that `operations.md` names;
+their values were not checked. No record here covers wrong clocks, or S3's races of DeleteBucket with a write and of a completion with an abort.
+
+### Findings
+
+**1. `safe-to-destroy` and `ok-to-stop` answer from a map that the monitor knows to be outdated, also in `1e8a494`. Open.** Drain nodes 3 to 5 of 6, take a
+snapshot of etcd, add them, drain 0 to 2, and restore the snapshot. While `status` says that etcd has lost epochs, `safe-to-destroy` succeeded for 3 to 5, which
+hold every copy, in 6 of 6 runs. `ok-to-stop` did in the 3 runs without a power cut. `AdminService::RunCommand` answers both before it checks `IsRebuildNeeded`.
+
+**2. `declare-lost` commits an outdated plan, and erases a copy that has returned since, also in `1e8a494`. Open.** Start all 3 voters on empty directories,
+as after a failed mount. While the command waits for the confirmation of "no copy survives", restart one on its intact store. A new dry run now
+names that copy, and a new command restores the object. But the old plan is still accepted: the object was lost in 4 of 4 runs in which that node was the second
+or third voter. With the first, the row had changed, and 2 of 2 were refused. `DeclareLost` compares only the row's version, not the generations of the
+inspected nodes. The operator did confirm the loss, so this is less severe than finding 1.
+
+**3. The test bed's `pause` returns before the node has stopped.** `test_retry_of_a_write_with_one_copy_is_not_acknowledged` got an acknowledgement in 2 of 30
+runs, and in 5 of 120 with diagnostics. In those 5, the 1 to 10 acknowledgements had arrived before the nodes were restarted, and a "paused" follower's segments held exactly
+that many of the payloads. So the product was right. SIGSTOP stops the other threads only once the thread that receives it is scheduled. The test now
+waits until every thread of both followers has stopped, with the same assertions: 300 of 300 runs passed, with seeds 720 to 749. The scenario that expects an
+outage right after a `pause` or `power-loss` has the same race, though it did not fail; waiting in the test bed would fix both.
