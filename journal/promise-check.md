@@ -348,11 +348,11 @@ their values were not checked. No record here covers wrong clocks, or S3's races
 
 ### Findings
 
-**1. `safe-to-destroy` and `ok-to-stop` answer from a map that the monitor knows to be outdated, also in `1e8a494`. Open.** Drain nodes 3 to 5 of 6, take a
+**1. `safe-to-destroy` and `ok-to-stop` answer from a map that the monitor knows to be outdated, also in `1e8a494`.** Drain nodes 3 to 5 of 6, take a
 snapshot of etcd, add them, drain 0 to 2, and restore the snapshot. While `status` says that etcd has lost epochs, `safe-to-destroy` succeeded for 3 to 5, which
 hold every copy, in 6 of 6 runs. `ok-to-stop` did in the 3 runs without a power cut. `AdminService::RunCommand` answers both before it checks `IsRebuildNeeded`.
 
-**2. `declare-lost` commits an outdated plan, and erases a copy that has returned since, also in `1e8a494`. Open.** Start all 3 voters on empty directories,
+**2. `declare-lost` commits an outdated plan, and erases a copy that has returned since, also in `1e8a494`.** Start all 3 voters on empty directories,
 as after a failed mount. While the command waits for the confirmation of "no copy survives", restart one on its intact store. A new dry run now
 names that copy, and a new command restores the object. But the old plan is still accepted: the object was lost in 4 of 4 runs in which that node was the second
 or third voter. With the first, the row had changed, and 2 of 2 were refused. `DeclareLost` compares only the row's version, not the generations of the
@@ -363,3 +363,12 @@ runs, and in 5 of 120 with diagnostics. In those 5, the 1 to 10 acknowledgements
 that many of the payloads. So the product was right. SIGSTOP stops the other threads only once the thread that receives it is scheduled. The test now
 waits until every thread of both followers has stopped, with the same assertions: 300 of 300 runs passed, with seeds 720 to 749. The scenario that expects an
 outage right after a `pause` or `power-loss` has the same race, though it did not fail; waiting in the test bed would fix both.
+
+### Fixes
+
+1. Both queries now have the guard of the commands that change the map. That also covers a monitor that is cut off from etcd, whose map may be old
+   and which could not fail over the stopped nodes. The test is `test_safety_queries.py`.
+2. The request names the epoch of its assessment, and the monitor refuses it if a member of a planned group has booted since. Incarnations cover more than
+   generations: a rollback to an older or a newer snapshot need not be noticed. Refusing every newer epoch would be simpler, but after a disaster the map
+   changes all the time, so a confirmation would rarely succeed.
+3. `pause` and `power-loss` return only when every thread has stopped. The retry test is therefore as it was before.

@@ -11,7 +11,7 @@ namespace kaskade {
 
 Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
                                   Duration timeout) {
-  LossAssessment assessment;
+  LossAssessment assessment{.epoch = map.epoch};
   ClusterMap remaining{.nodes = map.nodes};
   for (const NodeId node : lost_nodes) {
     if (map.GetNode(node).up) return MakeError(StatusCode::kConditionFailed, "node {} is up, so it is not lost", node);
@@ -62,6 +62,7 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
 nlohmann::json MakeDeclareLostRequest(const LossAssessment& assessment) {
   const nlohmann::json empty = nlohmann::json::array();
   nlohmann::json request = {{"command", "declare-lost"}, {"nodes", empty}, {"generations", empty}, {"groups", empty}};
+  request["epoch"] = assessment.epoch;
   for (const Member member : assessment.lost_members) {
     request["nodes"].push_back(member.node);
     request["generations"].push_back(member.generation);

@@ -17,6 +17,7 @@ struct LostGroup {
 };
 
 struct LossAssessment {
+  Epoch epoch = 0;  // Of the map on which it is based.
   std::vector<Member> lost_members;
   std::vector<LostGroup> groups;
 };

@@ -22,6 +22,7 @@ void GiveUpStore(EpochBuilder& builder, NodeId node);
 
 // What the operator saw of a group when confirming its restart.
 struct LineagePlan {
+  Epoch epoch = 0;  // Of the map from before the members were inspected.
   Epoch row_version = 0;
   std::vector<NodeId> survivors;  // Best first.
 };

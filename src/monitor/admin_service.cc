@@ -50,8 +50,6 @@ void AdminService::RunCommand(Caller caller, const json& request) {
     return SendReply(caller, json(SummarizeHealth(view_)));
   }
   if (command == "status") return SendReply(caller, DescribeCluster(view_));
-  if (command == "ok-to-stop") return SendReply(caller, CheckOkToStop(view_, request.at("nodes")));
-  if (command == "safe-to-destroy") return SendReply(caller, CheckSafeToDestroy(view_.GetMap(), request.at("nodes")));
   if (command == "explain") {
     const uint64_t group = request.at("group");
     const size_t group_count = view_.GetMap().groups.size();
@@ -61,12 +59,16 @@ void AdminService::RunCommand(Caller caller, const json& request) {
   }
   if (command == "rebuild-map") return RebuildMap(caller, request);
   Change change = ParseChange(command, request);
-  if (!change)
+  if (!change && command != "ok-to-stop" && command != "safe-to-destroy")
     return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
-  // A queued change would take effect long after the operator was told that it had failed.
+  // A queued change would take effect long after the operator was told that it had failed, and a safety query could be
+  // answered from an outdated map.
   if (rebuilder_.IsRebuildNeeded() || !view_.log.IsStoreAvailable() || view_.GetMap().epoch == 0) {
-    return SendReply(caller, MakeError(StatusCode::kUnavailable, "the map cannot change now; see `kaskade status`"));
+    return SendReply(caller, MakeError(StatusCode::kUnavailable,
+                                       "the map cannot change now, and may be outdated; see `kaskade status`"));
   }
+  if (command == "ok-to-stop") return SendReply(caller, CheckOkToStop(view_, request.at("nodes")));
+  if (command == "safe-to-destroy") return SendReply(caller, CheckSafeToDestroy(view_.GetMap(), request.at("nodes")));
   const bool is_queued = std::ranges::any_of(
       changes_, [&](const auto& queued) { return queued.first.peer == caller.peer && queued.first.tag == caller.tag; });
   if (is_queued || changes_.size() == kMaxQueuedChanges) return;
@@ -125,7 +127,7 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
     lost.push_back({nodes[index], request.at("generations").at(index)});
   std::map<GroupId, LineagePlan> plans;
   for (const json& plan : request.at("groups"))
-    plans[plan.at("group")] = {plan.at("row_version"), plan.at("survivors")};
+    plans[plan.at("group")] = {request.at("epoch"), plan.at("row_version"), plan.at("survivors")};
   return [lost, plans](EpochBuilder& builder) { return DeclareLost(builder, lost, plans); };
 }
 

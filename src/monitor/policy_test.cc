@@ -213,6 +213,9 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
     request["groups"].push_back(
         {{"group", group}, {"row_version", planned.version}, {"survivors", {planned.primary.node}}});
   }
+  request["epoch"] = map_.nodes[row.voters[2].node].incarnation - 1;
+  EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kConditionFailed);
+  request["epoch"] = map_.epoch;
   const ClusterMap before = map_;
   ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
   EXPECT_EQ(map_.nodes[lost[0]].generation, 2);
@@ -232,7 +235,7 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   const GroupRow first_restart = GetRow();
   cluster_.KillNode(first_restart.lineage_source.node);
   cluster_.RunFor(1s);
-  request.update({{"nodes", {first_restart.lineage_source.node}}, {"groups", json::array()}});
+  request.update({{"epoch", map_.epoch}, {"nodes", {first_restart.lineage_source.node}}, {"groups", json::array()}});
   for (GroupId group = 0; group < map_.groups.size(); ++group) {
     request["groups"].push_back(
         {{"group", group}, {"row_version", map_.groups[group].version}, {"survivors", json::array()}});

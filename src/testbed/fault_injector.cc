@@ -2,7 +2,6 @@
 
 #include <csignal>
 #include <fstream>
-#include <thread>
 
 #include "base/fault_switches.h"
 #include "base/file.h"
@@ -99,7 +98,7 @@ Status TakeSnapshot(const ClusterLayout& layout, Component node) {
   const bool running = process && !process->IsStopped();
   if (running) {
     process->SendSignal(SIGSTOP);
-    while (!process->IsStopped() && !process->HasExited()) std::this_thread::sleep_for(200us);
+    process->WaitUntilStopped(kNever);
   }
   Status status = CatchFileErrors([&] {
     ReplaceDirectory(GetSnapshotDirectory(layout, node), layout.GetDataDirectory(node));
@@ -216,6 +215,10 @@ Result<std::vector<StartedProcess>> InjectFault(const ClusterLayout& layout, con
   on_injected();
   if (fault.action == FaultAction::kKill || fault.action == FaultAction::kStop) {
     TerminateProcesses(FindProcesses(layout, components), /*signal=*/0, kStopTimeout);
+  } else if (fault.action == FaultAction::kPause || fault.action == FaultAction::kPowerLoss) {
+    // The other threads of a process run until the one that receives SIGSTOP is scheduled.
+    const TimePoint deadline = ReadSystemClock().now + kStopTimeout;
+    for (const Process& process : FindProcesses(layout, components)) process.WaitUntilStopped(deadline);
   }
   return started;
 }

@@ -15,6 +15,7 @@
 #include <fstream>
 #include <iterator>
 #include <sstream>
+#include <thread>
 
 #include "base/file.h"
 #include "base/status.h"
@@ -160,6 +161,10 @@ bool Process::IsStopped() const {
     if (!fields.empty() && fields[kStateField] != "T") return false;
   }
   return !error;
+}
+
+void Process::WaitUntilStopped(TimePoint deadline) const {
+  while (!IsStopped() && !HasExited() && ReadSystemClock().now < deadline) std::this_thread::sleep_for(200us);
 }
 
 std::optional<Duration> Process::GetCpuTime() const {

@@ -34,6 +34,8 @@ class Process {
   bool HasExited() const { return WaitForExit(TimePoint()); }
   // Whether a signal has stopped all of its threads.
   bool IsStopped() const;
+  // Returns once the process is stopped or has exited, or at `deadline`.
+  void WaitUntilStopped(TimePoint deadline) const;
   // User plus system time of all threads, or nothing if the process is gone.
   std::optional<Duration> GetCpuTime() const;
   uint64_t GetResidentBytes() const;

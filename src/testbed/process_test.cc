@@ -60,7 +60,8 @@ TEST_F(ProcessTest, TerminatesPausedProcess) {
   ASSERT_TRUE(process.ok());
   EXPECT_FALSE(process->IsStopped());
   process->SendSignal(SIGSTOP);
-  while (!process->IsStopped()) std::this_thread::sleep_for(1ms);
+  process->WaitUntilStopped(kNever);
+  EXPECT_TRUE(process->IsStopped());
   TerminateProcesses({&*process, 1}, SIGTERM, 600s);
   EXPECT_TRUE(process->HasExited());
 }

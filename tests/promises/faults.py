@@ -4,7 +4,6 @@ import os
 import shutil
 
 from cluster.harness import wait_until
-from cluster.processes import read_stat_fields
 
 
 def send_signal(cluster, signal_number, *nodes):
@@ -15,20 +14,6 @@ def send_signal(cluster, signal_number, *nodes):
 def apply_faults(cluster, action, *nodes):
     for node in nodes:
         cluster.apply_fault(action, f"node:{node}")
-
-
-def are_all_threads_stopped(pid):
-    try:
-        return all(read_stat_fields(f"{pid}/task/{thread}")[0] == "T" for thread in os.listdir(f"/proc/{pid}/task"))
-    except (FileNotFoundError, ProcessLookupError):  # A thread has just exited.
-        return False
-
-
-def pause_nodes(cluster, *nodes):
-    """The `pause` fault only sends SIGSTOP. The other threads run until the one that receives it is scheduled."""
-    apply_faults(cluster, "pause", *nodes)
-    pids = [cluster.get_pid(f"node-{node}") for node in nodes]
-    wait_until(lambda: all(map(are_all_threads_stopped, pids)), f"all threads of nodes {nodes} are stopped")
 
 
 def apply_monitor_faults(cluster, action):

@@ -1,6 +1,8 @@
 """`declare-lost` gives up no copy that survives."""
 
 import json
+import shutil
+from subprocess import PIPE
 
 from cluster.harness import wait_until
 from promises.faults import apply_faults, apply_monitor_faults
@@ -22,5 +24,30 @@ def test_declare_lost_finds_the_copy_of_a_node_that_is_starting(start_cluster):
             result = cluster.run("declare-lost", "--dry-run", "--json", check=False)
             groups = json.loads(result.stdout)["groups"] if result.returncode == 0 else []
             assert all(group["survivor"] for group in groups), f"node {survivor} has a copy of each of {groups}"
+    wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
+    assert cluster.get_object("clip") == b"acknowledged"
+
+
+def test_declare_lost_refuses_a_plan_from_before_the_return_of_a_copy(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("clip", b"acknowledged")
+    cluster.wait_until_clean()
+    survivor = cluster.run_json("locate", "clip")["voters"][1]
+    data_directory, saved_directory = (cluster.directory / f"node-{survivor}" / name for name in ("data", "saved"))
+    apply_faults(cluster, "kill", 0, 1, 2)
+    shutil.copytree(data_directory, saved_directory)
+    apply_faults(cluster, "wipe", 0, 1, 2)
+    apply_faults(cluster, "restart", 0, 1, 2)
+    for node in range(3):
+        cluster.wait_for_node(node, generation=2, up=True)
+    wait_until(lambda: b"no copy survives" in cluster.run("declare-lost", "--dry-run", check=False).stdout, "a plan")
+    with cluster.start_command("declare-lost", stdin=PIPE, stdout=PIPE, stderr=PIPE, bufsize=0) as command:
+        assert b"1 of them have no copy left" in command.stderr.readline()
+        apply_faults(cluster, "kill", survivor)
+        shutil.rmtree(data_directory)
+        saved_directory.rename(data_directory)
+        apply_faults(cluster, "restart", survivor)
+        cluster.wait_for_node(survivor, generation=3, up=True)
+        assert b"has changed since it was inspected" in command.communicate(b"lose data\n")[1]
     wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
     assert cluster.get_object("clip") == b"acknowledged"

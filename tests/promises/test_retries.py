@@ -15,7 +15,6 @@ from promises.faults import (
     apply_monitor_faults,
     assert_no_new_members,
     copy_etcd_directories,
-    pause_nodes,
     send_signal,
 )
 from promises.history import Outcome
@@ -111,7 +110,7 @@ def test_retry_of_a_write_with_one_copy_is_not_acknowledged(
             return recorder.record("put", key, lambda: client.put(key, values[key], None), values[key])
 
         apply_monitor_faults(cluster, "pause")  # The primary admits writes only while the map shows a live follower.
-        pause_nodes(cluster, *followers)
+        apply_faults(cluster, "pause", *followers)
         replies = pool.map(overwrite_key, values)
         for payload in payloads:
             wait_until(lambda: payload in read_segments(cluster, primary), "the primary has each payload", timeout_s=20)

@@ -68,7 +68,9 @@ std::vector<NodeId> MapEditor::RankSurvivors(GroupId group) const {
 void MapEditor::DeclareLost(const std::vector<Member>& lost) {
   std::map<GroupId, LineagePlan> plans;
   for (const GroupId group : cluster_.lost_groups) {
-    plans[group] = {.row_version = cluster_.GetMap().groups[group].version, .survivors = RankSurvivors(group)};
+    plans[group] = {.epoch = cluster_.GetMap().epoch,
+                    .row_version = cluster_.GetMap().groups[group].version,
+                    .survivors = RankSurvivors(group)};
   }
   EpochBuilder builder(cluster_.etcd.GetState());
   if (kaskade::DeclareLost(builder, lost, plans).ok()) Commit(builder);
