@@ -109,8 +109,10 @@ def test_retry_of_a_write_with_one_copy_is_not_acknowledged(
         def overwrite_key(key):
             return recorder.record("put", key, lambda: client.put(key, values[key], None), values[key])
 
+        select_build("new")  # The release's `pause` returns before all threads have stopped.
         apply_monitor_faults(cluster, "pause")  # The primary admits writes only while the map shows a live follower.
         apply_faults(cluster, "pause", *followers)
+        select_build("old")
         replies = pool.map(overwrite_key, values)
         for payload in payloads:
             wait_until(lambda: payload in read_segments(cluster, primary), "the primary has each payload", timeout_s=20)
