@@ -372,3 +372,46 @@ outage right after a `pause` or `power-loss` has the same race, though it did no
    generations: a rollback to an older or a newer snapshot need not be noticed. Refusing every newer epoch would be simpler, but after a disaster the map
    changes all the time, so a confirmation would rarely succeed.
 3. `pause` and `power-loss` return only when every thread has stopped. The retry test is therefore as it was before.
+
+## The repetition after the fixes for outdated maps
+
+By a reader who wrote neither the product nor the scenarios, at `b344819`, with `1e8a494` as the release. The tables above still have every promise of the
+brief, the README and the guarantees in `client.md`. `operations.md` gained two: the safety queries fail while etcd is unavailable or may have lost
+epochs, and `declare-lost` fails if a member restarts before the confirmation.
+
+| Reproduction | Release | `b344819` |
+|---|---|---|
+| Both safety queries after a restore of etcd | Approved in 1 of 1 | Failed in 6 of 6, 3 of them after a power cut |
+| Both queries after every etcd member is killed | | Failed at once in 1 of 1 |
+| Both queries after every etcd member is paused | | Failed only after 6 s, in 1 of 1 |
+| A copy returns before the confirmation of `declare-lost` | Lost in 1 of 1 | Refused in 6 of 6 |
+| The node with that copy is down at the confirmation | Lost in 1 of 1 | Lost in 5 of 5 (finding 1) |
+| `declare-lost` of the release | | Refused, as a "malformed admin request" |
+| `test_safety_queries.py` and `test_declare_lost.py` | 3 of 3 tests fail | All pass |
+
+| Seeds | Tests | Records | Operations | Violations |
+|---|---|---|---|---|
+| 750 to 752, with the long outage and the upgrade tests | 248 passed, 1 failed (finding 2), 6 skipped for need of another release | 167 | 1,389,670 | 0 |
+
+Wrong clocks and the two S3 races are still in no record. Of the guarantees in `s3.md`, the tables also lack the rejection of a wrong body, a repeated
+completion, and the grace period of a replaced download; they were not checked here.
+
+| Test change | Verdict |
+|---|---|
+| `policy_test.cc` | Stricter: every assertion is kept, and a plan from before a member's boot must be refused |
+| `process_test.cc` | As strict: the wait now also ends on an exit, and a new assertion excludes that |
+| `test_retries.py` relies on the test bed's `pause` | The same assertions, but the mixed cases lost their precondition (finding 2) |
+
+### Findings
+
+**1. `declare-lost` still commits an outdated plan if the member has not booted yet, also in `1e8a494`.** Proceed as in finding 2 above, but confirm
+after the node has been stopped and given its intact store, and before it starts. A new command then refuses, because the node "is down and may hold the best
+copy". The old plan is accepted, since no incarnation has changed, and the node discards its copy when it returns. In a control run that declined the
+confirmation, a later command restored the object. `IsPlanCurrent` does not require that the members which were not named are still up, although
+`operations.md` does. As before, the operator did confirm the loss.
+
+**2. The mixed cases of the retry test still had the race of `pause`. Fixed in the test.** They run the release's `kaskade`, so also its test bed, which does
+not wait. With diagnostics and a load average of about 160, 14 of 400 such runs got an acknowledgement. In the 11 whose diagnostics were kept, 1 to 15 replies
+had arrived before the restart, and a "paused" follower held at least as many payloads. So the product was right. The test now pauses with the new build,
+and keeps its assertions and the build of every process. Side by side with seeds 750 to 779, 3 of 150 runs failed without that change and 0 of 150 with it;
+in those no follower held a payload.
