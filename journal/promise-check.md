@@ -410,6 +410,9 @@ copy". The old plan is accepted, since no incarnation has changed, and the node 
 confirmation, a later command restored the object. `IsPlanCurrent` does not require that the members which were not named are still up, although
 `operations.md` does. As before, the operator did confirm the loss.
 
+The monitor now also requires that each member is up, or that its store is given up. A first version exempted only the nodes named in this request;
+`policy_test.cc` showed that it then waited for nodes that an earlier command had declared lost.
+
 **2. The mixed cases of the retry test still had the race of `pause`. Fixed in the test.** They run the release's `kaskade`, so also its test bed, which does
 not wait. With diagnostics and a load average of about 160, 14 of 400 such runs got an acknowledgement. In the 11 whose diagnostics were kept, 1 to 15 replies
 had arrived before the restart, and a "paused" follower held at least as many payloads. So the product was right. The test now pauses with the new build,

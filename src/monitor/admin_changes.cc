@@ -19,10 +19,15 @@ void RetireStore(EpochBuilder& builder, NodeId node) {
   ledger = {.out_while_down = ledger.out_while_down, .is_joining = ledger.is_joining};
 }
 
-// A member that has booted since its inspection may have another store, with a better or a worse copy.
-bool IsPlanCurrent(const ClusterMap& map, const GroupRow& row, const LineagePlan& plan) {
-  const auto has_booted = [&](NodeId node) { return map.GetNode(node).incarnation > plan.epoch; };
-  return plan.row_version == row.version && std::ranges::none_of(ListMemberNodes(row), has_booted);
+// A member that has stopped or booted since its inspection may have another store, with a better or a worse copy.
+// Requires: `builder` has given up the lost stores.
+bool IsPlanCurrent(const EpochBuilder& builder, const GroupRow& row, const LineagePlan& plan) {
+  const auto is_unchanged = [&](NodeId node) {
+    const NodeRecord& record = builder.GetBase().map.GetNode(node);
+    const bool is_given_up = builder.GetLedger(node).store_id == 0;
+    return record.incarnation <= plan.epoch && (record.up || is_given_up);
+  };
+  return plan.row_version == row.version && std::ranges::all_of(ListMemberNodes(row), is_unchanged);
 }
 
 }  // namespace
@@ -78,7 +83,7 @@ Status DeclareLost(EpochBuilder& builder, const std::vector<Member>& lost,
     const GroupRow& row = builder.GetRow(group);
     const auto plan = plans.find(group);
     if (builder.CanEverPeer(row) && (plan == plans.end() || !builder.HasLostLineageSource(row))) continue;
-    if (plan == plans.end() || !IsPlanCurrent(builder.GetBase().map, row, plan->second)) {
+    if (plan == plans.end() || !IsPlanCurrent(builder, row, plan->second)) {
       return MakeError(StatusCode::kConditionFailed, "group {} has changed since it was inspected; try again", group);
     }
     KASKADE_RETURN_IF_ERROR(RestartLineage(builder, group, plan->second.survivors));

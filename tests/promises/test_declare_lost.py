@@ -4,6 +4,8 @@ import json
 import shutil
 from subprocess import PIPE
 
+import pytest
+
 from cluster.harness import wait_until
 from promises.faults import apply_faults, apply_monitor_faults
 
@@ -28,12 +30,18 @@ def test_declare_lost_finds_the_copy_of_a_node_that_is_starting(start_cluster):
     assert cluster.get_object("clip") == b"acknowledged"
 
 
-def test_declare_lost_refuses_a_plan_from_before_the_return_of_a_copy(start_cluster):
+@pytest.mark.parametrize("has_booted", [False, True])
+def test_declare_lost_refuses_a_plan_from_before_the_return_of_a_copy(start_cluster, has_booted):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.put_object("clip", b"acknowledged")
     cluster.wait_until_clean()
     survivor = cluster.run_json("locate", "clip")["voters"][1]
     data_directory, saved_directory = (cluster.directory / f"node-{survivor}" / name for name in ("data", "saved"))
+
+    def restart_survivor():
+        apply_faults(cluster, "restart", survivor)
+        cluster.wait_for_node(survivor, generation=3, up=True)
+
     apply_faults(cluster, "kill", 0, 1, 2)
     shutil.copytree(data_directory, saved_directory)
     apply_faults(cluster, "wipe", 0, 1, 2)
@@ -46,8 +54,11 @@ def test_declare_lost_refuses_a_plan_from_before_the_return_of_a_copy(start_clus
         apply_faults(cluster, "kill", survivor)
         shutil.rmtree(data_directory)
         saved_directory.rename(data_directory)
-        apply_faults(cluster, "restart", survivor)
-        cluster.wait_for_node(survivor, generation=3, up=True)
+        cluster.wait_for_node(survivor, up=False)
+        if has_booted:
+            restart_survivor()
         assert b"has changed since it was inspected" in command.communicate(b"lose data\n")[1]
+    if not has_booted:
+        restart_survivor()
     wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
     assert cluster.get_object("clip") == b"acknowledged"
