@@ -418,3 +418,39 @@ not wait. With diagnostics and a load average of about 160, 14 of 400 such runs 
 had arrived before the restart, and a "paused" follower held at least as many payloads. So the product was right. The test now pauses with the new build,
 and keeps its assertions and the build of every process. Side by side with seeds 750 to 779, 3 of 150 runs failed without that change and 0 of 150 with it;
 in those no follower held a payload.
+
+## The repetition after the fix for members that are down
+
+By a reader who wrote neither the product nor the scenarios, at `ee7e8a2`, with `1e8a494` as the release and a load average of about 100.
+
+The fix is right. It exempts a member by its store ID of 0, which no node can register, and the named stores are given up before the check. Its test keeps every
+assertion and adds the case of a member that has not booted.
+
+| The node with the intact copy, at the confirmation of "no copy survives" | Release | `ee7e8a2` |
+|---|---|---|
+| Is marked down | Lost in 1 of 1 | Refused in 6 of 6 |
+| Has restarted | Lost in 1 of 1 | Refused in 6 of 6 |
+| Was just killed | | Refused in 3 of 3 |
+| Lost power 1 s before | | Refused in 3 of 3 |
+| Has just lost power | | Lost in 3 of 3 |
+
+A new command restored the object after every refusal; for the second row, 3 further runs checked that.
+
+**A limit remains.** The monitor checks its map, so it accepts the plan until it has detected the failure. The outcome is that of a confirmation just before the
+failure, and the operator did confirm the loss. But `operations.md` promises a refusal if a member "goes down", where only "is marked down" holds.
+
+| Seeds | Tests | Records | Operations | Violations |
+|---|---|---|---|---|
+| 780 to 782, with the long outage and the upgrade tests | 252 passed, 0 failed, 6 skipped for need of another release | 168 | 1,337,754 | 0 |
+
+These promises are in no record, but the product's own tests cover them. The gateway's unit tests use a fake client, and `tests/s3` uses real processes.
+Those named here passed in one run. The simulator and the client's unit test were not run.
+
+| Promise | Tests | Gap |
+|---|---|---|
+| Wrong clocks | The simulator steps wall clocks by up to 1,000 h; `LearnsClockOffsetFromStaleRequest`; `test_unsigned_altered_and_expired_requests_are_refused` | No real node runs with a wrong clock. Clock rates never differ, so the read lease's margin for 1% of drift is not exercised. |
+| DeleteBucket against a write | `BucketDeletionNeverLosesAWriteThatWasAcknowledgedOrRead`; `test_put_racing_with_bucket_deletion_is_kept_or_refused` | Failures only in the fake client |
+| A completion against an abort | `CompletionIsAtomicAgainstAbortNewPartsAndTheSweeper` | The race runs only with the fake client |
+| A wrong body stores nothing | `test_chunked_body_is_stored_only_if_intact`; `test_wrong_digest_or_cut_connection_keeps_the_old_object` | No node faults |
+| A repeated completion | `DelayedCompletionAppliesOnceAndNeverRefersToReclaimedParts`; `test_multipart_upload_through_two_gateways`; `test_kill_during_the_completion` | None of these asserts that a client's repetition writes nothing |
+| A replaced download stays readable | `KeepsThePartsOfAReplacedObjectForTheGracePeriod`; `test_a_paused_download_outlives_the_retention_of_its_overwritten_object` | The multipart case runs only with the fake client |
