@@ -81,3 +81,42 @@ Two more series of three alternating runs. The first cut off its own figures for
 | Peak mix: node CPU for each operation, µs | 35.5, 25.1, 20.4 | 20.9, 18.9, 17.5 |
 
 Again only the third pair of the peak mix had a quiet host; it shows a gain of 22%.
+
+## Commit ee7e8a2
+
+Three alternating runs of each workload, in order. The node faults and the pure loads ran on one machine, and the racks and the mix on another. During the node faults the host
+withheld 10, 53 and 50 s of CPU from the baseline, and 1, 30 and 140 s from the new commit. The baseline's second run is void for its generator's lag.
+
+| One of 1,000 nodes; p99 in ms | `baseline` | ee7e8a2 |
+|---|---|---|
+| Kill: map to write | 31, 42, 28 | 26, 31, 33 |
+| Kill: write stall | 59, 7,277, 67 | 45, 53, 55 |
+| Kill: read stall | 27, 7,277, 26 | 6, 18, 59 |
+| Power loss: map to write | 24, 34, 29 | 33, 37, 32 |
+| Power loss: write stall | 155, 451, 214 | 160, 164, 167 |
+| Power loss: read stall | 41, 439, 31 | 16, 23, 27 |
+| Graceful stop: write stall | 40, 49, 50 | 33, 39, 128 |
+| Worst restart: write stall | 30, 13,417, 71 | 30, 29, 44 |
+| Worst restart: read stall | 38, 13,502, 185 | 16, 30, 52 |
+| Node CPU for each operation, µs | 345, 372, 366 | 219, 288, 323 |
+
+Map to write after a power loss is worse than the baseline's in every pair; [first-append.md](first-append.md) is a failed attempt at that. The stop that stalled for 128 ms was in the most disturbed run, and
+unaffected groups were slow then too (35 ms against 19), but I did not trace it.
+
+| A rack of 40; p99 in ms | `baseline`, all void | ee7e8a2 |
+|---|---|---|
+| Kill: write stall | 5,800, 2,138, 3,178 | 87, 79, 87 |
+| Return after 15 s: write stall | 6,291, 3,686, 3,735 | 33, 35, 34 |
+| Power loss: write stall | 4,868, 3,144, 2,325 | 214, 195, 225 |
+| Return after 40 s: write stall | 8,290, 3,140, 2,765 | 54, 153, 54 |
+| Node CPU for each operation, µs | 435, 362, 356 | 239, 240, 238 |
+
+Each commit ran under its own test bed. The baseline's generator lagged by 2 to 5.5 s, so these rows overstate the product's gain: part of it is the test bed's
+core partition ([wake-ups.md](wake-ups.md)).
+
+| 12 nodes, 4 KiB | `baseline` | ee7e8a2 |
+|---|---|---|
+| Mix: thousand operations a second | 612, 736, 715 | 770, 762, 918 |
+| Mix: node CPU, µs | 24.5, 19.5, 20.0 | 19.7, 18.4, 16.8 |
+| Writes: node CPU, µs | 63.4, 71.0, 65.5 | 49.2, 50.0, 45.7 |
+| Reads: node CPU, µs | 7.9, 7.8, 7.4 | 6.1, 6.8, 5.1 |
