@@ -120,3 +120,7 @@ core partition ([wake-ups.md](wake-ups.md)).
 | Mix: node CPU, µs | 24.5, 19.5, 20.0 | 19.7, 18.4, 16.8 |
 | Writes: node CPU, µs | 63.4, 71.0, 65.5 | 49.2, 50.0, 45.7 |
 | Reads: node CPU, µs | 7.9, 7.8, 7.4 | 6.1, 6.8, 5.1 |
+
+Two older figures did not reproduce. Uncached reads reached 37,000 to 43,000 a second, where 79,000 to 92,000 were documented. In three alternating runs,
+fe821d6 was just as slow (38,000, 37,500 and 37,200 against 38,300, 36,500 and 37,500), so no change since then is the cause. The disk or the number of objects may be.
+And at 300 nodes a silent rack now caused 5 to 7 epochs instead of 2, with a write stall of 172 to 197 ms instead of 169. That is not diagnosed.
