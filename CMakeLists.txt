@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(kaskade VERSION 0.1.0 LANGUAGES C CXX)
+project(kaskade VERSION 0.2.0 LANGUAGES C CXX)
 
 option(KASKADE_BUILD_TESTS "Build the tests and benchmarks" ON)
 option(KASKADE_SIMULATION "Compile coverage probes and planted bugs in, and build the simulator" OFF)
@@ -46,6 +46,7 @@ endif()
 
 include(cmake/modules.cmake)
 kaskade_add_subdirectories(src)
+kaskade_add_subdirectories(tools)
 add_custom_target(product DEPENDS kaskade kaskade_shared)
 if(KASKADE_BUILD_TESTS)
   kaskade_add_subdirectories(tests)

@@ -11,22 +11,27 @@ endfunction()
 add_custom_target(unit_tests)
 add_custom_target(fuzzers)
 
-# Builds the .cc files of the current directory as the static library kaskade_<name>, linked to the other arguments,
-# except for these files, which also link to the targets after TEST_DEPENDS:
-#   *_test.cc       together become the GoogleTest program <name>_test.
+# Builds the .cc files of the current directory and of DIRECTORIES as the static library kaskade_<name>, linked to the
+# other arguments, except for these files, which also link to the targets after TEST_DEPENDS:
+#   *_test.cc       together become the GoogleTest program <name>_test. A slow one runs as the parallel shards 0 to
+#                   LAST_TEST_SHARD.
 #   *_fuzzer.cc     each become a libFuzzer program in the preset "fuzz"; *_fuzzer.dict and the files in
 #                   *_fuzzer.corpus/ are used if they exist.
 #   *_benchmark.cc  each become a program with its own main function.
 function(kaskade_add_module name)
-  cmake_parse_arguments(MODULE "" "" "TEST_DEPENDS" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(MODULE "" "LAST_TEST_SHARD" "DIRECTORIES;TEST_DEPENDS" ${ARGN})
+  list(TRANSFORM MODULE_DIRECTORIES APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${MODULE_DIRECTORIES})
   foreach(kind test fuzzer benchmark)
     set(${kind}_sources ${sources})
     list(FILTER ${kind}_sources INCLUDE REGEX "_${kind}\\.cc$")
     list(FILTER sources EXCLUDE REGEX "_${kind}\\.cc$")
   endforeach()
   add_library(kaskade_${name} STATIC ${sources})
-  target_include_directories(kaskade_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  # Include paths start below src/, tools/ or tests/, whichever holds the module.
+  file(RELATIVE_PATH include_root ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  string(REGEX REPLACE "/.*" "" include_root ${include_root})
+  target_include_directories(kaskade_${name} PUBLIC ${PROJECT_SOURCE_DIR}/${include_root} ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(kaskade_${name} PUBLIC ${MODULE_UNPARSED_ARGUMENTS})
   if(NOT KASKADE_BUILD_TESTS)
     return()
@@ -36,8 +41,15 @@ function(kaskade_add_module name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE kaskade_${name} ${MODULE_TEST_DEPENDS} GTest::gmock GTest::gtest_main)
     add_dependencies(unit_tests ${name}_test)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
-    set_tests_properties(${name}_test PROPERTIES LABELS unit)
+    if(NOT MODULE_LAST_TEST_SHARD)
+      set(MODULE_LAST_TEST_SHARD 0)
+    endif()
+    math(EXPR shard_count "${MODULE_LAST_TEST_SHARD} + 1")
+    foreach(shard RANGE ${MODULE_LAST_TEST_SHARD})
+      add_test(NAME ${name}_test_${shard} COMMAND ${name}_test)
+      set_tests_properties(${name}_test_${shard} PROPERTIES LABELS unit
+                           ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${shard}")
+    endforeach()
   endif()
   foreach(source ${benchmark_sources})
     get_filename_component(program ${source} NAME_WE)

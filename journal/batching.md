@@ -12,7 +12,7 @@ turned on by the event rate alone, and lost a third of the throughput at 128 req
 
 ## Design
 
-Only clients wait (`src/library/batch_pacer.h`), since a saturated node batches by itself. The interval is a quarter of the mean
+Only clients wait (`src/client/library/batch_pacer.h`), since a saturated node batches by itself. The interval is a quarter of the mean
 latency, which Little's law gives from two counters, and at most 0.5 ms. It is zero unless it would collect 8 requests. So it needs 32
 requests in flight and 16,000 a second on one client, and a lightly loaded client never sleeps. The thread sleeps outside `epoll`, so a
 node's `send` wakes nobody.

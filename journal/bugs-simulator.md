@@ -104,3 +104,36 @@ With stricter etcd restores, one of the usual 100,000 seeds failed, so I ran 500
 
 The first fix removes a needless restart, not its effect. A group that must restart by rule X still commits a damaged entry of its source's tail. Dropping it could lose an
 acknowledged write that a past member holds, and asking the other survivors first was not built.
+
+## A million seeds with takeovers
+
+Seeds 1 to 1,000,000 at commit 40a41eb gave five failures.
+
+| Seed | Finding | State |
+|---|---|---|
+| 910119 | A primary had lost the group, and the other holder of an entry had a damaged payload. The primary counted any other voter without history as a possible holder, but not itself. So it dropped that entry and two acknowledged ones after it. | Fixed [`ignore_own_lost_copy`] |
+| 254400, 766729 | A key stayed unreadable after `rebuild-map`. The first is the damaged entry of `lost-history.md`; the second was not traced. | Both pass since 07766c5 |
+| 840053 | The cluster ran on a restored etcd and moved a group. A node then showed a higher lost epoch, and `rebuild-map` gave the group its earlier voters, of which one holds the last commit. | Fixed [`rebuild_from_diverged_map`]; see `map-rebuild.md` |
+| 2006944 | The epoch that jumped to ballots also marked a returning node of the old release up. | Fixed [`mark_old_node_up`] |
+| 3105011 | My fix of that let no node return in the jump. With all nodes marked down nothing else changed, so the jump was never committed. | Fixed [`start_ballots_with_a_change`] |
+| 4015879, with a restore in every run | A node had a lost row from a peer, and applied the restored map before any status had claimed that row. The new epoch hid the claim, so the loss went unnoticed and the group never changed its voters again. By reading, it could also end a hold wrongly. | Fixed [`apply_map_past_lost_row`] |
+| 4037077, likewise | A node with a lost map subscribed to a standby before the leader skipped its epoch. The standby then sent it the restored map, which hid the loss, and could have made it delete groups. | Fixed [`publish_to_lost_subscriber`]; the node also refuses such a snapshot |
+| 27976 | Both acknowledged copies of a blob were corrupted. A lagging voter had served it from its staged bytes just before, but lacked it when the entry arrived. | Fixed [`forget_blob_release`]; see `last-copy.md` |
+
+By reading, the first had relatives: a voter that was rolled back, or rebuilt in an earlier peering (`damaged-tail.md`).
+
+A campaign of 400,000 seeds before that one also had three faults of the simulator itself. It mounted an old disk after a snapshot of the same store had run, which is a rollback that nothing can detect. And in
+two seeds its operator released a group whose source lost its disk between the inspection and the command; such a group rightly waits for `declare-lost`.
+
+## An upload that waited for a replaced store
+
+1,002,000 seeds at commit f0ebfb3 had one failure, 10315068. An upload's last holder was a store that its node had since replaced. The client kept it as a holder, so it neither failed nor started again, and ended
+as "not applied" after its timeout. A holder whose generation the map has passed is now dropped.
+
+My first version of that also dropped a holder that the client's older row still listed. The upload added it again at once, in a loop. 20,000 seeds passed, and 24 of the next 1,002,000 (from 20,000,000, commit ebdfc3e) did not.
+Four more of those failed, and still do. None loses data or gives a wrong answer:
+
+| Seeds | Failure |
+|---|---|
+| 20813014, and with the same symptom 20835080 and 20950594 | After a restore of etcd, a client learns a lost row from the only node that has it. The rebuilt map does not replace that row, so the client's reads of that group time out until it restarts. |
+| 20641040 | Over 5 million events in one simulated second. The trace shows the releases of two blobs being appended again and again. The cause was not found. |

@@ -27,6 +27,11 @@ A get is still at half of the limit. Each byte is received, checksummed three ti
 into cleared pages, all on one thread. Combining the chunk checksums would save one pass, about 2 ms of 42 at the measured
 CRC rate, and was not built. Receiving straight into the result would save more, but needs the transport to know the buffer.
 
+Huge pages still have to be cleared, and on a virtual machine that returns free memory to its host, each is also a fault there. In a later profile of puts and gets of 64 MiB,
+those faults were 37% of the client's samples, and `recvmsg` 11%. That was the gap between the C API and the command, which streams. A client now keeps freed result
+buffers for a second or two, up to 256 MiB, and `mremap` fits one to the next size. A second thread populates new pages from the buffer's end while the first fills it from the start.
+On a machine with a load of 70, single runs of the C++ get went from 373 and 377 ms to 101, and of the C get from 202 and 164 to 123. The two parts were not measured apart.
+
 ## Chunk size and window
 
 One run each, C++ client, in ms:

@@ -34,6 +34,13 @@ log tail, the pass missed it, and no read reached it because the primary serves 
 Real clusters under TSan (benchmarks with faults, power loss, S3 with TLS) and under ASan (a fault campaign, S3 with TLS) gave no
 report.
 
+## Building the last release
+
+The tests of an upgrade need the program of 0244dab, and CI skipped them as long as it had to be supplied. Committing that program would add
+megabytes to every clone, and tie the tests to one architecture. So the cluster stage extracts the commit from the history and builds it, through
+the same ccache. That is one more release build without tests, and keeps RocksDB among the packages of the tests. A source tree without the history still
+skips those tests, except in CI.
+
 ## A fresh system
 
 In a new minimal Debian 12 root, `scripts/test` as the only command passed on 2 cores in 44 minutes (release 0.1.0). `scripts/demo` passed the same way on

@@ -222,3 +222,25 @@ The closed loop's 2,048 requests collect at whichever node is slowest at the mom
   against 13 µs, so a node that is behind catches up slowly.
 - Reading at most 32 KiB from a client in a batch lowered the p50 from 3.8 to 2.9 ms, and raised the p99 from 46 to 60 ms: the queue only moves into the socket.
 - An open loop of 200,000 writes a second, about 60% of the limit, has a p50 of 1.4 ms and a p99 of 6.3 ms.
+
+## Commit ee7e8a2
+
+On a 32-core AMD EPYC virtual machine, a cluster of 12 nodes, 4 racks and 256 groups in `/dev/shm` shares the machine with the load
+generator. Checksums are on, and every answer is verified. Cells are the range of all runs.
+Node CPU is the sum over all nodes; client CPU includes the generator's own work. One untimed run came first.
+
+```sh
+scripts/measure.py workloads/peak-mix.json     # Also peak-rate
+scripts/measure.py workloads/peak-writes.json load.duration_s=6  # Also peak-reads, peak-uniform
+```
+
+| 4 KiB objects | Runs | Thousand ops/s | Node CPU, µs | Target, µs | Client CPU, µs |
+|---|---|---|---|---|---|
+| 5 reads to 1 write, Zipf keys | 6 | 762–918 | 16.8–19.7 | 15 | 8.6–10.0 |
+| The same with uniform keys | 3 | 684–786 | 18.3–20.7 | | 8.7–9.9 |
+| Zipf keys on 20 nodes, in an open loop that offers 1,080 | 3 | 997–1,009 | 20.5–20.7 | | 8.7 |
+| Writes | 3 | 347–396 | 45.7–50.0 | 48 | 12.4–13.5 |
+| Reads | 3 | 1,234–2,085 | 5.1–6.8 | 8.5 | 4.7–7.1 |
+
+The mix misses its target, and so do writes in the two runs in which the host withheld over a core. The open loop saturates the machine below the peak: the generator lagged
+by 1.3 to 1.5 s at p99, so those runs are void. [baseline.md](baseline.md) has the tag `baseline` beside these runs.

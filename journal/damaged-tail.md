@@ -62,6 +62,23 @@ A second reader tested that explanation with temporary changes to the simulator,
   which does not know that the operator gave up that node's new store.
 - No primary answered "outcome unknown" in a group without a new lineage or a damaged payload, nor after one damaged copy without a lost disk.
 
+## Absence on an untrusted disk
+
+A voter whose log lacked the entry counted as proof that it had never held it. That is wrong after a rollback, and after a rebuild in an earlier peering: an
+acknowledged entry was dropped with all later ones, and the older value was served. The stall mark had the same hole, since a disk can return to the state in which its log ended in one.
+
+| Option | Verdict |
+|---|---|
+| Keep a durable flag "was rebuilt" | Covers no rollback |
+| Wait for an operator | One object would cost a group |
+| Count every untrusted voter as a possible holder | Chosen. A rebuilt voter is untrusted until it has caught up, so one rule replaces the special case for a primary's own rebuild. |
+
+The price: after a power cut, a write that reached one disk, was synced there and is then found damaged makes its key unreadable until a retry, a put or `restore-previous`. Before, it was dropped.
+A torn write is not affected, since the store cuts it. The simulator's check of payloads exempts such a write only in runs with an untrusted start.
+
+That was too strict beside a stall mark. A primary that lost both followers to a power cut synced a write alone, and said so in its log. After damage to that write and the loss of one follower's disk, the key was unreadable
+although the other follower held its acknowledged value. A trusted mark shows that a commit needed both other voters. It could be lost only if both lost their logs, which is the destruction of all its counted copies. So there an untrusted log is believed.
+
 ## The voter-change loop
 
 With V = {A, B down, C's old store}, A started to promote C's new store, which no blocking set could acknowledge, and aborted after

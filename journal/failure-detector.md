@@ -1,5 +1,7 @@
 # The failure detector: a short timeout without false verdicts
 
+This is the design from before takeovers. `down-marks.md` tells which parts were deleted, and why.
+
 ## Problem
 
 For a node that goes silent, detection is most of the stall: peering and the first write take about 25 ms. Heartbeats alone cannot be

@@ -17,6 +17,7 @@ from byte 0 when its primary dies.
 
 We chose 3, by reasoning; option 2 was not built. For a gateway on a saturated link, 2 would be better by up to a factor of 3 in
 upload rate, and the protocol allows it without change: a client may stage on one voter only, and the primary has the others copy it.
+The voters now forward the chunks, without state: [upload-forwarding.md](upload-forwarding.md).
 
 ## What the primary still has to do
 

@@ -1,5 +1,7 @@
 # Publishing an epoch to 1,000 nodes
 
+This is the design from before takeovers. `down-marks.md` tells which parts were deleted, and why.
+
 ## Problem
 
 A failover starts when a voter has the new row. For one failed node that is about 40 recipients, and one batch. For a rack it is

@@ -126,6 +126,24 @@ a majority. Only a verified map is saved now. The new schedules found bugs 19 an
 
 What remains: backups that go back together with etcd while every witness is unreachable, or witnesses whose disks are lost too.
 
+## The newest map need not descend from the stored one
+
+In seed 840053 the cluster ran on a restored etcd and moved a group. A running node then showed a map of the lost history with a higher epoch, and the rebuild took it. The check for
+this case required that the stored map has the witness down, but a node that only the monitors cannot hear stays up. Reading found three more ways in: a monitor that returns with
+a backup of the lost history, a fetched map that outlived the restart of all nodes, and a log whose lost term is above the stored epochs.
+
+| Option | Verdict |
+|---|---|
+| Compare the rows of the two maps | A row that both histories changed hides the fork |
+| Mark every silent node down, or flag it in its ledger | Misses a witness that the snapshot does not know, and the first stops groups that still serve |
+| A backup lists its gaps, so it is ignored if it skips the stored epoch | Chosen; exact |
+| A node's map is used only if no pair of nodes is still on the stored epochs | Chosen. Otherwise all nodes restart, the stored map is the base, and the logs decide the voters. |
+
+A log in a lost term above the stored epochs is now treated like one in a gap. It wins only if a second log has a lost term and the row was not settled, and its group is listed as at risk either way.
+
+The simulator had reached this once in a million seeds. A third of its restores now fork on purpose: the lost epochs begin with a restart of the monitors, one node and perhaps one monitor remember them, and
+drains move groups afterwards. With the old rule, 3 of 15,000 runs with a restore fail.
+
 ## Tests
 
 `tests/cluster/test_map_rebuild.py` runs all of this on real processes: an empty or restored etcd under verified load, with and

@@ -6,7 +6,7 @@ cores). They show that the method works, and are not performance results.
 
 ## Choices where the definition leaves room
 
-These were decided by reasoning, and are pinned by `src/bench/report_test.cc`. The alternatives were not measured.
+These were decided by reasoning, and are pinned by `tools/bench/report_test.cc`. The alternatives were not measured.
 
 | Question | Choice | What the alternative would do |
 |---|---|---|

@@ -43,3 +43,54 @@ Both rules hold, with a change of primary and crashes, and with a change to a fo
 counterexample: answering from applied entries only, ignoring the other voter's durable index, and answering past an inherited entry.
 The model also holds if a replica ignores inherited entries that it has not synced. The product returns them because of rolled-back disks,
 which the model lacks.
+
+## Takeovers and trust
+
+**Problem.** The product differs from the first design of rules T and O in ways that each touch safety. A member asks for its admission, and the
+evidence comes from separate requests, which an admitted follower answers before it has accepted any append. A member that was admitted once needs, in a later term,
+only to be durable through an entry of that term. Only followers offer. A graceful stop's proof is a record on the disk, and no epoch.
+
+| Option | Result |
+|---|---|
+| Add ballots to `group.pml` | Not built. Its terms are consecutive and its logs are (term, index) in one byte, so ballots need another representation. It has 2.5 million states without maps for each node, offers or trust. |
+| **A second model, with coarser rules W, P and R** | 24,000 to 2.1 million states for each configuration of CI |
+
+Entries are numbered as they are created, and each has the bit mask of its log, so "is a prefix of" is one bit test. Three things keep the search small:
+
+- Confirmations, admissions and the end of a catch-up only permit more. They happen after every step in which they can, and so add no interleavings.
+- Reads are an invariant of each state and not a process. That is enough for the row version and for both weak forms of "caught up", which fail within 400 states.
+- A map advances only to epochs that change a node, and masks fix who offers, wins, restarts and is appointed. With only the offering and restarting node fixed, trap 2
+  was not found in 2 million states; now it takes 289,000.
+
+A restart of either follower with two down marks, and two offers of any voters with a rollback, were stopped at 5 and 6 million states. `--long` has narrower forms.
+
+**Findings.** No counterexample to the rules as the product has them, and one for each of 22 variants. Two checks that the results mean what they say: trap 2 holds without an
+appointment, so its counterexample is not trap 1 again; and an added assertion showed that a rolled-back member does become trusted in a later term than that of its admission.
+
+- Wrong guess: that one offer shows why the admitting primary must know of the boot. It holds (98,306 states), because the only ballot that the clause then prevents is the primary's own,
+  and its log has every entry. It fails with two.
+- The commit of inherited entries before the no-op can lose an entry only after three changes of primary. So its configurations assert that every log of a later term
+  holds what is committed, which both of its variants violate after two.
+- A restarted voter must not confirm before its own admission. Otherwise the winner and the offerer both restart and admit each other.
+
+**What no model showed.** Both models have one history of the map and messages that always carry a row. Reading the code against them, and the simulator, found these:
+
+| Defect | Cause | Fix |
+|---|---|---|
+| After a restore of etcd, an acknowledged write could be lost | Admission compared epochs. A voter that is cut off from the monitors can hold a lost epoch above a later boot. It confirmed that boot, and still accepted the earlier incarnation's offer. | A voter confirms only the boot or the down mark that its map shows |
+| A winner that was more than 256 KiB behind waited 50 ms, or until a monitor answered | Its request for the rest lacked the ballot's row, so the offerer dropped it | That request carries the row |
+| Held groups could stop the ratification of all others | They used up the limit of each epoch, and were then discarded | They are skipped |
+| A put was acknowledged with one copy of its blob (1 of 20,000 seeds) | A voter whose connection had just closed counted as one of the old release, which confirms only the entry. The simulator had every peer's release known at all times. | Only a voter that is known to be old counts so |
+| Peering never ended (1 of 20,000 seeds) | A voter reported, and restarted with a damaged copy. The primary kept the first report, and asked for its completion for ever. | The later report removes it |
+
+## A restored etcd, and the fence
+
+A restore to any earlier epoch, with each member's mark as a number and its claim as a step, passed 6 million states in every configuration, and no variant failed by then. Losing exactly the first appointment,
+with one bit for the mark and claims made as soon as possible, leaves 0.4 million. As for inherited entries, asserting that every log of a later term holds what is committed saves the second appointment.
+
+The model refuted my first rule for terms without ballots, which only held a restarted voter's group until all voters had reported. The primary of the lost term can report first, and learn of that term
+afterwards from the voter that then forgets it. The boot now also starts a term. Two variants found nothing and were removed: with lost epochs below the new ones and no voter change, neither the hold nor the
+check of skipped rows is needed. The unit tests and the simulator cover those.
+
+The simulator's old release is the current code without the new message types, takeovers and proofs. Linking the released code into the same program would check more,
+but needs two copies of every symbol; the cluster tests run that program instead.

@@ -1,5 +1,7 @@
 # Overload: queue in the client, newest first
 
+[admission.md](admission.md) describes the policy that has since replaced these limiters.
+
 ## The problem
 
 An open loop at twice saturation for 10 s (24 nodes on 4 cores) completed 114,000 operations a second where a closed loop completed 149,000. Its

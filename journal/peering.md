@@ -24,7 +24,7 @@ of any replica.
 
 ## What each step costs by itself
 
-Counted in the scripted cluster of `src/data/data_service_test.cc` (every message 1 ms, every sync 8 ms, a map commit
+Counted in the scripted cluster of `src/node/data/data_service_test.cc` (every message 1 ms, every sync 8 ms, a map commit
 12 ms; the new primary lacks the last write). The figure is the time from the map change to the client's reply.
 
 | Configuration | ms | Added |

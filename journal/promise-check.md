@@ -454,3 +454,165 @@ Those named here passed in one run. The simulator and the client's unit test wer
 | A wrong body stores nothing | `test_chunked_body_is_stored_only_if_intact`; `test_wrong_digest_or_cut_connection_keeps_the_old_object` | No node faults |
 | A repeated completion | `DelayedCompletionAppliesOnceAndNeverRefersToReclaimedParts`; `test_multipart_upload_through_two_gateways`; `test_kill_during_the_completion` | None of these asserts that a client's repetition writes nothing |
 | A replaced download stays readable | `KeepsThePartsOfAReplacedObjectForTheGracePeriod`; `test_a_paused_download_outlives_the_retention_of_its_overwritten_object` | The multipart case runs only with the fake client |
+
+## Review of the tests that changed after release 0244dab
+
+By a reader who wrote none of those changes. Each replacement was compared with the test of 0244dab. Every tightened test passed on unchanged
+product code, so this review found no defect of the product.
+
+| Change | Verdict |
+|---|---|
+| `AnyDamageKeepsStateOrRenewsStoreId` became the sweeps of `RandomStoreSalvageTest` | Stricter for bits and sectors, but weaker in four ways, all tightened. After a reported loss, any state of an unmarked group passed. Blob files were no longer damaged. Payloads were read after only 1 of 5 kinds of salvage. A new store ID went unnoticed. An absent or truncated `identity` is now swept too. |
+| The two journal tests damage 2 bits, and accept a skipped boot count | Needed, since one bit is corrected. They also accepted a new store ID, and one checked only the lineage. Both now require the old ID, and that one the surviving records. |
+| `DetectsDamageOfAnyByte` became a test with parity and one without | The first is stricter. The second checked only `VerifyBlocks`, and now reads through a cursor again. |
+| `KeepsRecordsAndBoundsSize` counted the sizes in the manifest | Weaker: a file could exceed its recorded size. It measures the directory again, less the parity. |
+| `CrashingFileSystem` kept the name of a file that a rename replaces | Right, but it always kept the new content. Half of the images now have the old one. |
+| `SyncTracker` keeps that name too | Right. It shows only the new content, which is one of the two legal outcomes. |
+| `RefusesDataWithoutIdentityAndKeepsIt` also removes the backup | Equivalent |
+| `UnsyncedGroupDeletionKeepsOtherBlobs` requested a sync before it looked | Weaker: that sync could excuse a deleted blob. It now looks first. |
+| The oversized key moved to `NodeTest` | Stricter, with a read. The request could have been invalid for another reason, so a key at the limit is now its control. |
+| Three `PolicyTest` cases evict a voter first | Needed, since a settled row keeps its voters. The request with a stale version named a node that was down; that node now returns first. The lone voter's case now asserts that no target changed before the second failure. |
+| `StoreLossTest` drains a node first | Needed for the same reason. It now asserts the change of voters. |
+| The simulator skipped the count of entry copies for restored rows | Weaker for the rest of the run. It now requires 2 copies on the voters of the map, or on those before the restore. |
+| `declare-lost` refuses a changed plan with another text | The members now answer first, so the test expects each of the two causes. `PolicyTest` covers the monitor's refusal. |
+| `HelperChangesTheUploadBeforeItWritesTheObject` is gone with its mechanism | Stricter: three tests assert what clients see after an interrupted completion |
+| `DelayedCompletionAppliesOnce...` does not count tentative objects | Sound: a reader settles such an object before it answers. The S3 simulator checks the answers. |
+| The sweeper tests allow one more pass, and look only at data keys | Follows the new layout. The S3 simulator checks all keys at the end of each run. |
+| The S3 simulator excuses four kinds of failure | Each needs a lost group or exhausted disks, and none returns wrong bytes. Judged from its journal and the conditions in the code, not by mutation. |
+| The read lease's test and its two planted bugs are gone | With the feature. The rolling upgrade covers a cluster that had it. |
+| `WriteTest` answers the client's pings | Needed, and the assertions are unchanged |
+| `ScriptedCluster` and `MonitorTestCluster` start without ballots | The old cases are as strict, but run with the numbering of a cluster that is being upgraded. Only the takeover tests, the simulator and the real clusters run with the default. |
+
+My first rule for the salvage was wrong: that an unmarked group equals one of its earlier states. A lost batch may hold only applications,
+which leaves an old applied index under a current tail. The states are therefore compared after applying their tails.
+
+Three planted bugs were no longer caught. Rule A withholds the acknowledgement by which `keep_blob_holders_across_rows` and
+`acknowledge_destroyed_payload` had shown, and no schedule of its scenario reached `await_lost_first_append` any more. Each now fails a scripted test.
+
+## The repetition for takeovers and the strict rule for old disks
+
+By a reader who wrote none of the product, on builds from `1aa5f34` to `59fd0e2`, with `0244dab` as the release and load averages of 40 to 180. Earlier scenarios aimed
+at one interleaving each. These put one disk fault or command amid random kills, stops, power losses, pauses, one-way cuts and delays of all nodes, often without monitors.
+
+| Promise | Scenario |
+|---|---|
+| Takeovers need no monitor and give no wrong answer | 30 overlapping network faults without monitors; both voters fail or restart 10 to 300 ms after the primary falls silent |
+| One disk may be rolled back, damaged or exchanged | Each 4 times in a run; single files of a dead or running node damaged or replaced by older versions; damaged incomplete uploads |
+| Damage costs only what is damaged | A flipped bit in every run file, manifest, identity and sync mark of all 3 nodes; 2 or 3 nodes start on empty directories and then return |
+| `wait-clean` and `safe-to-destroy` are true | After the answer, the drained nodes and one more are wiped; or both disks beside a repaired one, followed by `declare-lost` |
+| `trust-disks` and `declare-lost` lose nothing that exists | Repeated while the other nodes fail and the absent one returns |
+| Two copies at the acknowledgement | No put is acknowledged over 1 s after the second holder has died, while the last one has a slow disk |
+| A restored etcd causes no old answer | With the monitors' backups, after voter changes and drains |
+| A rolling upgrade | Old nodes crash and restart meanwhile; also with the release's client library |
+| S3 requests are atomic | 3 gateways with clocks 10 minutes apart: self-copies, two completions against an abort, late repetitions, conditional writes, DeleteBucket, pauses and kills |
+| A full cluster frees space; unknown requests are refused | Not kept as tests: 4 kinds of filling with a node down and another restarted; 229 unusual requests |
+
+| Runs | Records | Operations | Lost writes or wrong answers |
+|---|---|---|---|
+| All builds | About 720 | 7.2 million, and 2 million of `kaskade bench` beside them | 0 |
+| The whole directory at `59fd0e2`, seed 500: 110 tests pass | 85 | 690,752 | 0 |
+
+As a control, the release failed 6 of 6 runs of the S3 races, and both runs each of the empty directories and the flipped bits. It also acknowledged a put with one copy.
+After 128 random sets of faults ended, 40 new puts took at most 0.43 s.
+
+### Findings
+
+**1. Dead witnesses delayed a node's start by 6 s. Fixed (`address-check.md`).** It showed as a failed listing after a power cut, in 4 of 6 runs of one scenario.
+
+**2. A put was acknowledged over 1 s after the second holder had died, behind a link of 20 Mbit/s.** I took it for a defect of rule A. But in 16 further runs at 10 Mbit/s, answers to listings came
+up to 2.8 s after that death too, so replies wait that long behind large transfers. That is the documented limit of a travelling acknowledgement. I did not trace that one reply. The test now uses only a slow disk.
+
+**3. Two older tests were wrong.** One damaged files before SIGSTOP had stopped every thread. The other failed a second rack 80 ms after a node had returned from a power loss, and expected writes;
+rule O now makes those groups wait. It now lets that node catch up first.
+
+**4. Not defects.** With 3,000 requests a second on 2 groups, 122 writes of one run outlived the table of results and got "outcome unknown". One listing failed within its 5 s directly after a restart of
+all monitors and 3 of 5 nodes. A full cluster takes 4 to 5 s to refuse each S3 write.
+
+**5. An incomplete blob that was damaged during a graceful stop could complete and count as a copy. Fixed (`surviving-uploads.md`).** It was found by reading.
+
+A second reader reviewed the two changes of finding 3. `pause` is sound: it waits for the stop, and the damage and the assertions are the same. The wait for a clean cluster is accepted, since rule O
+documents that outage. It is wider than the wait for one node's catch-up, and that test no longer fails a second target while a node recovers from a power loss.
+
+Not checked here: read errors, failed syncs, damaged or exhausted inodes, TLS, etcd's NOSPACE alarm, wrong clocks on nodes, S3 after the loss of a group, old and new gateways together, more than 6 nodes,
+and the limit of 1 s after a map change.
+
+## Review of the tests that changed with admission, transfers and the client budget
+
+By a reader who wrote none of those changes.
+
+| Change | Verdict |
+|---|---|
+| `admission_queue_test.cc` became `admission_control_test.cc` | Weaker without need, and restored: 99% of the capacity, the longest wait instead of p99, half the resend interval, and the old loads. The overload lasts 300 s again, which shows a defect with 8 clients ([admission.md](admission.md)). For those it limits the time in flight only in the first 60 s, to 300 ms. |
+| `StopsReadingFromClientThatDoesNotRead` expects congestion later | Follows the budget. But a reply can now become a refusal, which the count accepted. Every reply must have its chunk. |
+| `StaysWithASourceThatIsBusy...` and the mocks answer pings | Needed. The product gave up a property: a download leaves a source that sends other replies, but answers a ping late. That could fail the download of a replaced blob within its retention, which is fixed and has a test. |
+| `IdleUploadOutlivesTimeout...` | Stricter for the discard, but it had lost its limit of 20 ms for a write, which is back |
+| `EmptyChunksCountAgainstTheStagingLimit` stages a chunk first | Needed, since a size query for an unknown blob no longer reaches the store. A new test floods that path. |
+| `LostBatchBreaksOnlyItsGroup...` expects the loss mark | As strict: the sequence is still exact |
+
+The first runs under load and under the sanitizers showed four tests that were wrong. Their replacements have no second reader yet.
+
+| Test | Cause | Change |
+|---|---|---|
+| `LoadsEachKindOfScan` | A merge replaced the index between the prefetch and the call. The first guess, asynchronous readahead, was wrong: 3 of 240 runs failed without it. | Exactly 2 runs, and an assertion that the index stays |
+| `DestructionCompletesPendingRequests` | The write was still queued, so `kCancelled` was right | It waits until the node has the write |
+| `test_damaged_log_tail_with_another_node_down` | The entry was already durably applied, probably by the sync of a new term | It waits for the end of the failover |
+| `LostPartOfJournalIsReportedOrCostsOnlyPayloads` | A lost batch can hold an installed record between entries that continue each other: 27 of 100 seeds failed | A key may lack a mutation outside the log. One of 87 seeds still fails, by a log whose terms decrease, which no group writes. |
+
+The change to `LostPartOfJournalIsReportedOrCostsOnlyPayloads` was read a second time. It accepts the loss of a mutation outside the log only where the store has reported a loss, and still requires each key's version at the log's last position.
+The wait that `test_damaged_log_tail_with_another_node_down` gained changes no assertion.
+
+## The repetition for packs, forwarded uploads and stand-ins in 3 racks
+
+By a reader who wrote none of the product, at load averages of 25 to 100. The earlier scenarios could not show much about these changes:
+
+- **One put in 17 was a blob,** and few runs lasted the 10 s after which a replaced blob's space is reused. The new load draws sizes from 4 KiB to 16 MiB, a fifth of them within one byte of a
+  limit. Disks of 128 MiB are overwritten completely before the first fault.
+- **The test bed's power loss leaves packs alone.** A preloaded library now saves what each write to a pack replaces until a sync has ended, and the test reverts random sectors of that.
+- **A failed request is always linearizable.** The new scenarios therefore also require that no request with a timeout of 60 s fails, except for space.
+
+| Promise | Scenario |
+|---|---|
+| Acknowledged blobs survive a power cut | 3 or more cuts of all nodes amid overwrites of reused extents, some directly after a kill; no node may report damage |
+| Damaged bytes are never served | One node's packs get an old table, old pages, a zero table or flipped bits, or are truncated or deleted, running or not. In half of the runs old and new extents coincide. |
+| Full disks refuse puts, and deletes free their space | Filling with medium and large objects amid crashes |
+| An open download keeps its version | 14 downloads, of the command and of S3, are read for 14 s after their objects were replaced or deleted |
+| A failed hop costs only time | Each of 9 faults in turn, for 0.05 to 3.1 s, which is around the times of the down marks |
+| A forwarded upload has 2 durable copies | Random faults, then a power cut and a wiped disk |
+| Only an ended client loses its staged bytes | Clients are stopped for up to 8 s, with and without closed connections; the connections of a busy client close repeatedly |
+| A late write of an expired blob is reported truthfully | 40 clients are stopped during the last sync, and continue around the expiry amid faults |
+| Memory budgets only delay | 32 threads share 32 MiB of buffers; gateways with 32 MiB serve 12 racing clients, with copies and multipart uploads |
+| No pair lies in one rack | With stand-ins for a failed rack, a second rack is wiped; or voters and stand-ins fail at random |
+| A rolling upgrade | Blobs up to 4 MiB, while old and new nodes fail |
+
+As a control I removed the sync between a pack's extents and its table. 2 of 3 runs of the power cuts then failed, with a group that never became clean.
+
+### Findings
+
+**1. An open download lost its replaced blob although the disk had space. Fixed.** Both native runs of that scenario failed with code 10, for objects of 11 and 16 MiB. No byte was wrong.
+A node removed a replaced blob early, if nobody had read it *since* and the replaced blobs held a third of the space. But a paused download sends its keep-alive only every 3 s.
+
+| Option | Verdict |
+|---|---|
+| Remember which blobs were read shortly before their release | Not built: a table on the path of every read, and only the download's source sees those reads |
+| A minimum retention for all blobs | Not built: it removes the bound of 8,192 on what each checkpoint copies |
+| Only blobs of up to 1 MiB go early | Chosen. The bandwidth bounds the number of larger ones, and they still go at once when space is short. |
+
+A blob of up to 1 MiB takes one request. A download that delays that request can still lose it early; `Get` then starts again.
+
+**2. A streamed upload whose only holder has lost its blob fails late.** After a stop of 5 minutes one put had not ended 120 s later. It had a timeout of 900 s, and by rule L an upload with one holder waits
+half of that for a second one. With an expiry of 8 s and a timeout of 60 s, 10 of 120 such puts ended after about 30 s, each truthfully as "not applied". This is unchanged.
+
+**3. Not a defect.** A put from a pipe fails with code 4 if its client is both disconnected and stopped for about 5 s. It was never applied. A stop alone, or a disconnect alone, failed none.
+
+Five false alarms were mine: an S3 download that I left idle beyond the gateway's stall timeout, the ETag of a single put over 5 MiB, uploads that were recorded only at their end, a SIGHUP to stopped clients, and a leaked descriptor of a child's pipe, which looked like a hanging upload.
+
+### The whole directory
+
+| Commit | Seed | Tests passed | Records | Operations | Violations |
+|---|---|---|---|---|---|
+| `51b1bd1` | 700 | 129 of 131 | 106 | 1,367,750 | 0 |
+| `b06831a`, with the corrected tests | 800 | 131 of 131 | 106 | 1,457,968 | 0 |
+
+Both failures at `51b1bd1` were wrong tests. One expected writes after a power loss beside a stopped node, which is the outage of rule O; its random faults now leave the power loss for the end. In the other, a
+monitor of 0244dab that could not read the newest map took the lead and answered `status` from its own. That test replaces disks against the upgrade instructions, and now upgrades that monitor before it asks.
+The corrected tests pass with seeds 700 to 703. In the expiry scenario at `51b1bd1`, 9 late puts succeeded, 22 were not applied and 9 had an unknown outcome, all truthfully. With the client library of 0244dab, 5 of 5 native scenarios passed, with 101,496 operations.

@@ -1,5 +1,7 @@
 # S3 buckets without locks
 
+The single record and its use of clocks have since been replaced: [s3-bucket-copies.md](s3-bucket-copies.md).
+
 ## Problem
 
 A bucket and its objects are in different groups, and there are no transactions across groups. Three things can go

@@ -1,5 +1,7 @@
 # Multipart uploads on compare-and-swap
 
+Later changes are in [s3-completion.md](s3-completion.md) and [s3-sweeper.md](s3-sweeper.md).
+
 ## Problem
 
 A completion changes two keys, the upload and the object, and must look atomic while it races with an abort, a part

@@ -54,4 +54,4 @@ hardly batched. Not tried: another allocator, reusing coroutine frames, and read
 
 The 64 MiB GET passed 1 GB/s in every run of every version (1,021 to 1,476 MB/s). A single 64 MiB PUT reaches only
 158 MB/s, the same as radosgw. The load generator hashes the body before it sends it, and the gateway then runs SHA-256
-and MD5 on one thread. SDKs upload parts in parallel, so I left it.
+and MD5 on one thread. SDKs upload parts in parallel, so I left it, until [s3-throughput.md](s3-throughput.md).

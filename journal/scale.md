@@ -142,7 +142,7 @@ for each operation; in a profile three fifths of that were in the kernel.
 
 ## With copysets, at three sizes
 
-docs/performance.md has the runs of commit d93c55a, each at the peak's load for a node. Against the runs above, a rack is clean after 2.6 to 4.0 s instead of 11 to 13,
+The sections on its [load](#method-and-load-of-commit-d93c55a) and [stalls](#stalls-of-commit-d93c55a) have the runs of commit d93c55a, each at the peak's load for a node. Against the runs above, a rack is clean after 2.6 to 4.0 s instead of 11 to 13,
 which confirms that [pacing](recovery-pacing.md) was the cause. A crash stalled writes for 220 ms instead of 215 to 460. A silent rack was worse, at 1,032 and 1,114 ms instead of 614 to 983;
 in the second of those the map alone took 945 ms. Percent of each machine's cores in the valid run, in the 2.5 s before the first fault:
 
@@ -166,3 +166,100 @@ Shorter ticks of the batcher did not help. At 160 nodes on an earlier commit, on
   become 10 times as frequent, so this traffic grows with the square of the cluster. It is the first limit; nodes would have to get only their own rows.
 - **A client has a connection to every node** that it uses, and a listing asks all of them.
 - A node's own work does not grow: it has about 40 peers and 3 observers at any size.
+
+## Stalls of commit d93c55a
+
+These are the stalls of the runs at three sizes, before takeovers. Their method and load are [below](#method-and-load-of-commit-d93c55a).
+The last run is void for its generator's lag.
+
+Cells below are the p99 of map to write, the write stall and the read stall, in ms.
+
+| Fault | 160 | 480 | 1,200 | 1,200 | Targets |
+|---|---|---|---|---|---|
+| Node killed | 36, 80, 122 | 54, 145, 73 | 135, 221, 191 | 92, 220, 332 | 30, 80, 30 |
+| It restarts | –, 55, 60 | –, 159, 75 | –, 248, 388 | –, 518, 693 | –, 50, 30 |
+| It flaps again, without peering; worse event | –, 74, 84 | –, 125, 65 | –, 522, 544 | –, 233, 273 | |
+| Node paused | 55, 279, 66 | 79, 361, 81 | 93, 614, 255 | 78, 468, 189 | 30, 350, 30 |
+| Rack goes silent, and its nodes die | 85, 451, 92 | 248, 479, 210 | 224, 1,114, 322 | 213, 1,032, 1,044 | 60, 500, 50 |
+| It restarts | –, 189, 150 | –, 274, 196 | –, 383, 330 | –, 297, 279 | –, 50, 30 |
+
+**The peak is sustained, but every stall target is missed at it.** The longest write took 1.2 s, and the longest read 2.0 s. The targets assume a round
+trip of 2 ms and machines with time to spare. Here a group's longest wait follows the most disturbed machine, and so grows with their number.
+
+**Faults from outside.** 12 nodes on 6 machines of 4 cores, without the batcher, served 1,000 operations a second with objects up to 64 MiB. The machines
+were 12% busy. One run of 170 s had no violation, failed request or false down mark. Stalls are those of the probes, sent every 50 ms.
+
+| One machine, p99 in ms | Write stall | Read stall |
+|---|---|---|
+| Loses power, and its unsynced writes | 157 | 34 |
+| Is cut off with the monitor and etcd leaders | 412 | 16 |
+| Cannot send | 150 | 26 |
+| Is frozen | 137 | 18 |
+| Has a disk of 20 operations a second | 45 | 41 |
+| Loses 5% of its packets for 40 s | 289 | 14 |
+| Clocks of four machines step by an hour | 23 | 12 |
+
+## Takeovers on 60 nodes
+
+Recorded in commit 03ac186, before the [shorter retransmission timeout](packet-loss.md). 12 racks of 5 nodes with 512 groups run on virtual machines of 4 cores, about half busy, with real syncs. Their network is a user-space tunnel with a round trip of 2 ms, and their processors differ. Four more machines
+offer 3,000 operations a second on 4 KiB objects, with [`--faults external`](../docs/testbed.md#several-generators) and a probe of each affected group every 25 ms. Cells list the p99 of 3 runs, in ms. No run had a violation, a failed request or a false
+down mark; 32 to 67 groups in each were taken over without a fault. The target is 25 ms above the control, and bold figures miss it.
+
+| Fault | Write stall | Read stall | Write p99 after 1 s |
+|---|---|---|---|
+| None, on a node's groups | 19, 19, 27 | 12, 17, 22 | 9, 11, 14 |
+| Node killed | 19, 37, 25 | 13, 23, 11 | 11, 18, 16 |
+| Node paused | 36, 37, 34 | 21, 21, 21 | 12, 11, 15 |
+| None, on a rack's groups | 15, 31, 31 | 15, 22, 27 | 10, 14, 14 |
+| Rack cut off | **53**, **59**, **91** | 26, 21, 27 | 13, 18, 13 |
+| It returns | 35, 36, 22 | 19, 30, 21 | 15, 16, 12 |
+| Rack with 50 ms of delay | 40, **64**, **71** | 20, 24, 22 | 14, 19, 17 |
+| Rack loses 5% of its packets | **219**, **344**, **231** | 28, 31, 20 | 26, 48, 40 |
+
+A lost packet cost a write TCP's retransmission timeout of 200 ms. [takeover-trigger.md](takeover-trigger.md) has release 0244dab on the same machines.
+
+## Method and load of commit d93c55a
+
+Commit d93c55a. Each rack of 40 nodes runs on a virtual machine of 8 AMD EPYC cores, with real syncs on its one ext4 disk. Three racks also have a monitor and an etcd member.
+Further machines offer 900 operations a second for each node for 46 s: objects of 128 B, Zipf 0.8. With 1,200 nodes and 20,000 groups that is the peak of 180,000
+writes and 900,000 reads a second.
+
+```sh
+kaskade -c kaskade.toml bench workloads/separate-machines.json --generators 20 --generator I --clients 4 --timeout-s 30 \
+  --faults external --run-id N --start-at UNIX_TIME --record I.record
+```
+
+The network is a user-space tunnel with a round trip of 2 ms, and cannot carry this many packets. Every machine therefore runs
+[`packet_batcher`](../docs/testbed.md#networks-that-are-limited-by-packets), sending every 4 ms and delivering every 2 ms. That adds about 8 ms to a round trip,
+and spares the nodes some wake-ups. A rack goes silent by the end of its batcher. Processors differ between the machines, and their hosts took up to a
+fifth of a rack's CPU time. All runs had 0 violations, 0 failed requests and 0 false down marks. The last is void for its generator's lag.
+
+| Nodes; generator machines | 160; 3 | 480; 8 | 1,200; 20 | 1,200; 20 |
+|---|---|---|---|---|
+| Completed a second | 143,900 | 431,700 | 1,079,200 | 1,079,100 |
+| Generator lag p99, ms | 2.7 | 3.0 | 8.0 | 10.6 |
+| Read p50 and p99, ms | 15, 35 | 15, 42 | 20, 79 | 22, 86 |
+| Write p50 and p99, ms | 27, 52 | 29, 66 | 37, 113 | 42, 115 |
+| Rack machines busy before the first fault, % | 23–64 | 27–83 | 40–89 | 27–90 |
+| Generator machines busy, % | 24–54 | 17–39 | 23–64 | 35–82 |
+| CPU time of the busiest monitor, start included, s | 2.0 | 4.3 | 10.3 | 8.2 |
+| From a rack's return until 3 copies again, s | 1.9 | 2.5 | 4.0 | 2.6 |
+
+In single runs of 6 s without faults, the peak was also sustained with 1 KiB objects. With 4 KiB objects 880,000 a second completed, and 0.6% of the
+requests reached a timeout of 6 s.
+
+## A refill beside clips on limited links
+
+Commit c502ec0, one run: 60 nodes in 12 racks on virtual machines of 4 cores, each with a link of 400 Mbit/s and real syncs. Four gateways served 600 requests a second with the sizes of `workloads/video-sizes.json`.
+A node was killed and drained, and a rack was paused for 8 s during that refill. No request failed, no transfer restarted, and there was no false down mark.
+
+| Figure | Measured |
+|---|---|
+| p99 of 6 KB reads; writes, before the first fault | 11 ms; 23 ms |
+| Write stall of the paused rack; its control | 909 ms; 171 ms |
+| Read stall; its control | 315 ms; 167 ms |
+| The lost node's 151 MB have 3 copies again | 13 s |
+| A second node's 156 MB, without a pause | 9.6 s |
+
+Large puts ran at only 4 to 7 MB/s. Commit f0ebfb3 mostly fixed that ([short-queues.md](short-queues.md)), but this run was not repeated. The checker flagged 3 deletes of keys that were never created, a defect of
+the load generator that has been fixed.

@@ -23,7 +23,7 @@ compilers had shown direct writes 1.7 times as fast as buffered ones, and would 
 
 ## Design
 
-A checkpoint keeps the files of collected segments as spares, and the journal renames one when it starts a segment. The format is unchanged:
+A checkpoint keeps the files of collected segments as spares, and the journal (later also collection) renames one when it starts a segment. The format is unchanged:
 
 - A batch's checksum covers its segment ID, so old batches are invalid under the new name.
 - A spare keeps its old name. To any release it is a segment whose deletion a crash has undone.

@@ -159,3 +159,23 @@ changes, at a load average of about 40:
 Still open, from the first five series: twice a follower stored about 3 MB of appends before its store measured its space again, and twice the repairs that the limit
 allowed were enough. The waits did not shrink, and several runs had them before the first fault: collection in so small a store needs a
 checkpoint for every few segments, and falls behind without a free core.
+
+## Fourth pass: saturation on a real disk
+
+3 nodes of 2 GB on one ext4 disk, 366,000 objects of 4 KB, the mix of `workloads/full-store.json` in a closed loop of 256. The rate fell from 60,000 to 6,500 a second when the stores had filled, and writes took up to 8 s.
+
+I expected the collector's thread to be the limit, but it was mostly idle. Victims return their space only with a checkpoint, which takes 30 to 120 ms, and collection could run only 15 MB ahead of it.
+Once writes had used that up, each victim of 2 MB needed its own checkpoint and freed 0.6 MB. The backlog then refused writes, and the clients' backoff made the long waits.
+
+| Version | Thousand operations a second | Write p99, ms | Longest write, ms |
+|---|---|---|---|
+| Before | 6.2, 6.8, 6.9 | 471–510 | 5,960, 5,510, 8,220 |
+| Three collectors on their own threads, spares for survivors, headroom from the write rate, delayed syncs | 23.6, 36.9, 36.8 | 61, 23, 20 | 688, 615, 378 |
+| And fewer checkpoints, merges that commit 4 MiB at once, and delayed syncs when merges lag (kept) | 40.7, 40.7, 43.6 | 18, 20, 19 | 322, 361, 133 |
+| The kept version on nodes of 7 GB | 63.4, 60.9, 73.5 | 12, 16, 10 | 80, 194, 121 |
+
+Each run lasted 15 s, and the rate is that of the last 10. The first two rows alternated on one machine, and the last two on another. The host disturbed the first run of the second row. I did not measure the changes of a row one by one.
+
+- **Headroom that follows the current rate stays at its minimum**, because the lack of it is what lowers the rate. The first version did that, and on a busy machine still collapsed. It now starts from the long checkpoints of a store that is not full yet, and shrinks slowly.
+- **Headroom costs copying.** Under this load it takes its limit, a quarter of the space that is not live. The disk then writes 1.2 GB/s of the 1.5 that it can, so little is left to gain without less copying.
+- **Freeing space is paced too.** After a bulk delete, a checkpoint deleted all its victims at once, and the disk discards about 4 GB/s. They now become spares, which shrink in steps of 8 MiB.

@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} groups do not serve. Run kaskade status, then kaskade explain GROUP."
+      - alert: KaskadeNodeAwaited
+        expr: max by (node) (kaskade_monitor_waiting_groups and on (instance) kaskade_monitor_leader == 1) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups wait for node {{ $labels.node }}. Start it, or run kaskade trust-disks."
       - alert: KaskadeNoLeadingMonitor
         expr: absent(kaskade_monitor_leader == 1)
         for: 30s
@@ -21,11 +27,22 @@ groups:
         annotations:
           summary: No monitor leads, so the groups of a node that fails will not fail over.
       - alert: KaskadeMapStoreUnreachable
-        expr: kaskade_monitor_map_store_ok == 0
+        expr: kaskade_monitor_map_store{state!~"ok|no_space"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Monitor {{ $labels.instance }} cannot reach etcd, or etcd lacks the newest epoch."
+          summary: "Monitor {{ $labels.instance }} finds etcd {{ $labels.state }}, so it cannot fail over. Run kaskade status."
+      - alert: KaskadeMapStoreOutOfSpace
+        expr: max(kaskade_monitor_map_store{state="no_space"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The NOSPACE alarm of etcd is active, so the map cannot change. Compact, defragment and disarm it.
+      - alert: KaskadeGroupsHeld
+        expr: max(kaskade_monitor_held_groups and on (instance) kaskade_monitor_leader == 1) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups cannot fail over until the nodes that kaskade status names have reported."
       - alert: KaskadeNodesFull
         expr: kaskade:nodes{state="full"} > 0
         for: 1m

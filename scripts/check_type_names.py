@@ -27,7 +27,7 @@ def list_type_names(path: pathlib.Path) -> Iterator[str]:
 
 def main() -> int:
     paths_by_name = collections.defaultdict(set)
-    for directory in ("include", "src", "tests"):
+    for directory in ("include", "src", "tests", "tools"):
         for path in (ROOT / directory).rglob("*"):
             if path.suffix in (".h", ".cc"):
                 for name in list_type_names(path):

@@ -48,11 +48,8 @@
 #define POSITION(term, index) (8 * (term) + (index))
 #define TERM_OF(position) ((position) / 8)
 #define INDEX_OF(position) ((position) % 8)
-#define BIT(node) (1 << (node))
-#define HAS(set, node) (((set) & BIT(node)) != 0)
-#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
-#define HAS_PAIR(set, voters) (COUNT((set) & (voters)) >= 2)
-#define IS_BLOCKING(set, voters) (COUNT((set) & (voters)) >= COUNT(voters) - 1)
+
+#include "sets.pml"
 
 /* The map, by row version. */
 byte newest_version;
@@ -352,12 +349,6 @@ inline add_row(term, voters) {
 }
 
 #include "reads.pml"
-
-/* Runs `action` for one of the values 0 to 7 that satisfy `guard`. */
-#define OPTION(guard, action, value) :: d_step { guard(node, value) -> action(node, value) }
-#define OPTIONS(guard, action)                                                                            \
-  OPTION(guard, action, 0) OPTION(guard, action, 1) OPTION(guard, action, 2) OPTION(guard, action, 3)     \
-  OPTION(guard, action, 4) OPTION(guard, action, 5) OPTION(guard, action, 6) OPTION(guard, action, 7)
 
 /* Nodes 1 and 2 are interchangeable until a row or a mark tells them apart, so only node 1 needs to go first. */
 #define IS_SYMMETRIC                                                                    \

@@ -59,6 +59,14 @@ struct ListPage {
   bool truncated = false;           // More keys may follow the last of `objects`.
 };
 
+struct KeyLocation {
+  // Of two writes to keys of one group, the one that commits later has the greater version.
+  uint32_t group = 0;
+  // 0 unless an operator has accepted the loss of the group's copies. Then writes whose version has a lower term may be
+  // missing, and all later writes have this term or a higher one.
+  uint64_t lineage = 0;
+};
+
 // A put of unknown size with bounded memory. Make one call at a time. Destruction before Finish abandons the put.
 class Upload {
  public:
@@ -101,6 +109,14 @@ class Client {
 
   // Runs `task` on the client's thread at `time` or soon after. Tasks pending at destruction are dropped.
   virtual void Schedule(std::chrono::steady_clock::time_point time, std::function<void()> task) = 0;
+
+  // Answers from the client's map, without a request. The result is at least as new as every completed read of `key`.
+  virtual void Locate(std::string key, Callback<Result<KeyLocation>> done) = 0;
+
+  // Like List, but a key that contains `delimiter` after the prefix has a common prefix, which ends with that
+  // delimiter. A page has one object, any one, for each common prefix, and none for that of `options.start_after`. A
+  // truncated page may have fewer objects than the limit, but not none. An empty `delimiter` matches no key.
+  virtual void ListDelimited(ListOptions options, std::string delimiter, Callback<Result<ListPage>> done) = 0;
 };
 
 }  // namespace kaskade

@@ -30,6 +30,10 @@ struct Condition {
 
 using Metadata = std::map<std::string, std::string>;
 
+// A full disk admits a conditional put whose first metadata entry has this name and an empty value, within the limits
+// of docs/client.md. It is for records that must change before space can be freed.
+inline constexpr const char* kReclaimMetadataName = ".reclaim";
+
 struct ObjectInfo {
   std::string key;
   Version version;

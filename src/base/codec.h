@@ -94,6 +94,8 @@ class Encoder {
     return Buffer(end, static_cast<std::underlying_type_t<T>>(value));
   }
 
+  char* Buffer(char* end, IsEpochNumber auto number) { return Buffer(end, number.value()); }
+
   char* Buffer(char* end, std::string_view value) { return BufferBytes(Buffer(end, value.size()), value); }
   char* Buffer(char* end, const std::string& value) { return Buffer(end, std::string_view(value)); }
 
@@ -151,6 +153,10 @@ class Decoder {
   explicit Decoder(std::string_view input, const Bytes* owner = nullptr, const Bytes* attachment = nullptr)
       : input_(input), owner_(owner), attachment_(attachment) {}
 
+  // Makes a sequence malformed if its elements would take more than `size` bytes of memory. An element may take 30
+  // times the size of its encoding.
+  void LimitSequenceMemory(size_t size) { max_sequence_memory_ = size; }
+
   bool ok() const { return ok_; }
   bool HasUnusedAttachment() const { return attachment_ != nullptr; }
   std::string_view remaining() const { return input_; }
@@ -174,6 +180,13 @@ class Decoder {
     std::underlying_type_t<T> number = 0;
     Read(number);
     value = static_cast<T>(number);
+  }
+
+  template <IsEpochNumber T>
+  void Read(T& number) {
+    uint64_t value = 0;
+    Read(value);
+    number = T(value);
   }
 
   [[gnu::noinline]] void Read(std::string& value) { value = ReadView(); }
@@ -208,6 +221,7 @@ class Decoder {
     Read(count);
     values.clear();
     if (count > input_.size() || count > values.max_size()) return Fail();
+    if (count * sizeof(typename T::value_type) > max_sequence_memory_) return Fail();
     for (size_t index = 0; index < count && ok_; ++index) Read(values.emplace_back());
   }
 
@@ -271,6 +285,7 @@ class Decoder {
   std::string_view input_;
   const Bytes* owner_;
   const Bytes* attachment_;
+  size_t max_sequence_memory_ = SIZE_MAX;
   bool ok_ = true;
 };
 

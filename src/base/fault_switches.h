@@ -17,9 +17,11 @@ struct FaultSwitches {
   std::atomic<uint32_t> sync_delay_us;  // If not 0, replaces the configured sync delay.
   std::atomic<bool> drop_incoming;
   std::atomic<bool> drop_outgoing;
-  std::atomic<bool> disk_full;           // The disk has no free space beyond what the store frees from now on.
-  std::atomic<bool> drop_peer_messages;  // A node drops the messages of other nodes, but not of monitors and clients.
-  std::atomic<bool> accuse_peers;        // A node reports all its peers as crashed.
+  std::atomic<bool> disk_full;             // The disk has no free space beyond what the store frees from now on.
+  std::atomic<bool> drop_peer_messages;    // A node drops the messages of other nodes, but not of monitors and clients.
+  std::atomic<bool> accuse_peers;          // A node reports all its peers as crashed.
+  std::atomic<uint32_t> network_delay_us;  // One way. Replaces the configured delay if it is longer.
+  std::atomic<uint32_t> link_kbit_per_s;   // If not 0, limits the traffic in each direction.
 };
 
 // Maps `path`, creating it with zeros if it does not exist.

@@ -48,7 +48,7 @@ struct LogEntry {
 
   bool LacksPayload() const { return !payload && record.HasInlinePayload() && record.size != 0; }
   LogIndex index() const { return record.position.index; }
-  Epoch term() const { return record.position.term; }
+  Term term() const { return GetTerm(record.position); }
 };
 
 // The outcome of a committed request, retained so that a retry is not applied again.
@@ -60,6 +60,9 @@ struct RequestResult {
 
   bool operator==(const RequestResult&) const = default;
 };
+
+// The lineage of a copy that damage may have cost some records. It has its position and what is left of them.
+inline constexpr Epoch kDamagedLineage = UINT64_MAX - 1;
 
 // A group's applied state, apart from its records.
 struct GroupSnapshot {

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "admin/admin_client.h"
 #include "cli/command.h"
+#include "client/admin/admin_client.h"
 
 namespace kaskade {
 
@@ -35,5 +35,6 @@ void AddMonitorCommands(CommandLine& command_line);
 void AddStatusCommands(CommandLine& command_line);
 void AddMembershipCommands(CommandLine& command_line);
 void AddRecoveryCommands(CommandLine& command_line);
+void AddTrustCommand(CommandLine& command_line);
 
 }  // namespace kaskade

@@ -85,11 +85,12 @@ void AddRunCommand(CommandLine& command_line) {
                      "Start the workload's cluster here, unless -c names a running one");
   AddOutputOptions(command, arguments->outputs);
   AddPeeringOptions(command, options.serial_steps);
+  AddChoice<Interface>(command, "--interface", options.interface,
+                       {{"native", Interface::kNative}, {"s3", Interface::kS3}},
+                       "Use the client library (default), or the gateway that s3.env beside the configuration names");
   AddChoice<ReadPolicy>(command, "--read-policy", options.client.read_policy,
                         {{"pair", ReadPolicy::kPair}, {"primary", ReadPolicy::kPrimary}},
                         "Read from two voters or from the primary (default: pair)");
-  command.add_option("--read-lease-ms", options.read_lease_ms, "Answer primary reads under a lease (default 0: none)")
-      ->check(CLI::Range(0, 60'000));
   command.add_option("--stand-in-voters", options.stand_in_voters,
                      "Whether stand-ins replace evicted voters: true or false");
   command.add_option("--clients", options.client_count, "Clients, each with a thread (default: by rate and cores)")

@@ -45,8 +45,6 @@ void AddStartCommand(CommandLine& command_line, CLI::App& parent) {
   command.add_option("--sync-delay-ms", arguments->sync_delay_ms, "Delay injected into every sync (default 0)");
   command.add_option("--network-delay-ms", arguments->network_delay_ms, "One-way delay of every message (default 0)");
   command.add_option("--capacity-bytes", options.capacity_bytes, "Disk size of each node (default: the file system's)");
-  command.add_option("--read-lease-ms", options.read_lease_ms, "Read lease of a new cluster (default 0: none)")
-      ->check(CLI::Range(0, 60'000));
   command
       .add_option("--stand-in-voters", options.stand_in_voters,
                   "Whether a new cluster replaces evicted voters by stand-ins")
@@ -58,13 +56,38 @@ void AddStartCommand(CommandLine& command_line, CLI::App& parent) {
   command.add_flag("--s3", options.with_gateway, "Also start an S3 gateway, and write DIR/s3.env");
 }
 
+// The options of `cluster fault` that belong to one action each.
+struct FaultParameters {
+  std::optional<double> sync_delay_ms;
+  std::optional<double> network_delay_ms;
+  std::optional<double> mbit_per_s;
+};
+
+Status ApplyParameters(const FaultParameters& parameters, Fault& fault) {
+  const auto apply = [&](const char* name, std::optional<double> value, FaultAction action, auto convert,
+                         uint32_t& field) -> Status {
+    if (value && fault.action != action) {
+      return MakeError(StatusCode::kInvalidArgument, "only {} takes {}", GetActionName(action), name);
+    }
+    const Result<uint32_t> converted = value ? convert(name, *value) : field;
+    if (converted.ok()) field = *converted;
+    return converted.status();
+  };
+  using enum FaultAction;
+  KASKADE_RETURN_IF_ERROR(
+      apply("--sync-delay-ms", parameters.sync_delay_ms, kSlowDisk, ConvertDelayToMicroseconds, fault.sync_delay_us));
+  KASKADE_RETURN_IF_ERROR(apply("--network-delay-ms", parameters.network_delay_ms, kSlowNetwork,
+                                ConvertDelayToMicroseconds, fault.network_delay_us));
+  return apply("--mbit-per-s", parameters.mbit_per_s, kLimitLink, ConvertRateToKilobits, fault.link_kbit_per_s);
+}
+
 void AddFaultCommand(CommandLine& command_line, CLI::App& parent) {
   struct Arguments {
     std::string directory;
     std::string action;
     std::string target;
     std::string direction;
-    std::optional<double> sync_delay_ms;
+    FaultParameters parameters;
     uint64_t seed = std::random_device()();
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -72,22 +95,22 @@ void AddFaultCommand(CommandLine& command_line, CLI::App& parent) {
       command_line.AddCommand(parent, "fault", "Inject a fault into the cluster in DIR, or end one", [arguments] {
         Result<Fault> fault = ParseFault(arguments->action, arguments->target, arguments->direction);
         if (!fault.ok()) return fault.status();
-        std::optional<uint32_t> sync_delay_us;
-        KASKADE_RETURN_IF_ERROR(ConvertDelay("--sync-delay-ms", arguments->sync_delay_ms, sync_delay_us));
-        if (sync_delay_us && fault->action != FaultAction::kSlowDisk) {
-          return MakeError(StatusCode::kInvalidArgument, "only slow-disk takes --sync-delay-ms");
-        }
-        fault->sync_delay_us = sync_delay_us.value_or(fault->sync_delay_us);
+        KASKADE_RETURN_IF_ERROR(ApplyParameters(arguments->parameters, *fault));
         fault->seed = arguments->seed;
         const Result<ClusterLayout> layout = ClusterLayout::Load(arguments->directory);
         return layout.ok() ? ApplyFault(*layout, *fault) : layout.status();
       });
   command.add_option("DIR", arguments->directory, "The cluster's directory")->required();
   command.add_option("ACTION", arguments->action, ListActionNames())->required();
-  command.add_option("TARGET", arguments->target, "node:N, rack:N, monitor:N, monitor:leader or all")->required();
+  command.add_option("TARGET", arguments->target, "node:N, rack:N, monitor:N, monitor:leader, gateway or all")
+      ->required();
   command.add_option("--direction", arguments->direction,
                      "For isolate and heal: only the traffic that goes in, or out");
-  command.add_option("--sync-delay-ms", arguments->sync_delay_ms, "For slow-disk: the delay of a sync (default 1000)");
+  FaultParameters& parameters = arguments->parameters;
+  command.add_option("--sync-delay-ms", parameters.sync_delay_ms, "For slow-disk: the delay of a sync (default 1000)");
+  command.add_option("--network-delay-ms", parameters.network_delay_ms,
+                     "For slow-network: the one-way delay (default 100)");
+  command.add_option("--mbit-per-s", parameters.mbit_per_s, "For limit-link: the rate in each direction (default 10)");
   command.add_option("--seed", arguments->seed, "For corrupt and power-loss: selects the damage (default: random)");
 }
 

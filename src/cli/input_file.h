@@ -8,7 +8,7 @@
 
 #include "base/file_descriptor.h"
 #include "cli/progress_meter.h"
-#include "library/blocking_upload.h"
+#include "client/library/blocking_upload.h"
 
 namespace kaskade {
 

@@ -5,7 +5,7 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
-#include "monitor_process/monitor_process.h"
+#include "monitor/process/monitor_process.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {

@@ -15,6 +15,7 @@
 #include "cli/object_format.h"
 #include "cli/output_file.h"
 #include "cli/progress_meter.h"
+#include "cli/restore_command.h"
 #include "client/object_codec.h"
 #include "kaskade/blocking.h"
 #include "kaskade/client.h"
@@ -35,6 +36,7 @@ struct Arguments {
   std::string file;
   double timeout_s = ClientOptions().timeout / 1.0s;
   bool json = false;
+  bool is_dry_run = false;
   bool if_absent = false;
   std::optional<std::string> if_version;
   std::vector<std::string> metadata;
@@ -132,6 +134,12 @@ Status RunRemove(Client& client, const Arguments& arguments) {
       arguments, WaitForCallback<Result<Version>>([&](auto done) { client.Delete(arguments.key, *condition, done); }));
 }
 
+Status RunRestore(Client& client, const Arguments& arguments) {
+  const Result<ObjectInfo> info = RestorePreviousValue(client, arguments.key, arguments.is_dry_run);
+  if (!info.ok()) return info.status();
+  return PrintOutput(arguments.json ? FormatObjectJson(*info) + "\n" : FormatObjectText(*info));
+}
+
 std::string FormatListEntry(const Arguments& arguments, const ObjectInfo& info, bool is_terminal) {
   if (arguments.json) return FormatObjectJson(info) + "\n";
   std::string entry;
@@ -205,6 +213,10 @@ void AddObjectCommands(CommandLine& command_line) {
   add_command("rm", "Delete an object", RunRemove)
       .add_option("--if-version", arguments->if_version, "Only delete this version")
       ->type_name("TERM.INDEX");
+
+  add_command("restore-previous", "Replace a version whose data was lost by the value that the key had before",
+              RunRestore)
+      .add_flag("--dry-run", arguments->is_dry_run, "Only show that value's size, checksum and metadata");
 
   CLI::App& list = add_command("ls", "List keys in bytewise order", RunList);
   list.add_option("PREFIX", arguments->list.prefix, "Only keys that start with this");

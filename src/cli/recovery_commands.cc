@@ -4,10 +4,10 @@
 #include <memory>
 #include <ranges>
 
-#include "admin/loss_assessment.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
+#include "client/admin/loss_assessment.h"
 #include "map/node_selection.h"
 #include "wire/admin_json.h"
 
@@ -17,6 +17,7 @@ namespace {
 using nlohmann::json;
 
 constexpr double kDefaultRebuildTimeoutSeconds = 30;
+constexpr Duration kLostNodeTimeout = 500ms;
 constexpr const char* kConfirmation = "lose data";
 
 struct LossOptions {
@@ -40,9 +41,11 @@ json DescribeLoss(const LossAssessment& assessment) {
     json& group = result["groups"].emplace_back(json{{"group", lost.group}, {"survivor", nullptr}});
     if (lost.survivors.empty()) continue;
     const GroupInspection& best = lost.survivors[0];
-    group["survivor"] = {
-        {"node", best.member.node},      {"was_voter", lost.has_surviving_voter}, {"last_term", best.last.term},
-        {"last_index", best.last.index}, {"missing_count", best.missing_count},   {"missing_keys", best.missing_keys}};
+    group["survivor"] = {{"node", best.member.node},           {"was_voter", lost.has_surviving_voter},
+                         {"was_catching_up", lost.is_partial}, {"last_term", best.last.term},
+                         {"last_index", best.last.index},      {"missing_count", best.missing_count},
+                         {"missing_keys", best.missing_keys},  {"is_damaged", lost.is_damaged}};
+    group["has_newer_damaged_copy"] = lost.has_newer_damaged_copy;
   }
   return result;
 }
@@ -54,6 +57,13 @@ std::string FormatGroupLoss(const LostGroup& lost) {
       fmt::format("restarts from node {} at term {} index {}; {}", best.member.node, best.last.term, best.last.index,
                   lost.has_surviving_voter ? "the last writes before the failure may be lost"
                                            : "that node was not a voter, so all writes since it fell behind are lost");
+  if (lost.is_partial) text += "; it was catching up, so it may lack older objects or hold outdated versions";
+  if (lost.is_damaged) {
+    text +=
+        "; THAT COPY IS DAMAGED, so it may lack objects, show deleted keys or outdated versions, or hold objects "
+        "without their metadata and with term 0 in their version";
+  }
+  if (lost.has_newer_damaged_copy) text += "; the later writes on a damaged copy will be erased";
   if (best.missing_count > 0) text += fmt::format("; it lacks the data of {} objects", best.missing_count);
   if (!best.missing_keys.empty()) text += fmt::format(", such as {}", EscapeText(best.missing_keys[0]));
   return text;
@@ -74,6 +84,22 @@ std::string FormatLoss(const LossAssessment& assessment) {
   return text;
 }
 
+// The map shows a failure only after its detection, and the operator may have taken long to confirm. So the members are
+// asked again, and must give the same `assessment`.
+Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
+                          const LossAssessment& assessment) {
+  std::map<NodeId, std::vector<GroupId>> requests;
+  for (const NodeId node : lost_nodes) requests[node] = {};
+  if (const auto replies = session.client.InspectNodes(requests, kLostNodeTimeout); !replies.empty()) {
+    return MakeError(StatusCode::kConditionFailed, "node {} is marked down but answers, so it is not lost",
+                     replies.begin()->first);
+  }
+  const Result<LossAssessment> current = AssessLoss(session.client, map, lost_nodes, session.timeout);
+  KASKADE_RETURN_IF_ERROR(current.status());
+  if (MakeDeclareLostRequest(*current) == MakeDeclareLostRequest(assessment)) return {};
+  return MakeError(StatusCode::kConditionFailed, "the surviving copies have changed since they were shown; try again");
+}
+
 Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
@@ -88,6 +114,7 @@ Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   }
   fmt::print(stderr, "{}\n", FormatLoss(*assessment));
   KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
+  KASKADE_RETURN_IF_ERROR(ConfirmWithMembers(session, *map, *nodes, *assessment).AddContext("nothing was changed"));
   const Result<json> reply = session.CallMonitor(MakeDeclareLostRequest(*assessment));
   KASKADE_RETURN_IF_ERROR(reply.status());
   result.update(*reply);

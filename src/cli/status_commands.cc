@@ -64,9 +64,16 @@ std::string FormatMonitors(const json& status) {
   std::string text = fmt::format("{} of {} up, monitor {} leads", count - down.size(), count,
                                  status.at("leader_index").get<uint32_t>());
   if (!down.empty()) text += fmt::format("\n  down     {}", FormatNodeList(down));
-  if (status.at("map_store") == "unavailable") text += "\n  etcd does not answer, so no failover can happen";
+  const std::string cause = EscapeText(status.value("map_store_error", "no reply"));
+  if (status.at("map_store") == "unavailable") text += "\n  etcd does not answer, so the map cannot change: " + cause;
+  if (status.at("map_store") == "no_space") {
+    text +=
+        "\n  etcd is out of space (NOSPACE alarm), so the map cannot change; compact and defragment it, and run "
+        "`etcdctl alarm disarm`";
+  }
+  if (status.at("map_store") == "corrupted") text += "\n  etcd holds damaged data, so the map cannot change: " + cause;
   if (status.at("map_store") == "behind")
-    text += "\n  etcd has lost epochs, so no failover can happen; run `kaskade rebuild-map`";
+    text += "\n  etcd has lost epochs, so the map cannot change; run `kaskade rebuild-map`";
   if (status.at("map_store") == "unverified") {
     text += fmt::format(
         "\n  etcd may have lost epochs; start the nodes {}, or name the destroyed ones to `kaskade rebuild-map`",
@@ -85,6 +92,24 @@ std::string FormatGroups(const json& status, const ClusterHealth& health) {
   if (const std::vector<GroupId> groups = status.at("first_unavailable_groups"); !groups.empty()) {
     text += fmt::format("\n  try `kaskade explain GROUP` on {}", fmt::join(groups, ", "));
   }
+  std::vector<NodeId> awaited_nodes;
+  size_t waiting_count = 0;
+  for (const json& awaited : status.value("awaited_nodes", json::array())) {
+    awaited_nodes.push_back(awaited.at("node"));
+    waiting_count += awaited.at("groups").size();
+  }
+  if (waiting_count > 0) {
+    text += fmt::format(
+        "\n  {} wait for the nodes {}, since other voters cannot prove their disks intact; start them, or see "
+        "`kaskade trust-disks`",
+        waiting_count, FormatNodeList(awaited_nodes));
+  }
+  if (const size_t count = status.value("held_group_count", size_t{0}); count > 0) {
+    text += fmt::format("\n  {} get no new primary until the nodes {} confirm that etcd has lost no epoch", count,
+                        FormatNodeList(status.at("unreported_nodes")));
+  }
+  if (const size_t count = status.value("full_group_count", size_t{0}); count > 0)
+    text += fmt::format("\n  {} refuse puts for lack of space; delete objects or add nodes", count);
   if (health.handoff_count > 0)
     text += fmt::format("\n  {} are not led by their preferred primary", health.handoff_count);
   return text;
@@ -108,6 +133,7 @@ Result<json> FetchStatus(const AdminSession& session) {
   const json request = {{"command", "status"}};
   Result<json> status = session.CallMonitor(request);
   if (!status.ok() || session.prints_json || status->at("first_unavailable_groups").empty()) return status;
+  if (!status->at("is_map_store_ok")) return status;
   // The status is shown even if some nodes do not report.
   std::ignore = session.client.WaitForHealth([](const ClusterHealth&) { return true; }, kReportTimeout);
   return session.CallMonitor(request);
@@ -126,11 +152,14 @@ Status ShowStatus(const AdminSession& session) {
     available_bytes += node.at("available_bytes").get<double>();
   }
   const char* summary = health.IsServing() ? "serving, but not clean" : "NOT SERVING ALL GROUPS";
+  if (health.IsClean()) summary = "clean";
+  if (health.IsServing() && status->value("full_group_count", 0) > 0) summary = "FULL, REFUSING PUTS";
+  if (!health.is_map_store_ok) summary = "THE MAP CANNOT CHANGE, and this report may be outdated";
   session.PrintResult(
       *status, fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"
                            "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available",
-                           health.IsClean() ? "clean" : summary, status->at("maintenance") ? ", in maintenance" : "",
-                           health.epoch, FormatMonitors(*status), health.up_node_count, health.node_count,
+                           summary, status->at("maintenance") ? ", in maintenance" : "", health.epoch,
+                           FormatMonitors(*status), health.up_node_count, health.node_count,
                            FormatNodeConditions(status->at("nodes")), FormatGroups(*status, health),
                            FormatRecovery(*status, health), used_bytes / kGibibyte, available_bytes / kGibibyte));
   return {};
@@ -144,8 +173,8 @@ json DescribeRow(const ClusterMap& map, GroupId group) {
   };
   return {{"epoch", map.epoch},
           {"group", group},
-          {"row_version", row.version},
-          {"term", row.term},
+          {"row_version", row.version.value()},
+          {"term", row.term.value()},
           {"primary", row.primary.node},
           {"voters", list_nodes(row.voters)},
           {"targets", std::vector<NodeId>(row.targets.begin(), row.targets.end())},
@@ -208,6 +237,10 @@ Status ExplainGroup(const AdminSession& session, GroupId group) {
                           copy.last.term, copy.last.index, copy.missing_count);
     } else if (requests.contains(node)) {
       text += reply == replies.end() ? "\n    does not answer" : "\n    does not store the group";
+      if (const Status connection = session.client.GetConnectionStatus(MakeNodePeer(node)); !connection.ok()) {
+        member["connection_error"] = connection.message();
+        text += ": " + connection.message();
+      }
     }
     (*result)["members"].push_back(member);
   }

@@ -12,5 +12,12 @@ TEST(AdaptiveDelayTest, IgnoresASlowMinority) {
   EXPECT_LT(delay.GetDelay(), 4500us);
 }
 
+TEST(AdaptiveDelayTest, LeavesItsInitialValueWithinAFewSamples) {
+  AdaptiveDelay delay(ClientCoreOptions().write_hedge_delay);
+  for (int index = 0; index < 6; ++index) delay.AddSample(2ms);
+  EXPECT_GT(delay.GetDelay(), 4ms);
+  EXPECT_LT(delay.GetDelay(), 7ms);
+}
+
 }  // namespace
 }  // namespace kaskade

@@ -13,21 +13,20 @@
 namespace kaskade {
 namespace {
 
-constexpr const char* kOverloadMessage = "overload: the request could not start before its timeout, and was not sent";
-
 Status MakeCancellation() { return {StatusCode::kCancelled, "the client was closed"}; }
 
 }  // namespace
 
 ClientContext::ClientContext(const Clock& driver_clock, Network& driver_network, const ClientCoreOptions& core_options,
-                             uint64_t seed)
+                             uint64_t seed, std::shared_ptr<ClientMemory> client_memory)
     : clock(driver_clock),
       network(driver_network),
       options(core_options),
+      memory(std::move(client_memory)),
       random(seed),
-      health(clock, network, options, map),
-      map_cache(clock, network, options, map, health, random),
       read_hedge_delay(options.read_hedge_delay),
+      health(clock, network, options, map, read_hedge_delay),
+      map_cache(clock, network, options, map, health, random),
       write_hedge_delay(options.write_hedge_delay),
       list_limiter(options.list_request_interval * (options.list_request_burst - 1)),
       client_id_(std::max<uint64_t>(random.DrawBits(), 1)),
@@ -39,6 +38,7 @@ ClientContext::~ClientContext() {
   for (const std::shared_ptr<ClientOperation>& operation : slots_) {
     if (!operation) continue;
     operation->unlink();
+    operation->LeaveScope();
     operation->DropCallbacks();
   }
 }
@@ -48,47 +48,88 @@ void ClientContext::StartOperation(std::shared_ptr<ClientOperation> operation) {
     KASKADE_CHECK(slots_.size() < (size_t{1} << kSlotBits));
     free_slots_.push_back(static_cast<uint32_t>(slots_.size()));
     slots_.emplace_back();
+    is_slot_active_.emplace_back();
   }
   ClientOperation& started = *operation;
   started.slot_ = free_slots_.back();
   free_slots_.pop_back();
   slots_[started.slot_] = std::move(operation);
-  if (cancelled_) return;  // Poll fails it.
-  if (started.GetAdmissionKind()) {
-    started.ticket_ = admission_queue_.TryAdmit();
-    if (!started.ticket_) admission_queue_.Push(slots_[started.slot_], started.deadline_);
-  }
-  if (started.ticket_) health.RecordRequest();
+  is_slot_active_[started.slot_] = true;
+  JoinActiveScope(started);
   AdvanceOperation(started);
 }
 
-void ClientContext::AdmitOperations() {
-  // Queued operations have no timer, since the timer wheel would revisit each of them several times a second.
-  while (const auto expired = admission_queue_.PopExpired()) {
-    if (!(*expired)->IsRunning()) continue;
-    (*expired)->Fail(map_cache.HasMap() ? Status(StatusCode::kUnavailable, kOverloadMessage)
-                                        : map_cache.GetBootstrapStatus());
-  }
-  while (const auto admitted = admission_queue_.Pop()) {
-    const auto& [operation, ticket] = *admitted;
-    if (!operation->IsRunning()) {
-      admission_queue_.Release(ticket, std::nullopt);
-      continue;
+void ClientContext::JoinActiveScope(ClientOperation& operation) {
+  if (operation.scope_ || !operation.IsRunning()) return;
+  operation.scope_ = CancellationScope::GetActive();
+  if (!operation.scope_) return;
+  if (!operation.scope_->IsCancelled()) return operation.scope_->Add(operation);
+  Defer([cancelled = slots_[operation.slot_]] {
+    if (cancelled->IsRunning()) cancelled->Fail(cancelled->scope_->GetCause());
+  });
+}
+
+void ClientContext::WatchNode(ClientOperation& operation, NodeId node) {
+  operation.watcher_hook_.unlink();
+  watchers_.resize(std::max(watchers_.size(), map.nodes.size()));
+  if (node < watchers_.size()) watchers_[node].push_back(operation);
+}
+
+void ClientContext::AdvanceWatchers() {
+  for (const NodeId node : health.TakeCheckedNodes()) {
+    if (node >= watchers_.size()) continue;
+    ClientOperation::WatcherList watchers;
+    watchers.swap(watchers_[node]);
+    while (!watchers.empty()) {
+      ClientOperation& operation = watchers.front();
+      WatchNode(operation, node);
+      AdvanceOperation(operation);
     }
-    KASKADE_COVER("client_admits_queued_request");
-    operation->ticket_ = ticket;
-    health.RecordRequest();
-    AdvanceOperation(*operation);
   }
+}
+
+void ClientContext::AdmitOperations() {
+  while (AdmissionTicket* ticket = admission_.AdmitNext()) {
+    KASKADE_COVER("client_admits_queued_request");
+    auto& operation = static_cast<ClientOperation&>(*ticket);
+    is_slot_active_[operation.slot_] = true;
+    operation.unlink();
+    AdvanceOperation(operation);
+  }
+  // This comes second, since a stalled group needs a queued request as its probe.
+  // The count is fixed first, since a callback may queue its request again.
+  for (size_t count = admission_.GetQueuedCount() + 1; count > 0; --count) {
+    AdmissionTicket* ticket = admission_.FindExcessRequest();
+    if (ticket == nullptr) break;
+    static_cast<ClientOperation*>(ticket)->Cancel(MakeError(
+        StatusCode::kUnavailable, "overload: {} queued requests fill the client's memory, and this one was not sent",
+        admission_.GetQueuedCount()));
+  }
+  while (!buffer_queue.empty()) {
+    TransferTicket& ticket = buffer_queue.front();
+    AdvanceOperation(*ticket.operation);
+    if (ticket.IsQueued()) break;
+  }
+  for (const RequestKind kind : {RequestKind::kRead, RequestKind::kWrite}) {
+    while (TransferTicket* ticket = GetTransferWindow(kind).TakeNext()) AdvanceOperation(*ticket->operation);
+  }
+}
+
+uint64_t ClientContext::LimitReadLength(uint64_t length) {
+  const uint64_t inline_limit = map.settings.inline_limit;
+  if (length <= inline_limit) return length;
+  const uint64_t size = std::max(GetTransferWindow(RequestKind::kRead).GetMaxUnleasedSize(), inline_limit);
+  return size >= length ? length : size - ((size - inline_limit) % kAllOrNothingLengthStep) + 1;
 }
 
 void ClientContext::StopOperation(ClientOperation& operation) {
   if (!operation.IsRunning()) return;
   operation.unlink();
-  if (operation.ticket_) {
-    admission_queue_.Release(*operation.ticket_,
-                             clock.now < operation.deadline_ ? operation.GetAdmissionKind() : std::nullopt);
-  }
+  operation.watcher_hook_.unlink();
+  operation.LeaveScope();
+  const bool is_cancelled = cancelled_ || (operation.scope_ && operation.scope_->IsCancelled());
+  admission_.Remove(operation, !is_cancelled && clock.now < operation.deadline_);
+  is_slot_active_[operation.slot_] = false;
   stopped_operations_.push_back(std::move(slots_[operation.slot_]));
   free_slots_.push_back(std::exchange(operation.slot_, ClientOperation::kNoSlot));
 }
@@ -102,25 +143,70 @@ void ClientContext::DestroyStoppedOperations() {
 }
 
 void ClientContext::AdvanceOperation(ClientOperation& operation) {
-  if (!operation.IsRunning() || cancelled_ || !operation.ticket_) return;
+  // Poll fails a cancelled operation.
+  if (!operation.IsRunning() || cancelled_ || (operation.scope_ && operation.scope_->IsCancelled())) return;
+  if (!operation.IsSubmitted() && map_cache.HasMap()) {
+    if (std::optional<RequestDescription> request = operation.DescribeRequest()) {
+      const GroupRow& row = map.groups[request->group];
+      const auto is_reachable = [&](Member voter) { return map_cache.IsReachable(voter, row); };
+      request->lacks_quorum = std::ranges::count_if(row.voters, is_reachable) < 2;
+      admission_.Submit(operation, *request);
+      is_slot_active_[operation.slot_] = !operation.IsQueued();
+    }
+  }
+  if (!operation.IsQueued() && clock.now >= operation.GetLeaseEnd()) admission_.ExtendOrEndLease(operation);
+  if (operation.IsQueued()) return SetQueueTimer(operation);
   operation.wake_time_ = kNever;
+  const CancellationScope::Activation activation(operation.scope_.get());
   if (map_cache.HasMap()) operation.Advance();
   if (!operation.IsRunning()) return;
-  const TimePoint time = std::min(operation.wake_time_, operation.deadline_);
+  const TimePoint time = std::min({operation.wake_time_, operation.deadline_, operation.GetLeaseEnd()});
   if (!operation.is_linked() || time != operation.expiry_time) timers_.SetTimer(operation, time);
 }
 
+// A request that started just before its deadline would probably time out in flight. That would waste the work of the
+// nodes, and leave the outcome of a write unknown.
+TimePoint ClientContext::GetExpiryTime(const ClientOperation& operation) const {
+  if (!operation.IsQueued() || operation.WasAdmitted()) return operation.deadline_;
+  return operation.deadline_ - std::min<Duration>(options.resend_interval, Duration(options.client.timeout) / 8);
+}
+
+void ClientContext::SetQueueTimer(ClientOperation& operation) {
+  const TimePoint time = GetExpiryTime(operation);
+  if (time - clock.now <= 2 * kQueueTimerResolution) return timers_.SetTimer(operation, time);
+  queue_timers_.SetTimer(operation, time - 2 * kQueueTimerResolution);
+}
+
 void ClientContext::ExpireOrAdvance(ClientOperation& operation) {
-  if (clock.now < operation.deadline_) return AdvanceOperation(operation);
-  if (!map_cache.HasMap()) return operation.Fail(map_cache.GetBootstrapStatus());
-  operation.Fail(MakeError(StatusCode::kUnavailable, "timeout after {} ms", options.client.timeout.count()));
+  if (clock.now < GetExpiryTime(operation)) return AdvanceOperation(operation);
+  operation.Cancel(DescribeExpiry(operation));
+}
+
+Status ClientContext::DescribeExpiry(const ClientOperation& operation) const {
+  if (!map_cache.HasMap()) return map_cache.GetBootstrapStatus();
+  const std::string failures = connection_failures_.DescribeSince(clock.now - options.client.timeout);
+  if (!operation.IsQueued() || operation.WasAdmitted()) {
+    return MakeError(StatusCode::kUnavailable, "timeout after {} ms{}", options.client.timeout.count(), failures);
+  }
+  if (admission_.IsStalled(operation)) {
+    return MakeError(StatusCode::kUnavailable, "timeout: group {} is unavailable, and the request was not sent{}",
+                     operation.GetGroup(), failures);
+  }
+  return {StatusCode::kUnavailable, "overload: the request could not start before its timeout, and was not sent"};
+}
+
+void ClientContext::RunDeferredTasks() {
+  for (const DeferredTask& task : std::exchange(deferred_tasks_, {})) {
+    const CancellationScope::Activation activation(task.scope.get());
+    task.function();
+  }
 }
 
 template <typename Visit>
 void ClientContext::VisitOperations(Visit visit) {
   // NOLINTNEXTLINE(modernize-loop-convert): `visit` may grow `slots_`.
   for (size_t slot = 0; slot < slots_.size(); ++slot) {
-    if (ClientOperation* operation = slots_[slot].get()) visit(*operation);
+    if (is_slot_active_[slot] != 0) visit(*slots_[slot]);
   }
 }
 
@@ -144,6 +230,14 @@ void ClientContext::DispatchReply(NodeId sender, Reply&& reply) {
   map_cache.LearnEpoch(sender, reply.header.map_epoch);
   ClientOperation* operation = FindOperation(reply.header.tag);
   if (operation == nullptr || cancelled_) return;
+  if constexpr (std::is_same_v<std::decay_t<Reply>, WriteReply>) {
+    // Deletes must not wait behind puts that full disks refuse.
+    if (reply.header.code == ReplyCode::kNoSpace && operation->IsSubmitted()) admission_.RecordProgress(*operation);
+    if (reply.header.code == ReplyCode::kOverloaded) admission_.RecordOverload(*operation);
+  }
+  AdmissionControl::RecordReply(*operation);
+  if (reply.header.code != ReplyCode::kOk) admission_.RecordRefusal(*operation);
+  const CancellationScope::Activation activation(operation->scope_.get());
   operation->HandleReply(std::forward<Reply>(reply));
   AdvanceOperation(*operation);
 }
@@ -152,8 +246,7 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
   if (auto* update = std::get_if<MapUpdate>(&message)) map_cache.HandleUpdate(sender, std::move(*update));
   if (sender.role != Role::kNode) return;
   const auto node = static_cast<NodeId>(sender.id);
-  health.RecordMessage(node,
-                       std::holds_alternative<PayloadReply>(message) || std::holds_alternative<StageReply>(message));
+  health.RecordMessage(node, message);
   if (std::holds_alternative<ReadReply>(message)) health.RecordReadReply(node);
   std::visit(
       [&]<typename Reply>(Reply& reply) {
@@ -166,12 +259,15 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
 }
 
 void ClientContext::HandleDisconnect(PeerId peer, const Status& cause) {
+  connection_failures_.RecordFailure(peer, cause, clock.now);
   map_cache.HandleDisconnect(peer, cause);
   if (peer.role != Role::kNode) return;
   const auto node = static_cast<NodeId>(peer.id);
   health.RecordDisconnect(node);
   VisitOperations([&](ClientOperation& operation) {
-    if (operation.HandleDisconnect(node)) AdvanceOperation(operation);
+    if (!operation.HandleDisconnect(node)) return;
+    admission_.RecordRefusal(operation);
+    AdvanceOperation(operation);
   });
 }
 
@@ -183,23 +279,29 @@ TimePoint ClientContext::Poll() {
   if (map_cache.TakeChanged()) {
     const Status bootstrap_status = map_cache.GetBootstrapStatus();
     VisitOperations([&](ClientOperation& operation) {
-      if (bootstrap_status.code() == StatusCode::kPermissionDenied) return operation.Fail(bootstrap_status);
+      if (bootstrap_status.code() == StatusCode::kPermissionDenied) return operation.Cancel(bootstrap_status);
       AdvanceOperation(operation);
     });
   }
-  timers_.FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<ClientOperation&>(timer)); });
-  for (const auto& task : std::exchange(deferred_tasks_, {})) task();
+  for (TimerWheel* wheel : {&queue_timers_, &timers_}) {
+    wheel->FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<ClientOperation&>(timer)); });
+  }
+  RunDeferredTasks();
   AdmitOperations();
+  health.UpdateLoad(admission_.IsCongested() || admission_.HasBacklog());
+  AdvanceWatchers();
   DestroyStoppedOperations();
-  const TimePoint next_time = std::min({map_cache.Poll(), timers_.GetNextTime(), admission_queue_.GetNextTime()});
+  const TimePoint next_time = std::min({map_cache.Poll(), timers_.GetNextTime(), queue_timers_.GetNextTime(),
+                                        admission_.GetNextTime(), buffer_pool->TrimMemory(clock.now)});
   return deferred_tasks_.empty() ? next_time : clock.now;
 }
 
 void ClientContext::CancelAll() {
   cancelled_ = true;
   while (free_slots_.size() < slots_.size() || !deferred_tasks_.empty()) {
-    VisitOperations([](ClientOperation& operation) { operation.Fail(MakeCancellation()); });
-    for (const auto& task : std::exchange(deferred_tasks_, {})) task();
+    std::ranges::transform(slots_, is_slot_active_.begin(), [](const auto& operation) { return operation != nullptr; });
+    VisitOperations([](ClientOperation& operation) { operation.Cancel(MakeCancellation()); });
+    RunDeferredTasks();
     DestroyStoppedOperations();
   }
 }

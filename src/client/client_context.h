@@ -15,6 +15,8 @@
 #include "client/operation.h"
 #include "client/random.h"
 #include "client/timer_wheel.h"
+#include "client/transfer_resend_budget.h"
+#include "wire/connection_failures.h"
 
 namespace kaskade {
 
@@ -22,16 +24,24 @@ namespace kaskade {
 class ClientContext {
  public:
   ClientContext(const Clock& driver_clock, Network& driver_network, const ClientCoreOptions& core_options,
-                uint64_t seed);
+                uint64_t seed, std::shared_ptr<ClientMemory> client_memory);
   ~ClientContext();
 
   // Runs `operation` until it stops.
   void StartOperation(std::shared_ptr<ClientOperation> operation);
+  // Adds `operation` to the active CancellationScope, unless it has one. That scope is then active in its callbacks, so
+  // the later steps of a request join it too.
+  void JoinActiveScope(ClientOperation& operation);
   // Advances `operation`, if it is running, after a change of its state.
   void AdvanceOperation(ClientOperation& operation);
 
+  // Has `operation` advanced when a check of `node` starts, until it stops or this is called again.
+  void WatchNode(ClientOperation& operation, NodeId node);
+
   // Runs `task` in the next Poll.
-  void Defer(std::function<void()> task) { deferred_tasks_.push_back(std::move(task)); }
+  void Defer(std::function<void()> task) {
+    deferred_tasks_.push_back({std::move(task), CancellationScope::GetActive()});
+  }
   template <typename Done, typename Value>
   void DeferCallback(Done done, Value value) {
     Defer([done = std::move(done), value = std::move(value)]() mutable { done(std::move(value)); });
@@ -44,9 +54,12 @@ class ClientContext {
   void CancelAll();
 
   uint64_t GetStartedCount() const { return hot_groups.GetReadCount() + last_request_sequence_; }
-  size_t GetRunningCount() const {
-    return GetOperationCount() - std::min(admission_queue_.GetQueuedCount(), GetOperationCount());
-  }
+  size_t GetRunningCount() const { return GetOperationCount() - admission_.GetQueuedCount(); }
+
+  void RecordReadSize(size_t size) { admission_.RecordReadSize(size); }
+  TransferWindow& GetTransferWindow(RequestKind kind) { return admission_.GetTransferWindow(kind); }
+  // Returns `length`, or a shorter one for which IsPayloadOmitted holds if a blob exceeds it.
+  uint64_t LimitReadLength(uint64_t length);
 
   uint64_t GetNodeUnixMicroseconds() const { return clock.unix_us + clock_offset_us; }
   TimePoint ComputeDeadline() const { return clock.now + options.client.timeout; }
@@ -59,20 +72,31 @@ class ClientContext {
   const Clock& clock;
   Network& network;
   const ClientCoreOptions options;
+  const std::shared_ptr<ClientMemory> memory;
   ClientRandom random;
   ClusterMap map;  // Written by `map_cache` only.
+  AdaptiveDelay read_hedge_delay;
   NodeHealth health;
   MapCache map_cache;
   HotGroupTracker hot_groups{options, map};
-  AdaptiveDelay read_hedge_delay;
   AdaptiveDelay write_hedge_delay;
+  AdaptiveDelay chunk_delay{options.chunk_delay};
   RateLimiter list_limiter;
+  AutoUnlinkList<TransferTicket> buffer_queue;  // Of the gets that wait for memory. Each Poll advances the first.
+  const std::shared_ptr<ObjectBufferPool> buffer_pool = memory->CreateBufferPool();
+  TransferResendBudget transfer_resend_budget{options};
   uint64_t clock_offset_us = 0;  // Added to the wall clock, modulo 2^64, to get the time of the nodes (rule D).
 
  private:
   friend class ClientOperation;
 
   static constexpr int kSlotBits = 24;
+  static constexpr Duration kQueueTimerResolution = 128ms;
+
+  struct DeferredTask {
+    std::function<void()> function;
+    std::shared_ptr<CancellationScope> scope;
+  };
 
   size_t GetOperationCount() const { return slots_.size() - free_slots_.size(); }
   // Returns the running operation in the slot of `tag`, or null.
@@ -80,10 +104,15 @@ class ClientContext {
   template <typename Reply>
   void DispatchReply(NodeId sender, Reply&& reply);
   void ExpireOrAdvance(ClientOperation& operation);
+  void AdvanceWatchers();
+  TimePoint GetExpiryTime(const ClientOperation& operation) const;
+  Status DescribeExpiry(const ClientOperation& operation) const;
+  void SetQueueTimer(ClientOperation& operation);
   void AdmitOperations();
+  void RunDeferredTasks();
   void StopOperation(ClientOperation& operation);
   void DestroyStoppedOperations();
-  // Calls `visit` for each running operation; `visit` may start and stop operations.
+  // Calls `visit` for each operation that has left the queue at least once; `visit` may start and stop operations.
   template <typename Visit>
   void VisitOperations(Visit visit);
 
@@ -91,14 +120,18 @@ class ClientContext {
   uint64_t last_request_sequence_ = 0;
   uint64_t last_tag_serial_ = 0;
   bool cancelled_ = false;
-  RateLimiter repeat_limiter_{options.congested_repeat_interval * (options.min_running_requests - 1)};
+  RecentConnectionFailures connection_failures_;
 
   TimerWheel timers_;
-  OperationQueue admission_queue_{clock, options};
+  // For queued operations, each of which `timers_` would revisit several times a second.
+  TimerWheel queue_timers_{kQueueTimerResolution, clock.now};
+  std::vector<ClientOperation::WatcherList> watchers_;  // By node.
+  AdmissionControl admission_{clock, options, *memory};
   std::vector<std::shared_ptr<ClientOperation>> slots_;
+  std::vector<uint8_t> is_slot_active_;  // Lets VisitOperations skip a long queue without a cache miss for each entry.
   std::vector<uint32_t> free_slots_;
   std::vector<std::shared_ptr<ClientOperation>> stopped_operations_;
-  std::vector<std::function<void()>> deferred_tasks_;
+  std::vector<DeferredTask> deferred_tasks_;
 };
 
 }  // namespace kaskade

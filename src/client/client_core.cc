@@ -1,14 +1,12 @@
 #include "client/client_core.h"
 
-#include <sys/mman.h>
-
-#include <cstring>
 #include <memory>
 #include <utility>
 
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "client/client_context.h"
+#include "client/download_collector.h"
 #include "client/list_operation.h"
 #include "client/object_codec.h"
 #include "client/put_request.h"
@@ -37,33 +35,11 @@ class MapWait final : public ClientOperation {
   Callback<Status> done_;
 };
 
-// Huge pages spare a large get most of its page faults (journal/client-transfers.md). The advice may be ignored.
-Bytes AllocateObjectBuffer(size_t size, char** memory) {
-  constexpr size_t kHugePageSize = size_t{2} << 20;
-  Bytes buffer = Bytes::Allocate(size, memory);
-  void* start = *memory;
-  if (std::align(kHugePageSize, kHugePageSize, start, size) != nullptr) {
-    ::madvise(start, size / kHugePageSize * kHugePageSize, MADV_HUGEPAGE);
-  }
-  return buffer;
-}
-
-// Reads the rest of `download` into `buffer`, which is filled up to `memory`.
-void CollectDownload(const std::shared_ptr<Download>& download, Bytes buffer, char* memory,
-                     Callback<Result<Object>> done) {
-  download->Read([download, buffer = std::move(buffer), memory, done = std::move(done)](Result<Bytes> data) mutable {
-    if (!data.ok()) return done(data.status());
-    std::memcpy(memory, data->data(), data->size());
-    memory += data->size();
-    if (memory == buffer.data() + buffer.size()) return done(Object{download->GetInfo(), std::move(buffer)});
-    CollectDownload(download, std::move(buffer), memory, std::move(done));
-  });
-}
-
 class ClientCoreImpl final : public ClientCore {
  public:
-  ClientCoreImpl(const Clock& clock, Network& network, const ClientCoreOptions& options, uint64_t seed)
-      : context_(std::make_shared<ClientContext>(clock, network, options, seed)) {}
+  ClientCoreImpl(const Clock& clock, Network& network, const ClientCoreOptions& options, uint64_t seed,
+                 std::shared_ptr<ClientMemory> memory)
+      : context_(std::make_shared<ClientContext>(clock, network, options, seed, std::move(memory))) {}
 
   void HandleMessage(PeerId sender, Message&& message) override { context_->HandleMessage(sender, std::move(message)); }
   void PrefetchMessages(std::span<const ReceivedMessage> messages) const override {
@@ -112,19 +88,29 @@ class ClientCoreImpl final : public ClientCore {
         std::make_shared<WriteOperation>(*context_, context_->ComputeDeadline(), std::move(request), std::move(done)));
   }
 
-  void List(ListOptions options, Callback<Result<ListPage>> done) override {
+  void ListDelimited(ListOptions options, std::string delimiter, Callback<Result<ListPage>> done) override {
     Status status;
     if (options.limit == 0 || options.limit > kMaxListLimit) {
       status = MakeError(StatusCode::kInvalidArgument, "limit is {}; it must be 1 to {}", options.limit, kMaxListLimit);
-    } else if (std::max(options.prefix.size(), options.start_after.size()) > kMaxKeySize) {
-      status = MakeError(StatusCode::kInvalidArgument, "prefix or start_after exceeds {} bytes", kMaxKeySize);
+    } else if (std::max({options.prefix.size(), options.start_after.size(), delimiter.size()}) > kMaxKeySize) {
+      status =
+          MakeError(StatusCode::kInvalidArgument, "prefix, start_after or delimiter exceeds {} bytes", kMaxKeySize);
     }
     if (!status.ok()) return context_->DeferCallback(std::move(done), status);
-    context_->StartOperation(std::make_shared<ListOperation>(*context_, std::move(options), std::move(done)));
+    context_->StartOperation(
+        std::make_shared<ListOperation>(*context_, std::move(options), std::move(delimiter), std::move(done)));
+  }
+
+  void Locate(std::string key, Callback<Result<KeyLocation>> done) override {
+    WaitForMap(context_->options.client.timeout, [this, key = std::move(key), done = std::move(done)](Status status) {
+      if (!status.ok()) return done(status);
+      const GroupId group = context_->map.GetGroupOfKey(key);
+      done(KeyLocation{group, context_->map.groups[group].lineage});
+    });
   }
 
   std::shared_ptr<Upload> StartUpload(std::string key) override {
-    return std::make_shared<UploadHandle>(context_, std::move(key));
+    return std::make_shared<UploadHandle>(context_, std::move(key), /*is_replayable=*/false);
   }
 
   void StartDownload(std::string key, ByteRange range, Callback<Result<std::shared_ptr<Download>>> done) override {
@@ -146,6 +132,14 @@ class ClientCoreImpl final : public ClientCore {
             .length = std::min<uint64_t>(range.length, context_->options.chunk_size)};
   }
 
+  void RecordReadSize(const Result<ReadOutcome>& outcome) {
+    if (!outcome.ok() && outcome.code() != StatusCode::kNotFound) return;
+    const size_t size = outcome.ok() && outcome->data ? outcome->data->size() : 0;
+    context_->RecordReadSize(size);
+    if (size == 0 || !outcome->record.blob) return;
+    context_->GetTransferWindow(RequestKind::kRead).RecordDelivery(size, outcome->start_time);
+  }
+
   // A transfer that fails with `status` starts again if the cause was `curable_code` and there is time left.
   bool ShouldRestart(const Status& status, StatusCode curable_code, TimePoint deadline) const {
     return status.code() == curable_code && context_->clock.now < deadline;
@@ -153,38 +147,43 @@ class ClientCoreImpl final : public ClientCore {
 
   void PutAsUpload(TimePoint deadline, std::string key, Bytes data, PutOptions options,
                    Callback<Result<Version>> done) {
-    UploadHandle upload(context_, key);
+    UploadHandle upload(context_, key, /*is_replayable=*/true);
     upload.Write(data, [](const Status&) {});  // Finish reports the same error.
     upload.Finish(options, [=, this, done = std::move(done)](Result<Version> version) mutable {
       // All input is at hand, so the put survives even the loss of every holder.
-      if (!ShouldRestart(version.status(), StatusCode::kUnavailable, deadline)) return done(std::move(version));
+      if (data.size() <= context_->map.settings.inline_limit ||
+          !ShouldRestart(version.status(), StatusCode::kUnavailable, deadline)) {
+        return done(std::move(version));
+      }
       PutAsUpload(deadline, std::move(key), std::move(data), std::move(options), std::move(done));
     });
   }
 
-  void GetUntil(TimePoint deadline, std::string key, ByteRange range, Callback<Result<Object>> done) {
-    StartRead(*context_, deadline, std::move(key), GetFirstChunk(range),
-              [this, deadline, range, done = std::move(done)](Result<ReadOutcome>&& outcome) mutable {
-                if (!outcome.ok()) return done(outcome.status());
-                if (!outcome->data || outcome->data->size() != ClipRange(range, outcome->record.size).length) {
-                  return GetRemainder(deadline, *std::move(outcome), range, std::move(done));
-                }
-                Result<ObjectInfo> info = MakeObjectInfo(std::move(outcome->key), outcome->record);
-                if (!info.ok()) return done(info.status());
-                done(Object{*std::move(info), *std::move(outcome->data)});
-              });
+  // After a restart the first chunk comes with the record, since a busy key may be replaced between any two requests.
+  void GetUntil(TimePoint deadline, std::string key, ByteRange range, Callback<Result<Object>> done,
+                bool is_restart = false) {
+    StartRead(
+        *context_, deadline, std::move(key), GetFirstChunk(range),
+        [this, deadline, range, done = std::move(done)](Result<ReadOutcome>&& outcome) mutable {
+          RecordReadSize(outcome);
+          if (!outcome.ok()) return done(outcome.status());
+          if (!outcome->data || outcome->data->size() != ClipRange(range, outcome->record.size).length) {
+            return GetRemainder(deadline, *std::move(outcome), range, std::move(done));
+          }
+          if (Status status = context_->memory->CheckHeadroom(outcome->data->size()); !status.ok()) return done(status);
+          Result<ObjectInfo> info = MakeObjectInfo(std::move(outcome->key), outcome->record);
+          if (!info.ok()) return done(info.status());
+          done(Object{*std::move(info), *std::move(outcome->data)});
+        },
+        /*may_omit_blob=*/!is_restart);
   }
 
   // If intact chunks add up to a wrong checksum, each voter in turn is asked for the whole payload.
   void GetRemainder(TimePoint deadline, ReadOutcome&& outcome, ByteRange range, Callback<Result<Object>> done,
                     size_t retry_count = 0) {
-    const uint64_t size = ClipRange(range, outcome.record.size).length;
-    Result<std::shared_ptr<DownloadHandle>> download = OpenDownload(ReadOutcome(outcome), range);
-    if (!download.ok()) return done(download.status());
+    ReadOutcome first_outcome = outcome;
     outcome.data.reset();
-    char* memory = nullptr;
-    Bytes buffer = AllocateObjectBuffer(size, &memory);
-    CollectDownload(*download, std::move(buffer), memory,
+    CollectDownload(context_, std::move(first_outcome), range,
                     [=, this, outcome = std::move(outcome), done = std::move(done)](Result<Object> object) mutable {
                       const VoterSet& voters = context_->map.groups[outcome.group].voters;
                       if (object.code() == StatusCode::kCorrupted && retry_count < voters.size()) {
@@ -193,33 +192,27 @@ class ClientCoreImpl final : public ClientCore {
                       }
                       if (object.code() != StatusCode::kObjectChanged) return done(std::move(object));
                       KASKADE_COVER("client_restarts_get");
-                      GetUntil(deadline, std::move(outcome.key), range, std::move(done));
+                      GetUntil(deadline, std::move(outcome.key), range, std::move(done), /*is_restart=*/true);
                     });
   }
 
   void StartDownloadUntil(TimePoint deadline, std::string key, ByteRange range,
-                          Callback<Result<std::shared_ptr<Download>>> done) {
+                          Callback<Result<std::shared_ptr<Download>>> done, bool is_restart = false) {
     StartRead(
         *context_, deadline, std::move(key), GetFirstChunk(range),
         [this, deadline, range, done = std::move(done)](Result<ReadOutcome>&& outcome) mutable {
+          RecordReadSize(outcome);
           if (!outcome.ok()) return done(outcome.status());
-          Result<std::shared_ptr<DownloadHandle>> opened = OpenDownload(*std::move(outcome), range);
+          Result<std::shared_ptr<DownloadHandle>> opened = OpenDownload(context_, *std::move(outcome), range);
           if (!opened.ok()) return done(opened.status());
           // Until the first bytes are here, a replaced object only costs a restart.
           (*opened)->WaitForData([=, this, download = *opened, done = std::move(done)](Result<Bytes> data) mutable {
             if (data.ok()) return done(std::shared_ptr<Download>(download));
             if (!ShouldRestart(data.status(), StatusCode::kObjectChanged, deadline)) return done(data.status());
-            StartDownloadUntil(deadline, download->GetInfo().key, range, std::move(done));
+            StartDownloadUntil(deadline, download->GetInfo().key, range, std::move(done), /*is_restart=*/true);
           });
-        });
-  }
-
-  Result<std::shared_ptr<DownloadHandle>> OpenDownload(ReadOutcome&& outcome, ByteRange range) {
-    if (!outcome.data) KASKADE_COVER("client_fetches_payload_separately");
-    Result<ObjectInfo> info = MakeObjectInfo(outcome.key, outcome.record);
-    if (!info.ok()) return info.status();
-    const ByteRange clipped = ClipRange(range, info->size);
-    return std::make_shared<DownloadHandle>(context_, *std::move(info), std::move(outcome), clipped);
+        },
+        /*may_omit_blob=*/!is_restart);
   }
 
   std::shared_ptr<ClientContext> context_;
@@ -228,8 +221,8 @@ class ClientCoreImpl final : public ClientCore {
 }  // namespace
 
 std::unique_ptr<ClientCore> ClientCore::Create(const Clock& clock, Network& network, const ClientCoreOptions& options,
-                                               uint64_t seed) {
-  return std::make_unique<ClientCoreImpl>(clock, network, options, seed);
+                                               uint64_t seed, std::shared_ptr<ClientMemory> memory) {
+  return std::make_unique<ClientCoreImpl>(clock, network, options, seed, std::move(memory));
 }
 
 }  // namespace kaskade

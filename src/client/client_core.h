@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "client/client_memory.h"
 #include "client/core_options.h"
 #include "kaskade/client.h"
 #include "wire/network.h"
@@ -18,7 +19,7 @@ class ClientCore : public Actor {
  public:
   // `clock` and `network` must outlive the result. `seed` determines the request IDs, so it must be unique.
   static std::unique_ptr<ClientCore> Create(const Clock& clock, Network& network, const ClientCoreOptions& options,
-                                            uint64_t seed);
+                                            uint64_t seed, std::shared_ptr<ClientMemory> memory);
 
   // Runs `done` once the client has a map, or cannot get one within `timeout`. Optional: requests wait for the map.
   virtual void WaitForMap(Duration timeout, Callback<Status> done) = 0;
@@ -27,9 +28,10 @@ class ClientCore : public Actor {
   virtual void Get(std::string key, ByteRange range, Callback<Result<Object>> done) = 0;
   virtual void Head(std::string key, Callback<Result<ObjectInfo>> done) = 0;
   virtual void Delete(std::string key, Condition condition, Callback<Result<Version>> done) = 0;
-  virtual void List(ListOptions options, Callback<Result<ListPage>> done) = 0;
+  virtual void ListDelimited(ListOptions options, std::string delimiter, Callback<Result<ListPage>> done) = 0;
   virtual std::shared_ptr<Upload> StartUpload(std::string key) = 0;
   virtual void StartDownload(std::string key, ByteRange range, Callback<Result<std::shared_ptr<Download>>> done) = 0;
+  virtual void Locate(std::string key, Callback<Result<KeyLocation>> done) = 0;
 
   // The reads and writes since construction, and the requests of any kind that are not complete.
   virtual uint64_t GetStartedCount() const = 0;

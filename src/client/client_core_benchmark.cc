@@ -76,7 +76,7 @@ class EchoNetwork final : public Network {
 double MeasureNanoseconds(bool is_read) {
   Clock clock = ReadSystemClock();
   EchoNetwork network;
-  const std::unique_ptr<ClientCore> client = ClientCore::Create(clock, network, {}, 1);
+  const std::unique_ptr<ClientCore> client = ClientCore::Create(clock, network, {}, 1, ClientMemory::GetForProcess());
   client->HandleMessage(MakeMonitorPeer(0), MakeMapUpdate(network.map.MakeSnapshot()));
   std::vector<std::string> keys(100003);
   for (size_t index = 0; index < keys.size(); ++index) keys[index] = fmt::format("benchmark/object-{:08}", index);

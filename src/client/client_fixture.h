@@ -29,10 +29,16 @@ class RecordingNetwork final : public Network {
   void Connect(PeerId /*peer*/) override {}
   void Send(PeerId peer, Message message) override { messages.emplace_back(peer, std::move(message)); }
   bool IsCongested(PeerId /*peer*/) const override { return false; }
+  bool AcceptsExtensions(PeerId peer) const override {
+    return !Contains(unconnected_peers, peer) && !LacksExtensions(peer);
+  }
+  bool LacksExtensions(PeerId peer) const override { return Contains(old_peers, peer); }
   void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override { ADD_FAILURE(); }
   std::vector<Datagram> ReceiveDatagrams() override { return {}; }
 
   std::vector<std::pair<PeerId, Message>> messages;
+  std::vector<PeerId> unconnected_peers;
+  std::vector<PeerId> old_peers;
 };
 
 // The map has 6 nodes. Its only group has the voters 0 (the primary), 1 and 2.
@@ -53,9 +59,9 @@ class ClientFixture : public testing::Test {
 
   static Member MakeMember(NodeId node) { return {node, 1}; }
 
-  static GroupRow MakeRow(Epoch term, NodeId primary) {
-    return {.version = term,
-            .term = term,
+  static GroupRow MakeRow(Epoch epoch, NodeId primary) {
+    return {.version = RowVersion(epoch),
+            .term = Term(epoch),
             .primary = MakeMember(primary),
             .voters = {MakeMember(0), MakeMember(1), MakeMember(2)},
             .targets = {0, 1, 2}};
@@ -70,7 +76,11 @@ class ClientFixture : public testing::Test {
 
   // A reply with a row announces that row's version.
   static ReplyHeader MakeHeader(uint64_t tag, ReplyCode code = ReplyCode::kOk, std::optional<GroupRow> row = {}) {
-    return {.tag = tag, .code = code, .map_epoch = kEpoch, .row_version = row ? row->version : kEpoch, .row = row};
+    return {.tag = tag,
+            .code = code,
+            .map_epoch = kEpoch,
+            .row_version = row ? row->version : RowVersion(kEpoch),
+            .row = row};
   }
 
   static ReadReply MakeReadReply(const SentRequest<ReadRequest>& sent, const ObjectRecord& record = {},
@@ -102,7 +112,7 @@ class ClientFixture : public testing::Test {
 
   void CreateClient() {
     network_.messages.clear();
-    client_ = ClientCore::Create(clock_, network_, options_, 1);
+    client_ = ClientCore::Create(clock_, network_, options_, 1, memory_);
     Poll();
   }
 
@@ -166,6 +176,7 @@ class ClientFixture : public testing::Test {
   Clock clock_{.now = TimePoint() + 1h, .unix_us = 1'000'000'000};
   RecordingNetwork network_;
   ClientCoreOptions options_;
+  std::shared_ptr<ClientMemory> memory_ = std::make_shared<ClientMemory>(SIZE_MAX);
   ClusterMap map_;
   std::unique_ptr<ClientCore> client_;
   TimePoint poll_time_ = kNever;

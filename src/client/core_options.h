@@ -22,26 +22,28 @@ struct ClientCoreOptions {
 
   Duration timer_resolution = 500us;  // Timers fire at most this late.
   AdaptiveDelayOptions read_hedge_delay = {.initial = 10ms, .min = 3ms, .max = 1s};
-  AdaptiveDelayOptions write_hedge_delay = {.initial = 40ms, .min = 15ms, .max = 1s};
+  AdaptiveDelayOptions write_hedge_delay = {.initial = 40ms, .min = 5ms, .max = 1s};
   Duration min_backoff = 2ms;  // Before a refused attempt is repeated; doubles each time.
   Duration max_backoff = 250ms;
   Duration resend_interval = 400ms;  // Before an unanswered attempt is repeated; doubles up to 8 times this value.
   Duration refusal_timeout = 4s;  // How long a write is retried while it is refused for lack of space or of its blob.
 
-  // Reads and writes beyond a limit between these two wait in the client. See AdmissionQueue and ConcurrencyLimiter.
+  // Reads and writes beyond a window between these two wait in the client, where each counts once, and once more for
+  // each 16 KiB of its payload. See AdmissionControl.
   uint32_t min_running_requests = 32;
   uint32_t max_running_requests = 4096;
   uint32_t max_queued_requests = 8'000'000;
-  Duration max_queueing_delay = 50ms;  // The limit falls while the mean latency exceeds the normal one by more.
-  Duration backlog_age = 100ms;        // Also the interval at which the limits are recomputed.
-
-  // During congestion, all requests older than `resend_interval` together send one more message in this time.
-  Duration congested_repeat_interval = 20ms;
-
-  uint32_t hedge_percent = 10;  // Hedges that requests earn, apart from those caused by failed nodes.
+  // The writes to one group that may start after one that still runs. Far below GroupOptions::max_results.
+  uint32_t max_group_write_span = 1024;
+  Duration max_queueing_delay = 50ms;  // The window shrinks while the mean latency exceeds the normal one by more.
+  Duration backlog_age = 100ms;        // Also the interval at which the window is recomputed.
+  // What each request earns of a hedge, or of a repeated message during congestion. Failed nodes cost no credit.
+  uint32_t hedge_percent = 10;
   uint32_t hedge_burst = 200;
-  Duration hint_delay = 15ms;       // From the first ping to a suspect node to the first hint about it.
-  Duration probe_interval = 100ms;  // Between pings to a suspect node, and between hints about it.
+
+  Duration false_alarm_interval = 10min;  // See FailureTimeout.
+  Duration hint_delay = 15ms;  // From a node's failure to a takeover that no write waits for; between requests for one.
+  Duration probe_interval = 100ms;  // Between pings to a failed node, and between hints about it.
 
   Duration map_refresh_interval = 100ms;  // While a request is older than this, the client polls for a newer map.
   uint32_t hot_group_window = 1024;       // The number of reads over which each group's share is measured.
@@ -52,6 +54,20 @@ struct ClientCoreOptions {
 
   uint32_t chunk_size = 1024 * 1024;  // At most kMaxChunkSize.
   uint32_t window_chunks = 4;         // Chunks that one transfer keeps in flight.
+  // All transfers share a window for each direction. It starts at twice this size. See TransferWindow.
+  uint32_t min_transfer_window_size = 2 * 1024 * 1024;
+  Duration max_transfer_queueing_delay = 250ms;
+  // A blob's bytes come with the reply to a read only if they take at most this time on the link.
+  Duration max_unleased_time = 3ms;
+  uint32_t initial_unleased_size = 256 * 1024;  // Until deliveries have shown the rate.
+  // Follows the time in which an upload's first hop receives `chunk_size` bytes.
+  AdaptiveDelayOptions chunk_delay = {.initial = 40ms, .min = 1ms, .max = 2s};
+  // A node forwards only whole chunks. So while `chunk_delay` exceeds this, an upload that runs alone sends small ones.
+  Duration slow_chunk_delay = 16ms;
+  uint32_t small_chunk_size = 256 * 1024;
+  bool forwards_uploads = true;  // See Config::forward_uploads.
+  // Up to this many chunks, the first node forwards to both others, which saves a hop. Beyond it they form a chain.
+  uint32_t max_star_chunks = 1;
   // How often an open download tells the holders to keep its version. Well below DiskStoreOptions::blob_retention.
   Duration blob_keep_alive_interval = 3s;
   Duration lag_timeout = 150ms;  // A transfer leaves a node that makes no progress for this long, if it has others.

@@ -9,11 +9,18 @@
 #include "client/object_codec.h"
 
 namespace kaskade {
+namespace {
+
+// Refusals end rounds too, so without a limit one lost reply after a failover would cost most of the deadline.
+constexpr Duration kMaxTimeout = 5s;
+// Without credit for the repetition, a source gets this many timeouts.
+constexpr int kUnbudgetedTimeoutFactor = 8;
+
+}  // namespace
 
 DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range)
-    : ClientOperation(context, kNever),
+    : TransferOperation(context, outcome.group),
       key_(std::move(outcome.key)),
-      group_(outcome.group),
       record_(std::move(outcome.record)),
       next_offset_(range.offset),
       end_offset_(range.offset + range.length),
@@ -23,9 +30,11 @@ DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outco
       keep_alive_time_(context.clock.now + context.options.blob_keep_alive_interval) {
   if (!outcome.data || outcome.data->empty()) return;
   const ByteRange first_range{.offset = next_offset_, .length = outcome.data->size()};
-  const uint32_t crc32c = ComputeCrc32c(outcome.data->view());
+  // The read has verified a whole payload against the record.
+  const uint32_t crc32c = first_range.length == record_.size ? record_.crc32c : ComputeCrc32c(outcome.data->view());
   pieces_.push_back({.range = first_range, .data = std::move(outcome.data), .crc32c = crc32c});
   next_offset_ += first_range.length;
+  ticket_.has_started = true;
 }
 
 void DownloadOperation::Read(Callback<Result<Bytes>> done) {
@@ -51,6 +60,14 @@ void DownloadOperation::Abandon() {
 void DownloadOperation::Fail(const Status& cause) {
   Stop();
   error_ = cause.AddContext(fmt::format("download from group {}", group_));
+  if (cause.code() == StatusCode::kUnavailable && ticket_.IsQueued() && pieces_.empty()) {
+    error_ = error_.AddContext("overload: other transfers fill the client's window");
+  } else if (cause.code() == StatusCode::kUnavailable && round_count_ > 0) {
+    error_ = MakeError(cause.code(),
+                       "{}; no holder sent the data, and if its write has lost it, `kaskade restore-previous` restores "
+                       "the value before that write",
+                       error_.message());
+  }
   pieces_.clear();
   if (done_) context_.DeferCallback(std::exchange(done_, nullptr), error_);
 }
@@ -65,17 +82,31 @@ void DownloadOperation::Advance() {
   if (!IsRunning()) return;
   const bool was_idle = HasAllPieces();
   if (was_idle) progress_time_ = context_.clock.now;
-  if (!was_idle || next_offset_ < end_offset_) KeepBlobAlive();
+  AddPieces();
+  // Before its first chunk, a replaced object only costs a restart.
+  if (ticket_.has_started && (!HasAllPieces() || next_offset_ < end_offset_)) KeepBlobAlive();
+  if (HasAllPieces()) return;
+  SendRequests();
+  RefreshMapIfStuck(progress_time_);
+}
+
+void DownloadOperation::AddPieces() {
   while (pieces_.size() < context_.options.window_chunks && next_offset_ < end_offset_) {
     // Nodes send aligned ranges without copying them.
     const uint64_t chunk_size = context_.options.chunk_size;
     const uint64_t length = std::min(chunk_size - next_offset_ % chunk_size, end_offset_ - next_offset_);
-    pieces_.push_back({.range = {.offset = next_offset_, .length = length}});
+    Piece piece{.range = {.offset = next_offset_, .length = length}};
+    if (!done_ || !pieces_.empty()) {
+      piece.reservation = context_.memory->read_ahead->TryReserve(length);
+      if (!piece.reservation) return;
+    }
+    if (record_.blob) {
+      piece.lease = context_.GetTransferWindow(RequestKind::kRead).TryAdmit(ticket_, length);
+      if (!piece.lease) return;
+    }
+    pieces_.push_back(std::move(piece));
     next_offset_ += length;
   }
-  if (HasAllPieces()) return;
-  SendRequests();
-  RefreshMapIfStuck(progress_time_);
 }
 
 void DownloadOperation::DeliverData() {
@@ -83,6 +114,7 @@ void DownloadOperation::DeliverData() {
   Bytes data;
   if (consumes_ && !pieces_.empty()) {
     data = *std::move(pieces_.front().data);
+    if (const Status status = context_.memory->CheckHeadroom(data.size()); !status.ok()) return Fail(status);
     delivered_crc32c_ = CombineCrc32c(delivered_crc32c_, pieces_.front().crc32c, data.size());
     pieces_.pop_front();
     if (is_whole_object_ && pieces_.empty() && next_offset_ == end_offset_ && delivered_crc32c_ != record_.crc32c) {
@@ -93,36 +125,74 @@ void DownloadOperation::DeliverData() {
   context_.DeferCallback(std::exchange(done_, nullptr), std::move(data));
 }
 
+uint64_t DownloadOperation::CountRequestedBytes() const {
+  uint64_t size = 0;
+  for (const Piece& piece : pieces_) size += piece.tag != 0 && !piece.data ? piece.range.length : 0;
+  return size;
+}
+
 void DownloadOperation::SendRequests() {
-  // A small payload is as urgent as a read. Every unsuccessful round doubles the timeout, so a slow network works too.
-  const Duration base_timeout = record_.blob ? context_.options.lag_timeout : 2 * context_.read_hedge_delay.GetDelay();
-  // Refusals end rounds too, so without a limit one lost reply after a failover would cost most of the deadline.
-  constexpr Duration kMaxTimeout = 5s;
-  const Duration timeout =
-      std::min(base_timeout * (1 << std::min(round_count_, 8U)),
-               KASKADE_PLANTED_BUG("client_download_timeout_unbounded") ? Duration::max() : kMaxTimeout);
-  const auto is_in_flight = [](const Piece& piece) { return piece.tag != 0 && !piece.data; };
-  const auto is_overdue = [&] {
-    return IsDue(context_.health.ComputeTransferDeadline(source_, source_time_, timeout));
-  };
-  if (std::ranges::any_of(pieces_, is_in_flight) && is_overdue()) {
-    context_.health.RecordOverdue(source_, source_time_, GetRow());
+  const bool is_waiting = CountRequestedBytes() != 0;
+  if (!is_waiting) source_time_ = context_.clock.now;
+  const bool is_overdue = is_waiting && IsSourceOverdue();
+  if (is_overdue) context_.health.RecordOverdue(source_, source_time_);
+  if (is_overdue || (source_ != kNoNode && HasSourceFailed())) {
+    if (!Contains(late_nodes_, source_)) late_nodes_.push_back(source_);
     LeaveSource();
   }
-  if (source_ == kNoNode && !ChooseSource()) return;
-  if (std::ranges::none_of(pieces_, is_in_flight)) source_time_ = context_.clock.now;
-  is_overdue();  // Sets the timer.
+  if (source_ == kNoNode) {
+    if (!ChooseSource()) return;
+    source_time_ = context_.clock.now;
+    HasSourceFailed();  // Sets the timer.
+  }
+  if (source_time_ == context_.clock.now) IsSourceOverdue();  // Sets the timer.
   for (Piece& piece : pieces_) {
     if (piece.data || piece.tag != 0) continue;
     piece.tag = CreateTag();
-    context_.network.Send(MakeNodePeer(source_),
-                          PayloadRequest{.header = {.tag = piece.tag, .group = group_, .row_version = GetRow().version},
-                                         .key = key_,
-                                         .position = record_.position,
-                                         .blob = record_.blob,
-                                         .offset = piece.range.offset,
-                                         .length = static_cast<uint32_t>(piece.range.length)});
+    context_.network.Send(MakeNodePeer(source_), PayloadRequest{.header = MakeHeader(piece.tag),
+                                                                .key = key_,
+                                                                .position = record_.position,
+                                                                .blob = record_.blob,
+                                                                .offset = piece.range.offset,
+                                                                .length = static_cast<uint32_t>(piece.range.length)});
   }
+}
+
+// A small payload is as urgent as a read. Every unsuccessful round doubles the timeout, so a slow network works too.
+bool DownloadOperation::IsSourceOverdue() {
+  const auto is_due = [&](int factor) {
+    const Duration base_timeout = record_.blob ? GetLagTimeout() : 2 * context_.read_hedge_delay.GetDelay();
+    const Duration timeout =
+        std::min(base_timeout * factor * (1 << std::min(round_count_, 8U)),
+                 KASKADE_PLANTED_BUG("client_download_timeout_unbounded") ? Duration::max() : kMaxTimeout);
+    return IsDue(context_.health.ComputeTransferDeadline(source_, source_time_, timeout));
+  };
+  return is_due(1) && (!record_.blob || is_due(kUnbudgetedTimeoutFactor) ||
+                       context_.transfer_resend_budget.TrySpend(CountRequestedBytes()));
+}
+
+bool DownloadOperation::HasSourceFailed() {
+  if (!record_.blob) return false;
+  NodeHealth& health = context_.health;
+  const VoterSet& voters = GetRow().voters;
+  const auto alternative = std::ranges::find_if(voters, [&](const Member& voter) {
+    return voter.node != source_ && context_.map.IsLive(voter) && !health.IsSuspect(voter.node) &&
+           !Contains(tried_nodes_, voter.node);
+  });
+  if (alternative == voters.end()) return false;
+  if (!context_.map.GetNode(source_).up) return true;
+  if (IsPingDue(source_time_)) {
+    PingNode(source_);
+    PingNode(alternative->node);
+  }
+  return HasNodeFailed(source_) && IsResponsive(alternative->node) &&
+         context_.transfer_resend_budget.TrySpend(CountRequestedBytes());
+}
+
+// Such a node may be the last holder of a replaced blob.
+bool DownloadOperation::MayLateNodeHoldBlob() const {
+  return record_.blob && context_.clock.now < progress_time_ + 2 * kMaxTimeout &&
+         std::ranges::any_of(late_nodes_, [&](NodeId node) { return context_.map.GetNode(node).up; });
 }
 
 void DownloadOperation::LeaveSource() {
@@ -154,10 +224,8 @@ void DownloadOperation::KeepBlobAlive() {
   for (const Member holder : ListLiveHolders()) {
     // Its reply would count as progress, and postpone the timeout of a lost request.
     if (is_waiting && holder.node == source_) continue;
-    context_.network.Send(
-        MakeNodePeer(holder.node),
-        PayloadRequest{
-            .header = {.group = group_, .row_version = GetRow().version}, .blob = record_.blob, .length = 1});
+    context_.network.Send(MakeNodePeer(holder.node),
+                          PayloadRequest{.header = MakeHeader(0), .blob = record_.blob, .length = 1});
   }
   keep_alive_time_ = context_.clock.now + context_.options.blob_keep_alive_interval;
   IsDue(keep_alive_time_);
@@ -170,7 +238,7 @@ bool DownloadOperation::ChooseSource() {
   const auto healthy =
       std::ranges::find_if(holders, [&](const Member& holder) { return !context_.health.IsSuspect(holder.node); });
   // If no healthy node has the payload, it was probably replaced.
-  if (healthy == holders.end()) CheckVersion();
+  if (healthy == holders.end() && !MayLateNodeHoldBlob()) CheckVersion();
   if (!holders.empty()) {
     source_ = (healthy != holders.end() ? *healthy : holders.front()).node;
     return true;
@@ -188,6 +256,7 @@ void DownloadOperation::CheckVersion() {
               self->is_checking_version_ = false;
               const bool is_replaced = outcome.ok() ? outcome->record.position != self->record_.position
                                                     : outcome.code() == StatusCode::kNotFound;
+              if (self->MayLateNodeHoldBlob()) return;
               // Bytes that arrived meanwhile show that some node still has the version.
               if (!is_replaced || !self->IsRunning() || (self->tried_nodes_.empty() && self->round_count_ == 0)) return;
               KASKADE_COVER("client_download_finds_object_replaced");
@@ -200,23 +269,30 @@ void DownloadOperation::HandleReply(PayloadReply&& reply) {
   const auto piece =
       std::ranges::find_if(pieces_, [&](const Piece& other) { return other.tag == tag || other.first_tag == tag; });
   if (tag == 0 || piece == pieces_.end() || piece->data) return;
-  if (reply.header.row) context_.map_cache.LearnRow(group_, std::move(*reply.header.row));
+  if (reply.header.row) context_.map_cache.LearnRow(group_, *reply.header.row);
   if (reply.header.code != ReplyCode::kOk || !IsChunkValid(reply.chunk, record_, piece->range)) {
     if (tag != piece->tag) return;
     if (reply.header.code == ReplyCode::kOk && record_.blob) {
       context_.network.Send(MakeNodePeer(source_),
                             DamageReport{group_, *record_.blob, piece->range.offset, piece->range.length});
     }
+    std::erase(late_nodes_, source_);
     LeaveSource();
     return;
   }
+  context_.transfer_resend_budget.RecordChunk(piece->range.length);
   piece->data = std::move(reply.chunk.data);
   piece->crc32c = reply.chunk.crc32c;
+  if (piece->lease) {
+    context_.GetTransferWindow(RequestKind::kRead)
+        .CompleteLease(std::move(piece->lease), context_.read_hedge_delay.GetDelay());
+  }
   progress_time_ = context_.clock.now;
   if (tag != piece->tag) return;
-  source_time_ = context_.clock.now;
+  RecordChunkTime(std::exchange(source_time_, context_.clock.now));
   tried_nodes_.clear();
   round_count_ = 0;
+  late_nodes_.clear();
 }
 
 bool DownloadOperation::HandleDisconnect(NodeId node) {

@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "client/read_operation.h"
+#include "client/transfer_operation.h"
 
 namespace kaskade {
 
 // Fetches a range of one committed version, with a window of chunks in flight to one holder. If that holder fails, is
 // overdue or lacks the payload, the unanswered chunks go to the next.
-class DownloadOperation final : public ClientOperation, public std::enable_shared_from_this<DownloadOperation> {
+class DownloadOperation final : public TransferOperation, public std::enable_shared_from_this<DownloadOperation> {
  public:
   // `range` must be clipped. `outcome.data`, if set, is the start of it.
   DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range);
@@ -35,12 +36,18 @@ class DownloadOperation final : public ClientOperation, public std::enable_share
     uint64_t first_tag = 0;  // The request to an earlier source, whose late reply is as good as any.
     uint64_t tag = 0;        // The request to `source_`, if any.
     std::optional<Bytes> data;
-    uint32_t crc32c = 0;  // Of `data`.
+    uint32_t crc32c = 0;                  // Of `data`.
+    std::unique_ptr<ChunkLease> lease;    // Until `data` arrives.
+    ByteBudget::Reservation reservation;  // If it is read ahead.
   };
 
-  const GroupRow& GetRow() const { return context_.map.groups[group_]; }
   bool HasAllPieces() const;
+  void AddPieces();
   void DeliverData();
+  uint64_t CountRequestedBytes() const;
+  bool IsSourceOverdue();
+  bool HasSourceFailed();
+  bool MayLateNodeHoldBlob() const;
   void LeaveSource();
   bool ChooseSource();
   void CheckVersion();
@@ -49,16 +56,17 @@ class DownloadOperation final : public ClientOperation, public std::enable_share
   std::vector<Member> ListLiveHolders() const;
 
   std::string key_;
-  GroupId group_;
   ObjectRecord record_;
   uint64_t next_offset_;  // Of the first byte after `pieces_`.
   uint64_t end_offset_;
   bool is_whole_object_;
   uint32_t delivered_crc32c_ = 0;
   std::deque<Piece> pieces_;
+  TransferTicket ticket_{this};
 
   NodeId source_;
   std::vector<NodeId> tried_nodes_;  // In this round.
+  std::vector<NodeId> late_nodes_;   // Left since the last progress, although they have not refused.
   uint32_t round_count_ = 0;         // Rounds over all holders since the last progress.
   TimePoint next_round_time_ = TimePoint::min();
   TimePoint progress_time_;

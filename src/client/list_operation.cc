@@ -8,11 +8,31 @@
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "client/object_codec.h"
+#include "map/retained_key.h"
 
 namespace kaskade {
+namespace {
 
-ListOperation::ListOperation(ClientContext& context, ListOptions options, Callback<Result<ListPage>> done)
-    : ClientOperation(context, context.ComputeDeadline()), options_(std::move(options)), done_(std::move(done)) {}
+// A node holds a request for a second before it refuses it, so the listing fails within 5 s.
+constexpr Duration kSplitDelay = 500ms;
+constexpr Duration kFailureDelay = 2500ms;
+// A listing waits for every node, so it would raise the most false alarms. It therefore pings a node only after this
+// time, and gives the ping this time more than other requests do.
+constexpr Duration kPingDelay = 50ms;
+// Further checks follow after a quarter of the time that the stream has waited, within these bounds.
+constexpr Duration kMinCheckInterval = 10ms;
+constexpr Duration kMaxCheckInterval = 200ms;
+// With a delimiter, a truncated page has at least this many entries, unless the limit is lower.
+constexpr uint32_t kMinDelimitedCount = 100;
+
+}  // namespace
+
+ListOperation::ListOperation(ClientContext& context, ListOptions options, std::string delimiter,
+                             Callback<Result<ListPage>> done)
+    : ClientOperation(context, context.ComputeDeadline()),
+      options_(std::move(options)),
+      delimiter_(std::move(delimiter)),
+      done_(std::move(done)) {}
 
 void ListOperation::Advance() {
   if (!std::exchange(started_, true)) {
@@ -29,21 +49,30 @@ void ListOperation::Advance() {
 
   next_scan_time_ = kNever;
   for (auto stream = streams_.begin(); stream != streams_.end();) {
+    if (stream->wait_time == kNever && duplicate_count_ > options_.limit) EndPageIfCostly(*stream);
     const bool is_needed = IsNeeded(*stream);
+    const bool is_check_due = context_.clock.now >= stream->next_check_time;
     const bool has_moved =
-        (is_map_newer || stream->tag == 0) && std::ranges::any_of(stream->groups, [&](GroupId group) {
+        (is_map_newer || is_check_due || stream->tag == 0) && std::ranges::any_of(stream->groups, [&](GroupId group) {
           return context_.map.groups[group].primary.node != stream->node;
         });
-    if (!is_needed || has_moved) {
-      if (is_needed) KASKADE_COVER("client_listing_follows_primary");
-      if (is_needed) SplitByPrimary(*stream);
+    const bool is_failing = stream->failure_duration >= (stream->groups.size() == 1 ? kFailureDelay : kSplitDelay);
+    if (is_needed && !has_moved && is_failing && stream->groups.size() == 1) {
+      Stop();
+      return done_(MakeError(StatusCode::kUnavailable, "listing: group {} is unavailable; its primary is node {}",
+                             stream->groups.front(), stream->node));
+    }
+    if (!is_needed || has_moved || is_failing) {
+      if (is_needed && has_moved) KASKADE_COVER("client_listing_follows_primary");
+      if (is_needed) has_moved ? SplitByPrimary(*stream) : SplitByGroup(*stream);
       truncated_ = truncated_ || !is_needed;
       streams_by_tag_.erase(stream->tag);
       stream = streams_.erase(stream);
       continue;
     }
     if (context_.clock.now >= stream->next_send_time) SendRequest(stream);
-    next_scan_time_ = std::min(next_scan_time_, stream->next_send_time);
+    if (is_check_due) CheckPrimary(*stream);
+    next_scan_time_ = std::min({next_scan_time_, stream->next_send_time, stream->next_check_time});
     ++stream;
   }
   if (streams_.empty()) return Finish();
@@ -57,13 +86,41 @@ void ListOperation::SplitByPrimary(const Stream& stream) {
     // The stream's share of a page is about Poisson-distributed; three standard deviations make a second request rare.
     const double mean =
         static_cast<double>(options_.limit * groups.size()) / static_cast<double>(context_.map.groups.size());
-    const auto limit = std::min(options_.limit, static_cast<uint32_t>(mean + 3 * std::sqrt(mean)) + 3);
-    streams_.push_back({.node = node, .groups = std::move(groups), .cursor = stream.cursor, .limit = limit});
+    auto limit = static_cast<uint32_t>(mean + 3 * std::sqrt(mean)) + 3;
+    // A large common prefix has keys in every stream.
+    if (!delimiter_.empty()) limit = std::max(limit, kMinDelimitedCount);
+    Stream& part = streams_.emplace_back(Stream{
+        .node = node, .groups = std::move(groups), .cursor = stream.cursor, .limit = std::min(options_.limit, limit)});
+    if (node != stream.node) continue;
+    part.wait_time = stream.wait_time;
+    part.next_check_time = stream.next_check_time;
+  }
+}
+
+void ListOperation::SplitByGroup(const Stream& stream) {
+  for (const GroupId group : stream.groups) {
+    streams_.push_back({.node = stream.node,
+                        .groups = {group},
+                        .cursor = stream.cursor,
+                        .limit = stream.limit,
+                        .wait_time = stream.wait_time,
+                        .next_check_time = stream.next_check_time,
+                        .first_failure_time = stream.first_failure_time});
   }
 }
 
 bool ListOperation::IsNeeded(const Stream& stream) const {
-  return records_.size() < options_.limit || stream.cursor < records_.rbegin()->first;
+  return records_.size() < options_.limit || GetRule().GetEntryName(stream.cursor) < records_.rbegin()->first;
+}
+
+// Each group must pass each common prefix of which it has a key. If the streams mostly return the same ones, a longer
+// page would cost the nodes many times a page of keys (journal/listing-steps.md).
+void ListOperation::EndPageIfCostly(const Stream& stream) {
+  if (!IsNeeded(stream)) return;
+  const auto end = records_.upper_bound(GetRule().GetEntryName(stream.cursor));
+  if (std::distance(records_.begin(), end) < kMinDelimitedCount) return;
+  records_.erase(end, records_.end());
+  options_.limit = records_.size();
 }
 
 void ListOperation::SendRequest(StreamIterator stream) {
@@ -72,6 +129,10 @@ void ListOperation::SendRequest(StreamIterator stream) {
     stream->next_send_time = context_.list_limiter.GetAdmissionTime();
     return;
   }
+  if (stream->wait_time == kNever) {
+    stream->wait_time = context_.clock.now;
+    stream->next_check_time = context_.clock.now + kPingDelay;
+  }
   if (stream->tag == 0) {
     stream->tag = CreateTag();
     streams_by_tag_[stream->tag] = stream;
@@ -79,11 +140,62 @@ void ListOperation::SendRequest(StreamIterator stream) {
     ++stream->failure_count;
   }
   stream->next_send_time = context_.ComputeResendTime(stream->failure_count + 1);
-  context_.network.Send(MakeNodePeer(stream->node), ListRequest{.tag = stream->tag,
-                                                                .groups = stream->groups,
-                                                                .prefix = options_.prefix,
-                                                                .start_after = stream->cursor,
-                                                                .limit = stream->limit});
+  if (!context_.map.GetNode(stream->node).up) {
+    ExtendFailure(*stream);
+    stream->next_send_time = context_.ComputeResendTime(0);
+  }
+  const PeerId peer = MakeNodePeer(stream->node);
+  ListRequest request{stream->tag, stream->groups, options_.prefix, stream->cursor, stream->limit};
+  if (!delimiter_.empty() && context_.network.AcceptsExtensions(peer)) {
+    return context_.network.Send(peer, DelimitedListRequest{std::move(request), delimiter_});
+  }
+  request.start_after = GetRule().MakeLastKeyOfEntry(stream->cursor);
+  context_.network.Send(peer, std::move(request));
+}
+
+// A late reply is no failure, since a scan over many tombstones takes long. An unanswered ping is one.
+void ListOperation::CheckPrimary(Stream& stream) {
+  const TimePoint now = context_.clock.now;
+  NodeHealth& health = context_.health;
+  stream.next_check_time = now + std::clamp((now - stream.wait_time) / 4, kMinCheckInterval, kMaxCheckInterval);
+  health.StartPingCheck(stream.node);
+  const Duration silence = now - std::max(stream.wait_time, health.GetLastMessageTime(stream.node));
+  const bool is_up = context_.map.GetNode(stream.node).up;
+  const bool has_failed = !is_up || (health.GetFailureTime(stream.node) <= now - kPingDelay && silence >= kPingDelay);
+  if (has_failed) {
+    health.CheckSuspect(stream.node, context_.map.groups[stream.groups.front()]);
+    stream.failure_duration = std::max(stream.failure_duration, silence);
+  }
+  // In an overload all nodes are late, and a request for each group would add to it.
+  const bool is_certain =
+      !is_up || health.IsIsolatedSuspect(stream.node) || silence >= context_.options.resend_interval;
+  const bool was_refused = stream.first_failure_time != kNever;
+  if (!was_refused && !(has_failed && is_certain)) return;
+  for (const GroupId group : stream.groups) {
+    if (has_failed) health.RequestTakeover(context_.map.groups[group]);
+    RequestRow(group, stream.check_count);
+  }
+  ++stream.check_count;
+}
+
+void ListOperation::RequestRow(GroupId group, uint32_t attempt_count) {
+  const GroupRow& row = context_.map.groups[group];
+  if (!AllowsTakeover(row)) return;
+  const Member voter = attempt_count % 2 == 0 ? GetSuccessor(row) : GetThirdVoter(row);
+  if (!context_.map_cache.IsReachable(voter, row)) return;
+  uint64_t& tag = row_tags_[group];
+  if (tag == 0) groups_by_row_tag_[tag = CreateTag()] = group;
+  KASKADE_COVER("client_listing_requests_row");
+  context_.health.RecordReadRequest(voter.node);
+  context_.network.Send(MakeNodePeer(voter.node),
+                        ReadRequest{.header = {tag, group, row.version}, .path = ReadPath::kConfirm});
+}
+
+void ListOperation::HandleReply(ReadReply&& reply) {
+  const auto entry = groups_by_row_tag_.find(reply.header.tag);
+  if (entry == groups_by_row_tag_.end() || !reply.header.row) return;
+  context_.map_cache.LearnRow(entry->second, *reply.header.row);
+  map_epoch_ = 0;
 }
 
 void ListOperation::RecordFailure(Stream& stream) {
@@ -92,12 +204,21 @@ void ListOperation::RecordFailure(Stream& stream) {
   next_scan_time_ = std::min(next_scan_time_, stream.next_send_time);
 }
 
+void ListOperation::ExtendFailure(Stream& stream) const {
+  stream.first_failure_time = std::min(stream.first_failure_time, context_.clock.now);
+  stream.failure_duration = context_.clock.now - stream.first_failure_time;
+}
+
 void ListOperation::HandleReply(ListReply&& reply) {
   const auto entry = streams_by_tag_.find(reply.header.tag);
   if (entry == streams_by_tag_.end()) return;
   const StreamIterator stream = entry->second;
   if (reply.header.code == ReplyCode::kInvalid) {
     return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused the request as invalid", stream->node));
+  }
+  if (reply.header.code == ReplyCode::kNotServing) {
+    if (stream->first_failure_time == kNever) stream->next_check_time = context_.clock.now;
+    ExtendFailure(*stream);
   }
   if (reply.header.code != ReplyCode::kOk || (reply.truncated && reply.records.empty())) return RecordFailure(*stream);
   streams_by_tag_.erase(entry);
@@ -112,13 +233,20 @@ void ListOperation::HandleReply(ListReply&& reply) {
     streams_.erase(stream);
   }
   for (ObjectRecord& record : reply.records) {
+    // A node of release 0244dab lists retained keys.
+    if (IsRetainedKey(record.key) && !IsRetainedKey(options_.prefix)) continue;
+    const std::string_view name = GetRule().GetEntryName(record.key);
+    if (records_.contains(name)) {
+      ++duplicate_count_;
+      continue;
+    }
     if (records_.size() == options_.limit) {
       truncated_ = true;
-      if (record.key > records_.rbegin()->first) break;
+      if (name > records_.rbegin()->first) break;
       records_.erase(std::prev(records_.end()));
     }
-    std::string key = std::move(record.key);
-    records_.emplace(std::move(key), std::move(record));
+    std::string owned_name(name);
+    records_.emplace(std::move(owned_name), std::move(record));
   }
 }
 
@@ -135,8 +263,8 @@ bool ListOperation::HandleDisconnect(NodeId node) {
 void ListOperation::Finish() {
   ListPage page{.truncated = truncated_};
   page.objects.reserve(records_.size());
-  for (const auto& [key, record] : records_) {
-    Result<ObjectInfo> info = MakeObjectInfo(key, record);
+  for (const auto& [name, record] : records_) {
+    Result<ObjectInfo> info = MakeObjectInfo(record.key, record);
     if (!info.ok()) return Fail(info.status());
     page.objects.push_back(*std::move(info));
   }

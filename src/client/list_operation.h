@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "wire/common_prefix.h"
 
 namespace kaskade {
 
@@ -13,12 +14,15 @@ namespace kaskade {
 //
 // Keys spread evenly over the groups, so a stream is asked for little more than its expected share of the page, and is
 // continued only if the page may still need its next keys. The groups of a stream that fails are assigned again.
+// If it keeps failing, each of its groups gets a stream of its own, so that the error can name an unavailable one.
+// Rule T: the map may lag behind a takeover, so the operation asks the other voters of such groups for their rows.
 class ListOperation final : public ClientOperation {
  public:
   // Requires: `options` is valid.
-  ListOperation(ClientContext& context, ListOptions options, Callback<Result<ListPage>> done);
+  ListOperation(ClientContext& context, ListOptions options, std::string delimiter, Callback<Result<ListPage>> done);
 
   void HandleReply(ListReply&& reply) override;
+  void HandleReply(ReadReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
   void Advance() override;
   void Fail(const Status& cause) override;
@@ -27,29 +31,44 @@ class ListOperation final : public ClientOperation {
   struct Stream {
     NodeId node = kNoNode;
     std::vector<GroupId> groups;
-    std::string cursor;  // All its keys through this one are merged.
+    std::string cursor;  // All its entries through that of this key are merged.
     uint32_t limit = 0;
     uint64_t tag = 0;  // Of the request in flight.
     uint32_t failure_count = 0;
     TimePoint next_send_time = TimePoint::min();
+    TimePoint wait_time = kNever;  // Of its first attempt since its latest progress.
+    TimePoint next_check_time = kNever;
+    uint32_t check_count = 0;
+    TimePoint first_failure_time = kNever;  // Since its latest progress.
+    Duration failure_duration{};            // From then to its latest failure.
   };
   using StreamIterator = std::list<Stream>::iterator;
 
+  CommonPrefixRule GetRule() const { return {options_.prefix, delimiter_}; }
   void SplitByPrimary(const Stream& stream);
   bool IsNeeded(const Stream& stream) const;
   void SendRequest(StreamIterator stream);
+  void EndPageIfCostly(const Stream& stream);
+  void CheckPrimary(Stream& stream);
+  void RequestRow(GroupId group, uint32_t attempt_count);
   void RecordFailure(Stream& stream);
+  void ExtendFailure(Stream& stream) const;
+  void SplitByGroup(const Stream& stream);
   void Finish();
 
   ListOptions options_;
+  std::string delimiter_;
   Callback<Result<ListPage>> done_;
   bool started_ = false;
-  Epoch map_epoch_ = 0;
+  Epoch map_epoch_ = 0;  // At the latest scan of the streams, or 0 if a row has changed since.
   TimePoint progress_time_;
   TimePoint next_scan_time_ = TimePoint::min();  // Before this time no stream needs attention.
   std::list<Stream> streams_;
   std::map<uint64_t, StreamIterator> streams_by_tag_;
-  std::map<std::string, ObjectRecord> records_;  // The smallest keys so far, at most `options_.limit`.
+  std::map<GroupId, uint64_t> row_tags_;  // Of the requests for rows; a group keeps its tag.
+  std::map<uint64_t, GroupId> groups_by_row_tag_;
+  std::map<std::string, ObjectRecord, std::less<>> records_;  // The lowest entries so far by name, at most the limit.
+  size_t duplicate_count_ = 0;                                // Records for a common prefix that already had one.
   bool truncated_ = false;
 };
 

@@ -32,24 +32,27 @@ MapCache::MapCache(const Clock& clock, Network& network, const ClientCoreOptions
 Status MapCache::GetBootstrapStatus() const {
   if (HasMap()) return {};
   const size_t rejection_count = std::ranges::count_if(monitors_, &MonitorState::rejected);
+  std::vector<std::string> causes;
+  for (size_t index = 0; index < monitors_.size(); ++index) {
+    const std::string& cause = monitors_[index].cause;
+    causes.push_back(cause.empty() ? fmt::format("monitor {}: no reply yet", index) : cause);
+  }
   return MakeError(2 * rejection_count > monitors_.size() ? StatusCode::kPermissionDenied : StatusCode::kUnavailable,
-                   "cannot get the cluster map from the monitors: {}", bootstrap_cause_);
+                   "cannot get the cluster map from the monitors: {}", fmt::join(causes, "; "));
 }
 
 void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
   for (MapDelta& delta : DecodeDeltas(update)) ApplyDelta(delta);
   if (sender == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
   if (!HasMap() && sender.role == Role::kMonitor && sender.id < monitors_.size()) {
-    monitors_[sender.id] = {.next_request_time = clock_.now + options_.map_refresh_interval};
-    bootstrap_cause_ = "the groups are not placed yet";
+    monitors_[sender.id] = {.next_request_time = clock_.now + options_.map_refresh_interval,
+                            .cause = fmt::format("monitor {}: the groups are not placed yet", sender.id)};
   }
 }
 
 void MapCache::ApplyDelta(MapDelta& delta) {
   for (RowChange& change : delta.rows) {
-    if (change.group < map_.groups.size() && map_.groups[change.group].version > change.row.version) {
-      change.row = map_.groups[change.group];
-    }
+    if (change.group < map_.groups.size()) MergeRow(change.row, map_.groups[change.group]);
   }
   if (!map_.ApplyDelta(delta)) return;
   changed_ = true;
@@ -68,15 +71,15 @@ void MapCache::HandleDisconnect(PeerId peer, const Status& cause) {
   if (!std::exchange(has_lost_monitor_, true)) {
     for (MonitorState& monitor : monitors_) monitor.next_request_time = clock_.now;
   }
-  monitors_[peer.id] = {.next_request_time = clock_.now + options_.map_refresh_interval, .rejected = rejected};
-  if (rejected || std::ranges::none_of(monitors_, &MonitorState::rejected)) bootstrap_cause_ = cause.message();
+  monitors_[peer.id] = {
+      .next_request_time = clock_.now + options_.map_refresh_interval, .rejected = rejected, .cause = cause.message()};
   changed_ = true;
 }
 
-void MapCache::LearnRow(GroupId group, GroupRow&& row) {
-  if (group >= map_.groups.size() || row.version <= map_.groups[group].version) return;
+void MapCache::LearnRow(GroupId group, const GroupRow& row) {
+  if (group >= map_.groups.size() || !AddsToRow(map_.groups[group], row)) return;
   KASKADE_COVER("client_learns_row_from_reply");
-  map_.groups[group] = std::move(row);
+  MergeRow(map_.groups[group], row);
   changed_ = true;
 }
 

@@ -7,6 +7,7 @@
 #include "client/core_options.h"
 #include "client/node_health.h"
 #include "client/random.h"
+#include "map/ballot.h"
 #include "wire/network.h"
 
 namespace kaskade {
@@ -22,18 +23,19 @@ class MapCache {
   bool HasMap() const { return !map_.groups.empty(); }
 
   // Before the first map: kPermissionDenied once a majority of the monitors has rejected the client, otherwise
-  // kUnavailable with the latest cause.
+  // kUnavailable. The message has each monitor's latest cause.
   Status GetBootstrapStatus() const;
 
   // Whether requests to `member` of `row` make sense. Node records older than `row` say nothing against it.
   bool IsReachable(Member member, const GroupRow& row) const {
-    return map_.IsLive(member) || (row.version > map_.epoch && !map_.GetNode(member.node).address.empty());
+    return map_.IsLive(member) ||
+           (RoundDownToEpoch(row.version) > map_.epoch && !map_.GetNode(member.node).address.empty());
   }
 
   void HandleUpdate(PeerId sender, MapUpdate&& update);
   void HandleDisconnect(PeerId peer, const Status& cause);
-  // Keeps `row` if it is newer than the one held.
-  void LearnRow(GroupId group, GroupRow&& row);
+  // Merges `row` into the one held.
+  void LearnRow(GroupId group, const GroupRow& row);
   // Records that `node` has the map of `epoch`, and fetches it if it is newer.
   void LearnEpoch(NodeId node, Epoch epoch);
 
@@ -50,6 +52,7 @@ class MapCache {
   struct MonitorState {
     TimePoint next_request_time = TimePoint::min();
     bool rejected = false;
+    std::string cause;  // Why it has sent no map; empty while it is silent.
   };
 
   void ApplyDelta(MapDelta& delta);
@@ -62,7 +65,6 @@ class MapCache {
   ClientRandom& random_;
 
   std::vector<MonitorState> monitors_;
-  std::string bootstrap_cause_ = "no monitor answered";
   NodeId fetch_node_ = kNoNode;  // The node that was last asked for a delta, until it answers.
   TimePoint fetch_expiry_time_ = TimePoint::min();
   TimePoint next_refresh_time_ = TimePoint::min();

@@ -42,9 +42,10 @@ TEST_F(MapCacheTest, TimeoutNamesTheCause) {
   std::optional<Status> status;
   client_->WaitForMap(1s, StoreIn(status));
   client_->HandleDisconnect(MakeMonitorPeer(0), {StatusCode::kIoError, "connection refused"});
+  client_->HandleDisconnect(MakeMonitorPeer(1), {StatusCode::kInvalidArgument, "unknown host"});
   AdvanceTime(2s);
   EXPECT_EQ(status.value().code(), StatusCode::kUnavailable);
-  EXPECT_THAT(status->message(), HasSubstr("connection refused"));
+  EXPECT_THAT(status->message(), HasSubstr("connection refused; unknown host; monitor 2: no reply"));
 }
 
 TEST_F(MapCacheTest, FetchesDeltaFromOneNodeThatHasIt) {

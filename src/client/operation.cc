@@ -15,14 +15,10 @@ bool ClientOperation::IsDue(TimePoint time) {
   return false;
 }
 
-bool ClientOperation::TryRepeat(TimePoint start_time, TimePoint& next_send_time) {
-  const TimePoint now = context_.clock.now;
-  if (now - start_time < context_.options.resend_interval || !context_.admission_queue_.IsCongested()) return true;
-  if (context_.repeat_limiter_.TryAdmit(now, context_.options.congested_repeat_interval)) {
-    // The wait for the limiter is no latency of the cluster. Counting it would prolong the congestion that caused it.
-    if (ticket_) ticket_->start_time = now;
-    return true;
-  }
+bool ClientOperation::TrySend(TimePoint& next_send_time) {
+  const RowVersion row_version = context_.map.groups[GetGroup()].version;
+  if (std::exchange(sent_row_version_, row_version) != row_version) context_.admission_.ResetSendTime(*this);
+  if (context_.admission_.TrySend(*this)) return true;
   KASKADE_COVER("client_defers_repeated_request");
   next_send_time = context_.ComputeResendTime(1);
   IsDue(next_send_time);
@@ -30,7 +26,8 @@ bool ClientOperation::TryRepeat(TimePoint start_time, TimePoint& next_send_time)
 }
 
 bool ClientOperation::TryHedge(TimePoint start_time, NodeId node) {
-  return context_.clock.now - start_time >= context_.options.resend_interval || context_.health.TryHedge(node);
+  return context_.clock.now - start_time >= context_.options.resend_interval ||
+         context_.health.IsIsolatedSuspect(node) || context_.admission_.TryHedge(*this);
 }
 
 void ClientOperation::RefreshMapIfStuck(TimePoint progress_time) {
@@ -41,5 +38,10 @@ void ClientOperation::RefreshMapIfStuck(TimePoint progress_time) {
 }
 
 void ClientOperation::Stop() { context_.StopOperation(*this); }
+
+void ClientOperation::Cancel(const Status& cause) {
+  const CancellationScope::Activation activation(scope_.get());
+  Fail(cause);
+}
 
 }  // namespace kaskade

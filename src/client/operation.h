@@ -3,21 +3,20 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <optional>
 
-#include "client/admission_queue.h"
+#include "base/cancellation.h"
+#include "client/admission_control.h"
 #include "client/timer_wheel.h"
 #include "wire/client_messages.h"
 
 namespace kaskade {
 
 class ClientContext;
-class ClientOperation;
-
-using OperationQueue = AdmissionQueue<std::shared_ptr<ClientOperation>>;
 
 // One request in progress. Operations are level-triggered: an event only updates their state, and Advance then sends
 // whatever that state calls for. So no order of events needs code of its own.
-class ClientOperation : public Timer {
+class ClientOperation : public Timer, public AdmissionTicket, private Cancellable {
  public:
   ClientOperation(ClientContext& context, TimePoint deadline) : context_(context), deadline_(deadline) {}
   ClientOperation(const ClientOperation&) = delete;
@@ -38,11 +37,12 @@ class ClientOperation : public Timer {
   // Runs after each event and each map change, once there is a map. The first call must not complete the operation.
   virtual void Advance() = 0;
 
-  // Completes the operation with `cause`: its deadline passed, or the client is closing. Must call Stop.
+  // Completes the operation with `cause`: its deadline passed, or it was cancelled. Must call Stop.
   virtual void Fail(const Status& cause) = 0;
 
-  // Set if it waits in the AdmissionQueue before its first Advance. Transfers and listings have their own limits.
-  virtual std::optional<RequestKind> GetAdmissionKind() const { return std::nullopt; }
+  // Set if it is advanced only under a lease of AdmissionControl. Transfers and listings have their own limits.
+  // Called once there is a map.
+  virtual std::optional<RequestDescription> DescribeRequest() const { return std::nullopt; }
 
   // Breaks the reference cycle of a callback that owns the operation's handle.
   virtual void DropCallbacks() {}
@@ -54,13 +54,12 @@ class ClientOperation : public Timer {
   // Returns whether `time` has come, and otherwise has Advance called at that time. For use inside Advance.
   bool IsDue(TimePoint time);
 
-  // Returns whether an operation that began at `start_time` may send another message now. If not, sets
-  // `next_send_time`. During congestion old requests would otherwise fill the network with repetitions
-  // (journal/overload.md).
-  bool TryRepeat(TimePoint start_time, TimePoint& next_send_time);
+  // Returns whether the operation may send a message now. If not, sets `next_send_time`. During congestion old requests
+  // would otherwise fill the network with repetitions. Requires: it has a lease.
+  bool TrySend(TimePoint& next_send_time);
 
   // Returns whether an operation that began at `start_time` and waits for `node` may ask another node. After
-  // `resend_interval` that needs no hedge budget.
+  // `resend_interval` that needs no credit.
   bool TryHedge(TimePoint start_time, NodeId node);
 
   // Looks for a newer map if the operation has made no progress for a while since `progress_time`.
@@ -77,9 +76,20 @@ class ClientOperation : public Timer {
 
   static constexpr uint32_t kNoSlot = UINT32_MAX;
 
+  // Calls Fail with the operation's scope active.
+  void Cancel(const Status& cause) override;
+
+  using WatcherHook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  WatcherHook watcher_hook_;
+  using WatcherList = boost::intrusive::list<
+      ClientOperation, boost::intrusive::member_hook<ClientOperation, WatcherHook, &ClientOperation::watcher_hook_>,
+      boost::intrusive::constant_time_size<false>>;
+
   uint32_t slot_ = kNoSlot;
   TimePoint wake_time_ = kNever;
-  std::optional<OperationQueue::Ticket> ticket_ = OperationQueue::Ticket{};  // Unset while it is queued.
+  RowVersion sent_row_version_ = 0;
+  std::shared_ptr<CancellationScope> scope_;
 };
 
 }  // namespace kaskade

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/instrumentation.h"
+#include "map/ballot.h"
 #include "wire/client_messages.h"
 
 namespace kaskade {
@@ -18,7 +19,11 @@ inline const ReadReply* DecidePairRead(const GroupRow& row, const ReadReply& fir
   if (first.member.node == second.member.node) return nullptr;
   for (const ReadReply* reply : {&first, &second}) {
     if (reply->header.code != ReplyCode::kOk || !Contains(row.voters, reply->member)) return nullptr;
-    if (reply->header.row_version != row.version && !KASKADE_PLANTED_BUG("client_ignores_row_versions")) return nullptr;
+    const bool has_version = reply->header.row_version == row.version ||
+                             KASKADE_PLANTED_BUG("client_ignores_row_versions") ||
+                             (KASKADE_PLANTED_BUG("read_ignores_ballot") &&
+                              RoundDownToEpoch(reply->header.row_version) == RoundDownToEpoch(row.version));
+    if (!has_version) return nullptr;
     if (!IsAllowedByPendingVoters(first, reply->member) || !IsAllowedByPendingVoters(second, reply->member)) {
       return nullptr;
     }

@@ -15,13 +15,15 @@ constexpr uint8_t kMaxPendingReplies = 5;
 
 }  // namespace
 
-ReadOperation::ReadOperation(ClientContext& context, TimePoint deadline, std::string key, ByteRange range)
-    : ClientOperation(context, deadline), key_(std::move(key)), range_(range) {}
+ReadOperation::ReadOperation(ClientContext& context, TimePoint deadline, std::string key, ByteRange range,
+                             bool may_omit_blob)
+    : ClientOperation(context, deadline), key_(std::move(key)), range_(range), may_omit_blob_(may_omit_blob) {}
 
 void ReadOperation::Advance() {
   if (row_version_ == 0) {
     group_ = context_.map.GetGroupOfKey(key_);
     start_time_ = context_.clock.now;
+    if (may_omit_blob_) range_.length = context_.LimitReadLength(range_.length);
     UpdateVoters();
     SendFirstRequests();
   } else if (row_version_ != GetRow().version) {
@@ -107,7 +109,7 @@ bool ReadOperation::ShouldEscalate() {
   for (const Voter& voter : voters_) {
     if (voter.tag == 0) continue;
     overdue_node = voter.member.node;
-    context_.health.RecordOverdueRead(overdue_node, voter.send_time);
+    context_.health.RecordOverdue(overdue_node, voter.send_time);
   }
   const Duration age = context_.clock.now - start_time_;
   if (TryHedge(start_time_, overdue_node)) {
@@ -160,13 +162,17 @@ bool ReadOperation::DeferRepeatedRequest(Voter& replica) {
   const auto primary = std::ranges::find(voters_, GetRow().primary, &Voter::member);
   if (!replica.reply || replica.path != ReadPath::kPair || primary == voters_.end() || primary->tag == 0) return false;
   const Duration age = context_.clock.now - start_time_;
-  if (TryHedge(start_time_, primary->member.node)) return false;
+  // Without a second replica, only the primary's reply can complete a pair.
+  const bool has_partner = std::ranges::any_of(voters_, [&](const Voter& other) {
+    return &other != &replica && &other != &*primary && context_.map_cache.IsReachable(other.member, GetRow());
+  });
+  if (has_partner && TryHedge(start_time_, primary->member.node)) return false;
   replica.next_send_time = context_.clock.now + std::max(age / 2, context_.options.min_backoff);
   return !IsDue(replica.next_send_time);
 }
 
 void ReadOperation::SendRequest(Voter& voter, ReadPath path, bool with_payload) {
-  if (!TryRepeat(start_time_, voter.next_send_time)) return;
+  if (!TrySend(voter.next_send_time)) return;
   // A repeated request keeps its tag, so that a slow reply to the earlier one still counts.
   const bool is_resend = voter.tag != 0 && voter.path == path && voter.asked_for_payload == with_payload;
   if (!is_resend) {
@@ -194,7 +200,7 @@ void ReadOperation::HandleReply(ReadReply&& reply) {
   const auto voter = std::ranges::find(voters_, reply.header.tag, &Voter::tag);
   if (reply.header.tag == 0 || voter == voters_.end()) return;
   voter->tag = 0;
-  if (reply.header.row) context_.map_cache.LearnRow(group_, std::move(*reply.header.row));
+  if (reply.header.row) context_.map_cache.LearnRow(group_, *reply.header.row);
   const ReplyCode code = reply.header.code;
   if (code == ReplyCode::kInvalid) {
     return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused the read as invalid", voter->member.node));
@@ -210,7 +216,7 @@ void ReadOperation::HandleReply(ReadReply&& reply) {
   }
   if (voter->request_count == 1) context_.read_hedge_delay.AddSample(context_.clock.now - voter->send_time);
   if (voter->asked_for_payload && range_.length != 0 && reply.committed && reply.record.kind == EntryKind::kPut &&
-      !reply.chunk && voter->member.node != GetRow().stand_in) {
+      !reply.chunk && !IsOmitted(reply.record) && voter->member.node != GetRow().stand_in) {
     context_.health.RecordMissingPayload(voter->member.node);
   }
   voter->reply = std::move(reply);
@@ -302,7 +308,7 @@ void ReadOperation::Finish(ReadReply& winner) {
     Stop();
     return Complete(Status(StatusCode::kNotFound, "no such key"));
   }
-  ReadOutcome outcome{.group = group_, .source = winner.member.node};
+  ReadOutcome outcome{.group = group_, .source = winner.member.node, .start_time = start_time_};
   if (ClipRange(range_, winner.record.size).length == 0) outcome.data.emplace();
   for (Voter& voter : voters_) {
     if (outcome.data || !voter.reply) continue;
@@ -315,7 +321,8 @@ void ReadOperation::Finish(ReadReply& winner) {
     }
   }
   const bool has_waited_for_commit = winner.from_primary && winner.chunk.has_value();
-  if (payload_replica_ != kNoNode && (escalated_ || !outcome.data || has_waited_for_commit))
+  const bool lacks_data = !outcome.data && !IsOmitted(winner.record);
+  if (payload_replica_ != kNoNode && (escalated_ || lacks_data || has_waited_for_commit))
     context_.hot_groups.RecordReplicaMiss(group_);
   if (!outcome.data && !winner.record.blob && RestartAtPrimary()) return;
   Stop();

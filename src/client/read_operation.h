@@ -17,6 +17,7 @@ struct ReadOutcome {
   ObjectRecord record;
   std::optional<Bytes> data;  // The requested range, verified. Unset if no reply carried it.
   NodeId source = kNoNode;    // A voter that reported `record`.
+  TimePoint start_time;       // Of its first request.
 };
 
 // Rule R: finds the newest committed version of a key, by a pair read or a primary read.
@@ -25,12 +26,15 @@ struct ReadOutcome {
 // escalated: it keeps asking all voters until some pair of replies decides it.
 class ReadOperation : public ClientOperation {
  public:
-  // Requires: `key` is valid, and `range.length` is at most kMaxChunkSize.
-  ReadOperation(ClientContext& context, TimePoint deadline, std::string key, ByteRange range);
+  // Requires: `key` is valid, and `range.length` is at most kMaxChunkSize. With `may_omit_blob`, the outcome lacks the
+  // bytes of a blob that would take long on the link.
+  ReadOperation(ClientContext& context, TimePoint deadline, std::string key, ByteRange range, bool may_omit_blob);
 
   void HandleReply(ReadReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
-  std::optional<RequestKind> GetAdmissionKind() const override { return RequestKind::kRead; }
+  std::optional<RequestDescription> DescribeRequest() const override {
+    return RequestDescription{RequestKind::kRead, context_.map.GetGroupOfKey(key_), range_.length};
+  }
   void Advance() override;
   void Fail(const Status& cause) override;
 
@@ -48,7 +52,7 @@ class ReadOperation : public ClientOperation {
     bool asked_for_payload = false;
     bool is_ahead = false;  // It has reported an unproven entry that another replica lacks.
     uint32_t request_count = 0;
-    Epoch request_row_version = 0;
+    RowVersion request_row_version = 0;
     TimePoint send_time;
     TimePoint next_send_time = TimePoint::min();
     std::optional<ReadReply> reply;  // The latest with code kOk.
@@ -57,6 +61,9 @@ class ReadOperation : public ClientOperation {
   using VoterList = boost::container::static_vector<Voter*, kReplicaCount>;
 
   const GroupRow& GetRow() const { return context_.map.groups[group_]; }
+  bool IsOmitted(const ObjectRecord& record) const {
+    return IsPayloadOmitted(record, range_.offset, range_.length, context_.map.settings.inline_limit);
+  }
   void UpdateVoters();
   bool IsHealthy(const Voter& voter);
   void RemoveBusyVoter(VoterList& candidates) const;
@@ -76,10 +83,11 @@ class ReadOperation : public ClientOperation {
   std::string key_;
   ByteRange range_;
   GroupId group_ = 0;
-  Epoch row_version_ = 0;  // Of the row that `voters_` reflects; 0 before the first Advance.
+  RowVersion row_version_ = 0;  // Of the row that `voters_` reflects; 0 before the first Advance.
   TimePoint start_time_;
   TimePoint hedge_time_ = kNever;
   uint8_t pending_reply_count_ = 0;  // Replies of the primary that were discarded for their `pending_index`.
+  bool may_omit_blob_;
   bool has_restarted_ = false;
   bool escalated_ = false;
   NodeId payload_replica_ = kNoNode;  // The replica that was first asked for the payload, if not the primary.
@@ -88,17 +96,20 @@ class ReadOperation : public ClientOperation {
 
 // Starts a ReadOperation that calls `done(Result<ReadOutcome>&&)`. `done` is stored without an allocation of its own.
 template <typename Done>
-void StartRead(ClientContext& context, TimePoint deadline, std::string key, ByteRange range, Done done) {
+void StartRead(ClientContext& context, TimePoint deadline, std::string key, ByteRange range, Done done,
+               bool may_omit_blob = false) {
   class Read final : public ReadOperation {
    public:
-    Read(ClientContext& context, TimePoint deadline, std::string&& key, ByteRange range, Done&& done)
-        : ReadOperation(context, deadline, std::move(key), range), done_(std::move(done)) {}
+    Read(ClientContext& context, TimePoint deadline, std::string&& key, ByteRange range, bool may_omit_blob,
+         Done&& done)
+        : ReadOperation(context, deadline, std::move(key), range, may_omit_blob), done_(std::move(done)) {}
 
    private:
     void Complete(Result<ReadOutcome>&& outcome) override { done_(std::move(outcome)); }
     Done done_;
   };
-  context.StartOperation(std::make_shared<Read>(context, deadline, std::move(key), range, std::move(done)));
+  context.StartOperation(
+      std::make_shared<Read>(context, deadline, std::move(key), range, may_omit_blob, std::move(done)));
 }
 
 }  // namespace kaskade

@@ -44,6 +44,26 @@ TEST_F(ReadTest, ReportsTombstoneAsNotFound) {
   EXPECT_EQ(result_.value().code(), StatusCode::kNotFound);
 }
 
+TEST_F(ReadTest, OnlyReplicaSendsThePayloadOnceWhileThePrimaryIsLate) {
+  map_.nodes[2].up = false;
+  StartClient();
+  auto requests = StartGet();
+  const auto primary_request = requests.at(0);
+  size_t payload_count = 0;
+  for (int step = 0; step < 300; ++step) {
+    for (const auto& sent : requests) {
+      if (sent.node != 1) continue;
+      payload_count += sent.request.length > 0 ? 1 : 0;
+      Deliver(1, sent.request.length > 0 ? MakeReadReply(sent, record_, "value") : MakeReadReply(sent));
+    }
+    AdvanceTime(1ms);
+    requests = TakeRequests<ReadRequest>();
+  }
+  EXPECT_EQ(payload_count, 1);
+  Deliver(0, MakeReadReply(primary_request, record_, "value"));
+  EXPECT_EQ(GetPayload(), "value");
+}
+
 TEST_F(ReadTest, SilentPrimaryCostsOneHedgeDelayAndIsThenAvoided) {
   const auto first = StartGet();
   Deliver(first[1].node, MakeReadReply(first[1]));
@@ -61,7 +81,7 @@ TEST_F(ReadTest, SilentPrimaryCostsOneHedgeDelayAndIsThenAvoided) {
   AdvanceTime(options_.hint_delay);
   EXPECT_THAT(GetNodes(StartGet()), ElementsAre(1, 2));
   EXPECT_THAT(GetNodes(TakeRequests<MapRequest>()), ElementsAre(0));
-  EXPECT_THAT(GetNodes(TakeRequests<SuspicionHint>()), ElementsAre(1, 2));
+  EXPECT_THAT(GetNodes(TakeRequests<SuspicionHint>()), ElementsAre(2));
   EXPECT_THAT(GetNodes(StartGet()), ElementsAre(1, 2));
   EXPECT_THAT(TakeRequests<SuspicionHint>(), IsEmpty());
   Deliver(0, MapUpdate{});

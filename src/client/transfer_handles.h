@@ -12,10 +12,10 @@
 namespace kaskade {
 
 // Starts an operation, and abandons it on destruction unless the core is already gone.
-template <typename TransferOperation>
+template <typename Operation>
 class TransferHandle {
  public:
-  TransferHandle(const std::shared_ptr<ClientContext>& context, std::shared_ptr<TransferOperation> operation)
+  TransferHandle(const std::shared_ptr<ClientContext>& context, std::shared_ptr<Operation> operation)
       : context_(context), operation_(std::move(operation)) {
     context->StartOperation(operation_);
   }
@@ -28,19 +28,21 @@ class TransferHandle {
   // Applies `call` to the operation, and advances it.
   template <typename Call>
   void Update(Call call) {
+    const std::shared_ptr<ClientContext> context = context_.lock();
     call(*operation_);
-    context_.lock()->AdvanceOperation(*operation_);
+    context->JoinActiveScope(*operation_);
+    context->AdvanceOperation(*operation_);
   }
 
  private:
   std::weak_ptr<ClientContext> context_;
-  std::shared_ptr<TransferOperation> operation_;
+  std::shared_ptr<Operation> operation_;
 };
 
 class UploadHandle final : public Upload {
  public:
-  UploadHandle(const std::shared_ptr<ClientContext>& context, std::string key)
-      : handle_(context, std::make_shared<UploadOperation>(*context, std::move(key))) {}
+  UploadHandle(const std::shared_ptr<ClientContext>& context, std::string key, bool is_replayable)
+      : handle_(context, std::make_shared<UploadOperation>(*context, std::move(key), is_replayable)) {}
 
   void Write(Bytes data, Callback<Status> done) override {
     handle_.Update([&](UploadOperation& upload) { upload.Write(std::move(data), std::move(done)); });

@@ -1,7 +1,8 @@
+#include <deque>
 #include <map>
-#include <set>
 
-#include "client/client_fixture.h"
+#include "client/transfer_fixture.h"
+#include "map/ballot.h"
 
 namespace kaskade {
 namespace {
@@ -9,49 +10,19 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-std::string MakePayload(size_t size) {
-  std::string payload;
-  for (size_t index = 0; index < size; ++index) payload.push_back(static_cast<char>(index * 7));
-  return payload;
-}
-
-class UploadTest : public ClientFixture {
+// Each test runs with and without forwarding.
+class UploadTest : public UploadFixture, public testing::WithParamInterface<bool> {
  protected:
-  // Answers the pending chunks as nodes do, except at `silent_nodes_`, and lets a millisecond pass.
-  void StageChunks() {
-    for (const auto& [node, request] : TakeRequests<StageRequest>()) {
-      sent_sizes_[node] += request.chunk.data.size();
-      if (silent_nodes_.contains(node)) continue;
-      std::string& staged = staged_[node];
-      ReplyCode code = full_nodes_.contains(node) ? ReplyCode::kNoSpace : ReplyCode::kOk;
-      if (request.offset > staged.size()) code = code == ReplyCode::kOk ? ReplyCode::kPayloadMissing : code;
-      if (code == ReplyCode::kOk && request.offset == staged.size()) staged += request.chunk.data.view();
-      Deliver(node, StageReply{.header = MakeHeader(request.header.tag, code), .staged_size = staged.size()});
-    }
-    AdvanceTime(1ms);
-  }
+  UploadTest() { options_.forwards_uploads = GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(, UploadTest, testing::Bool());
 
-  WriteRequest StageUntilWrite() {
-    for (int step = 0; step < 10000; ++step) {
-      StageChunks();
-      const auto writes = TakeRequests<WriteRequest>();
-      if (!writes.empty()) return writes[0].request;
-    }
-    ADD_FAILURE() << "no WriteRequest";
-    return {};
-  }
-
-  void StartPut() { client_->Put("key", Bytes::Copy(payload_), {}, StoreIn(result_)); }
-
-  std::string payload_ = MakePayload(10 * kChunkSize + 3);
-  std::map<NodeId, std::string> staged_;
-  std::map<NodeId, size_t> sent_sizes_;
-  std::set<NodeId> silent_nodes_;
-  std::set<NodeId> full_nodes_;
-  std::optional<Result<Version>> result_;
+class FanOutTest : public UploadFixture {
+ protected:
+  FanOutTest() { options_.forwards_uploads = false; }
 };
 
-TEST_F(UploadTest, StreamsAnySplitOfAnySize) {
+TEST_P(UploadTest, StreamsAnySplitOfAnySize) {
   for (const size_t size : {0U, kInlineLimit, kInlineLimit + 1, kChunkSize, kChunkSize + 1, 5 * kChunkSize}) {
     for (const size_t piece_size : {1U, kChunkSize, 3 * kChunkSize - 1}) {
       staged_.clear();
@@ -74,7 +45,7 @@ TEST_F(UploadTest, StreamsAnySplitOfAnySize) {
   }
 }
 
-TEST_F(UploadTest, WriteOfUnknownOutcomeWaitsForAHolderThatIsDown) {
+TEST_P(UploadTest, WriteOfUnknownOutcomeWaitsForAHolderThatIsDown) {
   StartPut();
   Deliver(0, WriteReply{.header = MakeHeader(StageUntilWrite().header.tag, ReplyCode::kInterrupted)});
   NodeChange holder{2, map_.nodes[2]};
@@ -91,7 +62,7 @@ TEST_F(UploadTest, WriteOfUnknownOutcomeWaitsForAHolderThatIsDown) {
   EXPECT_TRUE(result_->ok());
 }
 
-TEST_F(UploadTest, WriteOfUnknownOutcomeIsAbandonedIfItsHoldersAreUp) {
+TEST_P(UploadTest, WriteOfUnknownOutcomeIsAbandonedIfItsHoldersAreUp) {
   StartPut();
   Deliver(0, WriteReply{.header = MakeHeader(StageUntilWrite().header.tag, ReplyCode::kInterrupted)});
   bool is_abandoned = false;
@@ -105,7 +76,7 @@ TEST_F(UploadTest, WriteOfUnknownOutcomeIsAbandonedIfItsHoldersAreUp) {
   EXPECT_TRUE(is_abandoned);
 }
 
-TEST_F(UploadTest, PutUploadsAgainUnderANewIdIfItsBlobHasExpired) {
+TEST_P(UploadTest, PutUploadsAgainUnderANewIdIfItsBlobHasExpired) {
   StartPut();
   const WriteRequest expired = StageUntilWrite();
   staged_.clear();
@@ -115,13 +86,13 @@ TEST_F(UploadTest, PutUploadsAgainUnderANewIdIfItsBlobHasExpired) {
   EXPECT_EQ(staged_[0], payload_);
 }
 
-TEST_F(UploadTest, DropsTheLastSpareAtOnceIfItHasLeftTheGroup) {
+TEST_F(FanOutTest, DropsTheLastSpareAtOnceIfItHasLeftTheGroup) {
   map_.nodes[1].up = false;
   StartClient();
   payload_ = MakePayload(kChunkSize);
   StartPut();
   GroupRow row = MakeRow(kEpoch, 0);
-  row.version = kEpoch + 1;
+  row.version = RowVersion(kEpoch + 1);
   row.voters = {MakeMember(0), MakeMember(1), MakeMember(3)};
   const auto requests = TakeRequests<StageRequest>();
   ASSERT_THAT(GetNodes(requests), ElementsAre(0, 2));
@@ -130,7 +101,7 @@ TEST_F(UploadTest, DropsTheLastSpareAtOnceIfItHasLeftTheGroup) {
   EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), ElementsAre(0));
 }
 
-TEST_F(UploadTest, WindowBoundsUnacknowledgedBytes) {
+TEST_P(UploadTest, WindowBoundsUnacknowledgedBytes) {
   silent_nodes_ = {0, 1, 2};
   const std::shared_ptr<Upload> upload = client_->StartUpload("key");
   std::optional<Status> written;
@@ -140,7 +111,7 @@ TEST_F(UploadTest, WindowBoundsUnacknowledgedBytes) {
   EXPECT_EQ(sent_sizes_[0], options_.window_chunks * kChunkSize);
 }
 
-TEST_F(UploadTest, EachReplyReleasesOneChunk) {
+TEST_F(FanOutTest, EachReplyReleasesOneChunk) {
   StartPut();
   const auto first = TakeRequests<StageRequest>();
   for (const auto& [node, request] : first) {
@@ -149,7 +120,7 @@ TEST_F(UploadTest, EachReplyReleasesOneChunk) {
   EXPECT_THAT(GetNodes(TakeRequests<StageRequest>()), ElementsAre(0, 1, 2));
 }
 
-TEST_F(UploadTest, DropsSilentHolderWithoutRestarting) {
+TEST_P(UploadTest, DropsSilentHolderWithoutRestarting) {
   StartPut();
   StageChunks();
   silent_nodes_ = {0};
@@ -160,7 +131,7 @@ TEST_F(UploadTest, DropsSilentHolderWithoutRestarting) {
   EXPECT_EQ(sent_sizes_[1], payload_.size());
 }
 
-TEST_F(UploadTest, DropsDisconnectedHolderAtOnce) {
+TEST_P(UploadTest, DropsDisconnectedHolderAtOnce) {
   StartPut();
   StageChunks();
   silent_nodes_ = {1};
@@ -170,24 +141,27 @@ TEST_F(UploadTest, DropsDisconnectedHolderAtOnce) {
   EXPECT_LT(clock_.now - start_time, 20ms);
 }
 
-TEST_F(UploadTest, GoesOnWithOneHolder) {
+TEST_P(UploadTest, GoesOnWithOneHolder) {
   StartPut();
   silent_nodes_ = {0, 1};
   EXPECT_THAT(StageUntilWrite().blob_holders, ElementsAre(2));
 }
 
-TEST_F(UploadTest, ResumesAfterAllConnectionsAreReset) {
+TEST_P(UploadTest, ResumesAfterAllConnectionsAreReset) {
   StartPut();
   StageChunks();
   StageChunks();
   TakeRequests<StageRequest>();
+  TakeRequests<ForwardedStageRequest>();
+  network_.unconnected_peers = {MakeNodePeer(0), MakeNodePeer(1), MakeNodePeer(2)};
   for (const NodeId node : {0, 1, 2}) Disconnect(node);
+  network_.unconnected_peers.clear();
   StageUntilWrite();
   EXPECT_EQ(staged_[0], payload_);
   EXPECT_EQ(sent_sizes_[0], payload_.size());
 }
 
-TEST_F(UploadTest, PutRestartsIfEveryHolderLosesItsBytes) {
+TEST_P(UploadTest, PutRestartsIfEveryHolderLosesItsBytes) {
   StartPut();
   StageChunks();
   StageChunks();
@@ -196,36 +170,166 @@ TEST_F(UploadTest, PutRestartsIfEveryHolderLosesItsBytes) {
   EXPECT_EQ(staged_[0], payload_);
 }
 
-TEST_F(UploadTest, OneFullDiskIsSkipped) {
+TEST_P(UploadTest, OneFullDiskIsSkipped) {
   full_nodes_ = {2};
   StartPut();
   EXPECT_THAT(StageUntilWrite().blob_holders, ElementsAre(0, 1));
 }
 
-TEST_F(UploadTest, FullDisksFailThePut) {
+TEST_P(UploadTest, FullDisksFailThePut) {
   full_nodes_ = {0, 1, 2};
   StartPut();
   for (int step = 0; step < 5000; ++step) StageChunks();
   EXPECT_EQ(result_.value().code(), StatusCode::kNoSpace);
 }
 
-TEST_F(UploadTest, IdleUploadOutlivesTimeoutAndAbandonedUploadWritesNothing) {
-  std::shared_ptr<Upload> upload = client_->StartUpload("key");
+TEST_P(UploadTest, IdleUploadOutlivesTimeoutAndAbandonedUploadWritesNothing) {
   for (int index = 0; index < 2; ++index) {
-    std::optional<Status> written;
-    upload->Write(Bytes::Copy(payload_), StoreIn(written));
-    for (int step = 0; step < 20; ++step) StageChunks();
-    EXPECT_TRUE(written.value().ok());
+    const TimePoint start_time = clock_.now;
+    EXPECT_TRUE(WritePayload().ok());
+    EXPECT_LE(clock_.now - start_time, 20ms);
+    StageFor(10ms);
     AdvanceTime(2 * options_.client.timeout);
   }
-  upload.reset();
+  upload_.reset();
+  StageChunks();
+  EXPECT_THAT(staged_, testing::Each(testing::Pair(testing::_, IsEmpty())));
   AdvanceTime(10s);
   EXPECT_THAT(network_.messages, IsEmpty());
 }
 
-class DownloadTest : public ClientFixture {
+TEST_P(UploadTest, SurvivesWhenEachVoterInTurnLosesItsBytes) {
+  ASSERT_TRUE(WritePayload().ok());
+  for (const NodeId node : {0, 1, 2, 0}) {
+    SetNodeUp(node, false);
+    staged_.erase(node);
+    const Status status = WritePayload();
+    ASSERT_TRUE(status.ok()) << node << ": " << status.message();
+    SetNodeUp(node, true);
+  }
+  StageFor(1s);
+  ExpectCompleteUpload(0);
+}
+
+TEST_P(UploadTest, IdleUploadFindsAndReplacesLostBytes) {
+  ASSERT_TRUE(WritePayload().ok());
+  for (const NodeId node : {0, 1, 2}) {
+    StageFor(10ms);
+    staged_.erase(node);
+    StageFor(options_.blob_keep_alive_interval + 100ms);
+  }
+  ExpectCompleteUpload(0);
+}
+
+TEST_P(UploadTest, CopiesOnlyTheBytesThatARestartedVoterMissed) {
+  ASSERT_TRUE(WritePayload().ok());
+  StageFor(10ms);
+  SetNodeUp(1, false);
+  ASSERT_TRUE(WritePayload().ok());
+  sent_sizes_.clear();
+  SetNodeUp(1, true);
+  StageFor(1s);
+  EXPECT_LE(sent_sizes_[1], payload_.size());
+  ExpectCompleteUpload(1);
+}
+
+TEST_P(UploadTest, WaitsForARestartingVoterIfTheOthersLoseTheirBytes) {
+  ASSERT_TRUE(WritePayload().ok());
+  StageFor(10ms);
+  SetNodeUp(0, false);
+  staged_.erase(1);
+  staged_.erase(2);
+  StageFor(2 * options_.blob_keep_alive_interval);
+  SetNodeUp(0, true);
+  ASSERT_TRUE(WritePayload().ok());
+  ExpectCompleteUpload(0);
+}
+
+TEST_P(UploadTest, SurvivesTheDeathOfItsOnlyHolderWhileAnotherRestarts) {
+  for (const bool is_finishing : {false, true}) {
+    SCOPED_TRACE(is_finishing);
+    upload_.reset();
+    written_.clear();
+    StageFor(10ms);
+    staged_.clear();
+    SetNodeUp(0, false);
+    ASSERT_TRUE(WritePayload().ok());
+    SetNodeUp(1, false);
+    std::optional<Status> written;
+    upload_->Write(Bytes::Copy(payload_), StoreIn(written));
+    written_ += payload_;
+    if (is_finishing) upload_->Finish({}, StoreIn(result_));
+    StageFor(2s);
+    SetNodeUp(2, false);
+    staged_.erase(2);
+    for (const NodeId node : {2, 0, 1}) {
+      StageFor(1s);
+      SetNodeUp(node, true);
+    }
+    StageFor(2s);
+    ASSERT_TRUE(written.value().ok()) << written->message();
+    if (!is_finishing) upload_->Finish({}, StoreIn(result_));
+    Deliver(0, WriteReply{.header = MakeHeader(StageUntilWrite().header.tag)});
+    EXPECT_TRUE(std::exchange(result_, {}).value().ok());
+    EXPECT_TRUE(staged_[1] == written_);
+  }
+}
+
+TEST_P(UploadTest, GoesOnWithTheOnlyReachableHolderBeforeItsTimeout) {
+  silent_nodes_ = {0, 1};
+  ASSERT_TRUE(WritePayload().ok());
+  ExpectCompleteUpload(2);
+}
+
+TEST_P(UploadTest, FailsIfOnlyOneDiskHasSpace) {
+  ASSERT_TRUE(WritePayload().ok());
+  full_nodes_ = {0, 2};
+  const TimePoint start_time = clock_.now;
+  EXPECT_EQ(WritePayload().code(), StatusCode::kNoSpace);
+  EXPECT_LT(clock_.now - start_time, 2 * options_.refusal_timeout);
+}
+
+TEST_P(UploadTest, FailsIfEveryVoterLosesItsBytes) {
+  ASSERT_TRUE(WritePayload().ok());
+  StageFor(10ms);
+  staged_.clear();
+  const TimePoint start_time = clock_.now;
+  EXPECT_EQ(WritePayload().code(), StatusCode::kUnavailable);
+  EXPECT_LT(clock_.now - start_time, 1s);
+}
+
+TEST_F(FanOutTest, SilentPrimaryCostsOnePingAndIsReplacedBeforeTheWrite) {
+  map_.epoch = kFirstBallotEpoch;
+  map_.groups = {MakeRow(kFirstBallotEpoch, 0)};
+  StartClient();
+  payload_ = MakePayload(100 * kChunkSize);
+  silent_nodes_ = {0};
+  StartPut();
+  StageFor(GetProbeTime());
+  EXPECT_GT(staged_[1].size(), options_.window_chunks * kChunkSize);
+  EXPECT_THAT(TakeRequests<WriteRequest>(), IsEmpty());
+  const auto hints = TakeRequests<SuspicionHint>();
+  ASSERT_EQ(hints.size(), 1);
+  EXPECT_EQ(hints[0].request.node, 0);
+}
+
+TEST_F(FanOutTest, WaitsForALateHolderThatAnswersPings) {
+  silent_nodes_ = {0};
+  StartPut();
+  for (int step = 0; step < 50; ++step) {
+    StageChunks();
+    AnswerPings(0);
+  }
+  EXPECT_EQ(staged_[1].size(), options_.window_chunks * kChunkSize);
+  EXPECT_THAT(TakeRequests<SuspicionHint>(), IsEmpty());
+}
+
+class DownloadTest : public TransferFixture {
  protected:
-  DownloadTest() { record_.blob = RequestId{1, 1}; }
+  DownloadTest() {
+    record_.blob = RequestId{1, 1};
+    options_.read_hedge_delay.min = options_.read_hedge_delay.initial;  // The scripted replies take no time.
+  }
 
   // Answers the pending PayloadRequests from `copies_`, and lets a millisecond pass.
   void ServeChunks() {
@@ -235,6 +339,7 @@ class DownloadTest : public ClientFixture {
       Deliver(node, PayloadReply{MakeHeader(request.header.tag),
                                  MakeChunk(copies_[node].substr(request.offset, request.length))});
     }
+    for (const auto& [node, copy] : copies_) AnswerPings(node);
     AdvanceTime(1ms);
   }
 
@@ -265,13 +370,69 @@ TEST_F(DownloadTest, FailsOverAtTheCurrentOffset) {
 TEST_F(DownloadTest, StaysWithASourceThatIsBusyWithOtherTransfers) {
   StartGet();
   TakeRequests<PayloadRequest>();
+  const auto answer_pings_for = [&](Duration duration) {
+    for (const TimePoint end_time = clock_.now + duration; clock_.now < end_time; AdvanceTime(1ms)) AnswerPings(0);
+  };
   for (int step = 0; step < 8; ++step) {
-    AdvanceTime(options_.lag_timeout / 2);
-    Deliver(0, PayloadReply{});
+    answer_pings_for(options_.lag_timeout / 2);
+    Deliver(0, PayloadReply{MakeHeader(/*tag=*/1)});
   }
   EXPECT_THAT(TakeRequests<PayloadRequest>(), IsEmpty());
-  AdvanceTime(options_.lag_timeout + 1ms);
+  answer_pings_for(options_.lag_timeout / 2);
+  Deliver(0, PayloadReply{});  // A reply to a keep-alive request is no progress.
+  answer_pings_for(options_.lag_timeout / 2 + 1ms);
   EXPECT_THAT(GetNodes(TakeRequests<PayloadRequest>()), ElementsAre(1, 1));
+}
+
+TEST_F(DownloadTest, LeavesASilentSourceAfterOnePing) {
+  StartGet();
+  TakeRequests<PayloadRequest>();
+  AdvanceTime(GetProbeTime());
+  AnswerPings(1);
+  AdvanceTime(GetProbeTime());
+  EXPECT_THAT(GetNodes(TakeRequests<PayloadRequest>()), ElementsAre(1, 1));
+}
+
+TEST_F(DownloadTest, StaysWithItsSourceWhileAllPingsAreLate) {
+  StartGet();
+  TakeRequests<PayloadRequest>();
+  AdvanceTime(options_.lag_timeout - 1ms);
+  EXPECT_THAT(TakeRequests<PayloadRequest>(), IsEmpty());
+}
+
+TEST_F(DownloadTest, SlowLinkCarriesLittleMoreThanTheObject) {
+  payload_ = MakePayload(100 * kChunkSize);
+  record_ = MakeRecord(5, payload_);
+  record_.blob = RequestId{1, 1};
+  StartGet();
+  std::deque<SentRequest<PayloadRequest>> link;
+  while (!result_) {
+    AdvanceTime(3 * options_.lag_timeout);
+    std::ranges::copy(TakeRequests<PayloadRequest>(), std::back_inserter(link));
+    std::erase_if(link, [](const auto& sent) { return sent.request.header.tag == 0; });
+    const auto [node, request] = link.at(0);
+    link.pop_front();
+    served_size_ += request.length;
+    Deliver(node,
+            PayloadReply{MakeHeader(request.header.tag), MakeChunk(payload_.substr(request.offset, request.length))});
+  }
+  EXPECT_EQ((*result_)->data.view(), payload_);
+  EXPECT_LE(served_size_, payload_.size() * 11 / 10);
+}
+
+TEST_F(DownloadTest, ReturnsToTheLastHolderOfAReplacedBlobAfterItsPingWasLate) {
+  StartGet();
+  for (const TimePoint end_time = clock_.now + 3s; clock_.now < end_time; AdvanceTime(1ms)) {
+    for (const NodeId node : {1, 2}) AnswerPings(node);
+    for (const auto& [node, request] : TakeRequests<PayloadRequest>()) {
+      if (node != 0) Deliver(node, PayloadReply{MakeHeader(request.header.tag, ReplyCode::kPayloadMissing)});
+    }
+    AnswerReads(MakeRecord(6, "newer"));
+  }
+  copies_ = {{0, payload_}};
+  while (!result_) ServeChunks();
+  ASSERT_TRUE(result_->ok());
+  EXPECT_EQ((*result_)->data.view(), payload_);
 }
 
 TEST_F(DownloadTest, KeepsItsBlobAliveOnAllHoldersWhileTheReaderPauses) {

@@ -10,6 +10,7 @@
 #include "client/object_codec.h"
 #include "client/put_request.h"
 #include "client/write_operation.h"
+#include "wire/stage_requests.h"
 
 namespace kaskade {
 namespace {
@@ -19,10 +20,11 @@ constexpr int kLastSpareFactor = 8;
 
 }  // namespace
 
-UploadOperation::UploadOperation(ClientContext& context, std::string key)
-    : ClientOperation(context, kNever),
+UploadOperation::UploadOperation(ClientContext& context, std::string key, bool is_replayable)
+    : TransferOperation(context, 0),
       key_(std::move(key)),
       blob_(context.CreateRequestId()),
+      is_replayable_(is_replayable),
       error_(ValidateKey(key_)) {}
 
 void UploadOperation::Write(Bytes data, Callback<Status> done) {
@@ -56,13 +58,21 @@ void UploadOperation::Abandon() {
 }
 
 void UploadOperation::ReportError(const Status& error) {
+  if (IsRunning() && chunked_size_ > 0) DiscardStagedBytes();
   Stop();
   error_ = error;
   request_.reset();
   pending_.clear();
   window_.clear();
+  leases_.clear();
   if (write_done_) context_.DeferCallback(std::exchange(write_done_, nullptr), error_);
   if (finish_done_) context_.DeferCallback(std::exchange(finish_done_, nullptr), error_);
+}
+
+void UploadOperation::DiscardStagedBytes() {
+  const StageRequest request = MakeDiscardRequest(MakeHeader(0), blob_);
+  for (const Holder& holder : holders_) context_.network.Send(MakeNodePeer(holder.member.node), request);
+  for (const Candidate& candidate : candidates_) context_.network.Send(MakeNodePeer(candidate.member.node), request);
 }
 
 void UploadOperation::Fail(const Status& cause) {
@@ -75,27 +85,25 @@ void UploadOperation::Advance() {
     if (chunked_size_ == 0) group_ = context_.map.GetGroupOfKey(key_);
     DropHolders();
     if (window_offset_ == 0) AddHolders();
-    if (holders_.empty() && window_offset_ > 0) {
+    AdvanceCandidates();
+    if (AreStagedBytesLost()) {
       KASKADE_COVER("client_upload_loses_all_holders");
       return Fail({StatusCode::kUnavailable, "every node that held the staged bytes failed"});
     }
-    const auto is_full = [&](const Holder& holder) {
-      return holder.is_full && IsDue(holder.progress_time + context_.options.refusal_timeout);
-    };
-    if (std::ranges::count_if(holders_, is_full) * 2 > std::ssize(holders_)) {
-      return Fail({StatusCode::kNoSpace, "too few voters have disk space"});
-    }
+    if (LacksSpace()) return Fail({StatusCode::kNoSpace, "too few voters have disk space"});
+    CompleteLeases();
     MoveWindow();
-    for (Holder& holder : holders_) SendChunks(holder);
+    SendChunks();
+    QueryIdleHolders();
+    ReplaceFailedPrimary();
   }
   if (write_done_ && (!is_blob || GetPendingSize() <= context_.options.chunk_size)) {
     context_.DeferCallback(std::exchange(write_done_, nullptr), Status());
   }
-  if (request_ && (!is_blob || (!holders_.empty() && std::ranges::all_of(holders_, &Holder::complete)))) {
-    return StartWrite();
-  }
+  const bool is_staged = !holders_.empty() && std::ranges::all_of(holders_, &Holder::complete);
+  if (request_ && (!is_blob || (is_staged && !IsAwaitingSecondHolder()))) return StartWrite();
   if (write_done_ || request_) {
-    RefreshMapIfStuck(progress_time_);
+    if (!ticket_.IsQueued()) RefreshMapIfStuck(progress_time_);
   } else {
     deadline_ = kNever;  // It is the caller's turn.
   }
@@ -128,7 +136,10 @@ void UploadOperation::AddHolders() {
   for (const Member& voter : row.voters) {
     if (holders_.size() == holders_.capacity() || !context_.map_cache.IsReachable(voter, row)) continue;
     if (std::ranges::find(holders_, voter, &Holder::member) != holders_.end()) continue;
-    holders_.push_back({.member = voter, .progress_time = context_.clock.now});
+    // If the primary fails, its replacement then overlaps that of the path.
+    const bool is_first = voter == row.primary && std::ranges::none_of(holders_, &Holder::tag);
+    holders_.insert(is_first ? holders_.begin() : holders_.end(),
+                    {.member = voter, .rank = last_rank_, .progress_time = context_.clock.now});
   }
 }
 
@@ -137,24 +148,43 @@ bool UploadOperation::IsIdle(const Holder& holder) const {
   return is_input_complete ? holder.complete : holder.staged_size == chunked_size_ && chunked_size_ > 0;
 }
 
+bool UploadOperation::ShouldDropLaggingHolder(const Holder& holder, bool is_last_spare) {
+  NodeHealth& health = context_.health;
+  const NodeId node = holder.member.node;
+  const bool has_failed = holder.failure_count > 0 || health.IsSuspect(node);
+  const bool has_left = !Contains(GetRow().voters, holder.member) && !KASKADE_PLANTED_BUG("client_keeps_last_spare");
+  if (has_failed && (!is_last_spare || has_left)) return true;
+  // A holder at the end of a path is always the last to answer, so PingHolders decides when to ping it.
+  if (!is_last_spare && holder.path.empty()) health.ProbeNode(node, GetRow());
+  if (!is_last_spare && HasNodeFailed(node)) return true;
+  const Duration timeout = GetLagTimeout() * (is_last_spare ? kLastSpareFactor : 1);
+  if (!IsDue(health.ComputeTransferDeadline(node, holder.progress_time, timeout))) return false;
+  health.RecordOverdue(node, holder.progress_time);
+  return true;
+}
+
 void UploadOperation::DropHolders() {
   const GroupRow& row = GetRow();
+  const auto is_reachable = [&](const Holder& holder) { return context_.map_cache.IsReachable(holder.member, row); };
+  const auto is_ahead = [&](const Holder& holder) { return IsIdle(holder) && is_reachable(holder); };
   for (size_t index = holders_.size(); index-- > 0;) {
-    Holder& holder = holders_[index];
-    const size_t idle_count = std::ranges::count_if(holders_, [&](const Holder& other) { return IsIdle(other); });
-    // Bytes before the window are gone, so a holder that lost them can never complete.
-    bool drop = holder.staged_size < window_offset_;
-    if (!drop && !IsIdle(holder) && idle_count > 0) {
-      const bool is_last_spare = idle_count == 1;
-      const bool has_failed = holder.failure_count > 0 || context_.health.IsSuspect(holder.member.node);
-      const Duration timeout = context_.options.lag_timeout * (is_last_spare ? kLastSpareFactor : 1);
-      drop = !context_.map_cache.IsReachable(holder.member, row) ||
-             (has_failed && (!is_last_spare || (!Contains(row.voters, holder.member) &&
-                                                !KASKADE_PLANTED_BUG("client_keeps_last_spare")))) ||
-             IsDue(context_.health.ComputeTransferDeadline(holder.member.node, holder.progress_time, timeout));
-      if (drop) context_.health.RecordOverdue(holder.member.node, holder.progress_time, row);
-    } else if (!drop && window_offset_ == 0 && !holder.complete) {
-      drop = !Contains(row.voters, holder.member);
+    const Holder& holder = holders_[index];
+    const size_t ahead_count = std::ranges::count_if(holders_, is_ahead);
+    bool drop = false;
+    const bool is_replaced = context_.map.GetMember(holder.member.node).generation > holder.member.generation &&
+                             !Contains(row.voters, holder.member) &&
+                             !KASKADE_PLANTED_BUG("client_waits_for_replaced_store");
+    if (holder.staged_size < window_offset_ || (is_replaced && !holder.complete)) {
+      drop = true;  // It has lost bytes that only other holders have.
+    } else if (ahead_count > 0 && !is_reachable(holder)) {
+      drop = !holder.complete;
+    } else if (ahead_count > 0 && !IsIdle(holder)) {
+      drop = ShouldDropLaggingHolder(holder, ahead_count == 1);
+      if (drop) RecordFailure(candidates_.emplace_back(Candidate{.member = holder.member}));
+    } else {
+      const bool has_complete_holder = std::ranges::any_of(holders_, &Holder::complete);
+      drop = !holder.complete && ((window_offset_ == 0 && !Contains(row.voters, holder.member)) ||
+                                  (has_complete_holder && !is_reachable(holder)));
     }
     if (!drop) continue;
     KASKADE_COVER("client_upload_drops_holder");
@@ -162,21 +192,105 @@ void UploadOperation::DropHolders() {
   }
 }
 
+// The takeover then overlaps the rest of the upload.
+void UploadOperation::ReplaceFailedPrimary() {
+  const GroupRow& row = GetRow();
+  const auto is_responsive = [&](const Holder& holder) { return IsResponsive(holder.member.node); };
+  if (HasNodeFailed(row.primary.node) && std::ranges::any_of(holders_, is_responsive))
+    context_.health.RequestTakeover(row);
+}
+
+// While the caller pauses, this keeps the staged bytes from expiring, and finds a holder that has lost them.
+void UploadOperation::QueryIdleHolders() {
+  const Duration interval = context_.options.blob_keep_alive_interval;
+  for (Holder& holder : holders_) {
+    if (!IsIdle(holder) || holder.complete || !IsDue(std::max(holder.query_time, holder.progress_time) + interval))
+      continue;
+    SendSizeQuery(holder);
+    IsDue(holder.query_time + interval);
+  }
+}
+
+// Each hop of a path takes a chunk's whole time, which is no queueing. The window would shrink below what a path needs.
+void UploadOperation::CompleteLeases() {
+  if (holders_.empty()) return;
+  const TimePoint now = context_.clock.now;
+  uint64_t first_hop_size = UINT64_MAX;
+  int forward_count = 0;
+  for (const Holder& holder : holders_) {
+    if (holder.path.empty()) first_hop_size = std::min(first_hop_size, holder.staged_size);
+    forward_count = std::max(forward_count, static_cast<int>(holder.path.size()));
+  }
+  for (LeasedChunk& chunk : leases_) {
+    if (chunk.end_offset <= first_hop_size) chunk.first_hop_time = std::min(chunk.first_hop_time, now);
+  }
+  const uint64_t staged_size = std::ranges::min_element(holders_, {}, &Holder::staged_size)->staged_size;
+  for (; !leases_.empty() && leases_.front().end_offset <= staged_size; leases_.pop_front()) {
+    LeasedChunk& chunk = leases_.front();
+    const Duration forward_time =
+        std::min(now - chunk.first_hop_time, (now - chunk.send_time) * forward_count / (forward_count + 1));
+    context_.GetTransferWindow(RequestKind::kWrite)
+        .CompleteLease(std::move(chunk.lease), context_.write_hedge_delay.GetDelay() + forward_time);
+  }
+}
+
+void UploadOperation::SendSizeQuery(Holder& holder) {
+  holder.query_tag = CreateTag();
+  holder.query_time = context_.clock.now;
+  context_.network.Send(MakeNodePeer(holder.member.node), MakeSizeQuery(MakeHeader(holder.query_tag), blob_));
+}
+
+// With one reachable voter the group takes no write anyway. But the others may be unreachable only for this client, so
+// the upload goes on before its timeout.
+bool UploadOperation::IsAwaitingSecondHolder() {
+  if (holders_.size() != 1) return accepts_one_holder_ = false;
+  if (is_replayable_ || accepts_one_holder_ || KASKADE_PLANTED_BUG("client_trusts_one_holder")) return false;
+  KASKADE_COVER("client_upload_awaits_second_holder");
+  accepts_one_holder_ =
+      (write_done_ || request_) && IsDue(progress_time_ + Duration(context_.options.client.timeout) / 2);
+  return !accepts_one_holder_;
+}
+
+bool UploadOperation::LacksSpace() {
+  return has_no_space_reply_ && (write_done_ || request_) &&
+         std::ranges::count(holders_, false, &Holder::is_full) < 2 &&
+         IsDue(progress_time_ + context_.options.refusal_timeout);
+}
+
+void UploadOperation::ChooseChunkSize() {
+  const ClientCoreOptions& options = context_.options;
+  // On an unknown link only an object of one chunk is split, which costs little if the link is fast.
+  const bool is_slow = context_.chunk_delay.HasSamples() ? context_.chunk_delay.GetDelay() > options.slow_chunk_delay
+                                                         : request_.has_value();
+  const bool is_split = options.forwards_uploads && is_slow && context_.GetTransferWindow(RequestKind::kWrite).IsIdle();
+  chunk_size_ = is_split ? std::min(options.small_chunk_size, options.chunk_size) : options.chunk_size;
+  is_star_ = request_ && digest_.size <= uint64_t{options.max_star_chunks} * chunk_size_;
+}
+
 void UploadOperation::MoveWindow() {
-  const uint32_t chunk_size = context_.options.chunk_size;
-  if (!holders_.empty()) {
+  if (chunked_size_ == 0) {
+    if (!request_ && digest_.size <= context_.options.chunk_size) return;
+    ChooseChunkSize();
+  }
+  if (!holders_.empty() && !IsAwaitingSecondHolder() && !IsAwaitingCandidate()) {
     const uint64_t staged_size = std::ranges::min(holders_, {}, &Holder::staged_size).staged_size;
     // The last chunk stays, since it may have to be sent again with the digest.
-    while (window_offset_ + chunk_size <= staged_size && window_offset_ + chunk_size < digest_.size) {
+    while (window_offset_ + chunk_size_ <= staged_size && window_offset_ + chunk_size_ < digest_.size) {
       window_.pop_front();
-      window_offset_ += chunk_size;
+      window_offset_ += chunk_size_;
     }
   }
-  while (window_.size() < context_.options.window_chunks && GetPendingSize() > (request_ ? 0 : chunk_size)) {
+  const size_t max_count = size_t{context_.options.window_chunks} * context_.options.chunk_size / chunk_size_;
+  while (window_.size() < max_count && GetPendingSize() > (request_ ? 0 : chunk_size_)) {
+    const uint64_t size = std::min<uint64_t>(chunk_size_, GetPendingSize());
+    std::unique_ptr<ChunkLease> lease = context_.GetTransferWindow(RequestKind::kWrite).TryAdmit(ticket_, size);
+    if (!lease) break;
+    leases_.push_back({chunked_size_ + size, std::move(lease), context_.clock.now});
     for (Holder& holder : holders_) {
       if (holder.staged_size == chunked_size_) holder.progress_time = context_.clock.now;
     }
-    Bytes data = TakePendingBytes(std::min<uint64_t>(chunk_size, GetPendingSize()));
+    Bytes data = TakePendingBytes(size);
+    context_.transfer_resend_budget.RecordChunk(data.size());
     chunked_size_ += data.size();
     const uint32_t crc32c = ComputeCrc32c(data.view());
     digest_.crc32c = CombineCrc32c(digest_.crc32c, crc32c, data.size());
@@ -184,72 +298,77 @@ void UploadOperation::MoveWindow() {
   }
 }
 
-void UploadOperation::SendChunks(Holder& holder) {
-  if (IsIdle(holder) || chunked_size_ == 0) return;
-  const auto is_overdue = [&] {
-    const Duration timeout = context_.options.resend_interval * (2 << std::min(holder.failure_count, 2U));
-    return (holder.sent_size > holder.staged_size || holder.final_tag != 0) &&
-           IsDue(context_.health.ComputeTransferDeadline(holder.member.node, holder.wait_time, timeout));
-  };
-  if (is_overdue()) Rewind(holder);
-  if (!IsDue(holder.next_send_time)) return;
-  if (holder.tag == 0) {
-    // Resume at the start of a chunk, and at the last one at the latest.
-    const uint64_t chunk_size = context_.options.chunk_size;
-    holder.sent_size = std::min(holder.staged_size, digest_.size - 1) / chunk_size * chunk_size;
-    holder.tag = CreateTag();
+void UploadOperation::SampleChunkDelay(const Holder& holder, uint64_t size) {
+  if (4 * size < context_.options.chunk_size) return;
+  Duration time = context_.clock.now - holder.wait_time;
+  if (holder.complete) {
+    // The reply has waited for a sync, as a write does. That estimate is used only where there is no other chunk.
+    if (holder.staged_size != 0 || !context_.write_hedge_delay.HasSamples()) return;
+    time -= std::min(time, context_.write_hedge_delay.GetDelay() / 2);
   }
-  while (holder.sent_size < chunked_size_) {
-    const Chunk& chunk = window_[(holder.sent_size - window_offset_) / context_.options.chunk_size];
-    StageRequest request{.header = {.tag = holder.tag, .group = group_, .row_version = GetRow().version},
-                         .blob = blob_,
-                         .offset = holder.sent_size,
-                         .chunk = chunk};
-    if (holder.sent_size <= holder.staged_size) holder.wait_time = context_.clock.now;
-    holder.sent_size += chunk.data.size();
-    if (request_ && holder.sent_size == digest_.size) {
-      request.header.tag = holder.final_tag = CreateTag();
-      request.digest = digest_;
-    }
-    context_.network.Send(MakeNodePeer(holder.member.node), std::move(request));
-  }
-  is_overdue();  // Sets the timer.
+  context_.chunk_delay.AddSample(time * context_.options.chunk_size / static_cast<int64_t>(size));
 }
 
-void UploadOperation::Rewind(Holder& holder) {
-  KASKADE_COVER("client_upload_rewinds");
-  holder.tag = holder.final_tag = 0;
-  holder.sent_size = holder.staged_size;
-  holder.next_send_time = context_.ComputeRetryTime(holder.failure_count++);
+void UploadOperation::RecordStagedSize(Holder& holder, uint64_t staged_size) {
+  RecordChunkTime(holder.wait_time);
+  if (holder.path.empty()) SampleChunkDelay(holder, staged_size - holder.staged_size);
+  for (Holder& next : holders_) {
+    // Its own time starts only now.
+    if (!next.path.empty() && next.path.back() == holder.member.node && next.staged_size >= holder.staged_size) {
+      next.progress_time = next.wait_time = context_.clock.now;
+    }
+  }
+  holder.staged_size = staged_size;
+  holder.failure_count = 0;
+  holder.progress_time = holder.wait_time = context_.clock.now;
+  RecordProgress();
+}
+
+void UploadOperation::RecordProgress() {
+  progress_time_ = context_.clock.now;
+  has_no_space_reply_ = false;
+  if (deadline_ != kNever) deadline_ = context_.ComputeDeadline();
+}
+
+// A node that has left the group has deleted the staged bytes. One that is booting replies without a row version.
+bool UploadOperation::HasLeftGroup(const Holder& holder, const ReplyHeader& reply) const {
+  return reply.code == ReplyCode::kNotServing && reply.row_version != 0 &&
+         !KASKADE_PLANTED_BUG("client_waits_for_former_holder") && !Contains(GetRow().voters, holder.member);
 }
 
 void UploadOperation::HandleReply(StageReply&& reply) {
   const uint64_t tag = reply.header.tag;
-  const auto holder =
-      std::ranges::find_if(holders_, [&](const Holder& other) { return other.tag == tag || other.final_tag == tag; });
-  if (tag == 0 || holder == holders_.end() || holder->complete) return;
-  if (reply.header.row) context_.map_cache.LearnRow(group_, std::move(*reply.header.row));
+  if (tag == 0) return;
+  const auto holder = std::ranges::find_if(holders_, [&](const Holder& other) {
+    return other.tag == tag || other.final_tag == tag || other.query_tag == tag;
+  });
+  has_no_space_reply_ |= reply.header.code == ReplyCode::kNoSpace;
+  if (holder == holders_.end()) return HandleCandidateReply(reply);
+  if (holder->complete) return;
+  if (reply.header.row) context_.map_cache.LearnRow(group_, *reply.header.row);
+  const bool has_left = HasLeftGroup(*holder, reply.header);
+  if (tag == holder->query_tag) {
+    if (reply.header.code != ReplyCode::kOk && !has_left) return;
+    *holder = {.member = holder->member,
+               .rank = holder->rank,
+               .staged_size = std::min(holder->staged_size, reply.staged_size),
+               .progress_time = context_.clock.now};
+    return;
+  }
   // A node also counts chunks that still wait for its disk, so each reply may free only one chunk of the window.
-  const uint64_t staged_size =
-      std::min({reply.staged_size, chunked_size_, holder->staged_size + context_.options.chunk_size});
+  const uint64_t staged_size = std::min({reply.staged_size, chunked_size_, holder->staged_size + chunk_size_});
   holder->is_full = reply.header.code == ReplyCode::kNoSpace;
   if (reply.header.code == ReplyCode::kOk) {
     holder->complete = tag == holder->final_tag;
     if (!holder->complete && staged_size <= holder->staged_size) return;
-    holder->staged_size = holder->complete ? digest_.size : staged_size;
-    holder->failure_count = 0;
-    holder->progress_time = holder->wait_time = progress_time_ = context_.clock.now;
-
-    if (deadline_ != kNever) deadline_ = context_.ComputeDeadline();
-    return;
+    return RecordStagedSize(*holder, holder->complete ? digest_.size : staged_size);
+  }
+  if (reply.header.code == ReplyCode::kInterrupted && !context_.health.IsSuspect(holder->member.node)) {
+    return SendDirectly(*holder);
   }
   if (reply.header.code == ReplyCode::kInvalid) {
     return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused a chunk as invalid", holder->member.node));
   }
-  // A node that has left the group has deleted the staged bytes. One that is booting replies without a row version.
-  const bool has_left = reply.header.code == ReplyCode::kNotServing && reply.header.row_version != 0 &&
-                        !KASKADE_PLANTED_BUG("client_waits_for_former_holder") &&
-                        !Contains(GetRow().voters, holder->member);
   if (has_left) KASKADE_COVER("client_upload_holder_left_group");
   if (has_left || reply.header.code == ReplyCode::kPayloadMissing) holder->staged_size = staged_size;
 
@@ -257,12 +376,18 @@ void UploadOperation::HandleReply(StageReply&& reply) {
 }
 
 bool UploadOperation::HandleDisconnect(NodeId node) {
+  bool was_waiting = false;
   for (Holder& holder : holders_) {
-    if (holder.member.node != node || holder.tag == 0 || holder.complete) continue;
+    if (holder.member.node != node || (holder.tag == 0 && holder.query_tag == 0) || holder.complete) continue;
     Rewind(holder);
-    return true;
+    was_waiting = true;
   }
-  return false;
+  for (Candidate& candidate : candidates_) {
+    if ((candidate.awaited_node != node && candidate.member.node != node) || candidate.tag == 0) continue;
+    candidate.member.node == node ? RecordFailure(candidate) : LeaveSource(candidate);
+    was_waiting = true;
+  }
+  return was_waiting;
 }
 
 void UploadOperation::StartWrite() {

@@ -61,6 +61,7 @@ void WriteOperation::StartTerm() {
   refusal_.reset();
   refusal_deadline_ = kNever;
   hedge_count_ = 0;
+  context_.WatchNode(*this, GetRow().primary.node);
   hedge_time_ = context_.clock.now + context_.write_hedge_delay.GetDelay();
   for (Target& target : targets_) {
     // A new primary runs the write that it holds. Every other attempt is as good as answered.
@@ -88,15 +89,19 @@ void WriteOperation::UpdateHedgeCount() {
   const GroupRow& row = GetRow();
   const NodeId primary = row.primary.node;
   const Duration delay = context_.write_hedge_delay.GetDelay();
-  const bool has_failed =
-      context_.health.CheckSuspect(primary, row) || !context_.map_cache.IsReachable(row.primary, row);
-  if (hedge_count_ == kReplicaCount - 1 || !((has_failed && hedge_count_ == 0) || IsDue(hedge_time_))) return;
   const Target& target = GetTarget(primary);
   const bool is_overdue = target.tag != 0 && context_.clock.now >= hedge_time_;
-  if (is_overdue) context_.health.RecordOverdue(primary, target.send_time, row);
+  if (is_overdue) context_.health.RecordOverdue(primary, target.send_time);
+  if (target.tag != 0) IsDue(context_.health.CheckWaitingWrite(primary, target.send_time, delay));
+  context_.health.CheckSuspect(primary, row);
+  const bool has_failed =
+      IsDue(context_.health.GetFailureTime(primary)) || !context_.map_cache.IsReachable(row.primary, row);
+  if (has_failed) context_.health.RequestTakeover(row);
+  if (hedge_count_ == kReplicaCount - 1 || !((has_failed && hedge_count_ == 0) || IsDue(hedge_time_))) return;
   if ((is_overdue || has_failed) && TryHedge(start_time_, primary)) {
     KASKADE_COVER("client_hedges_write");
-    ++hedge_count_;
+    // A primary may answer this client but not its voters.
+    if (++hedge_count_ == kReplicaCount - 1) context_.health.RequestTakeover(row);
     hedge_time_ = context_.clock.now + kSecondHedgeFactor * delay;
   } else if (context_.clock.now >= hedge_time_) {
     hedge_time_ = context_.clock.now + delay;
@@ -111,7 +116,7 @@ WriteOperation::Target& WriteOperation::GetTarget(NodeId node) {
 
 void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
   Target& target = GetTarget(node);
-  if (!IsDue(target.next_send_time) || !TryRepeat(start_time_, target.next_send_time)) return;
+  if (!IsDue(target.next_send_time) || !TrySend(target.next_send_time)) return;
   if (target.attempt_count > 0 && context_.network.IsCongested(MakeNodePeer(node))) {
     target.next_send_time = context_.ComputeRetryTime(target.attempt_count++);
     IsDue(target.next_send_time);
@@ -136,6 +141,7 @@ void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
   request_.hold = hold;
   request_.timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX));
   context_.network.Send(MakeNodePeer(node), request_);
+  if (!hold) context_.health.RecordWriteRequest(node, context_.write_hedge_delay.GetDelay());
 }
 
 void WriteOperation::HandleReply(WriteReply&& reply) {
@@ -143,7 +149,7 @@ void WriteOperation::HandleReply(WriteReply&& reply) {
   if (attempt == unanswered_attempts_.end()) return;
   Target& target = GetTarget(attempt->node);
   unanswered_attempts_.erase(attempt);
-  if (reply.header.row) context_.map_cache.LearnRow(request_.header.group, std::move(*reply.header.row));
+  if (reply.header.row) context_.map_cache.LearnRow(request_.header.group, *reply.header.row);
   const bool is_latest = target.tag == reply.header.tag;
   if (reply.header.code == ReplyCode::kOk) {
     if (is_latest && !target.held) context_.write_hedge_delay.AddSample(context_.clock.now - target.send_time);

@@ -20,8 +20,11 @@ class WriteOperation final : public ClientOperation {
   void HandleReply(WriteReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
   // The last step of an upload must not wait while its staged blob ages.
-  std::optional<RequestKind> GetAdmissionKind() const override {
-    return request_.kind != EntryKind::kPut || request_.payload ? std::optional(RequestKind::kWrite) : std::nullopt;
+  std::optional<RequestDescription> DescribeRequest() const override {
+    return RequestDescription{.kind = RequestKind::kWrite,
+                              .group = context_.map.GetGroupOfKey(request_.key),
+                              .payload_size = request_.payload ? request_.payload->size() : 0,
+                              .is_urgent = request_.kind == EntryKind::kPut && !request_.payload};
   }
   void Advance() override;
   void Fail(const Status& cause) override;
@@ -32,7 +35,7 @@ class WriteOperation final : public ClientOperation {
     NodeId node = kNoNode;
     uint64_t tag = 0;  // Of the latest attempt, while a reply to it can be expected.
     bool held = false;
-    Epoch term = 0;  // Of the client's row at the latest attempt.
+    Term term = 0;  // Of the client's row at the latest attempt.
     uint32_t attempt_count = 0;
     TimePoint send_time;
     TimePoint next_send_time = TimePoint::min();
@@ -56,7 +59,7 @@ class WriteOperation final : public ClientOperation {
   WriteRequest request_;
   Callback<Result<Version>> done_;
   TimePoint start_time_;
-  Epoch term_ = 0;  // The newest seen; 0 before the first Advance.
+  Term term_ = 0;  // The newest seen; 0 before the first Advance.
   TimePoint hedge_time_ = kNever;
   size_t hedge_count_ = 0;  // How many voters after the primary get the write in this term.
   boost::container::small_vector<Target, kReplicaCount> targets_;

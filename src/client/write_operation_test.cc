@@ -29,6 +29,7 @@ class WriteTest : public ClientFixture {
         EXPECT_FALSE(sent.request.abandon);
         Reply(sent, code);
       }
+      for (const auto& ping : TakeRequests<MapRequest>()) Deliver(ping.node, MapUpdate());
     }
     return clock_.now - start_time;
   }
@@ -72,7 +73,7 @@ TEST_F(WriteTest, CongestionBoundsResends) {
   count_resends(1s);
   const size_t resend_count = count_resends(5s);
   EXPECT_GT(resend_count, 0);
-  EXPECT_LE(resend_count, 5s / options_.congested_repeat_interval + options_.min_running_requests);
+  EXPECT_LE(resend_count, 5 * 50 + options_.min_running_requests);
 }
 
 TEST_F(WriteTest, DeferredResendsDoNotProlongCongestion) {
@@ -101,7 +102,7 @@ TEST_F(WriteTest, GoesToThePrimaryOnly) {
   EXPECT_EQ(sent.node, 0);
   EXPECT_FALSE(sent.request.hold);
   EXPECT_EQ(sent.request.digest, (BlobDigest{5, ComputeCrc32c("value")}));
-  AdvanceTime(20ms);
+  AdvanceTime(19ms);
   Reply(sent, ReplyCode::kOk);
   EXPECT_EQ(*result_.value(), (Version{kEpoch, 5}));
   EXPECT_THAT(network_.messages, IsEmpty());

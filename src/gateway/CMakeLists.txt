@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
 find_package(pugixml REQUIRED)
 kaskade_add_module(gateway kaskade_client kaskade_metrics OpenSSL::SSL PkgConfig::NETTLE pugixml::pugixml
-                   TEST_DEPENDS CLI11::CLI11)
+                   LAST_TEST_SHARD 5 TEST_DEPENDS CLI11::CLI11)
+kaskade_add_subdirectories(.)

@@ -1,46 +1,72 @@
 #include "gateway/bucket_catalog.h"
 
-#include "base/clock.h"
-#include "base/random.h"
+#include "gateway/request_scope.h"
 #include "gateway/s3_request.h"
+#include "gateway/task_group.h"
+#include "gateway/upload_records.h"
 
 namespace kaskade::gateway {
 namespace {
 
 constexpr size_t kMaxCachedBuckets = 10'000;
-// While requests for one bucket overlap, reads of its record start at least this far apart (journal/s3-speed.md).
+// While requests for one bucket overlap, its lookups start at least this far apart (journal/s3-speed.md).
 constexpr Duration kMinReadInterval = 1ms;
-
-std::string GetBucketKey(std::string_view name) { return fmt::format("{}{}", kBucketPrefix, name); }
+constexpr std::array kBucketRecordPrefixes = {kBucketPrefix, kBucketCopyPrefix};
+// How long a request waits for a step that it can do without.
+constexpr Duration kOptionalStepTimeout = 500ms;
 
 }  // namespace
 
 void ThrowNoSuchBucket(std::string_view name) { throw S3Error(kNoSuchBucket, "The bucket '{}' does not exist.", name); }
 
-void ThrowTooManyConflicts() {
-  throw S3Error(kSlowDown, "Concurrent writes interrupted the request {} times.", kMaxAttempts);
-}
-
 Task<bool> BucketCatalog::Create(std::string name, std::string location) {
-  const BucketRecord record{GenerateRandomHex(8), ReadSystemClock().unix_us, std::move(location)};
-  const auto version =
-      co_await storage_.Put(GetBucketKey(name), Bytes(), EncodeRecord(record), RequireVersion(std::nullopt));
-  co_return version.has_value();
+  Executor& executor = storage_.GetExecutor();
+  const BucketRecord record{executor.GenerateRandomHex(8), executor.ReadClock().unix_us, std::move(location)};
+  const Bucket bucket{{name, record.id}, record, std::nullopt, BucketState::kCreated};
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    const std::optional<Bucket> existing = co_await Find(name);
+    if (existing) co_return false;
+    co_await records_.FinishDeletion(name);
+    const std::optional<Version> version = co_await records_.WritePrimary(bucket);
+    if (!version) continue;
+    try {
+      co_await records_.Publish(bucket);
+    } catch (const S3Error& error) {
+      throw S3Error(kInternalError, "The bucket was created, but its record could not be copied: {}", error.what());
+    }
+    co_return true;
+  }
+  ThrowTooManyConflicts();
 }
 
 Task<> BucketCatalog::Delete(std::string name) {
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    const Bucket bucket = co_await GetCurrent(name);
-    std::optional<Version> flagged_version = bucket.version;
-    if (!bucket.record.deleting) flagged_version = co_await SetDeleting(bucket, true);
-    if (!flagged_version) continue;
-    // The flag may stay: it stops nothing, and the next write clears it.
-    const bool has_objects = co_await HasObjects(bucket);
-    if (has_objects) throw S3Error(kBucketNotEmpty, "The bucket '{}' is not empty.", name);
-    const bool deleted = co_await storage_.Delete(GetBucketKey(name), RequireVersion(flagged_version));
-    if (deleted) co_return;
+    std::optional<Bucket> bucket = co_await records_.ReadPrimary(name);
+    if (!bucket) ThrowNoSuchBucket(name);
+    // Only an empty bucket loses its copies.
+    bool has_objects = co_await HasObjects(*bucket);
+    if (!has_objects) {
+      if (!std::exchange(bucket->record.deleting, true)) bucket->version = co_await records_.WritePrimary(*bucket);
+      if (!bucket->version) continue;
+      co_await records_.RevokeCopies(name);
+      has_objects = co_await HasObjects(*bucket);
+    }
+    if (has_objects) {
+      const bool retained = co_await Retain(*bucket);
+      if (retained) throw S3Error(kBucketNotEmpty, "The bucket '{}' is not empty.", name);
+      continue;
+    }
+    const bool deleted = co_await records_.CommitDeletion(*bucket);
+    if (deleted) co_return co_await RunOptionalTask(storage_, RemoveDeletedBucket(*bucket), kOptionalStepTimeout);
   }
   ThrowTooManyConflicts();
+}
+
+Task<> BucketCatalog::RemoveDeletedBucket(BucketIdentity bucket) {
+  co_await records_.FinishDeletion(bucket.name);
+  BucketIndex::Change change;
+  change.removed.insert(bucket);
+  co_await records_.GetIndex().Update(change);
 }
 
 Task<bool> BucketCatalog::HasObjects(const BucketIdentity& bucket) {
@@ -48,17 +74,41 @@ Task<bool> BucketCatalog::HasObjects(const BucketIdentity& bucket) {
   while (true) {
     const ListPage page = co_await storage_.List(bucket.GetObjectKey(""), start_after, 16);
     for (const ObjectInfo& info : page.objects) {
-      if (!DecodeRecord<ObjectRecord>(info).placeholder) co_return true;
+      const std::optional<ObjectInfo> object = co_await ConfirmObject(storage_, *this, info);
+      if (object && !DecodeRecord<ObjectRecord>(*object).placeholder) co_return true;
       start_after = info.key;
     }
     if (!page.truncated) co_return false;
   }
 }
 
-Task<std::optional<Version>> BucketCatalog::SetDeleting(const Bucket& bucket, bool deleting) {
-  BucketRecord record = bucket.record;
-  record.deleting = deleting;
-  return storage_.Put(GetBucketKey(bucket.name), Bytes(), EncodeRecord(record), RequireVersion(bucket.version));
+// A complete index suffices. Otherwise it may have been lost or may lack old buckets, which a native listing has; but
+// that needs every group, and lacks a bucket whose records were lost.
+Task<std::set<std::string>> BucketCatalog::ListNames() {
+  const auto sources = std::make_shared<NameSources>();
+  TaskGroup reads(storage_);
+  reads.Start(AddListedNames(sources));
+  reads.Start(AddIndexedNames(sources));
+  reads.SetTimeout(kOptionalStepTimeout);
+  const auto has_all_names = [&] { return sources->is_index_complete || (sources->listed && sources->is_index_read); };
+  while (reads.GetRunningCount() != 0 && !(reads.HasTimedOut() && has_all_names())) co_await reads.WaitForEvent();
+  if (!has_all_names()) reads.RethrowFailure();
+  co_return sources->names;
+}
+
+Task<> BucketCatalog::AddListedNames(std::shared_ptr<NameSources> sources) {
+  for (const std::string_view prefix : kBucketRecordPrefixes) {
+    const std::vector<ObjectInfo> records = co_await storage_.ListAll(std::string(prefix));
+    for (const ObjectInfo& info : records) sources->names.insert(ExtractBucketName(info.key));
+  }
+  sources->listed = true;
+}
+
+Task<> BucketCatalog::AddIndexedNames(std::shared_ptr<NameSources> sources) {
+  const BucketIndex::Contents contents = co_await records_.GetIndex().Read();
+  for (const BucketIdentity& bucket : contents.buckets) sources->names.insert(bucket.name);
+  sources->is_index_read = true;
+  sources->is_index_complete = contents.complete;
 }
 
 Task<std::optional<Bucket>> BucketCatalog::Find(std::string name) {
@@ -66,37 +116,31 @@ Task<std::optional<Bucket>> BucketCatalog::Find(std::string name) {
   if (entries_.size() > kMaxCachedBuckets) {
     std::erase_if(entries_, [](const auto& item) { return !item.second.reading; });
   }
-  Waiter waiter;
-  Suspension read([&](std::coroutine_handle<> coroutine) {
-    waiter.coroutine = coroutine;
-    Entry& entry = entries_[name];
-    entry.waiters.push_back(&waiter);
-    if (!std::exchange(entry.reading, true)) StartDetached(ServeWaiters(name, entry));
-  });
+  const auto waiter = std::make_shared<Waiter>();
+  Entry& entry = entries_[name];
+  entry.waiters.push_back(waiter);
+  if (!std::exchange(entry.reading, true)) StartDetached(ServeWaiters(name, entry));
+  CancellableWait read(storage_.GetExecutor(), waiter->coroutine);
   co_await read;
-  if (waiter.exception) std::rethrow_exception(waiter.exception);
-  co_return std::move(waiter.bucket);
+  if (waiter->exception) std::rethrow_exception(waiter->exception);
+  co_return std::move(waiter->bucket);
 }
 
 Task<> BucketCatalog::ServeWaiters(std::string name, Entry& entry) {
   while (!entry.waiters.empty()) {
-    const std::vector<Waiter*> waiters = std::exchange(entry.waiters, {});
-    const Clock start = ReadSystemClock();
+    const std::vector<std::shared_ptr<Waiter>> waiters = std::exchange(entry.waiters, {});
+    const Clock start = storage_.GetExecutor().ReadClock();
     std::exception_ptr exception;
     try {
-      const std::optional<ObjectInfo> info = co_await storage_.Head(GetBucketKey(name));
-      entry.bucket.reset();
-      if (info) {
-        const auto record = DecodeRecord<BucketRecord>(*info);
-        entry.bucket = Bucket{{name, record.id}, record, info->version, start.unix_us};
-      }
+      entry.bucket = co_await records_.Lookup(name, entry.lookup_state);
     } catch (...) {
       exception = std::current_exception();
     }
-    for (Waiter* waiter : waiters) {
+    for (const std::shared_ptr<Waiter>& waiter : waiters) {
+      if (!waiter->coroutine) continue;
       waiter->bucket = entry.bucket;
       waiter->exception = exception;
-      storage_.GetExecutor().Post(waiter->coroutine);
+      storage_.GetExecutor().Post(std::exchange(waiter->coroutine, nullptr));
     }
     if (waiters.size() + entry.waiters.size() > 1) co_await storage_.SleepUntil(start.now + kMinReadInterval);
   }
@@ -119,19 +163,33 @@ Task<Bucket> BucketCatalog::GetCached(std::string name) {
 
 Task<bool> BucketCatalog::Retain(const BucketIdentity& bucket) {
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    const std::optional<Bucket> current = co_await Find(bucket.name);
+    std::optional<Bucket> current = co_await Find(bucket.name);
     if (!current || current->id != bucket.id) co_return false;
-    if (!current->record.deleting) co_return true;
-    const std::optional<Version> version = co_await SetDeleting(*current, false);
-    if (version) co_return true;
+    if (!std::exchange(current->record.deleting, false)) co_return true;
+    const std::optional<Version> version = co_await records_.WritePrimary(*current);
+    if (!version) continue;
+    co_await RunOptionalTask(storage_, records_.Publish(bucket), kOptionalStepTimeout);
+    co_return true;
   }
   ThrowTooManyConflicts();
+}
+
+Task<bool> BucketCatalog::RetainAfterRead(const BucketIdentity& bucket, std::string key, Version version) {
+  const KeyLocation location = co_await storage_.Locate(bucket.GetObjectKey(key));
+  if (retained_versions_->Covers(bucket.id, location.group, version)) co_return true;
+  const bool retained = co_await Retain(bucket);
+  if (retained) retained_versions_->Add(bucket.id, location.group, version);
+  co_return retained;
 }
 
 Task<bool> BucketCatalog::RetainAfterWrite(const BucketIdentity& bucket, std::string key, Version version) {
   try {
     const bool retained = co_await Retain(bucket);
-    if (retained) co_return true;
+    if (retained) {
+      const KeyLocation location = co_await storage_.Locate(bucket.GetObjectKey(key));
+      retained_versions_->Add(bucket.id, location.group, version);
+      co_return true;
+    }
     // If the version still exists, the deletion's listing missed it, so no reader was allowed to return it.
     const bool removed = co_await storage_.Delete(bucket.GetObjectKey(key), RequireVersion(version));
     if (removed) co_return false;

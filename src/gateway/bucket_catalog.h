@@ -2,34 +2,37 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "gateway/layout.h"
-#include "gateway/storage.h"
+#include "gateway/bucket_records.h"
+#include "gateway/retained_versions.h"
 
 namespace kaskade::gateway {
 
-struct Bucket : BucketIdentity {
-  BucketRecord record;
-  Version version;
-  uint64_t read_unix_us = 0;  // When the read that returned this state started.
-};
-
-// Creates, deletes and caches buckets. Not thread-safe. Throws S3Error.
+// Creates, deletes, lists and caches buckets. Not thread-safe. Throws S3Error. It runs tasks in the background, so it
+// must outlive the client.
 //
-// A deletion flags the bucket's record, lists the bucket, and deletes the record only if it is unchanged. A writer
-// writes its object, reads the record, and clears the flag. So either the deletion sees the object or the writer sees
-// the deletion, with no lock and no clock (journal/s3-buckets.md).
+// A deletion flags the bucket's primary record, revokes the copies, lists the bucket, and commits only if the record is
+// unchanged. A writer writes its object, and then finds a copy or clears the flag. So either the deletion sees the
+// object or the writer sees the deletion, with no lock and no clock (journal/s3-bucket-copies.md).
 class BucketCatalog {
  public:
-  explicit BucketCatalog(Storage& storage) : storage_(storage) {}
+  // The threads of a gateway share `retained_versions`.
+  explicit BucketCatalog(Storage& storage,
+                         std::shared_ptr<RetainedVersions> retained_versions = std::make_shared<RetainedVersions>())
+      : storage_(storage), records_(storage), retained_versions_(std::move(retained_versions)) {}
+
+  BucketRecords& GetRecords() { return records_; }
 
   // Returns false if the bucket exists.
   Task<bool> Create(std::string name, std::string location);
   Task<> Delete(std::string name);
+  // Returns the name of every bucket, and maybe of some that do not exist.
+  Task<std::set<std::string>> ListNames();
 
-  // Reads the record linearizably. Concurrent calls share reads: one is in flight for each bucket.
+  // Linearizable. Concurrent calls share lookups: one is in flight for each bucket.
   Task<std::optional<Bucket>> Find(std::string name);
   // Like Find, but throws NoSuchBucket.
   Task<Bucket> GetCurrent(std::string name);
@@ -38,6 +41,8 @@ class BucketCatalog {
 
   // Returns whether `bucket` still exists. If so, it will exist as long as any object that was in it before this call.
   Task<bool> Retain(const BucketIdentity& bucket);
+  // Retain, after the caller read `version` of `key`. Sends no request if an earlier read or write covers that version.
+  Task<bool> RetainAfterRead(const BucketIdentity& bucket, std::string key, Version version);
   // Retain, after the caller wrote `version` of `key`. Returns false, and removes that version, if the bucket was
   // deleted before the write. Every failure is an InternalError.
   Task<bool> RetainAfterWrite(const BucketIdentity& bucket, std::string key, Version version);
@@ -52,18 +57,30 @@ class BucketCatalog {
   struct Entry {
     std::optional<Bucket> bucket;
     bool reading = false;
-    std::vector<Waiter*> waiters;  // For the next read: the one in flight started before their calls.
+    // For the next lookup: the one in flight started before their calls. A cancelled one has no `coroutine`.
+    std::vector<std::shared_ptr<Waiter>> waiters;
+    std::shared_ptr<BucketRecords::LookupState> lookup_state = std::make_shared<BucketRecords::LookupState>();
+  };
+
+  struct NameSources {
+    std::set<std::string> names;
+    bool listed = false;
+    bool is_index_read = false;
+    bool is_index_complete = false;
   };
 
   Task<> ServeWaiters(std::string name, Entry& entry);
-  Task<std::optional<Version>> SetDeleting(const Bucket& bucket, bool deleting);
   Task<bool> HasObjects(const BucketIdentity& bucket);
+  Task<> RemoveDeletedBucket(BucketIdentity bucket);
+  Task<> AddListedNames(std::shared_ptr<NameSources> sources);
+  Task<> AddIndexedNames(std::shared_ptr<NameSources> sources);
 
   Storage& storage_;
+  BucketRecords records_;
   std::map<std::string, Entry> entries_;
+  const std::shared_ptr<RetainedVersions> retained_versions_;
 };
 
 [[noreturn]] void ThrowNoSuchBucket(std::string_view name);
-[[noreturn]] void ThrowTooManyConflicts();
 
 }  // namespace kaskade::gateway

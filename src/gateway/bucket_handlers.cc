@@ -1,6 +1,5 @@
 #include "gateway/date.h"
 #include "gateway/handlers.h"
-#include "gateway/key_listing.h"
 #include "gateway/responses.h"
 
 namespace kaskade::gateway {
@@ -8,6 +7,7 @@ namespace {
 
 constexpr std::string_view kDefaultRegion = "us-east-1";
 constexpr uint64_t kMaxBucketPageSize = 10'000;
+constexpr size_t kLookupBatchSize = 128;
 
 std::string_view GetRegion(const BucketRecord& bucket) {
   return bucket.location.empty() ? kDefaultRegion : bucket.location;
@@ -30,32 +30,40 @@ std::string ParseLocation(std::string_view document) {
 
 Task<HttpResponse> HandleListBuckets(Context& context) {
   const S3Request& request = context.request;
-  KeyQuery query;
-  query.native_prefix = kBucketPrefix;
-  query.prefix = request.FindParameter("prefix").value_or("");
-  query.marker = request.FindParameter("continuation-token").value_or("");
-  query.max_count = request.FindNumericParameter("max-buckets").value_or(kMaxBucketPageSize);
-  if (query.max_count < 1 || query.max_count > kMaxBucketPageSize) {
+  const std::string_view prefix = request.FindParameter("prefix").value_or("");
+  const std::string_view marker = request.FindParameter("continuation-token").value_or("");
+  const auto region = request.FindParameter("bucket-region");
+  const uint64_t max_count = request.FindNumericParameter("max-buckets").value_or(kMaxBucketPageSize);
+  if (max_count < 1 || max_count > kMaxBucketPageSize) {
     throw S3Error(kInvalidArgument, "max-buckets must be 1 to {}.", kMaxBucketPageSize);
   }
-  if (const auto region = request.FindParameter("bucket-region")) {
-    query.is_hidden = [region](const ObjectInfo& info) {
-      return GetRegion(DecodeRecord<BucketRecord>(info)) != region;
-    };
+  const std::set<std::string> all_names = co_await context.buckets.ListNames();
+  std::vector<std::string> names;
+  std::ranges::copy_if(all_names, std::back_inserter(names),
+                       [&](const std::string& name) { return name > marker && name.starts_with(prefix); });
+  std::map<std::string, BucketRecord> buckets;
+  const auto find_bucket = [&](size_t index) -> Task<> {
+    const std::optional<Bucket> bucket = co_await context.buckets.Find(names[index]);
+    if (bucket && (!region || GetRegion(bucket->record) == region)) buckets[bucket->name] = bucket->record;
+  };
+  while (!names.empty() && buckets.size() <= max_count) {
+    const size_t count = std::min<size_t>(names.size(), kLookupBatchSize);
+    co_await RunConcurrently(context.storage.GetExecutor(), count, find_bucket);
+    names.erase(names.begin(), names.begin() + static_cast<ptrdiff_t>(count));
   }
-  const KeyPage page = co_await ListKeys(context.storage, query);
+  const bool truncated = buckets.size() > max_count;
+  while (buckets.size() > max_count) buckets.erase(std::prev(buckets.end()));
+
   XmlWriter xml("ListAllMyBucketsResult");
   AddOwner(xml);
   xml.Open("Buckets");
-  for (const KeyEntry& entry : page.entries) {
-    if (!entry.info) continue;
-    const auto bucket = DecodeRecord<BucketRecord>(*entry.info);
-    xml.Open("Bucket").Add("Name", entry.key).Add("CreationDate", FormatIsoDate(bucket.created_unix_us));
+  for (const auto& [name, bucket] : buckets) {
+    xml.Open("Bucket").Add("Name", name).Add("CreationDate", FormatIsoDate(bucket.created_unix_us));
     xml.Add("BucketRegion", GetRegion(bucket)).Close();
   }
   xml.Close();
-  if (!query.prefix.empty()) xml.Add("Prefix", query.prefix);
-  if (page.truncated) xml.Add("ContinuationToken", page.entries.back().key);
+  if (!prefix.empty()) xml.Add("Prefix", prefix);
+  if (truncated) xml.Add("ContinuationToken", buckets.rbegin()->first);
   co_return xml.Finish();
 }
 
@@ -64,7 +72,7 @@ Task<HttpResponse> HandleCreateBucket(Context& context) {
   if (!IsValidBucketName(name)) {
     throw S3Error(kInvalidBucketName, "'{}' is not a DNS name of 3 to 63 lowercase characters.", name);
   }
-  const std::string document = co_await context.body.ReadDocument();
+  const std::string document = co_await context.body.ReadDocument(context.storage.GetExecutor());
   const std::string location = ParseLocation(document);
   const bool created = co_await context.buckets.Create(name, location);
   // As in S3, creating a bucket again succeeds in us-east-1 only.

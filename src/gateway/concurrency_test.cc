@@ -2,155 +2,17 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
 
 #include <set>
 
-#include "gateway/fake_client.h"
 #include "gateway/key_listing.h"
-#include "gateway/sweeper.h"
+#include "gateway/test_cluster.h"
 
 namespace kaskade::gateway {
 namespace {
 
 using testing::AnyOf;
-using testing::ElementsAre;
 using testing::IsEmpty;
-
-constexpr uint64_t kSeedCount = 3000;
-constexpr std::string_view kOk = "OK";
-
-ObjectName GetName() { return {"bucket", "clip"}; }
-
-// The state of one gateway. Each request yields its result, "OK", or the name of its error.
-class TestGateway {
- public:
-  explicit TestGateway(FakeClient& client) : storage(client, client), buckets(storage), uploads(storage, buckets, 1) {}
-
-  Task<std::string> Put(std::string data, WriteCondition condition = WriteCondition()) {
-    StringSource bytes(data);
-    const ContentSource source{bytes, data.size()};
-    const std::vector<Field> headers;
-    co_return co_await GetOutcome(WriteObject(storage, buckets, name_, source, headers, condition));
-  }
-
-  Task<std::string> Get(ByteRange range = ByteRange()) {
-    try {
-      while (true) {
-        const auto reader = co_await ObjectReader::Open(storage, buckets, name_, range);
-        const ByteRange clipped{range.offset, std::min(range.length, reader->GetObject().record.content.size)};
-        const bool selected = co_await reader->SelectRange(clipped);
-        if (!selected) continue;
-        for (std::string data;;) {
-          const std::string_view chunk = co_await reader->Read();
-          if (chunk.empty()) co_return data;
-          data += chunk;
-        }
-      }
-    } catch (const S3Error& error) {
-      co_return std::string(error.code().name);
-    }
-  }
-
-  Task<> Delete() {
-    const Bucket bucket = co_await buckets.GetCurrent(name_.bucket);
-    const WriteCondition condition;
-    co_await DeleteObject(storage, bucket, name_.key, condition);
-  }
-
-  Task<> WritePart(std::string upload_id, uint32_t number, std::string data) {
-    const StoredUpload upload = co_await uploads.GetActive(name_, upload_id);
-    StringSource bytes(data);
-    const ContentSource source{bytes, data.size()};
-    co_await uploads.WritePart(upload, number, source);
-  }
-
-  // Uploads the parts "first," and "second".
-  Task<std::string> PrepareUpload() {
-    const ObjectRecord object;
-    std::string upload_id = co_await uploads.Create(name_, object);
-    co_await WritePart(upload_id, 1, "first,");
-    co_await WritePart(upload_id, 2, "second");
-    co_return upload_id;
-  }
-
-  Task<std::string> Complete(std::string upload_id, WriteCondition condition = WriteCondition()) {
-    const CompletionRequest request{{{1, EncodeHex(ComputeDigest(Algorithm::kMd5, "first,"))},
-                                     {2, EncodeHex(ComputeDigest(Algorithm::kMd5, "second"))}},
-                                    condition};
-    co_return co_await GetOutcome(uploads.Complete(name_, upload_id, request));
-  }
-
-  Task<std::string> Abort(std::string upload_id) { return GetOutcome(uploads.Abort(name_, std::move(upload_id))); }
-
-  Task<> Sweep(int pass_count, std::chrono::seconds upload_lifetime = 0s, std::chrono::seconds grace_period = 0s) {
-    Sweeper sweeper(storage, {0s, upload_lifetime, grace_period});
-    for (int pass = 0; pass < pass_count; ++pass) co_await sweeper.RunPassIfDue();
-  }
-
-  template <typename T>
-  static Task<std::string> GetOutcome(Task<T> task) {
-    try {
-      co_await task;
-      co_return std::string(kOk);
-    } catch (const S3Error& error) {
-      co_return std::string(error.code().name);
-    }
-  }
-
-  Storage storage;
-  BucketCatalog buckets;
-  MultipartStore uploads;
-
- private:
-  const ObjectName name_ = GetName();
-};
-
-// Three gateways on a cluster with one empty bucket.
-struct TestCluster {
-  explicit TestCluster(uint64_t seed = 0) : client(seed) {
-    spdlog::set_level(spdlog::level::err);
-    client.Run(first.buckets.Create("bucket", ""));
-  }
-
-  void Start(Task<std::string> task, std::string& result) {
-    const auto run = [](Task<std::string> task, std::string& result) -> Task<> { result = co_await task; };
-    StartDetached(run(std::move(task), result));
-  }
-
-  std::vector<std::string> GetKeys(std::string_view prefix) const {
-    std::vector<std::string> keys;
-    for (const auto& item : client.objects) {
-      if (item.first.starts_with(prefix)) keys.push_back(item.first);
-    }
-    return keys;
-  }
-
-  void ExpectNoMissingPart() {
-    for (const std::string& key : GetKeys(kObjectPrefix)) {
-      const Object& object = client.objects.at(key);
-      const auto record = DecodeRecord<ObjectRecord>(object.info);
-      if (record.part_count == 0) continue;
-      for (const PartRecord& part : DecodeManifest(object.data)) {
-        EXPECT_TRUE(client.objects.contains(GetPartDataKey(record.upload_id, part.data_id)));
-      }
-    }
-  }
-
-  FakeClient client;
-  TestGateway first{client};
-  TestGateway second{client};
-  TestGateway third{client};
-};
-
-// Runs `test` for many seeds, half of them with failures, until one fails.
-void RunSeeds(const std::function<void(TestCluster&, double failure_rate, uint64_t seed)>& test) {
-  for (uint64_t seed = 0; seed < kSeedCount && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    TestCluster cluster(seed / 2);
-    test(cluster, seed % 2 == 0 ? 0 : 0.08, seed / 2);
-  }
-}
 
 TEST(ConcurrencyTest, BucketDeletionNeverLosesAWriteThatWasAcknowledgedOrRead) {
   std::set<std::string> outcomes;
@@ -181,7 +43,7 @@ TEST(ConcurrencyTest, BucketDeletionNeverLosesAWriteThatWasAcknowledgedOrRead) {
       client.Run(cluster.second.buckets.Create("bucket", ""));
       EXPECT_EQ(client.Run(cluster.third.Get()), "NoSuchKey");
       client.Run(cluster.second.Sweep(4));
-      EXPECT_THAT(cluster.GetKeys(""), ElementsAre(".s3/b/bucket", kSweepKey));
+      EXPECT_THAT(cluster.GetDataKeys(), IsEmpty());
     }
   });
   EXPECT_THAT(outcomes, testing::IsSupersetOf({"OK BucketNotEmpty", "NoSuchBucket OK", "InternalError OK"}));
@@ -247,8 +109,9 @@ TEST(ConcurrencyTest, DelayedCompletionAppliesOnceAndNeverRefersToReclaimedParts
     client.after_write = [&] {
       cluster.ExpectNoMissingPart();
       for (const std::string& key : cluster.GetKeys(kObjectPrefix)) {
-        const StoredObject object = StoredObject::Decode(client.objects.at(key).info);
-        if (!object.record.placeholder) published_versions.insert(object.version);
+        const ObjectInfo& info = client.objects.at(key).info;
+        const StoredObject object = StoredObject::Decode(info);
+        if (!object.record.placeholder && !IsTentative(info)) published_versions.insert(object.version);
       }
     };
     const auto delete_and_reclaim = [&]() -> Task<> {
@@ -272,29 +135,134 @@ TEST(ConcurrencyTest, DelayedCompletionAppliesOnceAndNeverRefersToReclaimedParts
     client.Run(delete_and_reclaim());
     client.Run(cluster.second.Sweep(2));
     EXPECT_LE(published_versions.size(), 1);
-    EXPECT_THAT(cluster.GetKeys(""), ElementsAre(".s3/b/bucket", kSweepKey));
+    EXPECT_THAT(cluster.GetDataKeys(), IsEmpty());
   });
 }
 
-TEST(ConcurrencyTest, HelperChangesTheUploadBeforeItWritesTheObject) {
+bool HasTentativeObject(const TestCluster& cluster) {
+  return std::ranges::any_of(cluster.client.objects, [](const auto& item) { return IsTentative(item.second.info); });
+}
+
+TEST(ConcurrencyTest, CompletionThatWasReadIsNeitherRepeatedNorAborted) {
   TestCluster cluster;
   FakeClient& client = cluster.client;
   const std::string upload_id = client.Run(cluster.first.PrepareUpload());
-  std::optional<Version> started_version;
-  client.after_write = [&] {
-    const ObjectInfo& info = client.objects.at(GetUploadKey(upload_id)).info;
-    if (started_version || DecodeRecord<UploadRecord>(info).phase != UploadPhase::kCompleting) return;
-    started_version = info.version;
-    client.objects.erase(cluster.GetKeys(kObjectPrefix).at(0));  // The first gateway's write can no longer apply.
-    client.failure_rate = 1;
-  };
-  ASSERT_EQ(client.Run(cluster.first.Complete(upload_id)), "InternalError");
-  client.failure_rate = 0;
-  std::vector<Version> versions;
-  client.after_write = [&] { versions.push_back(client.objects.at(GetUploadKey(upload_id)).info.version); };
-  client.Run(cluster.second.uploads.ResumeCompletion(client.Run(cluster.second.uploads.Find(upload_id)).value()));
-  EXPECT_GT(versions.at(0), started_version);
+  const auto is_written = [&] { return HasTentativeObject(cluster); };
+  ASSERT_EQ(cluster.RunUntilCrash(cluster.first.Complete(upload_id), is_written), "InternalError");
+  EXPECT_EQ(client.Run(cluster.second.Get()), "first,second");
+  EXPECT_FALSE(is_written());
+  client.Run(cluster.second.Put("newer"));
+  EXPECT_EQ(client.Run(cluster.third.Abort(upload_id)), "NoSuchUpload");
   EXPECT_EQ(client.Run(cluster.third.Complete(upload_id)), kOk);
+  client.Run(cluster.third.Sweep(2, 1h, 1h));
+  EXPECT_EQ(client.Run(cluster.third.Complete(upload_id)), kOk);
+  EXPECT_EQ(client.Run(cluster.third.Get()), "newer");
+}
+
+TEST(ConcurrencyTest, CompletionThatWasOverwrittenUnseenLeavesTheUploadOpen) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+  cluster.RunUntilCrash(cluster.first.Complete(upload_id), [&] { return HasTentativeObject(cluster); });
+  client.Run(cluster.second.Put("newer"));
+  EXPECT_EQ(client.Run(cluster.third.Abort(upload_id)), kOk);
+  EXPECT_EQ(client.Run(cluster.third.Complete(upload_id)), "NoSuchUpload");
+  EXPECT_EQ(client.Run(cluster.third.Get()), "newer");
+}
+
+TEST(ConcurrencyTest, ExactlyOneOfCompletionAndAbortSucceedsDespitePuts) {
+  RunSeeds([&](TestCluster& cluster, double failure_rate, uint64_t /*seed*/) {
+    FakeClient& client = cluster.client;
+    const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+    std::array<std::string, 3> results;
+    auto& [completion, abort, put] = results;
+    client.failure_rate = failure_rate;
+    bool started = false;
+    client.after_write = [&] {
+      if (!HasTentativeObject(cluster) || std::exchange(started, true)) return;
+      cluster.Start(cluster.second.Put("newer"), results[2]);
+      cluster.Start(cluster.third.Abort(upload_id), results[1]);
+    };
+    cluster.Start(cluster.first.Complete(upload_id), completion);
+    client.RunSteps();
+    EXPECT_FALSE(completion == kOk && abort == kOk);
+    EXPECT_TRUE(failure_rate > 0 || completion == kOk || abort == kOk) << completion << " " << abort;
+  });
+}
+
+TEST(ConcurrencyTest, CompletionNeverUsesAPartWhoseReplacementSucceeded) {
+  RunSeeds([&](TestCluster& cluster, double failure_rate, uint64_t /*seed*/) {
+    FakeClient& client = cluster.client;
+    const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+    std::string completion;
+    std::string part;
+    client.failure_rate = failure_rate;
+    cluster.Start(cluster.first.Complete(upload_id), completion);
+    cluster.Start(TestGateway::GetOutcome(cluster.second.WritePart(upload_id, 2, "other")), part);
+    client.RunSteps();
+    EXPECT_FALSE(completion == kOk && part == kOk);
+  });
+}
+
+TEST(ConcurrencyTest, PartThatACompletionUsedIsNeverRefused) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+  const std::string upload_key = GetUploadKey(upload_id);
+  const Object open_record = client.objects.at(upload_key);
+  client.Run(cluster.second.Complete(upload_id));
+  client.Run(cluster.second.Delete());
+  client.Run(cluster.second.Sweep(1, 1h, 1h));
+  // The completion, the delete and the sweep all take place between the write of the part's record and its check.
+  const Object released_record = std::exchange(client.objects.at(upload_key), open_record);
+  client.objects.erase(GetPartKey(upload_id, 2));
+  client.after_write = [&] {
+    if (client.objects.contains(GetPartKey(upload_id, 2))) client.objects.at(upload_key) = released_record;
+  };
+  EXPECT_EQ(client.Run(TestGateway::GetOutcome(cluster.first.WritePart(upload_id, 2, "second"))), "InternalError");
+}
+
+TEST(ConcurrencyTest, CompletionThatRevealedANewPartIsNotContradicted) {
+  RunSeeds([&](TestCluster& cluster, double /*failure_rate*/, uint64_t /*seed*/) {
+    const std::string upload_id = cluster.client.Run(cluster.first.PrepareUpload());
+    std::array<std::string, 3> results;
+    cluster.Start(cluster.first.Complete(upload_id), results[0]);
+    cluster.Start(cluster.second.Complete(upload_id), results[1]);
+    cluster.Start(TestGateway::GetOutcome(cluster.third.WritePart(upload_id, 2, "other")), results[2]);
+    cluster.client.RunSteps();
+    EXPECT_EQ(results[0], results[1]);
+  });
+}
+
+TEST(ConcurrencyTest, CompletionRefusesAPartWhoseBytesWereLost) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  client.Run(cluster.first.Put("intact"));
+  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+  client.LoseKey(cluster.GetKeys(GetPartDataKey(upload_id, "")).at(0));
+  EXPECT_EQ(client.Run(cluster.first.Complete(upload_id)), "InvalidPart");
+  EXPECT_EQ(client.Run(cluster.first.Get()), "intact");
+}
+
+TEST(ConcurrencyTest, NoAnswerRevealsAnObjectOfADeletedBucket) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  const Bucket bucket = client.Run(cluster.first.buckets.GetCurrent("bucket"));
+  client.Run(cluster.third.Put("seen"));
+  EXPECT_EQ(client.Run(cluster.third.Get()), "seen");
+  client.Run(cluster.second.Delete());
+  client.Run(cluster.second.buckets.Delete("bucket"));
+  client.Run(cluster.second.buckets.Create("bucket", ""));
+  cluster.RunUntilCrash(cluster.first.Put("unacknowledged"), [] { return true; });
+  ASSERT_TRUE(client.objects.contains(bucket.GetObjectKey("clip")));
+  client.Run(cluster.second.Put("acknowledged"));
+  client.start_unix_us += ToMicroseconds(24h);
+  EXPECT_EQ(client.Run(cluster.third.Get()), "acknowledged");
+  const WriteCondition condition{.if_match = "other"};
+  TestGateway& gateway = cluster.first;
+  EXPECT_EQ(
+      client.Run(TestGateway::GetOutcome(DeleteObject(gateway.storage, gateway.buckets, bucket, "clip", condition))),
+      "NoSuchBucket");
 }
 
 TEST(ConcurrencyTest, ExactlyOneOfSeveralConditionalWritesSucceeds) {
@@ -329,80 +297,19 @@ TEST(ConcurrencyTest, ExactlyOneOfSeveralConditionalWritesSucceeds) {
   EXPECT_THAT(winners, testing::IsSupersetOf({"first,second", "a", "b"}));
 }
 
-TEST(SweeperTest, KeepsThePartsOfAReplacedObjectForTheGracePeriod) {
-  TestCluster cluster;
-  FakeClient& client = cluster.client;
-  ASSERT_EQ(client.Run(cluster.first.Complete(client.Run(cluster.first.PrepareUpload()))), kOk);
-  const auto reader = client.Run(ObjectReader::Open(cluster.first.storage, cluster.first.buckets, GetName(), {}));
-  ASSERT_TRUE(client.Run(reader->SelectRange({4, 8})));
-  client.Run(cluster.second.Put("new"));
-  client.Run(cluster.second.Sweep(3, 0s, 1h));
-  EXPECT_EQ(client.Run(reader->Read()), "t,");
-  EXPECT_EQ(client.Run(reader->Read()), "sec");
-  client.Run(cluster.second.Sweep(1));
-  EXPECT_THAT(cluster.GetKeys(kUploadPrefix), IsEmpty());
-  EXPECT_EQ(client.Run(cluster.first.Get()), "new");
-}
-
-TEST(SweeperTest, KeepsThePartsOfAnObjectWhoseUploadRecordWasLostOrRolledBack) {
-  TestCluster cluster;
-  FakeClient& client = cluster.client;
-  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
-  const Object open_record = client.objects.at(GetUploadKey(upload_id));
-  ASSERT_EQ(client.Run(cluster.first.Complete(upload_id)), kOk);
-  client.objects[GetUploadKey(upload_id)] = open_record;
-  client.Run(cluster.second.Sweep(3));
-  EXPECT_FALSE(client.objects.contains(GetUploadKey(upload_id)));
-  EXPECT_EQ(client.Run(cluster.first.Get()), "first,second");
-}
-
-TEST(SweeperTest, DeletesThePlaceholderOfACompletionThatCrashesAfterAnAbort) {
-  size_t leftover_count = 0;
-  RunSeeds([&](TestCluster& cluster, double failure_rate, uint64_t /*seed*/) {
-    FakeClient& client = cluster.client;
-    const std::string upload_id = client.Run(cluster.first.PrepareUpload());
-    std::string completion;
-    std::string abort;
-    // A gateway whose requests all fail does no more than one that has crashed.
-    client.after_write = [&] {
-      if (abort == kOk && !cluster.GetKeys(kObjectPrefix).empty()) client.failure_rate = 1;
-    };
-    client.failure_rate = failure_rate;
-    cluster.Start(cluster.first.Complete(upload_id), completion);
-    cluster.Start(cluster.second.Abort(upload_id), abort);
-    client.RunSteps();
-    client.after_write = [] {};
-    client.failure_rate = 0;
-    if (abort != kOk) return;
-    leftover_count += cluster.GetKeys(kObjectPrefix).size();
-    client.Run(cluster.third.Sweep(3));
-    EXPECT_THAT(cluster.GetKeys(""), ElementsAre(".s3/b/bucket", kSweepKey));
-  });
-  EXPECT_GT(leftover_count, 0);
-}
-
-TEST(SweeperTest, KeepsAnUploadUntilItsLifetimeEnds) {
-  TestCluster cluster;
-  cluster.client.Run(cluster.first.PrepareUpload());
-  cluster.client.Run(cluster.second.Sweep(2, 1h));
-  EXPECT_EQ(cluster.GetKeys(kUploadPrefix).size(), 5);
-  cluster.client.Run(cluster.second.Sweep(1));
-  EXPECT_EQ(cluster.GetKeys(kUploadPrefix).size(), 1);
-  cluster.client.Run(cluster.second.Sweep(1));
-  EXPECT_THAT(cluster.GetKeys(""), ElementsAre(".s3/b/bucket", kSweepKey));
-}
-
 TEST(RequestCostTest, WritesAndCompletionsListNothingAndShareBucketReads) {
   TestCluster cluster;
   FakeClient& client = cluster.client;
   EXPECT_EQ(client.Run(cluster.first.Complete(client.Run(cluster.first.PrepareUpload()))), kOk);
   EXPECT_EQ(client.Run(cluster.first.Get({5, 3})), ",se");
-  client.read_count = 0;
+  client.read_counts.clear();
   std::vector<std::string> results(1000);
   for (std::string& result : results) cluster.Start(cluster.first.Put("data"), result);
   client.RunSteps();
   EXPECT_THAT(results, testing::Each(kOk));
-  EXPECT_LT(client.read_count, 100);
+  uint64_t read_count = 0;
+  for (const auto& item : client.read_counts) read_count += item.second;
+  EXPECT_LT(read_count, 100);
   EXPECT_EQ(client.list_count, 0);
 }
 
@@ -418,10 +325,12 @@ TEST(KeyListingTest, PagesMatchAReferenceModel) {
     client.max_page_size = 1 + random() % 20;
     Storage storage(client, client);
     KeyQuery query{"p/", 0, draw_text(1), draw_text(2), draw_text(3), "", 1 + random() % 6};
+    query.is_hidden = [&](const ObjectInfo& info) { return seed % 2 == 0 && info.key.ends_with('a'); };
     std::set<std::string> expected;
     for (int count = 0; count < 60; ++count) {
       const std::string key = "a" + draw_text(5);
       client.objects["p/" + key].info.key = "p/" + key;
+      if (query.is_hidden(client.objects["p/" + key].info)) continue;
       const size_t position = query.delimiter.empty() ? key.npos : key.find(query.delimiter, query.prefix.size());
       const std::string entry = position == key.npos ? key : key.substr(0, position + query.delimiter.size());
       if (key.starts_with(query.prefix) && entry > query.marker) expected.insert(entry);
@@ -445,7 +354,7 @@ TEST(KeyListingTest, SkipsTheKeysUnderACommonPrefix) {
     client.objects[key].info.key = key;
   }
   EXPECT_EQ(client.Run(ListKeys(storage, {.delimiter = "/", .max_count = 1000})).entries.size(), 3);
-  EXPECT_EQ(client.list_count, 4);
+  EXPECT_EQ(client.list_count, 1);
 }
 
 }  // namespace

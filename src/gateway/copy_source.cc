@@ -31,7 +31,7 @@ Task<CopySource> OpenCopySource(Context& context) {
       throw S3Error(kInvalidRange, "x-amz-copy-source-range exceeds the source's {} bytes.", size);
     }
     const ByteRange range{requested.offset, source.size};
-    const bool selected = co_await source.reader->SelectRange(range);
+    const bool selected = co_await source.reader->SelectRange(range, ContentWriter::GetMemorySize(source.size));
     if (selected) co_return source;
   }
   ThrowTooManyConflicts();

@@ -7,14 +7,18 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "base/text.h"
 #include "gateway/http.h"
 #include "gateway/task.h"
 #include "kaskade/client.h"
+#include "wire/common_prefix.h"
 
 namespace kaskade::gateway {
 
 class FakeClient final : public Client, public Executor {
  public:
+  static constexpr Duration kTimeout = 50s;
+
   explicit FakeClient(uint64_t seed = 0) : random_(seed) {}
 
   // Runs pending steps in random order until there are none. Some steps are delayed for a long time.
@@ -53,25 +57,45 @@ class FakeClient final : public Client, public Executor {
     AddStep([coroutine] { coroutine.resume(); });
   }
 
+  Clock ReadClock() override {
+    const uint64_t elapsed_us = time_ * kStepTimeUs;
+    return {TimePoint(std::chrono::microseconds(elapsed_us)), start_unix_us + elapsed_us};
+  }
+  void AdvanceTime(Duration duration) { time_ += ToMicroseconds(duration) / kStepTimeUs; }
+
+  // Makes the key's group lose it, as after an operator has declared the group lost.
+  void LoseKey(const std::string& key) {
+    objects.erase(key);
+    lineages_[key] = ++term_;
+  }
+
+  std::string GenerateRandomHex(size_t byte_count) override {
+    std::string bytes(byte_count, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random_());
+    return EncodeHex(bytes);
+  }
+
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override {
-    Write(done, [=, this]() -> Result<Version> {
+    Write(key, done, [=, this]() -> Result<Version> {
+      if (is_full && !IsAdmittedWhenFull(key, data, options)) return Status(StatusCode::kNoSpace, key);
       if (!Holds(key, options.condition)) return Status(StatusCode::kConditionFailed, key);
-      const Version version{1, ++last_index_};
-      objects[key] = {{key, version, data.size(), 0, ReadSystemClock().unix_us, options.metadata}, data};
+      const Version version{term_, ++last_index_};
+      objects[key] = {{key, version, data.size(), 0, ReadClock().unix_us, options.metadata}, data};
       return version;
     });
   }
 
   void Delete(std::string key, Condition condition, Callback<Result<Version>> done) override {
-    Write(done, [=, this]() -> Result<Version> {
+    Write(key, done, [=, this]() -> Result<Version> {
       if (!Holds(key, condition)) return Status(StatusCode::kConditionFailed, key);
       if (objects.erase(key) == 0) return Status(StatusCode::kNotFound, key);
-      return Version{1, ++last_index_};
+      return Version{term_, ++last_index_};
     });
   }
 
   void Get(std::string key, ByteRange range, Callback<Result<Object>> done) override {
-    ++read_count;
+    ++read_counts[key];
+    if (is_unavailable(key)) return FailAfterTimeout([=] { done(Status(StatusCode::kUnavailable, key)); });
     AddStep([=, this] {
       if (DrawFailure()) return done(Status(StatusCode::kUnavailable, key));
       const auto found = objects.find(key);
@@ -86,13 +110,18 @@ class FakeClient final : public Client, public Executor {
     Get(key, {}, [done](const Result<Object>& object) { object.ok() ? done(object->info) : done(object.status()); });
   }
 
-  void List(ListOptions options, Callback<Result<ListPage>> done) override {
+  void List(ListOptions options, Callback<Result<ListPage>> done) override { ListDelimited(options, "", done); }
+
+  void ListDelimited(ListOptions options, std::string delimiter, Callback<Result<ListPage>> done) override {
     KASKADE_CHECK(options.limit > 0 && options.limit <= 10'000 && options.start_after.size() <= kMaxKeySize);
     ++list_count;
+    if (is_unavailable("")) return FailAfterTimeout([=] { done(Status(StatusCode::kUnavailable, "listing")); });
     AddStep([=, this] {
       if (DrawFailure()) return done(Status(StatusCode::kUnavailable, options.prefix));
       ListPage page;
-      for (auto item = objects.upper_bound(options.start_after); item != objects.end(); ++item) {
+      const CommonPrefixRule rule{options.prefix, delimiter};
+      for (auto item = objects.upper_bound(rule.MakeLastKeyOfEntry(options.start_after)); item != objects.end();
+           item = objects.upper_bound(rule.MakeLastKeyOfEntry(item->first))) {
         if (!item->first.starts_with(options.prefix)) continue;
         page.truncated = page.objects.size() == std::min(options.limit, max_page_size);
         if (page.truncated) break;
@@ -100,6 +129,10 @@ class FakeClient final : public Client, public Executor {
       }
       done(page);
     });
+  }
+
+  void Locate(std::string key, Callback<Result<KeyLocation>> done) override {
+    AddStep([=, this] { done(KeyLocation{0, lineages_[key]}); });
   }
 
   std::shared_ptr<Upload> StartUpload(std::string key) override { return std::make_shared<FakeUpload>(*this, key); }
@@ -111,14 +144,22 @@ class FakeClient final : public Client, public Executor {
     });
   }
 
-  void Schedule(TimePoint /*time*/, std::function<void()> task) override { AddStep(std::move(task)); }
+  void Schedule(TimePoint time, std::function<void()> task) override {
+    steps_.emplace(std::max(time_, ToMicroseconds(time.time_since_epoch()) / kStepTimeUs) + 1, std::move(task));
+  }
 
   std::map<std::string, Object> objects;
   // The fraction of requests that fail. A failed write is reported as unknown, and may be applied much later.
   double failure_rate = 0;
+  bool applies_failed_writes = true;
   uint32_t max_page_size = 10'000;
   size_t download_chunk_size = 3;
-  uint64_t read_count = 0;
+  uint64_t start_unix_us = 1'800'000'000'000'000;
+  // Requests for these keys fail after kTimeout. The empty key stands for listings.
+  std::function<bool(const std::string&)> is_unavailable = [](const std::string& /*key*/) { return false; };
+  // If set, the only puts that succeed are those that exhausted disks always admit.
+  bool is_full = false;
+  std::map<std::string, uint64_t> read_counts;
   uint64_t list_count = 0;
   std::function<void()> after_write = [] {};
 
@@ -159,10 +200,29 @@ class FakeClient final : public Client, public Executor {
 
   bool DrawFailure() { return std::bernoulli_distribution(failure_rate)(random_); }
 
-  void Write(const Callback<Result<Version>>& done, const std::function<Result<Version>()>& apply) {
+  void FailAfterTimeout(std::function<void()> fail) { Schedule(ReadClock().now + kTimeout, std::move(fail)); }
+
+  bool IsAdmittedWhenFull(const std::string& key, const Bytes& data, const PutOptions& options) const {
+    if (options.condition.kind == Condition::Kind::kNone || !options.metadata.contains(kReclaimMetadataName))
+      return false;
+    if (!Holds(key, options.condition)) return true;
+    const auto count_bytes = [](const Metadata& metadata) {
+      size_t size = 0;
+      for (const auto& [name, value] : metadata)
+        size += name == kReclaimMetadataName ? 0 : name.size() + value.size() + 2;
+      return size;
+    };
+    const auto found = objects.find(key);
+    return data.empty() && found != objects.end() &&
+           count_bytes(options.metadata) <= count_bytes(found->second.info.metadata) + found->second.data.size();
+  }
+
+  void Write(const std::string& key, const Callback<Result<Version>>& done,
+             const std::function<Result<Version>()>& apply) {
+    if (is_unavailable(key)) return FailAfterTimeout([=] { done(Status(StatusCode::kUnavailable, key)); });
     const bool fails = DrawFailure();
     if (fails) AddStep([done] { done(Status(StatusCode::kOutcomeUnknown, "injected")); });
-    if (fails && random_() % 4 == 0) return;
+    if (fails && (!applies_failed_writes || random_() % 4 == 0)) return;
     const auto run = [=, this] {
       const Result<Version> result = apply();
       after_write();
@@ -178,7 +238,11 @@ class FakeClient final : public Client, public Executor {
     return found != objects.end() && found->second.info.version == condition.version;
   }
 
+  static constexpr uint64_t kStepTimeUs = 50;
+
   std::mt19937_64 random_;
+  std::map<std::string, uint64_t> lineages_;
+  uint64_t term_ = 1;
   std::multimap<uint64_t, std::function<void()>> steps_;
   uint64_t time_ = 0;
   uint64_t last_index_ = 0;

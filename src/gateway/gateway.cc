@@ -4,24 +4,29 @@
 
 #include "base/log.h"
 #include "base/service_manager.h"
+#include "client/client_memory.h"
+#include "client/library/client_loop.h"
+#include "gateway/resource_limits.h"
 #include "gateway/s3_service.h"
 #include "gateway/sweep_scheduler.h"
-#include "library/client_loop.h"
-#include "metrics/metrics_endpoint.h"
 #include "net/event_loop.h"
+#include "net/metrics/metrics_endpoint.h"
 #include "net/socket.h"
 
 namespace kaskade::gateway {
 namespace {
 
-// Below the 60 s after which AWS SDKs stop waiting, so that they receive the error.
-constexpr std::chrono::seconds kClusterTimeout{50};
+constexpr Duration kBudgetUpdateInterval = 1s;
+// The downloads may read ahead by this fraction of the budget, in addition to it.
+constexpr size_t kReadAheadDivisor = 4;
 
 }  // namespace
 
 Status RunGateway(const GatewayOptions& options) {
   const Result<S3Credentials> credentials = LoadS3Credentials(options.credentials_file);
   if (!credentials.ok()) return credentials.status();
+  const Result<std::vector<std::string>> domains = ParseDomains(options.domains, options.server.address);
+  if (!domains.ok()) return domains.status();
   RaiseDescriptorLimit();
   const Result<std::unique_ptr<EventLoop>> created_loop = EventLoop::Create();
   if (!created_loop.ok()) return created_loop.status();
@@ -31,29 +36,53 @@ Status RunGateway(const GatewayOptions& options) {
 
   std::vector<std::unique_ptr<Client>> clients;
   std::vector<EventLoop*> client_loops;
-  while (clients.size() < options.thread_count) {
+  const size_t thread_count = options.thread_count.value_or(GetDefaultThreadCount());
+  while (clients.size() < thread_count) {
     Result<std::unique_ptr<Client>> client =
-        Client::Open(options.config_path, {.timeout = kClusterTimeout, .connect_eagerly = true});
+        Client::Open(options.config_path, {.timeout = options.server.request_timeout, .connect_eagerly = true});
     if (!client.ok()) return client.status();
     client_loops.push_back(&GetClientLoop(**client));
     clients.push_back(*std::move(client));
   }
   sweeps = std::make_unique<SweepScheduler>(loop, *clients.front(), options.sweep);
 
-  std::vector<std::string> domains;
-  for (const std::string& domain : options.domains) domains.push_back(ConvertToLowercase(domain));
-  RequestMetrics metrics;
-  const auto server = HttpServer::Start(options.server, loop, client_loops, [&](size_t index, Executor& executor) {
-    return std::make_unique<S3Service>(*clients[index], executor, *credentials, domains, metrics);
+  LimitStackSizeOfNewThreads();
+  const BudgetSizer sizer(options.memory_budget_size);
+  MemoryBudget budget(sizer.ComputeSize());
+  // Each new connection causes a batch of this loop.
+  loop.AddPoller([&] {
+    const size_t size = sizer.ComputeSize();
+    budget.SetSize(size);
+    ClientMemory::GetForProcess()->read_ahead->SetMaxSize(size / kReadAheadDivisor);
+    return loop.GetClock().now + kBudgetUpdateInterval;
   });
+
+  RequestMetrics metrics;
+  const auto retained_versions = std::make_shared<RetainedVersions>();
+  const auto server =
+      HttpServer::Start(options.server, budget, loop, client_loops, [&](size_t index, Executor& executor) {
+        return std::make_unique<S3Service>(*clients[index], executor, *credentials, *domains, metrics,
+                                           retained_versions);
+      });
   if (!server.ok()) return server.status();
 
   std::unique_ptr<MetricsEndpoint> metrics_endpoint;
   if (!options.metrics_address.empty()) {
     auto endpoint = MetricsEndpoint::Create(loop, options.metrics_address, [&](MetricsWriter& writer) {
       metrics.Write(writer);
-      writer.AddGauge("kaskade_s3_connections", "Open S3 connections",
-                      static_cast<double>((*server)->GetConnectionCount()));
+      const ConnectionCounts& counts = (*server)->GetConnectionCounts();
+      writer.AddGauge("kaskade_s3_connections", "Open S3 connections", static_cast<double>(counts.open_count));
+      writer.AddGauge("kaskade_s3_waiting_requests", "S3 requests that have waited for the cluster for half a second",
+                      static_cast<double>(counts.waiting_count));
+      const MemoryBudget::Usage usage = budget.GetUsage();
+      writer.AddGauge("kaskade_s3_memory_budget_bytes", "The memory for S3 connections and requests",
+                      static_cast<double>(usage.budget_size));
+      writer.AddGauge("kaskade_s3_memory_reserved_bytes", "The part of the memory budget that is in use",
+                      static_cast<double>(usage.reserved_size));
+      writer.AddGauge("kaskade_s3_memory_waiting_requests", "S3 requests that wait for room in the memory budget",
+                      static_cast<double>(usage.waiter_count));
+      writer.AddCounter("kaskade_s3_dropped_connections_total", "S3 connections closed at once, without a response",
+                        static_cast<double>(counts.dropped_count));
       writer.AddCounter("kaskade_s3_swept_keys_total", "Native objects that this gateway's sweeper deleted",
                         static_cast<double>(sweeps->GetSweeper().GetDeletedKeyCount()));
     });
@@ -62,10 +91,14 @@ Status RunGateway(const GatewayOptions& options) {
   }
 
   NotifyServiceReady();
-  spdlog::info("serving S3 on {}://{} with {} threads", options.server.certificate_file.empty() ? "http" : "https",
-               options.server.address, options.thread_count);
+  spdlog::info("serving S3 on {}://{} with {} threads and a memory budget of {} MiB",
+               options.server.certificate_file.empty() ? "http" : "https", options.server.address, thread_count,
+               budget.GetUsage().budget_size >> 20);
   loop.Run();
   spdlog::info("stopping");
+  // The handlers' background tasks run on the clients' threads, so those end before the handlers are destroyed.
+  (*server)->Stop();
+  clients.clear();
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,9 @@ namespace kaskade::gateway {
 
 struct GatewayOptions {
   std::string config_path;
-  size_t thread_count = 1;
+  // If unset, these two follow the limits of the process.
+  std::optional<size_t> thread_count;
+  std::optional<size_t> memory_budget_size;
   HttpServerOptions server;
   SweepOptions sweep;
   std::string credentials_file;

@@ -32,6 +32,13 @@ class ByteSource {
   virtual Task<std::string_view> Read() = 0;
 };
 
+// Returns the size of the buffer through which a connection reads a body of `size` bytes, which is unset if it is
+// unknown. Whoever reads the body reserves that memory.
+inline size_t GetBodyBufferSize(std::optional<uint64_t> size) {
+  constexpr uint64_t kMaxSize = uint64_t{256} * 1024;
+  return std::min(size.value_or(kMaxSize), kMaxSize);
+}
+
 struct HttpRequest {
   std::string method;
   std::string target;

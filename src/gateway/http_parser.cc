@@ -36,6 +36,7 @@ class HttpParser::Implementation final : public beast::http::basic_parser<true> 
       ThrowHeaderTooLarge();
     }
     if (error && !incomplete) throw S3Error(kBadRequest, "The HTTP request is malformed: {}.", error.message());
+    if (has_s3_trailer_) throw S3Error(kMalformedTrailer, "A checksum must be in a header or an aws-chunked trailer.");
     return !incomplete;
   }
 
@@ -53,8 +54,12 @@ class HttpParser::Implementation final : public beast::http::basic_parser<true> 
   }
 
   void on_field_impl(beast::http::field /*field*/, View name, View value, Error& /*error*/) override {
-    if (is_header_done()) return;  // HTTP trailers are not signed, and S3 defines none.
     std::string lowercase_name = ConvertToLowercase(name);
+    if (is_header_done()) {
+      // HTTP trailers are not signed, and S3 defines none.
+      has_s3_trailer_ |= lowercase_name.starts_with("x-amz-") || lowercase_name == "content-md5";
+      return;
+    }
     const auto existing = std::ranges::find(request.headers, lowercase_name, &Field::name);
     if (existing == request.headers.end()) {
       request.headers.push_back({std::move(lowercase_name), value});
@@ -77,6 +82,8 @@ class HttpParser::Implementation final : public beast::http::basic_parser<true> 
   void on_body_init_impl(const boost::optional<uint64_t>& /*size*/, Error& /*error*/) override {}
   void on_chunk_header_impl(uint64_t /*size*/, View /*extensions*/, Error& /*error*/) override {}
   void on_finish_impl(Error& /*error*/) override {}
+
+  bool has_s3_trailer_ = false;
 };
 
 HttpParser::HttpParser() : implementation_(std::make_unique<Implementation>()) {}

@@ -2,6 +2,8 @@
 
 #include "gateway/layout.h"
 #include "gateway/s3_request.h"
+#include "gateway/upload_records.h"
+#include "wire/common_prefix.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -11,11 +13,23 @@ constexpr int kMaxNativeListings = 64;
 constexpr size_t kMinNativeLimit = 32;
 constexpr size_t kMaxNativeLimit = 1001;
 
-// Returns the common prefix that `key` is rolled up into, or an empty view.
 std::string_view FindCommonPrefix(const KeyQuery& query, std::string_view key) {
-  if (query.delimiter.empty() || !key.starts_with(query.prefix)) return {};
-  const size_t position = key.find(query.delimiter, query.prefix.size());
-  return position == std::string_view::npos ? std::string_view() : key.substr(0, position + query.delimiter.size());
+  return CommonPrefixRule{query.prefix, query.delimiter}.FindCommonPrefix(key);
+}
+
+// Returns the entry of the native object `info`, or nothing if the query omits it.
+Task<std::optional<KeyEntry>> MakeEntry(Storage& storage, const KeyQuery& query, ObjectInfo info) {
+  if (IsTentative(info)) {
+    std::optional<ObjectInfo> confirmed = co_await ConfirmObject(storage, *query.buckets, info);
+    if (!confirmed) co_return std::nullopt;
+    info = std::move(*confirmed);
+  }
+  std::string key = info.key.substr(query.native_prefix.size());
+  key.resize(key.size() - std::min(key.size(), query.suffix_size));
+  if (!key.starts_with(query.prefix) || (query.is_hidden && query.is_hidden(info))) co_return std::nullopt;
+  const std::string_view common_prefix = FindCommonPrefix(query, key);
+  if (!common_prefix.empty()) co_return KeyEntry{std::string(common_prefix), std::nullopt};
+  co_return KeyEntry{std::move(key), std::move(info)};
 }
 
 std::string GetInitialCursor(const KeyQuery& query) {
@@ -33,32 +47,39 @@ Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query) {
   KeyPage page;
   if (query.max_count == 0 || query.prefix.size() > kMaxS3KeySize) co_return page;
   std::string cursor = GetInitialCursor(query);
-  size_t limit = query.delimiter.empty() ? std::min(query.max_count + 1, kMaxNativeLimit) : kMaxNativeLimit;
+  const std::string native_prefix = query.native_prefix + query.prefix;
+  // The nodes would also find the delimiter in a suffix.
+  std::string native_delimiter =
+      query.suffix_size == 0 && query.delimiter.size() <= kMaxS3KeySize ? query.delimiter : std::string();
+  size_t limit = native_delimiter == query.delimiter ? std::min(query.max_count + 1, kMaxNativeLimit) : kMaxNativeLimit;
   for (int listing_count = 1;; ++listing_count) {
-    ListPage native_page = co_await storage.List(query.native_prefix + query.prefix, cursor, limit);
+    ListPage native_page = co_await storage.List(native_prefix, cursor, limit, native_delimiter);
+    page.truncated = native_page.truncated;
     size_t useful_count = 0;  // The native keys up to the last one that was not skipped.
     for (size_t index = 0; index < native_page.objects.size(); ++index) {
-      ObjectInfo& info = native_page.objects[index];
-      if (info.key <= cursor) continue;
+      std::string native_key = native_page.objects[index].key;
+      if (native_key <= cursor) continue;
       useful_count = index + 1;
-      cursor = info.key;
-      std::string key = info.key.substr(query.native_prefix.size());
-      key.resize(key.size() - std::min(key.size(), query.suffix_size));
-      if (!key.starts_with(query.prefix) || (query.is_hidden && query.is_hidden(info))) continue;
+      std::optional<KeyEntry> entry = co_await MakeEntry(storage, query, std::move(native_page.objects[index]));
+      if (!entry && !CommonPrefixRule{native_prefix, native_delimiter}.FindCommonPrefix(native_key).empty()) {
+        // This key stood for its common prefix, which may have others that are not hidden.
+        native_delimiter.clear();
+        page.truncated = true;
+        break;
+      }
+      cursor = std::move(native_key);
+      if (!entry) continue;
       if (page.entries.size() == query.max_count) {
         page.truncated = true;
         co_return page;
       }
-      const std::string_view common_prefix = FindCommonPrefix(query, key);
-      if (common_prefix.empty()) {
-        page.entries.push_back({std::move(key), std::move(info)});
-      } else {
-        cursor = fmt::format("{}{}{}", query.native_prefix, common_prefix, kAfterAllKeys);
-        page.entries.push_back({std::string(common_prefix), std::nullopt});
-      }
+      if (!entry->info) cursor = fmt::format("{}{}{}", query.native_prefix, entry->key, kAfterAllKeys);
+      page.entries.push_back(*std::move(entry));
     }
-    page.truncated = native_page.truncated;
-    if (!page.truncated || (listing_count >= kMaxNativeListings && !page.entries.empty())) co_return page;
+    // The client ends a page early if its common prefixes are costly to pass.
+    const bool is_costly = !native_delimiter.empty() && native_page.objects.size() < limit;
+    if (!page.truncated || ((is_costly || listing_count >= kMaxNativeListings) && !page.entries.empty()))
+      co_return page;
     // Where common prefixes are large, most of a native page is skipped, so ask for less.
     limit = std::clamp(4 * useful_count, kMinNativeLimit, kMaxNativeLimit);
   }

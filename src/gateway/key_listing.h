@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/storage.h"
+#include "gateway/bucket_catalog.h"
 
 namespace kaskade::gateway {
 
@@ -19,6 +19,7 @@ struct KeyQuery {
   std::string marker_suffix;  // Of the marker's key, only entries with a greater suffix are listed.
   size_t max_count = 0;
   std::function<bool(const ObjectInfo&)> is_hidden;  // May be empty.
+  BucketCatalog* buckets = nullptr;                  // Required if the native keys are those of objects.
 };
 
 struct KeyEntry {

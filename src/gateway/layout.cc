@@ -5,6 +5,14 @@
 
 namespace kaskade::gateway {
 
+std::pair<BucketIdentity, std::string> ParseObjectKey(std::string_view native_key) {
+  std::string_view rest = native_key.substr(kObjectPrefix.size());
+  BucketIdentity bucket;
+  bucket.name = TakeToken(rest, '/');
+  bucket.id = TakeToken(rest, '/');
+  return {bucket, std::string(rest)};
+}
+
 std::string FormatEtag(const Content& content, uint32_t part_count) {
   if (part_count == 0) return fmt::format("\"{}\"", EncodeHex(content.md5));
   return fmt::format("\"{}-{}\"", EncodeHex(content.md5), part_count);

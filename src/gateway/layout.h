@@ -16,12 +16,17 @@
 
 namespace kaskade::gateway {
 
-inline constexpr std::string_view kBucketPrefix = ".s3/b/";       // NAME
-inline constexpr std::string_view kObjectPrefix = ".s3/o/";       // NAME/BUCKET_ID/KEY
-inline constexpr std::string_view kUploadIndexPrefix = ".s3/u/";  // NAME/BUCKET_ID/KEY, a zero byte, UPLOAD_ID
-inline constexpr std::string_view kUploadPrefix = ".s3/m/";       // UPLOAD_ID/, UPLOAD_ID/dDATA_ID, UPLOAD_ID/pNUMBER
+inline constexpr std::string_view kBucketPrefix = ".s3/b/";           // NAME
+inline constexpr std::string_view kBucketCopyPrefix = ".s3/c/";       // NAME/NUMBER
+inline constexpr std::string_view kBucketTombstonePrefix = ".s3/d/";  // NAME/BUCKET_ID
+inline constexpr std::string_view kBucketIndexPrefix = ".s3/i/";      // NUMBER
+inline constexpr std::string_view kObjectPrefix = ".s3/o/";           // NAME/BUCKET_ID/KEY
+inline constexpr std::string_view kUploadIndexPrefix = ".s3/u/";      // NAME/BUCKET_ID/KEY, a zero byte, UPLOAD_ID
+inline constexpr std::string_view kUploadPrefix = ".s3/m/";  // UPLOAD_ID/, UPLOAD_ID/dDATA_ID, UPLOAD_ID/pNUMBER
 inline constexpr std::string_view kSweepKey = ".s3/sweep";
 inline constexpr size_t kUploadIdSize = 32;
+inline constexpr size_t kBucketCopyCount = 8;
+inline constexpr size_t kSweepClockIdSize = 8;
 
 // No UTF-8 text has this byte, so PREFIX + kAfterAllKeys sorts after every key that starts with PREFIX.
 inline constexpr std::string_view kAfterAllKeys = "\xFF";
@@ -35,10 +40,26 @@ struct BucketIdentity {
   std::string GetUploadIndexKey(std::string_view key, std::string_view upload_id) const {
     return fmt::format("{}{}{}{}", GetUploadIndexPrefix(), key, '\0', upload_id);
   }
+  std::string GetTombstoneKey() const { return fmt::format("{}{}/{}", kBucketTombstonePrefix, name, id); }
+  auto operator<=>(const BucketIdentity&) const = default;
 
   std::string name;
   std::string id;
 };
+
+// The inverse of BucketIdentity::GetObjectKey.
+std::pair<BucketIdentity, std::string> ParseObjectKey(std::string_view native_key);
+
+inline std::string GetBucketKey(std::string_view name) { return fmt::format("{}{}", kBucketPrefix, name); }
+inline std::string GetBucketCopyKey(std::string_view name, size_t copy) {
+  return fmt::format("{}{}/{}", kBucketCopyPrefix, name, copy);
+}
+
+// The inverse of GetBucketKey and GetBucketCopyKey.
+inline std::string ExtractBucketName(const std::string& key) {
+  static_assert(kBucketPrefix.size() == kBucketCopyPrefix.size());
+  return key.substr(kBucketPrefix.size(), key.find('/', kBucketPrefix.size()) - kBucketPrefix.size());
+}
 
 // The inverse of BucketIdentity::GetUploadIndexKey.
 inline std::string ExtractUploadId(const std::string& index_key) {
@@ -55,11 +76,25 @@ inline std::string GetPartKey(std::string_view upload_id, uint64_t number) {
   return fmt::format("{}{:05}", GetPartPrefix(upload_id), number);
 }
 
+// Of a bucket's primary record and of its copies, whose payloads are empty and free for configuration.
 struct BucketRecord {
   std::string id;
   uint64_t created_unix_us = 0;
   std::string location;
   bool deleting = false;  // A deletion is checking that the bucket is empty. Clearing the flag cancels it.
+};
+
+// The extension of a bucket's primary record.
+enum class BucketState : uint8_t {
+  kAdopted,    // Never stored: the record has no extension.
+  kCreated,    // If it has no copy, its creation may not have reached the index yet.
+  kRestoring,  // Written from a copy. It is valid unless the bucket has a tombstone.
+};
+
+// The payload of a replica of the index of buckets.
+struct BucketIndexRecord {
+  bool complete = false;
+  std::vector<BucketIdentity> buckets;
 };
 
 struct Checksum {
@@ -101,7 +136,7 @@ using Manifest = std::vector<PartRecord>;
 enum class UploadPhase : uint8_t {
   kOpen,
   kCompleting,  // The object is being written, conditional on `replaced_version`. The payload is the Manifest.
-  kCompleted,   // The object was written. The payload is the Manifest.
+  kCompleted,   // The completion has taken effect. The payload is the Manifest, or empty if the disks were full.
   kReleased,    // No object refers to the parts, or ever will. They remain for readers that started earlier.
 };
 
@@ -113,24 +148,56 @@ struct UploadRecord {
   BucketIdentity bucket;
   std::string key;
   uint64_t created_unix_us = 0;
-  Version replaced_version;  // Zero until the first attempt to complete.
+  Version replaced_version;  // Set by each attempt to complete.
   ObjectRecord object;       // While open, only the upload ID, the headers and the kind of checksum.
 };
 
-// The name of the metadata entry that holds a record, with the version of the format.
+// A reading of the sweep clock. Its encoding has a constant size, so that a full disk admits the start of a timer.
+struct SweepTime {
+  std::string clock_id = std::string(kSweepClockIdSize, '-');
+  uint64_t elapsed_us = uint64_t{1} << 49;
+};
+
+// The extension of an upload's record.
+struct UploadState {
+  bool released_after_completion = false;
+  SweepTime timer_start;  // Of the lifetime, or in phase kReleased of the grace period. The sweeper sets it.
+  uint64_t lineage = 0;   // A lineage of the object's group in which the sweeper has seen the object.
+};
+
+// Stored as an extension alone, on which the sweeper of layout s3.v1 stops.
+struct SweepRecord {
+  SweepTime time;
+  std::string cursor;  // The last native key handled; empty between passes.
+  std::string padding;
+};
+
+// The names of metadata entries.
 inline constexpr const char* kRecordName = "s3.v1";
+inline constexpr const char* kExtensionName = "s3.v2";
+// Replaces all other entries of a deleted bucket's primary record, and holds the bucket's ID.
+inline constexpr const char* kDeletedBucketName = "s3.deleted";
+// Marks an object whose completion may not have taken effect, and holds that attempt's `replaced_version`.
+inline constexpr const char* kTentativeName = "s3.tentative";
 
 template <typename Record>
-Metadata EncodeRecord(const Record& record) {
-  return {{kRecordName, Encode(record)}};
+Metadata EncodeRecord(const Record& record, const char* name = kRecordName) {
+  return {{name, Encode(record)}};
 }
 
 template <typename Record>
-Record DecodeRecord(const ObjectInfo& info) {
-  const auto entry = info.metadata.find(kRecordName);
+Record DecodeRecord(const ObjectInfo& info, const char* name = kRecordName) {
+  const auto entry = info.metadata.find(name);
   std::optional<Record> record = entry == info.metadata.end() ? std::nullopt : Decode<Record>(entry->second);
-  if (!record) throw S3Error(kInternalError, "The native object {:?} has no valid {} record.", info.key, kRecordName);
+  if (!record) throw S3Error(kInternalError, "The native object {:?} has no valid {} record.", info.key, name);
   return std::move(*record);
+}
+
+// Returns nothing if the entry `name` is absent, but throws if it is malformed.
+template <typename Record>
+std::optional<Record> FindRecord(const ObjectInfo& info, const char* name) {
+  if (!info.metadata.contains(name)) return std::nullopt;
+  return DecodeRecord<Record>(info, name);
 }
 
 inline Manifest DecodeManifest(const Bytes& payload) {

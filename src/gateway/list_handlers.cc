@@ -13,9 +13,7 @@ class Listing {
   Listing(Context& context, std::string_view root_name, std::string_view page_size_name)
       : xml(root_name), context_(context) {
     const S3Request& request = context.request;
-    const auto encoding = request.FindParameter("encoding-type");
-    if (encoding && *encoding != "url") throw S3Error(kInvalidArgument, "encoding-type must be 'url'.");
-    url_encoded_ = encoding.has_value();
+    url_encoded_ = request.FindParameter("encoding-type") == "url";
     query.prefix = request.FindParameter("prefix").value_or("");
     query.delimiter = request.FindParameter("delimiter").value_or("");
     query.max_count = GetPageSize(request, page_size_name);
@@ -23,6 +21,7 @@ class Listing {
 
   Task<> ReadObjects() {
     query.is_hidden = [](const ObjectInfo& info) { return DecodeRecord<ObjectRecord>(info).placeholder; };
+    query.buckets = &context_.buckets;
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
       const Bucket bucket = co_await context_.buckets.GetCached(context_.name.bucket);
       query.native_prefix = bucket.GetObjectKey("");
@@ -84,8 +83,7 @@ Task<HttpResponse> HandleListObjects(Context& context) {
   Listing listing(context, "ListBucketResult", "max-keys");
   listing.query.marker = context.request.FindParameter("marker").value_or("");
   co_await listing.ReadObjects();
-  // SDKs do not URL-decode this one element of this one listing.
-  listing.xml.Add("Prefix", listing.query.prefix);
+  listing.AddKey("Prefix", listing.query.prefix);
   listing.AddKey("Marker", listing.query.marker);
   if (listing.page.truncated) listing.AddKey("NextMarker", listing.page.entries.back().key);
   listing.AddContents(true);
@@ -94,7 +92,6 @@ Task<HttpResponse> HandleListObjects(Context& context) {
 
 Task<HttpResponse> HandleListObjectsV2(Context& context) {
   const S3Request& request = context.request;
-  if (request.FindParameter("list-type") != "2") throw S3Error(kInvalidArgument, "list-type must be 2.");
   Listing listing(context, "ListBucketResult", "max-keys");
   if (const auto start_after = request.FindParameter("start-after")) {
     listing.query.marker = *start_after;

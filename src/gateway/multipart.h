@@ -4,21 +4,13 @@
 #include <string>
 #include <vector>
 
-#include "gateway/bucket_catalog.h"
 #include "gateway/object_writer.h"
+#include "gateway/upload_records.h"
 
 namespace kaskade::gateway {
 
 inline constexpr uint64_t kMaxPartNumber = 10'000;
 inline constexpr uint64_t kMinPartSize = uint64_t{5} << 20;  // Except for the last part.
-
-struct StoredUpload {
-  std::string id;
-  UploadRecord record;
-  Version version;
-  uint64_t modified_unix_us = 0;
-  Bytes payload;
-};
 
 // A part as CompleteMultipartUpload names it.
 struct RequestedPart {
@@ -37,12 +29,8 @@ struct CompletionRequest {
   std::optional<bool> composite_checksum;
 };
 
-// The life of a multipart upload (journal/s3-multipart.md). Any gateway may take any step, and may stop at any point.
-// Not thread-safe. Throws S3Error.
-//
-// Every change of phase is a compare-and-swap on the upload's record. A completion first records the version of the
-// object that it replaces, and then writes the object conditional on that version. Whoever finds an upload in that
-// phase tries the same write; afterwards the version is gone, so a delayed write can never apply.
+// The requests of a multipart upload (journal/s3-multipart.md). Every change of phase is a compare-and-swap on the
+// upload's record. Not thread-safe. Throws S3Error. It runs tasks in the background, so it must outlive the client.
 class MultipartStore {
  public:
   MultipartStore(Storage& storage, BucketCatalog& buckets, uint64_t min_part_size = kMinPartSize)
@@ -57,27 +45,33 @@ class MultipartStore {
   Task<ObjectRecord> Complete(const ObjectName& name, std::string upload_id, const CompletionRequest& request);
   Task<> Abort(const ObjectName& name, std::string upload_id);
 
-  // The steps that the sweeper takes too. Discard and SetPhase return false if the upload changed meanwhile.
+  // Settles a running completion first, so the phase is kCompleting only if the disks are too full for that.
   Task<std::optional<StoredUpload>> Find(std::string upload_id);
-  // Finishes another request's completion, or reopens the upload. Requires: phase kCompleting.
-  Task<> ResumeCompletion(StoredUpload upload);
-  // Requires: phase kOpen.
+
+  // The steps that the sweeper takes too.
+
+  // Ends an active upload. Returns false if its record has changed.
   Task<bool> Discard(StoredUpload upload);
-  // Also updates `upload`.
-  Task<bool> SetPhase(StoredUpload& upload, UploadPhase phase);
-  Task<bool> IsReferenced(std::string object_key, std::string upload_id);
+  // Writes the record of `upload` anew from `object`, which refers to it, after the record was lost or rolled back.
+  Task<> RestoreRecord(StoredUpload upload, ObjectInfo object);
   // Always safe: a completion that depends on the placeholder starts again.
   Task<> DeletePlaceholder(const UploadRecord& upload);
 
  private:
+  // Returns the record as it is stored.
   Task<StoredUpload> Get(const ObjectName& name, std::string upload_id);
+  Task<StoredUpload> Settle(StoredUpload upload);
+  Task<std::optional<StoredUpload>> SettleUnlessFull(std::optional<StoredUpload> upload);
+  // Returns whether `part`, whose record has been written, counts as uploaded before the upload ended. Throws if that
+  // is unknown.
+  Task<bool> ConfirmPart(std::string upload_id, const PartRecord& part, bool replaces_part);
   // Validates `request`, and sets the object and the manifest of `upload`.
   Task<> BuildObject(StoredUpload& upload, const CompletionRequest& request);
   // Returns the version that a completion is to replace, or nothing after a conflict.
   Task<std::optional<Version>> PrepareTarget(const UploadRecord& upload, const WriteCondition& condition);
-  // Leaves phase kCompleting. Returns the version of the object, or nothing if no object refers to the upload.
-  Task<std::optional<Version>> PublishObject(StoredUpload& upload);
-  Task<> DeleteRemains(const StoredUpload& upload, bool with_parts);
+  // Returns whether this attempt has taken effect; if not, it never will. Requires: phase kOpen.
+  Task<bool> AttemptCompletion(StoredUpload& upload, const CompletionRequest& request);
+  Task<> DeleteRemains(StoredUpload upload, bool with_parts);
 
   Storage& storage_;
   BucketCatalog& buckets_;

@@ -1,3 +1,4 @@
+#include "base/instrumentation.h"
 #include "gateway/copy_source.h"
 #include "gateway/date.h"
 #include "gateway/handlers.h"
@@ -111,7 +112,7 @@ Task<HttpResponse> HandleUploadPartCopy(Context& context) {
 
 Task<HttpResponse> HandleCompleteMultipartUpload(Context& context) {
   context.body.IgnoreChecksum();  // Here the header describes the object.
-  const std::string document = co_await context.body.ReadDocument();
+  const std::string document = co_await context.body.ReadDocument(context.storage.GetExecutor());
   const CompletionRequest completion = ParseCompletion(context.request, document);
   const ObjectRecord object = co_await context.uploads.Complete(context.name, GetUploadId(context.request), completion);
   XmlWriter xml("CompleteMultipartUploadResult");
@@ -143,6 +144,8 @@ Task<HttpResponse> HandleListParts(Context& context) {
     xml.Add("ChecksumType", GetChecksumTypeName(checksum));
   }
   ListPage page = co_await context.storage.List(GetPartPrefix(upload.id), GetPartKey(upload.id, marker), max_count + 1);
+  // The end of the upload deletes its parts.
+  if (!KASKADE_PLANTED_BUG("s3_parts_of_ended_upload")) co_await context.uploads.GetActive(context.name, upload.id);
   xml.AddBoolean("IsTruncated", page.truncated || page.objects.size() > max_count);
   page.objects.resize(std::min(page.objects.size(), max_count));
   for (const ObjectInfo& info : page.objects) {

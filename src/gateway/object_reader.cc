@@ -1,13 +1,14 @@
 #include "gateway/object_reader.h"
 
-#include "gateway/date.h"
+#include "base/instrumentation.h"
+#include "gateway/request_scope.h"
+#include "gateway/upload_records.h"
 
 namespace kaskade::gateway {
 namespace {
 
-// An object that was written this long before its bucket was last seen cannot be the write that lost a race against the
-// bucket's deletion, so reading it needs no check of the bucket. The margin covers the skew between clocks.
-constexpr uint64_t kSettledObjectAgeUs = kMicrosecondsPerSecond;
+constexpr uint64_t kChunkSize = uint64_t{1} << 20;  // The most that one read of a Download yields.
+constexpr size_t kMemorySizePerPart = 256;
 
 }  // namespace
 
@@ -15,10 +16,16 @@ void ThrowNoSuchKey() { throw S3Error(kNoSuchKey, "The specified key does not ex
 
 void ThrowPreconditionFailed() { throw S3Error(kPreconditionFailed, "A precondition of the request does not hold."); }
 
-Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, std::string native_key) {
-  const std::optional<ObjectInfo> info = co_await storage.Head(std::move(native_key));
+Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
+                                                   const BucketIdentity& bucket, std::string key) {
+  std::optional<ObjectInfo> info = co_await storage.Head(bucket.GetObjectKey(key));
+  info = co_await ConfirmObject(storage, buckets, std::move(info));
   if (!info) co_return std::nullopt;
-  co_return StoredObject::Decode(*info);
+  StoredObject object = StoredObject::Decode(*info);
+  if (object.record.placeholder) co_return object;
+  const bool retained = co_await buckets.RetainAfterRead(bucket, key, object.version);
+  if (!retained) ThrowNoSuchBucket(bucket.name);
+  co_return object;
 }
 
 Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
@@ -27,31 +34,44 @@ Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketC
     const Bucket bucket = co_await buckets.GetCached(name.bucket);
     auto reader = std::make_unique<ObjectReader>(storage);
     reader->native_key_ = bucket.GetObjectKey(name.key);
-    const bool found = co_await reader->ReadRecord(expected_range);
+    const bool found = co_await reader->ReadRecord(buckets, expected_range);
     if (!found) {
       const Bucket current = co_await buckets.GetCurrent(name.bucket);
       if (current.id == bucket.id) ThrowNoSuchKey();
       continue;
     }
-    bool valid =
-        !bucket.record.deleting && reader->object_.modified_unix_us + kSettledObjectAgeUs < bucket.read_unix_us;
-    if (!valid) valid = co_await buckets.Retain(bucket);
+    if (KASKADE_PLANTED_BUG("s3_settled_object_by_clock") &&
+        reader->object_.modified_unix_us + kMicrosecondsPerSecond < storage.GetExecutor().ReadClock().unix_us) {
+      co_return reader;
+    }
+    // The object may be that of a put that lost the race against the bucket's deletion.
+    const bool valid = co_await buckets.RetainAfterRead(bucket, name.key, reader->object_.version);
     if (valid) co_return reader;
   }
   ThrowTooManyConflicts();
 }
 
-Task<bool> ObjectReader::ReadRecord(std::optional<ByteRange> expected_range) {
+Task<bool> ObjectReader::ReadRecord(BucketCatalog& buckets, std::optional<ByteRange> expected_range) {
+  std::optional<ObjectInfo> info;
   if (expected_range) {
+    // The bytes of a large object would be dropped again.
+    RequestScope* scope = co_await CurrentScope();
+    if (scope != nullptr && scope->GetMemory().HasWaiters(MemoryClass::kBulk)) {
+      expected_range->length = std::min<uint64_t>(expected_range->length, kMaxSmallReservation / 2);
+    }
     download_ = co_await storage_.OpenDownload(native_key_, *expected_range);
-    if (!download_) co_return false;
     download_range_ = *expected_range;
-    object_ = StoredObject::Decode(download_->download->GetInfo());
+    if (download_) info = download_->download->GetInfo();
+    if (download_) KeepDownloadIfReserved(scope, download_->first_chunk.size());
   } else {
-    std::optional<StoredObject> object = co_await FindStoredObject(storage_, native_key_);
-    if (!object) co_return false;
-    object_ = std::move(*object);
+    info = co_await storage_.Head(native_key_);
   }
+  if (info && IsTentative(*info)) {
+    download_.reset();
+    info = co_await ConfirmObject(storage_, buckets, std::move(info));
+  }
+  if (!info) co_return false;
+  object_ = StoredObject::Decode(*info);
   co_return !object_.record.placeholder;
 }
 
@@ -68,9 +88,22 @@ Task<bool> ObjectReader::LoadParts() {
   co_return true;
 }
 
-Task<bool> ObjectReader::SelectRange(ByteRange range) {
+// A request reserves nothing before its first read, so it holds no memory while its group is unavailable.
+bool ObjectReader::KeepDownloadIfReserved(RequestScope* scope, size_t size) {
+  const TimePoint now = storage_.GetExecutor().ReadClock().now;
+  if (scope == nullptr || scope->GetMemory().TryReserve(ClassifyReservation(size), size, now)) return true;
+  download_.reset();
+  parts_ = Manifest();
+  return false;
+}
+
+Task<bool> ObjectReader::SelectRange(ByteRange range, size_t extra_memory_size) {
   unread_range_ = range;
   if (range.length == 0) co_return true;
+  const size_t memory_size =
+      std::min(range.length, kChunkSize) + object_.record.part_count * kMemorySizePerPart + extra_memory_size;
+  RequestScope* scope = co_await CurrentScope();
+  if (!KeepDownloadIfReserved(scope, memory_size)) co_await ReserveMemory(storage_.GetExecutor(), memory_size);
   if (object_.record.part_count != 0) {
     const bool loaded = co_await LoadParts();
     if (loaded) co_await OpenNextPart();
@@ -93,9 +126,12 @@ Task<> ObjectReader::OpenNextPart() {
   download_range_ = {unread_range_.offset, std::min(unread_range_.length, part.content.size - offset)};
   const ByteRange range{offset, download_range_.length};
   download_ = co_await storage_.OpenDownload(GetPartDataKey(object_.record.upload_id, part.data_id), range);
-  if (!download_) {
-    throw S3Error(kServiceUnavailable, "Part {} is gone: the object was replaced during the read.", part.number);
+  if (download_) co_return;
+  const std::optional<ObjectInfo> current = co_await storage_.Head(native_key_);
+  if (RefersToUpload(current, object_.record.upload_id)) {
+    throw S3Error(kInternalError, "The bytes of part {} were lost with their group.", part.number);
   }
+  throw ObjectReplacedError(fmt::format("Part {} is gone: the object was replaced during the read.", part.number));
 }
 
 Task<std::string_view> ObjectReader::Read() {

@@ -26,8 +26,9 @@ struct StoredObject {
   uint64_t modified_unix_us = 0;
 };
 
-// Also returns a placeholder.
-Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, std::string native_key);
+// Reads the object on which a write depends, or its placeholder. `bucket` must have been read during this request.
+Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
+                                                   const BucketIdentity& bucket, std::string key);
 
 [[noreturn]] void ThrowNoSuchKey();
 [[noreturn]] void ThrowPreconditionFailed();
@@ -42,19 +43,22 @@ class ObjectReader final : public ByteSource {
   explicit ObjectReader(Storage& storage) : storage_(storage) {}
 
   const StoredObject& GetObject() const { return object_; }
+  const std::string& GetNativeKey() const { return native_key_; }
   // Empty unless the object is multipart and LoadParts has returned true.
   const Manifest& GetParts() const { return parts_; }
 
   // These two return false if the object was replaced after Open. Start again from Open then.
   Task<bool> LoadParts();
-  // Selects the bytes that Read yields, once. Requires: `range` lies within the object.
-  Task<bool> SelectRange(ByteRange range);
+  // Selects the bytes that Read yields, once. Requires: `range` lies within the object. It reserves the request's
+  // memory, with `extra_memory_size` for whatever consumes the bytes.
+  Task<bool> SelectRange(ByteRange range, size_t extra_memory_size = 0);
 
   Task<std::string_view> Read() override;
 
  private:
   // Returns whether the key has an object.
-  Task<bool> ReadRecord(std::optional<ByteRange> expected_range);
+  Task<bool> ReadRecord(BucketCatalog& buckets, std::optional<ByteRange> expected_range);
+  bool KeepDownloadIfReserved(RequestScope* scope, size_t size);
   Task<> OpenNextPart();
 
   Storage& storage_;

@@ -1,9 +1,15 @@
 #include "gateway/object_writer.h"
 
+#include "base/instrumentation.h"
+#include "gateway/content_hasher.h"
+#include "gateway/memory_budget.h"
 #include "gateway/text.h"
 
 namespace kaskade::gateway {
 namespace {
+
+// The window of an Upload, two chunks that wait for it, and the one that is being received.
+constexpr size_t kMaxHeldChunkCount = 7;
 
 void CheckSize(uint64_t size) {
   if (size > kMaxObjectSize) {
@@ -11,12 +17,22 @@ void CheckSize(uint64_t size) {
   }
 }
 
+[[noreturn]] void ThrowConcurrentWrite() {
+  throw S3Error(kConditionalRequestConflict, "A concurrent write changed the key. Send the request again.");
+}
+
 // Checks `condition` against the current object, and returns the native condition that keeps it true.
-Task<Condition> EvaluateCondition(Storage& storage, std::string native_key, const WriteCondition& condition) {
+Task<Condition> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket,
+                                  const std::string& key, const WriteCondition& condition) {
   if (condition.IsEmpty()) co_return Condition();
-  const std::optional<StoredObject> current = co_await FindStoredObject(storage, std::move(native_key));
+  const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
+  const Condition native_condition = RequireVersion(current ? std::optional(current->version) : std::nullopt);
+  if (condition.copied_version &&
+      condition.copied_version != std::pair(bucket.GetObjectKey(key), native_condition.version)) {
+    ThrowConcurrentWrite();
+  }
   condition.Check(current);
-  co_return RequireVersion(current ? std::optional(current->version) : std::nullopt);
+  co_return native_condition;
 }
 
 }  // namespace
@@ -34,37 +50,46 @@ void WriteCondition::Check(const std::optional<StoredObject>& current) const {
   }
 }
 
+size_t ContentWriter::GetMemorySize(std::optional<uint64_t> size) {
+  const uint64_t max_size = kMaxHeldChunkCount * kBufferSize;
+  return std::min(size.value_or(max_size), max_size) + GetBodyBufferSize(size);
+}
+
 Task<Content> ContentWriter::Receive(const ContentSource& source) {
   CheckSize(source.size.value_or(0));
-  Hasher md5(Algorithm::kMd5);
-  Hasher checksum(source.checksum_algorithm);
-  Content content;
+  co_await ReserveMemory(storage_.GetExecutor(), GetMemorySize(source.size));
+  ContentHasher hasher(storage_.GetExecutor(), source.checksum_algorithm, source.needs_sha256);
+  uint64_t size = 0;
   std::string buffer;
-  buffer.reserve(std::min<uint64_t>(source.size.value_or(0), kBufferSize));
+  buffer.reserve(std::min<uint64_t>(source.size.value_or(kBufferSize), kBufferSize));
   while (true) {
     std::string_view data = co_await source.bytes.Read();
     if (data.empty()) break;
-    content.size += data.size();
-    CheckSize(content.size);
-    md5.Update(data);
-    checksum.Update(data);
+    size += data.size();
+    CheckSize(size);
     while (buffer.size() + data.size() > kBufferSize) {
       const size_t free_size = kBufferSize - buffer.size();
       buffer += data.substr(0, free_size);
       data.remove_prefix(free_size);
-      if (!upload_) upload_ = storage_.StartUpload(native_key_);
       Bytes chunk = Bytes::FromString(std::exchange(buffer, {}));
-      co_await storage_.WriteChunk(*upload_, std::move(chunk));
+      co_await hasher.Update(chunk);
+      co_await WriteChunk(std::move(chunk));
       buffer.reserve(kBufferSize);
     }
     buffer += data;
   }
-  content.md5 = md5.Finish();
-  content.checksum = {source.checksum_algorithm, false, checksum.Finish()};
-  if (source.verify) source.verify(content);
   buffered_data_ = Bytes::FromString(std::move(buffer));
-  if (upload_) co_await storage_.WriteChunk(*upload_, std::move(buffered_data_));
+  co_await hasher.Update(buffered_data_);
+  if (upload_) co_await WriteChunk(std::move(buffered_data_));
+  ContentHasher::Digests digests = co_await hasher.Finish();
+  Content content{size, std::move(digests.md5), {source.checksum_algorithm, false, std::move(digests.checksum)}};
+  if (source.verify) source.verify(content, digests.sha256);
   co_return content;
+}
+
+Task<> ContentWriter::WriteChunk(Bytes chunk) {
+  if (!upload_) upload_ = storage_.StartUpload(native_key_);
+  return storage_.WriteChunk(*upload_, std::move(chunk));
 }
 
 Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Condition condition) {
@@ -78,17 +103,15 @@ Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const Object
   const bool use_cache = condition.IsEmpty() && source.size && *source.size <= ContentWriter::kBufferSize;
   Task<Bucket> lookup = use_cache ? buckets.GetCached(name.bucket) : buckets.GetCurrent(name.bucket);
   Bucket bucket = co_await lookup;
-  co_await EvaluateCondition(storage, bucket.GetObjectKey(name.key), condition);  // Fails before the body is sent.
+  co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);  // Fails before the body is sent.
 
   ContentWriter writer(storage, bucket.GetObjectKey(name.key));
   ObjectRecord record;
   record.content = co_await writer.Receive(source);
   record.headers = std::move(headers);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    const Condition native_condition = co_await EvaluateCondition(storage, bucket.GetObjectKey(name.key), condition);
-    if (attempt > 0 && !writer.IsBuffered()) {
-      throw S3Error(kConditionalRequestConflict, "A concurrent write changed the key. Send the request again.");
-    }
+    const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
+    if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
     const std::optional<Version> version = co_await writer.Commit(EncodeRecord(record), native_condition);
     if (!version) continue;
     const bool retained = co_await buckets.RetainAfterWrite(bucket, name.key, *version);
@@ -100,16 +123,19 @@ Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const Object
   ThrowTooManyConflicts();
 }
 
-Task<> DeleteObject(Storage& storage, const BucketIdentity& bucket, std::string key, const WriteCondition& condition) {
+Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,
+                    const WriteCondition& condition) {
   const std::string native_key = bucket.GetObjectKey(key);
   if (condition.IsEmpty()) {
     co_await storage.Delete(native_key);
     co_return;
   }
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    const std::optional<StoredObject> current = co_await FindStoredObject(storage, native_key);
-    if (!current || current->record.placeholder) co_return;
+    const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
+    const bool is_absent = !current || current->record.placeholder;
+    if (is_absent && KASKADE_PLANTED_BUG("s3_conditional_delete_of_absent_key")) co_return;
     condition.Check(current);
+    if (is_absent) co_return;
     const bool deleted = co_await storage.Delete(native_key, RequireVersion(current->version));
     if (deleted) co_return;
   }

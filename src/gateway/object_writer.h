@@ -15,7 +15,7 @@ namespace kaskade::gateway {
 
 // The preconditions of a write or a delete.
 struct WriteCondition {
-  bool IsEmpty() const { return !if_match && !if_none_match && !size && !modified_unix_s; }
+  bool IsEmpty() const { return !if_match && !if_none_match && !size && !modified_unix_s && !copied_version; }
   // Throws PreconditionFailed, or NoSuchKey if `if_match` is set and the key is absent.
   void Check(const std::optional<StoredObject>& current) const;
 
@@ -23,6 +23,9 @@ struct WriteCondition {
   std::optional<std::string> if_none_match;
   std::optional<uint64_t> size;
   std::optional<int64_t> modified_unix_s;
+  // For a copy of an object onto itself, the native key and the version that it read. If the key no longer has that
+  // version, the write fails with ConditionalRequestConflict.
+  std::optional<std::pair<std::string, Version>> copied_version;
 };
 
 // The bytes of an object or a part that is being written.
@@ -30,8 +33,9 @@ struct ContentSource {
   ByteSource& bytes;
   std::optional<uint64_t> size;
   Algorithm checksum_algorithm = Algorithm::kNone;
+  bool needs_sha256 = false;  // As the second argument of `verify`.
   // Runs after the last byte, before anything is visible, and throws to reject the content. May be empty.
-  std::function<void(const Content&)> verify;
+  std::function<void(const Content&, std::string_view)> verify;
 };
 
 // Writes one native object with bounded memory. Nothing is visible before Commit.
@@ -41,6 +45,9 @@ class ContentWriter {
   static constexpr size_t kBufferSize = size_t{1} << 20;
 
   ContentWriter(Storage& storage, std::string native_key) : storage_(storage), native_key_(std::move(native_key)) {}
+
+  // Returns the most memory that content of `size` bytes, which is unset if it is unknown, needs.
+  static size_t GetMemorySize(std::optional<uint64_t> size);
 
   // Reads and verifies all of `source`.
   Task<Content> Receive(const ContentSource& source);
@@ -52,6 +59,8 @@ class ContentWriter {
   void SetNativeKey(std::string native_key) { native_key_ = std::move(native_key); }
 
  private:
+  Task<> WriteChunk(Bytes chunk);
+
   Storage& storage_;
   std::string native_key_;
   std::shared_ptr<Upload> upload_;
@@ -61,7 +70,8 @@ class ContentWriter {
 Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name, const ContentSource& source,
                           std::vector<Field> headers, const WriteCondition& condition);
 
-// Succeeds if the key is absent, whatever `condition` is. `bucket` must have been read during this request.
-Task<> DeleteObject(Storage& storage, const BucketIdentity& bucket, std::string key, const WriteCondition& condition);
+// Succeeds if the key is absent, unless `condition.if_match` is set. `bucket` must have been read during this request.
+Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,
+                    const WriteCondition& condition);
 
 }  // namespace kaskade::gateway

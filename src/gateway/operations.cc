@@ -1,69 +1,112 @@
 #include "gateway/operations.h"
 
+#include "gateway/text.h"
+
 namespace kaskade::gateway {
 namespace {
 
 using enum Resource;
 
+constexpr std::string_view kReadParameters =
+    "versionId partNumber response-cache-control response-content-disposition response-content-encoding "
+    "response-content-language response-content-type response-expires";
+constexpr std::string_view kListingParameters = "prefix delimiter encoding-type";
+
+constexpr std::string_view kReadConditions = "if-match if-unmodified-since";
+constexpr std::string_view kWriteConditions = "if-match if-none-match";
+constexpr std::string_view kCopySource =
+    "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since "
+    "x-amz-copy-source-if-unmodified-since";
+constexpr std::string_view kChecksumAlgorithm = "x-amz-checksum-algorithm x-amz-sdk-checksum-algorithm";
+constexpr std::string_view kChecksum =
+    "x-amz-checksum-algorithm x-amz-sdk-checksum-algorithm x-amz-checksum-crc32 x-amz-checksum-crc32c "
+    "x-amz-checksum-crc64nvme x-amz-checksum-sha1 x-amz-checksum-sha256";
+constexpr std::string_view kListingHeaders = "x-amz-optional-object-attributes";
+
 // The first match wins.
+// clang-format off
 constexpr auto kOperations = std::to_array<Operation>({
-    {"GetObjectAttributes", "GET", kObject, "attributes", "", HandleGetObjectAttributes, "versionId",
-     "x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"},
-    {"GetObjectTagging", "GET", kObject, "tagging", "", HandleGetObjectTagging, "versionId"},
-    {"ListParts", "GET", kObject, "uploadId", "", HandleListParts, "max-parts part-number-marker"},
-    {"GetObject", "GET", kObject, "", "", HandleGetObject, "*"},
-    {"HeadObject", "HEAD", kObject, "", "", HandleGetObject, "*"},
-    {"UploadPartCopy", "PUT", kObject, "uploadId", "x-amz-copy-source", HandleUploadPartCopy, "partNumber",
-     "x-amz-copy-source x-amz-copy-source-range x-amz-copy-source-if-*"},
-    {"UploadPart", "PUT", kObject, "uploadId", "", HandleUploadPart, "partNumber"},
-    {"CopyObject", "PUT", kObject, "", "x-amz-copy-source", HandleCopyObject, "",
-     "x-amz-meta-* x-amz-copy-source x-amz-copy-source-if-* x-amz-metadata-directive x-amz-tagging-directive "
-     "if-match if-none-match"},
-    {"PutObject", "PUT", kObject, "", "", HandlePutObject, "", "x-amz-meta-* if-match if-none-match"},
-    {"CreateMultipartUpload", "POST", kObject, "uploads", "", HandleCreateMultipartUpload, "",
-     "x-amz-meta-* x-amz-checksum-type"},
-    {"CompleteMultipartUpload", "POST", kObject, "uploadId", "", HandleCompleteMultipartUpload, "",
-     "x-amz-checksum-type x-amz-mp-object-size if-match if-none-match"},
+    {"GetObjectAttributes", "GET", kObject, "attributes", "", HandleGetObjectAttributes, {"versionId"},
+     {"x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"}},
+    {"GetObjectTagging", "GET", kObject, "tagging", "", HandleGetObjectTagging, {"versionId"}},
+    {"ListParts", "GET", kObject, "uploadId", "", HandleListParts, {"max-parts part-number-marker"}},
+    {"GetObject", "GET", kObject, "", "", HandleGetObject, {kReadParameters}, {kReadConditions}},
+    {"HeadObject", "HEAD", kObject, "", "", HandleGetObject, {kReadParameters}, {kReadConditions}},
+    {"UploadPartCopy", "PUT", kObject, "uploadId", "x-amz-copy-source", HandleUploadPartCopy, {"partNumber"},
+     {kCopySource, "x-amz-copy-source-range"}},
+    {"UploadPart", "PUT", kObject, "uploadId", "", HandleUploadPart, {"partNumber"}, {kChecksum, "x-amz-trailer"},
+     Body::kRead},
+    {"CopyObject", "PUT", kObject, "", "x-amz-copy-source", HandleCopyObject, {},
+     {kCopySource, kWriteConditions, kChecksumAlgorithm,
+      "x-amz-meta-* x-amz-metadata-directive x-amz-tagging-directive"}},
+    {"PutObject", "PUT", kObject, "", "", HandlePutObject, {},
+     {kChecksum, kWriteConditions, "x-amz-trailer x-amz-meta-*"}, Body::kRead},
+    {"CreateMultipartUpload", "POST", kObject, "uploads", "", HandleCreateMultipartUpload, {},
+     {kChecksumAlgorithm, "x-amz-meta-* x-amz-checksum-type"}},
+    {"CompleteMultipartUpload", "POST", kObject, "uploadId", "", HandleCompleteMultipartUpload, {},
+     {kChecksum, kWriteConditions, "x-amz-checksum-type x-amz-mp-object-size"}, Body::kRead},
     {"AbortMultipartUpload", "DELETE", kObject, "uploadId", "", HandleAbortMultipartUpload},
-    {"DeleteObject", "DELETE", kObject, "", "", HandleDeleteObject, "versionId",
-     "if-match x-amz-if-match-size x-amz-if-match-last-modified-time"},
+    {"DeleteObject", "DELETE", kObject, "", "", HandleDeleteObject, {"versionId"},
+     {"if-match x-amz-if-match-size x-amz-if-match-last-modified-time"}},
     {"GetBucketLocation", "GET", kBucket, "location", "", HandleGetBucketLocation},
     {"GetBucketVersioning", "GET", kBucket, "versioning", "", HandleGetBucketVersioning},
     {"ListMultipartUploads", "GET", kBucket, "uploads", "", HandleListMultipartUploads,
-     "prefix delimiter encoding-type max-uploads key-marker upload-id-marker"},
+     {kListingParameters, "max-uploads key-marker upload-id-marker"}},
     {"ListObjectVersions", "GET", kBucket, "versions", "", HandleListObjectVersions,
-     "prefix delimiter encoding-type max-keys key-marker version-id-marker"},
+     {kListingParameters, "max-keys key-marker version-id-marker"}, {kListingHeaders}},
     {"ListObjectsV2", "GET", kBucket, "list-type", "", HandleListObjectsV2,
-     "prefix delimiter encoding-type max-keys continuation-token start-after fetch-owner"},
-    {"ListObjects", "GET", kBucket, "", "", HandleListObjects, "prefix delimiter encoding-type max-keys marker"},
+     {kListingParameters, "max-keys continuation-token start-after fetch-owner"}, {kListingHeaders}},
+    {"ListObjects", "GET", kBucket, "", "", HandleListObjects, {kListingParameters, "max-keys marker"},
+     {kListingHeaders}},
     {"HeadBucket", "HEAD", kBucket, "", "", HandleHeadBucket},
-    {"CreateBucket", "PUT", kBucket, "", "", HandleCreateBucket},
-    {"DeleteObjects", "POST", kBucket, "delete", "", HandleDeleteObjects},
+    {"CreateBucket", "PUT", kBucket, "", "", HandleCreateBucket, {}, {kChecksum, "x-amz-trailer"}, Body::kRead},
+    {"DeleteObjects", "POST", kBucket, "delete", "", HandleDeleteObjects, {}, {kChecksum, "x-amz-trailer"},
+     Body::kRead},
     {"DeleteBucket", "DELETE", kBucket, "", "", HandleDeleteBucket},
-    {"ListBuckets", "GET", kService, "", "", HandleListBuckets, "prefix max-buckets continuation-token bucket-region"},
+    {"ListBuckets", "GET", kService, "", "", HandleListBuckets,
+     {"prefix max-buckets continuation-token bucket-region"}},
 });
+// clang-format on
 
-// As in S3, GetObject ignores unknown parameters, which players and caches add. These name other operations.
-constexpr std::string_view kOtherObjectSubresources =
-    "acl attributes legal-hold restore retention select tagging torrent uploadId uploads";
-
-// Headers that any request may have. The last two ask for nothing in a store without billing or retention.
+// Headers that any request may have: the signature, the body's framing, and those that ask for nothing in a store
+// without billing or retention, or that kValueRules limits to what the gateway does anyway.
 constexpr std::string_view kCommonHeaders =
     "x-amz-date x-amz-content-sha256 x-amz-algorithm x-amz-credential x-amz-expires x-amz-signedheaders "
-    "x-amz-signature x-amz-decoded-content-length x-amz-trailer x-amz-sdk-checksum-algorithm x-amz-checksum-algorithm "
-    "x-amz-checksum-mode x-amz-checksum-crc32 x-amz-checksum-crc32c x-amz-checksum-crc64nvme x-amz-checksum-sha1 "
-    "x-amz-checksum-sha256 x-amz-user-agent x-amz-api-version x-amz-te x-amz-cf-id x-amz-request-payer "
-    "x-amz-bypass-governance-retention";
+    "x-amz-signature x-amz-decoded-content-length x-amz-checksum-mode x-amz-user-agent x-amz-api-version x-amz-te "
+    "x-amz-cf-id x-amz-request-payer x-amz-bypass-governance-retention x-amz-acl x-amz-storage-class "
+    "x-amz-object-ownership x-amz-bucket-object-lock-enabled x-amz-tagging";
 
-// Headers that are accepted with a value that describes what the gateway does anyway.
-constexpr auto kFixedHeaders = std::to_array<std::pair<std::string_view, std::string_view>>({
-    {"x-amz-acl", "private"},
-    {"x-amz-acl", "bucket-owner-full-control"},
-    {"x-amz-storage-class", "STANDARD"},
-    {"x-amz-object-ownership", "BucketOwnerEnforced"},
-    {"x-amz-bucket-object-lock-enabled", "false"},
-    {"x-amz-bucket-object-lock-enabled", "False"},
-    {"x-amz-tagging", ""},
+// If a read ignores these, HTTP defines its complete response as correct. Caches add them to any request.
+constexpr std::string_view kOptionalReadHeaders = "range if-range if-none-match if-modified-since";
+
+// Names that mean something in the S3 API without being in kOperations, in lowercase.
+constexpr std::string_view kOtherParameters =
+    "abac accelerate acl analytics annotation* cors encryption intelligent-tiering inventory legal-hold lifecycle "
+    "logging max-annotation-results max-directory-buckets metadataconfiguration metadataannotationtable "
+    "metadatainventorytable metadatajournaltable metadatatable metrics notification object-lock ownershipcontrols "
+    "policy "
+    "policystatus publicaccessblock renameobject replication requestpayment restore retention select select-type "
+    "session torrent website response-* range if-*";
+
+struct ValueRule {
+  std::string_view name;
+  std::string_view values;  // Separated by spaces.
+  ErrorCode error;          // For any other value.
+};
+
+constexpr auto kValueRules = std::to_array<ValueRule>({
+    {"x-amz-acl", "private bucket-owner-full-control", kNotImplemented},
+    {"x-amz-storage-class", "STANDARD", kNotImplemented},
+    {"x-amz-object-ownership", "BucketOwnerEnforced", kNotImplemented},
+    {"x-amz-bucket-object-lock-enabled", "false False", kNotImplemented},
+    {"x-amz-tagging", "", kNotImplemented},
+    {"x-amz-tagging-directive", "COPY REPLACE", kInvalidArgument},
+    {"x-amz-checksum-type", "COMPOSITE FULL_OBJECT", kInvalidRequest},
+    {"x-amz-checksum-mode", "ENABLED", kInvalidArgument},
+    {"x-amz-optional-object-attributes", "RestoreStatus", kInvalidArgument},
+    {"fetch-owner", "true True false False", kInvalidArgument},
+    {"encoding-type", "url", kInvalidArgument},
+    {"list-type", "2", kInvalidArgument},
 });
 
 bool ContainsName(std::string_view names, std::string_view name) {
@@ -74,20 +117,64 @@ bool ContainsName(std::string_view names, std::string_view name) {
   return false;
 }
 
-void CheckParameter(const Operation& operation, const std::string& name) {
-  if (name == operation.required_parameter || name == "x-id" || ConvertToLowercase(name).starts_with("x-amz-")) return;
-  if (!ContainsName(operation.parameters, name) || ContainsName(kOtherObjectSubresources, name)) {
-    throw S3Error(kNotImplemented, "The parameter '{}' is not supported.", name);
+bool ContainsName(const NameLists& lists, std::string_view name) {
+  return std::ranges::any_of(lists, [name](std::string_view names) { return ContainsName(names, name); });
+}
+
+// `first_value` is the value that a handler would read for the name of `field`.
+void CheckValue(const Field& field, std::optional<std::string_view> first_value) {
+  if (first_value != field.value) throw S3Error(kInvalidArgument, "{} has several different values.", field.name);
+  const auto* rule = std::ranges::find(kValueRules, field.name, &ValueRule::name);
+  if (rule == kValueRules.end() || rule->values == field.value || ContainsName(rule->values, field.value)) return;
+  throw S3Error(rule->error, "The value '{}' of {} is not supported; expected '{}'.", field.value, field.name,
+                fmt::join(SplitList(rule->values, ' '), "' or '"));
+}
+
+bool IsApiParameter(std::string_view lowercase_name) {
+  static const std::string kNames = [] {
+    std::string names(kOtherParameters);
+    for (const Operation& operation : kOperations) {
+      names += fmt::format(" {} {}", operation.required_parameter, fmt::join(operation.parameters, " "));
+    }
+    return ConvertToLowercase(names);
+  }();
+  return ContainsName(kNames, lowercase_name);
+}
+
+// Returns whether `parameter` only labels the request for a log or a cache.
+bool IsLabel(const Operation& operation, const Field& parameter) {
+  const std::string name = ConvertToLowercase(parameter.name);
+  if (name.starts_with("x-")) return true;  // S3 reserves these for its access log.
+  if (operation.IsWrite()) return false;
+  if (name == "_" || name.starts_with("utm_")) return true;
+  // Players and caches add arbitrary parameters to an object's URL. A subresource is a word without a value.
+  const bool may_be_subresource = parameter.value.empty() && name.find_first_of("0123456789") == std::string::npos;
+  return operation.handler == HandleGetObject && !may_be_subresource && !IsApiParameter(name);
+}
+
+void CheckParameter(const Operation& operation, const S3Request& request, const Field& parameter) {
+  const std::string& name = parameter.name;
+  if (name == "x-id") {
+    // SDKs name the operation here. A copy that has lost its header must not store an empty object.
+    if (parameter.value == operation.name || (parameter.value == "GetObject" && operation.name == "HeadObject")) return;
+    throw S3Error(kInvalidRequest, "x-id is '{}', but the request is a {}.", parameter.value, operation.name);
+  }
+  if ((!name.empty() && name == operation.required_parameter) || ContainsName(operation.parameters, name)) {
+    return CheckValue(parameter, request.FindParameter(name));
+  }
+  if (!IsLabel(operation, parameter)) {
+    throw S3Error(kNotImplemented, "The parameter '{}' is not supported for {}.", name, operation.name);
   }
 }
 
-void CheckHeader(const Operation& operation, const Field& header) {
+void CheckHeader(const Operation& operation, const S3Request& request, const Field& header) {
   const std::string_view name = header.name;
-  const bool changes_write = operation.IsWrite() && (name.starts_with("if-") || name == "content-range");
-  if (!name.starts_with("x-amz-") && !changes_write) return;
-  if (ContainsName(kCommonHeaders, name) || ContainsName(operation.headers, name)) return;
-  if (std::ranges::count(kFixedHeaders, std::pair<std::string_view, std::string_view>(name, header.value)) != 0) return;
-  throw S3Error(kNotImplemented, "The header {}, or its value, is not supported for {}.", name, operation.name);
+  if (!name.starts_with("x-amz-") && !name.starts_with("if-") && name != "range" && name != "content-range") return;
+  if (!ContainsName(kCommonHeaders, name) && !ContainsName(operation.headers, name) &&
+      (operation.IsWrite() || !ContainsName(kOptionalReadHeaders, name))) {
+    throw S3Error(kNotImplemented, "The header {} is not supported for {}.", name, operation.name);
+  }
+  CheckValue(header, request.FindHeader(name));
 }
 
 }  // namespace
@@ -95,18 +182,21 @@ void CheckHeader(const Operation& operation, const Field& header) {
 const Operation& FindOperation(const S3Request& request) {
   Resource resource = kObject;
   if (request.key.empty()) resource = request.bucket.empty() ? kService : kBucket;
+  const std::string& method = request.http.method;
   for (const Operation& operation : kOperations) {
-    if (operation.resource != resource || operation.method != request.http.method ||
+    if (operation.resource != resource || operation.method != method ||
         (!operation.required_parameter.empty() && !request.FindParameter(operation.required_parameter)) ||
         (!operation.required_header.empty() && !request.FindHeader(operation.required_header))) {
       continue;
     }
-    for (const Field& parameter : request.parameters) CheckParameter(operation, parameter.name);
-    for (const Field& header : request.http.headers) CheckHeader(operation, header);
-    for (const Field& header : request.query_headers) CheckHeader(operation, header);
+    for (const Field& parameter : request.parameters) CheckParameter(operation, request, parameter);
+    for (const Field& header : request.http.headers) CheckHeader(operation, request, header);
+    for (const Field& header : request.query_headers) CheckHeader(operation, request, header);
     return operation;
   }
-  throw S3Error(kNotImplemented, "This {} request is not supported.", request.http.method);
+  // S3 has further POST and OPTIONS requests for buckets and objects.
+  const bool may_be_in_api = resource != kService && (method == "POST" || method == "OPTIONS");
+  throw S3Error(may_be_in_api ? kNotImplemented : kMethodNotAllowed, "This {} request is not supported.", method);
 }
 
 }  // namespace kaskade::gateway

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string_view>
 
 #include "gateway/handlers.h"
@@ -8,8 +9,14 @@ namespace kaskade::gateway {
 
 enum class Resource : uint8_t { kService, kBucket, kObject };
 
+enum class Body : uint8_t { kNone, kRead };
+
+// Each list has names that are separated by spaces. "x*" matches a prefix.
+using NameLists = std::array<std::string_view, 4>;
+
 struct Operation {
   bool IsWrite() const { return method != "GET" && method != "HEAD"; }
+  bool IsListing() const { return name.starts_with("List"); }
 
   std::string_view name;
   std::string_view method;
@@ -17,12 +24,13 @@ struct Operation {
   std::string_view required_parameter;
   std::string_view required_header;
   Task<HttpResponse> (*handler)(Context&) = nullptr;
-  // The other parameters and headers that the operation understands, separated by spaces. "x*" matches a prefix.
-  std::string_view parameters;
-  std::string_view headers;
+  // The other parameters and headers that the operation understands.
+  NameLists parameters;
+  NameLists headers;
+  Body body = Body::kNone;
 };
 
-// Returns the operation that `request` asks for. Throws NotImplemented if there is none, or if the request has a
+// Returns the operation that `request` asks for. Throws S3Error if there is none, or if the request has a
 // parameter or a header that asks for something that the operation would not do.
 const Operation& FindOperation(const S3Request& request);
 

@@ -56,6 +56,11 @@ TEST(TextTest, DatesRoundTrip) {
   for (const std::string& text : {FormatHttpDate(kUnixUs), FormatIsoDate(kUnixUs), std::string("19941106T084937Z")}) {
     EXPECT_EQ(ParseDate(text), 784'111'777) << text;
   }
+  for (const char* text :
+       {"Sunday, 06-Nov-94 08:49:37 GMT", "Sun Nov  6 08:49:37 1994", "Sun, 06 Nov 1994 08:49:37 +0000"}) {
+    EXPECT_EQ(ParseDate(text), 784'111'777) << text;
+  }
+  EXPECT_FALSE(ParseDate("Sun, 31 Nov 1994 08:49:37 GMT"));
   EXPECT_FALSE(ParseDate("19941106T084937Zx"));
 }
 
@@ -84,27 +89,85 @@ TEST(S3RequestTest, TakesTheBucketFromTheHostOrThePath) {
   EXPECT_EQ(parse("s3.test:9000", "/clips//a/../b%2F"), "clips|/a/../b/");
   EXPECT_EQ(parse("my.clips.S3.test:9000", "/a/b?x"), "my.clips|a/b");
   EXPECT_EQ(parse("other-test", "/a/b"), "a|b");
+  EXPECT_EQ(parse("clips.s3.test.", "/a/b"), "clips|a/b");
+  for (const char* host : {"127.0.0.1:9000", "[::ffff:127.0.0.1]:9000", "localhost", "s3.example.com"}) {
+    EXPECT_EQ(parse(host, "/a/b"), "a|b") << host;
+  }
+  for (const char* host : {"clips.s3.example.com", "clips.localhost:9000", "clips.127.0.0.1", "s3.clips.localhost"}) {
+    EXPECT_EQ(GetErrorName([&] { parse(host, "/a/b"); }), "InvalidRequest") << host;
+  }
   EXPECT_EQ(GetErrorName([&] { parse("test", "/a/%FF"); }), "InvalidURI");
 }
 
+TEST(S3RequestTest, DomainsAreHostNamesAndIncludeTheListeningHost) {
+  EXPECT_EQ(*ParseDomains({"S3.test."}, "a.test:80"), (std::vector<std::string>{"s3.test", "a.test"}));
+  for (const char* name : {"", "s3.test:9000", "http://s3.test", "*.s3.test", ".s3.test", "a.test,b.test"}) {
+    EXPECT_FALSE(ParseDomains({name}, "a.test:80").ok()) << name;
+  }
+}
+
+TEST(S3RequestTest, CopySourceHasNoParameterExceptTheVersion) {
+  EXPECT_EQ(ParseCopySource("/b/a%3Fb?versionId=null").key, "a?b");
+  for (const char* source : {"b/a?", "b/a?b", "b/a?partNumber=1", "b/a?versionId=1", "b/a?versionId=null&a"}) {
+    EXPECT_EQ(GetErrorName([&] { ParseCopySource(source); }), "InvalidArgument") << source;
+  }
+}
+
+// Returns the name of the operation, or that of the error.
+std::string RouteRequest(const std::string& method, const std::string& target, std::vector<Field> headers = {}) {
+  const HttpRequest http{method, target, std::move(headers)};
+  std::string name;
+  const std::string error = GetErrorName([&] { name = FindOperation(ParseS3Request(http, {})).name; });
+  return name.empty() ? error : name;
+}
+
+TEST(OperationsTest, ReadIgnoresLabelsButNoSubresource) {
+  for (const std::string query : {"cache=1", "1700000000", "a1b2c3", "_=1", "utm_term=", "x-user", "x-id=GetObject"}) {
+    EXPECT_EQ(RouteRequest("GET", "/b/k?" + query), "GetObject") << query;
+    EXPECT_EQ(RouteRequest("HEAD", "/b/k?" + query), "HeadObject") << query;
+  }
+  for (const std::string query : {"futureFeature", "futureFeature=", "acl=1", "policy", "versionid=7", "prefix=a",
+                                  "response-etag=a", "range=bytes%3D0-1"}) {
+    for (const char* method : {"GET", "HEAD"})
+      EXPECT_EQ(RouteRequest(method, "/b/k?" + query), "NotImplemented") << query;
+  }
+  EXPECT_EQ(RouteRequest("GET", "/b?_=1", {{"if-none-match", "a"}}), "ListObjects");
+  EXPECT_EQ(RouteRequest("GET", "/b?prefx=a"), "NotImplemented");
+  EXPECT_EQ(RouteRequest("GET", "/b/k?attributes", {{"if-match", "a"}}), "NotImplemented");
+}
+
+TEST(OperationsTest, RefusesContradictionsAndUnknownValues) {
+  for (const char* target : {"/b?prefix=a&prefix=b", "/b?list-type=2&fetch-owner=yes", "/b?list-type=3",
+                             "/b?encoding-type=base64", "/b/k?x-amz-checksum-mode=ON"}) {
+    EXPECT_EQ(RouteRequest("GET", target), "InvalidArgument") << target;
+  }
+  EXPECT_EQ(RouteRequest("PUT", "/b/k?x-amz-meta-a=1", {{"x-amz-meta-a", "2"}}), "InvalidArgument");
+  EXPECT_EQ(RouteRequest("PUT", "/b/k?x-id=CopyObject"), "InvalidRequest");
+  EXPECT_EQ(RouteRequest("POST", "/b/k?uploadId=1", {{"x-amz-checksum-type", "full"}}), "InvalidRequest");
+  EXPECT_EQ(RouteRequest("PATCH", "/b/k"), "MethodNotAllowed");
+}
+
+TEST(OperationsTest, RefusesAChecksumOrConditionThatItWouldNotVerify) {
+  for (const char* name : {"x-amz-checksum-crc32", "x-amz-trailer", "x-amz-copy-source-if-range", "range"}) {
+    for (const char* target : {"/b/k", "/b/k?uploadId=1&partNumber=1"}) {
+      EXPECT_EQ(RouteRequest("PUT", target, {{"x-amz-copy-source", "b/a"}, {name, "x"}}), "NotImplemented") << name;
+    }
+    EXPECT_EQ(RouteRequest("POST", "/b/k?uploads", {{name, "x"}}), "NotImplemented") << name;
+    EXPECT_EQ(RouteRequest("DELETE", "/b/k", {{name, "x"}}), "NotImplemented") << name;
+  }
+}
+
 TEST(OperationsTest, RefusesWhatItWouldOtherwiseIgnore) {
-  const auto find = [](const char* method, const char* target, std::vector<Field> headers = {}) {
-    const HttpRequest http{method, target, std::move(headers)};
-    std::string name;
-    const std::string error = GetErrorName([&] { name = FindOperation(ParseS3Request(http, {})).name; });
-    return name.empty() ? error : name;
-  };
-  EXPECT_EQ(find("GET", "/b/k?cache=1"), "GetObject");
-  EXPECT_EQ(find("PUT", "/b/k", {{"x-amz-acl", "private"}}), "PutObject");
+  EXPECT_EQ(RouteRequest("PUT", "/b/k", {{"x-amz-acl", "private"}}), "PutObject");
   for (const char* target :
        {"/b/k?acl", "/b/k?tagging", "/b/k?partNumber=1", "/b/k?X-Amz-Acl=public-read", "/b?cors"}) {
-    EXPECT_EQ(find("PUT", target), "NotImplemented") << target;
+    EXPECT_EQ(RouteRequest("PUT", target), "NotImplemented") << target;
   }
   for (const char* name : {"x-amz-server-side-encryption", "x-amz-tagging", "content-range", "if-unmodified-since"}) {
-    EXPECT_EQ(find("PUT", "/b/k", {{name, "x"}}), "NotImplemented") << name;
+    EXPECT_EQ(RouteRequest("PUT", "/b/k", {{name, "x"}}), "NotImplemented") << name;
   }
-  EXPECT_EQ(find("DELETE", "/b?policy"), "NotImplemented");
-  EXPECT_EQ(find("DELETE", "/b/k?tagging"), "NotImplemented");
+  EXPECT_EQ(RouteRequest("DELETE", "/b?policy"), "NotImplemented");
+  EXPECT_EQ(RouteRequest("DELETE", "/b/k?tagging"), "NotImplemented");
 }
 
 TEST(XmlTest, TextRoundTripsByteForByte) {
@@ -150,7 +213,8 @@ class SignedChunksTest : public testing::Test {
           "content-length;host;x-amz-content-sha256;x-amz-date;x-amz-decoded-content-length;x-amz-storage-class,"
           "Signature=4f232c4386841ef735655705268965c44a0e4690baa4adea153f7db9fa80a0a9"}}};
     Authenticator authenticator(S3Credentials{{"EXAMPLE", {"wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}}});
-    AwsChunkedDecoder decoder(authenticator.Authenticate(ParseS3Request(http, {}), 1'369'353'600).chain, "");
+    AwsChunkedDecoder decoder(
+        authenticator.Authenticate(ParseS3Request(http, {"s3.amazonaws.com"}), 1'369'353'600).chain, "");
     std::string payload;
     for (size_t offset = 0; offset < body.size(); offset += piece_size) {
       std::string_view piece = std::string_view(body).substr(offset, piece_size);
@@ -190,6 +254,16 @@ TEST(CredentialsTest, AcceptsWindowsFilesAndNeverQuotesASecret) {
   EXPECT_EQ(ParseS3Credentials("\nkey 0123456789abcdef").status().message(),
             "line 2: expected an access key, a secret key, and read-write or read-only");
   EXPECT_FALSE(ParseS3Credentials("# None").ok());
+  EXPECT_TRUE(ParseS3Credentials("# Comment\rkey 0123456789abcdef read-only\r").ok());
+}
+
+TEST(CredentialsTest, RefusesSyntaxThatWouldBecomePartOfTheSecret) {
+  for (const char* secret : {"\"0123456789abcdef\"", "'0123456789abcdef'", "\u201C0123456789abcdef\u201D",
+                             "0123456789abcdef\u00A0", "0123456789abcdef,"}) {
+    const Status status = ParseS3Credentials(fmt::format("key {} read-only", secret)).status();
+    EXPECT_TRUE(status.message().starts_with("line 1: write the secret key")) << secret;
+  }
+  EXPECT_EQ(ParseS3Credentials("key 0123456789/+=#,!$ read-only")->at("key").secret, "0123456789/+=#,!$");
 }
 
 }  // namespace

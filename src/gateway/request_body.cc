@@ -1,6 +1,7 @@
 #include "gateway/request_body.h"
 
 #include "base/base64.h"
+#include "gateway/memory_budget.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"
 #include "gateway/xml.h"
@@ -20,6 +21,20 @@ Algorithm ParseChecksumHeaderName(std::string_view name) {
 }
 
 [[noreturn]] void RefuseSeveralChecksums() { throw S3Error(kInvalidRequest, "The request has several checksums."); }
+
+// Requires: the request's x-amz-content-sha256, `payload_hash`, does not declare chunks.
+void RefuseUndeclaredChunks(const S3Request& request, std::string_view payload_hash) {
+  const std::optional<uint64_t> size = request.http.content_length;
+  const std::string encodings = ConvertToLowercase(request.FindHeader("content-encoding").value_or(""));
+  const bool has_encoding = std::ranges::count(SplitList(encodings), "aws-chunked") != 0;
+  const std::optional<uint64_t> decoded_size = request.FindNumericHeader("x-amz-decoded-content-length");
+  if ((has_encoding && (size != 0 || payload_hash == kUnsignedPayload)) || (decoded_size && decoded_size != size)) {
+    throw S3Error(kInvalidArgument,
+                  "Content-Encoding aws-chunked and x-amz-decoded-content-length need an x-amz-content-sha256 that "
+                  "starts with STREAMING-, not {}.",
+                  payload_hash);
+  }
+}
 
 }  // namespace
 
@@ -58,14 +73,25 @@ RequestBody::RequestBody(const S3Request& request, Authentication authentication
     if (checksum_.algorithm != Algorithm::kNone) RefuseSeveralChecksums();
     checksum_.algorithm = ParseChecksumHeaderName(trailer_name);
   }
+  if (checksum_.algorithm != Algorithm::kNone) {
+    const Algorithm requested = FindRequestedAlgorithm(request);
+    if (requested != Algorithm::kNone && requested != checksum_.algorithm) {
+      throw S3Error(kBadDigest, "The checksum algorithm is {}, but the request has {}.", GetAlgorithmName(requested),
+                    GetChecksumHeaderName(checksum_.algorithm));
+    }
+  }
   if (hash == kSignedChunks || hash == kSignedChunksWithTrailer || hash == kUnsignedChunksWithTrailer) {
     std::optional<SignatureChain> chain;
     if (hash != kUnsignedChunksWithTrailer) chain = std::move(authentication.chain);
     decoder_.emplace(std::move(chain), trailer_name);
     size_ = request.FindNumericHeader("x-amz-decoded-content-length");
-  } else if (hash.starts_with("STREAMING-")) {
+    return;
+  }
+  if (hash.starts_with("STREAMING-")) {
     throw S3Error(kNotImplemented, "The x-amz-content-sha256 {} is not supported.", hash);
-  } else if (hash != kUnsignedPayload) {
+  }
+  RefuseUndeclaredChunks(request, hash);
+  if (hash != kUnsignedPayload) {
     expected_sha256_ = DecodeHex(hash).value_or("");
     if (expected_sha256_.size() != 32) throw S3Error(kInvalidArgument, "x-amz-content-sha256 is not a SHA-256.");
     sha256_.emplace(Algorithm::kSha256);
@@ -96,7 +122,16 @@ void RequestBody::VerifyEnd() {
   if (size_ && received_size_ != *size_) {
     throw S3Error(kIncompleteBody, "The body has {} of its stated {} bytes.", received_size_, *size_);
   }
-  if (sha256_ && sha256_->Finish() != expected_sha256_) {
+  if (sha256_) VerifyPayloadHash(sha256_->Finish());
+}
+
+bool RequestBody::DelegatePayloadHash() {
+  sha256_.reset();
+  return !expected_sha256_.empty();
+}
+
+void RequestBody::VerifyPayloadHash(std::string_view sha256) const {
+  if (!expected_sha256_.empty() && sha256 != expected_sha256_) {
     throw S3Error(kContentSha256Mismatch, "x-amz-content-sha256 does not match the body.");
   }
 }
@@ -108,8 +143,18 @@ void RequestBody::VerifyContent(const Content& content) const {
   }
 }
 
-Task<std::string> RequestBody::ReadDocument() {
+Task<> RequestBody::VerifyEmpty() {
+  std::string_view data;
+  if (size_.value_or(0) == 0) data = co_await Read();
+  if (size_.value_or(data.size()) != 0) throw S3Error(kUnexpectedContent, "This operation takes no body.");
+  if (expected_md5_) VerifyContent({0, ComputeDigest(Algorithm::kMd5, "")});
+}
+
+Task<std::string> RequestBody::ReadDocument(Executor& executor) {
+  const size_t max_size = std::min<uint64_t>(size_.value_or(kMaxXmlSize), kMaxXmlSize);
+  co_await ReserveMemory(executor, 2 * max_size + GetBodyBufferSize(size_));  // The text, and what is parsed from it.
   std::string document;
+  document.reserve(max_size);
   while (true) {
     if (size_.value_or(document.size()) > kMaxXmlSize) {
       throw S3Error(kMaxMessageLengthExceeded, "The XML body exceeds {} bytes.", kMaxXmlSize);

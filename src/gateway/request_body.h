@@ -39,11 +39,17 @@ class RequestBody final : public ByteSource {
   // Makes the x-amz-checksum-* headers not apply to the body.
   void IgnoreChecksum() { checksum_ = {}; }
 
+  // Makes it the caller's duty to call VerifyPayloadHash. Returns whether that needs the SHA-256 of the body.
+  bool DelegatePayloadHash();
+  void VerifyPayloadHash(std::string_view sha256) const;
+
   // Compares `content` with Content-MD5 and the stated checksum. Requires: Read has reported the end.
   void VerifyContent(const Content& content) const;
 
+  // For an operation that takes no body: throws if the request has one, or states the digest of one.
+  Task<> VerifyEmpty();
   // Reads and verifies a body of at most kMaxXmlSize bytes.
-  Task<std::string> ReadDocument();
+  Task<std::string> ReadDocument(Executor& executor);
 
  private:
   void VerifyEnd();

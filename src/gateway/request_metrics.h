@@ -5,7 +5,7 @@
 #include <mutex>
 #include <string_view>
 
-#include "metrics/metrics.h"
+#include "net/metrics/metrics.h"
 
 namespace kaskade::gateway {
 

@@ -13,8 +13,32 @@ constexpr size_t kMaxStoredHeadersSize = 6144;
 // "aws-chunked" describes the request, not the object.
 std::string RemoveAwsChunked(std::string_view encodings) {
   std::vector<std::string_view> items = SplitList(encodings);
-  if (std::erase(items, "aws-chunked") == 0) return std::string(encodings);
+  const auto is_aws_chunked = [](std::string_view item) { return ConvertToLowercase(item) == "aws-chunked"; };
+  if (std::erase_if(items, is_aws_chunked) == 0) return std::string(encodings);
   return fmt::format("{}", fmt::join(items, ", "));
+}
+
+// Returns the ETag list in the header `name`. If-None-Match compares weakly, and a compressing proxy adds "W/".
+std::optional<std::string> FindEtags(const S3Request& request, std::string_view name) {
+  const auto header = request.FindHeader(name);
+  if (!header) return std::nullopt;
+  std::vector<std::string_view> etags = SplitList(*header);
+  if (etags.empty() && request.http.method != "GET" && request.http.method != "HEAD") {
+    throw S3Error(kInvalidArgument, "{} must be * or a list of ETags.", name);
+  }
+  for (std::string_view& etag : etags) {
+    if (name.ends_with("if-none-match") && etag.starts_with("W/")) etag.remove_prefix(2);
+  }
+  return fmt::format("{}", fmt::join(etags, ","));
+}
+
+std::optional<int64_t> FindDate(const S3Request& request, std::string_view name) {
+  const auto header = request.FindHeader(name);
+  if (!header) return std::nullopt;
+  const std::optional<int64_t> date = ParseDate(*header);
+  // Without If-Modified-Since, a read only loses an optimization.
+  if (date || name == "if-modified-since") return date;
+  throw S3Error(kInvalidArgument, "{} must be an HTTP date, not '{}'.", name, *header);
 }
 
 }  // namespace
@@ -47,8 +71,8 @@ std::vector<Field> GetStoredHeaders(const S3Request& request) {
 
 WriteCondition GetWriteCondition(const S3Request& request) {
   WriteCondition condition;
-  condition.if_match = request.FindHeader("if-match");
-  condition.if_none_match = request.FindHeader("if-none-match");
+  condition.if_match = FindEtags(request, "if-match");
+  condition.if_none_match = FindEtags(request, "if-none-match");
   return condition;
 }
 
@@ -59,7 +83,10 @@ ContentSource GetBodySource(Context& context) {
   }
   const Algorithm stated = body.GetChecksumAlgorithm();
   return {body, body.GetSize(), stated != Algorithm::kNone ? stated : FindRequestedAlgorithm(context.request),
-          [&body](const Content& content) { body.VerifyContent(content); }};
+          body.DelegatePayloadHash(), [&body](const Content& content, std::string_view sha256) {
+            body.VerifyPayloadHash(sha256);
+            body.VerifyContent(content);
+          }};
 }
 
 size_t GetPageSize(const S3Request& request, std::string_view name) {
@@ -75,17 +102,14 @@ std::optional<uint32_t> FindPartNumber(const S3Request& request) {
 }
 
 bool CheckReadConditions(const S3Request& request, std::string_view prefix, const StoredObject& object) {
-  const auto find_header = [&](std::string_view name) { return request.FindHeader(std::string(prefix).append(name)); };
-  const auto find_date = [&](std::string_view name) {
-    const auto text = find_header(name);
-    return text ? ParseDate(*text) : std::nullopt;
-  };
-  if (const auto etags = find_header("if-match")) {
+  const auto find_etags = [&](std::string_view name) { return FindEtags(request, std::string(prefix).append(name)); };
+  const auto find_date = [&](std::string_view name) { return FindDate(request, std::string(prefix).append(name)); };
+  if (const auto etags = find_etags("if-match")) {
     if (!MatchesEtag(*etags, object.GetEtag())) ThrowPreconditionFailed();
   } else if (const auto date = find_date("if-unmodified-since")) {
     if (object.GetModifiedUnixSeconds() > *date) ThrowPreconditionFailed();
   }
-  if (const auto etags = find_header("if-none-match")) return !MatchesEtag(*etags, object.GetEtag());
+  if (const auto etags = find_etags("if-none-match")) return !MatchesEtag(*etags, object.GetEtag());
   const auto date = find_date("if-modified-since");
   return !date || object.GetModifiedUnixSeconds() > *date;
 }

@@ -38,6 +38,7 @@ inline constexpr ErrorCode kMalformedXml{400, "MalformedXML"};
 inline constexpr ErrorCode kMaxMessageLengthExceeded{400, "MaxMessageLengthExceeded"};
 inline constexpr ErrorCode kMetadataTooLarge{400, "MetadataTooLarge"};
 inline constexpr ErrorCode kRequestTimeout{400, "RequestTimeout"};
+inline constexpr ErrorCode kUnexpectedContent{400, "UnexpectedContent"};
 inline constexpr ErrorCode kAccessDenied{403, "AccessDenied"};
 inline constexpr ErrorCode kInvalidAccessKeyId{403, "InvalidAccessKeyId"};
 inline constexpr ErrorCode kRequestTimeTooSkewed{403, "RequestTimeTooSkewed"};
@@ -45,6 +46,7 @@ inline constexpr ErrorCode kSignatureDoesNotMatch{403, "SignatureDoesNotMatch"};
 inline constexpr ErrorCode kNoSuchBucket{404, "NoSuchBucket"};
 inline constexpr ErrorCode kNoSuchKey{404, "NoSuchKey"};
 inline constexpr ErrorCode kNoSuchUpload{404, "NoSuchUpload"};
+inline constexpr ErrorCode kMethodNotAllowed{405, "MethodNotAllowed"};
 inline constexpr ErrorCode kBucketAlreadyOwnedByYou{409, "BucketAlreadyOwnedByYou"};
 inline constexpr ErrorCode kBucketNotEmpty{409, "BucketNotEmpty"};
 inline constexpr ErrorCode kConditionalRequestConflict{409, "ConditionalRequestConflict"};
@@ -69,6 +71,12 @@ class S3Error : public std::runtime_error {
 
  private:
   ErrorCode code_;
+};
+
+// The object was replaced while it was read, and the old version is gone. A new read can succeed.
+class ObjectReplacedError : public S3Error {
+ public:
+  explicit ObjectReplacedError(std::string_view message) : S3Error(kServiceUnavailable, "{}", message) {}
 };
 
 }  // namespace kaskade::gateway

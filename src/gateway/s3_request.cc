@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/config/address.h"
+#include "base/status.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"
 
@@ -27,8 +29,26 @@ std::vector<Field> ParseQuery(std::string_view query) {
   return parameters;
 }
 
+bool IsIpv4Address(std::string_view text) {
+  in_addr address{};
+  return inet_pton(AF_INET, std::string(text).c_str(), &address) == 1;
+}
+
+std::string NormalizeHost(std::string_view host) {
+  if (host.ends_with('.')) host.remove_suffix(1);
+  return ConvertToLowercase(host);
+}
+
+// Returns whether `host` can be BUCKET.DOMAIN for some domain.
+bool MayNameBucket(std::string_view host) {
+  const ptrdiff_t dot_count = std::ranges::count(host, '.');
+  // "s3" is too short for a bucket, and the endpoint is no top-level domain.
+  if (host.starts_with("s3.") && dot_count <= 2 && !host.ends_with(".localhost")) return false;
+  return dot_count != 0 && !IsIpv4Address(host);
+}
+
 std::string GetBucketOfHost(std::string_view host_header, const std::vector<std::string>& domains) {
-  const std::string host = ConvertToLowercase(TakeToken(host_header, ':'));
+  const std::string host = NormalizeHost(TakeToken(host_header, ':'));
   std::optional<size_t> bucket_size;  // The longest matching domain wins.
   for (const std::string& domain : domains) {
     if (host == domain) return {};
@@ -36,7 +56,24 @@ std::string GetBucketOfHost(std::string_view host_header, const std::vector<std:
     const size_t size = host.size() - domain.size() - 1;
     if (host[size] == '.') bucket_size = std::min(size, bucket_size.value_or(size));
   }
+  if (!bucket_size && MayNameBucket(host)) {
+    throw S3Error(kInvalidRequest,
+                  "The gateway cannot tell whether the Host '{}' names a bucket. Start it with --domain and the host "
+                  "name of the endpoint URL.",
+                  host);
+  }
   return host.substr(0, bucket_size.value_or(0));
+}
+
+// The JavaScript SDK presigns an upload before it has the body, and so states the CRC32 of no bytes.
+void RemovePlaceholderChecksum(std::vector<Field>& query_headers) {
+  if (FindField(query_headers, "x-amz-sdk-checksum-algorithm") != "CRC32" ||
+      FindField(query_headers, "x-amz-checksum-crc32") != "AAAAAA==") {
+    return;
+  }
+  std::erase_if(query_headers, [](const Field& field) {
+    return field.name == "x-amz-sdk-checksum-algorithm" || field.name == "x-amz-checksum-crc32";
+  });
 }
 
 std::optional<uint64_t> ParseNumericField(std::string_view name, std::optional<std::string_view> text) {
@@ -56,6 +93,18 @@ std::optional<uint64_t> S3Request::FindNumericParameter(std::string_view name) c
   return ParseNumericField(name, FindParameter(name));
 }
 
+Result<std::vector<std::string>> ParseDomains(std::vector<std::string> names, std::string_view listen_address) {
+  for (const std::string& name : names) {
+    if (name.empty() || name.starts_with('.') || name.find_first_of(":/*, ") != std::string::npos) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "--domain '{}' must be one host name, without a scheme, a port or a wildcard", name);
+    }
+  }
+  if (const Result<HostAndPort> address = ParseAddress(listen_address); address.ok()) names.push_back(address->host);
+  for (std::string& name : names) name = NormalizeHost(name);
+  return names;
+}
+
 S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>& domains) {
   if (!http.target.starts_with('/')) throw S3Error(kInvalidUri, "The request target must start with '/'.");
   S3Request request{http};
@@ -66,6 +115,7 @@ S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>
     std::string name = ConvertToLowercase(parameter.name);
     if (name.starts_with("x-amz-")) request.query_headers.push_back({std::move(name), parameter.value});
   }
+  RemovePlaceholderChecksum(request.query_headers);
   std::string_view key = std::string_view(request.path).substr(1);
   request.bucket = GetBucketOfHost(FindField(http.headers, "host").value_or(""), domains);
   if (request.bucket.empty()) request.bucket = TakeToken(key, '/');
@@ -78,9 +128,7 @@ S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>
 }
 
 bool IsValidBucketName(std::string_view name) {
-  in_addr address{};
-  if (name.size() < 3 || name.size() > 63 || name.ends_with('.')) return false;
-  if (inet_pton(AF_INET, std::string(name).c_str(), &address) == 1) return false;
+  if (name.size() < 3 || name.size() > 63 || name.ends_with('.') || IsIpv4Address(name)) return false;
   while (!name.empty()) {
     const std::string_view label = TakeToken(name, '.');
     if (label.empty() || label.starts_with('-') || label.ends_with('-')) return false;
@@ -110,8 +158,14 @@ void ValidateHeaderValue(std::string_view name, std::string_view value) {
 }
 
 ObjectName ParseCopySource(std::string_view header) {
+  const bool has_query = header.find('?') != std::string_view::npos;
   const std::string path = DecodeComponent(TakeToken(header, '?'), UriComponent::kPath);
-  ValidateVersionId(FindField(ParseQuery(header), "versionId"));
+  if (has_query) {
+    if (TakeToken(header, '=') != "versionId") {
+      throw S3Error(kInvalidArgument, "Only versionId may follow '?' in x-amz-copy-source. Percent-encode the key.");
+    }
+    ValidateVersionId(header);
+  }
   std::string_view key = path;
   if (key.starts_with('/')) key.remove_prefix(1);
   const std::string_view bucket = TakeToken(key, '/');

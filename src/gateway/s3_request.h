@@ -1,6 +1,6 @@
 #pragma once
 
-// Parsers for the target and the headers of an S3 request. They throw S3Error.
+// Parsers for the target and the headers of an S3 request. Those that return no Result throw S3Error.
 
 #include <cstdint>
 #include <optional>
@@ -34,7 +34,11 @@ struct S3Request {
   std::vector<Field> query_headers;  // The x-amz-* parameters, with lowercase names.
 };
 
-// A Host of the form BUCKET.DOMAIN, with DOMAIN among `domains`, names the bucket; otherwise the path does.
+// Returns `names` and the host name in `listen_address`, in the form that ParseS3Request takes.
+Result<std::vector<std::string>> ParseDomains(std::vector<std::string> names, std::string_view listen_address);
+
+// A Host of the form BUCKET.DOMAIN, with DOMAIN among `domains`, names the bucket. The path does if the Host is one of
+// `domains` or cannot have that form. Any other Host is refused.
 S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>& domains);
 
 bool IsValidBucketName(std::string_view name);

@@ -15,12 +15,14 @@ namespace kaskade::gateway {
 class S3Service final : public HttpHandler {
  public:
   S3Service(Client& client, Executor& executor, S3Credentials credentials, std::vector<std::string> domains,
-            RequestMetrics& metrics);
+            RequestMetrics& metrics, std::shared_ptr<RetainedVersions> retained_versions,
+            uint64_t min_part_size = kMinPartSize);
 
   Task<HttpResponse> HandleRequest(const HttpRequest& http, ByteSource& http_body) override;
-  HttpResponse MakeErrorResponse(const S3Error& error) override;
+  HttpResponse RefuseRequest(const S3Error& error) override;
 
  private:
+  HttpResponse MakeErrorResponse(const S3Error& error);
   std::string GenerateRequestId() { return fmt::format("{}{:010X}", request_id_prefix_, ++request_count_); }
 
   Storage storage_;

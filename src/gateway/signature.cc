@@ -100,8 +100,9 @@ void AppendCanonicalQuery(const S3Request& request, std::string& output) {
 void AppendCanonicalHeaders(const S3Request& request, std::string_view signed_headers, std::string& output) {
   const std::vector<std::string_view> names = SplitList(signed_headers, ';');
   for (const Field& header : request.http.headers) {
-    const bool needs_signature =
-        header.name == "host" || (header.name.starts_with("x-amz-") && header.name != "x-amz-content-sha256");
+    // The payload hash has its own line in the canonical request, and CloudFront adds x-amz-cf-id on the way.
+    const bool is_exempt = header.name == "x-amz-content-sha256" || header.name == "x-amz-cf-id";
+    const bool needs_signature = header.name == "host" || (header.name.starts_with("x-amz-") && !is_exempt);
     if (needs_signature && std::ranges::find(names, header.name) == names.end()) {
       throw S3Error(kAccessDenied, "The header {} is not signed.", header.name);
     }

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "config/s3_credentials.h"
+#include "base/config/s3_credentials.h"
 #include "gateway/s3_request.h"
 
 namespace kaskade::gateway {

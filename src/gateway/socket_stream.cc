@@ -1,7 +1,7 @@
 #include "gateway/socket_stream.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/epoll.h>
@@ -10,6 +10,7 @@
 #include <array>
 
 #include "base/status.h"
+#include "net/socket.h"
 
 namespace kaskade::gateway {
 
@@ -29,9 +30,10 @@ Result<TlsContext> CreateTlsContext(const std::string& certificate_file, const s
 
 SocketStream::SocketStream(LoopExecutor& executor, FileDescriptor socket, const TlsContext& tls_context)
     : executor_(executor), socket_(std::move(socket)), tls_(nullptr, SSL_free) {
-  // The listener's short timeout suits cluster peers. It would drop a viewer that stops reading for a moment.
-  const int no_timeout = 0;
-  ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &no_timeout, sizeof(no_timeout));
+  RestoreTcpTimeouts(socket_);
+  // The kernel would otherwise queue 4 MiB for each slow reader, outside the memory budget.
+  constexpr int kMaxUnsentSize = 1 << 20;
+  ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(kMaxUnsentSize));
   if (tls_context) {
     tls_.reset(SSL_new(tls_context.get()));
     if (!tls_ || SSL_set_fd(tls_.get(), socket_.get()) != 1) throw std::runtime_error("cannot create a TLS session");
@@ -131,6 +133,13 @@ SocketStream::Progress SocketStream::GetTlsProgress(int result, size_t size) {
   ERR_clear_error();  // The thread's next connection would otherwise see this one's error.
   if (error == SSL_ERROR_WANT_READ) return {0, EPOLLIN};
   return {0, error == SSL_ERROR_WANT_WRITE ? uint32_t{EPOLLOUT} : 0};
+}
+
+uint64_t SocketStream::GetAcknowledgedSize() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_bytes_acked;
 }
 
 void SocketStream::ShutDownOutput() {

@@ -31,9 +31,15 @@ class SocketStream final : private DescriptorHandler {
   Task<size_t> Read(std::span<char> buffer);
   Task<size_t> Write(std::string_view first, std::string_view second);
 
+  bool IsWaitingForPeer() const { return static_cast<bool>(waiter_); }
+  // Whether the peer has reset the connection or closed its side of it. Input may remain.
+  bool HasPeerClosed() const { return peer_closed_; }
+
   // Ends the call that is waiting for the peer. Returns false if there is none.
   bool Cancel();
   void ShutDownOutput();
+  // Returns how many bytes the peer's TCP has acknowledged.
+  uint64_t GetAcknowledgedSize() const;
 
  private:
   // The result of one system call or TLS call.

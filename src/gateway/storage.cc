@@ -1,18 +1,23 @@
 #include "gateway/storage.h"
 
+#include "base/instrumentation.h"
+#include "gateway/request_scope.h"
 #include "gateway/s3_error.h"
 
 namespace kaskade::gateway {
 namespace {
 
 // Awaiting it calls `start` with a callback, and yields the value that the callback receives on the client's thread.
+// The native requests that `start` makes belong to the scope of the awaiting task.
 template <typename T>
 class Completion : public std::suspend_always {
  public:
   Completion(Executor& executor, std::function<void(Callback<T>)> start)
       : executor_(executor), start_(std::move(start)) {}
 
-  void await_suspend(std::coroutine_handle<> coroutine) {
+  template <typename Promise>
+  void await_suspend(std::coroutine_handle<Promise> coroutine) {
+    const CancellationScope::Activation activation(coroutine.promise().scope);
     start_([this, coroutine](T value) {
       value_.emplace(std::move(value));
       executor_.Post(coroutine);
@@ -32,8 +37,9 @@ class Completion : public std::suspend_always {
       throw S3Error(kInternalError, "The write may or may not have been applied: {}", status.message());
     case StatusCode::kUnavailable:
     case StatusCode::kCancelled:
-    case StatusCode::kObjectChanged:
       throw S3Error(kServiceUnavailable, "{}: {}", DescribeStatusCode(status.code()), status.message());
+    case StatusCode::kObjectChanged:
+      throw ObjectReplacedError(fmt::format("{}: {}", DescribeStatusCode(status.code()), status.message()));
     case StatusCode::kNoSpace:
       throw S3Error(kInsufficientStorage, "The cluster's disks are full: {}", status.message());
     default:
@@ -50,10 +56,20 @@ T GetValue(Result<T> result) {
 template <typename T>
 std::optional<T> GetOptionalValue(Result<T> result) {
   if (result.code() == StatusCode::kNotFound || result.code() == StatusCode::kConditionFailed) return std::nullopt;
+  if (result.code() == StatusCode::kCancelled && KASKADE_PLANTED_BUG("s3_cancelled_read_is_absent"))
+    return std::nullopt;
   return GetValue(std::move(result));
 }
 
+void RecordProgress(RequestScope* scope) {
+  if (scope != nullptr) scope->RecordProgress();
+}
+
 }  // namespace
+
+void ThrowTooManyConflicts() {
+  throw S3Error(kSlowDown, "Concurrent writes interrupted the request {} times.", kMaxAttempts);
+}
 
 Task<std::optional<ObjectInfo>> Storage::Head(std::string key) {
   Completion<Result<ObjectInfo>> head(executor_, [&](auto done) { client_.Head(std::move(key), std::move(done)); });
@@ -78,10 +94,26 @@ Task<bool> Storage::Delete(std::string key, Condition condition) {
   co_return GetOptionalValue(co_await deletion).has_value();
 }
 
-Task<ListPage> Storage::List(std::string prefix, std::string start_after, uint32_t limit) {
-  Completion<Result<ListPage>> list(
-      executor_, [&](auto done) { client_.List({std::move(prefix), std::move(start_after), limit}, std::move(done)); });
+Task<ListPage> Storage::List(std::string prefix, std::string start_after, uint32_t limit, std::string delimiter) {
+  Completion<Result<ListPage>> list(executor_, [&](auto done) {
+    client_.ListDelimited({std::move(prefix), std::move(start_after), limit}, std::move(delimiter), std::move(done));
+  });
   co_return GetValue(co_await list);
+}
+
+Task<std::vector<ObjectInfo>> Storage::ListAll(std::string prefix) {
+  std::vector<ObjectInfo> objects;
+  for (std::string cursor;; cursor = objects.back().key) {
+    ListPage page = co_await List(prefix, cursor, 1000);
+    std::ranges::move(page.objects, std::back_inserter(objects));
+    if (!page.truncated || page.objects.empty()) co_return objects;
+  }
+}
+
+Task<KeyLocation> Storage::Locate(std::string key) {
+  Completion<Result<KeyLocation>> location(executor_,
+                                           [&](auto done) { client_.Locate(std::move(key), std::move(done)); });
+  co_return GetValue(co_await location);
 }
 
 Task<std::optional<OpenedDownload>> Storage::OpenDownload(std::string key, ByteRange range) {
@@ -104,13 +136,16 @@ Task<std::optional<OpenedDownload>> Storage::OpenDownload(std::string key, ByteR
 
 Task<Bytes> Storage::ReadChunk(Download& download) {
   Completion<Result<Bytes>> read(executor_, [&](auto done) { download.Read(std::move(done)); });
-  co_return GetValue(co_await read);
+  Bytes chunk = GetValue(co_await read);
+  RecordProgress(co_await CurrentScope());
+  co_return chunk;
 }
 
 Task<> Storage::WriteChunk(Upload& upload, Bytes data) {
   Completion<Status> write(executor_, [&](auto done) { upload.Write(std::move(data), std::move(done)); });
   const Status status = co_await write;
   if (!status.ok()) ThrowError(status);
+  RecordProgress(co_await CurrentScope());
 }
 
 Task<std::optional<Version>> Storage::FinishUpload(Upload& upload, Metadata metadata, Condition condition) {

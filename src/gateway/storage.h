@@ -11,6 +11,13 @@ namespace kaskade::gateway {
 
 // How often an operation starts again because another one changed the key that it had read.
 inline constexpr int kMaxAttempts = 16;
+[[noreturn]] void ThrowTooManyConflicts();
+
+// For a conditional put that must also work on full disks, because space cannot be freed without it.
+inline Metadata AddReclaimEntry(Metadata metadata) {
+  metadata.try_emplace(kReclaimMetadataName);
+  return metadata;
+}
 
 // Returns the condition that the key still has `version`, or is still absent.
 inline Condition RequireVersion(std::optional<Version> version) {
@@ -23,7 +30,8 @@ struct OpenedDownload {
 };
 
 // The native client as coroutines that resume on `executor`. A missing key or a failed condition yields nothing or
-// false. Other failures throw S3Error: InternalError if a write's outcome is unknown.
+// false. Other failures throw S3Error: InternalError if a write's outcome is unknown. Tasks that have a RequestScope
+// must run on the client's thread.
 class Storage {
  public:
   Storage(Client& client, Executor& executor) : client_(client), executor_(executor) {}
@@ -35,7 +43,11 @@ class Storage {
   Task<std::optional<Version>> Put(std::string key, Bytes data, Metadata metadata, Condition condition = Condition());
   Task<bool> Delete(std::string key, Condition condition = Condition());
   // Sends a request to every node.
-  Task<ListPage> List(std::string prefix, std::string start_after, uint32_t limit);
+  Task<ListPage> List(std::string prefix, std::string start_after, uint32_t limit,
+                      std::string delimiter = std::string());
+  Task<std::vector<ObjectInfo>> ListAll(std::string prefix);
+  // Sends no request.
+  Task<KeyLocation> Locate(std::string key);
 
   Task<std::optional<OpenedDownload>> OpenDownload(std::string key, ByteRange range);
   Task<Bytes> ReadChunk(Download& download);
@@ -45,6 +57,10 @@ class Storage {
   Task<std::optional<Version>> FinishUpload(Upload& upload, Metadata metadata, Condition condition);
 
   Task<> SleepUntil(std::chrono::steady_clock::time_point time);
+  // Runs `task` on the client's thread, which may not be the executor's.
+  void Schedule(Duration delay, std::function<void()> task) {
+    client_.Schedule(executor_.ReadClock().now + delay, std::move(task));
+  }
 
  private:
   Client& client_;

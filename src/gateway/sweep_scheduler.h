@@ -14,7 +14,7 @@ class SweepScheduler final {
         executor_(loop),
         storage_(client, executor_),
         sweeper_(storage_, options) {
-    SchedulePass();
+    SchedulePass(Duration::zero());
   }
 
   void StopLoop() {
@@ -26,8 +26,8 @@ class SweepScheduler final {
   const Sweeper& GetSweeper() const { return sweeper_; }
 
  private:
-  void SchedulePass() {
-    loop_.Schedule(std::chrono::steady_clock::now() + interval_, [this] {
+  void SchedulePass(Duration delay) {
+    loop_.Schedule(std::chrono::steady_clock::now() + delay, [this] {
       if (!stopping_) StartDetached(RunPass());
     });
   }
@@ -36,7 +36,7 @@ class SweepScheduler final {
     running_ = true;
     co_await sweeper_.RunPassIfDue();
     running_ = false;
-    stopping_ ? loop_.Stop() : SchedulePass();
+    stopping_ ? loop_.Stop() : SchedulePass(interval_);
   }
 
   EventLoop& loop_;

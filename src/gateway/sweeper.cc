@@ -4,25 +4,26 @@
 
 #include <set>
 
-#include "base/clock.h"
+#include "base/instrumentation.h"
 #include "base/log.h"
+#include "gateway/bucket_repair.h"
 
 namespace kaskade::gateway {
 namespace {
 
 constexpr uint32_t kPageSize = 1000;
 
-struct SweepRecord {
-  std::string cursor;  // The last native key handled; empty between passes.
-};
-
-bool HasElapsed(uint64_t start_unix_us, std::chrono::seconds duration) {
-  return ReadSystemClock().unix_us >= start_unix_us + ToMicroseconds(duration);
-}
-
 std::optional<std::string> GetNextCursor(const ListPage& page) {
   if (!page.truncated || page.objects.empty()) return std::nullopt;
   return page.objects.back().key;
+}
+
+std::vector<std::string> SelectKeys(std::span<const ObjectInfo> entries, const std::set<std::string>& excluded_keys) {
+  std::vector<std::string> keys;
+  for (const ObjectInfo& entry : entries) {
+    if (!excluded_keys.contains(entry.key)) keys.push_back(entry.key);
+  }
+  return keys;
 }
 
 // One unreadable key must not stop the pass from reaching the keys after it.
@@ -39,16 +40,13 @@ Task<> LogFailure(Task<> task) {
 Task<> Sweeper::RunPassIfDue() { return LogFailure(RunPass()); }
 
 Task<> Sweeper::RunPass() {
-  const std::string sweep_key(kSweepKey);
-  const std::optional<ObjectInfo> info = co_await storage_.Head(sweep_key);
-  SweepRecord record;
-  std::optional<Version> version;
-  if (info) {
-    // A time far in the future comes from a wrong clock, and must not stop all sweeps.
-    const bool is_in_future = info->modified_unix_us > ReadSystemClock().unix_us + ToMicroseconds(options_.interval);
-    if (!is_in_future && !HasElapsed(info->modified_unix_us, options_.interval)) co_return;
-    record = DecodeRecord<SweepRecord>(*info);
-    version = info->version;
+  const bool is_due = co_await turn_.IsDue();
+  if (!is_due) co_return;
+  std::string cursor = turn_.GetCursor();
+  if (cursor.empty()) {
+    const bool has_turn = co_await turn_.Save(cursor);
+    if (!has_turn) co_return;
+    co_await LogFailure(RepairBuckets(storage_, buckets_.GetRecords()));
   }
   using Step = Task<std::optional<std::string>> (Sweeper::*)(std::string);
   static constexpr std::array<std::pair<std::string_view, Step>, 3> kSteps = {
@@ -57,15 +55,14 @@ Task<> Sweeper::RunPass() {
        {kUploadIndexPrefix, &Sweeper::SweepUploadIndex}}};
   for (const auto& step : kSteps) {
     const std::string end = fmt::format("{}{}", step.first, kAfterAllKeys);
-    while (record.cursor < end) {
-      version = co_await storage_.Put(sweep_key, Bytes(), EncodeRecord(record), RequireVersion(version));
-      if (!version || stopped_) co_return;
-      const std::optional<std::string> cursor = co_await (this->*step.second)(record.cursor);
-      record.cursor = cursor.value_or(end);
+    while (cursor < end) {
+      const bool has_turn = co_await turn_.Save(cursor);
+      if (!has_turn || stopped_) co_return;
+      const std::optional<std::string> next_cursor = co_await (this->*step.second)(cursor);
+      cursor = next_cursor.value_or(end);
     }
   }
-  record.cursor.clear();
-  co_await storage_.Put(sweep_key, Bytes(), EncodeRecord(record), RequireVersion(version));
+  co_await turn_.Save(std::string());
 }
 
 Task<std::optional<std::string>> Sweeper::SweepUploads(std::string cursor) {
@@ -88,66 +85,123 @@ Task<std::optional<std::string>> Sweeper::SweepUploads(std::string cursor) {
 }
 
 Task<> Sweeper::SweepUpload(std::string upload_id, std::span<const ObjectInfo> entries) {
-  // The record is written before any part, so if it is absent after the listing, it is gone for ever.
-  std::optional<StoredUpload> upload = co_await uploads_.Find(upload_id);
-  if (!upload) co_return co_await DeleteParts(upload_id, entries);
-  const UploadRecord& record = upload->record;
-  if (record.phase == UploadPhase::kOpen) {
-    const bool alive = co_await IsBucketAlive(record.bucket);
-    if (!alive || HasElapsed(record.created_unix_us, options_.upload_lifetime)) co_await uploads_.Discard(*upload);
-  } else if (record.phase == UploadPhase::kCompleting) {
-    if (HasElapsed(upload->modified_unix_us, options_.interval)) co_await uploads_.ResumeCompletion(*upload);
-  } else if (record.phase == UploadPhase::kCompleted) {
-    co_await SweepCompletedUpload(*upload, entries);
-  } else if (HasElapsed(upload->modified_unix_us, options_.reader_grace_period)) {
-    co_await uploads_.DeletePlaceholder(record);
-    co_await storage_.Delete(GetUploadKey(upload_id));
-    co_await DeleteParts(upload_id, entries);
-  }
+  std::optional<StoredUpload> upload = co_await ReadUpload(storage_, upload_id);
+  if (!upload) co_return co_await SweepOrphanedParts(upload_id, entries);
+  if (upload->record.IsActive()) co_return co_await SweepActiveUpload(std::move(*upload));
+  if (upload->record.phase == UploadPhase::kReleased) co_return co_await SweepReleasedUpload(*upload, entries);
+  co_await SweepCompletedUpload(std::move(*upload), entries);
 }
 
-Task<> Sweeper::SweepCompletedUpload(StoredUpload& upload, std::span<const ObjectInfo> entries) {
-  const bool referenced = co_await uploads_.IsReferenced(upload.record.GetObjectKey(), upload.id);
-  if (!referenced) {
-    co_await uploads_.SetPhase(upload, UploadPhase::kReleased);
+Task<> Sweeper::SweepActiveUpload(StoredUpload upload) {
+  if (upload.record.phase == UploadPhase::kCompleting) {
+    try {
+      co_await SettleUpload(storage_, buckets_, upload);
+      co_return;
+    } catch (const S3Error& error) {
+      if (error.code() != kInsufficientStorage || KASKADE_PLANTED_BUG("s3_completion_outlives_full_disks")) throw;
+    }
+    // The disks do not admit the object. Without its placeholder the upload opens again, and so can expire.
+    co_return co_await uploads_.DeletePlaceholder(upload.record);
+  }
+  bool expired = co_await buckets_.GetRecords().IsDeleted(upload.record.bucket);
+  if (KASKADE_PLANTED_BUG("s3_upload_expiry_by_clock")) {
+    expired = expired || storage_.GetExecutor().ReadClock().unix_us >=
+                             upload.record.created_unix_us + ToMicroseconds(options_.upload_lifetime);
+  }
+  if (!expired) expired = co_await CheckTimer(upload, options_.upload_lifetime);
+  if (expired) co_await uploads_.Discard(std::move(upload));
+}
+
+Task<> Sweeper::SweepCompletedUpload(StoredUpload upload, std::span<const ObjectInfo> entries) {
+  const std::string object_key = upload.record.GetObjectKey();
+  const uint64_t known_term = std::max(upload.record.replaced_version.term, upload.state.lineage);
+  const KeyLocation location = co_await storage_.Locate(object_key);
+  const std::optional<ObjectInfo> object = co_await storage_.Head(object_key);
+  if (!RefersToUpload(object, upload.id)) {
+    bool released =
+        object && object->version > upload.record.replaced_version && !DecodeRecord<ObjectRecord>(*object).placeholder;
+    if (!released) released = co_await IsDeletionProven(object_key, known_term, upload.record.bucket);
+    upload.state.timer_start = turn_.GetTimerStart();
+    if (released) co_await ReleaseUpload(storage_, upload);
     co_return;
+  }
+  co_await ConfirmObject(storage_, buckets_, object);
+  if (location.lineage > known_term) {
+    upload.state.lineage = location.lineage;
+    co_await WriteUpload(storage_, upload);
+  }
+  if (upload.payload.empty()) {
+    const std::optional<Object> manifest = co_await storage_.Get(object_key);
+    if (!manifest || !RefersToUpload(manifest->info, upload.id)) co_return;
+    upload.payload = manifest->data;
   }
   std::set<std::string> needed_keys = {GetUploadKey(upload.id)};
   for (const PartRecord& part : DecodeManifest(upload.payload))
     needed_keys.insert(GetPartDataKey(upload.id, part.data_id));
-  std::vector<std::string> keys;
-  for (const ObjectInfo& entry : entries) {
-    if (!needed_keys.contains(entry.key)) keys.push_back(entry.key);
-  }
-  co_await DeleteKeys(std::move(keys));
+  co_await DeleteKeys(SelectKeys(entries, needed_keys));
 }
 
-Task<> Sweeper::DeleteParts(std::string upload_id, std::span<const ObjectInfo> entries) {
-  // The record is also absent if all its replicas were destroyed. That must not destroy an intact object.
+Task<> Sweeper::SweepReleasedUpload(StoredUpload upload, std::span<const ObjectInfo> entries) {
+  const bool expired = co_await CheckTimer(upload, options_.reader_grace_period);
+  if (!expired) co_return;
+  const std::optional<ObjectInfo> object = co_await storage_.Head(upload.record.GetObjectKey());
+  if (RefersToUpload(object, upload.id)) co_return co_await uploads_.RestoreRecord(std::move(upload), *object);
+  // The record is the proof that the parts are garbage, so it goes last.
+  std::vector<std::string> keys = SelectKeys(entries, {GetUploadKey(upload.id)});
+  if (!keys.empty()) co_return co_await DeleteKeys(std::move(keys));
+  co_await uploads_.DeletePlaceholder(upload.record);
+  co_await storage_.Delete(GetUploadKey(upload.id), RequireVersion(upload.version));
+}
+
+// The record is written before any part. So it has been deleted and the parts arrived late, or it was lost.
+Task<> Sweeper::SweepOrphanedParts(std::string upload_id, std::span<const ObjectInfo> entries) {
   const std::string data_prefix = GetPartDataKey(upload_id, "");
   const auto data =
       std::ranges::find_if(entries, [&](const auto& entry) { return entry.key.starts_with(data_prefix); });
   if (data != entries.end()) {
-    std::string object_key = DecodeRecord<PartDataRecord>(*data).object_key;
-    const bool referenced = co_await uploads_.IsReferenced(std::move(object_key), upload_id);
-    if (referenced) co_return;
+    const std::string object_key = DecodeRecord<PartDataRecord>(*data).object_key;
+    const std::optional<ObjectInfo> object = co_await storage_.Head(object_key);
+    const StoredUpload upload{upload_id};
+    if (RefersToUpload(object, upload_id)) co_return co_await uploads_.RestoreRecord(upload, *object);
+    const BucketIdentity bucket = ParseObjectKey(object_key).first;
+    const bool proven = co_await IsDeletionProven(GetUploadKey(upload_id), data->version.term, bucket);
+    if (!proven) co_return;
   }
-  std::vector<std::string> keys;
-  for (const ObjectInfo& entry : entries) keys.push_back(entry.key);
+  std::vector<std::string> keys = SelectKeys(entries, {GetUploadKey(upload_id)});
   co_await DeleteKeys(std::move(keys));
+}
+
+Task<bool> Sweeper::CheckTimer(StoredUpload& upload, Duration duration) {
+  if (duration == Duration::zero() || turn_.HasElapsed(upload.state.timer_start, duration)) co_return true;
+  if (turn_.IsOnClock(upload.state.timer_start)) co_return false;
+  upload.state.timer_start = turn_.GetTimerStart();
+  // ReleaseUpload drops what a record of layout s3.v1 no longer needs, which makes room for the timer on a full disk.
+  Task<bool> write = upload.record.IsActive() ? WriteUpload(storage_, upload) : ReleaseUpload(storage_, upload);
+  co_await write;
+  co_return false;
+}
+
+Task<bool> Sweeper::IsDeletionProven(std::string key, uint64_t term, const BucketIdentity& bucket) {
+  const KeyLocation location = co_await storage_.Locate(key);
+  if (location.lineage <= term || KASKADE_PLANTED_BUG("s3_lost_key_is_deleted")) co_return true;
+  const bool deleted = co_await buckets_.GetRecords().IsDeleted(bucket);
+  if (!deleted) {
+    spdlog::warn("S3 sweep: keeping the parts of {:?}, which may have been lost with its group", key);
+    co_return false;
+  }
+  // The record that would time the grace period may be the one that was lost. No object outlived the bucket.
+  const TimePoint now = storage_.GetExecutor().ReadClock().now;
+  co_return now - deletion_seen_times_.try_emplace(bucket.id, now).first->second >= options_.reader_grace_period;
 }
 
 Task<std::optional<std::string>> Sweeper::SweepObjects(std::string cursor) {
   const ListPage page = co_await storage_.List(std::string(kObjectPrefix), cursor, 64);
   for (const ObjectInfo& info : page.objects) {
     if (info.key <= cursor) continue;
-    std::string_view rest = std::string_view(info.key).substr(kObjectPrefix.size());
-    BucketIdentity bucket;
-    bucket.name = TakeToken(rest, '/');
-    bucket.id = TakeToken(rest, '/');
-    const bool alive = co_await IsBucketAlive(bucket);
-    cursor = alive ? std::max(info.key, bucket.GetObjectKey(kAfterAllKeys)) : info.key;
-    if (!alive) co_await DeleteKey(info.key);
+    const BucketIdentity bucket = ParseObjectKey(info.key).first;
+    const bool deleted = co_await buckets_.GetRecords().IsDeleted(bucket);
+    cursor = deleted ? info.key : std::max(info.key, bucket.GetObjectKey(kAfterAllKeys));
+    if (deleted) co_await DeleteKey(info.key);
   }
   if (!page.truncated) co_return std::nullopt;
   co_return cursor;
@@ -158,18 +212,13 @@ Task<std::optional<std::string>> Sweeper::SweepUploadIndex(std::string cursor) {
   std::vector<std::string> keys;
   const auto check_entry = [&](size_t index) -> Task<> {
     const std::string& key = page.objects[index].key;
-    const auto upload = co_await uploads_.Find(ExtractUploadId(key));
+    const auto upload = co_await ReadUpload(storage_, ExtractUploadId(key));
     if (!upload || !upload->record.IsActive()) keys.push_back(key);
   };
   const auto check_and_log = [&](size_t index) { return LogFailure(check_entry(index)); };
   co_await RunConcurrently(storage_.GetExecutor(), page.objects.size(), check_and_log);
   co_await DeleteKeys(std::move(keys));
   co_return GetNextCursor(page);
-}
-
-Task<bool> Sweeper::IsBucketAlive(const BucketIdentity& bucket) {
-  const std::optional<Bucket> current = co_await buckets_.Find(bucket.name);
-  co_return current && current->id == bucket.id;
 }
 
 Task<> Sweeper::DeleteKey(const std::string& key) {

@@ -1,17 +1,19 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <span>
 #include <string>
 
 #include "gateway/multipart.h"
+#include "gateway/sweep_turn.h"
 
 namespace kaskade::gateway {
 
 struct SweepOptions {
   // The time between the end of one pass over the cluster and the start of the next.
   std::chrono::seconds interval = std::chrono::minutes(1);
-  // An upload that is unfinished this long after its creation is aborted.
+  // An upload that is unfinished this long after the first pass that saw it is aborted.
   std::chrono::seconds upload_lifetime = std::chrono::hours(7 * 24);
   // The parts of a replaced or deleted object stay this long, for downloads in progress.
   std::chrono::seconds reader_grace_period = std::chrono::hours(1);
@@ -19,13 +21,20 @@ struct SweepOptions {
 
 // Deletes the native objects that no S3 object or unfinished upload needs, and finishes interrupted completions. Every
 // gateway has one. They take turns through a shared cursor, but running several at once is safe. Not thread-safe.
+// It runs tasks in the background, so it must outlive the client.
+//
+// It deletes data only on proof that it was given up. A missing key is no proof if its group has lost data since.
 class Sweeper {
  public:
   Sweeper(Storage& storage, const SweepOptions& options)
-      : storage_(storage), options_(options), buckets_(storage), uploads_(storage, buckets_) {}
+      : storage_(storage),
+        options_(options),
+        buckets_(storage),
+        uploads_(storage, buckets_),
+        turn_(storage, options.interval) {}
 
-  // Continues the cluster's current pass to its end, unless any gateway has worked on it within the interval. Logs
-  // failures and throws nothing.
+  // Continues the cluster's current pass to its end, once this sweeper has seen no gateway work on it for the interval.
+  // Logs failures and throws nothing.
   Task<> RunPassIfDue();
   // Makes a running pass return after its current page.
   void Stop() { stopped_ = true; }
@@ -41,9 +50,14 @@ class Sweeper {
 
   // `entries` are native objects of one upload, but maybe not all of them.
   Task<> SweepUpload(std::string upload_id, std::span<const ObjectInfo> entries);
-  Task<> SweepCompletedUpload(StoredUpload& upload, std::span<const ObjectInfo> entries);
-  Task<> DeleteParts(std::string upload_id, std::span<const ObjectInfo> entries);
-  Task<bool> IsBucketAlive(const BucketIdentity& bucket);
+  Task<> SweepActiveUpload(StoredUpload upload);
+  Task<> SweepCompletedUpload(StoredUpload upload, std::span<const ObjectInfo> entries);
+  Task<> SweepReleasedUpload(StoredUpload upload, std::span<const ObjectInfo> entries);
+  Task<> SweepOrphanedParts(std::string upload_id, std::span<const ObjectInfo> entries);
+  // Starts the timer of `upload` if it is not running, and returns whether it has run for `duration`.
+  Task<bool> CheckTimer(StoredUpload& upload, Duration duration);
+  // Whether the data that the missing `key` referred to is garbage. The key existed in `term` or later.
+  Task<bool> IsDeletionProven(std::string key, uint64_t term, const BucketIdentity& bucket);
   Task<> DeleteKey(const std::string& key);
   Task<> DeleteKeys(std::vector<std::string> keys);
 
@@ -51,6 +65,9 @@ class Sweeper {
   const SweepOptions options_;
   BucketCatalog buckets_;
   MultipartStore uploads_;
+  SweepTurn turn_;
+  // By ID, when this sweeper first saw the deletion of a bucket that had lost a record.
+  std::map<std::string, TimePoint> deletion_seen_times_;
   bool stopped_ = false;
   uint64_t deleted_key_count_ = 0;
 };

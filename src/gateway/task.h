@@ -9,18 +9,31 @@
 #include <coroutine>
 #include <cstddef>
 #include <exception>
+#include <functional>
 #include <optional>
+#include <string>
 #include <utility>
+
+#include "base/clock.h"
 
 namespace kaskade::gateway {
 
-// The thread on which a set of coroutines runs.
+// The thread on which a set of coroutines runs, and their only source of time and randomness, so that the simulator can
+// replay them.
 class Executor {
  public:
   virtual ~Executor() = default;
   // Resumes `coroutine` later, on the executor's thread. Thread-safe.
   virtual void Post(std::coroutine_handle<> coroutine) = 0;
+  // Runs `task`, which must not block, maybe on another thread and maybe within this call. Thread-safe.
+  virtual void RunInBackground(std::function<void()> task) { task(); }
+  // The wall clock may be wrong by any amount, and may step.
+  virtual Clock ReadClock() = 0;
+  // Returns `byte_count` random bytes as twice as many hexadecimal digits. Requires: `byte_count` is at most 256.
+  virtual std::string GenerateRandomHex(size_t byte_count) = 0;
 };
+
+class RequestScope;
 
 template <typename T>
 struct TaskResult {
@@ -35,7 +48,8 @@ struct TaskResult<void> {
   void TakeValue() {}
 };
 
-// A coroutine that starts when it is awaited, once. Arguments passed by reference must outlive the co_await.
+// A coroutine that starts when it is awaited, once. Arguments passed by reference must outlive the co_await. It belongs
+// to the RequestScope of the task that awaits it, so a detached task belongs to none.
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
@@ -53,6 +67,7 @@ class [[nodiscard]] Task {
 
     std::coroutine_handle<> caller;
     std::exception_ptr exception;
+    RequestScope* scope = nullptr;
   };
 
   Task(Task&& other) noexcept : coroutine_(std::exchange(other.coroutine_, nullptr)) {}
@@ -60,9 +75,17 @@ class [[nodiscard]] Task {
     if (coroutine_) coroutine_.destroy();
   }
 
+  // `scope` must outlive the task.
+  void SetScope(RequestScope* scope) { coroutine_.promise().scope = scope; }
+
   bool await_ready() const { return false; }
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
-    coroutine_.promise().caller = caller;
+  template <typename Promise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) {
+    promise_type& promise = coroutine_.promise();
+    promise.caller = caller;
+    if constexpr (requires { caller.promise().scope; }) {
+      if (promise.scope == nullptr) promise.scope = caller.promise().scope;
+    }
     return coroutine_;
   }
   T await_resume() {
@@ -100,6 +123,20 @@ class Suspension : public std::suspend_always {
   Function on_suspend_;
 };
 
+// Awaiting it yields the scope of the task, or null, without suspending.
+class CurrentScope : public std::suspend_always {
+ public:
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> coroutine) {
+    scope_ = coroutine.promise().scope;
+    return false;
+  }
+  RequestScope* await_resume() const { return scope_; }
+
+ private:
+  RequestScope* scope_ = nullptr;
+};
+
 // Awaits `function(index)` for each index below `count`, a bounded number at a time. After an exception it starts no
 // more calls, waits for the running ones and rethrows.
 template <typename Function>
@@ -117,8 +154,13 @@ Task<> RunConcurrently(Executor& executor, size_t count, const Function& functio
     }
     if (--running_count == 0) executor.Post(caller);
   };
+  RequestScope* scope = co_await CurrentScope();
   Suspension completion([&](std::coroutine_handle<> caller) {
-    for (size_t remaining = running_count; remaining > 0; --remaining) StartDetached(run_calls(caller));
+    for (size_t remaining = running_count; remaining > 0; --remaining) {
+      Task<> calls = run_calls(caller);
+      calls.SetScope(scope);
+      StartDetached(std::move(calls));
+    }
   });
   co_await completion;
   if (exception) std::rethrow_exception(exception);

@@ -1,3 +1,4 @@
+#include "base/instrumentation.h"
 #include "gateway/copy_source.h"
 #include "gateway/date.h"
 #include "gateway/handlers.h"
@@ -22,13 +23,13 @@ WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::o
 }
 
 // `fields` are the children of an <Object> of DeleteObjects.
-Task<> DeleteListedObject(Storage& storage, const Bucket& bucket, const std::vector<Field>& fields) {
+Task<> DeleteListedObject(Context& context, const Bucket& bucket, const std::vector<Field>& fields) {
   const std::string key(FindField(fields, "Key").value_or(""));
   ValidateKey(key);
   ValidateVersionId(FindField(fields, "VersionId"));
   const WriteCondition condition =
       ParseDeleteCondition(FindField(fields, "ETag"), FindField(fields, "Size"), FindField(fields, "LastModifiedTime"));
-  co_await DeleteObject(storage, bucket, key, condition);
+  co_await DeleteObject(context.storage, context.buckets, bucket, key, condition);
 }
 
 void ValidateListedObject(const XmlElement& element) {
@@ -39,6 +40,21 @@ void ValidateListedObject(const XmlElement& element) {
   if (element.name != "Object" || !FindField(element.children, "Key") || known_count != element.children.size()) {
     throw S3Error(kMalformedXml, "<Delete> must consist of <Quiet> and of <Object> elements with one <Key> each.");
   }
+}
+
+// Reads the source once, and writes it. Throws ConditionalRequestConflict if a write of the target interferes.
+Task<Content> CopyObject(Context& context, Algorithm algorithm, bool copies_headers, bool is_self_copy) {
+  const S3Request& request = context.request;
+  const CopySource copy_source = co_await OpenCopySource(context);
+  const ObjectRecord& record = copy_source.reader->GetObject().record;
+  if (algorithm == Algorithm::kNone) algorithm = record.content.checksum.algorithm;
+  const ContentSource source{*copy_source.reader, copy_source.size, algorithm};
+  WriteCondition condition = GetWriteCondition(request);
+  if (is_self_copy && !KASKADE_PLANTED_BUG("s3_unconditional_self_copy")) {
+    condition.copied_version.emplace(copy_source.reader->GetNativeKey(), copy_source.reader->GetObject().version);
+  }
+  std::vector<Field> headers = copies_headers ? record.headers : GetStoredHeaders(request);
+  co_return co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition);
 }
 
 }  // namespace
@@ -57,21 +73,20 @@ Task<HttpResponse> HandleCopyObject(Context& context) {
   if (directive != "COPY" && directive != "REPLACE") {
     throw S3Error(kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE, not '{}'.", directive);
   }
-  Algorithm algorithm = FindRequestedAlgorithm(request);
+  const Algorithm algorithm = FindRequestedAlgorithm(request);
   const ObjectName source_name = ParseCopySource(request.FindHeader("x-amz-copy-source").value_or(""));
-  if (source_name.bucket == context.name.bucket && source_name.key == context.name.key && directive == "COPY" &&
-      algorithm == Algorithm::kNone) {
+  const bool is_self_copy = source_name.bucket == context.name.bucket && source_name.key == context.name.key;
+  if (is_self_copy && directive == "COPY" && algorithm == Algorithm::kNone) {
     throw S3Error(kInvalidRequest, "A copy of an object to itself must replace its metadata.");
   }
-  const CopySource copy_source = co_await OpenCopySource(context);
-  const ObjectRecord& record = copy_source.reader->GetObject().record;
-  if (algorithm == Algorithm::kNone) algorithm = record.content.checksum.algorithm;
-  const ContentSource source{*copy_source.reader, copy_source.size, algorithm};
-  const WriteCondition condition = GetWriteCondition(request);
-  std::vector<Field> headers = directive == "COPY" ? record.headers : GetStoredHeaders(request);
-  const Content content =
-      co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition);
-  co_return MakeCopyResponse("CopyObjectResult", content);
+  for (int attempt = 1;; ++attempt) {
+    try {
+      const Content content = co_await CopyObject(context, algorithm, directive == "COPY", is_self_copy);
+      co_return MakeCopyResponse("CopyObjectResult", content);
+    } catch (const S3Error& error) {
+      if (error.code() != kConditionalRequestConflict || attempt == kMaxAttempts) throw;
+    }
+  }
 }
 
 Task<HttpResponse> HandleDeleteObject(Context& context) {
@@ -81,13 +96,13 @@ Task<HttpResponse> HandleDeleteObject(Context& context) {
       ParseDeleteCondition(request.FindHeader("if-match"), request.FindHeader("x-amz-if-match-size"),
                            request.FindHeader("x-amz-if-match-last-modified-time"));
   const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
-  co_await DeleteObject(context.storage, bucket, context.name.key, condition);
+  co_await DeleteObject(context.storage, context.buckets, bucket, context.name.key, condition);
   co_return MakeEmptyResponse(204);
 }
 
 Task<HttpResponse> HandleDeleteObjects(Context& context) {
   const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
-  const std::string document = co_await context.body.ReadDocument();
+  const std::string document = co_await context.body.ReadDocument(context.storage.GetExecutor());
   std::vector<XmlElement> objects = ParseXml(document, "Delete");
   bool quiet = false;
   std::erase_if(objects, [&](const XmlElement& element) {
@@ -102,7 +117,7 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
   std::vector<std::optional<S3Error>> errors(objects.size());
   const auto delete_object = [&](size_t index) -> Task<> {
     try {
-      co_await DeleteListedObject(context.storage, bucket, objects[index].children);
+      co_await DeleteListedObject(context, bucket, objects[index].children);
     } catch (const S3Error& error) {
       errors[index] = error;
     }

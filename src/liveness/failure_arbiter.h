@@ -9,8 +9,9 @@
 
 namespace kaskade {
 
-// A monitor's side of failure detection: weighs the reports of nodes against its own probes. Every monitor runs one,
-// leader or not, so that a standby has the verdicts when it takes over. Does no I/O; not thread-safe.
+// A monitor's side of failure detection: a node has failed once this monitor and nodes of two racks have all been
+// unable to reach it for a timeout (docs/failure-detection.md). Every monitor runs one, leader or not, so that a
+// standby has the verdicts when it takes over. Does no I/O; not thread-safe.
 class FailureArbiter {
  public:
   // All references must outlive the result. The caller keeps `map`, the newest committed one, and the node addresses
@@ -39,7 +40,7 @@ class FailureArbiter {
   // node repeats often. A boot needs no permission.
   virtual bool MayMarkUp(NodeId node) const = 0;
 
-  // While `is_deferring`, another monitor may reach more nodes, so verdicts wait if this one hears only one rack.
+  // While `is_deferring`, another monitor may reach more nodes, so a verdict with too few witnesses waits.
   virtual void SetDeferring(bool is_deferring) = 0;
   // Whether a verdict waits for that reason. Another monitor should then lead.
   virtual bool MayBeCutOff() const = 0;

@@ -17,21 +17,13 @@ FailureDetector::FailureDetector(const LivenessOptions& options, Identity identi
       map_(map),
       network_(network),
       get_durable_sequence_(std::move(get_durable_sequence)),
-      round_trip_time_(options.lag_half_life),
       next_tick_time_(clock.now),
-      next_reception_check_time_(clock.now + options.idle_heartbeat_interval) {}
+      next_reception_check_time_(clock.now + options.GetIdleHeartbeatInterval()) {}
 
 void FailureDetector::SuspectNode(NodeId node) {
   Peer* peer = FindOrAddPeer(node);
   if (peer == nullptr || peer->probe.IsOutstanding() || !IsProbeDue(*peer)) return;
-  const TimePoint now = lag_meter_.GetRunningTime();
-  if (now < peer->reset_expiry_time) return;
-  // On an overloaded machine most requests are overdue, and probing their nodes would add to the load.
-  const int64_t cost = 1 + options_.lag_factor * lag_meter_.GetRecentLag() / options_.report_delay;
-  if (!probe_limiter_.TryAdmit(now, std::min<int64_t>(cost, 2 * options_.probe_burst) * options_.probe_refill_time)) {
-    return;
-  }
-  SendProbe(node, *peer);
+  if (probe_limiter_.TryAdmit(lag_meter_.GetRunningTime(), options_.report_delay)) SendProbe(node, *peer);
 }
 
 void FailureDetector::HandleProbe(PeerId sender, const Probe& probe) {
@@ -44,13 +36,10 @@ void FailureDetector::HandleProbeReply(NodeId sender, const ProbeReply& reply) {
   Peer* peer = FindOrAddPeer(sender);
   if (peer == nullptr || reply.heartbeat.incarnation < peer->incarnation) return;
   const TimePoint now = lag_meter_.GetRunningTime();
-  const std::optional<Duration> round_trip_time = peer->probe.HandleReply(reply, now);
-  if (!round_trip_time) return;
-  if (*round_trip_time <= options_.max_lag) round_trip_time_.Record(*round_trip_time, now);
-  peer->disconnected = false;
-  peer->has_current_connection = true;
+  if (!peer->probe.HandleReply(reply, now)) return;
+  peer->answer_time = now;
   // A live peer whose heartbeats stopped has chosen other observers.
-  if (peer->heartbeat_time && now - *peer->heartbeat_time >= options_.observer_timeout) peer->heartbeat_time.reset();
+  if (IsHeartbeatOverdue(*peer)) peer->heartbeat_time.reset();
   if (std::exchange(peer->reported, false)) {
     KASKADE_COVER("liveness.report_retracted");
     report_changed_ = true;
@@ -60,24 +49,14 @@ void FailureDetector::HandleProbeReply(NodeId sender, const ProbeReply& reply) {
 
 void FailureDetector::HandleDisconnect(NodeId node) {
   // Only observers react, so that a crash causes a constant number of reports.
-  Peer* found = FindOrAddPeer(node);
-  if (found == nullptr) return;
-  Peer& peer = *found;
-  // Refused connections do not extend the time, in case the observers have failed too.
-  const TimePoint now = lag_meter_.GetRunningTime();
-  if (now > peer.reset_expiry_time + options_.observer_timeout) peer.reset_expiry_time = now + options_.report_interval;
-  if (peer.disconnected || (!peer.heartbeat_time && !peer.probe.IsOutstanding())) return;
-  if (!peer.heartbeat_time && !std::exchange(peer.has_current_connection, true)) {
-    KASKADE_COVER("liveness.first_reset_ignored");
-    return SendProbe(node, peer);
-  }
+  Peer* peer = FindOrAddPeer(node);
+  if (peer == nullptr || !peer->heartbeat_time || peer->reported) return;
   ReadHeartbeats();  // The report carries the last sequence that the peer sent.
-  peer.disconnected = true;
-  peer.reported = true;
-  SendProbe(node, peer);
+  peer->reported = true;
+  SendProbe(node, *peer);
   report_changed_ = true;
-  next_check_time_ = now;
-  if (peer.heartbeat_time) report_time_ = {};
+  report_time_ = {};
+  next_check_time_ = lag_meter_.GetRunningTime();
 }
 
 void FailureDetector::HandleNodeChange(NodeId node) {
@@ -105,21 +84,22 @@ FailureDetector::Peer* FailureDetector::FindOrAddPeer(NodeId node) {
 }
 
 bool FailureDetector::IsMarkedDown() const {
-  return map_.epoch >= identity_.incarnation && !map_.GetNode(identity_.node).up;
+  return map_.epoch >= identity_.incarnation.value() && !map_.GetNode(identity_.node).up;
 }
 
 bool FailureDetector::MayRejoin() const {
   if (!IsMarkedDown() || observers_stale_) return false;
-  const TimePoint since = lag_meter_.GetRunningTime() - Stretch(2 * options_.heartbeat_interval);
+  const TimePoint since = lag_meter_.GetRunningTime() - options_.GetIdleHeartbeatInterval();
   const size_t reached_count = std::ranges::count_if(observers_, [&](NodeId observer) {
     const auto found = peers_.find(observer);
-    return found != peers_.end() && found->second.probe.HasAnsweredProbeSentAfter(since);
+    return found != peers_.end() && found->second.answer_time >= since;
   });
   return 2 * reached_count >= observers_.size();
 }
 
-Duration FailureDetector::Stretch(Duration timeout) const {
-  return timeout + std::max(lag_meter_.GetRecentLag(), round_trip_time_.GetValue(lag_meter_.GetRunningTime()));
+bool FailureDetector::IsHeartbeatOverdue(const Peer& peer) const {
+  return peer.heartbeat_time &&
+         lag_meter_.GetRunningTime() >= *peer.heartbeat_time + GetRepetitionTimeout(options_.heartbeat_interval);
 }
 
 Heartbeat FailureDetector::MakeHeartbeat() const {
@@ -130,7 +110,7 @@ Heartbeat FailureDetector::MakeHeartbeat() const {
 }
 
 bool FailureDetector::IsProbeDue(const Peer& peer) const {
-  return lag_meter_.GetRunningTime() >= peer.probe.GetNextSendTime(options_.probe_interval, options_.report_interval);
+  return lag_meter_.GetRunningTime() >= peer.probe.GetNextSendTime(options_.heartbeat_interval);
 }
 
 void FailureDetector::SendProbe(NodeId node, Peer& peer) {
@@ -151,12 +131,11 @@ void FailureDetector::RunTick() {
   bool observes_any = false;
   for (auto& [node, peer] : peers_) {
     observes_any |= peer.heartbeat_time.has_value();
-    const bool overdue = peer.heartbeat_time && now - *peer.heartbeat_time >= options_.observer_timeout;
-    if (overdue && !peer.probe.IsOutstanding()) SendProbe(node, peer);
+    if (IsHeartbeatOverdue(peer) && !peer.probe.IsOutstanding()) SendProbe(node, peer);
   }
   // Without heartbeats to miss, only a probe shows an idle node that it cannot receive.
   if (!observes_any && !observers_.empty() && now >= next_reception_check_time_) {
-    next_reception_check_time_ = now + options_.idle_heartbeat_interval;
+    next_reception_check_time_ = now + options_.GetIdleHeartbeatInterval();
     SuspectNode(observers_.front());
   }
   if (!IsMarkedDown()) return;
@@ -174,7 +153,7 @@ void FailureDetector::SendHeartbeats() {
   }
   for (const PeerId monitor : identity_.monitors) network_.SendDatagram(monitor, heartbeat);
   announced_sequence_ = heartbeat.durable_sequence;
-  next_monitor_heartbeat_time_ = now + options_.idle_heartbeat_interval;
+  next_monitor_heartbeat_time_ = now + options_.GetIdleHeartbeatInterval();
 }
 
 void FailureDetector::ReadHeartbeats() {
@@ -197,7 +176,7 @@ void FailureDetector::ReadHeartbeats() {
 
 TimePoint FailureDetector::CheckProbes() {
   const TimePoint now = lag_meter_.GetRunningTime();
-  const Duration report_delay = Stretch(options_.report_delay);
+  const Duration report_delay = options_.report_delay + lag_meter_.GetRecentLag();
   TimePoint next_time = kNever;
   bool any_reported = false;
   for (auto& [node, peer] : peers_) {
@@ -213,14 +192,14 @@ TimePoint FailureDetector::CheckProbes() {
   }
   if (!any_reported && !report_changed_) return next_time;
   // Changes are batched, so that a rack failure or an overload causes few messages.
-  if (now >= report_time_ + (report_changed_ ? report_delay : options_.report_interval)) SendReport();
-  return std::min(next_time, report_time_ + (report_changed_ ? report_delay : options_.report_interval));
+  if (now >= report_time_ + (report_changed_ ? report_delay : options_.heartbeat_interval)) SendReport();
+  return std::min(next_time, report_time_ + (report_changed_ ? report_delay : options_.heartbeat_interval));
 }
 
 void FailureDetector::SendReport() {
   FailureReport report;
   for (const auto& [node, peer] : peers_) {
-    if (peer.reported) report.suspicions.push_back({node, peer.incarnation, peer.durable_sequence, peer.disconnected});
+    if (peer.reported) report.suspicions.push_back({node, peer.incarnation, peer.durable_sequence});
   }
   network_.Multicast(identity_.monitors, report);
   report_time_ = lag_meter_.GetRunningTime();

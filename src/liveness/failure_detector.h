@@ -20,7 +20,7 @@ class FailureDetector {
  public:
   struct Identity {
     NodeId node = 0;
-    Epoch incarnation = 0;
+    Incarnation incarnation = 0;
     std::vector<PeerId> monitors;
   };
 
@@ -48,16 +48,16 @@ class FailureDetector {
   Duration GetRecentLag() const { return lag_meter_.GetRecentLag(); }
 
  private:
+  // SuspectNode sends this many probes at once, and then one in each `report_delay`.
+  static constexpr int kProbeBurst = 8;
+
   // A node that is up in the map. All times here are the LagMeter's running time.
   struct Peer {
-    Epoch incarnation = 0;
+    Incarnation incarnation = 0;
     Sequence durable_sequence = 0;
     std::optional<TimePoint> heartbeat_time;  // Set while this node observes the peer.
     ProbeState probe;
-    TimePoint reset_expiry_time;  // Until then the data path's suspicions are left to the peer's observers.
-    // Until then an idle connection may lead to an earlier incarnation, whose reset says nothing about this one.
-    bool has_current_connection = false;
-    bool disconnected = false;
+    TimePoint answer_time = TimePoint::min();
     bool reported = false;
   };
 
@@ -65,8 +65,8 @@ class FailureDetector {
   Peer* FindOrAddPeer(NodeId node);
   bool IsMarkedDown() const;
   bool MayRejoin() const;
-  Duration Stretch(Duration timeout) const;
   Heartbeat MakeHeartbeat() const;
+  bool IsHeartbeatOverdue(const Peer& peer) const;
   bool IsProbeDue(const Peer& peer) const;
   void SendProbe(NodeId node, Peer& peer);
   void RunTick();
@@ -87,7 +87,6 @@ class FailureDetector {
   std::vector<NodeId> observers_;
   bool observers_stale_ = true;
   Epoch newest_epoch_ = 0;
-  DecayingMaximum round_trip_time_;
 
   TimePoint next_tick_time_;
   TimePoint next_reception_check_time_;
@@ -95,7 +94,7 @@ class FailureDetector {
   TimePoint next_monitor_heartbeat_time_;
   Sequence announced_sequence_ = 0;
   TimePoint echo_time_ = lag_meter_.GetRunningTime();
-  RateLimiter probe_limiter_{(options_.probe_burst - 1) * options_.probe_refill_time};
+  RateLimiter probe_limiter_{(kProbeBurst - 1) * options_.report_delay};
   TimePoint report_time_;
   bool report_changed_ = false;
 };

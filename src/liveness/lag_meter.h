@@ -33,7 +33,7 @@ class DecayingMaximum {
 };
 
 // Measures how late an actor is polled, and keeps a running time that stands still while it is later than it recently
-// was. Timeouts count running time, so a process that is suddenly starved or suspended does not blame its peers.
+// was. Timeouts count running time, so a process that is suddenly starved or suspended does not report its peers.
 class LagMeter {
  public:
   LagMeter(const LivenessOptions& options, const Clock& clock)

@@ -18,6 +18,8 @@ constexpr NodeId kVictim = 1;
 constexpr PeerId kVictimPeer = {Role::kNode, kVictim};
 constexpr PeerId kMonitor = LivenessTestCluster::kMonitor;
 
+auto IsBetween(Duration min, Duration max) { return testing::AllOf(testing::Ge(min), testing::Le(max)); }
+
 struct Shape {
   NodeId node_count = 0;
   uint32_t rack_count = 0;
@@ -57,17 +59,24 @@ TEST_P(LivenessTest, IdleClusterSendsAlmostOnlyDatagrams) {
   EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
 }
 
-TEST_P(LivenessTest, CrashNeedsNoTimeout) {
+TEST_P(LivenessTest, CrashIsMarkedAfterTheShortTimeout) {
   cluster_.Crash(kVictim);
-  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 3ms);
+  EXPECT_THAT(cluster_.RunUntilMarked(kVictim, false), IsBetween(200ms, 230ms));
   cluster_.RunFor(5s);
   EXPECT_THAT(cluster_.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
 }
 
-TEST_P(LivenessTest, CrashVerdictDoesNotWaitForResetOfMonitor) {
-  cluster_.is_reachable = [](PeerId from, PeerId to) { return std::set{from, to} != std::set{kMonitor, kVictimPeer}; };
+TEST_P(LivenessTest, CrashOfOneOfTwoVotersNeedsNoTimeout) {
+  cluster_.AddTwoVoterGroups();
   cluster_.Crash(kVictim);
-  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 3ms);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 6ms);
+}
+
+TEST_P(LivenessTest, SilenceOfOneOfTwoVotersHasTheShortTimeout) {
+  cluster_.AddTwoVoterGroups();
+  cluster_.GetNode(kVictim).suspended_until = kNever;
+  SendHintsAbout(kVictim);
+  EXPECT_THAT(cluster_.RunUntilMarked(kVictim, false), IsBetween(250ms, 300ms));
 }
 
 TEST_P(LivenessTest, ResetsOfLiveNodeAtDifferentTimesAreNoCrash) {
@@ -87,7 +96,7 @@ TEST_P(LivenessTest, CrashOfAllNodesIsDetectedWithoutWitnesses) {
 
 TEST_P(LivenessTest, ObserversDetectPausedIdleNode) {
   cluster_.GetNode(kVictim).suspended_until = cluster_.clock.now + 10s;
-  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1s);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1800ms);
   EXPECT_LE(cluster_.RunUntilMarked(kVictim, true), 11s);
   cluster_.RunFor(5s);
   EXPECT_THAT(cluster_.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
@@ -96,13 +105,13 @@ TEST_P(LivenessTest, ObserversDetectPausedIdleNode) {
 TEST_P(LivenessTest, TrafficShortensDetectionOfPausedNode) {
   cluster_.GetNode(kVictim).suspended_until = kNever;
   SendHintsAbout(kVictim);
-  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 110ms);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1100ms);
 }
 
 TEST_P(LivenessTest, LostProbesAreRepeatedWithinTheTimeout) {
   cluster_.is_reachable = [](PeerId, PeerId to) { return to != kVictimPeer; };
-  cluster_.SendHint(0, kVictim);
-  cluster_.RunFor(cluster_.options.report_delay + cluster_.options.probe_timeout / 2);
+  SendHintsAbout(kVictim);
+  cluster_.RunFor(cluster_.options.failure_timeout - cluster_.options.heartbeat_interval);
   Heal();
   cluster_.RunFor(5s);
   EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
@@ -114,23 +123,23 @@ TEST_P(LivenessTest, HintsAboutHealthyNodeAreNotBelieved) {
   EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
 }
 
-TEST_P(LivenessTest, NodeThatCannotReceiveIsMarkedDownInsteadOfThoseItAccuses) {
+TEST_P(LivenessTest, NodeThatCannotReceiveIsMarkedDownInsteadOfThoseItReports) {
   cluster_.is_reachable = [](PeerId, PeerId to) { return to != kVictimPeer; };
-  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1500ms);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 8500ms);
   ExpectOneOutage();
 }
 
 TEST_P(LivenessTest, NodeThatCannotSendIsMarkedDownOnce) {
   cluster_.is_reachable = [](PeerId from, PeerId) { return from != kVictimPeer; };
   SendHintsAbout(kVictim);
-  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 110ms);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1100ms);
   ExpectOneOutage();
 }
 
 TEST_P(LivenessTest, NodeThatReachesOnlyTheMonitorIsMarkedDownOnce) {
   cluster_.is_reachable = [](PeerId from, PeerId to) { return to != kVictimPeer || from == kMonitor; };
   SendHintsAbout(kVictim);
-  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 160ms);
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 6100ms);
   ExpectOneOutage();
 }
 
@@ -144,7 +153,7 @@ TEST_P(LivenessTest, ShortLossOfAllTrafficBetweenNodesMarksNobodyDown) {
       }
     }
   };
-  cluster_.RunFor(300ms);
+  cluster_.RunFor(4500ms);
   Heal();
   cluster_.RunFor(5s);
   EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
@@ -156,7 +165,7 @@ TEST_P(LivenessTest, NodeThatOnlyTheMonitorCannotReachStaysUp) {
   EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
 }
 
-TEST_P(LivenessTest, OneAccuserCannotMarkHealthyNodesDown) {
+TEST_P(LivenessTest, OneReporterCannotMarkHealthyNodesDown) {
   FailureReport report;
   for (NodeId node = 0; node < GetParam().node_count; ++node) report.suspicions.push_back({node, 1, 0, true});
   cluster_.before_step = [&] { cluster_.GetNode(kVictim).Send(kMonitor, report); };
@@ -164,7 +173,7 @@ TEST_P(LivenessTest, OneAccuserCannotMarkHealthyNodesDown) {
   EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
 }
 
-TEST_P(LivenessTest, IsolatedMonitorAccusesNobody) {
+TEST_P(LivenessTest, IsolatedMonitorMarksNobodyDown) {
   cluster_.is_reachable = [](PeerId from, PeerId to) { return from != kMonitor && to != kMonitor; };
   cluster_.RunFor(10s);
   Heal();
@@ -172,22 +181,23 @@ TEST_P(LivenessTest, IsolatedMonitorAccusesNobody) {
   EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
 }
 
-TEST_P(LivenessTest, SuspendedMonitorAccusesNobody) {
-  cluster_.GetNode(kVictim).suspended_until = cluster_.clock.now + 60ms;
+TEST_P(LivenessTest, SuspendedMonitorMarksNobodyDown) {
+  cluster_.GetNode(kVictim).suspended_until = cluster_.clock.now + 900ms;
   SendHintsAbout(kVictim);
-  cluster_.RunFor(40ms);
+  cluster_.RunFor(800ms);
   cluster_.GetProcess(kMonitor).suspended_until = cluster_.clock.now + 10s;
   cluster_.RunFor(15s);
   EXPECT_THAT(cluster_.down_mark_counts, IsEmpty());
 }
 
-TEST_P(LivenessTest, TimeoutsStretchUnderOverloadAndStillDetectFailure) {
-  // Every process is repeatedly descheduled, for up to four times the probe timeout.
+TEST_P(LivenessTest, TimeoutsGrowUnderOverloadAndStillDetectFailure) {
+  // Every process is repeatedly descheduled, for up to four times the timeout.
+  cluster_.AddTwoVoterGroups();
   std::mt19937 random(1);
   const TimePoint start = cluster_.clock.now;
   cluster_.before_step = [&] {
     const TimePoint now = cluster_.clock.now;
-    const Duration max_delay = std::min<Duration>((now - start) / 4, 4 * cluster_.options.probe_timeout);
+    const Duration max_delay = std::min<Duration>((now - start) / 4, 4 * cluster_.options.short_failure_timeout);
     for (NodeId node = 0; node <= GetParam().node_count; ++node) {
       auto& process = cluster_.GetProcess(node < GetParam().node_count ? MakeNodePeer(node) : kMonitor);
       if (now > process.suspended_until) process.suspended_until = now + max_delay * (random() % 100) / 100;
@@ -226,24 +236,26 @@ TEST(IdleNodeTest, EveryNodeThatCannotReceiveIsDetected) {
   LivenessTestCluster cluster(60, 6);
   for (NodeId node = 0; node < 60; ++node) {
     cluster.is_reachable = [node](PeerId, PeerId to) { return to != MakeNodePeer(node); };
-    EXPECT_LE(cluster.RunUntilMarked(node, false), 2s) << node;
+    EXPECT_LE(cluster.RunUntilMarked(node, false), 8500ms) << node;
     cluster.is_reachable = [](PeerId, PeerId) { return true; };
     cluster.RunUntilMarked(node, true);
   }
 }
 
-TEST(RepeatedPauseTest, ResumedNodesDoNotStretchTimeoutsOfOthers) {
+TEST(RepeatedPauseTest, ResumedNodesDoNotExtendTimeoutsOfOthers) {
   LivenessTestCluster cluster(24, 4);
+  cluster.AddTwoVoterGroups();
   for (NodeId node = 0; node < 12; ++node) {
     cluster.GetNode(node).suspended_until = cluster.clock.now + 400ms;
     for (NodeId receiver = 20; receiver < 24; ++receiver) cluster.SendHint(receiver, node);
-    EXPECT_LE(cluster.RunUntilMarked(node, false), 110ms) << node;
+    EXPECT_LE(cluster.RunUntilMarked(node, false), 300ms) << node;
     cluster.RunFor(1s);
   }
 }
 
 TEST(HealedPartitionTest, ResetsOfStaleConnectionsAreNoCrash) {
   LivenessTestCluster cluster(24, 4);
+  cluster.AddTwoVoterGroups();
   cluster.GetNode(kVictim).suspended_until = cluster.clock.now + 3s;
   cluster.RunUntilMarked(kVictim, false);
   cluster.RunUntilMarked(kVictim, true);
@@ -255,6 +267,7 @@ TEST(HealedPartitionTest, ResetsOfStaleConnectionsAreNoCrash) {
 
 TEST(RebootedMachineTest, ResetsOfConnectionsToTheOldProcessAreNoCrash) {
   LivenessTestCluster cluster(24, 4);
+  cluster.AddTwoVoterGroups();
   cluster.GetNode(kVictim).suspended_until = kNever;
   cluster.RunUntilMarked(kVictim, false);
   cluster.Reboot(kVictim);
@@ -263,57 +276,77 @@ TEST(RebootedMachineTest, ResetsOfConnectionsToTheOldProcessAreNoCrash) {
   cluster.RunFor(2s);
   EXPECT_THAT(cluster.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
   cluster.Crash(kVictim);
-  EXPECT_LE(cluster.RunUntilMarked(kVictim, false), 5ms);
+  EXPECT_LE(cluster.RunUntilMarked(kVictim, false), 6ms);
 }
 
 TEST(RebootedMachineTest, ResetsOfLongIdleConnectionsAreNoCrash) {
   LivenessTestCluster cluster(24, 4);
+  cluster.AddTwoVoterGroups();
   cluster.Reboot(kVictim);
   cluster.RunFor(30s);
   const std::vector<NodeId> observers = ChooseObservers(cluster.map, kVictim, cluster.options.observer_count);
   for (NodeId node = 0; node < 24; ++node) {
     if (Contains(observers, node)) continue;
     cluster.SendHint(node, kVictim);
-    cluster.ResetConnection(node, kVictim);
+    cluster.ResetConnection(MakeNodePeer(node), kVictimPeer);
   }
   cluster.RunFor(2s);
   EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
 }
 
-// Returns the time to detect a node that goes silent `quiet_time` after nodes of `slow_rack_count` other racks took 50
-// ms to answer.
-Duration MeasureDetectionBesideSlowRacks(NodeId slow_rack_count, Duration quiet_time = {}) {
-  constexpr NodeId kRackCount = 30;
-  LivenessTestCluster cluster(4 * kRackCount, kRackCount);
-  for (NodeId node = 0; node < 2 * kRackCount; ++node) {
-    if (node % kRackCount < kRackCount - slow_rack_count) continue;
-    cluster.GetNode(node).suspended_until = cluster.clock.now + 50ms;
-    cluster.GetNode(0).Send(kMonitor, FailureReport{{{node, 1, 0, false}}});
-    cluster.RunFor(55ms);
+// Stands for traffic among all nodes, in which every request is overdue.
+void SendRandomHints(LivenessTestCluster& cluster) {
+  cluster.before_step = [&cluster, random = std::mt19937(1)]() mutable {
+    for (int hint = 0; hint < 4; ++hint) {
+      const NodeId receiver = random() % cluster.map.nodes.size();
+      cluster.SendHint(receiver, random() % cluster.map.nodes.size());
+    }
+  };
+}
+
+// The parameter is the one-way delay of all messages from and to rack 0.
+class DelayedRackTest : public testing::TestWithParam<Duration> {
+ protected:
+  DelayedRackTest() {
+    SendRandomHints(cluster_);
+    cluster_.get_delay = [](PeerId from, PeerId to) {
+      const auto is_delayed = [](PeerId peer) { return peer != kMonitor && peer.id % 6 == 0; };
+      return is_delayed(from) || is_delayed(to) ? GetParam() : 1ms;
+    };
   }
-  cluster.RunFor(quiet_time);
+
+  LivenessTestCluster cluster_{24, 6};
+};
+INSTANTIATE_TEST_SUITE_P(Delays, DelayedRackTest, testing::Values(20ms, 50ms, 100ms, 200ms, 400ms));
+
+TEST_P(DelayedRackTest, StaysUpAndDelaysNoOtherMark) {
+  cluster_.RunFor(15s);
+  cluster_.GetNode(kVictim).suspended_until = kNever;
+  EXPECT_LE(cluster_.RunUntilMarked(kVictim, false), 1500ms);
+  EXPECT_THAT(cluster_.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
+}
+
+TEST_P(DelayedRackTest, IsMarkedDownAtMostOnceWithTheShortTimeout) {
+  cluster_.AddTwoVoterGroups();
+  cluster_.RunFor(30s);
+  for (const auto& [node, count] : cluster_.down_mark_counts) EXPECT_TRUE(node % 6 == 0 && count == 1) << node;
+}
+
+TEST(DelayedMonitorTest, MarksOnlyTheFailedNodeDown) {
+  LivenessTestCluster cluster(24, 6);
+  SendRandomHints(cluster);
+  cluster.get_delay = [](PeerId from, PeerId to) { return from == kMonitor || to == kMonitor ? 400ms : 1ms; };
   cluster.GetNode(kVictim).suspended_until = kNever;
-  cluster.SendHint(2, kVictim);
-  const Duration time = cluster.RunUntilMarked(kVictim, false);
+  cluster.RunFor(5s);
   EXPECT_THAT(cluster.down_mark_counts, ElementsAre(Pair(kVictim, 1)));
-  return time;
 }
 
-TEST(SlowRackTest, OnlyManySlowRacksStretchTimeoutsOfOthers) {
-  EXPECT_LE(MeasureDetectionBesideSlowRacks(4), 110ms);
-  EXPECT_GE(MeasureDetectionBesideSlowRacks(5), 180ms);
-}
-
-TEST(SlowRackTest, QuickWitnessesLimitTheStretchOfAPastOverload) {
-  EXPECT_LE(MeasureDetectionBesideSlowRacks(10, 300ms), 210ms);
-}
-
-TEST(RackFailureTest, MonitorThatIsBrieflyCutOffWithItsRackAccusesNobody) {
+TEST(RackFailureTest, MonitorThatIsBrieflyCutOffWithItsRackMarksNobodyDown) {
   LivenessTestCluster cluster(60, 6);
   const auto is_inside = [](PeerId peer) { return peer == kMonitor || peer.id % 6 == 0; };
   cluster.is_reachable = [&](PeerId from, PeerId to) { return is_inside(from) == is_inside(to); };
   for (NodeId node = 1; node < 6; ++node) cluster.SendHint(0, node);
-  cluster.RunFor(300ms);
+  cluster.RunFor(2500ms);
   cluster.is_reachable = [](PeerId, PeerId) { return true; };
   cluster.RunFor(5s);
   EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
@@ -343,78 +376,53 @@ TEST(RackFailureTest, TwoSilentRacksOfThreeAreDetected) {
   for (NodeId node = 0; node < 12; ++node) {
     if (node % 3 != 0) cluster.GetNode(node).suspended_until = kNever;
   }
-  cluster.RunFor(3s);
+  cluster.RunFor(7s);
   EXPECT_EQ(cluster.down_mark_counts.size(), 8);
 }
 
-TEST(PacketLossTest, MonitorRepeatsLostProbesWithinItsTimeout) {
+TEST(PacketLossTest, RetransmissionTimeoutsMarkNobodyDown) {
   LivenessTestCluster cluster(24, 4);
-  int lost_count = 0;
-  cluster.is_reachable = [&](PeerId from, PeerId to) {
-    return to != kVictimPeer || (from == kMonitor && ++lost_count > 2);
+  SendRandomHints(cluster);
+  // Each transmission is lost with a probability of 10%, and TCP doubles its timeout of 200 ms.
+  cluster.get_delay = [random = std::mt19937(2)](PeerId, PeerId) mutable {
+    Duration delay = 1ms;
+    for (Duration timeout = 200ms; random() % 10 == 0; timeout *= 2) delay += timeout;
+    return delay;
   };
-  for (const NodeId witness : {0, 2}) cluster.SendHint(witness, kVictim);
-  cluster.RunFor(100ms);
-  EXPECT_GT(lost_count, 2);
+  cluster.RunFor(120s);
   EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
 }
 
-// The connections of `reporters` to `suspect` stall for `duration`.
-void StallConnections(LivenessTestCluster& cluster, const std::vector<NodeId>& reporters, NodeId suspect,
-                      Duration duration) {
-  for (Duration time{}; time < duration; time += 100ms) {
-    for (const NodeId reporter : reporters) cluster.GetNode(reporter).Send(kMonitor, FailureReport{{{suspect, 1}}});
-    cluster.RunFor(100ms);
-  }
-  for (const NodeId reporter : reporters) cluster.GetNode(reporter).Send(kMonitor, FailureReport{});
+TEST(RackFailureTest, OneWitnessSufficesWhileOnlyTwoRacksAreUp) {
+  LivenessTestCluster cluster(12, 3);
+  cluster.AddTwoVoterGroups();
+  for (NodeId node = 0; node < 12; node += 3) cluster.Crash(node);
+  cluster.RunFor(2s);
+  cluster.Crash(kVictim);
+  EXPECT_LE(cluster.RunUntilMarked(kVictim, false), 6ms);
 }
 
-TEST(PacketLossTest, StallsOfUnrelatedConnectionsDelayThePartitionedVerdict) {
-  LivenessTestCluster cluster(12, 3);
-  StallConnections(cluster, {3}, 4, 200ms);
-  StallConnections(cluster, {5}, 6, 600ms);
-  StallConnections(cluster, {0, 2}, kVictim, 1400ms);
-  EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
-  StallConnections(cluster, {0, 2}, kVictim, 5s);
-  EXPECT_THAT(cluster.down_mark_counts, ElementsAre(testing::Key(kVictim)));
-}
-
-TEST(PacketLossTest, LongRoundTripsDelayThePartitionedVerdictBeforeAnyStallHasEnded) {
-  LivenessTestCluster cluster(12, 3);
-  for (const NodeId node : {4, 5}) {
-    cluster.GetNode(node).suspended_until = cluster.clock.now + 60ms;
-    StallConnections(cluster, {3}, node, 100ms);
-  }
-  StallConnections(cluster, {0, 2}, kVictim, 1100ms);
-  EXPECT_THAT(cluster.down_mark_counts, IsEmpty());
-}
-
-TEST(PacketLossTest, StallsOfOneNodeDoNotStretchTimeoutsOfOthers) {
-  LivenessTestCluster cluster(12, 3);
-  for (const NodeId peer : {4, 5, 7}) {
-    StallConnections(cluster, {3}, peer, 200ms);
-    StallConnections(cluster, {peer}, 3, 200ms);
-  }
+TEST(IdleNodeTest, NodeThatFailsWithItsObserversIsDetected) {
+  LivenessTestCluster cluster(60, 6);
+  for (const NodeId observer : ChooseObservers(cluster.map, kVictim, 3)) cluster.Crash(observer);
   cluster.GetNode(kVictim).suspended_until = kNever;
-  cluster.SendHint(0, kVictim);
-  EXPECT_LE(cluster.RunUntilMarked(kVictim, false), 110ms);
+  EXPECT_LE(cluster.RunUntilMarked(kVictim, false), 4s);
 }
 
 TEST(RackFailureTest, CrashedRackIsOneEpoch) {
   LivenessTestCluster cluster(1200, 30);
   for (NodeId node = 0; node < 1200; node += 30) cluster.Crash(node);
   cluster.message_count = 0;
-  cluster.RunFor(100ms);
+  cluster.RunFor(230ms);
   EXPECT_EQ(cluster.down_mark_counts.size(), 40);
   EXPECT_EQ(cluster.map.epoch, 2);
-  EXPECT_LE(cluster.message_count, 40 * 10);
+  EXPECT_LE(cluster.message_count, 40 * 30);
 }
 
-TEST(RackFailureTest, OneSuspectRevealsTheWholeSilentRack) {
+TEST(RackFailureTest, SilentIdleRackIsDetected) {
   LivenessTestCluster cluster(240, 6);
   for (NodeId node = 0; node < 240; node += 6) cluster.GetNode(node).suspended_until = kNever;
-  cluster.SendHint(1, 0);
-  cluster.RunFor(200ms);
+  cluster.RunFor(2s);
   EXPECT_EQ(cluster.down_mark_counts.size(), 40);
 }
 
@@ -424,10 +432,7 @@ TEST(RackFailureTest, SmallerSideOfPartitionIsMarkedDown) {
   cluster.is_reachable = [&](PeerId from, PeerId to) {
     return from == kMonitor || to == kMonitor || is_inside(from) == is_inside(to);
   };
-  std::mt19937 random(1);
-  cluster.before_step = [&] {
-    for (int hint = 0; hint < 4; ++hint) cluster.SendHint(random() % 80, random() % 80);
-  };
+  SendRandomHints(cluster);
   cluster.RunFor(20s);
   for (NodeId node = 0; node < 80; ++node) EXPECT_NE(cluster.map.nodes[node].up, is_inside(MakeNodePeer(node))) << node;
 }

@@ -31,11 +31,10 @@ class ProbeState {
   Duration GetSilence(TimePoint now) const { return now - unanswered_since_.value_or(now); }
   bool HasAnsweredProbeSentAfter(TimePoint time) const { return answered_send_time_ >= time; }
 
-  // Returns when to send the next probe: `interval` after an answered one, and otherwise after `retry_interval`, or
-  // less often as the silence grows.
-  TimePoint GetNextSendTime(Duration interval, Duration retry_interval) const {
+  // Returns when to send the next probe: `interval` after the last one, or up to 5 times that as the silence grows.
+  TimePoint GetNextSendTime(Duration interval) const {
     if (!unanswered_since_) return last_send_time_ + interval;
-    return last_send_time_ + std::clamp((last_send_time_ - *unanswered_since_) / 4, retry_interval, 5 * retry_interval);
+    return last_send_time_ + std::clamp((last_send_time_ - *unanswered_since_) / 4, interval, 5 * interval);
   }
 
  private:

@@ -16,7 +16,7 @@
 
 namespace kaskade {
 
-// Time advances in steps of 1 ms, which is also the network delay. The monitor commits each verdict at once.
+// Time advances in steps of 1 ms, which is also the default network delay. The monitor commits each verdict at once.
 class LivenessTestCluster {
  public:
   static constexpr PeerId kMonitor = {Role::kMonitor, 0};
@@ -32,11 +32,10 @@ class LivenessTestCluster {
     void Send(PeerId peer, Message message) override {
       ++cluster_.message_count;
       if (!cluster_.is_reachable(self_, peer)) return;
-      if (cluster_.GetProcess(peer).crashed) {
-        cluster_.in_flight_.push_back({self_, {peer, std::nullopt}});
-      } else {
-        cluster_.in_flight_.push_back({peer, {self_, std::move(message)}});
-      }
+      if (cluster_.GetProcess(peer).crashed) return cluster_.ResetConnection(self_, peer);
+      TimePoint& arrival_time = arrival_times_[peer];  // A connection keeps the order.
+      arrival_time = std::max(arrival_time, cluster_.clock.now + cluster_.get_delay(self_, peer));
+      cluster_.in_flight_.insert({arrival_time, {peer, {self_, std::move(message)}}});
     }
     void SendDatagram(PeerId peer, const Message& message) override {
       if (cluster_.is_reachable(self_, peer)) cluster_.GetProcess(peer).datagrams_.push_back({self_, message});
@@ -59,6 +58,7 @@ class LivenessTestCluster {
     const PeerId self_;
     std::vector<Event> inbox_;
     std::vector<Datagram> datagrams_;
+    std::map<PeerId, TimePoint> arrival_times_;
     TimePoint deadline_;
   };
 
@@ -85,23 +85,26 @@ class LivenessTestCluster {
 
   void Crash(NodeId node) {
     GetNode(node).crashed = true;
-    if (is_reachable(MakeNodePeer(node), kMonitor))
-      in_flight_.push_back({kMonitor, {MakeNodePeer(node), std::nullopt}});
+    if (is_reachable(MakeNodePeer(node), kMonitor)) ResetConnection(kMonitor, MakeNodePeer(node));
     ResetPeerConnections(node);
   }
 
   // Tells every node that its connection to `node` was reset.
   void ResetPeerConnections(NodeId node) {
-    for (NodeId owner = 0; owner < nodes_.size(); ++owner) ResetConnection(owner, node);
+    for (NodeId owner = 0; owner < nodes_.size(); ++owner) ResetConnection(MakeNodePeer(owner), MakeNodePeer(node));
   }
 
-  void ResetConnection(NodeId owner, NodeId peer) {
-    in_flight_.push_back({MakeNodePeer(owner), {MakeNodePeer(peer), std::nullopt}});
+  void ResetConnection(PeerId owner, PeerId peer) { in_flight_.insert({clock.now, {owner, {peer, std::nullopt}}}); }
+
+  // Makes every node a voter of a group that rule T cannot restore.
+  void AddTwoVoterGroups() {
+    for (NodeId node = 1; node < map.nodes.size(); ++node) map.groups.push_back({.voters = {{node - 1, 1}, {node, 1}}});
+    PublishMap();
   }
 
   // Replaces the process of `node`, and marks its new incarnation up.
   void Reboot(NodeId node) {
-    map.nodes[node].incarnation = map.epoch + 1;
+    map.nodes[node].incarnation = Incarnation(map.epoch + 1);
     map.nodes[node].up = true;
     nodes_[node] = std::make_unique<Process>(*this, MakeNodePeer(node));
     StartDetector(node);
@@ -137,6 +140,8 @@ class LivenessTestCluster {
   ClusterMap map;
   std::unique_ptr<FailureArbiter> arbiter;
   std::function<bool(PeerId from, PeerId to)> is_reachable = [](PeerId, PeerId) { return true; };
+  // Of messages on connections. Datagrams arrive at once.
+  std::function<Duration(PeerId from, PeerId to)> get_delay = [](PeerId, PeerId) { return 1ms; };
   std::function<void()> before_step = [] {};
   std::map<NodeId, int> down_mark_counts;
   size_t message_count = 0;
@@ -152,8 +157,10 @@ class LivenessTestCluster {
 
   void RunStep() {
     clock.now += 1ms;
-    for (auto& [receiver, event] : std::exchange(in_flight_, {}))
+    while (!in_flight_.empty() && in_flight_.begin()->first <= clock.now) {
+      auto [receiver, event] = std::move(in_flight_.extract(in_flight_.begin()).mapped());
       GetProcess(receiver).inbox_.push_back(std::move(event));
+    }
     before_step();
     for (const auto& process : nodes_) {
       if (IsRunnable(*process)) RunNode(*process);
@@ -205,7 +212,7 @@ class LivenessTestCluster {
 
   Process monitor_;
   std::vector<std::unique_ptr<Process>> nodes_;
-  std::vector<std::pair<PeerId, Process::Event>> in_flight_;
+  std::multimap<TimePoint, std::pair<PeerId, Process::Event>> in_flight_;
 };
 
 }  // namespace kaskade

@@ -1,6 +1,8 @@
 #include "map/cluster_map.h"
 
 #include "base/checksum.h"
+#include "map/map_limits.h"
+#include "map/quorum.h"
 
 namespace kaskade {
 
@@ -37,7 +39,7 @@ bool ClusterMap::AreTargetsLiveVoters(const GroupRow& row) const {
 }
 
 bool ClusterMap::CanEverPeer(const GroupRow& row) const {
-  return std::ranges::count_if(row.voters, [&](Member voter) { return !IsCurrent(voter); }) <= 1;
+  return IsBlockingSet(std::ranges::count_if(row.voters, [&](Member voter) { return IsCurrent(voter); }), row);
 }
 
 bool ClusterMap::HasLostLineageSource(const GroupRow& row) const {
@@ -50,7 +52,7 @@ GroupId ClusterMap::GetGroupOfKey(std::string_view key) const {
 
 bool ClusterMap::ApplyDelta(const MapDelta& delta) {
   const bool is_snapshot = delta.base_epoch == 0;
-  if (delta.epoch <= epoch || (!is_snapshot && delta.base_epoch != epoch)) return false;
+  if (delta.epoch <= epoch || (!is_snapshot && delta.base_epoch != epoch) || !IsValidDelta(*this, delta)) return false;
   if (is_snapshot) {
     nodes.assign(delta.nodes.size(), {});
     groups.assign(delta.rows.size(), {});

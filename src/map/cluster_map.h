@@ -27,8 +27,8 @@ struct NodeRecord {
   std::string address;  // "host:port", for TCP and UDP. Empty if this ID is unused.
   std::string rack;
   uint32_t weight = 0;
-  uint32_t generation = 0;  // Of its store; starts at 1.
-  Epoch incarnation = 0;    // The epoch of its latest boot.
+  uint32_t generation = 0;      // Of its store; starts at 1.
+  Incarnation incarnation = 0;  // The epoch of its latest boot.
   bool up = false;
   bool in = false;       // Placement may choose it as a target.
   bool evicted = false;  // It has been down for so long that primaries drop it from their voters.
@@ -39,8 +39,8 @@ struct NodeRecord {
 };
 
 struct GroupRow {
-  Epoch version = 0;                 // The epoch of the row's latest change.
-  Epoch term = 0;                    // The epoch in which `primary` was appointed.
+  RowVersion version = 0;            // The epoch of the row's latest change.
+  Term term = 0;                     // The epoch in which `primary` was appointed.
   Member primary;                    // One of `voters`. It leads only if its incarnation is at most `term`.
   VoterSet voters;                   // 2 or 3, in succession order.
   TargetSet targets;                 // Where the group should be. A target that is up and is not a voter is a learner.
@@ -78,10 +78,8 @@ struct ClusterSettings {
   uint32_t inline_limit = 128 * 1024;  // Larger payloads are staged as blobs (rule L).
   uint64_t recovery_bytes_per_s = 0;   // Limit for what one node pulls; 0 leaves the rate to the node's pacing.
   bool maintenance = false;            // No data moves because of down nodes.
-  // If not 0, a primary answers primary reads alone for this time after a quorum confirmed its term, which saves one
-  // round trip and 2 to 4 messages a read. Off by default: every new primary must wait out the lease, and safety then
-  // depends on clock rates. Turn it on where failover time matters less than the cost of reads (journal/reads.md).
-  // Fixed for the life of a cluster.
+  // Set only by release 0244dab, whose primaries may hold a lease of this length. A new primary waits for that long.
+  // The monitors clear it once every node is upgraded.
   uint32_t read_lease_us = 0;
 
   bool operator==(const ClusterSettings&) const = default;
@@ -139,7 +137,7 @@ struct ClusterMap {
   // Group g owns the g-th of `groups.size()` equal ranges of HashKey. Requires: `groups` is not empty.
   GroupId GetGroupOfKey(std::string_view key) const;
 
-  // Applies `delta` and returns true, unless it is not newer or does not follow `epoch`.
+  // Applies `delta` and returns true, unless it is not newer, does not follow `epoch` or fails IsValidDelta.
   bool ApplyDelta(const MapDelta& delta);
   MapDelta MakeSnapshot() const;
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <ranges>
 #include <set>
 
 namespace kaskade {
@@ -141,6 +142,25 @@ TEST(PlacementTest, BoundsPeersAndSpreadsSuccessors) {
     EXPECT_LE(node_peers.size(), 45);
   }
   for (const double count : CountInSlots(nodes.size(), groups, 1, 1)) EXPECT_NEAR(count, 20, 5);
+}
+
+TEST(PlacementTest, RebuildsALostNodeOnManyNodesAtOnce) {
+  std::vector<PlacementNode> nodes = MakeNodes(1200, 30);
+  std::vector<TargetSet> groups = PlaceGroups(nodes, 20000, 7);
+  for (NodeId lost = 0; lost < 30; ++lost) {
+    const std::vector<TargetSet> before = groups;
+    nodes[lost].weight = 0;
+    RebalanceFully(nodes, groups);
+    std::map<NodeId, int> received_counts;
+    std::map<NodeId, int> source_counts;  // Each of those groups has 2 sources.
+    for (GroupId group = 0; group < groups.size(); ++group) {
+      if (!Contains(before[group], lost)) continue;
+      for (const NodeId node : groups[group]) ++(Contains(before[group], node) ? source_counts : received_counts)[node];
+    }
+    EXPECT_EQ(std::ranges::max(received_counts | std::views::values), 1) << lost;
+    EXPECT_LE(std::ranges::max(source_counts | std::views::values), 6) << lost;
+    EXPECT_GE(source_counts.size(), 28) << lost;
+  }
 }
 
 TEST(PlacementTest, FollowsWeights) {

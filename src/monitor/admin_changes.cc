@@ -13,7 +13,7 @@ namespace {
 void RetireStore(EpochBuilder& builder, NodeId node) {
   NodeRecord& record = builder.EditNode(node);
   ++record.generation;
-  record.incarnation = builder.GetEpoch();
+  record.incarnation = Incarnation(builder.GetEpoch());
   record.slow = record.full = false;
   NodeLedger& ledger = builder.EditLedger(node);
   ledger = {.out_while_down = ledger.out_while_down, .is_joining = ledger.is_joining};
@@ -25,7 +25,7 @@ bool IsPlanCurrent(const EpochBuilder& builder, const GroupRow& row, const Linea
   const auto is_unchanged = [&](NodeId node) {
     const NodeRecord& record = builder.GetBase().map.GetNode(node);
     const bool is_given_up = builder.GetLedger(node).store_id == 0;
-    return record.incarnation <= plan.epoch && (record.up || is_given_up);
+    return record.incarnation.value() <= plan.epoch && (record.up || is_given_up);
   };
   return plan.row_version == row.version && std::ranges::all_of(ListMemberNodes(row), is_unchanged);
 }
@@ -52,7 +52,7 @@ Status ChangeMembership(EpochBuilder& builder, const std::vector<NodeId>& added,
 }
 
 Status RemoveNodes(EpochBuilder& builder, const std::vector<NodeId>& nodes) {
-  KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(builder.GetBase().map, nodes));
+  KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(builder.GetBase(), nodes));
   for (const NodeId node : nodes) {
     if (builder.GetNode(node).address.empty()) continue;
     if (builder.GetNode(node).up) return MakeError(StatusCode::kConditionFailed, "node {} is up; stop it first", node);
@@ -82,7 +82,8 @@ Status DeclareLost(EpochBuilder& builder, const std::vector<Member>& lost,
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     const auto plan = plans.find(group);
-    if (builder.CanEverPeer(row) && (plan == plans.end() || !builder.HasLostLineageSource(row))) continue;
+    const bool lacks_history = plan != plans.end() && (plan->second.lacks_history || builder.HasLostLineageSource(row));
+    if (builder.CanEverPeer(row) && !lacks_history) continue;
     if (plan == plans.end() || !IsPlanCurrent(builder, row, plan->second)) {
       return MakeError(StatusCode::kConditionFailed, "group {} has changed since it was inspected; try again", group);
     }

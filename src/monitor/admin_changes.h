@@ -23,8 +23,9 @@ void GiveUpStore(EpochBuilder& builder, NodeId node);
 // What the operator saw of a group when confirming its restart.
 struct LineagePlan {
   Epoch epoch = 0;  // Of the map from before the members were inspected.
-  Epoch row_version = 0;
+  RowVersion row_version = 0;
   std::vector<NodeId> survivors;  // Best first.
+  bool lacks_history = false;     // The inspection found too few voters with a history, which the map does not show.
 };
 
 // Rule X: gives up the stores `lost`, and restarts the groups that can then never peer. `plans` must have them all.

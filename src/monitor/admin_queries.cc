@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 #include "base/status.h"
+#include "map/quorum.h"
 #include "monitor/id_list.h"
 #include "wire/admin_json.h"
 
@@ -17,6 +19,30 @@ using nlohmann::json;
 const char* GetStateName(GroupState state) {
   if (state == GroupState::kPeering) return "unavailable";
   return state == GroupState::kClean ? "clean" : "degraded";
+}
+
+// Returns the nodes for which `group` is held, or any group if it is absent.
+std::vector<NodeId> ListUnreportedNodes(const MonitorState& state, std::optional<GroupId> group = std::nullopt) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < state.ledgers.size(); ++node) {
+    const std::vector<GroupId>& groups = state.ledgers[node].held_groups;
+    if (group ? Contains(groups, *group) : !groups.empty()) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+// A put needs space on the primary and on one other voter.
+size_t CountFullGroups(const ClusterView& view) {
+  const ClusterMap& map = view.GetMap();
+  const auto is_full = [&](Member member) {
+    const NodeStatus* status = view.reports.FindStatus(member.node);
+    return map.IsLive(member) && status != nullptr && status->space != SpaceState::kNormal;
+  };
+  return std::ranges::count_if(map.groups, [&](const GroupRow& row) {
+    const auto has_space = [&](Member voter) { return map.IsLive(voter) && !is_full(voter); };
+    return is_full(row.primary) ||
+           (std::ranges::any_of(row.voters, is_full) && std::ranges::count_if(row.voters, has_space) < 2);
+  });
 }
 
 json DescribeNodes(const ClusterView& view) {
@@ -39,7 +65,7 @@ json DescribeNodes(const ClusterView& view) {
                      {"rack", record.rack},
                      {"weight", record.weight},
                      {"generation", record.generation},
-                     {"incarnation", record.incarnation},
+                     {"incarnation", record.incarnation.value()},
                      {"up", record.up},
                      {"in", record.in},
                      {"joining", ledger.is_joining},
@@ -65,18 +91,26 @@ std::string ExplainUnavailability(const ClusterView& view, GroupId group, const 
   const size_t live_count = row.voters.size() - absent_voters.size();
   const std::string absent = fmt::format("{}", fmt::join(absent_voters, " or "));
   if (!map.CanEverPeer(row)) {
-    return "the stores of too many voters were replaced or rolled back; only `kaskade declare-lost` can restart it";
+    return "the stores of too many voters were replaced or rolled back; start those nodes on the disks that they had "
+           "as its voters, or else only `kaskade declare-lost` can restart it";
   }
   if (map.HasLostLineageSource(row) && row.voters.size() == 2) {
     return "the copy from which `kaskade declare-lost` restarted it is gone; if this lasts, run that command again";
   }
-  if (live_count + 1 < row.voters.size()) {
+  if (!IsBlockingSet(live_count, row)) {
     return fmt::format(
         "peering needs {} of its {} voters, and {} can answer; it waits for node {} (if they are destroyed, see "
         "`kaskade declare-lost`)",
-        row.voters.size() - 1, row.voters.size(), live_count, absent);
+        GetBlockingSetSize(row), row.voters.size(), live_count, absent);
   }
-  if (live_count < 2) return fmt::format("it has one live voter, and waits for node {} or for a learner", absent);
+  if (const std::optional<NodeId> node = view.waiting_groups.FindAwaitedNode(group)) {
+    return fmt::format(
+        "it waits for node {}, since another voter cannot prove its disk intact; start that node, or see "
+        "`kaskade trust-disks`",
+        *node);
+  }
+  if (!IsQuorum(live_count))
+    return fmt::format("it has one live voter, and waits for node {} or for a learner", absent);
   if (view.reports.FindHealth(group) == nullptr) {
     return fmt::format("its primary, node {}, has not reported on term {}", row.primary.node, row.term);
   }
@@ -100,18 +134,27 @@ std::string ExplainDegradation(const ClusterView& view, GroupId group) {
 
 }  // namespace
 
+MapStoreHealth AssessMapStore(const ClusterView& view) {
+  using enum MapStoreState;
+  if (view.log.IsStoreBehind()) return {kBehind, "etcd has lost epochs"};
+  for (const Status& status : {view.log.GetStoreStatus(), view.probe.GetStatus(), view.sequences.GetLoadStatus()}) {
+    if (status.code() == StatusCode::kNoSpace) return {kNoSpace, status.message()};
+    if (!status.ok()) return {status.code() == StatusCode::kCorrupted ? kCorrupted : kUnavailable, status.message()};
+  }
+  return view.verifier.IsVerified() ? MapStoreHealth() : MapStoreHealth{kUnverified, "etcd may have lost epochs"};
+}
+
 ClusterHealth SummarizeHealth(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
   const GroupCounts counts = view.reports.CountGroups();
-  ClusterHealth health{
-      .leader_index = view.options.index,
-      .epoch = map.epoch,
-      .group_count = counts.total,
-      .serving_group_count = counts.serving,
-      .clean_group_count = counts.clean,
-      .missing_count = counts.missing_objects,
-      .is_balanced = view.planner.IsBalanced(),
-      .is_map_store_ok = view.log.IsStoreAvailable() && !view.log.IsStoreBehind() && view.verifier.IsVerified()};
+  ClusterHealth health{.leader_index = view.options.index,
+                       .epoch = map.epoch,
+                       .group_count = counts.total,
+                       .serving_group_count = counts.serving,
+                       .clean_group_count = counts.clean,
+                       .missing_count = counts.missing_objects,
+                       .is_balanced = view.planner.IsBalanced(),
+                       .is_map_store_ok = AssessMapStore(view).state == MapStoreState::kOk};
   health.handoff_count =
       std::ranges::count_if(map.groups, [](const GroupRow& row) { return row.primary.node != row.targets[0]; });
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
@@ -129,7 +172,9 @@ json DescribeCluster(const ClusterView& view) {
   const ClusterHealth health = SummarizeHealth(view);
   json result = health;
   result["serving"] = health.IsServing();
-  result["clean"] = health.IsClean();
+  const size_t full_group_count = CountFullGroups(view);
+  result["full_group_count"] = full_group_count;
+  result["clean"] = health.IsClean() && health.is_map_store_ok && full_group_count == 0;
   result["degraded_group_count"] = health.serving_group_count - health.clean_group_count;
   result["unavailable_group_count"] = health.group_count - health.serving_group_count;
   result["initial_node_count"] = view.options.initial_node_count;
@@ -140,10 +185,15 @@ json DescribeCluster(const ClusterView& view) {
   result["recovery_remaining_s"] = health.missing_count > 0 && recovery_rate > 0
                                        ? json(static_cast<double>(health.missing_count) / recovery_rate)
                                        : json();
-  result["map_store"] = view.log.IsStoreBehind() ? "behind" : view.log.IsStoreAvailable() ? "ok" : "unavailable";
-  if (result["map_store"] == "ok" && !view.verifier.IsVerified()) {
-    result["map_store"] = "unverified";
-    result["silent_nodes"] = view.verifier.GetSilentNodes();
+  const MapStoreHealth store = AssessMapStore(view);
+  result["map_store"] = kMapStoreStateNames.at(static_cast<size_t>(store.state));
+  if (store.state != MapStoreState::kOk) result["map_store_error"] = store.cause;
+  if (store.state == MapStoreState::kUnverified) result["silent_nodes"] = view.verifier.GetSilentNodes();
+  result["held_group_count"] = view.log.GetState().held_groups.size();
+  result["unreported_nodes"] = ListUnreportedNodes(view.log.GetState());
+  json& awaited = result["awaited_nodes"] = json::array();
+  for (const auto& [node, groups] : view.waiting_groups.ListGroupsByAwaitedNode()) {
+    awaited.push_back({{"node", node}, {"groups", groups}});
   }
   json& monitors = result["monitors"] = json::array();
   for (uint32_t index = 0; index < view.options.monitor_count; ++index) {
@@ -168,6 +218,13 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
   std::string reason = "it serves, and all 3 targets hold every object";
   if (state == GroupState::kPeering) reason = ExplainUnavailability(view, group, absent_voters);
   if (state == GroupState::kDegraded) reason = ExplainDegradation(view, group);
+  if (const std::vector<NodeId> nodes = ListUnreportedNodes(view.log.GetState(), group); !nodes.empty()) {
+    reason += fmt::format("; it gets no new primary or voter until node {} confirms that etcd has lost no epoch",
+                          fmt::join(nodes, " and "));
+  }
+  if (const MapStoreHealth store = AssessMapStore(view); store.state != MapStoreState::kOk) {
+    reason += fmt::format(" (this may be outdated: {})", store.cause);
+  }
   return {{"epoch", map.epoch}, {"state", GetStateName(state)}, {"reason", reason}, {"absent_voters", absent_voters}};
 }
 
@@ -183,14 +240,26 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
       return map.IsLive(voter) && !is_stopped(voter) &&
              view.reports.IsListed(group, &GroupHealth::complete_members, voter.node);
     });
-    if (remaining_count < 2) blocking_groups.push_back(group);
+    // A held group cannot fail over.
+    const bool is_held = view.log.GetState().held_groups.contains(group);
+    if (remaining_count < 2 || (is_held && is_stopped(row.primary))) blocking_groups.push_back(group);
   }
   if (blocking_groups.empty()) return {};
-  return MakeError(StatusCode::kConditionFailed, "{} groups would keep fewer than 2 complete live voters: {}",
-                   blocking_groups.size(), FormatFirstIds(blocking_groups));
+  return MakeError(StatusCode::kConditionFailed,
+                   "{} groups would keep fewer than 2 complete live voters, or no primary: {}", blocking_groups.size(),
+                   FormatFirstIds(blocking_groups));
 }
 
-Status CheckSafeToDestroy(const ClusterMap& map, const std::vector<NodeId>& nodes) {
+Status CheckNoGroupIsHeld(const MonitorState& state) {
+  if (state.held_groups.empty()) return {};
+  return MakeError(StatusCode::kConditionFailed,
+                   "{} groups may have other voters than the map shows, until the nodes {} report",
+                   state.held_groups.size(), FormatFirstIds(ListUnreportedNodes(state)));
+}
+
+Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& nodes) {
+  const ClusterMap& map = state.map;
+  KASKADE_RETURN_IF_ERROR(CheckNoGroupIsHeld(state));
   const std::set<NodeId> destroyed(nodes.begin(), nodes.end());
   std::vector<GroupId> blocking_groups;
   for (GroupId group = 0; group < map.groups.size(); ++group) {

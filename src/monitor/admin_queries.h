@@ -10,6 +10,9 @@
 #include "monitor/leadership.h"
 #include "monitor/map_verifier.h"
 #include "monitor/report_table.h"
+#include "monitor/sequence_table.h"
+#include "monitor/store_probe.h"
+#include "monitor/waiting_groups.h"
 
 namespace kaskade {
 
@@ -22,10 +25,14 @@ struct ClusterView {
   const Leadership& leadership;
   EpochPlanner& planner;
   const MapVerifier& verifier;
+  StoreProbe& probe;
+  const SequenceTable& sequences;
+  const WaitingGroupTable& waiting_groups;
 
   const ClusterMap& GetMap() const { return log.GetState().map; }
 };
 
+MapStoreHealth AssessMapStore(const ClusterView& view);
 ClusterHealth SummarizeHealth(const ClusterView& view);
 nlohmann::json DescribeCluster(const ClusterView& view);
 // Requires: `group` exists.
@@ -33,7 +40,11 @@ nlohmann::json ExplainGroup(const ClusterView& view, GroupId group);
 
 // Fails with kConditionFailed unless each group of `nodes` keeps 2 live voters that hold all its objects without them.
 Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes);
-// Fails with kConditionFailed while any group has one of `nodes` as a voter, a target or a past member.
-Status CheckSafeToDestroy(const ClusterMap& map, const std::vector<NodeId>& nodes);
+// Fails with kConditionFailed while any group has one of `nodes` as a voter, a target or a past member, or may
+// have had one in a lost epoch.
+Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& nodes);
+
+// Fails, and names the awaited nodes, while rule E holds a group.
+Status CheckNoGroupIsHeld(const MonitorState& state);
 
 }  // namespace kaskade

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "monitor/admin_changes.h"
+#include "monitor/group_release.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {
@@ -14,6 +15,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxQueuedChanges = 64;
+constexpr size_t kMaxWaitingRequests = 256;
 constexpr size_t kMaxRequestDepth = 8;
 
 std::vector<NodeId> GetNodeList(const json& request, const char* field) {
@@ -32,9 +34,34 @@ void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, boo
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "monitor {} has not loaded the map from etcd: {}",
                                        view_.options.index, view_.log.GetStoreStatus().message()));
   }
+  // This answers only with the failure. The request still waits, since a store that is merely slow may confirm it.
+  if (!view_.probe.GetStatus().ok()) RunRequest(caller, request.json);
+  const TimePoint expiry = view_.clock.now + view_.options.admin_request_expiry;
+  const auto waiting = std::ranges::find(waiting_requests_, caller, &WaitingRequest::caller);
+  if (waiting != waiting_requests_.end() && waiting->json == request.json) {
+    waiting->expiry = expiry;
+  } else if (waiting_requests_.size() < kMaxWaitingRequests) {
+    waiting_requests_.push_back({caller, request.json, view_.probe.RequestRound(), expiry});
+  }
+}
+
+void AdminService::RunWaitingRequests() {
+  std::erase_if(waiting_requests_, [&](const WaitingRequest& waiting) { return waiting.expiry < view_.clock.now; });
+  while (!waiting_requests_.empty() && view_.probe.HasFinished(waiting_requests_.front().probe_round)) {
+    RunRequest(waiting_requests_.front().caller, waiting_requests_.front().json);
+    waiting_requests_.pop_front();
+  }
+}
+
+void AdminService::DropRequests() {
+  waiting_requests_.clear();
+  changes_.clear();
+}
+
+void AdminService::RunRequest(Caller caller, const std::string& request) {
   try {
     const auto limit_depth = [](int depth, json::parse_event_t, json&) { return depth < int{kMaxRequestDepth}; };
-    RunCommand(caller, json::parse(request.json, limit_depth));
+    RunCommand(caller, json::parse(request, limit_depth));
   } catch (const json::exception& error) {
     SendReply(caller, MakeError(StatusCode::kInvalidArgument, "malformed admin request: {}", error.what()));
   }
@@ -42,9 +69,18 @@ void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, boo
 
 void AdminService::RunCommand(Caller caller, const json& request) {
   const std::string command = request.at("command");
+  const bool needs_fresh_reports = request.contains("max_status_age_us");
+  // These replies state the health of the store themselves. Callers act on all others, or wait for them.
+  const bool reports_store =
+      command == "status" || command == "explain" || (command == "health" && !needs_fresh_reports);
+  const MapStoreHealth store = AssessMapStore(view_);
+  if (store.state != MapStoreState::kOk && !reports_store && command != "rebuild-map") {
+    return SendReply(
+        caller, MakeError(StatusCode::kUnavailable, "the map cannot change now, and may be outdated: {}", store.cause));
+  }
   if (const Status status = ValidateNodes(request); !status.ok()) return SendReply(caller, status);
   if (command == "health") {
-    if (request.contains("max_status_age_us")) {
+    if (needs_fresh_reports) {
       RequestStatuses(std::chrono::microseconds(request.at("max_status_age_us").get<uint32_t>()));
     }
     return SendReply(caller, json(SummarizeHealth(view_)));
@@ -61,29 +97,29 @@ void AdminService::RunCommand(Caller caller, const json& request) {
   Change change = ParseChange(command, request);
   if (!change && command != "ok-to-stop" && command != "safe-to-destroy")
     return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
-  // A queued change would take effect long after the operator was told that it had failed, and a safety query could be
-  // answered from an outdated map.
-  if (rebuilder_.IsRebuildNeeded() || !view_.log.IsStoreAvailable() || view_.GetMap().epoch == 0) {
-    return SendReply(caller, MakeError(StatusCode::kUnavailable,
-                                       "the map cannot change now, and may be outdated; see `kaskade status`"));
-  }
+  if (view_.GetMap().epoch == 0)
+    return SendReply(caller, MakeError(StatusCode::kUnavailable, "no node has booted yet"));
   if (command == "ok-to-stop") return SendReply(caller, CheckOkToStop(view_, request.at("nodes")));
-  if (command == "safe-to-destroy") return SendReply(caller, CheckSafeToDestroy(view_.GetMap(), request.at("nodes")));
-  const bool is_queued = std::ranges::any_of(
-      changes_, [&](const auto& queued) { return queued.first.peer == caller.peer && queued.first.tag == caller.tag; });
+  if (command == "safe-to-destroy")
+    return SendReply(caller, CheckSafeToDestroy(view_.log.GetState(), request.at("nodes")));
+  const bool is_queued = std::ranges::any_of(changes_, [&](const auto& queued) { return queued.first == caller; });
   if (is_queued || changes_.size() == kMaxQueuedChanges) return;
   spdlog::info("admin command {}", command);
   changes_.emplace_back(caller, std::move(change));
 }
 
 void AdminService::RebuildMap(Caller caller, const json& request) {
-  if (!view_.log.IsStoreAvailable()) return SendReply(caller, MakeError(StatusCode::kUnavailable, "waiting for etcd"));
-  if (!rebuilder_.IsRebuildNeeded()) return SendReply(caller, Status());
+  if (const Status status = view_.probe.GetStatus(); !status.ok()) {
+    return SendReply(caller, MakeError(StatusCode::kUnavailable, "waiting for etcd: {}", status.message()));
+  }
+  if (!rebuilder_.IsRebuildNeeded()) return SendReply(caller, CheckNoGroupIsHeld(view_.log.GetState()));
   if (view_.leadership.GetNewestPeerEpoch() > rebuilder_.GetNewestState().map.epoch) {
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "another monitor holds a newer map"));
   }
   RequestStatuses(view_.clock.now - view_.log.GetStoreLossTime());
-  const Result<RebuildPlan> plan = rebuilder_.PlanRebuild(request.value("destroyed", std::vector<std::string>()));
+  if (std::exchange(rebuild_caller_, caller) != caller) rebuild_request_time_ = view_.clock.now;
+  const Result<RebuildPlan> plan =
+      rebuilder_.PlanRebuild(request.value("destroyed", std::vector<std::string>()), rebuild_request_time_);
   if (!plan.ok()) return SendReply(caller, plan.status());
   const json loss = {{"nodes", plan->destroyed_nodes}, {"groups", plan->at_risk_groups}};
   const bool is_lossless = plan->destroyed_nodes.empty() && plan->at_risk_groups.empty();
@@ -120,6 +156,11 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
       return Status();
     };
   }
+  if (command == "trust-disks") {
+    return [this, plan = ParseReleaseRequest(request)](EpochBuilder& builder) {
+      return ReleaseGroups(builder, view_.waiting_groups, plan);
+    };
+  }
   if (command != "declare-lost") return {};
   const std::vector<NodeId> nodes = GetNodeList(request, "nodes");
   std::vector<Member> lost;
@@ -127,7 +168,8 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
     lost.push_back({nodes[index], request.at("generations").at(index)});
   std::map<GroupId, LineagePlan> plans;
   for (const json& plan : request.at("groups"))
-    plans[plan.at("group")] = {request.at("epoch"), plan.at("row_version"), plan.at("survivors")};
+    plans[plan.at("group")] = {request.at("epoch"), RowVersion(plan.at("row_version").get<uint64_t>()),
+                               plan.at("survivors"), plan.value("lacks_history", false)};
   return [lost, plans](EpochBuilder& builder) { return DeclareLost(builder, lost, plans); };
 }
 

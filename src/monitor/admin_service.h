@@ -2,13 +2,15 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 
 #include "monitor/admin_queries.h"
 #include "monitor/map_rebuilder.h"
 
 namespace kaskade {
 
-// Parses AdminRequests, answers queries, and queues changes until the monitor has an epoch for them.
+// Parses AdminRequests, answers queries, and queues changes until the monitor has an epoch for them. Each request first
+// waits for a round of the StoreProbe, so that it runs on a map that was the newest after it arrived.
 class AdminService {
  public:
   AdminService(const ClusterView& view, MapRebuilder& rebuilder, Network& network);
@@ -17,21 +19,32 @@ class AdminService {
 
   // A standby ignores all requests.
   void HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader);
+  // Call after StoreProbe::Poll.
+  void RunWaitingRequests();
 
   bool HasChange() const { return !changes_.empty(); }
   // Makes the oldest queued change in `builder`, and returns what to call with the outcome of its commit. Returns an
   // empty function, and replies itself, if there is nothing to commit.
   EpochStore::DoneCallback ApplyNextChange(EpochBuilder& builder);
   // Their senders repeat them.
-  void DropChanges() { changes_.clear(); }
+  void DropRequests();
 
  private:
   struct Caller {
     PeerId peer;
     uint64_t tag = 0;
+
+    bool operator==(const Caller&) const = default;
+  };
+  struct WaitingRequest {
+    Caller caller;
+    std::string json;
+    uint64_t probe_round = 0;
+    TimePoint expiry;
   };
   using Change = std::function<Status(EpochBuilder&)>;
 
+  void RunRequest(Caller caller, const std::string& request);
   // Throws nlohmann::json::exception if a field is missing or has the wrong type.
   void RunCommand(Caller caller, const nlohmann::json& request);
   // Replies with the loss instead, unless there is none or `request` confirms exactly it.
@@ -45,7 +58,10 @@ class AdminService {
   const ClusterView view_;
   MapRebuilder& rebuilder_;
   Network& network_;
+  std::deque<WaitingRequest> waiting_requests_;
   std::deque<std::pair<Caller, Change>> changes_;
+  std::optional<Caller> rebuild_caller_;
+  TimePoint rebuild_request_time_;  // When `rebuild_caller_` first asked.
   TimePoint next_status_request_time_;
 };
 

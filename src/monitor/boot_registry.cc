@@ -1,11 +1,13 @@
 #include "monitor/boot_registry.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "map/ballot.h"
 
 namespace kaskade {
 
@@ -45,11 +47,11 @@ void BootRegistry::HandleStatus(NodeId node) {
   if (const auto boot = waiting_.find(node); boot != waiting_.end()) boot->second.status_time = clock_.now;
 }
 
-std::vector<BootRequest> BootRegistry::JudgeRequests(bool is_leader) {
+std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
   std::vector<BootRequest> admissible;
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     const auto& [node, boot] = *entry;
-    std::optional<BootReply> reply = JudgeRequest(boot);
+    std::optional<BootReply> reply = EvaluateRequest(boot);
     const bool is_finished = reply || clock_.now > boot.last_time + options_.boot_request_expiry;
     // Only the leader sends kRolledBack or kRefused. The other replies are harmless from any monitor.
     if (reply && (is_leader || reply->outcome == BootReply::Outcome::kRegistered ||
@@ -58,15 +60,19 @@ std::vector<BootRequest> BootRegistry::JudgeRequests(bool is_leader) {
       reply->boot_nonce = boot.request.boot_nonce;
       network_.Send(MakeNodePeer(node), std::move(*reply));
     }
-    if (!is_finished && !IsUpElsewhere(boot)) admissible.push_back(boot.request);
+    const bool is_compatible = !AllowsBallots(state_.map.epoch) || network_.AcceptsExtensions(MakeNodePeer(node));
+    if (!is_finished && is_compatible && !IsUpElsewhere(boot)) admissible.push_back(boot.request);
     entry = is_finished ? waiting_.erase(entry) : std::next(entry);
   }
   return admissible;
 }
 
-std::optional<BootReply> BootRegistry::JudgeRequest(const WaitingBoot& boot) const {
+std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) const {
   using enum BootReply::Outcome;
   const BootRequest& request = boot.request;
+  if (AllowsBallots(state_.map.epoch) && network_.LacksExtensions(MakeNodePeer(request.node))) {
+    return BootReply{.outcome = kRefused, .reason = "the cluster uses takeovers, which this release lacks; upgrade it"};
+  }
   const NodeRecord& record = state_.map.GetNode(request.node);
   const NodeLedger& ledger = state_.GetLedger(request.node);
   const bool is_same_store = request.store_id == ledger.store_id;
@@ -86,15 +92,20 @@ std::optional<BootReply> BootRegistry::JudgeRequest(const WaitingBoot& boot) con
   if (may_be_delayed && request.confirmed_incarnation != record.incarnation && record.incarnation != 0) {
     return BootReply{.outcome = kConfirm, .incarnation = record.incarnation};
   }
-  if (!is_same_store) return std::nullopt;
-  const Sequence seen_sequence = sequences_.GetSequence(request.node);
-  const bool is_older = request.boot_count <= ledger.boot_count || request.durable_sequence < seen_sequence;
+  FormerStore seen{.boot_count = ledger.boot_count, .sequence = sequences_.GetSequence(request.node)};
+  if (!is_same_store) {
+    const auto stores = ledger.former_stores | std::views::reverse;
+    const auto former = std::ranges::find(stores, request.store_id, &FormerStore::store_id);
+    if (former == stores.end() || KASKADE_PLANTED_BUG("reinstate_rolled_back_store")) return std::nullopt;
+    seen = *former;
+  }
+  const bool is_older = request.boot_count <= seen.boot_count || request.durable_sequence < seen.sequence;
   if (!is_older || KASKADE_PLANTED_BUG("monitor: ignore a rollback")) return std::nullopt;
   KASKADE_COVER("monitor: rollback detected");
   return BootReply{
       .outcome = kRolledBack,
       .reason = fmt::format("its store is at boot {} and sequence {}, but boot {} and sequence {} were seen",
-                            request.boot_count, request.durable_sequence, ledger.boot_count, seen_sequence)};
+                            request.boot_count, request.durable_sequence, seen.boot_count, seen.sequence)};
 }
 
 // A process that has bound the recorded address proves that the previous one is gone. So does a long silence: after a
@@ -103,6 +114,11 @@ bool BootRegistry::IsUpElsewhere(const WaitingBoot& boot) const {
   const NodeRecord& record = state_.map.GetNode(boot.request.node);
   return record.up && record.address != boot.request.address &&
          clock_.now < std::max(boot.first_time, boot.status_time) + options_.status_expiry;
+}
+
+bool BootRegistry::AreAllUpgraded() const {
+  return std::ranges::all_of(waiting_,
+                             [&](const auto& entry) { return network_.AcceptsExtensions(MakeNodePeer(entry.first)); });
 }
 
 std::pair<TimePoint, TimePoint> BootRegistry::GetArrivalRange() const {

@@ -3,14 +3,13 @@
 #include <map>
 #include <vector>
 
+#include "map/map_limits.h"
 #include "monitor/options.h"
 #include "monitor/sequence_table.h"
 #include "monitor/state.h"
 #include "wire/network.h"
 
 namespace kaskade {
-
-inline constexpr NodeId kMaxNodeCount = 65536;
 
 Status ValidateBootRequest(const BootRequest& request);
 
@@ -26,7 +25,7 @@ class BootRegistry {
 
   // Judges the waiting requests against the current state. Replies to and forgets those that need no epoch, and returns
   // the others that may be registered now, in node order. Requires: the state and the sequences are loaded.
-  std::vector<BootRequest> JudgeRequests(bool is_leader);
+  std::vector<BootRequest> EvaluateRequests(bool is_leader);
 
   // Changes whenever a request with new content arrives.
   uint64_t GetVersion() const { return version_; }
@@ -34,6 +33,8 @@ class BootRegistry {
   bool HasRequest(NodeId node) const { return waiting_.contains(node); }
   // When the oldest and the newest of the waiting processes first asked. Requires: one is waiting.
   std::pair<TimePoint, TimePoint> GetArrivalRange() const;
+  // Whether every node that waits is known to understand rule T.
+  bool AreAllUpgraded() const;
 
  private:
   struct WaitingBoot {
@@ -44,7 +45,7 @@ class BootRegistry {
   };
 
   // Returns the reply, or nothing if the request must wait or be registered.
-  std::optional<BootReply> JudgeRequest(const WaitingBoot& boot) const;
+  std::optional<BootReply> EvaluateRequest(const WaitingBoot& boot) const;
   bool IsUpElsewhere(const WaitingBoot& boot) const;
 
   const MonitorOptions& options_;

@@ -26,7 +26,7 @@ class BootTest : public testing::Test {
 };
 
 TEST_F(BootTest, RegistersAllNodesAndPlacesTheGroupsInOneEpoch) {
-  EXPECT_EQ(map_.epoch, 1);
+  EXPECT_EQ(map_.epoch, kFirstBallotEpoch);
   ASSERT_EQ(map_.groups.size(), 30);
   EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, 30);
 }
@@ -41,7 +41,7 @@ TEST_F(BootTest, StartsANewTermInTheEpochOfTheBoot) {
       EXPECT_EQ(map_.groups[group], before.groups[group]);
       continue;
     }
-    EXPECT_EQ(map_.groups[group].term, map_.nodes[0].incarnation);
+    EXPECT_EQ(map_.groups[group].term.value(), map_.nodes[0].incarnation.value());
     EXPECT_EQ(map_.groups[group].primary, before.groups[group].voters[1]);
   }
 }
@@ -56,11 +56,80 @@ TEST_F(BootTest, RaisesTheGenerationOfAWipedStoreOnce) {
   EXPECT_EQ(GetGeneration(), 2);
 }
 
+// Node 0 has run on its first store up to sequence 500, and then on two others.
+class FormerStoreTest : public BootTest {
+ protected:
+  FormerStoreTest() {
+    boot_.durable_sequence = 500;
+    cluster_.RunFor(1s);
+    const BootRequest first = boot_;
+    for (const uint64_t store_id : {7, 8}) {
+      boot_.store_id = store_id;
+      boot_.boot_count = boot_.durable_sequence = 0;
+      RestartNode();
+    }
+    boot_ = first;
+  }
+
+  size_t CountVotes() const {
+    return std::ranges::count_if(map_.groups, [&](const GroupRow& row) { return map_.IsVoter(row, 0); });
+  }
+};
+
+TEST_F(FormerStoreTest, IsAVoterAgainInANewTermIfItReturnsIntact) {
+  ASSERT_EQ(CountVotes(), 0);
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  RestartNode();
+  EXPECT_EQ(GetGeneration(), 4);
+  EXPECT_EQ(CountVotes(), 15);
+  for (const GroupRow& row : map_.groups)
+    EXPECT_TRUE(!map_.IsVoter(row, 0) || IsTermSinceBoot(row.term, map_.nodes[0].incarnation));
+  EXPECT_TRUE(cluster_.GetMonitor(0).GetState().GetLedger(0).former_stores.empty());
+}
+
+TEST_F(FormerStoreTest, StaysOutIfItWasRolledBack) {
+  const BootRequest intact = boot_;
+  boot_.durable_sequence = 499;
+  RestartNode();
+  EXPECT_EQ(CountVotes(), 0);
+  boot_ = intact;
+  --boot_.boot_count;
+  RestartNode();
+  EXPECT_EQ(CountVotes(), 0);
+  boot_ = intact;
+  RestartNode();
+  EXPECT_EQ(CountVotes(), 15);
+}
+
+TEST_F(FormerStoreTest, StaysOutOnceItsNodeIsDeclaredLost) {
+  cluster_.KillNode(0);
+  cluster_.RunFor(1s);
+  const nlohmann::json request = {
+      {"command", "declare-lost"}, {"nodes", {0}}, {"generations", {3}}, {"groups", nlohmann::json::array()}};
+  ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
+  RestartNode();
+  EXPECT_EQ(CountVotes(), 0);
+}
+
 TEST_F(BootTest, DetectsARollbackByTheBootCount) {
   RestartNode();
   --boot_.boot_count;
   RestartNode();
   EXPECT_EQ(GetGeneration(), 2);
+}
+
+TEST(SequenceTableTest, WritesAKibibyteASecondToTheStoreWhateverTheNodeCount) {
+  constexpr size_t kSecondCount = 20;
+  MonitorTestCluster cluster(300, 3, 30);
+  cluster.StartAll();
+  cluster.store.written_sequence_bytes = 0;
+  for (size_t second = 0; second < kSecondCount; ++second) {
+    for (ScriptedNode& node : cluster.nodes) node.boot.durable_sequence += 1000;
+    cluster.RunFor(1s);
+  }
+  const size_t bytes_per_monitor = cluster.store.written_sequence_bytes / cluster.options.monitor_count;
+  EXPECT_GT(bytes_per_monitor, 512 * kSecondCount);
+  EXPECT_LE(bytes_per_monitor, 1024 * kSecondCount + cluster.store.sequences.at(0).size());
 }
 
 TEST_F(BootTest, DetectsARollbackByASequenceThatOnlyTheStoreRemembers) {
@@ -122,7 +191,7 @@ TEST_F(BootTest, RefusesASecondProcessWhileTheFirstIsUp) {
     cluster_.SendToMonitors(MakeNodePeer(0), second);
     cluster_.RunFor(1s);
   }
-  EXPECT_EQ(map_.epoch, 1);
+  EXPECT_EQ(map_.epoch, kFirstBallotEpoch);
   EXPECT_EQ(cluster_.nodes[0].last_reply->outcome, BootReply::Outcome::kRefused);
   EXPECT_EQ(cluster_.nodes[0].last_reply->reason, "node 0 is running at host:0");
 }
@@ -160,7 +229,7 @@ TEST_F(BootTest, RestartsAColdClusterInOneEpochWithTheSamePrimaries) {
   EXPECT_EQ(cluster_.store.records.size(), 2);
   for (GroupId group = 0; group < map_.groups.size(); ++group) {
     EXPECT_EQ(map_.groups[group].primary, before.groups[group].primary);
-    EXPECT_EQ(map_.groups[group].term, cluster_.store.head);
+    EXPECT_EQ(map_.groups[group].term.value(), cluster_.store.head);
   }
 }
 

@@ -1,5 +1,8 @@
 #include "monitor/epoch_builder.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "base/check.h"
 
 namespace kaskade {
@@ -19,18 +22,19 @@ void EpochBuilder::AddNode(NodeId node) {
 GroupRow& EpochBuilder::EditRow(GroupId group) {
   if (group == edited_rows_.size()) edited_rows_.push_back(&row_storage_.emplace_back());
   if (!IsRowEdited(group)) edited_rows_[group] = &row_storage_.emplace_back(base_.map.groups[group]);
-  edited_rows_[group]->version = GetEpoch();
+  edited_rows_[group]->version = RowVersion(GetEpoch());
   return *edited_rows_[group];
 }
 
 void EpochBuilder::StartTerm(GroupId group, Member primary) {
   GroupRow& row = EditRow(group);
-  row.term = GetEpoch();
+  row.term = Term(GetEpoch());
   row.primary = primary;
 }
 
 bool EpochBuilder::HasChanges() const {
-  return !row_storage_.empty() || next_.nodes != base_.map.nodes || ledgers_ != base_.ledgers ||
+  const bool has_edited_row = !row_storage_.empty() && std::ranges::any_of(edited_rows_, std::identity());
+  return has_edited_row || next_.nodes != base_.map.nodes || ledgers_ != base_.ledgers ||
          next_.settings != base_.map.settings;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "map/ballot.h"
 #include "monitor/state.h"
 
 namespace kaskade {
@@ -13,11 +14,12 @@ class EpochBuilder {
  public:
   // Requires: `epoch` is above that of `base`.
   EpochBuilder(const MonitorState& base, Epoch epoch);
-  explicit EpochBuilder(const MonitorState& base) : EpochBuilder(base, base.map.epoch + 1) {}
+  explicit EpochBuilder(const MonitorState& base) : EpochBuilder(base, GetFollowingEpoch(base.map.epoch)) {}
 
   Epoch GetEpoch() const { return next_.epoch; }
   const MonitorState& GetBase() const { return base_; }
   ClusterSettings& GetSettings() { return next_.settings; }
+  const ClusterSettings& GetSettings() const { return next_.settings; }
 
   const std::vector<NodeRecord>& GetNodes() const { return next_.nodes; }
   const NodeRecord& GetNode(NodeId node) const { return next_.GetNode(node); }
@@ -30,6 +32,7 @@ class EpochBuilder {
   bool HasLostLineageSource(const GroupRow& row) const { return next_.HasLostLineageSource(row); }
   size_t CountLiveVoters(const GroupRow& row) const { return next_.CountLiveVoters(row); }
   const NodeLedger& GetLedger(NodeId node) const { return ledgers_.at(node); }
+  const std::vector<NodeLedger>& GetLedgers() const { return ledgers_; }
 
   // Extends the node table so that it has `node`.
   void AddNode(NodeId node);
@@ -44,6 +47,8 @@ class EpochBuilder {
   // Raises the row's version. A `group` equal to GetGroupCount adds a row.
   GroupRow& EditRow(GroupId group);
   void StartTerm(GroupId group, Member primary);
+  // Requires: the base has `group`.
+  void DiscardRowEdit(GroupId group) { edited_rows_.at(group) = nullptr; }
 
   bool HasChanges() const;
   EpochRecord MakeRecord() const;

@@ -6,8 +6,19 @@
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "map/ballot.h"
+#include "map/map_limits.h"
+#include "monitor/record_validation.h"
 
 namespace kaskade {
+namespace {
+
+// Enough for a leader that has seen its predecessor commit. It would notice a restored store itself.
+constexpr Epoch kMaxHandoverSkip = Epoch{1} << 30;
+// SkipLostEpochs takes at most this fraction of the remaining numbers, so it never uses them up.
+constexpr Epoch kLongSkipDivisor = 128;
+
+}  // namespace
 
 EpochLog::EpochLog(const MonitorOptions& options, const Clock& clock, Network& network, EpochStore& store,
                    Listener listener)
@@ -18,14 +29,26 @@ EpochLog::EpochLog(const MonitorOptions& options, const Clock& clock, Network& n
       listener_(std::move(listener)),
       random_(options.seed + options.index),
       next_read_time_(clock.now),
-      store_loss_time_(clock.now) {
-  DrawSkip();
+      store_loss_time_(clock.now) {}
+
+Epoch EpochLog::GetNextEpoch(bool enables_ballots) const {
+  const Epoch epoch = state_.map.epoch;
+  if (enables_ballots && !AllowsBallots(epoch))
+    return epoch == 0 ? kFirstBallotEpoch : SkipLostEpochs(kFirstBallotEpoch);
+  if (epoch == committed_epoch_) return GetFollowingEpoch(epoch);
+  return epoch == loaded_epoch_ ? SkipLostEpochs(epoch) : SkipEpochs(epoch, kMaxHandoverSkip);
 }
 
-void EpochLog::DrawSkip() { skip_ = kMinSkip + random_() % ((Epoch{1} << 32) - kMinSkip); }
+Epoch EpochLog::SkipLostEpochs(Epoch epoch) const {
+  // The upper half of each range is left to shorter skips.
+  const Epoch limit = (AllowsBallots(epoch) ? kMaxCounter : kFirstBallotEpoch) / 2;
+  const Epoch remaining_count = (limit - std::min(epoch, limit)) / (GetFollowingEpoch(epoch) - epoch);
+  return SkipEpochs(epoch, std::max(remaining_count / kLongSkipDivisor, kMaxHandoverSkip));
+}
 
-Epoch EpochLog::GetNextEpoch() const {
-  return state_.map.epoch == committed_epoch_ ? committed_epoch_ + 1 : SkipEpochs(state_.map.epoch);
+Epoch EpochLog::SkipEpochs(Epoch epoch, Epoch max_skip) const {
+  const Epoch skip = kMinSkip + skip_draw_ % (max_skip - kMinSkip);
+  return RoundDownToEpoch(Term(epoch)) + skip * (GetFollowingEpoch(epoch) - epoch);
 }
 
 bool EpochLog::CanCommit() const {
@@ -38,7 +61,7 @@ void EpochLog::Commit(EpochRecord record, EpochStore::DoneCallback done) {
   is_committing_ = true;
   record.leader_index = options_.index;
   StoredEpoch stored{record.delta.epoch, EncodeEpochRecord(record)};
-  DrawSkip();
+  skip_draw_ = random_();
   EpochNotice notice{stored.value};
   const Epoch expected_head = is_store_behind_ ? store_head_ : state_.map.epoch;
   store_.Append(expected_head, std::move(stored),
@@ -61,15 +84,25 @@ void EpochLog::Commit(EpochRecord record, EpochStore::DoneCallback done) {
                     is_outcome_unknown_ = true;
                     // Another monitor may have published this epoch before the store lost it.
                     if (committed_epoch_ != 0) committed_epoch_ = UINT64_MAX;
-                    RequestRead();
+                    // The next commit follows the read, and a full store refuses it at once.
+                    const bool is_full = status.code() == StatusCode::kNoSpace;
+                    next_read_time_ = clock_.now + (is_full ? options_.store_read_interval : Duration());
                   }
                   done(status);
                 });
 }
 
+uint64_t EpochLog::RequestRead() {
+  next_read_time_ = clock_.now;
+  return finished_read_count_ + (is_reading_ ? 2 : 1);
+}
+
 void EpochLog::HandleNotice(const EpochNotice& notice) {
   Result<EpochRecord> record = DecodeEpochRecord(notice.record);
-  if (!record.ok()) return RequestRead();
+  if (!record.ok() || !IsValidRecord(state_, *record)) {
+    RequestRead();
+    return;
+  }
   record->delta.commit_unix_us = notice.commit_unix_us;
   HandleEpochClaim(record->delta.epoch);
   ApplyRecord(*record);
@@ -108,6 +141,7 @@ TimePoint EpochLog::Poll() {
   store_.Read(state_.map.epoch, [this, newest_epoch = GetNewestEpoch(),
                                  resolves_commit = is_outcome_unknown_](const Result<EpochRange>& range) {
     is_reading_ = false;
+    ++finished_read_count_;
     HandleRead(newest_epoch, range);
     if (resolves_commit && store_status_.ok()) is_outcome_unknown_ = false;
   });
@@ -124,7 +158,7 @@ void EpochLog::HandleRead(Epoch newest_epoch_at_start, const Result<EpochRange>&
     next_read_time_ = clock_.now + options_.store_retry_interval;
     return;
   }
-  is_loaded_ = true;
+  if (!std::exchange(is_loaded_, true)) loaded_epoch_ = state_.map.epoch;
   store_head_ = range->head;
   const bool is_behind = range->head < newest_epoch_at_start;
   if (is_behind && !is_store_behind_) {

@@ -15,7 +15,7 @@ namespace kaskade {
 // Keeps a monitor's copy of the state equal to the committed epochs in the store, and commits new ones.
 class EpochLog {
  public:
-  // The least number of epochs that SkipEpochs skips.
+  // The least number of epochs that a new leader skips.
   static constexpr Epoch kMinSkip = Epoch{1} << 20;
 
   // Runs after each committed record is applied, whichever monitor committed it.
@@ -42,14 +42,20 @@ class EpochLog {
   bool CanCommit() const;
   // Returns the epoch of the next commit. It follows the current one directly only if this process committed that.
   // Otherwise the store may have lost the successors without any sign, so each leader takes a range of its own.
-  Epoch GetNextEpoch() const;
-  // Returns an epoch that is a random 2^20 to 2^32 above `epoch`. The distance changes with each commit.
-  Epoch SkipEpochs(Epoch epoch) const { return epoch + skip_; }
+  // With `enables_ballots` it is at least kFirstBallotEpoch.
+  Epoch GetNextEpoch(bool enables_ballots) const;
+  // Returns an epoch that is a random distance after `epoch`, so far that it is near no epoch that the store has lost:
+  // up to 2^44 epochs, and fewer as the numbers are used up. The distance changes with each commit.
+  Epoch SkipLostEpochs(Epoch epoch) const;
 
   // Appends `record`, applies it and passes it to the other monitors. Then calls `done`, with an error if the record
   // was not committed or the outcome is unknown. Requires: CanCommit, or IsStoreBehind, not IsCommitting, and `record`
   // is a snapshot that is newer than every epoch ever committed.
   void Commit(EpochRecord record, EpochStore::DoneCallback done);
+
+  // Returns the number of a read of the store that starts after this call, as soon as possible.
+  uint64_t RequestRead();
+  bool HasFinishedRead(uint64_t read) const { return finished_read_count_ >= read; }
 
   void HandleNotice(const EpochNotice& notice);
   // Notes that a node or a monitor knows `epoch` as committed.
@@ -60,14 +66,13 @@ class EpochLog {
   TimePoint Poll();
 
  private:
-  // Reads the store as soon as possible.
-  void RequestRead() { next_read_time_ = clock_.now; }
   void ApplyRecord(const EpochRecord& record);
   void HandleRead(Epoch newest_epoch_at_start, const Result<EpochRange>& range);
   Status ApplyStoredRecords(const EpochRange& range);
   void CheckNodeClaim(NodeId node, Epoch epoch);
   void CompactStore();
-  void DrawSkip();
+  // Returns an epoch that is at least kMinSkip, and less than `max_skip`, epochs after `epoch`.
+  Epoch SkipEpochs(Epoch epoch, Epoch max_skip) const;
 
   const MonitorOptions& options_;
   const Clock& clock_;
@@ -83,8 +88,10 @@ class EpochLog {
   std::map<NodeId, Epoch> early_claims_;  // Those above the state's epoch when they arrived.
   std::map<NodeId, Epoch> lost_epoch_claims_;
   std::mt19937_64 random_;
-  Epoch skip_ = 0;
+  uint64_t skip_draw_ = random_();
+  Epoch loaded_epoch_ = 0;     // The head of the store at the first read.
   Epoch committed_epoch_ = 0;  // The newest that this process has committed.
+  uint64_t finished_read_count_ = 0;
   size_t uncompacted_count_ = 0;
   TimePoint next_read_time_;
   TimePoint store_loss_time_;

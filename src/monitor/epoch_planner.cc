@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/instrumentation.h"
+#include "map/quorum.h"
+#include "monitor/former_stores.h"
+#include "monitor/held_groups.h"
 #include "monitor/primary_policy.h"
 #include "monitor/stand_in_policy.h"
 #include "monitor/target_policy.h"
@@ -10,15 +14,18 @@
 namespace kaskade {
 
 EpochPlanner::EpochPlanner(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
-                           const ReportTable& reports, const FailureArbiter& arbiter, BootRegistry& boots)
+                           const ReportTable& reports, const FailureArbiter& arbiter, const SequenceTable& sequences,
+                           const MapVerifier& verifier, BootRegistry& boots)
     : options_(options),
       clock_(clock),
       state_(state),
       reports_(reports),
       arbiter_(arbiter),
+      verifier_(verifier),
       boots_(boots),
-      node_policy_(options, clock, reports, arbiter),
-      row_changes_(state.map) {}
+      node_policy_(options, clock, reports, arbiter, sequences),
+      row_changes_(state.map),
+      term_requests_(state) {}
 
 void EpochPlanner::Start() { start_time_ = clock_.now; }
 
@@ -26,6 +33,7 @@ void EpochPlanner::HandleStatus(NodeId node) {
   const NodeStatus* status = reports_.FindStatus(node);
   const NodeRecord& record = state_.map.GetNode(node);
   if (status == nullptr) return;
+  has_urgent_status_ |= !state_.GetLedger(node).held_groups.empty();
   if (!record.up) {
     if (!status->stopping) returning_nodes_.insert(node);
   } else if (status->stopping || (status->slow && !record.slow) ||
@@ -35,16 +43,27 @@ void EpochPlanner::HandleStatus(NodeId node) {
 }
 
 void EpochPlanner::HandleRowChangeRequest(NodeId sender, const RowChangeRequest& request) {
-  row_changes_.AddRequest(sender, request);
+  if (!state_.held_groups.contains(request.group)) row_changes_.AddRequest(sender, request);
 }
 
 void EpochPlanner::HandleDelta(const MapDelta& delta) {
   node_policy_.HandleMapChange(state_.map);
   row_changes_.HandleDelta(delta);
+  for (const GroupId group : state_.held_groups) row_changes_.EraseRequest(group);
+  term_requests_.HandleMapChange();
   for (const NodeChange& change : delta.nodes) returning_nodes_.erase(change.node);
   admitted_boots_.clear();
-  next_judgement_time_ = clock_.now;
+  next_evaluation_time_ = clock_.now;
   next_background_time_ = clock_.now + options_.background_epoch_interval;
+  // Such a group takes no write until the policies have given it another member.
+  const auto has_lost_second_voter = [&](const GroupRow& row) {
+    const auto is_failed_voter = [&](const NodeChange& change) {
+      return !change.record.up && state_.map.IsVoter(row, change.node);
+    };
+    return row.voters.size() == kQuorumSize && std::ranges::any_of(delta.nodes, is_failed_voter);
+  };
+  if (std::ranges::any_of(state_.map.groups, has_lost_second_voter))
+    next_background_time_ = next_policy_time_ = clock_.now;
 }
 
 bool EpochPlanner::IsWarm() {
@@ -84,11 +103,11 @@ bool EpochPlanner::IsColdStart() const {
   return true;
 }
 
-void EpochPlanner::JudgeBoots(bool is_leader) {
-  const bool has_news = std::exchange(judged_boot_version_, boots_.GetVersion()) != boots_.GetVersion();
-  if (!has_news && clock_.now < next_judgement_time_) return;
-  next_judgement_time_ = clock_.now + options_.boot_epoch_interval;
-  admitted_boots_ = boots_.JudgeRequests(is_leader);
+void EpochPlanner::EvaluateBoots(bool is_leader) {
+  const bool have_requests_changed = std::exchange(evaluated_boot_version_, boots_.GetVersion()) != boots_.GetVersion();
+  if (!have_requests_changed && clock_.now < next_evaluation_time_) return;
+  next_evaluation_time_ = clock_.now + options_.boot_epoch_interval;
+  admitted_boots_ = boots_.EvaluateRequests(is_leader);
   is_cold_start_ = !admitted_boots_.empty() && IsColdStart();
   is_collecting_boots_ = false;
   if (!is_cold_start_ || (HaveAllNodesAsked() && admitted_boots_.size() == boots_.CountRequests())) return;
@@ -99,49 +118,90 @@ void EpochPlanner::JudgeBoots(bool is_leader) {
 
 bool EpochPlanner::HasRequestedWork() const {
   return !is_collecting_boots_ &&
-         (!admitted_boots_.empty() || !arbiter_.GetFailedNodes().empty() || !row_changes_.IsEmpty());
+         (!admitted_boots_.empty() || !arbiter_.GetFailedNodes().empty() || !row_changes_.IsEmpty() ||
+          !term_requests_.IsEmpty() || verifier_.HasUncommittedHolds());
 }
 
 std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
   if (is_collecting_boots_) return std::nullopt;
-  const bool is_urgent = std::exchange(has_urgent_status_, false) || !arbiter_.GetFailedNodes().empty();
+  const bool is_urgent = std::exchange(has_urgent_status_, false) || !arbiter_.GetFailedNodes().empty() ||
+                         !term_requests_.IsEmpty() || verifier_.HasUncommittedHolds();
   const bool has_return = std::ranges::any_of(returning_nodes_, [&](NodeId node) { return arbiter_.MayMarkUp(node); });
   const bool is_boot_due = (!admitted_boots_.empty() || has_return) && clock_.now >= next_boot_epoch_time_;
   // The serial baseline waits for these requests on its critical path, and must not be charged for the rate limit.
-  const bool is_request_urgent = !row_changes_.IsEmpty() && (state_.map.settings.serial_steps & kRecordAtMonitor) != 0;
+  const bool is_request_urgent =
+      row_changes_.TakeUrgency() ||
+      (!row_changes_.IsEmpty() && (state_.map.settings.serial_steps & kRecordAtMonitor) != 0);
   const bool is_background_due =
       clock_.now >= next_background_time_ && (!row_changes_.IsEmpty() || clock_.now >= next_policy_time_);
   if (!is_urgent && !is_boot_due && !is_request_urgent && !is_background_due) return std::nullopt;
 
   std::optional<EpochBuilder> builder(std::in_place, state_, epoch);
   if (state_.map.epoch == 0) builder->GetSettings() = options_.initial_settings;
+  if (AllowsBallots(epoch)) builder->GetSettings().read_lease_us = 0;
   node_policy_.ApplyFailures(*builder);
   const bool has_failure = state_.map.epoch != 0 && builder->HasChanges();
-  if (is_boot_due) {
+  UpdateHeldGroups(*builder);
+  std::map<GroupId, Member> idle_primaries;
+  if (is_boot_due) idle_primaries = HoldTermsWithoutBallots(*builder, admitted_boots_);
+  if (is_boot_due && idle_primaries.empty()) {
     next_boot_epoch_time_ = clock_.now + options_.boot_epoch_interval;
     node_policy_.ApplyReturns(*builder);
+    TransferHolds(*builder, admitted_boots_, [&](NodeId node) { return reports_.FindStatus(node) == nullptr; });
     node_policy_.ApplyBoots(*builder, admitted_boots_, is_cold_start_);
+    RestartTermsWithoutBallots(*builder);
     PlaceInitialGroups(*builder, options_);
   }
   const bool runs_background = is_background_due && !has_failure;
   const bool runs_policy = runs_background && clock_.now >= next_policy_time_;
   if (runs_policy) node_policy_.ApplyTimers(*builder);
-  AppointPrimaries(*builder, reports_);
+  ReleaseSettledGroups(*builder);
+  ReinstateReturnedStores(*builder);
+  AppointPrimaries(*builder, reports_, options_);
+  term_requests_.ApplyRequests(*builder, reports_);
   if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder);
   if (runs_policy) PlanBackgroundChanges(*builder);
-  if (!builder->HasChanges() || builder->GetNodes().empty()) builder.reset();
+  ApplyHoldRules(*builder);
+  for (const auto& [group, primary] : idle_primaries) builder->StartTerm(group, primary);
+  // No node returns in the epoch that starts ballots, so that epoch must not wait for a change.
+  const bool starts_ballots = state_.map.epoch != 0 && AllowsBallots(epoch) && !AllowsBallots(state_.map.epoch) &&
+                              !KASKADE_PLANTED_BUG("start_ballots_with_a_change");
+  if ((!builder->HasChanges() && !starts_ballots) || builder->GetNodes().empty()) builder.reset();
   return builder;
 }
 
-void EpochPlanner::FinishEpoch(EpochBuilder& builder) { AppointPrimaries(builder, reports_); }
+void EpochPlanner::FinishEpoch(EpochBuilder& builder) {
+  ReleaseSettledGroups(builder);
+  ReinstateReturnedStores(builder);
+  AppointPrimaries(builder, reports_, options_);
+  ApplyHoldRules(builder);
+}
+
+void EpochPlanner::UpdateHeldGroups(EpochBuilder& builder) const {
+  for (NodeId node = 0; node < state_.ledgers.size(); ++node) {
+    if (!state_.ledgers[node].held_groups.empty() && reports_.FindStatus(node) != nullptr) {
+      builder.EditLedger(node).ClearHolds();
+    }
+  }
+  for (const auto& [node, groups] : verifier_.GetUncommittedHolds()) {
+    KASKADE_COVER("monitor: group held for a silent node");
+    NodeLedger& ledger = builder.EditLedger(node);
+    for (const GroupId group : groups) {
+      ledger.held_groups.push_back(group);
+      if (verifier_.IsPairSufficient(state_.map.groups[group])) ledger.settled_groups.push_back(group);
+    }
+  }
+}
 
 void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
   next_policy_time_ = clock_.now + options_.policy_interval;
+  RatifyBallots(builder, reports_, options_);
   HandOffPrimaries(builder, reports_, options_);
   const bool may_move_data = !node_policy_.IsStarting() && !builder.GetSettings().maintenance;
   if (may_move_data) RetargetLoneVoters(builder);
   UpdateStandIns(builder, options_, may_move_data);
   PlanTargetChanges(builder);
+  KeepFormerLearners(builder);
 }
 
 void EpochPlanner::PlanTargetChanges(EpochBuilder& builder) {

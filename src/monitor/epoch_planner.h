@@ -6,7 +6,9 @@
 
 #include "monitor/boot_registry.h"
 #include "monitor/epoch_builder.h"
+#include "monitor/map_verifier.h"
 #include "monitor/node_policy.h"
+#include "monitor/term_requests.h"
 #include "monitor/voter_changes.h"
 
 namespace kaskade {
@@ -16,20 +18,22 @@ namespace kaskade {
 class EpochPlanner {
  public:
   EpochPlanner(const MonitorOptions& options, const Clock& clock, const MonitorState& state, const ReportTable& reports,
-               const FailureArbiter& arbiter, BootRegistry& boots);
+               const FailureArbiter& arbiter, const SequenceTable& sequences, const MapVerifier& verifier,
+               BootRegistry& boots);
 
   // Call once the state is loaded.
   void Start();
   // Call after `reports` has the status.
   void HandleStatus(NodeId node);
   void HandleRowChangeRequest(NodeId sender, const RowChangeRequest& request);
+  void HandleTermRequest(NodeId sender, const TermRequest& request) { term_requests_.AddRequest(sender, request); }
   // Call after `delta` is applied to the state.
   void HandleDelta(const MapDelta& delta);
 
   // Whether the nodes have had time to show their state, and any newer epoch, to a monitor that has just started.
   bool IsWarm();
   // Answers the boots that need no epoch, and selects those for the next one.
-  void JudgeBoots(bool is_leader);
+  void EvaluateBoots(bool is_leader);
   // Whether something waits that any leader that hears the nodes would commit promptly.
   bool HasRequestedWork() const;
   // Whether no change of targets is planned.
@@ -43,6 +47,8 @@ class EpochPlanner {
  private:
   bool IsColdStart() const;
   bool HaveAllNodesAsked() const;
+  // Holds the groups that the verifier lists, and releases those whose witnesses have reported.
+  void UpdateHeldGroups(EpochBuilder& builder) const;
   void PlanBackgroundChanges(EpochBuilder& builder);
   void PlanTargetChanges(EpochBuilder& builder);
 
@@ -51,20 +57,22 @@ class EpochPlanner {
   const MonitorState& state_;
   const ReportTable& reports_;
   const FailureArbiter& arbiter_;
+  const MapVerifier& verifier_;
   BootRegistry& boots_;
   NodePolicy node_policy_;
   RowChangeQueue row_changes_;
+  TermRequestQueue term_requests_;
 
   std::vector<BootRequest> admitted_boots_;
-  uint64_t judged_boot_version_ = 0;
+  uint64_t evaluated_boot_version_ = 0;
   bool is_cold_start_ = false;
   bool is_collecting_boots_ = false;
   bool is_warm_ = false;
-  bool has_urgent_status_ = false;       // A node may have asked to be marked down, slow or full.
+  bool has_urgent_status_ = false;       // A node may have asked to be marked down, slow or full, or ended a hold.
   std::set<NodeId> returning_nodes_;     // They are marked down, but have sent a status since.
   std::optional<Epoch> balanced_epoch_;  // The latest in which the balancer found nothing to do.
   TimePoint start_time_;
-  TimePoint next_judgement_time_;
+  TimePoint next_evaluation_time_;
   TimePoint next_boot_epoch_time_;
   TimePoint next_background_time_;
   TimePoint next_policy_time_;

@@ -39,6 +39,9 @@ class EpochStore {
   // Returns the records after `known_epoch`. If some of them are compacted, returns the snapshot and those after it.
   virtual void Read(Epoch known_epoch, ReadCallback done) = 0;
 
+  // Makes a write that changes no record. Like any write, it fails with kNoSpace while the store is out of space.
+  virtual void WriteProbe(DoneCallback done) = 0;
+
   // Replaces the records through `snapshot.epoch` with `snapshot`, unless the stored snapshot is at least as new.
   virtual void Compact(StoredEpoch snapshot, DoneCallback done) = 0;
 

@@ -18,9 +18,8 @@ size_t CountRows(const MapDelta& delta) { return delta.rows.size() + delta.nodes
 
 }  // namespace
 
-MapPublisher::MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map,
-                           const Leadership& leadership, Network& network)
-    : options_(options), clock_(clock), map_(map), leadership_(leadership), network_(network) {}
+MapPublisher::MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, Network& network)
+    : options_(options), clock_(clock), map_(map), network_(network) {}
 
 void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
   Subscriber& subscriber = subscribers_[peer];
@@ -41,52 +40,22 @@ void MapPublisher::HandleDelta(const MapDelta& delta) {
   snapshot_.reset();
   RetainDelta(delta);
   const Epoch settled_epoch = GetSettledEpoch();
+  std::set<uint64_t> affected_nodes;
+  for (const NodeChange& change : delta.nodes) affected_nodes.insert(change.node);
+  for (const RowChange& change : delta.rows) {
+    for (const NodeId node : ListMemberNodes(change.row)) affected_nodes.insert(node);
+  }
   for (auto& [peer, subscriber] : subscribers_) {
-    if (peer.role != Role::kNode) {
-      urgent_queue_.push_back(peer);
+    if (peer.role != Role::kNode || (is_leader_ && affected_nodes.contains(peer.id))) {
+      ScheduleUpdate(peer, subscriber, clock_.now);
     } else if (is_leader_) {
-      // This also covers the shares of the other monitors, which may fail.
-      ScheduleUpdate(
-          peer, subscriber,
-          clock_.now + options_.unaffected_publish_delay +
-              options_.unaffected_publish_spread * static_cast<int>(peer.id % kSpreadStepCount) / kSpreadStepCount);
+      ScheduleUpdate(peer, subscriber,
+                     clock_.now + options_.unaffected_publish_spread *
+                                      static_cast<int>(peer.id % kSpreadStepCount + 1) / kSpreadStepCount);
     } else if (subscriber.due_time == kNever) {
       subscriber.sent_epoch = std::max(subscriber.sent_epoch, settled_epoch);
     }
   }
-  const std::vector<NodeId> affected_nodes = ListAffectedNodes(delta);
-  const bool is_shared = affected_nodes.size() > options_.shared_publish_threshold && delta.base_epoch != 0;
-  for (const NodeId node : affected_nodes) {
-    if (is_shared ? IsInShare(node) : is_leader_) urgent_queue_.push_back(MakeNodePeer(node));
-  }
-}
-
-std::vector<NodeId> MapPublisher::ListAffectedNodes(const MapDelta& delta) const {
-  std::vector<NodeId> nodes;
-  std::vector<bool> is_listed(map_.nodes.size());
-  const auto add_node = [&](NodeId node) {
-    if (!is_listed[node]) nodes.push_back(node);
-    is_listed[node] = true;
-  };
-  // A voter's report carries the row to the new primary, so a failover waits only for that voter.
-  for (const auto& [group, row] : delta.rows) {
-    for (const Member voter : row.voters) {
-      if (row.term == delta.epoch && voter != row.primary && map_.IsLive(voter)) add_node(voter.node);
-    }
-  }
-  for (const RowChange& change : delta.rows) add_node(change.row.primary.node);
-  for (const NodeChange& change : delta.nodes) add_node(change.node);
-  for (const RowChange& change : delta.rows) {
-    for (const Member voter : change.row.voters) add_node(voter.node);
-    for (const NodeId target : change.row.targets) add_node(target);
-    if (change.row.stand_in != kNoNode) add_node(change.row.stand_in);
-  }
-  return nodes;
-}
-
-bool MapPublisher::IsInShare(NodeId node) const {
-  const uint32_t owner = node % options_.monitor_count;
-  return owner == options_.index || (is_leader_ && !leadership_.IsAlive(owner));
 }
 
 void MapPublisher::SetLeader(bool is_leader) {
@@ -103,11 +72,6 @@ void MapPublisher::SetLeader(bool is_leader) {
 }
 
 std::map<PeerId, MapPublisher::Subscriber>::iterator MapPublisher::TakeDueSubscriber() {
-  while (!urgent_queue_.empty()) {
-    const auto found = subscribers_.find(urgent_queue_.front());
-    urgent_queue_.pop_front();
-    if (found != subscribers_.end()) return found;
-  }
   while (!queue_.empty() && queue_.begin()->first <= clock_.now) {
     const auto [due_time, peer] = queue_.extract(queue_.begin()).value();
     const auto found = subscribers_.find(peer);
@@ -147,7 +111,6 @@ TimePoint MapPublisher::Poll() {
     spdlog::debug("sending epoch {} to {} peers, {} us after its commit", map_.epoch, peer_count,
                   ToMicroseconds(clock_.now - deltas_.back().time));
   }
-  if (!urgent_queue_.empty()) return clock_.now;
   return queue_.empty() ? kNever : std::max(queue_.begin()->first, clock_.now);
 }
 

@@ -6,19 +6,17 @@
 #include <set>
 #include <utility>
 
-#include "monitor/leadership.h"
 #include "monitor/options.h"
 #include "wire/network.h"
 
 namespace kaskade {
 
 // Sends committed epochs to subscribers, a bounded amount in each Poll (journal/map-publication.md). Nodes subscribe at
-// every monitor. The leader sends every epoch to all of them; a standby helps with large epochs, and answers a
+// every monitor. The leader sends every epoch to all of them; a standby answers a
 // subscription that shows its sender to be behind.
 class MapPublisher {
  public:
-  MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, const Leadership& leadership,
-               Network& network);
+  MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, Network& network);
 
   void HandleSubscription(PeerId peer, Epoch known_epoch);
   void HandleRequest(PeerId peer, Epoch known_epoch);
@@ -49,10 +47,6 @@ class MapPublisher {
 
   using DeltaIterator = std::deque<RetainedDelta>::const_iterator;
 
-  // Returns the nodes that must act on `delta`, in the order in which they need it.
-  std::vector<NodeId> ListAffectedNodes(const MapDelta& delta) const;
-  // Whether this monitor sends a large epoch to `node` at once.
-  bool IsInShare(NodeId node) const;
   // Returns the subscriber that is next in turn, or the end of `subscribers_` if none is due.
   std::map<PeerId, Subscriber>::iterator TakeDueSubscriber();
   void ScheduleUpdate(PeerId peer, Subscriber& subscriber, TimePoint time);
@@ -67,11 +61,9 @@ class MapPublisher {
   const MonitorOptions& options_;
   const Clock& clock_;
   const ClusterMap& map_;
-  const Leadership& leadership_;
   Network& network_;
   bool is_leader_ = false;
   std::map<PeerId, Subscriber> subscribers_;
-  std::deque<PeerId> urgent_queue_;  // Goes before `queue_`.
   // Ordered by due time. An entry whose time is not its subscriber's `due_time` is void.
   std::set<std::pair<TimePoint, PeerId>> queue_;
   std::deque<RetainedDelta> deltas_;

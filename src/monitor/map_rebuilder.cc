@@ -8,6 +8,7 @@
 #include "map/node_selection.h"
 #include "monitor/admin_changes.h"
 #include "monitor/boot_registry.h"
+#include "monitor/held_groups.h"
 #include "monitor/id_list.h"
 #include "monitor/voter_changes.h"
 #include "monitor/voter_recovery.h"
@@ -22,7 +23,7 @@ constexpr Duration kMaxStatusAge = 15s;
 constexpr Duration kMaxBootAge = 3s;
 constexpr const char* kRestartAdvice = "restart all nodes, so that they report what their stores hold";
 
-// Returns 0 if the store has none: it is empty, or was last opened by release 0.1.0.
+// Returns 0 if the store is empty.
 Epoch GetEpochMark(const BootRequest& request) {
   const auto mark = std::ranges::find(request.logs, kEpochMarkGroup, &StoredLog::group);
   return mark == request.logs.end() ? 0 : mark->last.term;
@@ -43,6 +44,7 @@ void AddGroupsOfDestroyedPairs(bool is_map_outdated, RebuildPlan& plan) {
 // term in every group, which fences a primary that was appointed in a lost epoch.
 Status AdvanceState(Epoch epoch, const std::map<GroupId, std::vector<NodeId>>& restarted_groups, RebuildPlan& plan) {
   EpochBuilder builder(plan.state, epoch);
+  ReleaseHeldGroups(builder);
   for (const NodeId node : plan.destroyed_nodes) {
     if (!builder.GetNode(node).address.empty()) GiveUpStore(builder, node);
   }
@@ -105,7 +107,19 @@ const MonitorState& MapRebuilder::GetNewestState() const {
   return backup_.map.epoch > log_.GetState().map.epoch ? backup_ : log_.GetState();
 }
 
-Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& destroyed_selectors) {
+const MonitorState& MapRebuilder::GetBaseState() const {
+  const bool has_diverged =
+      backup_.IsSkipped(log_.GetState().map.epoch) && !KASKADE_PLANTED_BUG("rebuild_from_diverged_map");
+  return has_diverged ? log_.GetState() : GetNewestState();
+}
+
+bool MapRebuilder::IsAnyNodeRunning() const {
+  return std::ranges::any_of(std::views::iota(NodeId{0}, static_cast<NodeId>(reports_.GetNodeCount())),
+                             [&](NodeId node) { return IsRunning(node); });
+}
+
+Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& destroyed_selectors,
+                                              TimePoint request_time) {
   if (log_.IsCommitting() || !log_.IsStoreAvailable()) return MakeError(StatusCode::kUnavailable, "waiting for etcd");
   const Result<const ClusterMap*> found_map = CollectMap();
   KASKADE_RETURN_IF_ERROR(found_map.status());
@@ -119,20 +133,21 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   KASKADE_RETURN_IF_ERROR(destroyed_nodes.status());
   RebuildPlan plan{.state = AddLedgers(map), .destroyed_nodes = *destroyed_nodes};
   KASKADE_RETURN_IF_ERROR(CheckEveryNodeIsAccountedFor(plan.state, extended_map, plan.destroyed_nodes));
-  const bool is_running = std::ranges::any_of(std::views::iota(NodeId{0}, static_cast<NodeId>(reports_.GetNodeCount())),
-                                              [&](NodeId node) { return IsRunning(node); });
+  const bool is_running = IsAnyNodeRunning();
   if (is_running) KASKADE_RETURN_IF_ERROR(CheckRunningNodesAgree(map, plan.destroyed_nodes));
   // Time for a node that nobody knows, or that is wrongly declared destroyed, to report.
   if ((!is_running || !plan.destroyed_nodes.empty()) && clock_.now < log_.GetStoreLossTime() + kMaxBootAge) {
     return MakeError(StatusCode::kUnavailable, "waiting for more nodes to report");
   }
+  KASKADE_RETURN_IF_ERROR(ConfirmReports(request_time, plan.destroyed_nodes));
   AddGroupsOfDestroyedPairs(map.epoch < log_.GetNewestEpoch() || !log_.GetLostEpochClaims().empty(), plan);
 
   RecoveredVoters recovered;
   if (!is_running) {
     KASKADE_COVER("monitor: map rebuilt from the stores");
     SurvivingStores stores{.is_any_destroyed = !plan.destroyed_nodes.empty(),
-                           .lost_epoch_claims = log_.GetLostEpochClaims()};
+                           .lost_epoch_claims = log_.GetLostEpochClaims(),
+                           .gaps = GetBaseState().gaps};
     for (const auto& [node, boot] : boots_) {
       if (IsBooting(node) && !Contains(plan.destroyed_nodes, node)) stores.boots.emplace(node, boot.request);
     }
@@ -143,7 +158,7 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
     plan.at_risk_groups.merge(recovered.at_risk_groups);
   }
   KASKADE_RETURN_IF_ERROR(
-      AdvanceState(log_.SkipEpochs(std::max(map.epoch, log_.GetNewestEpoch())), recovered.restarted_groups, plan));
+      AdvanceState(log_.SkipLostEpochs(std::max(map.epoch, log_.GetNewestEpoch())), recovered.restarted_groups, plan));
   // They counted as up only so that rule X could choose them.
   for (NodeRecord& record : plan.state.map.nodes) record.up &= is_running;
   return plan;
@@ -157,7 +172,11 @@ void MapRebuilder::CommitPlan(const RebuildPlan& plan, EpochStore::DoneCallback 
 }
 
 Result<const ClusterMap*> MapRebuilder::CollectMap() {
-  const ClusterMap& map = fetched_map_.epoch > GetNewestState().map.epoch ? fetched_map_ : GetNewestState().map;
+  const ClusterMap& base_map = GetBaseState().map;
+  // Only running nodes can show that a fetched map descends from `base_map`.
+  const bool may_use_fetched_map =
+      base_map.epoch == 0 || IsAnyNodeRunning() || KASKADE_PLANTED_BUG("rebuild_from_diverged_map");
+  const ClusterMap& map = may_use_fetched_map && fetched_map_.epoch > base_map.epoch ? fetched_map_ : base_map;
   NodeId newest_node = kNoNode;
   Epoch newest_epoch = map.epoch;
   for (NodeId node = 0; node < reports_.GetNodeCount(); ++node) {
@@ -207,6 +226,7 @@ Status MapRebuilder::CheckEveryNodeIsAccountedFor(const MonitorState& state, con
     if (IsBooting(node)) {
       const ReceivedBoot& boot = boots_.at(node);
       is_intact = boot.known ? boot.known->is_store_intact : boot.request.store_id == state.GetLedger(node).store_id;
+      is_intact &= GetWitnessStoreId(boot.request) != 0;
     }
     if (!Contains(destroyed_nodes, node)) {
       if (!is_intact) (IsBooting(node) ? damaged_nodes : silent_nodes).push_back(node);
@@ -226,6 +246,20 @@ Status MapRebuilder::CheckEveryNodeIsAccountedFor(const MonitorState& state, con
                    damaged_nodes.size(), FormatFirstIds(damaged_nodes));
 }
 
+Status MapRebuilder::ConfirmReports(TimePoint request_time, const std::vector<NodeId>& destroyed_nodes) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < reports_.GetNodeCount(); ++node) {
+    if (IsRunning(node) && reports_.GetObservation(node).status_time <= request_time) nodes.push_back(node);
+  }
+  for (const auto& [node, boot] : boots_) {
+    if (IsBooting(node) && boot.time <= request_time && !Contains(destroyed_nodes, node)) nodes.push_back(node);
+  }
+  if (nodes.empty()) return {};
+  for (const NodeId node : nodes) network_.Send(MakeNodePeer(node), StatusRequest{});
+  return MakeError(StatusCode::kUnavailable, "{} nodes have not reported since this command began, among them {}",
+                   nodes.size(), FormatFirstIds(nodes));
+}
+
 // A write under newer voters than those of `map` needs two nodes that have seen the newer row. So `map` is safe to
 // continue from if no node has seen a newer epoch, and at most one store cannot tell.
 Status MapRebuilder::CheckRunningNodesAgree(const ClusterMap& map, const std::vector<NodeId>& destroyed_nodes) const {
@@ -238,21 +272,13 @@ Status MapRebuilder::CheckRunningNodesAgree(const ClusterMap& map, const std::ve
     return MakeError(StatusCode::kUnavailable, "node {} has seen epoch {}, which etcd lacks; {}", node, epoch,
                      kRestartAdvice);
   }
-  // Likewise if the lost epochs are above the stored ones, on which a pair of nodes still runs.
-  const ClusterMap& stored_map = log_.GetState().map;
-  size_t following_count = 0;
-  NodeId witness = kNoNode;
-  for (NodeId node = 0; node < reports_.GetNodeCount(); ++node) {
-    if (!IsRunning(node)) continue;
-    if (reports_.GetObservation(node).status.map_epoch <= stored_map.epoch) {
-      ++following_count;
-    } else if (!stored_map.GetNode(node).up) {
-      witness = node;
-    }
-  }
-  if (witness != kNoNode && following_count >= 2) {
-    return MakeError(StatusCode::kUnavailable, "node {} has seen epochs that {} running nodes have not; {}", witness,
-                     following_count, kRestartAdvice);
+  // The lost epochs may also be above the stored ones. Then any pair that has not seen them may have changed its
+  // voters.
+  const size_t unaware_count = map.epoch > GetBaseState().map.epoch ? CountNodesOnBaseState(destroyed_nodes) : 0;
+  if (unaware_count > 0 && unaware_count + destroyed_nodes.size() >= 2 &&
+      !KASKADE_PLANTED_BUG("rebuild_from_diverged_map")) {
+    return MakeError(StatusCode::kUnavailable, "{} nodes have seen none of the epochs through {} that etcd lacks; {}",
+                     unaware_count, map.epoch, kRestartAdvice);
   }
   const auto unmarked_count = std::ranges::count_if(boots_, [&](const auto& boot) {
     return IsBooting(boot.first) && !boot.second.known && !Contains(destroyed_nodes, boot.first);
@@ -262,8 +288,19 @@ Status MapRebuilder::CheckRunningNodesAgree(const ClusterMap& map, const std::ve
                    unmarked_count, map.epoch, kRestartAdvice);
 }
 
+size_t MapRebuilder::CountNodesOnBaseState(const std::vector<NodeId>& destroyed_nodes) const {
+  const ClusterMap& base_map = GetBaseState().map;
+  size_t node_count = 0;
+  for (NodeId node = 0; node < base_map.nodes.size(); ++node) {
+    Epoch epoch = IsRunning(node) ? reports_.GetObservation(node).status.map_epoch : 0;
+    if (IsBooting(node) && !Contains(destroyed_nodes, node)) epoch = FindNewestEpoch(boots_.at(node).request);
+    if (epoch != 0 && epoch <= base_map.epoch) ++node_count;
+  }
+  return node_count;
+}
+
 MonitorState MapRebuilder::AddLedgers(const ClusterMap& map) const {
-  const MonitorState& known = GetNewestState();
+  const MonitorState& known = GetBaseState();
   MonitorState state{.map = map};
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
     NodeLedger& ledger = state.ledgers.emplace_back(known.GetLedger(node));
@@ -274,7 +311,7 @@ MonitorState MapRebuilder::AddLedgers(const ClusterMap& map) const {
     const bool is_same_store = known.map.GetNode(node).generation == record.generation && ledger.store_id != 0;
     const ReceivedBoot* boot = IsBooting(node) ? &boots_.at(node) : nullptr;
     const bool has_served = boot != nullptr && boot->known && boot->known->is_store_intact &&
-                            GetEpochMark(boot->request) >= record.incarnation;
+                            GetEpochMark(boot->request) >= record.incarnation.value();
     // Two restarted nodes that both became new members would leave their groups without a blocking set.
     if (has_reported) {
       ledger = {.store_id = status.store_id, .boot_count = status.boot_count};
@@ -284,6 +321,7 @@ MonitorState MapRebuilder::AddLedgers(const ClusterMap& map) const {
       ledger = {.store_id = boot->request.store_id};
     }
   }
+  state.held_groups = ListHeldGroups(state.ledgers);
   return state;
 }
 

@@ -35,8 +35,9 @@ class MapRebuilder {
   // Whether the store has lost epochs, or may have.
   bool IsRebuildNeeded() const { return log_.IsStoreBehind() || !verifier_.IsVerified(); }
   // Makes progress with the plan; kUnavailable means: call it again. Every node that any map or store knows must report
-  // an intact store, or match one of `destroyed_selectors`. Requires: IsRebuildNeeded.
-  Result<RebuildPlan> PlanRebuild(const std::vector<std::string>& destroyed_selectors);
+  // an intact store, or match one of `destroyed_selectors`. The plan rests only on reports that arrived after
+  // `request_time`. Requires: IsRebuildNeeded.
+  Result<RebuildPlan> PlanRebuild(const std::vector<std::string>& destroyed_selectors, TimePoint request_time);
   // Requires: PlanRebuild has just returned `plan`.
   void CommitPlan(const RebuildPlan& plan, EpochStore::DoneCallback done);
 
@@ -47,6 +48,9 @@ class MapRebuilder {
     std::optional<KnownNodes> known;
   };
 
+  // Like GetNewestState, but ignores a backup that does not descend from the monitor's state.
+  const MonitorState& GetBaseState() const;
+  bool IsAnyNodeRunning() const;
   bool IsBooting(NodeId node) const;
   bool IsRunning(NodeId node) const;
   // Returns the newest map, once no running node has a newer one and each booting node has sent its KnownNodes.
@@ -55,7 +59,11 @@ class MapRebuilder {
   ClusterMap AddUnmappedNodes(const ClusterMap& map) const;
   Status CheckEveryNodeIsAccountedFor(const MonitorState& state, const ClusterMap& extended_map,
                                       const std::vector<NodeId>& destroyed_nodes) const;
+  // Asks the nodes whose latest report is older than `request_time` for another.
+  Status ConfirmReports(TimePoint request_time, const std::vector<NodeId>& destroyed_nodes);
   Status CheckRunningNodesAgree(const ClusterMap& map, const std::vector<NodeId>& destroyed_nodes) const;
+  // Counts the nodes that have reported an epoch, but none above that of GetBaseState.
+  size_t CountNodesOnBaseState(const std::vector<NodeId>& destroyed_nodes) const;
   MonitorState AddLedgers(const ClusterMap& map) const;
 
   const Clock& clock_;

@@ -22,6 +22,13 @@ bool AreTooManyNodesFull(const MonitorOptions& options, const std::vector<NodeRe
   return IsMassFailure(options, nodes, [](const NodeRecord& node) { return node.full; });
 }
 
+bool AreTooManyNodesDownBesideOneRack(const MonitorOptions& options, const std::vector<NodeRecord>& nodes) {
+  const std::set<std::string_view> racks = FindFailedRacks(nodes);
+  return IsMassFailure(options, nodes, [&](const NodeRecord& node) {
+    return !node.up && !(racks.size() == 1 && racks.contains(node.rack));
+  });
+}
+
 std::set<std::string_view> FindFailedRacks(const std::vector<NodeRecord>& nodes) {
   std::set<std::string_view> racks_with_down_node;
   std::set<std::string_view> failed_racks;

@@ -14,9 +14,13 @@
 #include "monitor/leadership.h"
 #include "monitor/map_publisher.h"
 #include "monitor/map_rebuilder.h"
+#include "monitor/release_gate.h"
 #include "monitor/report_table.h"
 #include "monitor/sequence_table.h"
+#include "monitor/store_probe.h"
 #include "monitor/voter_recovery.h"
+#include "wire/connection_failures.h"
+#include "wire/message_validation.h"
 
 namespace kaskade {
 namespace {
@@ -41,29 +45,32 @@ class MonitorImpl final : public Monitor {
         clock_(clock),
         network_(network),
         log_(options_, clock, network, store, [this](const EpochRecord& record) { HandleRecord(record); }),
+        probe_(options_, clock, log_, store),
         arbiter_(FailureArbiter::Create(options_.liveness, clock, GetMap(), network)),
         leadership_(options_, clock, network),
-        publisher_(options_, clock, GetMap(), leadership_, network),
+        publisher_(options_, clock, GetMap(), network),
         reports_(options_, clock, GetState()),
+        waiting_groups_(GetMap(), reports_),
         sequences_(options_, clock, GetMap(), *arbiter_, store),
         boots_(options_, clock, GetState(), sequences_, network),
-        planner_(options_, clock, GetState(), reports_, *arbiter_, boots_),
-        verifier_(options_, clock, GetMap(), network),
+        verifier_(options_, clock, GetState(), network),
+        planner_(options_, clock, GetState(), reports_, *arbiter_, sequences_, verifier_, boots_),
         rebuilder_(clock, log_, verifier_, reports_, network),
-        admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_}, rebuilder_, network) {}
+        admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_, probe_, sequences_, waiting_groups_},
+               rebuilder_, network) {}
 
   void HandleMessage(PeerId sender, Message&& message) override {
-    if (arbiter_->HandleMessage(sender, message)) return;
+    if (!AdmitMessage(sender, message, network_, clock_.now) || arbiter_->HandleMessage(sender, message)) return;
     if (const auto* request = std::get_if<MapRequest>(&message)) {
       if (log_.IsLoaded()) publisher_.HandleRequest(sender, request->known_epoch);
     } else if (const auto* subscription = std::get_if<MapSubscription>(&message)) {
-      if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
+      if (sender.role == Role::kNode) {
         log_.HandleNodeClaim(static_cast<NodeId>(sender.id), subscription->known_epoch);
         // A snapshot would make the node delete the groups that it received in the lost epochs.
         if (GetState().IsSkipped(subscription->known_epoch)) return publisher_.HandleDisconnect(sender);
       }
       publisher_.HandleSubscription(sender, subscription->known_epoch);
-    } else if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
+    } else if (sender.role == Role::kNode) {
       HandleNodeMessage(static_cast<NodeId>(sender.id), std::move(message));
     } else if (sender.role == Role::kMonitor) {
       HandleMonitorMessage(sender.id, message);
@@ -76,11 +83,14 @@ class MonitorImpl final : public Monitor {
     if (cause.code() == StatusCode::kIoError) arbiter_->HandleDisconnect(peer);
     publisher_.HandleDisconnect(peer);
     if (peer.role == Role::kMonitor) leadership_.HandleDisconnect(peer.id);
+    connection_log_.LogFailure(peer, cause, clock_.now);
   }
 
   TimePoint Poll() override {
     arbiter_->SetDeferring(leadership_.MayOtherMonitorLead());
-    TimePoint deadline = std::min(log_.Poll(), arbiter_->Poll());
+    TimePoint deadline = probe_.Poll();
+    admin_.RunWaitingRequests();
+    deadline = std::min({deadline, log_.Poll(), arbiter_->Poll()});
     if (log_.IsLoaded()) {
       if (!is_started_) Start();
       deadline = std::min(deadline, sequences_.Poll());
@@ -90,10 +100,10 @@ class MonitorImpl final : public Monitor {
       verifier_.CheckWitnesses();
     const bool is_ready = is_started_ && verifier_.IsVerified() && sequences_.IsLoaded() && planner_.IsWarm();
     // The beacon interval is also the tick of all policy timers.
-    deadline = std::min(deadline, leadership_.SendBeacon(MakeBeacon(is_ready)));
-    if (is_ready) planner_.JudgeBoots(is_leader_ && log_.CanCommit());
+    deadline = std::min(deadline, leadership_.SendBeacon(MakeBeacon(is_ready && !verifier_.HasUncommittedHolds())));
+    if (is_ready) planner_.EvaluateBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
-    arbiter_->SetEchoing(is_leader_ && sequences_.IsSaving());
+    arbiter_->SetEchoing(is_leader_ && sequences_.IsSaving() && probe_.GetStatus().ok());
     if (is_leader_ && is_ready && log_.CanCommit()) CommitNextEpoch();
     return std::min(deadline, publisher_.Poll());
   }
@@ -103,7 +113,11 @@ class MonitorImpl final : public Monitor {
   bool IsLeader() const override { return is_leader_; }
   bool IsMapVerified() const override { return verifier_.IsVerified() && HasNewestEpoch(); }
   GroupCounts CountGroups() const override { return reports_.CountGroups(); }
+  std::map<NodeId, std::vector<GroupId>> ListGroupsByAwaitedNode() const override {
+    return waiting_groups_.ListGroupsByAwaitedNode();
+  }
   ClusterHealth GetHealth() override { return SummarizeHealth(admin_.GetView()); }
+  MapStoreHealth GetMapStoreHealth() const override { return AssessMapStore(admin_.GetView()); }
 
   void SetBackup(const EpochRecord& snapshot) override {
     log_.HandleEpochClaim(snapshot.delta.epoch);
@@ -116,6 +130,10 @@ class MonitorImpl final : public Monitor {
 
   void HandleNodeMessage(NodeId node, Message&& message) {
     if (auto* status = std::get_if<NodeStatus>(&message)) {
+      // A node of release 0244dab must not be marked up beside ballots.
+      if (AllowsBallots(std::max(GetMap().epoch, status->map_epoch)) && !GetMap().GetNode(node).up &&
+          !network_.AcceptsExtensions(MakeNodePeer(node)))
+        return;
       for (const Epoch epoch : {status->map_epoch, status->newest_row_version}) log_.HandleNodeClaim(node, epoch);
       verifier_.HandleNodeClaim(node);
       boots_.HandleStatus(node);
@@ -124,11 +142,15 @@ class MonitorImpl final : public Monitor {
       planner_.HandleStatus(node);
     } else if (auto* boot = std::get_if<BootRequest>(&message); boot != nullptr && boot->node == node) {
       log_.HandleNodeClaim(node, FindNewestEpoch(*boot));
-      verifier_.HandleNodeClaim(node);
+      verifier_.HandleBootRequest(*boot);
       rebuilder_.HandleBootRequest(*boot);
       boots_.HandleRequest(std::move(*boot));
+    } else if (const auto* waits = std::get_if<WaitReport>(&message)) {
+      waiting_groups_.HandleReport(node, *waits);
     } else if (const auto* batch = std::get_if<RowChangeBatch>(&message)) {
       for (const RowChangeRequest& request : batch->requests) planner_.HandleRowChangeRequest(node, request);
+    } else if (const auto* terms = std::get_if<TermRequestBatch>(&message)) {
+      for (const TermRequest& request : terms->requests) planner_.HandleTermRequest(node, request);
     } else if (const auto* update = std::get_if<MapUpdate>(&message)) {
       rebuilder_.HandleUpdate(*update);
     } else if (auto* known = std::get_if<KnownNodes>(&message)) {
@@ -153,6 +175,10 @@ class MonitorImpl final : public Monitor {
     arbiter_->HandleMapChange();
     reports_.HandleDelta(record.delta);
     planner_.HandleDelta(record.delta);
+    // Such a node may have subscribed before `record` skipped its epoch.
+    for (const auto& [node, epoch] : log_.GetLostEpochClaims()) {
+      if (!KASKADE_PLANTED_BUG("publish_to_lost_subscriber")) publisher_.HandleDisconnect(MakeNodePeer(node));
+    }
     publisher_.HandleDelta(record.delta);
     stalled_since_.reset();
     if (log_.IsLoaded()) LogRecord(record);
@@ -185,14 +211,18 @@ class MonitorImpl final : public Monitor {
     spdlog::info(should_lead ? "leading" : "standing by");
     is_leader_ = should_lead;
     publisher_.SetLeader(is_leader_);
-    if (!is_leader_) admin_.DropChanges();
+    if (!is_leader_) admin_.DropRequests();
   }
 
   void CommitNextEpoch() {
-    std::optional<EpochBuilder> builder = planner_.PlanEpoch(log_.GetNextEpoch());
-    EpochStore::DoneCallback done = [](const Status&) {};
-    if (!builder && admin_.HasChange()) {
-      builder.emplace(GetState(), log_.GetNextEpoch());
+    const Epoch epoch =
+        log_.GetNextEpoch(!AllowsBallots(GetMap().epoch) && MayEnableBallots(options_, GetMap(), boots_, network_));
+    std::optional<EpochBuilder> builder = planner_.PlanEpoch(epoch);
+    EpochStore::DoneCallback done = [this](const Status& status) {
+      if (status.ok()) verifier_.MarkVerified();
+    };
+    if (!builder && admin_.HasChange() && !verifier_.HasUncommittedHolds()) {
+      builder.emplace(GetState(), epoch);
       done = admin_.ApplyNextChange(*builder);
       if (!done) return;
       planner_.FinishEpoch(*builder);
@@ -204,19 +234,22 @@ class MonitorImpl final : public Monitor {
   const Clock& clock_;
   Network& network_;
   EpochLog log_;
+  StoreProbe probe_;
   const std::unique_ptr<FailureArbiter> arbiter_;
   Leadership leadership_;
   MapPublisher publisher_;
   ReportTable reports_;
+  WaitingGroupTable waiting_groups_;
   SequenceTable sequences_;
   BootRegistry boots_;
-  EpochPlanner planner_;
   MapVerifier verifier_;
+  EpochPlanner planner_;
   MapRebuilder rebuilder_;
   AdminService admin_;
 
   bool is_started_ = false;
   bool is_leader_ = false;
+  ConnectionFailureLog connection_log_;
   std::optional<TimePoint> stalled_since_;  // Since when requested work has waited without any new epoch.
 };
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
+#include <map>
 #include <memory>
+#include <vector>
 
 #include "map/cluster_map.h"
 #include "monitor/epoch_store.h"
@@ -18,6 +21,16 @@ struct GroupCounts {
   uint64_t missing_objects = 0;
 };
 
+enum class MapStoreState : uint8_t { kOk, kUnavailable, kNoSpace, kCorrupted, kBehind, kUnverified };
+inline constexpr std::array kMapStoreStateNames = {"ok",        "unavailable", "no_space",
+                                                   "corrupted", "behind",      "unverified"};
+
+// No epoch can be committed unless `state` is kOk.
+struct MapStoreHealth {
+  MapStoreState state = MapStoreState::kOk;
+  std::string cause;  // Empty for kOk.
+};
+
 // Computes, commits and publishes the cluster map. Does no I/O; not thread-safe. Any number of monitors may act as the
 // leader at once, since each epoch is a compare-and-swap.
 class Monitor : public Actor {
@@ -30,8 +43,11 @@ class Monitor : public Actor {
   virtual const ClusterMap& GetMap() const = 0;
   virtual bool IsLeader() const = 0;
   virtual GroupCounts CountGroups() const = 0;
+  // See WaitingGroupTable.
+  virtual std::map<NodeId, std::vector<GroupId>> ListGroupsByAwaitedNode() const = 0;
   // Returns what the admin command "health" returns.
   virtual ClusterHealth GetHealth() = 0;
+  virtual MapStoreHealth GetMapStoreHealth() const = 0;
   virtual const MonitorState& GetState() const = 0;
 
   // Whether the witnesses have confirmed GetMap, and none claims a newer epoch. Only such a map may be saved as a

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "map/ballot.h"
+#include "monitor/former_stores.h"
 #include "monitor/mass_failure.h"
 
 namespace kaskade {
@@ -21,8 +23,8 @@ void MarkUp(EpochBuilder& builder, NodeId node) {
 }  // namespace
 
 NodePolicy::NodePolicy(const MonitorOptions& options, const Clock& clock, const ReportTable& reports,
-                       const FailureArbiter& arbiter)
-    : options_(options), clock_(clock), reports_(reports), arbiter_(arbiter) {}
+                       const FailureArbiter& arbiter, const SequenceTable& sequences)
+    : options_(options), clock_(clock), reports_(reports), arbiter_(arbiter), sequences_(sequences) {}
 
 void NodePolicy::CountFlap(EpochBuilder& builder, NodeId node) const {
   const bool was_stable = clock_.now >= reports_.GetObservation(node).recovered_time + options_.flap_memory &&
@@ -68,6 +70,7 @@ void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest
     NodeRecord& record = builder.EditNode(request.node);
     NodeLedger& ledger = builder.EditLedger(request.node);
     if (NeedsNewGeneration(record, ledger, request.store_id)) {
+      RecordFormerStore(builder, request.node, sequences_.GetSequence(request.node));
       ++record.generation;
       ledger.load_percent = 100;
       record.slow = record.full = false;
@@ -76,10 +79,11 @@ void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest
     record.address = request.address;
     record.rack = request.rack;
     record.weight = request.weight;
-    record.incarnation = builder.GetEpoch();
+    record.incarnation = Incarnation(builder.GetEpoch());
     ledger.store_id = request.store_id;
     ledger.boot_count = request.boot_count;
     ledger.boot_nonce = request.boot_nonce;
+    ledger.ClearHolds();
     if (is_cold_start) ledger.flap_count = 0;
     MarkUp(builder, request.node);
   }
@@ -91,6 +95,10 @@ void NodePolicy::ApplyReturns(EpochBuilder& builder) const {
     const NodeStatus* status = reports_.FindStatus(node);
     if (base_nodes[node].up || status == nullptr || status->stopping) continue;
     if (status->map_epoch < reports_.GetObservation(node).changed_epoch || !arbiter_.MayMarkUp(node)) continue;
+    // An older status may be that of a node of release 0244dab, which must not be up beside ballots.
+    if (AllowsBallots(builder.GetEpoch()) && !AllowsBallots(status->map_epoch) &&
+        !KASKADE_PLANTED_BUG("mark_old_node_up"))
+      continue;
     KASKADE_COVER("monitor: node marked up again");
     MarkUp(builder, node);
   }

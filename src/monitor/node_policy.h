@@ -5,6 +5,7 @@
 #include "liveness/failure_arbiter.h"
 #include "monitor/epoch_builder.h"
 #include "monitor/report_table.h"
+#include "monitor/sequence_table.h"
 
 namespace kaskade {
 
@@ -12,7 +13,7 @@ namespace kaskade {
 class NodePolicy {
  public:
   NodePolicy(const MonitorOptions& options, const Clock& clock, const ReportTable& reports,
-             const FailureArbiter& arbiter);
+             const FailureArbiter& arbiter, const SequenceTable& sequences);
 
   // Marks failed and stopping nodes down, and sets `slow` and `full`.
   void ApplyFailures(EpochBuilder& builder) const;
@@ -37,6 +38,7 @@ class NodePolicy {
   const Clock& clock_;
   const ReportTable& reports_;
   const FailureArbiter& arbiter_;
+  const SequenceTable& sequences_;
   bool is_mostly_down_ = true;
   TimePoint majority_time_;  // When `is_mostly_down_` last became false.
 };

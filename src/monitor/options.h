@@ -25,7 +25,9 @@ struct MonitorOptions {
   // A standby also takes over if the leader ignores a boot or a failure for this time.
   Duration stalled_leader_timeout = 1500ms;
   Duration store_retry_interval = 50ms;
-  Duration store_read_interval = 1s;  // Finds epochs whose notice was lost, and a store that was replaced.
+  Duration store_read_interval = 1s;     // Finds epochs whose notice was lost, and a store that was replaced.
+  Duration store_probe_timeout = 500ms;  // A store that takes longer to confirm a write is reported as unavailable.
+  Duration admin_request_expiry = 1s;    // An AdminRequest that awaits the store is dropped unless it is repeated.
 
   // Epochs. A failover starts its commit at once; other changes wait for these intervals since the last epoch.
   Duration boot_epoch_interval = 50ms;
@@ -43,12 +45,16 @@ struct MonitorOptions {
   Duration boot_request_expiry = 5s;     // A BootRequest that is not repeated is forgotten after this time.
   Duration duplicate_node_timeout = 5s;  // A boot is refused if the node stays up at another address for this time.
   Duration settle_time = 500ms;          // A standby assumes that the leader has delivered an epoch after this time.
-  // Nodes whose groups did not change get an epoch later, and spread over some time, so that they compete neither with
-  // the failover nor with each other.
-  Duration unaffected_publish_delay = 50ms;
+  // Nodes that an epoch does not name get it one after another during this time, so that its work comes in no burst.
   Duration unaffected_publish_spread = 180ms;
-  // If an epoch affects more nodes than this, each monitor sends it to its share of them.
-  size_t shared_publish_threshold = 96;
+
+  // Rule T. Without takeovers the monitor replaces every failed primary at once, and a cluster that has never had them
+  // keeps its epochs consecutive. Turn them off only to measure what they gain (journal/takeover.md).
+  bool uses_takeovers = true;
+  Duration ratification_delay =
+      1s;  // The winner of a ballot is appointed after this time, so that it peers twice apart.
+  size_t ratifications_per_epoch = 128;
+  Duration displacement_probation = 10s;  // Before a node that lost a ballot leads again; doubles with each repetition.
 
   // Failure policy.
   Duration eviction_delay = 30s;

@@ -11,7 +11,8 @@ using nlohmann::json;
 
 class PolicyTest : public testing::Test {
  protected:
-  PolicyTest() {
+  explicit PolicyTest(bool uses_takeovers = true) {
+    cluster_.options.uses_takeovers = uses_takeovers;
     cluster_.options.retarget_delay = 100s;
     cluster_.StartAll();
     cluster_.RunFor(30s);
@@ -29,12 +30,24 @@ class PolicyTest : public testing::Test {
     cluster_.RunFor(1s);
   }
   void RequestVoters(const VoterSet& voters) { RequestChange(GetRow().primary.node, {0, GetRow().version, voters}); }
+  // Allows a change of the voters of group 0, and keeps its targets and its other voters as they are.
+  void EvictThirdVoter() {
+    ASSERT_EQ(cluster_.CallMonitor({{"command", "maintenance"}, {"enabled", true}}).code, StatusCode::kOk);
+    cluster_.KillNode(GetRow().voters[2].node);
+    cluster_.RunFor(cluster_.options.eviction_delay + 2s);
+  }
 
   MonitorTestCluster cluster_{12, 4, 120};
   const ClusterMap& map_ = cluster_.map;
 };
 
-TEST_F(PolicyTest, FailsOverARackAtOnceToTheNextVoters) {
+// As during an upgrade from release 0244dab.
+class PolicyWithoutTakeoversTest : public PolicyTest {
+ protected:
+  PolicyWithoutTakeoversTest() : PolicyTest(/*uses_takeovers=*/false) {}
+};
+
+TEST_F(PolicyWithoutTakeoversTest, FailsOverARackAtOnceToTheNextVoters) {
   const ClusterMap before = map_;
   for (const NodeId node : {0, 4, 8}) cluster_.KillNode(node);
   cluster_.RunFor(2 * MonitorTestCluster::kStoreDelay + 5ms);
@@ -68,7 +81,7 @@ TEST_F(PolicyTest, AppointsTheFirstVoterThatReturns) {
 
 TEST_F(PolicyTest, AFlappingNodeCausesOnePeeringAndLaterGetsItsPrimariesBack) {
   cluster_.KillNode(0);
-  cluster_.RunFor(1s);
+  cluster_.RunFor(3 * cluster_.options.ratification_delay);
   const std::vector<GroupRow> rows = map_.groups;
   for (int flap = 0; flap < 3; ++flap) {
     cluster_.StartNode(0);
@@ -121,8 +134,11 @@ TEST_F(PolicyTest, MovesNoDataForManyDownNodesOrInMaintenance) {
 
 TEST_F(PolicyTest, GivesALoneVoterALiveTargetAtOnce) {
   const GroupRow before = GetRow();
-  cluster_.KillNode(before.voters[2].node);
+  EvictThirdVoter();
   RequestVoters({before.voters[0], before.voters[1]});
+  ASSERT_EQ(cluster_.CallMonitor({{"command", "maintenance"}, {"enabled", false}}).code, StatusCode::kOk);
+  cluster_.RunFor(1s);
+  ASSERT_EQ(GetRow().targets, before.targets);
   cluster_.KillNode(before.voters[1].node);
   cluster_.RunFor(1s);
   EXPECT_EQ(std::ranges::count_if(GetRow().targets, [&](NodeId node) { return map_.nodes[node].up; }), 2);
@@ -168,15 +184,18 @@ TEST_F(PolicyTest, NeverConcludesCleanFromStaleReports) {
 }
 
 TEST_F(PolicyTest, ChangesVotersOnlyForThePrimaryOfTheCurrentVersion) {
+  EvictThirdVoter();
   const GroupRow before = GetRow();
   const VoterSet two = {before.voters[0], before.voters[1]};
   RequestChange(before.voters[1].node, {0, before.version, two});
-  RequestChange(before.primary.node, {0, before.version + 1, two});
+  RequestChange(before.primary.node, {0, RowVersion(before.version.value() + 1), two});
   EXPECT_EQ(GetRow(), before);
   RequestVoters(two);
   EXPECT_EQ(GetRow().voters, two);
   EXPECT_EQ(GetRow().past_members, std::vector{before.voters[2]});
   EXPECT_EQ(GetRow().term, before.term);
+  cluster_.StartNode(before.voters[2].node);
+  cluster_.RunFor(1s);
   RequestChange(before.primary.node, {0, before.version, before.voters});
   RequestChange(before.primary.node, {0, GetRow().version, {}, /*clear_past_members=*/true});
   EXPECT_EQ(GetRow().voters, two);
@@ -187,13 +206,14 @@ TEST_F(PolicyTest, ChangesVotersOnlyForThePrimaryOfTheCurrentVersion) {
 }
 
 TEST_F(PolicyTest, RaisesTheVersionWhenItRefusesAVoterChange) {
+  EvictThirdVoter();
   const VoterSet voters = GetRow().voters;
   NodeId non_target = 0;
   while (Contains(GetRow().targets, non_target)) ++non_target;
   for (const VoterSet& invalid : {VoterSet{voters[0]}, VoterSet{voters[1], voters[2]}, VoterSet{voters[0], voters[0]},
                                   VoterSet{voters[0], {voters[1].node, 9}}, VoterSet{voters[0], {non_target, 1}},
                                   VoterSet{voters[0], {4000, 0}}}) {
-    const Epoch version = GetRow().version;
+    const RowVersion version = GetRow().version;
     RequestVoters(invalid);
     EXPECT_GT(GetRow().version, version);
     EXPECT_EQ(GetRow().voters, voters);
@@ -211,9 +231,9 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   for (GroupId group = 0; group < map_.groups.size(); ++group) {
     const GroupRow& planned = map_.groups[group];
     request["groups"].push_back(
-        {{"group", group}, {"row_version", planned.version}, {"survivors", {planned.primary.node}}});
+        {{"group", group}, {"row_version", planned.version.value()}, {"survivors", {planned.primary.node}}});
   }
-  request["epoch"] = map_.nodes[row.voters[2].node].incarnation - 1;
+  request["epoch"] = map_.nodes[row.voters[2].node].incarnation.value() - 1;
   EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kConditionFailed);
   request["epoch"] = map_.epoch;
   const ClusterMap before = map_;
@@ -224,7 +244,7 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
     const GroupRow& restarted = map_.groups[group];
     ASSERT_EQ(restarted.lineage != 0, !map_.CanEverPeer(before.groups[group]));
     if (restarted.lineage == 0) continue;
-    EXPECT_EQ(restarted.term, restarted.lineage);
+    EXPECT_EQ(restarted.term.value(), restarted.lineage);
     EXPECT_EQ(restarted.primary, restarted.lineage_source);
     ASSERT_EQ(restarted.voters.size(), 2);
     EXPECT_TRUE(map_.IsLive(restarted.voters[1]));
@@ -238,7 +258,7 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   request.update({{"epoch", map_.epoch}, {"nodes", {first_restart.lineage_source.node}}, {"groups", json::array()}});
   for (GroupId group = 0; group < map_.groups.size(); ++group) {
     request["groups"].push_back(
-        {{"group", group}, {"row_version", map_.groups[group].version}, {"survivors", json::array()}});
+        {{"group", group}, {"row_version", map_.groups[group].version.value()}, {"survivors", json::array()}});
   }
   ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
   EXPECT_GT(GetRow().lineage, first_restart.lineage);
@@ -246,6 +266,41 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   cluster_.StartNode(lost[0]);
   cluster_.RunFor(2s);
   EXPECT_TRUE(map_.IsLive({lost[0], 2}));
+}
+
+TEST_F(PolicyTest, DeclareLostRestartsAGroupWhoseStoresLackItsHistory) {
+  const NodeId survivor = GetRow().voters[1].node;
+  const json plan = {
+      {"group", 0}, {"row_version", GetRow().version.value()}, {"survivors", {survivor}}, {"lacks_history", true}};
+  const json request = {
+      {"command", "declare-lost"}, {"nodes", json::array()}, {"epoch", map_.epoch}, {"groups", json::array({plan})}};
+  ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
+  EXPECT_EQ(GetRow().lineage_source, map_.GetMember(survivor));
+}
+
+TEST_F(PolicyTest, LearnerThatLosesItsTargetBecomesAPastMember) {
+  const auto drain = [&](NodeId node) {
+    ASSERT_EQ(
+        cluster_.CallMonitor({{"command", "change-membership"}, {"added", json::array()}, {"drained", {node}}}).code,
+        StatusCode::kOk);
+    cluster_.RunFor(5s);
+  };
+  drain(GetRow().targets[2]);
+  const auto learner =
+      std::ranges::find_if(GetRow().targets, [&](NodeId node) { return !map_.IsVoter(GetRow(), node); });
+  ASSERT_NE(learner, GetRow().targets.end());
+  const Member member = map_.GetMember(*learner);
+  drain(member.node);
+  ASSERT_FALSE(Contains(GetRow().targets, member.node));
+  EXPECT_TRUE(Contains(GetRow().past_members, member));
+}
+
+TEST_F(PolicyTest, GroupsThatRefusePutsAreNotReportedAsClean) {
+  for (ScriptedNode& node : cluster_.nodes) node.status.space = SpaceState::kFull;
+  cluster_.RunFor(2s);
+  const json status = json::parse(cluster_.CallMonitor({{"command", "status"}}).json);
+  EXPECT_EQ(status.at("full_group_count"), map_.groups.size());
+  EXPECT_EQ(status.at("clean"), false);
 }
 
 TEST_F(PolicyTest, RefusesMalformedAdminRequests) {
@@ -264,7 +319,8 @@ TEST(SerialBaselineTest, StartsATermForEachFailureAndReturnOfAVoter) {
   for (const bool starts : {false, true}) {
     starts ? cluster.StartNode(0) : cluster.KillNode(0);
     cluster.RunFor(1s);
-    for (const GroupRow& row : cluster.map.groups) EXPECT_EQ(row.term == cluster.map.epoch, Contains(row.targets, 0U));
+    for (const GroupRow& row : cluster.map.groups)
+      EXPECT_EQ(row.term == Term(cluster.map.epoch), Contains(row.targets, 0U));
   }
 }
 

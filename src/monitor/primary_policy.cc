@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
+#include "monitor/held_groups.h"
 
 namespace kaskade {
 namespace {
@@ -18,18 +19,35 @@ int GetImpairment(const NodeRecord& record) {
 // Lower is better. Voters of equal rank are taken in succession order, as clients do for overdue writes.
 auto RankVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group, Member voter) {
   const NodeRecord& record = builder.GetNode(voter.node);
-  const bool is_returning = record.incarnation == builder.GetEpoch() || !builder.GetBase().map.IsLive(voter);
+  const bool is_returning =
+      record.incarnation == Incarnation(builder.GetEpoch()) || !builder.GetBase().map.IsLive(voter);
   const bool is_current = !is_returning && reports.IsListed(group, &GroupHealth::current_voters, voter.node);
+  const bool is_acting = reports.GetBallotAge(group) && voter == reports.GetActingPrimary(group);
   const bool is_flapping = builder.GetLedger(voter.node).flap_count > 1 && reports.IsOnProbation(voter.node);
   // After a cold start every voter is returning, and the preferred primary keeps the load even.
   const bool is_preferred = is_returning && voter.node == builder.GetRow(group).targets[0];
-  return std::tuple(!builder.IsCurrent(voter), !record.up, record.slow, is_returning, !is_current, record.full,
-                    is_flapping, !is_preferred);
+  return std::tuple(!builder.IsCurrent(voter), !record.up, record.slow, is_returning, !is_acting, !is_current,
+                    record.full, is_flapping || reports.IsDisplaced(voter.node), !is_preferred);
 }
 
-Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
-  return *std::ranges::min_element(builder.GetRow(group).voters, {},
-                                   [&](Member voter) { return RankVoter(builder, reports, group, voter); });
+// Rule T. Whether the other voters have replaced the failed primary, or are about to. A term from the monitor would
+// then only interrupt their first writes. If they cannot, they ask for one.
+bool IsLeftToVoters(const EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                    GroupId group) {
+  const GroupRow& row = builder.GetRow(group);
+  if (!options.uses_takeovers || builder.GetSettings().serial_steps != 0 || !AllowsTakeover(row)) return false;
+  const NodeId failed_node = row.primary.node;
+  // The epoch that lets a stopping node exit names it as the primary of no group.
+  if (const NodeStatus* status = reports.FindStatus(failed_node); status != nullptr && status->stopping) return false;
+  if (reports.GetBallotAge(group)) return builder.IsLive(reports.GetActingPrimary(group));
+  const bool is_recent = builder.GetBase().map.IsLive(row.primary) ||
+                         reports.GetTimeSinceChange(failed_node) < 2 * options.ratification_delay;
+  const auto is_eligible = [&](Member voter) {
+    return voter == row.primary ||
+           (builder.IsLive(voter) && builder.GetNode(voter.node).incarnation < Incarnation(builder.GetEpoch()) &&
+            reports.IsListed(group, &GroupHealth::current_voters, voter.node));
+  };
+  return is_recent && IsSettled(builder, row) && std::ranges::all_of(row.voters, is_eligible);
 }
 
 // Returns the least impaired voter that is better than the primary and follows the log closely.
@@ -39,7 +57,7 @@ std::optional<Member> FindHealthierVoter(const EpochBuilder& builder, const Repo
   Member best = row.primary;
   for (const Member voter : row.voters) {
     const NodeRecord& record = builder.GetNode(voter.node);
-    if (!builder.IsLive(voter) || record.incarnation == builder.GetEpoch()) continue;
+    if (!builder.IsLive(voter) || record.incarnation == Incarnation(builder.GetEpoch())) continue;
     // A voter that is to leave the group cannot do so as its primary.
     if (!primary.slow && !Contains(row.targets, voter.node)) continue;
     if (reports.FindHealth(group) != nullptr && !reports.IsListed(group, &GroupHealth::current_voters, voter.node))
@@ -65,7 +83,8 @@ std::optional<Member> FindSuccessorTarget(const EpochBuilder& builder, const Rep
   for (const NodeId target : row.targets) {
     const Member member = builder.GetMember(target);
     const NodeRecord& record = builder.GetNode(target);
-    if (!record.up || record.slow || record.incarnation == builder.GetEpoch() || !Contains(row.voters, member))
+    if (!record.up || record.slow || record.incarnation == Incarnation(builder.GetEpoch()) ||
+        !Contains(row.voters, member))
       continue;
     if (!reports.IsListed(group, list, target)) continue;
     if (!best || GetImpairment(record) < GetImpairment(builder.GetNode(best->node))) best = member;
@@ -81,20 +100,26 @@ std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTab
     return complete ? complete : FindSuccessorTarget(builder, reports, group, &GroupHealth::current_voters);
   }
   const NodeId preferred = row.targets[0];
-  const bool is_ready =
-      complete && complete->node == preferred && !builder.GetNode(preferred).full && !reports.IsOnProbation(preferred);
+  const bool is_ready = complete && complete->node == preferred && !builder.GetNode(preferred).full &&
+                        !reports.IsOnProbation(preferred) && !reports.IsDisplaced(preferred);
   return is_ready ? complete : std::nullopt;
 }
 
 }  // namespace
 
-void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports) {
+Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+  return *std::ranges::min_element(builder.GetRow(group).voters, {},
+                                   [&](Member voter) { return RankVoter(builder, reports, group, voter); });
+}
+
+void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
   const bool peers_on_every_change = (builder.GetSettings().serial_steps & kPeerOnEveryChange) != 0;
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     const NodeRecord& primary = builder.GetNode(row.primary.node);
-    const bool has_lost_term = primary.incarnation > row.term && !KASKADE_PLANTED_BUG("resume_term");
+    const bool has_lost_term = !IsTermSinceBoot(row.term, primary.incarnation) && !KASKADE_PLANTED_BUG("resume_term");
     if (has_lost_term || !builder.IsLive(row.primary)) {
+      if (!has_lost_term && IsLeftToVoters(builder, reports, options, group)) continue;
       const Member best = FindBestVoter(builder, reports, group);
       if (has_lost_term || builder.IsLive(best)) builder.StartTerm(group, best);
       continue;
@@ -110,11 +135,29 @@ void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports) {
   }
 }
 
+void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
+  if (!AllowsBallots(builder.GetEpoch())) return;
+  size_t count = 0;
+  for (GroupId group = 0; group < builder.GetGroupCount() && count < options.ratifications_per_epoch; ++group) {
+    const Term term = builder.GetRow(group).term;
+    const bool is_due = !AllowsBallots(term) || reports.GetBallotAge(group) >= options.ratification_delay;
+    if (!is_due || term == Term(builder.GetEpoch())) continue;
+    // The row of a held group cannot change (rule E), so it must not use up the limit.
+    if (builder.GetBase().held_groups.contains(group) && !KASKADE_PLANTED_BUG("ratify_held_group")) continue;
+    const Member primary = reports.GetActingPrimary(group);
+    if (!builder.IsLive(primary)) continue;
+    KASKADE_COVER("monitor: acting primary appointed");
+    builder.StartTerm(group, primary);
+    ++count;
+  }
+}
+
 void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
   std::vector<size_t> handoff_counts(builder.GetNodes().size());
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     if (row.primary.node == row.targets[0] || builder.IsRowEdited(group) || builder.CountLiveVoters(row) < 2) continue;
+    if (reports.GetBallotAge(group)) continue;
     const std::optional<Member> successor = ChooseHandoff(builder, reports, group);
     if (!successor || ++handoff_counts[successor->node] > options.handoffs_per_node) continue;
     KASKADE_COVER("monitor: primary handed off");

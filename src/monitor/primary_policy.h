@@ -7,9 +7,15 @@
 
 namespace kaskade {
 
+// Returns the voter that is best suited to be the primary, which may be down if all are.
+Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group);
+
 // Starts a new term in each group whose primary is down, has booted, or is slow or full while another voter is not.
 // Every epoch must pass through it after its last change of a node.
-void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports);
+void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
+
+// Rule T. Appoints the winners of ballots, and the primaries whose terms are too old to have ballots.
+void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
 
 // Moves primaries off voters that are no longer targets, and back to preferred primaries that are past their probation.
 void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);

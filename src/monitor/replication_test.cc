@@ -1,5 +1,6 @@
 // Several monitors on one store: takeover, publication, compaction, and a store that loses epochs.
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -9,6 +10,9 @@
 
 namespace kaskade {
 namespace {
+
+constexpr Epoch kFirstEpoch = kFirstBallotEpoch;
+constexpr Epoch kSecondEpoch = GetFollowingEpoch(kFirstEpoch);
 
 class ReplicationTest : public testing::Test {
  protected:
@@ -35,7 +39,7 @@ class ReplicationTest : public testing::Test {
   void FillLogs() {
     for (GroupId group = 0; group < map_.groups.size(); ++group) {
       for (const Member voter : map_.groups[group].voters) {
-        cluster_.nodes[voter.node].boot.logs.push_back({.group = group, .last = {1, 1}});
+        cluster_.nodes[voter.node].boot.logs.push_back({.group = group, .last = {kFirstEpoch, 1}});
       }
     }
   }
@@ -61,7 +65,7 @@ TEST_F(ReplicationTest, AStandbyFailsOverWhenTheLeaderGoesSilentWithTheNode) {
   ASSERT_TRUE(cluster_.GetMonitor(0).IsLeader());
   cluster_.StopMonitor(0);
   cluster_.KillNode(0);
-  cluster_.RunFor(200ms);
+  cluster_.RunFor(cluster_.options.liveness.short_failure_timeout + 100ms);
   EXPECT_FALSE(map_.nodes[0].up);
   cluster_.StartMonitor(0);
   cluster_.RunFor(5s);
@@ -82,8 +86,10 @@ class SilentRacksTest : public ReplicationTest, public testing::WithParamInterfa
  protected:
   // Runs for 100 ms, in which node 0 and the nodes 1 and 2 of the other racks report each other.
   void ExchangeReports() {
-    for (const NodeId node : {1, 2}) cluster_.SendToMonitors(MakeNodePeer(node), FailureReport{{{0, 1}}});
-    cluster_.SendToMonitors(MakeNodePeer(0), FailureReport{{{1, 1}, {2, 1}}});
+    for (const NodeId node : {1, 2})
+      cluster_.SendToMonitors(MakeNodePeer(node), FailureReport{{{0, Incarnation(kFirstEpoch)}}});
+    cluster_.SendToMonitors(MakeNodePeer(0),
+                            FailureReport{{{1, Incarnation(kFirstEpoch)}, {2, Incarnation(kFirstEpoch)}}});
     cluster_.RunFor(100ms);
   }
 };
@@ -108,7 +114,7 @@ TEST_P(SilentRacksTest, TwoRacksOfThreeThatNoMonitorHearsAreMarkedDown) {
     return from.role == to.role ? GetParam() : (from.role == Role::kNode ? from : to).id % 3 == 0;
   };
   const LivenessOptions& liveness = cluster_.options.liveness;
-  const Duration timeout = GetParam() ? liveness.partition_timeout : liveness.cut_off_timeout;
+  const Duration timeout = GetParam() ? liveness.lone_witness_timeout : liveness.cut_off_timeout;
   for (int step = 0; step < timeout / 100ms + 2; ++step) ExchangeReports();
   EXPECT_TRUE(map_.nodes[0].up);
   EXPECT_FALSE(map_.nodes[1].up || map_.nodes[2].up);
@@ -119,7 +125,7 @@ TEST_F(ReplicationTest, MonitorsThatAllLeadCommitEachChangeOnce) {
   cluster_.RunFor(1s);
   RestartNode(0);
   cluster_.RunFor(2s);
-  EXPECT_EQ(map_.epoch, 3);
+  EXPECT_EQ(map_.epoch, GetFollowingEpoch(kSecondEpoch));
   for (uint32_t index = 0; index < 3; ++index) {
     EXPECT_TRUE(cluster_.GetMonitor(index).IsLeader());
     EXPECT_EQ(cluster_.GetMonitor(index).GetMap(), map_);
@@ -135,35 +141,12 @@ TEST_F(ReplicationTest, ResolvesAnUnknownOutcomeByReading) {
 
 TEST_F(ReplicationTest, PublishesToAffectedNodesFirst) {
   const GroupRow row = map_.groups[0];
-  cluster_.KillNode(row.primary.node);
-  cluster_.RunFor(200ms);
+  cluster_.nodes[row.primary.node].status.stopping = true;
+  cluster_.RunFor(480ms);
   for (NodeId node = 0; node < 30; ++node) {
     if (Contains(row.targets, node)) continue;
-    EXPECT_EQ(cluster_.nodes[node].map_epoch, 2);
+    EXPECT_EQ(cluster_.nodes[node].map_epoch, kSecondEpoch);
     EXPECT_GT(cluster_.update_times[node], cluster_.update_times[row.voters[1].node]);
-  }
-}
-
-TEST(SharedPublicationTest, ReachesEveryNodeEvenIfAStandbyFailsToSendItsShare) {
-  for (const bool is_standby_silent : {false, true}) {
-    MonitorTestCluster cluster(30, 3, 600);
-    cluster.options.shared_publish_threshold = 5;
-    cluster.StartAll();
-    const auto count_updated_nodes = [&] { return std::ranges::count(cluster.nodes, 2, &ScriptedNode::map_epoch); };
-    cluster.is_reachable = [&](PeerId from, PeerId to) {
-      return !is_standby_silent || from != MakeMonitorPeer(2) || to.role != Role::kNode;
-    };
-    cluster.KillNode(0);
-    cluster.RunFor(20ms);
-    for (const GroupRow& row : cluster.map.groups) {
-      for (const Member voter : row.voters) {
-        if (row.term != 2 || voter.node == 0) continue;
-        EXPECT_EQ(cluster.nodes[voter.node].map_epoch, is_standby_silent && voter.node % 3 == 2 ? 1 : 2);
-      }
-    }
-    EXPECT_GT(count_updated_nodes(), 0);
-    cluster.RunFor(cluster.options.unaffected_publish_delay + cluster.options.unaffected_publish_spread);
-    EXPECT_EQ(count_updated_nodes(), 29);
   }
 }
 
@@ -189,13 +172,17 @@ TEST_P(StoreLossTest, CommitsNothingUntilItIsRebuiltFromTheNewestMap) {
   const GroupRow row = map_.groups[29];
   cluster_.RunFor(1s);
   const VoterSet voters = {map_.groups[29].primary, row.voters[map_.groups[29].primary == row.voters[2] ? 1 : 2]};
+  ASSERT_EQ(cluster_.CallMonitor({{"command", "change-membership"}, {"drained", {row.voters[1].node}}}).code,
+            StatusCode::kOk);
+  cluster_.RunFor(1s);
   cluster_.SendToMonitors(MakeNodePeer(voters[0].node), RowChangeBatch{{{29, map_.groups[29].version, voters}}});
   cluster_.RunFor(1s);
+  ASSERT_EQ(map_.groups[29].voters, voters);
   const Epoch newest_epoch = map_.epoch;
 
   cluster_.store = old_store;
   if (restarts_monitors) RestartMonitors();
-  cluster_.nodes[1].boot.logs = {{.group = kEpochMarkGroup, .last = {.term = 1}}};
+  cluster_.nodes[1].boot.logs = {{.group = kEpochMarkGroup, .last = {.term = kFirstEpoch}}};
   cluster_.StartNode(1);
   cluster_.RunFor(10s);
   EXPECT_EQ(cluster_.store.head, old_store.head);
@@ -203,7 +190,8 @@ TEST_P(StoreLossTest, CommitsNothingUntilItIsRebuiltFromTheNewestMap) {
   ASSERT_EQ(RebuildMap().code, StatusCode::kOk);
   cluster_.RunFor(3s);
   EXPECT_EQ(map_.groups[29].voters, voters);
-  for (const GroupRow& rebuilt : map_.groups) EXPECT_GE(rebuilt.term, newest_epoch + EpochLog::kMinSkip);
+  for (const GroupRow& rebuilt : map_.groups)
+    EXPECT_GE(rebuilt.term.value(), newest_epoch + EpochLog::kMinSkip * kEpochStride);
   // The store ID of a node that was down is known only to a monitor that kept its state, or to the snapshot.
   EXPECT_TRUE(map_.IsLive({1, restarts_monitors && is_empty ? 2U : 1U}));
   RestartNode(0);
@@ -221,6 +209,14 @@ TEST_F(ReplicationTest, RebuildsWithASilentNodeOnlyIfItsLossIsDeclaredAndConfirm
   EXPECT_EQ(cluster_.store.head, 0);
   EXPECT_EQ(RebuildMap({"node:7"}, loss).code, StatusCode::kOk);
   EXPECT_EQ(cluster_.GetMonitor(0).GetMap().nodes[7].generation, 2);
+}
+
+TEST_F(ReplicationTest, RebuildsOnlyFromReportsThatFollowTheCommand) {
+  cluster_.store = {};
+  cluster_.RunFor(5s);
+  cluster_.nodes[7].is_running = false;
+  EXPECT_TRUE(RebuildMap().json.starts_with("1 nodes have not reported since this command began, among them 7"));
+  EXPECT_EQ(cluster_.store.head, 0);
 }
 
 TEST_F(ReplicationTest, NeverReusesAnEpochAfterARestoreThatNobodyCanNotice) {
@@ -256,7 +252,7 @@ TEST_F(ReplicationTest, AStoppedClusterNeedsAMajorityOfItsNodesOrWithoutABackupA
 class SoleWitnessTest : public ReplicationTest {
  protected:
   void RestartMonitorsWithoutWitness(bool keeps_backups) {
-    cluster_.nodes[7].status.newest_row_version = head_ + 1;
+    cluster_.nodes[7].status.newest_row_version = GetFollowingEpoch(head_);
     cluster_.is_reachable = [](PeerId from, PeerId) { return from != MakeNodePeer(7); };
     ReplaceMonitors(keeps_backups);
     cluster_.StartNode(0);  // Its boot asks for a commit.
@@ -291,23 +287,35 @@ TEST_F(SoleWitnessTest, AMonitorThatHearsTheWitnessDoesNotConfirmTheMapToTheOthe
   ExpectLossIsNoticedAfter(5s);
 }
 
+TEST_F(SoleWitnessTest, GetsNoMapFromAStandbyToWhichItSubscribedBeforeTheSkip) {
+  // Only monitor 2 hears the witness, which has a lost map.
+  cluster_.nodes[7].reports_status = false;
+  cluster_.nodes[7].map_epoch = kSecondEpoch;
+  cluster_.is_reachable = [](PeerId from, PeerId to) { return from != MakeNodePeer(7) || to == MakeMonitorPeer(2); };
+  ReplaceMonitors(/*keeps_backups=*/true);
+  cluster_.StartNode(0);
+  cluster_.RunFor(10s);
+  ASSERT_GT(cluster_.GetMonitor(2).GetMap().epoch, kSecondEpoch);
+  EXPECT_EQ(cluster_.nodes[7].map_epoch, kSecondEpoch);
+}
+
 TEST_F(ReplicationTest, RecognizesALostEpochAfterTheHistoryHasPassedIt) {
   FillLogs();
   RestartCluster(29, /*keeps_backups=*/true);
   cluster_.RunFor(5s);
-  ASSERT_GT(cluster_.store.head, 2);
+  ASSERT_GT(cluster_.store.head, kSecondEpoch);
   for (NodeId node = 0; node < 5; ++node) RestartNode(node);  // The gap survives a compaction.
   RestartMonitors();
   const Epoch head = cluster_.store.head;
-  cluster_.nodes[29].boot.logs[0].last = {2, 5};
+  cluster_.nodes[29].boot.logs[0].last = {kSecondEpoch, 5};
   cluster_.StartNode(29);
   cluster_.RunFor(5s);
-  EXPECT_TRUE(RebuildMap().json.starts_with("node 29 has seen epoch 2, which etcd lacks"));
+  EXPECT_TRUE(RebuildMap().json.starts_with(fmt::format("node 29 has seen epoch {}, which etcd lacks", kSecondEpoch)));
   EXPECT_EQ(cluster_.store.head, head);
 
   const GroupId group = cluster_.nodes[29].boot.logs[0].group;
   for (NodeId node = 0; node < 29; ++node) {
-    for (StoredLog& log : cluster_.nodes[node].boot.logs) log.last.term = log.group == group ? head : 1;
+    for (StoredLog& log : cluster_.nodes[node].boot.logs) log.last.term = log.group == group ? head : kFirstEpoch;
     cluster_.StartNode(node);
   }
   cluster_.RunFor(1s);
@@ -325,13 +333,83 @@ TEST_F(ReplicationTest, ReportsADivergedGroupIfTheLostEpochsAreAboveTheStoredOne
   cluster_.RunFor(1s);
   const Epoch head = cluster_.store.head;
   StoredLog& log = cluster_.nodes[29].boot.logs.at(0);
-  log.last = {head + EpochLog::kMinSkip, 5};
+  log.last = {head + EpochLog::kMinSkip * kEpochStride, 5};
   cluster_.StartNode(29);
   cluster_.RunFor(1s);
   for (NodeId node = 0; node < 29; ++node) cluster_.StartNode(node);
   cluster_.RunFor(1s);
   EXPECT_EQ(nlohmann::json::parse(RebuildMap().json).at("loss").at("groups"), nlohmann::json::array({log.group}));
   EXPECT_EQ(cluster_.store.head, head);
+}
+
+// The cluster runs on a restored store and moves group 0. Only node 29 has seen the lost epochs, which are higher.
+class DivergedMapTest : public ReplicationTest {
+ protected:
+  DivergedMapTest() {
+    FillLogs();
+    lost_state_ = cluster_.GetMonitor(0).GetState();
+    const Epoch lost_epoch = map_.epoch + 1000 * EpochLog::kMinSkip * kEpochStride;
+    lost_state_.ApplyRecord({.delta = {.base_epoch = map_.epoch, .epoch = lost_epoch}});
+    const GroupRow row = map_.groups[0];
+    voters_ = {row.primary, row.voters[1]};
+    cluster_.CallMonitor({{"command", "change-membership"}, {"drained", {row.voters[2].node}}});
+    cluster_.RunFor(1s);
+    cluster_.SendToMonitors(MakeNodePeer(row.primary.node), RowChangeBatch{{{0, map_.groups[0].version, voters_}}});
+    cluster_.RunFor(1s);
+    EXPECT_EQ(map_.groups[0].voters, voters_);
+  }
+
+  void ExpectRebuildAfterRestartKeepsTheVoters() {
+    EXPECT_NE(RebuildMap().json.find("restart all nodes"), std::string::npos);
+    for (NodeId node = 0; node < 30; ++node) cluster_.StartNode(node);
+    cluster_.RunFor(1s);
+    EXPECT_TRUE(nlohmann::json::parse(RebuildMap().json).contains("epoch"));
+    EXPECT_EQ(cluster_.GetMonitor(0).GetMap().groups[0].voters, voters_);
+  }
+
+  MonitorState lost_state_;
+  VoterSet voters_;
+};
+
+TEST_F(DivergedMapTest, MapOfARunningNodeRestoresNoFormerVoters) {
+  const PeerId witness = MakeNodePeer(29);
+  cluster_.nodes[29].lost_epoch = lost_state_.map.epoch;
+  cluster_.RunFor(1s);
+  cluster_.SendToMonitors(witness, MakeMapUpdate(lost_state_.map.MakeSnapshot()));
+  ExpectRebuildAfterRestartKeepsTheVoters();
+}
+
+TEST_F(DivergedMapTest, BackupOfALateMonitorRestoresNoFormerVoters) {
+  cluster_.StartMonitor(0);
+  cluster_.GetMonitor(0).SetBackup(lost_state_.MakeSnapshot());
+  cluster_.RunFor(1s);
+  ExpectRebuildAfterRestartKeepsTheVoters();
+}
+
+TEST_F(ReplicationTest, MonitorsThatHaveAllRestartedSkipFarMoreEpochsThanAStandby) {
+  auto count_skipped_epochs = [&, rate = uint64_t{0}]() mutable {
+    const Epoch head = cluster_.store.head;
+    EXPECT_EQ(cluster_.CallMonitor({{"command", "throttle"}, {"bytes_per_s", ++rate}}).code, StatusCode::kOk);
+    return (cluster_.store.head - head) / (GetFollowingEpoch(head) - head);
+  };
+  RestartMonitors();
+  EXPECT_GT(count_skipped_epochs(), Epoch{1} << 32);
+  cluster_.StopMonitor(cluster_.GetMonitor(0).GetState().leader_index);
+  EXPECT_LT(count_skipped_epochs(), Epoch{1} << 30);
+}
+
+TEST_F(ReplicationTest, ALongerLogOfTheSameTermHasNotDiverged) {
+  FillLogs();
+  cluster_.KillNode(29);
+  cluster_.RunFor(1s);
+  std::vector<StoredLog>& logs = cluster_.nodes[29].boot.logs;
+  logs.at(0).last.index = 5;
+  logs.push_back({.group = kEpochMarkGroup, .last = {.term = cluster_.store.head + EpochLog::kMinSkip * kEpochStride}});
+  cluster_.StartNode(29);
+  cluster_.RunFor(1s);
+  for (NodeId node = 0; node < 29; ++node) cluster_.StartNode(node);
+  cluster_.RunFor(1s);
+  EXPECT_TRUE(nlohmann::json::parse(RebuildMap().json).contains("epoch"));
 }
 
 TEST_F(ReplicationTest, RebuildsFromTheNewestBackupOfAnyMonitor) {

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "map/ballot.h"
+#include "map/quorum.h"
+
 namespace kaskade {
 namespace {
 
@@ -18,13 +21,20 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   const NodeStatus& previous = observation.status;
   if (std::tie(status.incarnation, status.map_epoch) < std::tie(previous.incarnation, previous.map_epoch)) return;
   if (status.incarnation == previous.incarnation && previous.stopping) status.stopping = true;
+  std::vector<NodeId> displaced_nodes;
   for (const GroupHealth& health : status.groups) {
     if (health.group >= groups_.size() || health.row_version < groups_[health.group].health.row_version) continue;
     if (const GroupReport& old = groups_[health.group];
         old.reporter == node && health.missing_count < old.health.missing_count) {
       AddRecoveredObjects(old.health.missing_count - health.missing_count, old.time);
     }
-    groups_[health.group] = {health, node, status.map_epoch, clock_.now};
+    GroupReport& report = groups_[health.group];
+    const bool is_new_ballot =
+        GetBallot(health.row_version) != 0 && (GetBallot(report.health.row_version) == 0 || report.reporter != node);
+    const NodeId appointed_node = state_.map.groups[health.group].primary.node;
+    report = {health, node, status.map_epoch, clock_.now, is_new_ballot ? clock_.now : report.ballot_time};
+    if (is_new_ballot && appointed_node != node && FindHealth(health.group) != nullptr)
+      displaced_nodes.push_back(appointed_node);
   }
   // A condition lasts until the status that ends it.
   if (status.slow || previous.slow) observation.slow_time = clock_.now;
@@ -32,6 +42,18 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   status.groups = std::vector<GroupHealth>();
   observation.status = std::move(status);
   observation.status_time = clock_.now;
+  for (const NodeId displaced_node : displaced_nodes) RecordDisplacement(EditObservation(displaced_node));
+}
+
+// The ballots within one probation count once. A node that has then led for as long again starts anew.
+void ReportTable::RecordDisplacement(NodeObservation& observation) const {
+  const TimePoint now = clock_.now;
+  if (now < observation.displacement_end_time) return;
+  const bool is_repeated = now < observation.displacement_end_time + observation.displacement_probation;
+  observation.displacement_probation = is_repeated
+                                           ? std::min(2 * observation.displacement_probation, options_.max_probation)
+                                           : options_.displacement_probation;
+  observation.displacement_end_time = now + observation.displacement_probation;
 }
 
 void ReportTable::HandleDelta(const MapDelta& delta) {
@@ -85,9 +107,26 @@ const GroupHealth* ReportTable::FindHealth(GroupId group) const {
   if (group >= groups_.size()) return nullptr;
   const GroupReport& report = groups_[group];
   const GroupRow& row = state_.map.groups[group];
-  const bool is_current = report.reporter == row.primary.node && report.health.row_version >= row.term &&
-                          report.health.row_version <= row.version && clock_.now < report.time + options_.status_expiry;
-  return is_current ? &report.health : nullptr;
+  const RowVersion version = RemoveBallot(report.health.row_version);
+  const bool is_ballot = version != report.health.row_version;
+  if (version.value() < row.term.value() || version > row.version || clock_.now >= report.time + options_.status_expiry)
+    return nullptr;
+  // The winner of a ballot never resumes after a restart.
+  const bool is_from_primary = is_ballot
+                                   ? state_.map.IsVoter(row, report.reporter) &&
+                                         state_.map.GetNode(report.reporter).incarnation.value() <= report.map_epoch
+                                   : report.reporter == row.primary.node;
+  return is_from_primary ? &report.health : nullptr;
+}
+
+Member ReportTable::GetActingPrimary(GroupId group) const {
+  return GetBallotAge(group) ? state_.map.GetMember(groups_[group].reporter) : state_.map.groups[group].primary;
+}
+
+std::optional<Duration> ReportTable::GetBallotAge(GroupId group) const {
+  if (group >= groups_.size() || GetBallot(groups_[group].health.row_version) == 0 || FindHealth(group) == nullptr)
+    return std::nullopt;
+  return clock_.now - groups_[group].ballot_time;
 }
 
 bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const {
@@ -100,11 +139,11 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
   const ClusterMap& map = state_.map;
   const GroupRow& row = map.groups[group];
   const GroupHealth* health = FindHealth(group);
-  if (health == nullptr || health->state == GroupState::kPeering || !map.IsLive(row.primary)) {
+  if (health == nullptr || health->state == GroupState::kPeering || !map.IsLive(GetActingPrimary(group))) {
     return GroupState::kPeering;
   }
-  if (map.CountLiveVoters(row) < 2) return GroupState::kPeering;
-  const bool is_clean = health->state == GroupState::kClean && health->row_version == row.version &&
+  if (!IsQuorum(map.CountLiveVoters(row))) return GroupState::kPeering;
+  const bool is_clean = health->state == GroupState::kClean && RemoveBallot(health->row_version) == row.version &&
                         row.past_members.empty() && map.AreTargetsLiveVoters(row) &&
                         std::ranges::all_of(row.targets, [&](NodeId target) {
                           return GetObservation(target).changed_epoch <= groups_[group].map_epoch;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "monitor/monitor.h"
@@ -20,6 +21,9 @@ struct NodeObservation {
   Epoch changed_epoch = 0;  // When `up`, the incarnation or the generation last changed.
   TimePoint changed_time;
   TimePoint recovered_time;  // Like `changed_time`, but a change of `slow` counts too.
+
+  Duration displacement_probation{};  // Its length after the node last lost a ballot.
+  TimePoint displacement_end_time;
 };
 
 // The newest reports of nodes about themselves and their groups, judged against the current map.
@@ -40,8 +44,16 @@ class ReportTable {
   // Whether `node` has failed or been slow so recently that it gets no primaries back yet.
   bool IsOnProbation(NodeId node) const;
 
-  // Returns null unless the primary has recently reported on `group` in its current term.
+  // Whether `node` has lost a ballot so recently that it gets no primaries back yet.
+  bool IsDisplaced(NodeId node) const { return clock_.now < GetObservation(node).displacement_end_time; }
+  Duration GetTimeSinceChange(NodeId node) const { return clock_.now - GetObservation(node).changed_time; }
+
+  // Returns null unless the primary has recently reported on `group`, in its current term or in a ballot of it.
   const GroupHealth* FindHealth(GroupId group) const;
+  // Returns the winner of the highest reported ballot, or else the row's primary.
+  Member GetActingPrimary(GroupId group) const;
+  // Returns the time since the first report of that ballot, if there is one.
+  std::optional<Duration> GetBallotAge(GroupId group) const;
   // Whether the primary reported `node` in `list`, one of the lists in GroupHealth, after its last failure or return.
   bool IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const;
   // Returns kPeering for a group that is not known to serve. A stale report never yields kClean.
@@ -56,6 +68,7 @@ class ReportTable {
     NodeId reporter = kNoNode;
     Epoch map_epoch = 0;
     TimePoint time;
+    TimePoint ballot_time;
   };
 
   struct RecoverySample {
@@ -64,6 +77,7 @@ class ReportTable {
   };
 
   NodeObservation& EditObservation(NodeId node);
+  void RecordDisplacement(NodeObservation& observation) const;
   void AddRecoveredObjects(uint64_t count, TimePoint since);
 
   const MonitorOptions& options_;

@@ -3,8 +3,17 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/log.h"
+#include "base/status.h"
+#include "map/ballot.h"
 
 namespace kaskade {
+namespace {
+
+// etcd keeps its last 100,000 writes in memory, so a larger table is saved less often (journal/etcd-memory.md).
+constexpr size_t kSavedBytesPerInterval = 1024;
+
+}  // namespace
 
 SequenceTable::SequenceTable(const MonitorOptions& options, const Clock& clock, const ClusterMap& map,
                              const FailureArbiter& arbiter, EpochStore& store)
@@ -31,6 +40,21 @@ void SequenceTable::MergeEntry(NodeId node, const Entry& entry) {
   entries_[node] = {record.generation, record.incarnation, std::max(entry.sequence, GetSequence(node))};
 }
 
+Status SequenceTable::MergeValues(const std::vector<std::string>& values) {
+  Status status;
+  for (const std::string& value : values) {
+    const std::optional<std::vector<Entry>> entries = Decode<std::vector<Entry>>(value);
+    if (!entries) {
+      status = MakeError(StatusCode::kCorrupted,
+                         "a value under /kaskade/CLUSTER_ID/sequences/ in etcd cannot be decoded, so no disk can be "
+                         "checked for a rollback; delete those keys to continue without them");
+      continue;
+    }
+    for (NodeId node = 0; node < entries->size(); ++node) MergeEntry(node, (*entries)[node]);
+  }
+  return status;
+}
+
 TimePoint SequenceTable::Poll() {
   if (clock_.now < next_exchange_time_) return next_exchange_time_;
   next_exchange_time_ = kNever;
@@ -42,15 +66,20 @@ TimePoint SequenceTable::Poll() {
       [this, start_time = clock_.now, value = std::move(value)](const Result<std::vector<std::string>>& values) {
         next_exchange_time_ = clock_.now + options_.store_retry_interval;
         if (!values.ok()) return;
-        for (const std::string& stored : *values) {
-          const std::vector<Entry> entries = Decode<std::vector<Entry>>(stored).value_or(std::vector<Entry>());
-          for (NodeId node = 0; node < entries.size(); ++node) MergeEntry(node, entries[node]);
+        // A monitor that is loaded has merged the value before it was damaged, and replaces it if it is its own.
+        if (const Status status = MergeValues(*values); !is_loaded_) {
+          if (!status.ok() && load_status_.ok()) spdlog::error("{}", status.message());
+          load_status_ = status;
+          if (!status.ok()) return;
         }
         // A store that was replaced has lost the value.
         saved_value_ = Contains(*values, value) ? value : std::string();
         is_loaded_ = true;
         save_time_ = start_time;
-        next_exchange_time_ = start_time + options_.sequence_save_interval;
+        // A node of release 0244dab takes an echo as proof that its sequence was saved within two seconds.
+        const size_t interval_count = AllowsBallots(map_.epoch) ? 1 + value.size() / kSavedBytesPerInterval : 1;
+        save_interval_ = options_.sequence_save_interval * static_cast<int>(interval_count);
+        next_exchange_time_ = start_time + save_interval_;
       });
   return kNever;
 }

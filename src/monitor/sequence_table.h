@@ -15,7 +15,7 @@ class SequenceTable {
   // A monitor saves a vector of these, indexed by node.
   struct Entry {
     uint32_t generation = 0;
-    Epoch incarnation = 0;  // The sequence was reached in this incarnation or before it.
+    Incarnation incarnation = 0;  // The sequence was reached in this incarnation or before it.
     Sequence sequence = 0;
   };
 
@@ -24,8 +24,10 @@ class SequenceTable {
 
   // Whether the saved sequences have been read. No boot may be judged before that.
   bool IsLoaded() const { return is_loaded_; }
+  // Returns an error while a saved value that cannot be decoded prevents that.
+  const Status& GetLoadStatus() const { return load_status_; }
   // Whether the latest save is no older than two intervals.
-  bool IsSaving() const { return is_loaded_ && clock_.now < save_time_ + 2 * options_.sequence_save_interval; }
+  bool IsSaving() const { return is_loaded_ && clock_.now < save_time_ + 2 * save_interval_; }
   // Returns the highest sequence seen of the generation that the map names for `node`.
   Sequence GetSequence(NodeId node) const;
   void HandleStatus(NodeId node, const NodeStatus& status);
@@ -34,6 +36,8 @@ class SequenceTable {
   TimePoint Poll();
 
  private:
+  // Merges those that can be decoded, and fails unless all can.
+  Status MergeValues(const std::vector<std::string>& values);
   void MergeEntry(NodeId node, const Entry& entry);
 
   const MonitorOptions& options_;
@@ -45,6 +49,8 @@ class SequenceTable {
   std::string saved_value_;
   TimePoint next_exchange_time_;
   TimePoint save_time_;
+  Duration save_interval_ = options_.sequence_save_interval;
+  Status load_status_;
   bool is_loaded_ = false;
 };
 

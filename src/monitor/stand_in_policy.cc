@@ -1,10 +1,11 @@
 #include "monitor/stand_in_policy.h"
 
 #include <algorithm>
-#include <set>
-#include <string_view>
+#include <utility>
+#include <vector>
 
 #include "base/instrumentation.h"
+#include "map/ballot.h"
 #include "monitor/mass_failure.h"
 #include "monitor/target_policy.h"
 
@@ -14,36 +15,52 @@ namespace {
 // The flag outlasts the eviction until a target has replaced the voter, which would otherwise start to pull payloads.
 bool IsStandInUseful(const EpochBuilder& builder, const GroupRow& row, bool has_evicted_target) {
   const NodeRecord& record = builder.GetNode(row.stand_in);
+  const bool is_voter = builder.IsVoter(row, row.stand_in);
   if (record.evicted || !record.in || record.full || Contains(row.targets, row.stand_in)) return false;
-  return has_evicted_target || builder.IsVoter(row, row.stand_in);
+  return is_voter || (has_evicted_target && record.up);
+}
+
+bool SharesRackWithOtherTarget(const EpochBuilder& builder, const GroupRow& row, NodeId node, NodeId replaced) {
+  return std::ranges::any_of(row.targets, [&](NodeId target) {
+    return target != replaced && builder.GetNode(target).rack == builder.GetNode(node).rack;
+  });
 }
 
 }  // namespace
 
 void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool may_move_data) {
   const std::vector<NodeRecord>& nodes = builder.GetNodes();
-  const bool may_assign = options.stand_in_voters && may_move_data && !AreTooManyNodesDown(options, nodes);
-  std::set<std::string_view> failed_racks = FindFailedRacks(nodes);
-  // Here a node that is up but not `in` also shows that its rack is reachable.
-  for (const NodeRecord& node : nodes) {
-    if (node.up) failed_racks.erase(node.rack);
-  }
+  std::vector<std::pair<GroupId, NodeId>> vacancies;  // With the evicted target.
+  std::vector<uint32_t> stand_in_counts(nodes.size());
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     const auto evicted =
         std::ranges::find_if(row.targets, [&](NodeId target) { return builder.GetNode(target).evicted; });
     const bool has_evicted_target = evicted != row.targets.end();
-    if (row.stand_in != kNoNode) {
-      if (!IsStandInUseful(builder, row, has_evicted_target)) builder.EditRow(group).stand_in = kNoNode;
-      continue;
+    if (row.stand_in == kNoNode) {
+      if (has_evicted_target && builder.CountLiveVoters(row) < kReplicaCount) vacancies.emplace_back(group, *evicted);
+    } else if (IsStandInUseful(builder, row, has_evicted_target)) {
+      ++stand_in_counts[row.stand_in];
+    } else {
+      builder.EditRow(group).stand_in = kNoNode;
     }
-    if (!may_assign || !has_evicted_target || builder.CountLiveVoters(row) >= kReplicaCount) continue;
-    // All nodes would copy metadata at once, for a rack that usually comes back.
-    if (failed_racks.contains(nodes[*evicted].rack)) continue;
-    const NodeId node = ChooseSubstitute(builder, group, *evicted);
+  }
+  if (vacancies.empty() || !options.stand_in_voters || !may_move_data) return;
+  if (AreTooManyNodesDownBesideOneRack(options, nodes)) return;
+
+  size_t assigned_count = 0;
+  for (const auto& [group, evicted] : vacancies) {
+    const NodeId node = ChooseSubstitute(builder, group, evicted, stand_in_counts);
     if (node == kNoNode) continue;
+    if (SharesRackWithOtherTarget(builder, builder.GetRow(group), node, evicted)) {
+      // A primary of release 0244dab would promote it at once, and the only 2 copies of a write could be in one rack.
+      if (!AllowsBallots(builder.GetRow(group).term)) continue;
+      KASKADE_COVER("monitor: stand-in assigned in the rack of a voter");
+    }
     KASKADE_COVER("monitor: stand-in assigned");
     builder.EditRow(group).stand_in = node;
+    ++stand_in_counts[node];
+    if (++assigned_count == options.retargets_per_epoch) return;
   }
 }
 

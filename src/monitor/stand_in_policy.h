@@ -5,8 +5,8 @@
 
 namespace kaskade {
 
-// Sets GroupRow::stand_in of each group with an evicted target, if `may_move_data` and few nodes are down. Clears it
-// once it is of no use.
+// Sets GroupRow::stand_in of groups with an evicted target, if `may_move_data` and few nodes are down apart from one
+// rack. Clears it once it is of no use (journal/third-voter.md).
 void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool may_move_data);
 
 }  // namespace kaskade

@@ -25,6 +25,14 @@ std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const Moni
   return nodes;
 }
 
+// Its primary promotes such a stand-in only once a voter has failed.
+bool HasSpareStandIn(const EpochBuilder& builder, const GroupRow& row) {
+  if (row.stand_in == kNoNode || builder.IsVoter(row, row.stand_in)) return false;
+  const NodeRecord& record = builder.GetNode(row.stand_in);
+  return record.up &&
+         std::ranges::any_of(row.voters, [&](Member voter) { return builder.GetNode(voter.node).rack == record.rack; });
+}
+
 bool HasLoneVoter(const EpochBuilder& builder, const GroupRow& row) {
   return row.voters.size() == 2 && builder.CountLiveVoters(row) == 1 &&
          std::ranges::none_of(row.targets,
@@ -63,7 +71,7 @@ bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options) {
   return !changed.empty();
 }
 
-NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId replaced) {
+NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId replaced, std::span<const uint32_t> loads) {
   const std::vector<NodeRecord>& nodes = builder.GetNodes();
   const GroupRow& row = builder.GetRow(group);
   const auto count_rack_conflicts = [&](NodeId node) {
@@ -71,12 +79,18 @@ NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId repla
         row.targets, [&](NodeId target) { return target != replaced && nodes[target].rack == nodes[node].rack; });
   };
   NodeId best = kNoNode;
-  for (size_t step = 0; step < nodes.size() && (best == kNoNode || count_rack_conflicts(best) > 0); ++step) {
+  std::tuple<ptrdiff_t, bool, uint32_t> best_cost{kReplicaCount, false, 0};
+  for (size_t step = 0; step < nodes.size(); ++step) {
     const auto node = static_cast<NodeId>((group + step) % nodes.size());
-    if (!nodes[node].up || !nodes[node].in || nodes[node].full || node == row.primary.node ||
-        Contains(row.targets, node))
+    const NodeRecord& record = nodes[node];
+    decltype(best_cost) cost{0, record.slow, loads.empty() ? 0 : loads[node]};
+    // The racks are compared last, since that costs the most.
+    if (cost >= best_cost || !record.up || !record.in || record.full || node == row.primary.node ||
+        Contains(row.targets, node)) {
       continue;
-    if (best == kNoNode || count_rack_conflicts(node) < count_rack_conflicts(best)) best = node;
+    }
+    std::get<0>(cost) = count_rack_conflicts(node);
+    if (cost < best_cost) std::tie(best, best_cost) = std::pair(node, cost);
   }
   return best;
 }
@@ -84,7 +98,7 @@ NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId repla
 void RetargetLoneVoters(EpochBuilder& builder) {
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
-    if (!HasLoneVoter(builder, row)) continue;
+    if (!HasLoneVoter(builder, row) || HasSpareStandIn(builder, row)) continue;
     // Replace the target that left the voters first, since it has the least data.
     const auto replaced = std::ranges::min_element(row.targets, {}, [&](NodeId target) {
       return std::tuple(target == row.primary.node, builder.IsVoter(row, target));

@@ -5,9 +5,11 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
+#include "map/ballot.h"
 #include "monitor/monitor.h"
 #include "wire/admin_json.h"
 
@@ -18,6 +20,7 @@ struct TestStoreContents {
   Epoch head = 0;
   std::map<Epoch, std::string> records;  // The first may be a snapshot.
   std::map<uint32_t, std::string> sequences;
+  size_t written_sequence_bytes = 0;
 };
 
 // A node without a data path. It boots, follows the map, and reports each group that it leads as clean.
@@ -28,6 +31,7 @@ struct ScriptedNode {
   bool reports_status = true;
   std::optional<BootReply> last_reply;
   Epoch map_epoch = 0;
+  Epoch lost_epoch = 0;  // If not 0, its statuses claim this epoch until it restarts.
   std::function<void(GroupHealth&)> edit_health = [](GroupHealth&) {};
 };
 
@@ -68,7 +72,7 @@ class MonitorTestCluster {
     ++scripted.boot.boot_count;
     scripted.boot.boot_nonce = ++last_random_;
     scripted.status = {.store_id = scripted.boot.store_id, .boot_count = scripted.boot.boot_count};
-    scripted.map_epoch = 0;
+    scripted.map_epoch = scripted.lost_epoch = 0;
     scripted.is_running = true;
   }
 
@@ -87,9 +91,9 @@ class MonitorTestCluster {
 
   // Repeats `request` for up to 10 s, as an AdminClient does.
   AdminReply CallMonitor(const nlohmann::json& request) {
-    admin_reply_ = {.code = StatusCode::kUnavailable};
+    admin_reply_ = {.tag = admin_reply_.tag + 1, .code = StatusCode::kUnavailable};
     for (int attempt = 0; attempt < 50 && admin_reply_.code == StatusCode::kUnavailable; ++attempt) {
-      SendToMonitors(kAdmin, AdminRequest{1, request.dump()});
+      SendToMonitors(kAdmin, AdminRequest{admin_reply_.tag, request.dump()});
       RunFor(200ms);
     }
     return admin_reply_;
@@ -109,6 +113,10 @@ class MonitorTestCluster {
   Clock clock = {.now = TimePoint(1h)};
   TestStoreContents store;
   bool loses_append_replies = false;
+  bool is_store_hung = false;  // Reads and probes never finish.
+  Status probe_status;
+  std::map<GroupId, Term> ballots;  // Terms that their owners report as won.
+  std::set<PeerId> old_peers;       // Those of release 0244dab.
   std::vector<ScriptedNode> nodes;
   std::function<bool(PeerId from, PeerId to)> is_reachable = [](PeerId, PeerId) { return true; };
   ClusterMap map;  // The newest that any monitor has published.
@@ -142,6 +150,8 @@ class MonitorTestCluster {
 
     void SetAddress(PeerId /*peer*/, const std::string& /*address*/) override {}
     void Connect(PeerId /*peer*/) override {}
+    bool AcceptsExtensions(PeerId peer) const override { return !LacksExtensions(peer); }
+    bool LacksExtensions(PeerId peer) const override { return cluster_.old_peers.contains(peer); }
     bool IsCongested(PeerId /*peer*/) const override { return false; }
     void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
     std::vector<Datagram> ReceiveDatagrams() override { return {}; }
@@ -149,7 +159,8 @@ class MonitorTestCluster {
     void Send(PeerId peer, Message message) override {
       if (!cluster_.is_reachable(self_, peer)) return;
       if (peer.role == Role::kAdmin) {
-        cluster_.admin_reply_ = std::get<AdminReply>(message);
+        const auto& reply = std::get<AdminReply>(message);
+        if (reply.tag == cluster_.admin_reply_.tag) cluster_.admin_reply_ = reply;
       } else if (peer.role == Role::kMonitor) {
         const auto found = cluster_.monitors_.find(peer.id);
         if (found == cluster_.monitors_.end()) return;
@@ -172,6 +183,7 @@ class MonitorTestCluster {
     }
 
     void Read(Epoch known_epoch, ReadCallback done) override {
+      if (cluster_.is_store_hung) return;
       Schedule(kStoreDelay, [&store = cluster_.store, known_epoch, done](Monitor&) {
         EpochRange range{store.head};
         for (auto record = store.records.upper_bound(known_epoch); record != store.records.end(); ++record) {
@@ -179,6 +191,11 @@ class MonitorTestCluster {
         }
         done(range);
       });
+    }
+
+    void WriteProbe(DoneCallback done) override {
+      if (cluster_.is_store_hung) return;
+      Schedule(kStoreDelay, [this, done](Monitor&) { done(cluster_.probe_status); });
     }
 
     void Compact(StoredEpoch snapshot, DoneCallback done) override {
@@ -192,10 +209,11 @@ class MonitorTestCluster {
     }
 
     void ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) override {
-      Schedule(kStoreDelay, [&sequences = cluster_.store.sequences, monitor_index, value, done](Monitor&) {
-        if (!value.empty()) sequences[monitor_index] = value;
+      Schedule(kStoreDelay, [&store = cluster_.store, monitor_index, value, done](Monitor&) {
+        store.written_sequence_bytes += value.size();
+        if (!value.empty()) store.sequences[monitor_index] = value;
         std::vector<std::string> values;
-        for (const auto& [index, stored] : sequences) values.push_back(stored);
+        for (const auto& [index, stored] : store.sequences) values.push_back(stored);
         done(values);
       });
     }
@@ -234,11 +252,14 @@ class MonitorTestCluster {
 
   NodeStatus MakeStatus(NodeId node) const {
     NodeStatus status = nodes[node].status;
-    status.map_epoch = map.epoch;
+    status.map_epoch = std::max(map.epoch, nodes[node].lost_epoch);
     for (GroupId group = 0; group < map.groups.size(); ++group) {
       const GroupRow& row = map.groups[group];
-      if (row.primary.node != node) continue;
-      GroupHealth& health = status.groups.emplace_back(GroupHealth{group, row.version, GroupState::kClean});
+      const auto ballot = ballots.find(group);
+      const bool has_ballot = ballot != ballots.end() && ballot->second > row.term;
+      const GroupRow acting_row = has_ballot ? MakeBallotRow(row, ballot->second) : row;
+      if (acting_row.primary.node != node) continue;
+      GroupHealth& health = status.groups.emplace_back(GroupHealth{group, acting_row.version, GroupState::kClean});
       for (const Member voter : row.voters) {
         if (map.IsLive(voter)) health.current_voters.push_back(voter.node);
       }
@@ -251,7 +272,7 @@ class MonitorTestCluster {
   // The last few running nodes report all that are dead.
   void ReportFailures() {
     FailureReport report;
-    for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    for (NodeId node = 0; node < std::min(nodes.size(), map.nodes.size()); ++node) {
       if (nodes[node].is_running || !map.nodes[node].up) continue;
       report.suspicions.push_back({node, map.nodes[node].incarnation, 0, true});
     }

@@ -4,14 +4,17 @@
 
 #include "base/instrumentation.h"
 #include "base/status.h"
+#include "map/quorum.h"
+#include "monitor/held_groups.h"
 
 namespace kaskade {
 namespace {
 
 bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const VoterSet& voters) {
+  if (IsSettled(builder, row)) return false;
   return voters.size() >= 2 && Contains(voters, row.primary) && std::ranges::all_of(voters, [&](Member voter) {
            const bool may_be_added =
-               builder.IsCurrent(voter) && (Contains(row.targets, voter.node) || voter.node == row.stand_in);
+               builder.IsLive(voter) && (Contains(row.targets, voter.node) || voter.node == row.stand_in);
            return std::ranges::count(voters, voter) == 1 && (Contains(row.voters, voter) || may_be_added);
          });
 }
@@ -35,10 +38,30 @@ void SetVoters(GroupRow& row, const VoterSet& voters) {
   }
 }
 
+void KeepFormerLearners(EpochBuilder& builder) {
+  if (KASKADE_PLANTED_BUG("drop_former_learner")) return;
+  const ClusterMap& base = builder.GetBase().map;
+  for (GroupId group = 0; group < base.groups.size(); ++group) {
+    if (!builder.IsRowEdited(group)) continue;
+    const auto keep = [&](NodeId node) {
+      if (node == kNoNode || NamesNode(builder.GetRow(group), node) || builder.GetLedger(node).store_id == 0) return;
+      AddPastMember(builder.EditRow(group), builder.GetMember(node));
+    };
+    std::ranges::for_each(base.groups[group].targets, keep);
+    keep(base.groups[group].stand_in);
+  }
+}
+
 void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) {
   if (request.group >= map_.groups.size()) return;
   const GroupRow& row = map_.groups[request.group];
-  if (request.row_version == row.version && row.primary.node == sender) requests_[request.group] = request;
+  if (request.row_version == row.version && row.primary.node == sender) {
+    requests_[request.group] = request;
+    has_urgent_request_ |= !IsQuorum(map_.CountLiveVoters(row));
+  }
+  if (KASKADE_PLANTED_BUG("change_voters_in_ballot") && RemoveBallot(request.row_version) == row.version) {
+    (requests_[request.group] = request).row_version = row.version;
+  }
 }
 
 void RowChangeQueue::HandleDelta(const MapDelta& delta) {

@@ -3,6 +3,7 @@
 // The two ways in which the voters of a group change: rules V and X.
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "kaskade/status.h"
@@ -14,6 +15,10 @@ namespace kaskade {
 // Replaces the voters of `row`. Removed voters become past members.
 void SetVoters(GroupRow& row, const VoterSet& voters);
 
+// Makes a past member of each target or stand-in that `builder` drops from its row. Even a partial copy may hold the
+// last intact copy of a payload.
+void KeepFormerLearners(EpochBuilder& builder);
+
 // Rule V: the requests of primaries that wait for an epoch, at most one for each group.
 class RowChangeQueue {
  public:
@@ -23,7 +28,10 @@ class RowChangeQueue {
   void AddRequest(NodeId sender, const RowChangeRequest& request);
   // Call after `delta` is applied to the map.
   void HandleDelta(const MapDelta& delta);
+  void EraseRequest(GroupId group) { requests_.erase(group); }
   bool IsEmpty() const { return requests_.empty(); }
+  // Whether a group without a live quorum has sent a request since the last call. Its writes wait for the change.
+  bool TakeUrgency() { return std::exchange(has_urgent_request_, false); }
 
   // Raises the version of each requested row, and makes the change if it is valid. Skips rows that `builder` has
   // edited.
@@ -32,6 +40,7 @@ class RowChangeQueue {
  private:
   const ClusterMap& map_;
   std::map<GroupId, RowChangeRequest> requests_;
+  bool has_urgent_request_ = false;
 };
 
 // Rule X: restarts the history of `group` from the copy on the first of `survivors`, which must be up. The others are

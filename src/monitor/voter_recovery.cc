@@ -1,11 +1,14 @@
 #include "monitor/voter_recovery.h"
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 #include <vector>
 
 #include "base/instrumentation.h"
 #include "base/status.h"
+#include "map/ballot.h"
+#include "monitor/held_groups.h"
 #include "monitor/voter_changes.h"
 
 namespace kaskade {
@@ -55,10 +58,6 @@ void RecoverRow(const std::vector<Holder>& holders, const VoterSet& absent_voter
     }
     SetVoters(row, voters);
   }
-  // They may hold the only copies of payloads.
-  for (const Holder& holder : holders) {
-    if (!NamesNode(row, holder.member.node)) row.past_members.push_back(holder.member);
-  }
   if (holders[0].lineage > row.lineage) {
     row.lineage = holders[0].lineage;
     row.lineage_source = holders[0].member;
@@ -72,6 +71,29 @@ bool HasDiverged(const std::vector<Holder>& holders, const std::map<NodeId, Epoc
     return claim != lost_epoch_claims.end() && !lost_epoch_claims.contains(holders[0].member.node) &&
            holders[0].last.term > claim->second;
   });
+}
+
+// If the highest log ends in a term that `map` lacks, and a pair of voters may never have seen a lost epoch, returns
+// the holder from which the group must restart. That pair may have committed entries that the highest log lacks.
+std::optional<NodeId> FindSourceBesideLostTerm(const std::vector<Holder>& holders, size_t absent_voter_count,
+                                               const GroupRow& row, const ClusterMap& map,
+                                               const SurvivingStores& stores) {
+  const auto is_lost = [&](Epoch epoch) { return epoch > map.epoch || IsInGap(stores.gaps, epoch); };
+  const auto has_lost_term = [&](const Holder& holder) {
+    return is_lost(std::max(holder.lineage, RoundDownToEpoch(GetTerm(holder.last))));
+  };
+  const size_t unaware_count = std::ranges::count_if(holders, [&](const Holder& holder) {
+    return Contains(row.voters, holder.member) && !has_lost_term(holder) && !is_lost(holder.newest_epoch) &&
+           !stores.lost_epoch_claims.contains(holder.member.node);
+  });
+  if (unaware_count == 0 || unaware_count + absent_voter_count < 2 || !has_lost_term(holders[0]) ||
+      KASKADE_PLANTED_BUG("prefer_lost_term")) {
+    return std::nullopt;
+  }
+  // Only a voter change lets a lost term commit without that pair. Below `map`, a monitor would have held such a group.
+  const bool may_have_committed =
+      holders[0].last.term > map.epoch && !IsSettled(map, row) && std::ranges::count_if(holders, has_lost_term) >= 2;
+  return (may_have_committed ? holders[0] : *std::ranges::find_if_not(holders, has_lost_term)).member.node;
 }
 
 // Whether the ends of two logs prove that the first is a prefix of the second.
@@ -95,7 +117,7 @@ bool HasDivergedAbove(const std::vector<Holder>& holders, const ClusterMap& map)
 
 Epoch FindNewestEpoch(const BootRequest& boot) {
   Epoch epoch = 0;
-  for (const StoredLog& log : boot.logs) epoch = std::max(epoch, log.last.term);
+  for (const StoredLog& log : boot.logs) epoch = std::max(epoch, RoundDownToEpoch(GetTerm(log.last)));
   return epoch;
 }
 
@@ -122,23 +144,37 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
     std::ranges::stable_sort(holders, std::greater(), [&](const Holder& holder) {
       return std::tuple(holder.lineage, holder.last, Contains(row.voters, holder.member));
     });
+    std::vector<NodeId> survivors(holders.size());
+    std::ranges::transform(holders, survivors.begin(), [](const Holder& holder) { return holder.member.node; });
+    // An unfinished copy proves no entry, but may hold the last copies of objects.
+    std::erase_if(holders, [](const Holder& holder) { return holder.last == kUnfinishedCopyPosition; });
     VoterSet absent_voters;
     for (const Member voter : row.voters) {
       if (!state.map.IsLive(voter)) absent_voters.push_back(voter);
     }
-    const bool is_at_risk =
-        holders.size() < 2 || HasDiverged(holders, stores.lost_epoch_claims) || HasDivergedAbove(holders, stored_nodes);
+    // A held group has had no term since the store lost its epochs.
+    const bool has_diverged = !state.held_groups.contains(group) && (HasDiverged(holders, stores.lost_epoch_claims) ||
+                                                                     HasDivergedAbove(holders, stored_nodes));
+    const std::optional<NodeId> source =
+        state.held_groups.contains(group)
+            ? std::nullopt
+            : FindSourceBesideLostTerm(holders, absent_voters.size(), row, state.map, stores);
+    std::ranges::stable_partition(survivors, [&](NodeId node) { return node == source; });
+    const bool is_at_risk = holders.size() < 2 || has_diverged || source;
     // Beside a destroyed store, the highest log may be the only one with a committed entry.
     const bool needs_restart = is_at_risk || absent_voters.size() >= 2 ||
                                (stores.is_any_destroyed && std::tie(holders[0].lineage, holders[0].last) !=
                                                                std::tie(holders[1].lineage, holders[1].last));
     if (!needs_restart) {
       RecoverRow(holders, absent_voters, row);
+      // They may hold the only copies of payloads.
+      for (const NodeId node : survivors) {
+        if (!NamesNode(row, node)) row.past_members.push_back(state.map.GetMember(node));
+      }
       continue;
     }
     if (is_at_risk) recovered.at_risk_groups.insert(group);
-    std::vector<NodeId>& survivors = recovered.restarted_groups[group];
-    for (const Holder& holder : holders) survivors.push_back(holder.member.node);
+    recovered.restarted_groups[group] = std::move(survivors);
   }
   return recovered;
 }

@@ -13,6 +13,7 @@ struct SurvivingStores {
   std::map<NodeId, BootRequest> boots;
   bool is_any_destroyed = false;
   std::map<NodeId, Epoch> lost_epoch_claims;  // As EpochLog::GetLostEpochClaims.
+  std::vector<EpochGap> gaps;                 // Those of the stored state, which hold the lost epochs.
 };
 
 struct RecoveredVoters {

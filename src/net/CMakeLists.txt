@@ -1,1 +1,2 @@
 kaskade_add_module(net kaskade_wire kaskade_config PkgConfig::NETTLE)
+kaskade_add_subdirectories(.)

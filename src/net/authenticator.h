@@ -11,7 +11,7 @@
 #include <string>
 #include <string_view>
 
-#include "config/config.h"
+#include "base/config/config.h"
 #include "net/message_rules.h"
 #include "wire/network.h"
 
@@ -20,8 +20,8 @@ namespace kaskade {
 inline constexpr size_t kMaxHandshakeFrameSize = 1024;
 
 // Bits of Handshake::features.
-inline constexpr uint64_t kAttachmentFeature = 1;  // Frames with attachments, and DamageReport.
-inline constexpr uint64_t kRefillFeature = 4;      // RefillRequest and RefillReply.
+inline constexpr uint64_t kBaseFeatures = 1 | 4;  // Release 0244dab uses attachments and refills only if they are set.
+inline constexpr uint64_t kExtensionFeature = 8;  // The message types after RefillReply.
 
 // The state of one connection's three-frame handshake, and its outcome.
 struct Handshake {
@@ -41,6 +41,7 @@ class Authenticator {
   static Result<Authenticator> Create(const Config& config, PeerId self);
 
   PeerId GetSelf() const { return self_; }
+  uint64_t GetInstance() const { return instance_; }
 
   // The steps of a handshake in order, alternating between initiator and acceptor. MakeHello needs `peer` and
   // `channel`, and MakeChallenge needs `already_connected`. A wrong key or another cluster gives kPermissionDenied.

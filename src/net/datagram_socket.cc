@@ -10,19 +10,34 @@ namespace {
 
 constexpr size_t kBatchSize = 32;
 constexpr size_t kMaxBatchesPerCall = 512;  // A flood of packets must not stop the event loop.
+constexpr size_t kMaxQueuedCount = 65'536;  // In each direction.
+constexpr Duration kMaxLinkBacklog = 250ms;
+
+// Returns when a packet of `size` bytes has passed `link`, or nothing if the link's queue is full.
+std::optional<TimePoint> PassLink(LinkLimiter& link, size_t size, TimePoint time) {
+  if (!link.UpdateRate()) return time;
+  if (link.GetIdleTime() > time + kMaxLinkBacklog) return std::nullopt;
+  link.AddTransfer(size, time);
+  return std::max(time, link.GetIdleTime());
+}
 
 }  // namespace
 
-void DatagramSocket::QueuePacket(const SocketAddress& destination, std::string packet) {
+void DatagramSocket::QueuePacket(const SocketAddress& destination, std::string packet, TimePoint now) {
   KASKADE_CHECK(packet.size() <= kMaxPacketSize);
-  if (!injection_.DropsOutgoing()) outgoing_.push_back({destination, std::move(packet)});
+  if (injection_.DropsOutgoing() || outgoing_.size() >= kMaxQueuedCount) return;
+  if (const std::optional<TimePoint> time = PassLink(*injection_.outgoing_link, packet.size(), now)) {
+    outgoing_.push_back({*time + injection_.GetExtraDelay(), destination, std::move(packet)});
+  }
 }
 
-void DatagramSocket::FlushPackets() {
-  for (size_t start = 0; start < outgoing_.size();) {
+TimePoint DatagramSocket::FlushPackets(TimePoint now) {
+  const auto end = std::ranges::find_if(outgoing_, [&](const OutgoingPacket& packet) { return packet.due_time > now; });
+  const size_t due_count = end - outgoing_.begin();
+  for (size_t start = 0; start < due_count;) {
     std::array<mmsghdr, kBatchSize> headers;
     std::array<iovec, kBatchSize> vectors;
-    const size_t count = std::min(kBatchSize, outgoing_.size() - start);
+    const size_t count = std::min(kBatchSize, due_count - start);
     for (size_t index = 0; index < count; ++index) {
       OutgoingPacket& packet = outgoing_[start + index];
       vectors[index] = {packet.bytes.data(), packet.bytes.size()};
@@ -33,7 +48,8 @@ void DatagramSocket::FlushPackets() {
     }
     start += std::max(::sendmmsg(socket_.get(), headers.data(), count, MSG_NOSIGNAL), 1);
   }
-  outgoing_.clear();
+  outgoing_.erase(outgoing_.begin(), end);
+  return outgoing_.empty() ? kNever : outgoing_.front().due_time;
 }
 
 std::vector<std::string> DatagramSocket::ReceivePackets(const Clock& clock) {
@@ -59,10 +75,13 @@ bool DatagramSocket::ReadBatch(const Clock& clock) {
                                   .msg_controllen = sizeof(TimestampBuffer)}};
   }
   const int count = ::recvmmsg(socket_.get(), headers.data(), kBatchSize, 0, nullptr);
-  for (int index = 0; index < count && !injection_.DropsIncoming(); ++index) {
-    const TimePoint due_time =
-        injection_.HasDelay() ? GetArrivalTime(headers[index].msg_hdr, clock) + injection_.delay : TimePoint::min();
-    incoming_.push_back({due_time, std::string(buffers[index].data(), headers[index].msg_len)});
+  const Duration delay = injection_.delay + injection_.GetExtraDelay();
+  for (int index = 0; index < count && !injection_.DropsIncoming() && incoming_.size() < kMaxQueuedCount; ++index) {
+    const TimePoint arrival_time = delay > Duration::zero() ? GetArrivalTime(headers[index].msg_hdr, clock) : clock.now;
+    const size_t size = headers[index].msg_len;
+    if (const std::optional<TimePoint> time = PassLink(*injection_.incoming_link, size, arrival_time)) {
+      incoming_.push_back({*time + delay, std::string(buffers[index].data(), size)});
+    }
   }
   return count == kBatchSize;
 }

@@ -13,20 +13,21 @@ class DatagramSocket {
  public:
   static constexpr size_t kMaxPacketSize = 1400;
 
-  // `socket` must have timestamps if `injection` has a delay.
+  // `socket` must have timestamps if `injection` has a delay or switches.
   DatagramSocket(FileDescriptor socket, NetworkInjection injection)
       : socket_(std::move(socket)), injection_(std::move(injection)) {}
 
   // Requires: `packet.size() <= kMaxPacketSize`.
-  void QueuePacket(const SocketAddress& destination, std::string packet);
-  // Sends the queued packets, and drops those that the kernel refuses.
-  void FlushPackets();
+  void QueuePacket(const SocketAddress& destination, std::string packet, TimePoint now);
+  // Sends the packets that are due, and drops those that the kernel refuses. Returns when the next one is due.
+  TimePoint FlushPackets(TimePoint now);
 
   // Returns the packets that arrived since the last call.
   std::vector<std::string> ReceivePackets(const Clock& clock);
 
  private:
   struct OutgoingPacket {
+    TimePoint due_time;
     SocketAddress destination;
     std::string bytes;
   };

@@ -235,7 +235,7 @@ class EpollLoop final : public EventLoop {
     for (const auto& task : current_tasks_) task();
     current_tasks_.clear();
 
-    // Read leases need a time that is later than every message of the batch.
+    // Timeouts that a poller starts must not include the time of the batch.
     clock_ = ReadSystemClock();
     TimePoint deadline = kNever;
     for (const auto& poller : pollers_) deadline = std::min(deadline, poller());

@@ -165,6 +165,7 @@ void FrameQueue::AppendMessage(const Message& message, BufferPool& pool, const C
   if (attachment == nullptr) return;
   AppendSegment(attachment->data, attachment->extent);
   size_ += attachment->size();
+  if (attachment->extent) extent_size_ += attachment->size();
 }
 
 void FrameQueue::AppendQueue(FrameQueue& other) {
@@ -172,6 +173,7 @@ void FrameQueue::AppendQueue(FrameQueue& other) {
   segments_.splice(segments_.end(), other.segments_);
   tail_ = std::move(other.tail_);
   size_ += std::exchange(other.size_, 0);
+  extent_size_ += std::exchange(other.extent_size_, 0);
 }
 
 std::span<iovec> FrameQueue::GatherBytes(std::span<iovec> vectors, size_t max_size) const {
@@ -208,6 +210,7 @@ void FrameQueue::ConsumeBytes(size_t size, BufferPool& pool) {
   size_ -= size;
   if (size_ == 0) {
     segments_.clear();
+    extent_size_ = 0;
     if (tail_) pool.ReleaseBuffer(std::move(tail_));
     return;
   }
@@ -217,6 +220,7 @@ void FrameQueue::ConsumeBytes(size_t size, BufferPool& pool) {
     const size_t consumed_size = std::min(size, segment.GetRemainingSize());
     size -= consumed_size;
     segment.consumed_size += consumed_size;
+    if (segment.extent) extent_size_ -= consumed_size;
     if (segment.GetRemainingSize() == 0) segments_.pop_front();
   }
 }

@@ -47,6 +47,7 @@ class FrameReader {
   void CommitBytes(size_t size) { missing_body_ = missing_body_.subspan(size); }
 
   bool IsInsideFrame() const { return header_size_ > 0; }
+  size_t GetMemorySize() const { return body_.size() + attachment_.size(); }
 
  private:
   // Keeps the message in the verified `body`, which ends with the size of the attachment.
@@ -100,6 +101,8 @@ class FrameQueue {
 
   size_t size() const { return size_; }
   bool empty() const { return size() == 0; }
+  // The size without file extents.
+  size_t GetMemorySize() const { return size_ - extent_size_; }
 
  private:
   struct Segment {
@@ -117,6 +120,7 @@ class FrameQueue {
   std::list<Segment> segments_;
   std::unique_ptr<FrameBuffer> tail_;  // Follows `segments_`. Null or not empty, and never partly consumed.
   size_t size_ = 0;
+  size_t extent_size_ = 0;
 };
 
 }  // namespace kaskade

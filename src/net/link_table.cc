@@ -4,13 +4,16 @@
 
 #include <algorithm>
 
+#include "base/descriptor_budget.h"
 #include "base/status.h"
 
 namespace kaskade {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 5s;
-constexpr size_t kMaxHandshakeCount = 4096;  // Beyond this, an accepted connection ends the oldest handshake.
+constexpr size_t kMaxHandshakeCount = 4096;       // Beyond this, an accepted connection ends the oldest handshake.
+constexpr size_t kMaxReserveHandshakeCount = 32;  // The same, once the descriptors for clients are used up.
+constexpr Duration kStallCheckInterval = 1s;
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 50ms;
 constexpr Duration kDeniedBackoff = 250ms;
@@ -19,14 +22,26 @@ constexpr Duration kWarningInterval = 1s;
 // Indexed by Channel. The bulk limit is higher, so that transfers, which have windows of their own, do not pause
 // appends.
 constexpr std::array<size_t, 2> kCongestionSizes{size_t{4} << 20, size_t{32} << 20};
+// Above the size at which a client's requests are no longer read, plus the replies to one batch of them. So only
+// requests that were admitted earlier, and have waited, get here.
+constexpr size_t kClientCongestionSize = size_t{10} << 20;
 constexpr size_t kMaxQueuedSize = size_t{256} << 20;
 
 const Chunk* FindChunk(const Message& message) {
   if (const auto* read = std::get_if<ReadReply>(&message)) return read->chunk ? &*read->chunk : nullptr;
   if (const auto* payload = std::get_if<PayloadReply>(&message)) return &payload->chunk;
   if (const auto* stage = std::get_if<StageRequest>(&message)) return &stage->chunk;
+  if (const auto* forwarded = std::get_if<ForwardedStageRequest>(&message)) return &forwarded->stage.chunk;
   if (const auto* refill = std::get_if<RefillReply>(&message)) return &refill->payloads.chunk;
   return nullptr;
+}
+
+// Requires: `message` is a ReadReply or a PayloadReply.
+Message MakeOverloadedReply(const Message& message) {
+  const auto* read = std::get_if<ReadReply>(&message);
+  ReplyHeader header = read != nullptr ? read->header : std::get<PayloadReply>(message).header;
+  header.code = ReplyCode::kOverloaded;
+  return read != nullptr ? Message(ReadReply{header}) : Message(PayloadReply{header});
 }
 
 }  // namespace
@@ -35,13 +50,14 @@ Status Session::HandleFrame(const Frame& frame) { return table_.HandleFrame(*thi
 
 void Session::HandleFailure(const Status& cause) { table_.FailSession(*this, cause); }
 
-LinkTable::LinkTable(EventLoop& loop, Authenticator& authenticator, const NetworkInjection& injection, Inbox& inbox)
+LinkTable::LinkTable(EventLoop& loop, Authenticator& authenticator, const NetworkInjection& injection, Inbox& inbox,
+                     size_t client_memory_bytes)
     : clock_(loop.GetClock()),
       authenticator_(authenticator),
       self_(authenticator.GetSelf()),
       injection_(injection),
       inbox_(inbox),
-      scheduler_(loop, injection) {}
+      scheduler_(loop, injection, client_memory_bytes) {}
 
 LinkTable::~LinkTable() {
   for (const auto& session : handshakes_) session->Close();
@@ -72,8 +88,8 @@ void LinkTable::Connect(PeerId id) {
   QueueDial(id, Channel::kControl, peer.GetLink(Channel::kControl));
 }
 
-// Returns where to append a message, or null if it must be dropped.
-FrameQueue* LinkTable::PrepareQueue(PeerId id, Channel channel) {
+// Returns the link that takes a message, or null if it must be dropped.
+Link* LinkTable::PrepareLink(PeerId id, Channel channel) {
   Peer* peer = IsServerRole(id.role) ? &GetPeer(id) : FindPeer(id);
   if (peer == nullptr) return nullptr;
   Link& link = peer->GetLink(channel);
@@ -81,14 +97,19 @@ FrameQueue* LinkTable::PrepareQueue(PeerId id, Channel channel) {
     FailLink(id, link, MakeError(StatusCode::kUnavailable, "more than {} bytes are queued", kMaxQueuedSize));
     return nullptr;
   }
-  if (link.IsEstablished()) return &link.session->PrepareOutput();
+  if (link.IsEstablished()) return &link;
   if (!IsServerRole(id.role)) return nullptr;
   QueueDial(id, channel, link);
-  return &link.waiting_frames;
+  return &link;
 }
 
 bool LinkTable::IsCongested(PeerId id) const {
   const Peer* peer = FindPeer(id);
+  if (IsBudgeted(id.role)) {
+    // Replies to a client without a connection are dropped.
+    const Session* session = peer != nullptr ? peer->links[0].session : nullptr;
+    return session == nullptr || session->GetChargedSize() > kClientCongestionSize || !session->AdmitsPayload(1);
+  }
   return peer != nullptr &&
          (peer->links[0].GetQueuedSize() > kCongestionSizes[0] || peer->links[1].GetQueuedSize() > kCongestionSizes[1]);
 }
@@ -99,20 +120,41 @@ bool LinkTable::HasFeature(PeerId id, uint64_t feature) const {
          std::ranges::any_of(peer->links, [&](const Link& link) { return link.HasFeature(feature); });
 }
 
+// The sender of a request that is dropped here repeats it.
+void LinkTable::IdentifyProcess(PeerId id, const std::string& address, IdentityCallback done) {
+  if (identifications_.size() + handshakes_.size() >= kMaxHandshakeCount) return;
+  identifications_.push_back({id, address, std::move(done)});
+}
+
 void LinkTable::QueueMessage(PeerId id, const Message& message) {
-  const Channel channel = GetChannel(message);
-  FrameQueue* queue = PrepareQueue(id, channel);
-  if (queue == nullptr) return;
+  Link* link = PrepareLink(id, GetChannel(message));
+  // A client that uploads may have only one of the two connections.
+  if (link == nullptr && std::holds_alternative<StageReply>(message)) link = PrepareLink(id, Channel::kBulk);
+  if (link == nullptr) return;
+  // The request for a chunk must not wait behind the chunks of uploads. Its reply needs only an open bulk connection.
+  if (std::holds_alternative<PayloadRequest>(message) && link->IsEstablished() &&
+      link->GetQueuedSize() > Chunk::kMinAttachmentSize) {
+    if (GetPeer(id).GetLink(Channel::kControl).IsEstablished()) link = PrepareLink(id, Channel::kControl);
+    if (link == nullptr) return;
+  }
   const Chunk* chunk = FindChunk(message);
-  const bool has_attachment = chunk != nullptr && chunk->size() >= Chunk::kMinAttachmentSize &&
-                              FindPeer(id)->GetLink(channel).HasFeature(kAttachmentFeature);
+  const bool has_attachment = chunk != nullptr && chunk->size() >= Chunk::kMinAttachmentSize && link->IsEstablished();
   // The connection that asked for the extent has failed.
   if (!has_attachment && chunk != nullptr && chunk->extent) return;
-  queue->AppendMessage(message, scheduler_.GetBufferPool(), has_attachment ? chunk : nullptr);
+  // Reads that waited for the disk or for a failover may complete together, long after their requests were admitted.
+  if (chunk != nullptr && !chunk->extent && link->IsEstablished() && !link->session->AdmitsPayload(chunk->size())) {
+    link->PrepareQueue().AppendMessage(MakeOverloadedReply(message), scheduler_.GetBufferPool());
+  } else {
+    link->PrepareQueue().AppendMessage(message, scheduler_.GetBufferPool(), has_attachment ? chunk : nullptr);
+  }
+  link->UpdateCharge();
 }
 
 void LinkTable::QueueFrame(PeerId id, Channel channel, const Bytes& frame) {
-  if (FrameQueue* queue = PrepareQueue(id, channel)) queue->AppendFrame(frame);
+  Link* link = PrepareLink(id, channel);
+  if (link == nullptr) return;
+  link->PrepareQueue().AppendFrame(frame);
+  link->UpdateCharge();
 }
 
 std::optional<SocketAddress> LinkTable::ResolveAddress(PeerId id) {
@@ -124,7 +166,7 @@ std::optional<SocketAddress> LinkTable::ResolveAddress(PeerId id) {
 }
 
 void LinkTable::AcceptSocket(FileDescriptor socket) {
-  if (handshakes_.size() >= kMaxHandshakeCount) {
+  if (handshakes_.size() >= (MayClientKeepDescriptor(socket.get()) ? kMaxHandshakeCount : kMaxReserveHandshakeCount)) {
     FailSession(*handshakes_.front(), {StatusCode::kUnavailable, "too many unfinished handshakes"});
   }
   if (const auto session = OpenSession(std::move(socket)); !session.ok()) LogWarning(session.status());
@@ -136,6 +178,7 @@ void LinkTable::ServeInput() {
     FailSession(*handshakes_.front(),
                 MakeError(StatusCode::kUnavailable, "no handshake within {} s", kHandshakeTimeout / 1s));
   }
+  if (scheduler_.GetBudget().IsScarce() && clock_.now >= next_stall_check_time_) CloseStalledClients();
   for (const PeerId id : disconnected_clients_) {
     const Peer* peer = FindPeer(id);
     if (peer != nullptr && peer->links[0].session == nullptr && peer->links[1].session == nullptr) peers_.erase(id);
@@ -143,9 +186,29 @@ void LinkTable::ServeInput() {
   disconnected_clients_.clear();
 }
 
+// The largest go first. Nothing else ends a paused client that has sent part of a frame.
+void LinkTable::CloseStalledClients() {
+  next_stall_check_time_ = clock_.now + kStallCheckInterval;
+  std::vector<Session*> stalled_sessions;
+  for (const auto& session : established_) {
+    if (!session->TakeProgressFlag() && session->GetChargedSize() > 0) stalled_sessions.push_back(session.get());
+  }
+  std::ranges::sort(stalled_sessions, std::greater(), &Session::GetChargedSize);
+  for (Session* session : stalled_sessions) {
+    if (!scheduler_.GetBudget().IsScarce()) return;
+    const Status cause = MakeError(StatusCode::kUnavailable,
+                                   "it stalled with {} buffered bytes while --client-memory-mb is nearly used up",
+                                   session->GetChargedSize());
+    LogFailure(*session, cause);
+    FailSession(*session, cause);
+  }
+}
+
 TimePoint LinkTable::FlushOutput() {
-  TimePoint deadline = dial_queue_.empty() ? kNever : DialQueuedLinks();
+  TimePoint deadline = identifications_.empty() ? kNever : DialIdentifications();
+  if (!dial_queue_.empty()) deadline = std::min(deadline, DialQueuedLinks());
   deadline = std::min(deadline, scheduler_.WriteConnections());
+  if (scheduler_.GetBudget().IsScarce()) deadline = std::min(deadline, next_stall_check_time_);
   return handshakes_.empty() ? deadline : std::min(deadline, handshakes_.front()->handshake_deadline);
 }
 
@@ -176,6 +239,7 @@ Status LinkTable::HandleFrame(Session& session, const Frame& frame) {
 void LinkTable::FailSession(Session& session, const Status& cause) {
   // Resets and timeouts are routine; the other errors need an operator.
   if (cause.code() != StatusCode::kIoError && cause.code() != StatusCode::kUnavailable) LogFailure(session, cause);
+  if (session.identified) session.identified(cause.AddContext("connecting to " + session.dialed_address));
   if (session.link == nullptr) return CloseSession(session);
   FailLink(session.handshake.peer, *session.link, cause);
 }
@@ -223,23 +287,44 @@ TimePoint LinkTable::DialQueuedLinks() {
 Status LinkTable::DialLink(PeerId id, Channel channel, Peer& peer) {
   if (peer.address.empty()) return {StatusCode::kUnavailable, "its address is not known"};
   Link& link = peer.GetLink(channel);
-  const std::optional<Result<SocketAddress>> address = resolver_.Resolve(peer.address, clock_.now);
-  if (!address) {
+  const Result<Session*> session = DialSession(id, channel, peer.address);
+  KASKADE_RETURN_IF_ERROR(session.status());
+  if (*session == nullptr) {
     link.next_dial_time = clock_.now + kMinBackoff;
-    return {};
+  } else {
+    AssignSession(link, **session);
   }
+  return {};
+}
+
+TimePoint LinkTable::DialIdentifications() {
+  if (injection_.DropsOutgoing()) return clock_.now + NetworkInjection::kSwitchCheckInterval;
+  std::erase_if(identifications_, [this](Identification& identification) {
+    // On the bulk channel, the peer does not take it for a duplicate of a connection that it is dialing itself.
+    const Result<Session*> session = DialSession(identification.id, Channel::kBulk, identification.address);
+    if (!session.ok()) identification.done(session.status());
+    if (!session.ok() || *session == nullptr) return !session.ok();
+    (*session)->dialed_address = FormatAddress(**resolver_.Resolve(identification.address, clock_.now));
+    (*session)->identified = std::move(identification.done);
+    return true;
+  });
+  return identifications_.empty() ? kNever : clock_.now + kMinBackoff;
+}
+
+Result<Session*> LinkTable::DialSession(PeerId id, Channel channel, const std::string& host_and_port) {
+  const std::optional<Result<SocketAddress>> address = resolver_.Resolve(host_and_port, clock_.now);
+  if (!address) return nullptr;
   KASKADE_RETURN_IF_ERROR(address->status());
   Result<FileDescriptor> socket = ConnectTcp(**address, injection_.HasDelay());
   // A local failure, such as a lack of descriptors, is no evidence about the peer.
-  if (!socket.ok()) return {StatusCode::kUnavailable, socket.status().message()};
+  if (!socket.ok()) return Status(StatusCode::kUnavailable, socket.status().message());
   const Result<Session*> opened = OpenSession(std::move(*socket));
   KASKADE_RETURN_IF_ERROR(opened.status());
   Session& session = **opened;
   session.state = Session::State::kAwaitingChallenge;
   session.handshake = {.peer = id, .channel = channel};
   session.PrepareOutput().AppendFrame(MakeFrame(authenticator_.MakeHello(session.handshake)));
-  AssignSession(link, session);
-  return {};
+  return &session;
 }
 
 Result<Session*> LinkTable::OpenSession(FileDescriptor socket) {
@@ -262,7 +347,12 @@ void LinkTable::AssignInjectedDelay(Session& session) const {
 
 Status LinkTable::HandleHello(Session& session, std::string_view frame) {
   Handshake& handshake = session.handshake;
-  if (const Status status = authenticator_.VerifyHello(frame, handshake); !status.ok()) {
+  Status status = authenticator_.VerifyHello(frame, handshake);
+  if (status.ok() && IsBudgeted(handshake.peer.role) && !MayClientKeepDescriptor(session.GetSocket())) {
+    status = MakeError(StatusCode::kUnavailable,
+                       "too many clients: half of the node's descriptor limit of {} is in use", GetDescriptorLimit());
+  }
+  if (!status.ok()) {
     LogFailure(session, status);
     session.state = Session::State::kRefused;
     session.PrepareOutput().AppendFrame(MakeFrame(Authenticator::MakeRefusal(status)));
@@ -279,16 +369,21 @@ Status LinkTable::HandleHello(Session& session, std::string_view frame) {
 Status LinkTable::HandleChallenge(Session& session, std::string_view frame) {
   Handshake& handshake = session.handshake;
   KASKADE_RETURN_IF_ERROR(authenticator_.VerifyChallenge(frame, handshake));
+  if (session.identified) {
+    session.identified(handshake.peer_instance);
+    CloseSession(session);
+    return {};
+  }
   AssignInjectedDelay(session);
   // If both sides dial at once, exactly one gives way before any message is sent: the side whose peer has already
   // completed its own connection, or else the side with the higher ID.
   if (IsServerRole(self_.role) && (handshake.already_connected || self_ > handshake.peer)) {
-    const auto rival = std::ranges::find_if(handshakes_, [&](const std::shared_ptr<Session>& other) {
+    const auto duplicate = std::ranges::find_if(handshakes_, [&](const std::shared_ptr<Session>& other) {
       return other->state == Session::State::kAwaitingProof && other->handshake.peer == handshake.peer &&
              other->handshake.channel == handshake.channel && other->handshake.peer_instance == handshake.peer_instance;
     });
-    if (rival != handshakes_.end()) {
-      AssignSession(*session.link, **rival);
+    if (duplicate != handshakes_.end()) {
+      AssignSession(*session.link, **duplicate);
       return {};
     }
   }
@@ -315,9 +410,15 @@ void LinkTable::EstablishSession(Session& session) {
   Connection::Policy& policy = session.GetPolicy();
   policy.max_frame_size = GetMaxMessageSize(handshake.peer.role);
   policy.channel = handshake.channel;
+  policy.uses_budget = IsBudgeted(handshake.peer.role);
   // Servers always read from each other: if both stopped for their output, neither would continue.
   if (!IsServerRole(handshake.peer.role)) {
     policy.max_output_while_reading = kCongestionSizes[static_cast<size_t>(handshake.channel)];
+  }
+  // Otherwise the first upload that takes a new path would wait for a handshake.
+  if (self_.role == Role::kNode && handshake.peer.role == Role::kNode && self_ < handshake.peer &&
+      !peer.address.empty()) {
+    QueueDial(handshake.peer, Channel::kBulk, peer.GetLink(Channel::kBulk));
   }
   if (!link.waiting_frames.empty()) session.PrepareOutput().AppendQueue(link.waiting_frames);
 }

@@ -18,6 +18,8 @@ namespace kaskade {
 class LinkTable;
 struct Link;
 
+using IdentityCallback = std::function<void(const Result<uint64_t>& instance)>;
+
 // A connection with its handshake.
 class Session final : public Connection {
  public:
@@ -31,6 +33,8 @@ class Session final : public Connection {
   TimePoint handshake_deadline;
   Link* link = nullptr;  // Null while an accepted connection is not authenticated.
   std::list<std::shared_ptr<Session>>::iterator position;
+  std::string dialed_address;   // With `identified`; numeric.
+  IdentityCallback identified;  // Instead of `link`, for LinkTable::IdentifyProcess.
 
  private:
   Status HandleFrame(const Frame& frame) override;
@@ -44,6 +48,10 @@ struct Link {
   bool IsEstablished() const { return session != nullptr && session->state == Session::State::kEstablished; }
   bool HasFeature(uint64_t feature) const { return IsEstablished() && (session->handshake.features & feature) != 0; }
   size_t GetQueuedSize() const { return IsEstablished() ? session->GetOutputSize() : waiting_frames.size(); }
+  FrameQueue& PrepareQueue() { return IsEstablished() ? session->PrepareOutput() : waiting_frames; }
+  void UpdateCharge() const {
+    if (session != nullptr) session->UpdateCharge();
+  }
 
   Session* session = nullptr;
   FrameQueue waiting_frames;  // Until `session` is established.
@@ -56,7 +64,8 @@ struct Link {
 // Frames of established connections, and disconnects, go to `inbox`.
 class LinkTable {
  public:
-  LinkTable(EventLoop& loop, Authenticator& authenticator, const NetworkInjection& injection, Inbox& inbox);
+  LinkTable(EventLoop& loop, Authenticator& authenticator, const NetworkInjection& injection, Inbox& inbox,
+            size_t client_memory_bytes);
   ~LinkTable();
 
   // As in Network.
@@ -65,7 +74,11 @@ class LinkTable {
   bool IsCongested(PeerId id) const;
   bool HasFeature(PeerId id, uint64_t feature) const;
 
-  // Both drop their argument if `id` is a client without a connection, or too much is queued for it.
+  // As in Transport.
+  void IdentifyProcess(PeerId id, const std::string& address, IdentityCallback done);
+
+  // Both drop their argument if `id` is a client without a connection, or too much is queued for it. A reply whose
+  // payload exceeds the clients' budget becomes a refusal with kOverloaded.
   void QueueMessage(PeerId id, const Message& message);
   void QueueFrame(PeerId id, Channel channel, const Bytes& frame);
 
@@ -90,16 +103,27 @@ class LinkTable {
     std::array<Link, 2> links;
   };
 
+  struct Identification {
+    PeerId id;
+    std::string address;
+    IdentityCallback done;
+  };
+
   struct PeerIdHash {
     size_t operator()(PeerId peer) const { return (peer.id * 4) + static_cast<size_t>(peer.role); }
   };
 
   Peer* FindPeer(PeerId id) const;
   Peer& GetPeer(PeerId id);
-  FrameQueue* PrepareQueue(PeerId id, Channel channel);
+  Link* PrepareLink(PeerId id, Channel channel);
+  bool IsBudgeted(Role role) const { return self_.role == Role::kNode && role == Role::kClient; }
+  void CloseStalledClients();
   void QueueDial(PeerId id, Channel channel, Link& link);
   TimePoint DialQueuedLinks();
   Status DialLink(PeerId id, Channel channel, Peer& peer);
+  // Returns null while `address` is being resolved.
+  Result<Session*> DialSession(PeerId id, Channel channel, const std::string& host_and_port);
+  TimePoint DialIdentifications();
   void FailLink(PeerId id, Link& link, const Status& cause);
   void ReportDisconnect(PeerId id, const Status& cause);
 
@@ -126,8 +150,10 @@ class LinkTable {
   std::list<std::shared_ptr<Session>> handshakes_;  // In deadline order.
   std::list<std::shared_ptr<Session>> established_;
   std::vector<std::pair<PeerId, Channel>> dial_queue_;
-  std::vector<PeerId> disconnected_clients_;  // To be erased from `peers_`, unless they have a connection by then.
+  std::vector<Identification> identifications_;  // Not yet dialed.
+  std::vector<PeerId> disconnected_clients_;     // To be erased from `peers_`, unless they have a connection by then.
   TimePoint next_warning_time_;
+  TimePoint next_stall_check_time_;
 };
 
 }  // namespace kaskade

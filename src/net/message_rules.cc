@@ -1,7 +1,6 @@
 #include "net/message_rules.h"
 
 #include <array>
-#include <boost/core/demangle.hpp>
 #include <boost/mp11/algorithm.hpp>
 
 #include "base/status.h"
@@ -42,23 +41,30 @@ constexpr bool kIsOneOf = mp_contains<mp_list<Types...>, T>::value;
 
 template <typename T>
 constexpr Routes GetRoutes() {
-  if (kIsOneOf<T, ReadRequest, StageRequest, WriteRequest, ListRequest>) return kClientToNode;
+  if (kIsOneOf<T, ReadRequest, StageRequest, WriteRequest, ListRequest, DelimitedListRequest>) return kClientToNode;
   if (kIsOneOf<T, ReadReply, StageReply, WriteReply, ListReply>) return kNodeToClient;
   if (kIsOneOf<T, PayloadRequest, DamageReport>) return kClientToNode | kNodeToNode;
+  if (kIsOneOf<T, ForwardedStageRequest>) return MakeRoute(Role::kClient, Role::kNode) | kNodeToNode;
   if (kIsOneOf<T, PayloadReply>) return kNodeToClient | kNodeToNode;
   if (kIsOneOf<T, SuspicionHint>) return kClientToNode | kNodeToNode | kMonitorToNode;
   if (kIsOneOf<T, MapRequest>) return kClientToNode | kClientToMonitor | kServerToServer;
   if (kIsOneOf<T, MapUpdate>) return kNodeToClient | kMonitorToClient | kServerToServer;
   if (kIsOneOf<T, MapSubscription>) return kClientToMonitor | kNodeToMonitor | kMonitorToMonitor;
   if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, PartnerReport, ReportRequest, CatchUpRequest, CatchUpReply,
-               BlobRequest, BlobReply, BlobExpiry, RecoveryRequest, RecoveryReply, RefillRequest, RefillReply>) {
+               BlobRequest, BlobReply, BlobExpiry, CopyRequest, CopyReply, RecoveryRequest, RecoveryReply,
+               RefillRequest, RefillReply, AdmissionRequest, Admission>) {
     return kNodeToNode;
   }
-  if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes>) return kNodeToMonitor;
+  if (kIsOneOf<T, Offer, EpochRequest, EpochReply>) return kNodeToNode;
+  if (kIsOneOf<T, TermRequestBatch>) return kNodeToMonitor;
+  if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport>)
+    return kNodeToMonitor;
   if (kIsOneOf<T, BootReply, StatusRequest>) return kMonitorToNode;
   if (kIsOneOf<T, MonitorBeacon, EpochNotice>) return kMonitorToMonitor;
   if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;
+  if (kIsOneOf<T, FenceRequest>) return kAdminToNode;
   if (kIsOneOf<T, InspectReply>) return kNodeToAdmin | kNodeToMonitor;
+  if (kIsOneOf<T, AddressCheckRequest, AddressCheckReply>) return kNodeToMonitor | kMonitorToNode;
   if (kIsOneOf<T, AdminRequest>) return kAdminToMonitor;
   if (kIsOneOf<T, AdminReply>) return kMonitorToAdmin;
   if (kIsOneOf<T, Heartbeat, Probe, ProbeReply>) return kServerToServer;
@@ -73,8 +79,9 @@ struct MessageRule {
 template <typename T>
 constexpr MessageRule MakeRule() {
   static_assert(GetRoutes<T>() != 0, "add the message type to GetRoutes");
-  constexpr bool kIsBulk = kIsOneOf<T, StageRequest, StageReply, PayloadRequest, PayloadReply, CatchUpRequest,
-                                    CatchUpReply, RecoveryRequest, RecoveryReply, RefillRequest, RefillReply>;
+  constexpr bool kIsBulk =
+      kIsOneOf<T, StageRequest, ForwardedStageRequest, PayloadRequest, PayloadReply, CatchUpRequest, CatchUpReply,
+               RecoveryRequest, RecoveryReply, RefillRequest, RefillReply>;
   return {GetRoutes<T>(), kIsBulk ? Channel::kBulk : Channel::kControl};
 }
 
@@ -84,17 +91,6 @@ constexpr std::array<MessageRule, kTypeCount> MakeRules(const std::variant<Types
 }
 
 constexpr std::array<MessageRule, kTypeCount> kRules = MakeRules(static_cast<const Message*>(nullptr));
-
-std::string GetTypeName(size_t type) {
-  return boost::mp11::mp_with_index<kTypeCount>(type, [](auto index) {
-    return boost::core::demangle(typeid(std::variant_alternative_t<index.value, Message>).name());
-  });
-}
-
-const char* GetRoleName(Role role) {
-  constexpr std::array kNames{"node", "monitor", "client", "admin"};
-  return role <= Role::kAdmin ? kNames[static_cast<size_t>(role)] : "unknown role";
-}
 
 }  // namespace
 
@@ -109,14 +105,10 @@ Status DecodePermittedMessage(Message& message, std::string_view input, const By
   if (type >= kTypeCount) return MakeError(StatusCode::kCorrupted, "unknown message type {}", type);
   if ((kRules[type].routes & MakeRoute(sender, receiver)) == 0) {
     return MakeError(StatusCode::kInvalidArgument, "role {} may not send {} to role {}", GetRoleName(sender),
-                     GetTypeName(type), GetRoleName(receiver));
+                     GetMessageTypeName(type), GetRoleName(receiver));
   }
   if (DecodeMessageInto(message, input, owner, attachment)) return {};
-  return MakeError(StatusCode::kCorrupted, "malformed {} of {} bytes", GetTypeName(type), input.size());
-}
-
-std::string DescribePeer(PeerId peer) {
-  return IsServerRole(peer.role) ? fmt::format("{} {}", GetRoleName(peer.role), peer.id) : GetRoleName(peer.role);
+  return MakeError(StatusCode::kCorrupted, "malformed {} of {} bytes", GetMessageTypeName(type), input.size());
 }
 
 }  // namespace kaskade

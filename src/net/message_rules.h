@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "kaskade/status.h"
+#include "wire/names.h"
 #include "wire/network.h"
 
 namespace kaskade {
@@ -26,8 +27,5 @@ size_t GetMaxMessageSize(Role sender);
 // type to `receiver`, and with kCorrupted if it is malformed. See Decoder for `owner` and `attachment`.
 Status DecodePermittedMessage(Message& message, std::string_view input, const Bytes* owner, Role sender, Role receiver,
                               const Bytes* attachment = nullptr);
-
-// Returns, for example, "node 7" or "client".
-std::string DescribePeer(PeerId peer);
 
 }  // namespace kaskade

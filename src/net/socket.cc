@@ -10,14 +10,17 @@
 #include <cstring>
 #include <memory>
 
+#include "base/config/address.h"
 #include "base/log.h"
 #include "base/status.h"
-#include "config/address.h"
 
 namespace kaskade {
 namespace {
 
 constexpr int kUnacknowledgedTimeoutMs = 5000;
+constexpr int kMinRetransmissionTimeoutUs = 8000;  // The kernel needs two timer ticks, of 4 ms in Debian's build.
+constexpr int kDefaultRetransmissionTimeoutUs = 200'000;
+constexpr uint32_t kBackoffTimeoutUs = 800'000;
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr rlim_t kReservedDescriptorCount = 16384;
@@ -53,6 +56,8 @@ FileDescriptor OpenSocket(const SocketAddress& address, int type, bool timestamp
   if (type == SOCK_DGRAM) {
     return SetOption(socket, SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferSize) ? std::move(socket) : FileDescriptor();
   }
+  // Otherwise a lost packet stops its connection for 200 ms. An older kernel refuses it (docs/operations.md).
+  SetOption(socket, IPPROTO_TCP, kTcpRtoMinOption, kMinRetransmissionTimeoutUs);
   // SO_REUSEADDR on outgoing connections too: otherwise their ephemeral ports block a process that starts to listen.
   const bool ok = SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1) && SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1) &&
                   SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs) &&
@@ -82,17 +87,20 @@ std::optional<SocketAddress> ParseNumericAddress(const std::string& address) {
 
 Result<SocketAddress> ResolveAddress(const std::string& address) { return LookUpAddress(address, 0); }
 
-std::string DescribeRemoteAddress(int socket) {
-  SocketAddress address{};
-  socklen_t size = sizeof(address);
+std::string FormatAddress(const SocketAddress& address) {
   std::array<char, NI_MAXHOST> host;
   std::array<char, NI_MAXSERV> port;
-  if (::getpeername(socket, &address.generic, &size) != 0 ||
-      ::getnameinfo(&address.generic, size, host.data(), host.size(), port.data(), port.size(),
+  if (::getnameinfo(&address.generic, address.GetSize(), host.data(), host.size(), port.data(), port.size(),
                     NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
     return "an unknown address";
   }
   return fmt::format("{}:{}", host.data(), port.data());
+}
+
+std::string DescribeRemoteAddress(int socket) {
+  SocketAddress address{};
+  socklen_t size = sizeof(address);
+  return ::getpeername(socket, &address.generic, &size) == 0 ? FormatAddress(address) : "an unknown address";
 }
 
 Result<FileDescriptor> ListenTcp(const std::string& address, bool timestamps) {
@@ -122,12 +130,16 @@ TimePoint GetArrivalTime(const msghdr& header, const Clock& clock) {
   return clock.now - std::max(age, -kMaxClockStep);
 }
 
+void RestoreTcpTimeouts(const FileDescriptor& socket) {
+  SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 0);
+  SetOption(socket, IPPROTO_TCP, kTcpRtoMinOption, kDefaultRetransmissionTimeoutUs);
+}
+
 bool IsTcpBackingOff(int socket) {
   tcp_info information{};
   socklen_t size = sizeof(information);
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &information, &size);
-  // The first timeout is 1 s for a SYN, and 200 ms otherwise.
-  return information.tcpi_retransmits >= (information.tcpi_state == TCP_SYN_SENT ? 1 : 2);
+  return information.tcpi_retransmits > 0 && information.tcpi_rto >= kBackoffTimeoutUs;
 }
 
 void RaiseDescriptorLimit() {

@@ -31,12 +31,19 @@ Result<SocketAddress> ResolveAddress(const std::string& address);
 
 // Returns the "host:port" of the other end of `socket`.
 std::string DescribeRemoteAddress(int socket);
+std::string FormatAddress(const SocketAddress& address);
 
 // TCP sockets, accepted ones included, send without delay, and fail if their peer stops responding. With `timestamps`,
 // the kernel records when data arrives; see GetArrivalTime.
 Result<FileDescriptor> ListenTcp(const std::string& address, bool timestamps);
 Result<FileDescriptor> ConnectTcp(const SocketAddress& address, bool timestamps);
 Result<FileDescriptor> BindUdp(const std::string& address, bool timestamps);
+
+inline constexpr int kTcpRtoMinOption = 45;  // TCP_RTO_MIN_US of Linux 6.15, which older headers lack.
+
+// Lets the peer of `socket` stop reading for any time, and delay its acknowledgements. The timeouts of a new socket
+// suit cluster peers, but not HTTP.
+void RestoreTcpTimeouts(const FileDescriptor& socket);
 
 // Whether TCP has retransmitted repeatedly without an answer, and so may stay silent for seconds after the path is
 // back.

@@ -13,18 +13,20 @@ namespace {
 
 class SocketTransport final : public Transport {
  public:
-  SocketTransport(EventLoop& loop, Authenticator authenticator, NetworkInjection injection, Duration busy_poll_time)
+  SocketTransport(EventLoop& loop, Authenticator authenticator, NetworkInjection injection, Duration busy_poll_time,
+                  size_t client_memory_bytes)
       : loop_(loop),
         authenticator_(std::move(authenticator)),
         injection_(std::move(injection)),
-        busy_poll_time_(busy_poll_time) {}
+        busy_poll_time_(busy_poll_time),
+        links_(loop_, authenticator_, injection_, inbox_, client_memory_bytes) {}
 
   ~SocketTransport() override { FlushOutput(); }
 
   Status Listen(const std::string& address) {
     Result<FileDescriptor> stream = ListenTcp(address, injection_.HasDelay());
     KASKADE_RETURN_IF_ERROR(stream.status());
-    Result<FileDescriptor> datagram = BindUdp(address, injection_.HasDelay());
+    Result<FileDescriptor> datagram = BindUdp(address, injection_.HasDelay() || injection_.switches);
     KASKADE_RETURN_IF_ERROR(datagram.status());
     listening_socket_ = std::move(*stream);
     datagram_socket_.emplace(std::move(*datagram), injection_);
@@ -49,6 +51,13 @@ class SocketTransport final : public Transport {
     });
   }
 
+  PeerId GetSelf() const override { return self_; }
+  uint64_t GetInstance() const override { return authenticator_.GetInstance(); }
+
+  void IdentifyProcess(PeerId id, const std::string& address, IdentityCallback done) override {
+    links_.IdentifyProcess(id, address, std::move(done));
+  }
+
   void SetAddress(PeerId id, const std::string& address) override { links_.SetAddress(id, address); }
 
   void Connect(PeerId id) override { links_.Connect(id); }
@@ -71,13 +80,15 @@ class SocketTransport final : public Transport {
 
   bool IsCongested(PeerId id) const override { return links_.IsCongested(id); }
 
-  bool AcceptsAttachments(PeerId id) const override { return links_.HasFeature(id, kAttachmentFeature); }
-  bool AcceptsRefill(PeerId id) const override { return links_.HasFeature(id, kRefillFeature); }
+  bool AcceptsExtensions(PeerId id) const override { return links_.HasFeature(id, kExtensionFeature); }
+  bool LacksExtensions(PeerId id) const override {
+    return links_.HasFeature(id, kBaseFeatures) && !AcceptsExtensions(id);
+  }
 
   void SendDatagram(PeerId id, const Message& message) override {
     if (!datagram_socket_) return;
     if (const std::optional<SocketAddress> address = links_.ResolveAddress(id)) {
-      datagram_socket_->QueuePacket(*address, authenticator_.SealDatagram(id, message));
+      datagram_socket_->QueuePacket(*address, authenticator_.SealDatagram(id, message), loop_.GetClock().now);
     }
   }
 
@@ -97,9 +108,9 @@ class SocketTransport final : public Transport {
  private:
   // Returns the latest time of the next batch.
   TimePoint FlushOutput() {
-    const TimePoint deadline = links_.FlushOutput();
-    if (datagram_socket_) datagram_socket_->FlushPackets();
+    TimePoint deadline = links_.FlushOutput();
     const TimePoint now = loop_.GetClock().now;
+    if (datagram_socket_) deadline = std::min(deadline, datagram_socket_->FlushPackets(now));
     if (inbox_.TakeFrameFlag()) busy_poll_end_time_ = now + busy_poll_time_;
     return inbox_.HasEvents() || now < busy_poll_end_time_ ? TimePoint::min() : deadline;
   }
@@ -111,7 +122,7 @@ class SocketTransport final : public Transport {
   const Duration busy_poll_time_;
   TimePoint busy_poll_end_time_;
   Inbox inbox_{self_};
-  LinkTable links_{loop_, authenticator_, injection_, inbox_};
+  LinkTable links_;
   FileDescriptor listening_socket_;  // Until Attach.
   std::optional<Listener> listener_;
   std::optional<DatagramSocket> datagram_socket_;
@@ -133,7 +144,8 @@ Result<std::unique_ptr<Transport>> Transport::Create(EventLoop& loop, const Conf
     loop.SetTimerResolution(GetInjectionResolution(injection.delay));
   }
   const std::chrono::microseconds busy_poll_time(options.self.role == Role::kMonitor ? 0 : config.busy_poll_us);
-  auto transport = std::make_unique<SocketTransport>(loop, std::move(*authenticator), injection, busy_poll_time);
+  auto transport = std::make_unique<SocketTransport>(loop, std::move(*authenticator), injection, busy_poll_time,
+                                                     options.client_memory_bytes);
   if (!options.listen_address.empty()) KASKADE_RETURN_IF_ERROR(transport->Listen(options.listen_address));
   for (uint32_t index = 0; index < config.monitors.size(); ++index) {
     transport->SetAddress(MakeMonitorPeer(index), config.monitors[index]);

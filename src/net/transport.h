@@ -1,10 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
+#include "base/config/config.h"
 #include "base/fault_switches.h"
-#include "config/config.h"
 #include "net/event_loop.h"
 #include "wire/network.h"
 
@@ -14,6 +15,8 @@ struct TransportOptions {
   PeerId self;                 // The ID is ignored for clients and admins.
   std::string listen_address;  // "host:port" for TCP and UDP; empty for clients and admins.
   std::shared_ptr<FaultSwitches> fault_switches;
+  // For nodes: what the buffers of all connections with clients may hold together. Other roles are not counted.
+  size_t client_memory_bytes = size_t{512} << 20;
 };
 
 // The Network of a real process: authenticated TCP connections and datagrams on an EventLoop. Use it on the loop's
@@ -28,6 +31,15 @@ class Transport : public Network {
   // Starts to deliver events to `actor`, and adds a poller that calls `actor.Poll` and then flushes the connections.
   // Messages are delivered before any poller runs. Pollers that are added later must not send.
   virtual void Attach(Actor& actor) = 0;
+
+  virtual PeerId GetSelf() const = 0;
+  // Random for each process.
+  virtual uint64_t GetInstance() const = 0;
+
+  // Dials `address` and yields the instance of the process that authenticates there as `peer`. The connection ends
+  // before the handshake does, so it replaces no other one. `done` runs later, or never under overload.
+  virtual void IdentifyProcess(PeerId peer, const std::string& address,
+                               std::function<void(const Result<uint64_t>& instance)> done) = 0;
 };
 
 }  // namespace kaskade

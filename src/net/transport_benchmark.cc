@@ -9,7 +9,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
-#include "config/address.h"
+#include "base/config/address.h"
 #include "net/frame.h"
 #include "net/message_rules.h"
 #include "net/test_address.h"

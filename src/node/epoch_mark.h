@@ -13,9 +13,11 @@ namespace kaskade {
 // etcd has lost epochs, and whose logs a rebuild needs (journal/map-rebuild.md).
 class EpochMark {
  public:
-  EpochMark(const Clock& clock, Store& store);
+  // `may_be_outdated` says that `store` may have lost synced mutations.
+  EpochMark(const Clock& clock, Store& store, bool may_be_outdated);
 
   Epoch GetEpoch() const { return position_.term; }
+  bool IsDamaged() const { return is_damaged_; }
   KnownNodes MakeKnownNodes(uint64_t boot_nonce) const;
 
   // Call before any mutation under `row`. The store keeps a prefix of the mutations, so this needs no sync.
@@ -39,6 +41,7 @@ class EpochMark {
   Store& store_;
   LogPosition position_;  // Of the record: the epoch, and a count of the writes.
   Contents contents_;
+  bool is_damaged_;  // The mark may lack epochs or node IDs, until a map that is as new replaces them.
   Epoch synced_map_epoch_ = 0;
   TimePoint sync_time_ = kNever;
 };

@@ -8,12 +8,14 @@
 namespace kaskade {
 
 MapFollower::MapFollower(const NodeOptions& options, const Clock& clock, Network& network,
-                         std::function<void(const MapDelta&)> handle_delta, std::function<bool(GroupId)> holds_group)
+                         std::function<void(const MapDelta&)> handle_delta, std::function<bool(GroupId)> holds_group,
+                         std::function<bool(const MapDelta&)> skips_known_row)
     : options_(options),
       clock_(clock),
       network_(network),
       handle_delta_(std::move(handle_delta)),
       holds_group_(std::move(holds_group)),
+      skips_known_row_(std::move(skips_known_row)),
       next_subscription_times_(options.monitor_count) {}
 
 void MapFollower::Start(uint32_t monitor_index, Epoch epoch) {
@@ -40,6 +42,8 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
     if (!decoded) return;
     const MapDelta& delta = decoded->delta;
     if (delta.epoch <= map_.epoch) continue;
+    // Rule E: the new epoch would replace the lost one in this node's claims.
+    if (skips_known_row_(delta)) return;
     if (!map_.ApplyDelta(delta)) {
       KASKADE_COVER("node.map_gap");
       const bool was_current = fetch_deadline_ == kNever;
@@ -47,6 +51,7 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
       if (was_current) Subscribe(static_cast<uint32_t>(sender.id));
       return;
     }
+    snapshot_.reset();
     for (const NodeChange& change : delta.nodes) {
       if (!change.record.address.empty()) network_.SetAddress(MakeNodePeer(change.node), change.record.address);
     }
@@ -95,8 +100,11 @@ MapUpdate MapFollower::MakeUpdate(Epoch known_epoch) {
     encodings.push_back(retained->encoding);
   }
   if (!encodings.empty()) return JoinEncodedDeltas(encodings);
-  ApplyAllForeignRows();
-  return MakeMapUpdate(map_.MakeSnapshot());
+  if (!snapshot_) {
+    ApplyAllForeignRows();
+    snapshot_ = MakeMapUpdate(map_.MakeSnapshot());
+  }
+  return *snapshot_;
 }
 
 void MapFollower::Subscribe(uint32_t monitor_index) {

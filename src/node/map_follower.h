@@ -20,9 +20,10 @@ namespace kaskade {
 class MapFollower {
  public:
   // Calls `handle_delta` after each delta that it applies, with the rows that concern this node.
-  // `holds_group` says whether the node still has the data of a group.
+  // `holds_group` says whether the node still has the data of a group. A delta that `skips_known_row` is not applied.
   MapFollower(const NodeOptions& options, const Clock& clock, Network& network,
-              std::function<void(const MapDelta&)> handle_delta, std::function<bool(GroupId)> holds_group);
+              std::function<void(const MapDelta&)> handle_delta, std::function<bool(GroupId)> holds_group,
+              std::function<bool(const MapDelta&)> skips_known_row);
 
   // Asks the monitor `monitor_index` for a map of at least `epoch`. Before this call the follower sends nothing.
   void Start(uint32_t monitor_index, Epoch epoch);
@@ -57,8 +58,10 @@ class MapFollower {
   Network& network_;
   const std::function<void(const MapDelta&)> handle_delta_;
   const std::function<bool(GroupId)> holds_group_;
+  const std::function<bool(const MapDelta&)> skips_known_row_;
 
   ClusterMap map_;
+  std::optional<MapUpdate> snapshot_;        // Of `map_`, once a client has asked for it.
   std::deque<RetainedDelta> recent_deltas_;  // Consecutive, and ending at `map_.epoch`.
   size_t retained_size_ = 0;
   std::vector<bool> is_own_group_;  // By group: whether its row names this node, or the node holds it.

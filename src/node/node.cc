@@ -8,60 +8,55 @@
 
 #include "base/instrumentation.h"
 #include "base/status.h"
-#include "group/log.h"
+#include "consensus/log.h"
 #include "liveness/failure_detector.h"
 #include "node/epoch_mark.h"
 #include "node/map_follower.h"
+#include "node/primary_prober.h"
 #include "node/status_reporter.h"
+#include "store/loss_mark.h"
+#include "wire/message_validation.h"
 
 namespace kaskade {
 namespace {
 
-// Returns the reply of a node that does not serve yet, or nothing if `request` needs none.
-std::optional<Message> MakeRefusal(const Message& request) {
-  const auto make_header = [](uint64_t tag) { return ReplyHeader{.tag = tag, .code = ReplyCode::kNotServing}; };
-  using Refusal = std::optional<Message>;
-  return std::visit(
-      Overloaded{
-          [&](const ReadRequest& read) -> Refusal { return ReadReply{make_header(read.header.tag)}; },
-          [&](const PayloadRequest& read) -> Refusal { return PayloadReply{make_header(read.header.tag)}; },
-          [&](const StageRequest& stage) -> Refusal { return StageReply{make_header(stage.header.tag)}; },
-          [&](const WriteRequest& write) -> Refusal { return WriteReply{make_header(write.header.tag)}; },
-          [&](const ListRequest& list) -> Refusal { return ListReply{make_header(list.tag)}; },
-          [](const InspectRequest& inspect) -> Refusal { return InspectReply{.tag = inspect.tag}; },
-          [](const auto&) -> Refusal { return std::nullopt; },
-      },
-      request);
-}
-
-std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, Epoch marked_epoch) {
+std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, const EpochMark& mark) {
   std::vector<StoredLog> logs;
-  if (marked_epoch != 0) logs.push_back({.group = kEpochMarkGroup, .last = {.term = marked_epoch}});
+  if (mark.GetEpoch() != 0 || mark.IsDamaged())
+    logs.push_back({kEpochMarkGroup, mark.IsDamaged() ? kDamagedLineage : 0, {.term = mark.GetEpoch()}});
   for (const auto& [group, snapshot, tail] : groups) {
-    if (snapshot.lineage == kNoLineage || group == kPartnerRecordGroup) continue;
-    logs.push_back({group, snapshot.lineage, tail.empty() ? snapshot.applied : tail.back().record.position});
+    if (group == kLossMarkGroup) continue;
+    if (snapshot.lineage == kNoLineage || snapshot.lineage == kDamagedLineage) {
+      logs.push_back({.group = group, .last = kUnfinishedCopyPosition});
+    } else {
+      logs.push_back({group, snapshot.lineage, tail.empty() ? snapshot.applied : tail.back().record.position});
+    }
   }
   return logs;
 }
 
 class NodeImpl final : public Node, private ControlPlane {
  public:
-  NodeImpl(NodeOptions options, const Clock& clock, Store& store, Network& network)
+  NodeImpl(NodeOptions options, const Clock& clock, Store& store, ProofMemory& proof_memory, Network& network)
       : options_(std::move(options)),
         clock_(clock),
         store_(store),
         network_(network),
         map_follower_(
             options_, clock, network, [this](const MapDelta& delta) { HandleMapDelta(delta); },
-            [this](GroupId group) { return data_service_ && data_service_->HoldsGroup(group); }),
+            [this](GroupId group) { return data_service_ && data_service_->HoldsGroup(group); },
+            [this](const MapDelta& delta) { return data_service_ && data_service_->SkipsKnownRow(delta); }),
+        disk_trust_(store, proof_memory),
         recovered_groups_(store.TakeRecoveredGroups()),
-        epoch_mark_(clock, store),
+        epoch_mark_(clock, store, std::ranges::count(recovered_groups_, kLossMarkGroup, &StoredGroup::group) != 0),
         boot_nonce_(options_.seed) {
-    std::erase_if(recovered_groups_, [](const StoredGroup& stored) { return stored.group == kEpochMarkGroup; });
+    std::erase_if(recovered_groups_, [](const StoredGroup& stored) {
+      return stored.group == kEpochMarkGroup || stored.group == kStopRecordGroup;
+    });
   }
 
   void HandleMessage(PeerId sender, Message&& message) override {
-    if (exit_status_) return;
+    if (exit_status_ || !AdmitMessage(sender, message, network_, clock_.now)) return;
     if (sender.role == Role::kMonitor) disconnected_monitors_.erase(sender);
     if (HandleControlMessage(sender, message)) {
       control_deadline_ = {};
@@ -69,7 +64,7 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     if (data_service_) {
       data_service_->HandleMessage(sender, std::move(message));
-    } else if (std::optional<Message> refusal = MakeRefusal(message)) {
+    } else if (std::optional<Message> refusal = MakeRefusal(message, ReplyCode::kNotServing)) {
       KASKADE_COVER("node.request_before_boot");
       network_.Send(sender, std::move(*refusal));
     }
@@ -88,6 +83,7 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     if (peer.role == Role::kNode && detector_ && cause.code() == StatusCode::kIoError) {
       if (reporter_) reporter_->PostponeStatus();
+      if (prober_) prober_->HandleDisconnect(static_cast<NodeId>(peer.id));
       detector_->HandleDisconnect(static_cast<NodeId>(peer.id));
     }
     if (data_service_) data_service_->HandleDisconnect(peer, cause);
@@ -99,7 +95,8 @@ class NodeImpl final : public Node, private ControlPlane {
     if (!data_service_ && clock_.now >= boot_map_deadline_ && !KASKADE_PLANTED_BUG("await_lost_boot"))
       detector_.reset();
     if (!detector_) return PollBoot();
-    const TimePoint data_deadline = data_service_ ? data_service_->Poll() : kNever;
+    const TimePoint probe_deadline = prober_ ? prober_->Poll() : kNever;
+    const TimePoint data_deadline = data_service_ ? std::min(probe_deadline, data_service_->Poll()) : kNever;
     if (clock_.now >= control_deadline_) control_deadline_ = PollControl();
     return std::min(data_deadline, control_deadline_);
   }
@@ -125,6 +122,10 @@ class NodeImpl final : public Node, private ControlPlane {
     control_deadline_ = {};
   }
 
+  void SuspectPrimary(NodeId node) override {
+    if (!prober_ || !prober_->HandleHint(node)) SuspectNode(node);
+  }
+
   void RecordRow(const GroupRow& row) override { epoch_mark_.RecordRow(row); }
   void RecordEpoch(Epoch epoch) override { epoch_mark_.RecordEpoch(epoch); }
   bool IsMonitored() const override { return detector_->IsMonitored(); }
@@ -136,9 +137,12 @@ class NodeImpl final : public Node, private ControlPlane {
     if (const auto* probe = std::get_if<Probe>(&message)) {
       if (detector_) detector_->HandleProbe(sender, *probe);
     } else if (const auto* reply = std::get_if<ProbeReply>(&message)) {
-      if (detector_ && sender.role == Role::kNode) detector_->HandleProbeReply(static_cast<NodeId>(sender.id), *reply);
+      const auto node = static_cast<NodeId>(sender.id);
+      if (!detector_ || sender.role != Role::kNode || (prober_ && prober_->HandleProbeReply(node, *reply))) return true;
+      detector_->HandleProbeReply(node, *reply);
     } else if (const auto* hint = std::get_if<SuspicionHint>(&message)) {
-      if (detector_) detector_->SuspectNode(hint->node);
+      // A monitor needs this node as a witness.
+      if (detector_) from_monitor ? SuspectNode(hint->node) : SuspectPrimary(hint->node);
     } else if (const auto* request = std::get_if<MapRequest>(&message)) {
       network_.Send(sender, map_follower_.MakeUpdate(request->known_epoch));
     } else if (auto* update = std::get_if<MapUpdate>(&message)) {
@@ -147,7 +151,7 @@ class NodeImpl final : public Node, private ControlPlane {
       if (!detector_ && from_monitor && boot->boot_nonce == boot_nonce_) HandleBootReply(sender, *boot);
     } else if (const auto* status = std::get_if<StatusRequest>(&message)) {
       map_follower_.ExpectEpoch(status->map_epoch);
-      if (data_service_) network_.Send(sender, reporter_->MakeStatus());
+      if (data_service_) reporter_->AnswerStatusRequest(sender);
       // Only a monitor that rebuilds the map sends epoch 0.
       if (!detector_ && status->map_epoch == 0) network_.Send(sender, epoch_mark_.MakeKnownNodes(boot_nonce_));
     } else if (const auto* inspect = std::get_if<InspectRequest>(&message); inspect != nullptr && data_service_) {
@@ -180,7 +184,7 @@ class NodeImpl final : public Node, private ControlPlane {
                                .boot_nonce = boot_nonce_,
                                .durable_sequence = store_.GetDurableSequence(),
                                .confirmed_incarnation = confirmed_incarnation_,
-                               .logs = ListStoredLogs(recovered_groups_, epoch_mark_.GetEpoch())});
+                               .logs = ListStoredLogs(recovered_groups_, epoch_mark_)});
     next_boot_request_time_ = clock_.now + options_.monitor_retry_interval;
     return next_boot_request_time_;
   }
@@ -204,7 +208,7 @@ class NodeImpl final : public Node, private ControlPlane {
         boot_map_deadline_ = clock_.now + options_.boot_map_timeout;
         detector_.emplace(options_.liveness, FailureDetector::Identity{options_.id, incarnation_, monitors_}, clock_,
                           GetMap(), network_, [this] { return store_.GetDurableSequence(); });
-        map_follower_.Start(static_cast<uint32_t>(monitor.id), incarnation_);
+        map_follower_.Start(static_cast<uint32_t>(monitor.id), incarnation_.value());
         // After a repeated registration the map may already have `incarnation_`, and then no delta follows.
         if (GetMap().GetNode(options_.id).incarnation == incarnation_) HandleMapDelta({});
         return;
@@ -228,7 +232,7 @@ class NodeImpl final : public Node, private ControlPlane {
   void HandleMapDelta(const MapDelta& delta) {
     const ClusterMap& map = GetMap();
     for (const NodeChange& change : delta.nodes) detector_->HandleNodeChange(change.node);
-    if (exit_status_ || map.epoch < incarnation_) return;
+    if (exit_status_ || map.epoch < incarnation_.value()) return;
     const NodeRecord& record = map.GetNode(options_.id);
     if (record.incarnation != incarnation_ || record.address.empty() ||
         (data_service_ && record.generation != generation_)) {
@@ -247,9 +251,10 @@ class NodeImpl final : public Node, private ControlPlane {
     epoch_mark_.RecordMap(map);
     ControlPlane& control_plane = *this;
     data_service_ = DataService::Create(options_.group, map.GetMember(options_.id), incarnation_, clock_, map, store_,
-                                        std::move(recovered_groups_), network_, control_plane);
-    reporter_.emplace(options_, incarnation_, clock_, map, store_, epoch_mark_, *detector_, *data_service_,
-                      control_plane);
+                                        disk_trust_, std::move(recovered_groups_), network_, control_plane);
+    prober_.emplace(options_.takeover_trigger, clock_, map, network_, *data_service_,
+                    [this](NodeId node) { SuspectNode(node); });
+    reporter_.emplace(options_, incarnation_, clock_, map, store_, epoch_mark_, *detector_, *data_service_, network_);
   }
 
   TimePoint PollStop() {
@@ -258,7 +263,7 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     const bool has_monitor = disconnected_monitors_.size() < monitors_.size();
     if (has_monitor && clock_.now < *stop_deadline_) return *stop_deadline_;
-    data_service_->PrepareExit();
+    disk_trust_.WriteStopRecord();
     SendToMonitors(reporter_->MakeStatus());  // Rule O: the last durable sequence.
     exit_status_ = Status();
     return kNever;
@@ -272,19 +277,21 @@ class NodeImpl final : public Node, private ControlPlane {
   std::set<PeerId> disconnected_monitors_;  // Those not heard from since a disconnect.
   MapFollower map_follower_;
 
+  DiskTrust disk_trust_;
   std::vector<StoredGroup> recovered_groups_;  // Until the data service takes them.
   EpochMark epoch_mark_;
   uint64_t boot_nonce_;
-  Epoch confirmed_incarnation_ = 0;
+  Incarnation confirmed_incarnation_ = 0;
   TimePoint next_boot_request_time_;
   TimePoint boot_map_deadline_;
   std::set<PeerId> denying_monitors_;
 
-  Epoch incarnation_ = 0;
+  Incarnation incarnation_ = 0;
   uint32_t generation_ = 0;
   std::optional<FailureDetector> detector_;    // Set once the boot is committed.
   std::unique_ptr<DataService> data_service_;  // Set once the map has reached `incarnation_` (rule B).
-  std::optional<StatusReporter> reporter_;     // Set together with `data_service_`.
+  std::optional<PrimaryProber> prober_;        // Set together with `data_service_`.
+  std::optional<StatusReporter> reporter_;     // Likewise.
 
   std::optional<TimePoint> stop_deadline_;
   TimePoint control_deadline_;  // Until then a Poll for the data path touches none of the state above.
@@ -293,8 +300,9 @@ class NodeImpl final : public Node, private ControlPlane {
 
 }  // namespace
 
-std::unique_ptr<Node> Node::Create(const NodeOptions& options, const Clock& clock, Store& store, Network& network) {
-  return std::make_unique<NodeImpl>(options, clock, store, network);
+std::unique_ptr<Node> Node::Create(const NodeOptions& options, const Clock& clock, Store& store,
+                                   ProofMemory& proof_memory, Network& network) {
+  return std::make_unique<NodeImpl>(options, clock, store, proof_memory, network);
 }
 
 }  // namespace kaskade

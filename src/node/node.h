@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "data/data_service.h"
+#include "node/data/data_service.h"
 #include "node/options.h"
 #include "store/store.h"
 #include "wire/network.h"
@@ -15,7 +15,8 @@ namespace kaskade {
 class Node : public Actor {
  public:
   // All references must outlive the result. It starts to boot on the first Poll.
-  static std::unique_ptr<Node> Create(const NodeOptions& options, const Clock& clock, Store& store, Network& network);
+  static std::unique_ptr<Node> Create(const NodeOptions& options, const Clock& clock, Store& store,
+                                      ProofMemory& proof_memory, Network& network);
 
   // Starts a graceful stop, which ends with an ok exit status. Poll must follow.
   virtual void RequestStop() = 0;

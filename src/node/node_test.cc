@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "consensus/volatile_proof_memory.h"
 #include "memory_store/memory_store.h"
 
 namespace kaskade {
@@ -16,7 +17,8 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 constexpr NodeId kSelf = 0;
-constexpr Epoch kIncarnation = 5;
+constexpr Epoch kBootEpoch = 5;
+constexpr Incarnation kIncarnation(kBootEpoch);
 constexpr PeerId kClient = {Role::kClient, 1};
 
 class NodeTest : public testing::Test, private Network {
@@ -75,7 +77,7 @@ class NodeTest : public testing::Test, private Network {
 
   void Boot() {
     ReplyToBoot(BootReply::Outcome::kRegistered);
-    DeliverSnapshot(kIncarnation);
+    DeliverSnapshot(kBootEpoch);
     ASSERT_NE(node_->GetDataService(), nullptr);
     ASSERT_THAT(TakeSent<NodeStatus>(), SizeIs(1));
     sent_.clear();
@@ -84,9 +86,10 @@ class NodeTest : public testing::Test, private Network {
   const NodeOptions options_ = {.id = kSelf, .monitor_count = 3, .seed = 7, .max_retained_delta_rows = 6};
   Clock clock_ = {.now = TimePoint(1h)};
   MemoryStore store_;
+  VolatileProofMemory proof_memory_;
   std::map<PeerId, std::vector<Message>> sent_;
   std::map<PeerId, std::string> addresses_;
-  std::unique_ptr<Node> node_ = Node::Create(options_, clock_, store_, *this);
+  std::unique_ptr<Node> node_ = Node::Create(options_, clock_, store_, proof_memory_, *this);
 
  private:
   void SetAddress(PeerId peer, const std::string& address) override { addresses_[peer] = address; }
@@ -99,17 +102,79 @@ class NodeTest : public testing::Test, private Network {
 
 TEST_F(NodeTest, ClaimsTheEpochOfAPeerIncarnationThatItsMapLacks) {
   Boot();
+  Deliver(MakeNodePeer(1), RowNotice{{.sender = {1, 1},
+                                      .sender_incarnation = Incarnation(kBootEpoch + 9),
+                                      .receiver_incarnation = kIncarnation}});
+  Deliver(MakeMonitorPeer(0), StatusRequest{kBootEpoch});
+  EXPECT_EQ(TakeSent<NodeStatus>().at(0).newest_row_version, kBootEpoch + 9);
+}
+
+// That epoch could replace a lost one in the mark, before any monitor has heard of it.
+TEST_F(NodeTest, ClaimsNoPeerIncarnationFromBeyondASkip) {
+  Boot();
   Deliver(MakeNodePeer(1),
-          RowNotice{{.sender = {1, 1}, .sender_incarnation = 99, .receiver_incarnation = kIncarnation}});
-  Deliver(MakeMonitorPeer(0), StatusRequest{kIncarnation});
-  EXPECT_EQ(TakeSent<NodeStatus>().at(0).newest_row_version, 99);
+          RowNotice{{.sender = {1, 1}, .sender_incarnation = 1 << 20, .receiver_incarnation = kIncarnation}});
+  Deliver(MakeMonitorPeer(0), StatusRequest{kBootEpoch});
+  EXPECT_EQ(TakeSent<NodeStatus>().at(0).newest_row_version, kBootEpoch);
+}
+
+// The parameter says whether the restored map arrives as a snapshot.
+class LostRowTest : public NodeTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Maps, LostRowTest, testing::Bool());
+
+TEST_P(LostRowTest, IsClaimedUntilTheMapIsRebuilt) {
+  constexpr Epoch kLostEpoch = kBootEpoch + 1;
+  constexpr Epoch kRestoredEpoch = 1 << 20;
+  Boot();
+  ClusterMap map = node_->GetMap();
+  GroupRow lost_row = map.groups[0];
+  lost_row.version = RowVersion(kLostEpoch);
+  lost_row.targets = {1, 2, kSelf};
+  Deliver(MakeNodePeer(1), RowNotice{{.term = lost_row.term,
+                                      .row_version = lost_row.version,
+                                      .sender = {1, 1},
+                                      .receiver_incarnation = kIncarnation,
+                                      .row = lost_row}});
+  map.epoch = kRestoredEpoch;
+  Deliver(MakeMonitorPeer(0),
+          MakeMapUpdate(GetParam() ? map.MakeSnapshot() : MapDelta{.base_epoch = kBootEpoch, .epoch = map.epoch}));
+  RunFor(2 * options_.status_interval);
+  EXPECT_EQ(TakeSent<NodeStatus>().back().newest_row_version, kLostEpoch);
+
+  map.epoch = 2 * kRestoredEpoch;
+  map.groups[0].version = RowVersion(map.epoch);
+  Deliver(MakeMonitorPeer(0), MakeMapUpdate(map.MakeSnapshot()));
+  EXPECT_EQ(node_->GetMap().epoch, map.epoch);
+}
+
+TEST_F(NodeTest, AppliesNoSnapshotWithAnOlderRowThanItsOwnMapHas) {
+  Boot();
+  ClusterMap map = node_->GetMap();
+  GroupRow lost_row = map.groups[0];
+  lost_row.version = RowVersion(kBootEpoch + 1);
+  lost_row.targets = {1, 2, kSelf};
+  Deliver(MakeMonitorPeer(0),
+          MakeMapUpdate({.base_epoch = kBootEpoch, .epoch = kBootEpoch + 1, .rows = {{0, lost_row}}}));
+  map.epoch = 1 << 20;
+  Deliver(MakeMonitorPeer(0), MakeMapUpdate(map.MakeSnapshot()));
+  EXPECT_EQ(node_->GetMap().epoch, kBootEpoch + 1);
+}
+
+TEST_F(NodeTest, RefusesRequestsPastALimit) {
+  Boot();
+  Deliver(kClient, ReadRequest{.key = std::string(70000, 'k')});
+  EXPECT_EQ(TakeSent<ReadReply>(kClient).at(0).header.code, ReplyCode::kInvalid);
+  for (const size_t key_size : {kMaxKeySize, kMaxKeySize + 1}) {
+    Deliver(kClient, WriteRequest{.request = {1, 1}, .key = std::string(key_size, 'k')});
+    EXPECT_EQ(TakeSent<WriteReply>(kClient).at(0).header.code == ReplyCode::kInvalid, key_size > kMaxKeySize);
+  }
 }
 
 TEST_F(NodeTest, RefusesRequestsUntilMapReachesBootEpoch) {
   ReplyToBoot(BootReply::Outcome::kRegistered);
-  DeliverSnapshot(kIncarnation - 1);
+  DeliverSnapshot(kBootEpoch - 1);
   EXPECT_EQ(node_->GetDataService(), nullptr);
-  Deliver(kClient, WriteRequest{.header = {.tag = 9}});
+  Deliver(kClient, WriteRequest{.header = {.tag = 9}, .request = {1, 1}, .key = "key"});
   const auto replies = TakeSent<WriteReply>(kClient);
   ASSERT_THAT(replies, SizeIs(1));
   EXPECT_EQ(replies[0].header.tag, 9);
@@ -121,8 +186,9 @@ TEST_F(NodeTest, RefusesRequestsUntilMapReachesBootEpoch) {
 }
 
 TEST_F(NodeTest, RegistersAgainIfNoMapReachesItsBootEpoch) {
-  Deliver(MakeMonitorPeer(0), BootReply{BootReply::Outcome::kRegistered, options_.seed, kIncarnation + 1000});
-  DeliverSnapshot(kIncarnation - 1);
+  Deliver(MakeMonitorPeer(0),
+          BootReply{BootReply::Outcome::kRegistered, options_.seed, Incarnation(kBootEpoch + 1000)});
+  DeliverSnapshot(kBootEpoch - 1);
   sent_.clear();
   RunFor(options_.boot_map_timeout);
   const auto requests = TakeSent<BootRequest>();
@@ -137,8 +203,9 @@ TEST_F(NodeTest, RegistersAgainIfNoMapReachesItsBootEpoch) {
 class RepeatedRegistrationTest : public NodeTest {
  protected:
   // The first registration is lost. The node has a map of `map_epoch` before the second one returns `incarnation`.
-  void RegisterTwice(Epoch map_epoch, Epoch incarnation) {
-    Deliver(MakeMonitorPeer(0), BootReply{BootReply::Outcome::kRegistered, options_.seed, kIncarnation + 1000});
+  void RegisterTwice(Epoch map_epoch, Incarnation incarnation) {
+    Deliver(MakeMonitorPeer(0),
+            BootReply{BootReply::Outcome::kRegistered, options_.seed, Incarnation(kBootEpoch + 1000)});
     DeliverSnapshot(map_epoch);
     RunFor(options_.boot_map_timeout);
     ASSERT_EQ(node_->GetDataService(), nullptr);
@@ -147,13 +214,13 @@ class RepeatedRegistrationTest : public NodeTest {
 };
 
 TEST_F(RepeatedRegistrationTest, ServesAtOnceIfTheMapAlreadyHasTheIncarnation) {
-  RegisterTwice(kIncarnation, kIncarnation);
+  RegisterTwice(kBootEpoch, kIncarnation);
   EXPECT_NE(node_->GetDataService(), nullptr);
   EXPECT_THAT(TakeSent<NodeStatus>(), ElementsAre(testing::Field(&NodeStatus::incarnation, kIncarnation)));
 }
 
 TEST_F(RepeatedRegistrationTest, WaitsIfAMapFromALostEpochLacksTheIncarnation) {
-  RegisterTwice(kIncarnation + 999, kIncarnation + 1);
+  RegisterTwice(kBootEpoch + 999, Incarnation(kBootEpoch + 1));
   EXPECT_EQ(node_->GetDataService(), nullptr);
   EXPECT_FALSE(node_->GetExitStatus());
 }
@@ -194,8 +261,8 @@ TEST_F(NodeTest, AsksOneMonitorAtATimeForSnapshotAndThenSubscribesToAll) {
   RunFor(options_.snapshot_timeout);
   EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(2)), SizeIs(1));
   EXPECT_THAT(TakeSent<MapSubscription>(), IsEmpty());
-  DeliverSnapshot(kIncarnation);
-  EXPECT_THAT(TakeSent<MapSubscription>(), ElementsAre(testing::Field(&MapSubscription::known_epoch, kIncarnation)));
+  DeliverSnapshot(kBootEpoch);
+  EXPECT_THAT(TakeSent<MapSubscription>(), ElementsAre(testing::Field(&MapSubscription::known_epoch, kBootEpoch)));
 }
 
 TEST_F(NodeTest, SubscribesAgainAfterGapOrDisconnect) {
@@ -203,13 +270,13 @@ TEST_F(NodeTest, SubscribesAgainAfterGapOrDisconnect) {
   node_->HandleDisconnect(MakeMonitorPeer(2), {StatusCode::kIoError, "reset"});
   RunFor(options_.monitor_retry_interval);
   EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(2)), SizeIs(1));
-  Deliver(MakeMonitorPeer(1), MakeMapUpdate({.base_epoch = kIncarnation + 1, .epoch = kIncarnation + 2}));
+  Deliver(MakeMonitorPeer(1), MakeMapUpdate({.base_epoch = kBootEpoch + 1, .epoch = kBootEpoch + 2}));
   EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(1)), SizeIs(1));
 }
 
 TEST_F(NodeTest, FetchesEpochThatProbeRevealed) {
   Boot();
-  Deliver(MakeMonitorPeer(0), Probe{.map_epoch = kIncarnation + 1});
+  Deliver(MakeMonitorPeer(0), Probe{.map_epoch = kBootEpoch + 1});
   RunFor(options_.monitor_retry_interval);
   EXPECT_THAT(TakeSent<MapSubscription>(MakeMonitorPeer(1)), SizeIs(1));
 }
@@ -217,7 +284,7 @@ TEST_F(NodeTest, FetchesEpochThatProbeRevealed) {
 TEST_F(NodeTest, ServesRetainedDeltasOrSnapshot) {
   Boot();
   for (int count = 0; count < 4; ++count) DeliverOwnRecord(MakeRecord());
-  for (const Epoch known_epoch : {kIncarnation, kIncarnation + 1, kIncarnation + 4}) {
+  for (const Epoch known_epoch : {kBootEpoch, kBootEpoch + 1, kBootEpoch + 4}) {
     Deliver(kClient, MapRequest{known_epoch});
   }
   const auto updates = TakeSent<MapUpdate>(kClient);
@@ -233,7 +300,7 @@ class ForeignRowTest : public NodeTest {
   GroupRow DeliverRow(const TargetSet& targets) {
     const Epoch epoch = node_->GetMap().epoch;
     GroupRow row = GetRow();
-    row.version = epoch + 1;
+    row.version = RowVersion(epoch + 1);
     row.targets = targets;
     Deliver(MakeMonitorPeer(0), MakeMapUpdate({.base_epoch = epoch, .epoch = epoch + 1, .rows = {{0, row}}}));
     return row;
@@ -246,7 +313,7 @@ TEST_F(ForeignRowTest, AreAppliedLaterButServedAtOnce) {
   Boot();
   const GroupRow row = DeliverRow({2, 1});
   EXPECT_NE(GetRow(), row);
-  Deliver(kClient, MapRequest{kIncarnation});
+  Deliver(kClient, MapRequest{kBootEpoch});
   EXPECT_EQ(DecodeDeltas(TakeSent<MapUpdate>(kClient).at(0)).at(0).rows.at(0).row, row);
   RunFor(2 * options_.foreign_row_delay + options_.liveness.heartbeat_interval);
   EXPECT_EQ(GetRow(), row);
@@ -273,7 +340,7 @@ TEST_F(ForeignRowTest, NeverReplaceRowsThatAddOrRemoveThisNode) {
 TEST_F(NodeTest, ExitsIfAnotherProcessTakesItsId) {
   Boot();
   NodeRecord record = MakeRecord();
-  record.incarnation = kIncarnation + 1;
+  record.incarnation = Incarnation(kBootEpoch + 1);
   DeliverOwnRecord(record);
   EXPECT_EQ(node_->GetExitStatus().value_or(Status()).code(), StatusCode::kUnavailable);
 }

@@ -4,10 +4,26 @@
 #include <string>
 
 #include "base/types.h"
-#include "group/options.h"
+#include "consensus/options.h"
 #include "liveness/options.h"
 
 namespace kaskade {
+
+// See PrimaryProber, and journal/takeover-trigger.md for the values.
+struct TakeoverTriggerOptions {
+  // The primary has this many times its successor's round trip to answer, and at least `min_timeout`. Queues make round
+  // trips vary, so the longest recent one that two racks have reached counts as well.
+  double round_trip_factor = 1.5;
+  Duration round_trip_half_life = 700ms;
+  Duration min_timeout = 3ms;
+  Duration probe_interval = 20ms;   // The least time between two probes of a primary. A reset counts for as long.
+  Duration probe_lifetime = 200ms;  // Unanswered probes are repeated on a hint after this time.
+  Duration damping_time = 10s;  // Each takeover from the primary or its successor doubles the timeout for this time.
+  Duration max_damping_delay = 8ms;  // What those doublings and the round trips of other racks add at most.
+  // A node acts against `suspect_burst` primaries at once, and then against one in each `suspect_interval`.
+  int suspect_burst = 16;
+  Duration suspect_interval = 1s;
+};
 
 struct NodeOptions {
   NodeId id = 0;
@@ -19,6 +35,7 @@ struct NodeOptions {
 
   GroupOptions group;
   LivenessOptions liveness;
+  TakeoverTriggerOptions takeover_trigger;
 
   Duration monitor_retry_interval = 250ms;  // Repeats boot requests, subscriptions, and requests to go up or down.
   Duration status_check_interval = 100ms;   // The least time between checks for a change of its status.

@@ -15,9 +15,9 @@ bool DiffersInHealth(const NodeStatus& left, const NodeStatus& right) {
 
 }  // namespace
 
-StatusReporter::StatusReporter(const NodeOptions& options, Epoch incarnation, const Clock& clock, const ClusterMap& map,
-                               const Store& store, const EpochMark& epoch_mark, const FailureDetector& detector,
-                               DataService& data_service, ControlPlane& control_plane)
+StatusReporter::StatusReporter(const NodeOptions& options, Incarnation incarnation, const Clock& clock,
+                               const ClusterMap& map, const Store& store, const EpochMark& epoch_mark,
+                               const FailureDetector& detector, DataService& data_service, Network& network)
     : options_(options),
       incarnation_(incarnation),
       clock_(clock),
@@ -26,7 +26,7 @@ StatusReporter::StatusReporter(const NodeOptions& options, Epoch incarnation, co
       epoch_mark_(epoch_mark),
       detector_(detector),
       data_service_(data_service),
-      control_plane_(control_plane) {}
+      network_(network) {}
 
 NodeStatus StatusReporter::MakeStatus() const {
   const StoreStatistics statistics = store_.GetStatistics();
@@ -45,6 +45,16 @@ NodeStatus StatusReporter::MakeStatus() const {
           .newest_row_version = epoch_mark_.GetEpoch()};
 }
 
+void StatusReporter::AnswerStatusRequest(PeerId monitor) const {
+  SendWaitReport(monitor, data_service_.ListAwaitedNodes());
+  network_.Send(monitor, MakeStatus());
+}
+
+void StatusReporter::SendWaitReport(PeerId monitor, const std::vector<AwaitedNodes>& waits) const {
+  if (waits.empty() && sent_waits_.empty()) return;
+  if (network_.AcceptsExtensions(monitor)) network_.Send(monitor, WaitReport{map_.epoch, waits});
+}
+
 void StatusReporter::PostponeStatus() {
   if (is_stopping_ || !map_.GetNode(options_.id).up) return;
   const TimePoint latest_time = status_check_time_ + 8 * options_.status_check_interval;
@@ -61,8 +71,12 @@ void StatusReporter::CheckStatus() {
   // It asks to be marked up, or to be marked down.
   const bool awaits_mark = map_.GetNode(options_.id).up == status.stopping;
   const Duration interval = awaits_mark ? options_.monitor_retry_interval : options_.status_interval;
-  if (sent_status_ && !DiffersInHealth(status, *sent_status_) && clock_.now < status_time_ + interval) return;
-  control_plane_.SendToMonitors(status);
+  std::vector<AwaitedNodes> waits = data_service_.ListAwaitedNodes();
+  const bool has_changed = !sent_status_ || DiffersInHealth(status, *sent_status_) || waits != sent_waits_;
+  if (!has_changed && clock_.now < status_time_ + interval) return;
+  for (const PeerId monitor : monitors_) SendWaitReport(monitor, waits);
+  network_.Multicast(monitors_, status);
+  sent_waits_ = std::move(waits);
   sent_status_ = std::move(status);
   status_time_ = clock_.now;
 }

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "data/data_service.h"
 #include "liveness/failure_detector.h"
+#include "node/data/data_service.h"
 #include "node/epoch_mark.h"
 #include "node/options.h"
 #include "node/slow_disk_detector.h"
@@ -14,11 +14,12 @@ namespace kaskade {
 class StatusReporter {
  public:
   // All references must outlive the reporter.
-  StatusReporter(const NodeOptions& options, Epoch incarnation, const Clock& clock, const ClusterMap& map,
+  StatusReporter(const NodeOptions& options, Incarnation incarnation, const Clock& clock, const ClusterMap& map,
                  const Store& store, const EpochMark& epoch_mark, const FailureDetector& detector,
-                 DataService& data_service, ControlPlane& control_plane);
+                 DataService& data_service, Network& network);
 
   NodeStatus MakeStatus() const;
+  void AnswerStatusRequest(PeerId monitor) const;
 
   bool IsCheckDue() const { return clock_.now >= next_status_check_time_; }
   // Sends the status if the node's health has changed, or a repetition is due.
@@ -29,19 +30,23 @@ class StatusReporter {
   void MarkStopping();
 
  private:
+  void SendWaitReport(PeerId monitor, const std::vector<AwaitedNodes>& waits) const;
+
   const NodeOptions& options_;
-  const Epoch incarnation_;
+  const Incarnation incarnation_;
   const Clock& clock_;
   const ClusterMap& map_;
   const Store& store_;
   const EpochMark& epoch_mark_;
   const FailureDetector& detector_;
   DataService& data_service_;
-  ControlPlane& control_plane_;
+  Network& network_;
+  const std::vector<PeerId> monitors_ = MakeMonitorPeers(options_.monitor_count);
 
   SlowDiskDetector slow_disk_detector_{options_};
   bool is_stopping_ = false;
   std::optional<NodeStatus> sent_status_;
+  std::vector<AwaitedNodes> sent_waits_;
   TimePoint status_time_;
   TimePoint status_check_time_;
   TimePoint next_status_check_time_;

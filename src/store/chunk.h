@@ -9,6 +9,9 @@
 
 namespace kaskade {
 
+// A store verifies a blob in blocks of this size, so damage costs no more than one of them.
+inline constexpr uint64_t kBlobBlockSize = uint64_t{64} << 10;
+
 inline Chunk MakeChunk(const Bytes& data) { return {data, ComputeCrc32c(data.view())}; }
 
 // Returns `length` bytes of `payload` from `offset`, clipped to its size.

@@ -14,8 +14,8 @@
 namespace kaskade {
 
 struct StoreIdentity {
-  uint64_t store_id = 0;    // Random. Renewed when damage may have cost the store a synced mutation.
-  uint64_t boot_count = 0;  // Raised durably by each open.
+  uint64_t store_id = 0;    // Random.
+  uint64_t boot_count = 0;  // Raised durably by each open; by 2 if damage may have cost the store a synced mutation.
 };
 
 // A key's applied record.
@@ -37,21 +37,31 @@ struct KeyAccess {
 
 inline constexpr size_t kMaxKeyAccessCount = 128;
 
+inline constexpr size_t kMaxPackedBytes = size_t{16} << 20;
+
 struct StoredGroup {
   GroupId group = 0;
   GroupSnapshot snapshot;
   std::vector<LogEntry> tail;  // The entries after `snapshot.applied`, with those payloads that are undamaged.
 };
 
-// Names a call of ScanByIndex, ScanByKey or ScanMissing, and holds its arguments.
+// Names a call of one of the scans, and holds its arguments.
 struct ScanQuery {
-  enum class Kind : uint8_t { kByIndex, kByKey, kMissing };
+  enum class Kind : uint8_t { kByIndex, kByKey, kMissing, kKeys };
 
   Kind kind = Kind::kByIndex;
   LogIndex after_index = 0;
   std::string prefix;
   std::string start_after;
   size_t limit = 0;
+};
+
+// See Store::ScanKeys.
+enum class KeyAction : uint8_t { kCopy, kSkip, kStop };
+using KeySelector = std::function<KeyAction(std::string_view key, bool is_put)>;
+struct KeyScan {
+  std::vector<ObjectRecord> records;
+  bool needs_prefetch = false;  // It stopped because it would have had to wait for the disk.
 };
 
 struct StoreStatistics {
@@ -67,7 +77,7 @@ struct StoreStatistics {
 // All calls and callbacks run on the node's thread. A callback runs exactly once, possibly inside the call, unless the
 // store is destroyed first. Mutations take effect for all later calls at once. After a crash the store holds a prefix
 // of the mutations, each whole, that includes all those covered by GetDurableSequence. The first mutation that names a
-// group creates it. A failure that the store cannot hide, such as a failed sync or a damaged index, ends the process.
+// group creates it. A failure that the store cannot hide, such as a failed sync, ends the process.
 class Store {
  public:
   using ReadCallback = std::function<void(Result<Chunk>)>;
@@ -161,27 +171,36 @@ class Store {
                                               size_t limit) = 0;
   // Missing puts with an index above `after_index`, in index order.
   virtual std::vector<ObjectRecord> ScanMissing(GroupId group, LogIndex after_index, size_t limit) = 0;
+  // Calls `select` for the keys that start with `prefix` and are above `start_after`, in order, and returns the puts
+  // that it copies. It includes tombstones, and erased keys that the store must still pass, so that `select` bounds the
+  // work. Requires: `select` copies only puts.
+  virtual KeyScan ScanKeys(GroupId group, std::string_view prefix, std::string_view start_after, bool may_wait,
+                           const KeySelector& select) = 0;
   virtual uint64_t GetMissingCount(GroupId group) const = 0;
+  // False until the store has checked, since it was opened, that the files of the group's payloads are whole.
+  virtual bool IsAudited(GroupId /*group*/) const { return true; }
 
   // Payloads. Ranges are clipped to the size, and bytes are verified. A payload that fails its checksum, here or in the
-  // background scrub, yields kCorrupted and becomes missing.
+  // background scrub, yields kCorrupted, and one that cannot be read kUnavailable. Either becomes missing. The store
+  // keeps its bytes until they are replaced, and clears the flag by itself if a later read finds them intact.
 
   // Succeeds even if the record is replaced before the callback. Requires: `object` is a put that is not missing.
   virtual void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                            ReadCallback done) = 0;
-  // Reads the inline payloads of those `objects` that are applied records here. Needs no prefetch.
+  // Reads the inline payloads of those `objects` that are applied records here. Needs no prefetch. It may leave out the
+  // payloads after the first kMaxPackedBytes.
   virtual void ReadPackedPayloads(GroupId group, std::vector<ObjectReference> objects,
                                   std::function<void(PackedPayloads)> done) = 0;
   // Reads a complete blob, or yields kNotFound. The blob of a replaced record stays readable for some seconds, and
-  // longer while it is being read, unless space is short.
+  // longer while it is being read, unless space is short. The intact ranges of a damaged blob stay readable too.
   virtual void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) = 0;
-  // Like ReadBlob, but only for sending: the chunk may be a file extent, and is then not verified. A receiver whose
-  // check fails must ask for a ReadBlob. `record` is the applied record that uses the blob, or null if it is not known.
+  // Like ReadBlob, for sending: the chunk may be an unverified file extent; a receiver whose check fails must ask for
+  // a ReadBlob. `record` is the applied record that uses the blob; if it is null, a staged range is readable too.
   virtual void ReadBlobUnverified(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset,
                                   uint32_t length, ReadCallback done) = 0;
 
   // Blobs. A complete blob is durable, and stays until a refusal or the replacement of its record is durably applied.
-  // The store may delete an incomplete blob at a restart, or when it has been idle for minutes.
+  // The store may delete an incomplete blob at a crash, when it has been idle for minutes, or among thousands.
 
   // Adds those bytes of the verified `chunk` that lie past the staged size, and calls `done` when they are written.
   // Two senders may stage the same blob at once. Requires: `offset <= GetStagedSize(group, blob)`.

@@ -33,14 +33,14 @@ enum class ReplyCode : uint8_t {
 struct RequestHeader {
   uint64_t tag = 0;
   GroupId group = 0;
-  Epoch row_version = 0;  // Of the client's row.
+  RowVersion row_version = 0;  // Of the client's row.
 };
 
 struct ReplyHeader {
   uint64_t tag = 0;
   ReplyCode code = ReplyCode::kOk;
   Epoch map_epoch = 0;         // Of the node's map; a client that is behind sends a MapRequest.
-  Epoch row_version = 0;       // Of the row under which the node answered.
+  RowVersion row_version = 0;  // Of the row under which the node answered.
   HeapOptional<GroupRow> row;  // That row, unless the request named its version.
 };
 
@@ -67,6 +67,15 @@ struct ReadRequest {
   bool relay_tail = false;
   bool allow_pending = false;  // The primary may answer with `pending_index` instead of waiting for a commit.
 };
+
+// A blob's bytes in a ReadReply delay the small messages behind it. So a `length` of the inline limit, 1 and a multiple
+// of this step asks for the rest of a blob only if all of it fits. Release 0244dab returns the start of it anyway.
+inline constexpr uint32_t kAllOrNothingLengthStep = 64 * 1024;
+
+inline bool IsPayloadOmitted(const ObjectRecord& record, uint64_t offset, uint64_t length, uint32_t inline_limit) {
+  return record.blob && length > inline_limit && (length - inline_limit) % kAllOrNothingLengthStep == 1 &&
+         record.size > offset && record.size - offset > length;
+}
 
 // A pair read needs kOk replies from two different members with equal `header.row_version`. Both must be in that row's
 // voters and in the `pending_voters` of either reply, if not empty. If one reply is `from_primary`, its record is the
@@ -175,6 +184,13 @@ struct ListRequest {
   std::string prefix;
   std::string start_after;
   uint32_t limit = 0;
+};
+
+// Like `list`, but the ListReply has one record for each common prefix (wire/common_prefix.h), and none for that of
+// `list.start_after`.
+struct DelimitedListRequest {
+  ListRequest list;
+  std::string delimiter;
 };
 
 struct ListReply {

@@ -12,6 +12,9 @@ namespace kaskade {
 // Not a placement group. Its only record is the node's EpochMark; the term of its StoredLog is that epoch.
 inline constexpr GroupId kEpochMarkGroup = UINT32_MAX;
 
+// With lineage 0, stands for a copy that has records but no log, such as one that is being rebuilt.
+inline constexpr LogPosition kUnfinishedCopyPosition = {0, 1};
+
 // Where a store's log of a group ends.
 struct StoredLog {
   GroupId group = 0;
@@ -29,8 +32,8 @@ struct BootRequest {
   uint64_t boot_count = 0;  // Of the store, raised durably before this request.
   uint64_t boot_nonce = 0;  // Random for each process; tells a repeated request from a rolled-back `boot_count`.
   Sequence durable_sequence = 0;
-  Epoch confirmed_incarnation = 0;  // From the latest BootReply with kConfirm, or 0.
-  std::vector<StoredLog> logs;      // For monitors that have lost epochs.
+  Incarnation confirmed_incarnation = 0;  // From the latest BootReply with kConfirm, or 0.
+  std::vector<StoredLog> logs;            // For monitors that have lost epochs.
 };
 
 // A node ignores a reply with another `boot_nonce`, and every reply after the first with kRegistered.
@@ -46,7 +49,7 @@ struct BootReply {
 
   Outcome outcome = Outcome::kRegistered;
   uint64_t boot_nonce = 0;
-  Epoch incarnation = 0;
+  Incarnation incarnation = 0;
   std::string reason;
 };
 
@@ -59,7 +62,7 @@ struct MapSubscription {
 // Sent to every monitor when it changes, and every few seconds. From a node that is marked down, it asks to be marked
 // up.
 struct NodeStatus {
-  Epoch incarnation = 0;
+  Incarnation incarnation = 0;
   Epoch map_epoch = 0;
   Sequence durable_sequence = 0;
   bool slow = false;

@@ -15,12 +15,12 @@ namespace kaskade {
 
 struct GroupHeader {
   GroupId group = 0;
-  Epoch term = 0;  // Of the sender's row. The receiver ignores the body unless its own term is equal.
-  Epoch row_version = 0;
+  Term term = 0;  // Of the sender's row. The receiver ignores the body unless its own term is equal.
+  RowVersion row_version = 0;
   Member sender;
-  Epoch sender_incarnation = 0;
-  Epoch receiver_incarnation = 0;  // Rule B: any other incarnation ignores the message.
-  HeapOptional<GroupRow> row;      // The sender's row, if the receiver may lack it.
+  Incarnation sender_incarnation = 0;
+  Incarnation receiver_incarnation = 0;  // Rule B: any other incarnation ignores the message.
+  HeapOptional<GroupRow> row;            // The sender's row, if the receiver may lack it.
 };
 
 // Tells the sender of a message of an older term about the newer row.
@@ -50,10 +50,12 @@ struct AppendReply {
   State state = State::kMatched;
   LogIndex durable_index = 0;  // The member's log matches the primary's and is durable through this index.
   LogPosition last;
-  LogIndex rejected_index = 0;  // With kMismatched, `previous.index` of the rejected append.
+  // With kMismatched, `previous.index` of the rejected append. With kMatched, Replica::previous_term until the member
+  // is durable through an entry of this term, and otherwise 0.
+  uint64_t detail = 0;
   LogIndex commit_index = 0;
   LogIndex durable_commit_index = 0;  // A commit index that survives a restart.
-  Epoch marked_row_version = 0;       // The row version whose pending mark the member holds, or 0.
+  RowVersion marked_row_version = 0;  // The row version whose pending mark the member holds, or 0.
   uint64_t confirmation = 0;
   uint64_t missing_count = 0;
   SpaceState space = SpaceState::kNormal;
@@ -65,8 +67,8 @@ struct Report {
   bool has_history = true;  // False after rule X, until it has caught up: the report then does not count.
   LogPosition last;         // Counts entries that are not yet durable.
   LogIndex commit_index = 0;
-  LogPosition acknowledged;  // The newest index that it acknowledged, and the term to which it did.
-  bool restarted = false;    // Rule O: it has not caught up with any primary since its boot.
+  LogPosition acknowledged;   // The newest index that it acknowledged, and the term to which it did.
+  bool is_untrusted = false;  // Rule O: its disk may have been rolled back.
   LogPosition tail_previous;
   std::vector<LogEntry> tail;        // Follows `tail_previous`; may end before `last` if it answers a ReportRequest.
   bool tail_starts_at_base = false;  // The voter has no earlier entry in memory.
@@ -74,11 +76,21 @@ struct Report {
   uint64_t remaining_lease_us = 0;   // A read lease that the voter granted may last this much longer.
 };
 
-// Rule O. Replaces the Report of a restarted voter that had partners when it stopped.
+// The form in which release 0244dab sends some reports.
 struct PartnerReport {
   GroupHeader header;
   TargetSet partners;
   Report report;
+};
+
+// Rule O. The answer to an append of a term that is older than the receiver's incarnation.
+struct AdmissionRequest {
+  GroupHeader header;
+};
+
+struct Admission {
+  GroupHeader header;
+  LogIndex last_index = 0;  // Of the primary. The member has caught up once it is durable through this index.
 };
 
 struct ReportRequest {
@@ -137,7 +149,27 @@ struct BlobExpiry {
   RequestId blob;
 };
 
-// Asks any node for inline payloads in the sender's missing set.
+// A committed put.
+struct CopyQuery {
+  std::string key;
+  LogPosition position;
+  std::optional<RequestId> blob;
+  bool verify = false;  // Read the payload, since it may have been stored long ago.
+};
+
+// Rule A. Asks a voter whether it durably holds a payload, and to pull it if it does not.
+struct CopyRequest {
+  GroupHeader header;
+  CopyQuery query;
+};
+
+struct CopyReply {
+  GroupHeader header;
+  LogPosition position;
+  bool held = false;  // Also true if the voter has applied a newer version of the key.
+};
+
+// Asks any node for inline payloads in the sender's missing set. Without `objects` it is a notice (IsPullNotice).
 struct RecoveryRequest {
   uint64_t tag = 0;
   GroupId group = 0;

@@ -10,7 +10,7 @@ namespace kaskade {
 
 // A datagram from a node to its observers and to the monitors.
 struct Heartbeat {
-  Epoch incarnation = 0;
+  Incarnation incarnation = 0;
   Epoch map_epoch = 0;
   Sequence durable_sequence = 0;
   uint32_t lag_us = 0;  // How late the sender's event loop has recently run.
@@ -30,9 +30,9 @@ struct ProbeReply {
 
 struct Suspicion {
   NodeId node = 0;
-  Epoch incarnation = 0;
+  Incarnation incarnation = 0;
   Sequence durable_sequence = 0;  // The highest that the reporter saw of that incarnation (rule O).
-  bool disconnected = false;      // The connection was reset or refused; otherwise a probe is overdue.
+  bool disconnected = false;      // Unused. Release 0244dab sets it if the connection was reset or refused.
 };
 
 // From a node to every monitor: all the peers that it cannot reach. It replaces the sender's earlier reports.

@@ -2,12 +2,15 @@
 
 #include <variant>
 
+#include "wire/address_messages.h"
 #include "wire/admin_messages.h"
 #include "wire/client_messages.h"
 #include "wire/control_messages.h"
 #include "wire/group_messages.h"
 #include "wire/liveness_messages.h"
 #include "wire/monitor_messages.h"
+#include "wire/stage_messages.h"
+#include "wire/takeover_messages.h"
 
 namespace kaskade {
 
@@ -27,12 +30,26 @@ using Message = std::variant<
     BootRequest, BootReply, MapSubscription, NodeStatus, StatusRequest, MonitorBeacon, EpochNotice,
     // liveness_messages.h
     Heartbeat, Probe, ProbeReply, FailureReport,
-    // Unknown to release 0.1.0.
+    // client_messages.h
     DamageReport,
     // control_messages.h
     KnownNodes,
     // group_messages.h
-    PartnerReport, RefillRequest, RefillReply>;
+    PartnerReport, RefillRequest, RefillReply, AdmissionRequest, Admission,
+    // group_messages.h, only where Network::AcceptsExtensions
+    CopyRequest, CopyReply,
+    // address_messages.h
+    AddressCheckRequest, AddressCheckReply,
+    // monitor_messages.h, only where Network::AcceptsExtensions
+    WaitReport,
+    // takeover_messages.h
+    Offer, EpochRequest, EpochReply, TermRequestBatch,
+    // client_messages.h, only where Network::AcceptsExtensions
+    DelimitedListRequest,
+    // stage_messages.h, only where Network::AcceptsExtensions
+    ForwardedStageRequest,
+    // monitor_messages.h, only where Network::AcceptsExtensions
+    FenceRequest>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

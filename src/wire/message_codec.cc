@@ -5,6 +5,8 @@
 namespace kaskade {
 namespace {
 
+constexpr size_t kMaxSequenceMemory = size_t{32} << 20;
+
 // The messages of small reads and writes are coded by one function each, without a call for each field.
 template <typename Body>
 concept FrequentMessage = boost::mp11::mp_contains<
@@ -40,6 +42,7 @@ void EncodeMessage(const Message& message, Encoder& encoder) {
 bool DecodeMessageInto(Message& message, std::string_view input, const Bytes* owner, const Bytes* attachment) {
   constexpr size_t kTypeCount = std::variant_size_v<Message>;
   Decoder decoder(input, owner, attachment);
+  decoder.LimitSequenceMemory(kMaxSequenceMemory);
   size_t type = kTypeCount;
   decoder.Read(type);
   if (!decoder.ok() || type >= kTypeCount) return false;

@@ -15,7 +15,7 @@ namespace kaskade {
 // else changes. It never changes the term because of a request.
 struct RowChangeRequest {
   GroupId group = 0;
-  Epoch row_version = 0;
+  RowVersion row_version = 0;
   VoterSet voters;                  // Empty keeps the voters. Removed voters move to `past_members`.
   bool clear_past_members = false;  // All targets are voters, and none lacks a payload.
 };
@@ -33,7 +33,7 @@ enum class GroupState : uint8_t {
 // A primary's view of its group under the row `row_version`.
 struct GroupHealth {
   GroupId group = 0;
-  Epoch row_version = 0;
+  RowVersion row_version = 0;
   GroupState state = GroupState::kPeering;
   uint64_t missing_count = 0;  // Payloads that live members lack, summed.
   TargetSet current_voters;    // Live voters that follow the log closely, and so can become primary at once.
@@ -41,6 +41,26 @@ struct GroupHealth {
 
   bool operator==(const GroupHealth&) const = default;
 };
+
+// Rule O: the down voters that a group waits for, only because another voter cannot prove its disk intact.
+struct AwaitedNodes {
+  GroupId group = 0;
+  RowVersion row_version = 0;
+  TargetSet nodes;
+
+  bool operator==(const AwaitedNodes&) const = default;
+};
+
+// Precedes each NodeStatus while the node leads such groups, and once more. It replaces the sender's previous report.
+struct WaitReport {
+  Epoch map_epoch = 0;
+  std::vector<AwaitedNodes> groups;
+};
+
+// The gauge of an InspectReply that counts the requested groups that wait for a sync.
+inline constexpr const char* kUnsyncedGroupsGauge = "unsynced_groups";
+// Occurs once for each requested group that lacks the payload of an uncommitted entry. Its value is the group.
+inline constexpr const char* kDamagedTailGauge = "group_with_damaged_tail";
 
 struct Counter {
   std::string name;
@@ -51,7 +71,7 @@ struct Counter {
 struct GroupInspection {
   GroupId group = 0;
   Member member;
-  Epoch row_version = 0;
+  RowVersion row_version = 0;
   Epoch lineage = 0;
   LogPosition last;
   LogIndex commit_index = 0;
@@ -64,6 +84,12 @@ struct GroupInspection {
 struct InspectRequest {
   uint64_t tag = 0;
   std::vector<GroupId> groups;
+};
+
+// Rule X: like `inspection`, but each of its groups that has no entry of its term first promises to accept nothing more
+// under its row.
+struct FenceRequest {
+  InspectRequest inspection;
 };
 
 struct InspectReply {

@@ -67,10 +67,10 @@ class Network {
   // Whether so much is queued for `peer` that senders of payloads should pause.
   virtual bool IsCongested(PeerId peer) const = 0;
 
-  // Whether `peer` may be sent file extents and unverified chunks. Those of release 0.1.0 may not.
-  virtual bool AcceptsAttachments(PeerId /*peer*/) const { return true; }
-  // Whether `peer` is known to understand RefillRequest.
-  virtual bool AcceptsRefill(PeerId /*peer*/) const { return true; }
+  // Whether `peer` is known to understand the message types after RefillReply. False while it is not connected.
+  virtual bool AcceptsExtensions(PeerId /*peer*/) const { return true; }
+  // Whether `peer` is known not to understand them.
+  virtual bool LacksExtensions(PeerId /*peer*/) const { return false; }
 
   virtual void SendDatagram(PeerId peer, const Message& message) = 0;
   // Returns the datagrams that arrived since the last call. Their arrival does not wake the Actor.

@@ -27,6 +27,17 @@ class Deployment(Cluster):
         self.stop_processes(*self.processes, signal_number=signal.SIGKILL)
         super().__exit__(*exception)
 
+    def get_host(self):
+        return self.host
+
+    def create_s3_key(self):
+        """Lets gateways start, and Endpoint.from_cluster find their key."""
+        self.run("gateway-key")
+        access_key, secret_key, _ = (self.directory / "s3.keys").read_text().splitlines()[-1].split()
+        (self.directory / "s3.env").write_text(
+            f"AWS_ENDPOINT_URL=\nAWS_ACCESS_KEY_ID={access_key}\nAWS_SECRET_ACCESS_KEY={secret_key}\n"
+        )
+
     def start_process(self, name, *command):
         (self.directory / name).mkdir(exist_ok=True)
         with (self.directory / name / "log").open("ab") as log:
@@ -62,17 +73,19 @@ class Deployment(Cluster):
             *(f"--etcd-{kind}-file={self.directory / name}" for kind, name in tls_files.items()),
         )
 
-    def start_etcd(self):
+    def start_etcd(self, *options):
         self.start_process(
-            *("etcd", "etcd", "--data-dir=etcd/data", f"--listen-peer-urls=http://{self.host}:9380"),
+            *("etcd", "etcd", "--data-dir=etcd/data", f"--listen-peer-urls=https://{self.host}:9380"),
             *(f"--listen-client-urls={self.etcd_url}", f"--advertise-client-urls={self.etcd_url}"),
-            *(f"--initial-advertise-peer-urls=http://{self.host}:9380", self.get_etcd_members()),
+            *(f"--initial-advertise-peer-urls=https://{self.host}:9380", self.get_etcd_members()),
             *("--client-cert-auth", "--trusted-ca-file=ca.pem", "--cert-file=tls.pem", "--key-file=tls.key"),
-            *("--heartbeat-interval=20", "--election-timeout=200", "--pre-vote"),
+            *("--peer-client-cert-auth", "--peer-trusted-ca-file=ca.pem"),
+            *("--peer-cert-file=tls.pem", "--peer-key-file=tls.key"),
+            *("--heartbeat-interval=20", "--election-timeout=200", "--pre-vote", *options),
         )
 
     def get_etcd_members(self):
-        return f"--initial-cluster=default=http://{self.host}:9380"
+        return f"--initial-cluster=default=https://{self.host}:9380"
 
     def replace_etcd(self, restores_snapshot):
         self.stop_processes("etcd", signal_number=signal.SIGKILL)
@@ -80,7 +93,7 @@ class Deployment(Cluster):
         if restores_snapshot:
             self.run_tool(
                 f"etcdctl snapshot restore etcd.snapshot --data-dir=etcd/data {self.get_etcd_members()}"
-                f" --initial-advertise-peer-urls=http://{self.host}:9380"
+                f" --initial-advertise-peer-urls=https://{self.host}:9380"
             )
         self.start_etcd()
 

@@ -161,7 +161,7 @@ def test_damaged_blobs_are_reported_by_their_reader_and_repaired(start_cluster):
         for path in (cluster.directory / "node-0/data/blobs").glob("*/*"):
             with contextlib.suppress(FileNotFoundError):
                 contents.append(path.read_bytes())
-        return sum(any(content.startswith(data) for content in contents) for data in objects.values())
+        return sum(any(data in content for content in contents) for data in objects.values())
 
     wait_until(lambda: count_intact_copies() == len(objects), "node 0 holds every blob")
     cluster.apply_fault("corrupt", "node:0", seed=1)

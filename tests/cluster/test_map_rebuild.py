@@ -213,3 +213,27 @@ def test_a_late_node_reveals_a_snapshot_that_no_other_machine_could_notice(deplo
     deployment.run("rebuild-map", "--yes")
     deployment.wait_until_clean()
     assert {deployment.get_object(key).split()[0] for key in KEYS} <= {b"new", b"lost"}
+
+
+def test_a_group_is_held_until_two_of_its_original_stores_have_reported(deployment):
+    deployment.put_object("key", b"value")
+    row = deployment.run_json("locate", "key")
+    wiped_node, absent_node, _ = row["voters"]
+    backups = save_etcd_and_backups(deployment)
+    lose_etcd(deployment, backups)
+    for node in set(range(6)) - {wiped_node, absent_node}:
+        deployment.start_node(node)
+
+    def get_unreported_nodes():
+        return set(deployment.run_json("status")["unreported_nodes"])
+
+    wait_until(lambda: get_unreported_nodes() == {wiped_node, absent_node}, "the group is held")
+    wait_for_refusal(deployment, "may have other voters")
+    shutil.rmtree(deployment.directory / f"data-{wiped_node}")
+    deployment.start_node(wiped_node)
+    wait_until(lambda: wiped_node not in get_unreported_nodes(), "the empty store boots")
+    assert get_unreported_nodes() == {absent_node}
+    assert deployment.run_json("locate", "key")["term"] == row["term"]
+    deployment.start_node(absent_node)
+    wait_until(lambda: not get_unreported_nodes(), "the hold ends")
+    assert deployment.get_object("key") == b"value"

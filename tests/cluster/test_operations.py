@@ -42,8 +42,14 @@ def test_status_locate_and_explain_follow_failures(cluster):
 
     cluster.apply_fault("pause", f"node:{first}")
     assert cluster.run("wait-clean", "--timeout-s", 0, check=False).returncode != 0
-    wait_until(lambda: cluster.run_json("explain", group)["state"] == "degraded", "the group serves again")
-    assert f"node {first}, is down" in cluster.run_json("explain", group)["reason"]
+    answers = []
+
+    def is_degraded():  # The monitor's new term for the winner may start between two queries.
+        answers.append(cluster.run_json("explain", group))
+        return answers[-1]["state"] == "degraded"
+
+    wait_until(is_degraded, "the group serves again")
+    assert f"node {first}, is down" in answers[-1]["reason"]
     assert f"down     {first}".encode() in cluster.run("status").stdout
 
     cluster.apply_fault("kill", f"node:{second}")

@@ -1,30 +1,6 @@
-"""Read leases and stand-in voters."""
-
-import time
+"""Stand-in voters."""
 
 from cluster.harness import wait_until
-
-
-def test_read_lease_delays_the_next_term_and_reads_stay_linearizable(start_cluster):
-    lease_s = 3
-    cluster = start_cluster(groups=3, read_lease_ms=lease_s * 1000)
-    cluster.put_object("key", b"old")
-    with cluster.run_verified_load("--read-policy=primary"):
-        primary = cluster.run_json("locate", "key")["primary"]
-        cluster.apply_fault("pause", f"node:{primary}")
-        cluster.put_object("key", b"new")
-        cluster.apply_fault("resume", f"node:{primary}")
-        assert cluster.get_object("key") == b"new"
-    cluster.wait_until_clean()
-
-    # A listing is a primary read of every group. Without a valid lease it takes a new one.
-    time.sleep(lease_s)
-    primary = cluster.run_json("locate", "key")["primary"]
-    start_time = time.monotonic()
-    cluster.run("ls", "key")
-    cluster.apply_fault("kill", f"node:{primary}")
-    cluster.put_object("key", b"newest")
-    assert time.monotonic() - start_time >= lease_s
 
 
 def test_stand_in_votes_without_old_payloads_and_leaves_when_the_node_returns(start_cluster):

@@ -199,7 +199,8 @@ class S3Client:
         parts = [data[offset:][:self.PART_SIZE] for offset in range(0, len(data), self.PART_SIZE)]
         is_multipart = len(data) % 2 == 1
         digests = b"".join(hashlib.md5(part).digest() for part in parts)
-        etag = f'"{hashlib.md5(digests).hexdigest()}-{len(parts)}"' if is_multipart else f'"{digests.hex()}"'
+        suffix = f"-{len(parts)}" if is_multipart else ""
+        etag = f'"{hashlib.md5(digests if is_multipart else data).hexdigest()}{suffix}"'
         self.values_by_etag[etag], self.etags_by_value[value] = value, etag
 
         def send_request() -> Reply:
@@ -238,7 +239,16 @@ class S3Client:
         return self.call(send_request)
 
     def get_range(self, key: str, generator: random.Random) -> Reply:
-        return self.get(key)
+        """The range is a suffix, so that every object that is not empty satisfies it."""
+        length = generator.choice((1, 5000, 600_000, 6_000_000))
+
+        def send_request() -> Reply:
+            response = self.s3.get_object(Bucket=self.BUCKET, Key=key, Range=f"bytes=-{length}")
+            reply, data = self.convert_etag(response), response["Body"].read()
+            size = int(response["ContentRange"].rpartition("/")[2])
+            return verify_read(reply, size, data, max(0, size - length)) if reply.outcome is Outcome.OK else reply
+
+        return self.call(send_request)
 
     def head(self, key: str) -> Reply:
         return self.call(lambda: self.convert_etag(self.s3.head_object(Bucket=self.BUCKET, Key=key), "ContentLength"))

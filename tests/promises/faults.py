@@ -30,14 +30,23 @@ def copy_etcd_directories(cluster, source_name, destination_name):
         shutil.copytree(directory / source_name, directory / destination_name)
 
 
-def wait_for_partner_records(cluster, *nodes):
-    log_paths = [cluster.directory / f"node-{node}/log" for node in nodes]
-    wait_until(lambda: all("after a crash, 12 groups" in path.read_text() for path in log_paths), "partners are saved")
+def wait_for_awaited_nodes(cluster, nodes):
+    """Waits until `status` names exactly `nodes`, and they explain every unavailable group."""
+
+    def is_reported():
+        status = cluster.run_json("status")
+        waiting_count = sum(len(awaited["groups"]) for awaited in status["awaited_nodes"])
+        named_nodes = {awaited["node"] for awaited in status["awaited_nodes"]} | set(status["unreported_nodes"])
+        return named_nodes == set(nodes) and (
+            waiting_count + status["held_group_count"] >= status["unavailable_group_count"]
+        )
+
+    wait_until(is_reported, f"the nodes {nodes} are awaited")
 
 
-def damage_file(path, generator):
+def damage_file(path, generator, kinds=("flip", "flip", "zero", "truncate", "unlink")):
     data = bytearray(path.read_bytes())
-    damage = generator.choice(("flip", "flip", "zero", "truncate", "unlink"))
+    damage = generator.choice(kinds)
     offset = generator.randrange(len(data))
     if damage == "flip":
         data[offset] ^= 1 << generator.randrange(8)

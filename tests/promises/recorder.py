@@ -33,6 +33,7 @@ class Recorder:
         self.unique_keys: list[str] = []
         self.key_padding_bytes = 0  # Added to each new unique key, to fill the index sooner.
         self.is_load_suspended = False  # The threads of run_load start no request meanwhile.
+        self.load_clients: Sequence[Client] = ()  # Those of the first run_load.
         self.acknowledged_count = 0
         self.serial_numbers = itertools.count()
 
@@ -113,14 +114,17 @@ class Recorder:
         generator.choices([send for _, send in requests], [weight for weight, _ in requests])[0]()
 
     @contextlib.contextmanager
-    def run_load(self, clients: Sequence[Client]) -> Iterator[None]:
+    def run_load(
+        self, clients: Sequence[Client], send_request: Optional[Callable[[Client, random.Random], None]] = None
+    ) -> Iterator[None]:
         """Runs one thread for each element of `clients` during the `with` block."""
-        stop_event = threading.Event()
+        stop_event, send = threading.Event(), send_request or self.send_random_request
+        self.load_clients = self.load_clients or clients
 
         def run_thread(client: Client, generator: random.Random) -> None:
             while not stop_event.wait(0.002):
                 if not self.is_load_suspended:
-                    self.send_random_request(client, generator)
+                    send(client, generator)
 
         with concurrent.futures.ThreadPoolExecutor(len(clients)) as pool:
             futures = [

@@ -1,4 +1,4 @@
-"""Reads the stores of a cluster, and brings them to disk format 3, or to the reuse of journal segments."""
+"""Reads the stores of a cluster, and brings them to a compressed index, or to the reuse of journal segments."""
 
 import concurrent.futures
 import contextlib
@@ -25,8 +25,17 @@ def read_format_version(cluster, node):
     return (cluster.directory / f"node-{node}/data/identity").read_bytes()[len(b"KASKADE-STORE\n")]
 
 
-def fill_until_format_3(cluster, recorder):
-    while {read_format_version(cluster, node) for node in range(3)} != {3}:
+def has_compressed_run(cluster, node):
+    """Only an uncompressed block starts with 0."""
+    for path in cluster.directory.glob(f"node-{node}/data/index/*.run"):
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            if file.read(1) not in (b"", b"\0"):
+                return True
+    return False
+
+
+def fill_until_compression(cluster, recorder):
+    while not all(has_compressed_run(cluster, node) for node in range(3)):
         recorder.create_objects(16, 120_000)
 
 

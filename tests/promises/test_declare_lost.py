@@ -57,7 +57,9 @@ def test_declare_lost_refuses_a_plan_from_before_the_return_of_a_copy(start_clus
         cluster.wait_for_node(survivor, up=False)
         if has_booted:
             restart_survivor()
-        assert b"has changed since it was inspected" in command.communicate(b"lose data\n")[1]
+        cause = "the surviving copies have changed" if has_booted else f"node {survivor} does not answer"
+        assert f"nothing was changed: {cause}" in command.communicate(b"lose data\n")[1].decode()
+        assert command.returncode != 0
     if not has_booted:
         restart_survivor()
     wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")

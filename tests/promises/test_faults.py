@@ -28,6 +28,8 @@ def test_node_rack_and_monitor_failures(record_load, generator):
             cluster.apply_fault(RECOVERY_ACTIONS[action], target)
             if monitor_action:
                 cluster.apply_fault(RECOVERY_ACTIONS[monitor_action], "monitor:leader")
+            if action == "power-loss":  # Rule O: until it has caught up, its groups would wait for the next target.
+                cluster.wait_until_clean()
         cluster.wait_until_clean()
         assert_no_new_members(cluster)
 
@@ -49,16 +51,21 @@ def test_overlapping_signals(record_load, generator):
 
 def test_no_answer_with_one_live_replica(record_load, generator):
     with record_load(nodes=3) as (cluster, recorder):
-        for action in ("kill", "pause", "power-loss"):
+        for first_action, action in (("kill",) * 2, ("pause",) * 2, ("stop", "power-loss"), ("power-loss",) * 2):
+            cluster.wait_until_clean()
             first_node, second_node = generator.sample(range(3), 2)
-            apply_faults(cluster, action, first_node)
+            apply_faults(cluster, first_action, first_node)
             recorder.wait_for_writes(20)
             apply_faults(cluster, action, second_node)
             with recorder.expect_outage():
                 time.sleep(0.6)
             # The node that returns lacks the latest writes, and is one of the only 2 live replicas.
-            apply_faults(cluster, RECOVERY_ACTIONS[action], first_node)
-            recorder.wait_for_writes(20)
+            apply_faults(cluster, RECOVERY_ACTIONS[first_action], first_node)
+            if first_action == "power-loss":  # Nothing proves its disk intact.
+                with recorder.expect_outage():
+                    time.sleep(0.6)
+            else:
+                recorder.wait_for_writes(20)
             apply_faults(cluster, RECOVERY_ACTIONS[action], second_node)
         cluster.wait_until_clean()
         assert_no_new_members(cluster)
@@ -121,8 +128,17 @@ def test_damaged_log_tail_with_another_node_down(start_cluster, generator):
     apply_faults(cluster, "kill", down_node)
     for round_index, killed_nodes in enumerate(([damaged_node], [damaged_node, intact_node])):
         payload = create_payload(f"tail{round_index}:3000")
+        # The start of a term syncs the journal, and with it the application of the put. A listing waits for peering.
+        wait_until(lambda: cluster.get_node_status(down_node)["primary_count"] == 0, "the takeovers are ratified")
+        cluster.run("ls")
         cluster.put_object("key", payload)
         apply_faults(cluster, "power-loss", *killed_nodes)
+        # Only the disks lose their unsynced writes. Machines that also lose their memory would wait for `down_node`.
+        for node in killed_nodes:
+            (cluster.directory / f"node-{node}/proof").rename(cluster.directory / f"node-{node}/kept-proof")
+        apply_faults(cluster, "stop", *killed_nodes)
+        for node in killed_nodes:
+            (cluster.directory / f"node-{node}/kept-proof").rename(cluster.directory / f"node-{node}/proof")
         (path,) = (cluster.directory / f"node-{damaged_node}/data/segments").iterdir()
         path.write_bytes(path.read_bytes().replace(payload[:2000], payload[1999::-1]))
         apply_faults(cluster, "restart", *killed_nodes)

@@ -1,8 +1,5 @@
 """Faults in a cluster of this build and of the release that KASKADE_RELEASED_BINARY names."""
 
-import pytest
-
-from cluster import harness
 from cluster.releases import requires_release
 from promises.faults import (
     apply_faults,
@@ -10,13 +7,7 @@ from promises.faults import (
     assert_no_new_members,
     read_all_keys_without_each_node,
 )
-from promises.stores import (
-    CAPACITY_BYTES,
-    fill_until_format_3,
-    read_format_version,
-    run_overwrites,
-    wait_for_segment_reuse,
-)
+from promises.stores import CAPACITY_BYTES, read_format_version, run_overwrites, wait_for_segment_reuse
 
 pytestmark = requires_release
 
@@ -39,25 +30,22 @@ def test_refills_between_releases(record_load, generator, select_release):
             recorder.is_load_suspended = False
         select_release("new")
         read_all_keys_without_each_node(cluster, recorder)
+        for action in ("kill", "restart"):  # The old monitor may answer from a map before the last replacement.
+            cluster.apply_fault(action, f"monitor:{node}")
+        cluster.wait_until_clean()
         assert [node["generation"] for node in cluster.run_json("status")["nodes"]] == [2, 2, 2]
         for path in cluster.directory.glob("*/log"):  # A retry hides such a message from every client.
             assert "unknown message type" not in path.read_text(), path
         assert_no_damage_reports(cluster)
 
 
-def upgrade_nodes_from_format_2(cluster, select_release):
-    if read_format_version(cluster, 0) != 2:
-        pytest.skip("KASKADE_RELEASED_BINARY does not write disk format 2")
-    select_release("new")
-    for node in range(3):
-        apply_faults(cluster, "stop", node)
-        apply_faults(cluster, "restart", node)
-
-
 def test_downgrade_after_a_crash_in_reused_segments(record_load, select_release):
     with record_load(nodes=3, capacity_bytes=CAPACITY_BYTES, sync_delay_ms=0) as (cluster, recorder):
         recorder.size_weights = {100: 1, 4096: 1}
-        upgrade_nodes_from_format_2(cluster, select_release)
+        select_release("new")
+        for node in range(3):
+            apply_faults(cluster, "stop", node)
+            apply_faults(cluster, "restart", node)
         with run_overwrites(recorder):
             for node in range(3):
                 wait_for_segment_reuse(cluster, node)
@@ -69,51 +57,19 @@ def test_downgrade_after_a_crash_in_reused_segments(record_load, select_release)
         assert_no_damage_reports(cluster)
 
 
-def fill_stores_of_release(cluster, recorder):
-    """Fills over two thirds of stores of 64 MiB, and returns the set of their format versions."""
-    recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 1}
-    recorder.create_objects(390, 120_000)
-    recorder.create_objects(500, 100)
-    recorder.key_padding_bytes = 0
-    return {read_format_version(cluster, node) for node in range(3)}
-
-
-def test_release_refuses_format_3_and_changes_no_file(record_load, select_release):
-    with record_load(nodes=3, capacity_bytes=64 << 20, sync_delay_ms=0) as (cluster, recorder):
-        if fill_stores_of_release(cluster, recorder) == {3}:
-            pytest.skip("KASKADE_RELEASED_BINARY writes disk format 3")
-        upgrade_nodes_from_format_2(cluster, select_release)
-        recorder.key_padding_bytes = 2000
-        fill_until_format_3(cluster, recorder)
-        recorder.key_padding_bytes = 0
-        apply_faults(cluster, "kill", 0)
-
-        def read_files():
-            return {path: path.read_bytes() for path in cluster.directory.glob("node-0/data/**/*") if path.is_file()}
-
-        old_files = read_files()
-        select_release("old")
-        harness.run_kaskade("cluster", "fault", cluster.directory, "restart", "node:0", check=False)
-        harness.wait_until(lambda: not cluster.is_running("node-0"), "the old release exits")
-        assert "has format version 3" in cluster.read_log("node-0")
-        assert not {path for path, _ in old_files.items() ^ read_files().items()}
-        select_release("new")
-        apply_faults(cluster, "restart", 0)
-        read_all_keys_without_each_node(cluster, recorder)
-        assert_no_new_members(cluster)
-
-
 def test_format_3_stores_of_the_release_open_after_a_power_cut(record_load, generator, select_release):
-    """All nodes change their build at once, so none can be refilled. They then return to the release."""
+    """All nodes change their build at once, so none can be refilled."""
     with record_load(nodes=3, capacity_bytes=64 << 20, sync_delay_ms=0) as (cluster, recorder):
-        if fill_stores_of_release(cluster, recorder) != {3}:
-            pytest.skip("KASKADE_RELEASED_BINARY does not write disk format 3")
-        for release in ("new", "old"):
-            for key in generator.sample(recorder.unique_keys, 30):
-                recorder.delete(recorder.client, key)
-            cluster.apply_fault("power-loss", "all")
-            select_release(release)
-            cluster.apply_fault("restart", "all")
-            read_all_keys_without_each_node(cluster, recorder)
+        recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 1}
+        recorder.create_objects(390, 120_000)
+        recorder.create_objects(500, 100)
+        recorder.key_padding_bytes = 0
+        assert {read_format_version(cluster, node) for node in range(3)} == {3}
+        for key in generator.sample(recorder.unique_keys, 30):
+            recorder.delete(recorder.client, key)
+        cluster.apply_fault("power-loss", "all")
+        select_release("new")
+        cluster.apply_fault("restart", "all")
+        read_all_keys_without_each_node(cluster, recorder)
         assert_no_new_members(cluster)
         assert_no_damage_reports(cluster)

@@ -13,42 +13,27 @@ from promises.faults import (
     apply_monitor_faults,
     assert_no_new_members,
     copy_etcd_directories,
-    wait_for_partner_records,
+    wait_for_awaited_nodes,
 )
 
 
-@pytest.mark.parametrize("earlier_outage", ["node", "monitors"])
-def test_power_cut_that_destroys_a_node_after_an_earlier_outage(record_load, generator, earlier_outage):
-    """Unless the partners of the earlier outage are cleared, the groups wait for the destroyed node."""
+def test_power_cut_that_destroys_a_node(record_load, generator):
+    """The groups wait for the destroyed node only until it returns with an empty disk."""
     with record_load(nodes=3) as (cluster, recorder):
-        destroyed_node, first_node, second_node = generator.sample(range(3), 3)
-        if earlier_outage == "node":
-            apply_faults(cluster, "kill", first_node)
-            wait_for_partner_records(cluster, second_node)
-        else:
-            apply_monitor_faults(cluster, "kill")
-            wait_for_partner_records(cluster, first_node, second_node)
-        cluster.apply_fault("restart", "all")
-        cluster.wait_until_clean()
-        for node in (second_node,) if earlier_outage == "node" else (first_node, second_node):
-            log_path = cluster.directory / f"node-{node}/log"
-            wait_until(lambda: log_path.read_text().rpartition("after a crash, ")[2].startswith("0 "), "no partners")
-        recorder.wait_for_writes()
         cluster.apply_fault("power-loss", "all")
-        apply_faults(cluster, "wipe", destroyed_node)
-        apply_monitor_faults(cluster, "restart")
-        apply_faults(cluster, "restart", first_node, second_node)
+        apply_faults(cluster, "wipe", generator.randrange(3))
+        cluster.apply_fault("restart", "all")
         recorder.wait_for_writes()
         recorder.read_all_keys()
-        apply_faults(cluster, "restart", destroyed_node)
 
 
 def test_graceful_stop_of_a_group_that_ran_on_two_voters(record_load, generator):
-    """The stop clears the partner record, so one of those voters serves with the node that lacks the latest writes."""
+    """The stop proves the disk intact, so one of those voters serves with the node that lacks the latest writes."""
     with record_load(nodes=3) as (cluster, recorder):
         stale_node, returning_node, absent_node = generator.sample(range(3), 3)
         apply_faults(cluster, "kill", stale_node)
-        wait_for_partner_records(cluster, returning_node, absent_node)
+        cluster.wait_for_node(stale_node, up=False)
+        recorder.wait_for_writes()
         apply_faults(cluster, "stop", *generator.sample((returning_node, absent_node), 2))
         apply_faults(cluster, "restart", stale_node, returning_node)
         recorder.wait_for_writes()
@@ -56,7 +41,8 @@ def test_graceful_stop_of_a_group_that_ran_on_two_voters(record_load, generator)
         apply_faults(cluster, "restart", absent_node)
 
 
-def test_power_cut_after_which_a_rack_and_a_monitor_never_return(record_load, generator):
+@pytest.mark.parametrize("command", ["declare-lost", "trust-disks"])
+def test_power_cut_after_which_a_rack_and_a_monitor_never_return(record_load, generator, command):
     with record_load(nodes=8, racks=4, groups=24) as (cluster, recorder):
         lost_rack, lost_monitor = generator.randrange(4), generator.randrange(3)
         backup_paths = list(cluster.directory.glob("monitor-*/map-backup"))
@@ -66,6 +52,12 @@ def test_power_cut_after_which_a_rack_and_a_monitor_never_return(record_load, ge
         targets = [f"rack:{rack}" for rack in range(4) if rack != lost_rack]
         for target in [f"monitor:{monitor}" for monitor in range(3) if monitor != lost_monitor] + targets:
             cluster.apply_fault("restart", target)
+        lost_nodes = [lost_rack, lost_rack + 4]
+        for node in lost_nodes:
+            cluster.wait_for_node(node, up=False)
+        if command == "trust-disks":
+            wait_for_awaited_nodes(cluster, lost_nodes)
+        cluster.run(command, "--yes", *(f"node:{node}" for node in lost_nodes if command == "declare-lost"))
         recorder.wait_for_writes()
         recorder.read_all_keys()
         cluster.run("drain", f"rack:{lost_rack}")

@@ -1,80 +1,153 @@
 """A disk loses synced writes that no monitor has seen, and the other holder of those writes is marked down."""
 
+import contextlib
 import signal
 import time
 
 import pytest
 
-from promises.faults import apply_faults, apply_monitor_faults, send_signal, wait_for_partner_records
-
-
-def roll_back_and_expect_outage(cluster, recorder, stale_node, damaged_node, intact_node, has_monitors):
-    send_signal(cluster, signal.SIGKILL, damaged_node, intact_node)
-    cluster.apply_fault("kill", f"node:{intact_node}" if has_monitors else "all")
-    apply_faults(cluster, "kill", damaged_node)
-    with recorder.expect_outage():
-        apply_faults(cluster, "rollback", damaged_node)
-        apply_monitor_faults(cluster, "restart")
-        apply_faults(cluster, "restart", damaged_node, stale_node)
-        cluster.wait_for_node(intact_node, up=False)
-        cluster.wait_for_node(stale_node, up=True)
-        cluster.wait_for_node(damaged_node, up=True)
-        time.sleep(1.5)
-    generation = cluster.get_node_status(damaged_node)["generation"]
-    print("generation of the damaged node:", generation)
-    assert has_monitors or generation == 1, "the monitors detected the rollback"
-    apply_faults(cluster, "restart", intact_node)
+from cluster.harness import wait_until
+from promises.clients import NativeClient, create_payload
+from promises.faults import (
+    apply_faults,
+    apply_monitor_faults,
+    assert_no_new_members,
+    send_signal,
+    wait_for_awaited_nodes,
+)
+from promises.history import Outcome
 
 
 @pytest.mark.parametrize("has_monitors", [True, False])
-def test_rollback_in_a_group_that_ran_on_two_voters(record_load, generator, has_monitors):
+@pytest.mark.parametrize("action", ["kill", "power-loss"])
+def test_rollback_waits_for_the_other_holder(record_load, generator, has_monitors, action):
     with record_load(nodes=3) as (cluster, recorder):
         stale_node, damaged_node, intact_node = generator.sample(range(3), 3)
         apply_faults(cluster, "kill", stale_node)
-        wait_for_partner_records(cluster, damaged_node)
+        cluster.wait_for_node(stale_node, up=False)
+        recorder.read_all_keys()  # Every group has a live primary.
         if not has_monitors:
             apply_monitor_faults(cluster, "kill")
         apply_faults(cluster, "snapshot", damaged_node)
         recorder.wait_for_writes(5 if has_monitors else 100)
-        roll_back_and_expect_outage(cluster, recorder, stale_node, damaged_node, intact_node, has_monitors)
+        send_signal(cluster, signal.SIGSTOP, damaged_node, intact_node)
+        apply_faults(cluster, action, damaged_node, intact_node)
+        with recorder.expect_outage():
+            apply_faults(cluster, "rollback", damaged_node)
+            apply_monitor_faults(cluster, "restart")
+            apply_faults(cluster, "restart", damaged_node, stale_node)
+            cluster.wait_for_node(intact_node, up=False)
+            cluster.wait_for_node(stale_node, up=True)
+            cluster.wait_for_node(damaged_node, up=True)
+            time.sleep(1.5)
+        generation = cluster.get_node_status(damaged_node)["generation"]
+        assert has_monitors or generation == 1, "the monitors detected the rollback"
+        apply_faults(cluster, "restart", intact_node)
 
 
-def test_rollback_after_the_third_voter_failed_without_monitors(record_load, generator):
-    """The snapshot has no partner record. Only the node that lacks the writes knows that the monitors were down."""
+@pytest.mark.parametrize("action", ["kill", "power-loss"])
+def test_rollback_to_before_the_third_voter_failed(record_load, generator, action):
+    """Neither the snapshot nor any monitor shows that the group ran on two voters."""
     with record_load(nodes=3) as (cluster, recorder):
         stale_node, damaged_node, intact_node = generator.sample(range(3), 3)
         apply_monitor_faults(cluster, "kill")
         apply_faults(cluster, "snapshot", damaged_node)
-        wait_for_partner_records(cluster, stale_node)
-        recorder.wait_for_writes(5)  # Their syncs cover the record.
         apply_faults(cluster, "kill", stale_node)
         recorder.wait_for_writes(5)
-        roll_back_and_expect_outage(cluster, recorder, stale_node, damaged_node, intact_node, has_monitors=False)
+        send_signal(cluster, signal.SIGSTOP, damaged_node, intact_node)
+        apply_faults(cluster, action, damaged_node, intact_node)
+        with recorder.expect_outage():
+            apply_faults(cluster, "rollback", damaged_node)
+            apply_monitor_faults(cluster, "restart")
+            apply_faults(cluster, "restart", damaged_node, stale_node)
+            wait_for_awaited_nodes(cluster, [intact_node])
+        assert_no_new_members(cluster)
+        apply_faults(cluster, "restart", intact_node)
 
 
-def test_wait_for_all_voters_needs_no_partner_record(record_load, generator):
-    with record_load(nodes=3) as (cluster, recorder):
-        config = cluster.config_path.read_text()
-        cluster.config_path.write_text(config.replace("wait_for_all_voters = false", "wait_for_all_voters = true"))
-        apply_faults(cluster, "kill", 0, 1, 2)
-        cluster.start()
-        cluster.wait_until_clean()
-        stale_node, damaged_node, intact_node = generator.sample(range(3), 3)
-        apply_faults(cluster, "kill", stale_node)
-        cluster.wait_for_node(stale_node, up=False)
-        recorder.read_all_keys()  # Every group has a new primary.
-        apply_monitor_faults(cluster, "kill")
-        apply_faults(cluster, "snapshot", damaged_node)
-        recorder.wait_for_writes()
-        roll_back_and_expect_outage(cluster, recorder, stale_node, damaged_node, intact_node, has_monitors=False)
-
-
-def test_power_cut_after_which_one_node_stays_down(record_load, generator):
+@pytest.mark.parametrize("action", ["kill", "stop"])
+def test_voters_with_a_proof_serve_without_the_third(record_load, generator, action):
+    """A crashed process has its proof in memory. A graceful stop leaves one on the disk, also without monitors."""
     with record_load(nodes=3) as (cluster, recorder):
         absent_node, *returning_nodes = generator.sample(range(3), 3)
-        time.sleep(4)  # Nodes that received no echo would have saved partners by now.
-        cluster.apply_fault("power-loss", "all")
+        apply_monitor_faults(cluster, "kill")
+        apply_faults(cluster, action, *returning_nodes)
+        apply_faults(cluster, "power-loss", absent_node)
+        if action == "stop":
+            assert not [node for node in returning_nodes if (cluster.directory / f"node-{node}/proof").exists()]
         apply_monitor_faults(cluster, "restart")
         apply_faults(cluster, "restart", *returning_nodes)
+        recorder.wait_for_writes()
         recorder.read_all_keys()
         apply_faults(cluster, "restart", absent_node)
+
+
+def test_power_cut_waits_for_the_absent_voter(record_load, generator):
+    with record_load(nodes=3) as (cluster, recorder):
+        absent_node, *returning_nodes = generator.sample(range(3), 3)
+        apply_monitor_faults(cluster, "power-loss")
+        cluster.apply_fault("power-loss", "all")
+        with recorder.expect_outage():
+            apply_monitor_faults(cluster, "restart")
+            apply_faults(cluster, "restart", *returning_nodes)
+            cluster.wait_for_node(absent_node, up=False)
+            time.sleep(1.5)
+        assert f"waiting for node {absent_node}, since another voter" in cluster.run("explain", "0").stdout.decode()
+        apply_faults(cluster, "restart", absent_node)
+
+
+@pytest.mark.parametrize("voter_count", [2, 3])
+def test_release_with_intact_disks_loses_nothing(record_load, generator, voter_count):
+    """With 2 voters, the groups are first held, since the absent voter may know of epochs that etcd has lost."""
+    with record_load(nodes=3, eviction_delay_ms=500 if voter_count == 2 else 30_000) as (cluster, recorder):
+        absent_node, stale_node, current_node = generator.sample(range(3), 3)
+        apply_faults(cluster, "power-loss", stale_node)
+        for group in range(12):
+            wait_until(lambda: len(cluster.run_json("explain", group)["voters"]) == voter_count, "the voters change")
+        recorder.wait_for_writes()
+        cluster.apply_fault("power-loss", "all")
+        with recorder.expect_outage():
+            apply_monitor_faults(cluster, "restart")
+            apply_faults(cluster, "restart", stale_node, current_node)
+            wait_for_awaited_nodes(cluster, [absent_node])
+            assert f"the nodes {absent_node}" in cluster.run("status").stdout.decode()
+            assert b"ASSUMES" in cluster.run("trust-disks", "--dry-run").stdout
+            assert b"not confirmed" in cluster.run("trust-disks", stdin=b"yes\n", check=False).stderr
+        assert b"ASSUMES" in cluster.run("trust-disks", stdin=b"trust disks\n").stderr
+        recorder.read_all_keys()
+        recorder.wait_for_writes()
+        assert any("trust-disks in epoch" in cluster.read_log(f"monitor-{index}") for index in range(3))
+        apply_faults(cluster, "restart", absent_node)
+        cluster.wait_until_clean()
+        assert_no_new_members(cluster)
+        assert cluster.run_json("trust-disks")["groups"] == []
+
+
+def test_node_that_returns_after_a_wrong_release_does_not_diverge(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+    absent_node, damaged_node, stale_node = cluster.run_json("explain", 0)["targets"]
+    keys = [f"key-{index}" for index in range(10)]
+    with contextlib.closing(NativeClient(cluster.config_path, 60_000)) as client:
+        assert {client.put(key, "old:100", None).outcome for key in keys} == {Outcome.OK}
+        cluster.wait_until_clean()
+        apply_monitor_faults(cluster, "kill")
+        apply_faults(cluster, "kill", stale_node)
+        apply_faults(cluster, "snapshot", damaged_node)
+        assert {client.put(key, "lost:100", None).outcome for key in [*keys, "added"]} == {Outcome.OK}
+    cluster.apply_fault("power-loss", "all")
+    apply_faults(cluster, "rollback", damaged_node)
+    apply_monitor_faults(cluster, "restart")
+    apply_faults(cluster, "restart", damaged_node, stale_node)
+    wait_for_awaited_nodes(cluster, [absent_node])
+    assert cluster.run_json("trust-disks", "--yes")["groups"] == [0]
+    # These entries take log indexes that the absent node has committed.
+    for key in keys[:5]:
+        cluster.put_object(key, b"new")
+    expected = {key: b"new" if key in keys[:5] else create_payload("old:100") for key in keys}
+    apply_faults(cluster, "restart", absent_node)
+    for node in (damaged_node, stale_node, absent_node):
+        cluster.wait_until_clean()
+        apply_faults(cluster, "kill", node)
+        assert {key: cluster.get_object(key) for key in cluster.run("ls").stdout.decode().split()} == expected
+        apply_faults(cluster, "restart", node)
+    assert_no_new_members(cluster)

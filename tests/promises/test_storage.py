@@ -1,10 +1,9 @@
-"""Crashes during index merges and the index conversion, and damage to the index and to large objects."""
+"""Crashes during index merges, and damage to the index and to large objects."""
 
 import concurrent.futures
 import contextlib
 import io
 import signal
-import subprocess
 import threading
 import time
 
@@ -12,7 +11,6 @@ import pytest
 
 from cluster import harness
 from cluster.harness import wait_until
-from cluster.releases import requires_release
 from promises.clients import create_payload
 from promises.faults import (
     apply_faults,
@@ -23,7 +21,7 @@ from promises.faults import (
     send_signal,
 )
 from promises.history import ANSWERS, Outcome
-from promises.stores import fill_until_format_3, read_format_version
+from promises.stores import fill_until_compression
 
 BLOCK_SIZE = 2**16
 
@@ -86,7 +84,7 @@ def test_crashes_of_nearly_full_stores_with_a_compressed_index(record_load, gene
     """Merges read uncompressed and compressed runs. The stores then fill up, and all lose power."""
     with record_load(nodes=3, capacity_bytes=64 << 20, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
         recorder.key_padding_bytes, recorder.size_weights = 2000, {0: 1, 100: 20}
-        fill_until_format_3(cluster, recorder)
+        fill_until_compression(cluster, recorder)
         for node in generator.sample(range(3), 3):
             for key in generator.sample(recorder.unique_keys, 10):
                 recorder.delete(recorder.client, key)
@@ -152,82 +150,65 @@ def test_damaged_index_with_one_other_holder(record_load, generator, pattern):
         cluster.replace_disk(damaged_node)
 
 
-def kill_during_conversion(cluster, node, pattern, file_count):
-    """Starts the node, and kills it once its index directory holds `file_count` files that match `pattern`,
-    or the conversion is complete."""
-    directory = cluster.directory / f"node-{node}"
-
-    def count_conversions():
-        return (directory / "log").read_text().count("converting the index")
-
-    def has_files(name_pattern, min_count):
-        return len(list((directory / "data/index").glob(name_pattern))) >= min_count
-
-    old_count, deadline = count_conversions(), time.monotonic() + harness.TIMEOUT_S
-    command = [harness.BINARY, "cluster", "fault", cluster.directory, "restart", f"node:{node}"]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
-        while count_conversions() == old_count or not (has_files(pattern, file_count) or has_files("*.manifest", 1)):
-            assert time.monotonic() < deadline, f"node {node} did not convert its index"
-        wait_until((directory / "pid").read_text, "the pid is recorded")
-        send_signal(cluster, signal.SIGKILL, node)
-    apply_faults(cluster, "power-loss", node)
-
-
-@requires_release
-def test_crashes_during_the_index_conversion(record_load, generator, select_release):
-    with record_load(nodes=3, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
-        if read_format_version(cluster, 0) != 1:
-            pytest.skip("KASKADE_RELEASED_BINARY does not write disk format 1")
-        recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 50, 4096: 10, 140_000: 1}
-        recorder.create_objects(3000, 100_000)  # The release writes its first checkpoint after 256 MiB of journal.
-        wait_until(lambda: len(list(cluster.directory.glob("node-*/data/index/*.sst"))) >= 3, "an index on each node")
-        for key in generator.sample(recorder.unique_keys, 500):
-            recorder.delete(recorder.client, key)
+@pytest.mark.parametrize("damage", ["sector", "truncation"])
+def test_damaged_index_of_a_running_node_during_a_disk_replacement(record_load, damage):
+    """No group stops and no node needs a start, although the truncation is beyond the parity."""
+    with record_load(nodes=3, capacity_bytes=128 << 20, sync_delay_ms=0) as (cluster, recorder):
+        recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 1}
+        recorder.create_objects(400, 100)
         recorder.key_padding_bytes = 0
-        select_release("new")
-        for monitor in range(3):
-            cluster.apply_fault("stop", f"monitor:{monitor}")
-            cluster.apply_fault("restart", f"monitor:{monitor}")
-        interrupted_count = 0
-        for node in generator.sample(range(3), 3):
-            index_directory = cluster.directory / f"node-{node}/data/index"
-            apply_faults(cluster, generator.choice(("stop", "kill", "power-loss")), node)
-            for pattern, file_count in (("*.run", 1), ("*.run", 4), ("*manifest*", 1)):
-                if not list(index_directory.glob("*.manifest")):
-                    kill_during_conversion(cluster, node, pattern, file_count)
-                    interrupted_count += (index_directory / "CURRENT").exists()
-            apply_faults(cluster, "restart", node)
-            cluster.wait_until_clean()
-            assert {path.suffix for path in index_directory.iterdir()} <= {".run", ".manifest", ".new"}
-        print("interrupted conversions:", interrupted_count)
-        assert interrupted_count > 0, "every conversion was complete before its node was killed"
+        index_directory = cluster.directory / "node-0/data/index"
+        wait_until(lambda: list(index_directory.glob("*.backup")), "node 0 has written a checkpoint")
+        apply_faults(cluster, "pause", 0)  # Unlike a signal, this waits until a running merge has stopped too.
+        for path in index_directory.glob("*.run"):
+            with path.open("r+b") as file:
+                file.write(bytes(4096)) if damage == "sector" else file.truncate(path.stat().st_size // 3)
+        for action in ("kill", "wipe", "restart"):
+            cluster.apply_fault(action, "node:1")
+        apply_faults(cluster, "resume", 0)
+        cluster.wait_until_clean()
         read_all_keys_without_each_node(cluster, recorder)
-        assert_no_new_members(cluster)
+        assert cluster.get_node_status(0)["generation"] == 1
 
 
-def find_blob_paths(cluster, node, values):
-    """Returns the file of each of `values` that the node stores intact."""
+def find_blobs(cluster, node, values):
+    """Returns the file and the offset of each of `values` that the node stores intact."""
     payloads = {value: create_payload(value) for value in values}
-    paths = {}
+    locations = {}
     for path in (cluster.directory / f"node-{node}/data/blobs").glob("*/*"):
         try:
             content = path.read_bytes()
         except FileNotFoundError:
             continue
         for value, payload in payloads.items():
-            if len(content) == len(payload) + 4 * -(-len(payload) // BLOCK_SIZE) and content.startswith(payload):
-                paths[value] = path
-    return paths
+            if path.parent.name == "packs" and payload in content:
+                locations[value] = path, content.index(payload)
+            elif len(content) == get_stored_size(len(payload)) and content.startswith(payload):
+                locations[value] = path, 0
+    return locations
 
 
-def damage_blob(path, damage, other_content, generator):
+def get_stored_size(size):
+    return size + 4 * -(-size // BLOCK_SIZE)
+
+
+def read_stored_blob(location, size):
+    path, start = location
+    return path.read_bytes()[start:start + get_stored_size(size)]
+
+
+def damage_blob(location, size, damage, other_content, generator):
     """Changes the file in place, so that descriptors that the node has open see the damage."""
-    content = path.read_bytes()
+    path, start = location
+    content = read_stored_blob(location, size)
     offsets = {"first block": 9, "any block": generator.randrange(len(content) - 200), "checksum": len(content) - 1}
     with path.open("r+b") as file:
+        file.seek(start)
         if damage in offsets:
-            file.seek(offsets[damage])
+            file.seek(start + offsets[damage])
             file.write(bytes([content[offsets[damage]] ^ 4]))
+        elif damage == "truncated" and path.parent.name == "packs":
+            file.write(content[:offsets["any block"]].ljust(len(content), b"\0"))
         elif damage == "truncated":
             file.truncate(generator.randrange(len(content)))
         elif damage == "misplaced block":
@@ -248,20 +229,20 @@ def test_damaged_large_objects_are_neither_served_nor_copied(record_load, genera
             assert recorder.put(recorder.client, key, size).outcome is Outcome.OK
         values = [recorder.get(recorder.client, key).value for key in keys]
         for node in range(3):
-            wait_until(lambda: len(find_blob_paths(cluster, node, values)) == len(keys), f"node {node} has each blob")
+            wait_until(lambda: len(find_blobs(cluster, node, values)) == len(keys), f"node {node} has each blob")
         apply_faults(cluster, "kill", wiped_node)
         apply_faults(cluster, "wipe", wiped_node)
         for parity, node in enumerate(damaged_nodes):
-            paths = find_blob_paths(cluster, node, values)
-            other_content = paths[values[1 - parity]].read_bytes()
+            locations = find_blobs(cluster, node, values)
+            other_content = read_stored_blob(locations[values[1 - parity]], size)
             for value, damage in zip(values[parity::2], damages * 2):
-                damage_blob(paths[value], damage, other_content, generator)
+                damage_blob(locations[value], size, damage, other_content, generator)
         for key in keys if reads_first else ():
             for offset, length in ((0, BLOCK_SIZE), (BLOCK_SIZE, 8 * BLOCK_SIZE), (5, 100), (0, size)):
                 reply = recorder.record("read", key, lambda: recorder.client.get(key, offset, length))
                 assert reply.outcome is Outcome.OK, f"{key} has an intact copy, but at offset {offset}: {reply}"
         apply_faults(cluster, "restart", wiped_node)
-        wait_until(lambda: len(find_blob_paths(cluster, wiped_node, values)) == len(keys), "the copies are intact")
+        wait_until(lambda: len(find_blobs(cluster, wiped_node, values)) == len(keys), "the copies are intact")
         for node in damaged_nodes:  # Leaves only the copies that recovery made.
             cluster.wait_until_clean()
             cluster.replace_disk(node)

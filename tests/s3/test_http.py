@@ -6,7 +6,8 @@ import os
 import signal
 import time
 import zlib
-from urllib.parse import urlsplit
+from urllib.parse import unquote_plus, urlsplit
+from xml.etree import ElementTree
 
 import pytest
 
@@ -110,6 +111,68 @@ def test_unsupported_features_are_refused(s3, bucket):
     assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
 
 
+def test_body_with_undeclared_framing_is_refused(endpoint, s3, bucket):
+    target, body = f"/{bucket}/a", b"4\r\ndata\r\n0\r\n\r\n"
+    for payload_hash in ("UNSIGNED-PAYLOAD", hashlib.sha256(body).hexdigest()):
+        for header in ({"Content-Encoding": "gzip, AWS-chunked"}, {"x-amz-decoded-content-length": "4"}):
+            response = endpoint.send_signed("PUT", target, {"X-Amz-Content-SHA256": payload_hash, **header}, body)
+            assert_error(response, 400, "InvalidArgument")
+    http_trailer = b"4\r\ndata\r\n0\r\nx-amz-checksum-crc32: AAAAAA==\r\n\r\n"
+    response = endpoint.send_signed("PUT", target, {"Transfer-Encoding": "chunked"}, http_trailer)
+    assert_error(response, 400, "MalformedTrailerError")
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+
+
+def test_write_is_refused_if_part_of_it_would_be_ignored(endpoint, s3, bucket):
+    etag = s3.put_object(Bucket=bucket, Key="a", Body=b"old")["ETag"]
+    s3.put_object(Bucket=bucket, Key="source", Body=b"new")
+    copy = {"x-amz-copy-source": f"{bucket}/source"}
+    crc32 = base64.b64encode(zlib.crc32(b"new").to_bytes(4, "big")).decode()
+    for method, headers, body, status, code in [
+        ("PUT", {**copy, "x-amz-checksum-crc32": "AAAAAA=="}, b"", 501, "NotImplemented"),
+        ("PUT", {**copy, "Content-MD5": base64.b64encode(bytes(16)).decode()}, b"", 400, "BadDigest"),
+        ("PUT", {**copy, "x-amz-copy-source-if-unmodified-since": "yesterday"}, b"", 400, "InvalidArgument"),
+        ("PUT", copy, b"body", 400, "UnexpectedContent"),
+        ("DELETE", {"Transfer-Encoding": "chunked"}, b"1\r\na\r\n0\r\n\r\n", 400, "UnexpectedContent"),
+        ("PUT", {"x-amz-checksum-crc32": crc32, "x-amz-sdk-checksum-algorithm": "SHA1"}, b"new", 400, "BadDigest"),
+        ("PUT", {"If-None-Match": f"W/{etag}"}, b"new", 412, "PreconditionFailed"),
+        ("PUT", {"If-None-Match": ""}, b"new", 400, "InvalidArgument"),
+    ]:
+        assert_error(endpoint.send_signed(method, f"/{bucket}/a", headers, body), status, code)
+    assert s3.get_object(Bucket=bucket, Key="a")["Body"].read() == b"old"
+
+
+def test_additions_of_sdks_and_cdns_are_accepted(endpoint, bucket):
+    target = f"/{bucket}/a?x-amz-sdk-checksum-algorithm=CRC32&x-id=PutObject&x-amz-checksum-crc32="
+    assert_error(endpoint.send_signed("PUT", target + "AAAAAQ%3D%3D", {}, b"data"), 400, "BadDigest")
+    assert endpoint.send_signed("PUT", target + "AAAAAA%3D%3D", {}, b"data")[0] == 200
+    target = f"/{bucket}/a?v=2&x-amz-checksum-mode=ENABLED&x-id=GetObject"
+    headers = {**endpoint.sign_request("GET", target, {})[0], "X-Amz-Cf-Id": "a", "X-Amzn-Trace-Id": "b", "Via": "c"}
+    assert endpoint.send_request("GET", target, headers) == (200, b"data")
+    weak_etag = f'W/"{hashlib.md5(b"data").hexdigest()}"'
+    assert endpoint.send_request("GET", target, {**headers, "If-None-Match": weak_etag})[0] == 304
+
+
+@pytest.mark.parametrize("listing, marker_names", [
+    ("marker", {"Marker", "NextMarker"}),
+    ("list-type=2&start-after", {"StartAfter"}),
+    ("versions=&key-marker", {"KeyMarker", "NextKeyMarker"}),
+    ("uploads=&key-marker", {"KeyMarker", "NextKeyMarker"}),
+])
+def test_listing_encodes_every_key_field(endpoint, s3, bucket, listing, marker_names):
+    for key in ("%41+a", "%41+b%41+c", "%41+d"):
+        s3.put_object(Bucket=bucket, Key=key)
+        s3.create_multipart_upload(Bucket=bucket, Key=key)
+    page_size = "max-uploads=2" if "uploads" in listing else "max-keys=2"
+    query = f"{listing}=%2541%2B&prefix=%2541%2B&delimiter=%2541%2B&encoding-type=url&{page_size}"
+    status, body = endpoint.send_signed("GET", f"/{bucket}?{query}", {})
+    assert status == 200
+    root = ElementTree.fromstring(body)
+    for name in {"Prefix", "Delimiter", "Key", *marker_names}:
+        values = [unquote_plus(element.text) for element in root.findall(f".//{{*}}{name}")]
+        assert values and all(value.startswith("%41+") for value in values), (name, values)
+
+
 def test_continue_is_sent_only_to_an_acceptable_request(endpoint, bucket):
     for size, expected in ((3, b"HTTP/1.1 100"), (6 << 30, b"HTTP/1.1 400")):
         headers, _ = endpoint.sign_request("PUT", f"/{bucket}/a", {"Content-Length": str(size)})
@@ -129,6 +192,13 @@ def test_virtual_host_names_the_bucket(s3_cluster, s3, bucket):
     with run_gateway(s3_cluster, "--domain=s3.test") as (other, _):
         assert other.send_signed("PUT", "/a/b", {"Host": f"{bucket}.s3.test:80"}, b"data")[0] == 200
     assert s3.get_object(Bucket=bucket, Key="a/b")["Body"].read() == b"data"
+
+
+def test_virtual_host_of_an_unknown_domain_is_refused(endpoint, s3, bucket):
+    response = endpoint.send_signed("PUT", f"/{bucket}/a", {"Host": "other.s3.test"}, b"data")
+    assert_error(response, 400, "InvalidRequest")
+    assert b"--domain" in response[1]
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
 
 
 def test_stalled_connections_are_closed(s3_cluster, bucket):

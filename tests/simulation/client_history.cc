@@ -6,7 +6,9 @@
 #include "client/object_codec.h"
 #include "history/checker.h"
 #include "history/history_file.h"
+#include "map/retained_key.h"
 #include "simulation/describe.h"
+#include "wire/common_prefix.h"
 
 namespace kaskade::simulation {
 namespace {
@@ -88,14 +90,22 @@ void ClientHistory::CheckData(const ObjectInfo& info, ByteRange range, std::stri
   }
 }
 
-void ClientHistory::FinishList(Operation operation, const ListOptions& options, const Result<ListPage>& page) {
+void ClientHistory::FinishList(Operation operation, const ListOptions& options, std::string_view delimiter,
+                               const Result<ListPage>& page) {
   if (!page.ok()) return;
+  const CommonPrefixRule rule{options.prefix, delimiter};
+  const std::string start_after = rule.MakeLastKeyOfEntry(options.start_after);
+  std::set<std::string_view> listed_names;
+  for (const ObjectInfo& info : page->objects) {
+    if (!listed_names.insert(rule.GetEntryName(info.key)).second) throw Failure("wrong listing: {} repeats", info.key);
+  }
   auto next = page->objects.begin();
   for (operation.key = 0; operation.key < keys_.size(); ++operation.key) {
     const std::string& key = keys_[operation.key];
-    if (!key.starts_with(options.prefix) || key <= options.start_after) continue;
+    if (!key.starts_with(options.prefix) || key <= start_after) continue;
     if (next == page->objects.end() && page->truncated) break;
     const bool is_listed = next != page->objects.end() && next->key == key;
+    if (!is_listed && listed_names.contains(rule.GetEntryName(key))) continue;
     FinishRead(operation, is_listed ? Result<ObjectInfo>(*next++) : Status(StatusCode::kNotFound, ""));
   }
   if (next != page->objects.end() || page->objects.size() > options.limit ||
@@ -108,7 +118,8 @@ bool ClientHistory::IsLost(uint32_t key) const { return cluster_.IsKeyInLostGrou
 
 void ClientHistory::ForgetLostKeys() {
   for (Operation& operation : operations_) {
-    if (IsLost(operation.key) && operation.outcome != Outcome::kUnknown) operation.outcome = Outcome::kFailed;
+    if (cluster_.MayLoseWrites(keys_[operation.key]) && operation.outcome != Outcome::kUnknown)
+      operation.outcome = Outcome::kFailed;
   }
 }
 
@@ -125,7 +136,7 @@ void ClientHistory::CheckOutcomes(const Invariants& invariants) const {
     for (const LogEntry& entry : invariants.GetLog(group).GetEntries()) {
       const ObjectRecord& record = entry.record;
       if (record.kind == EntryKind::kDelete) unclaimed_deletes[record.key].insert(record.position);
-      if (record.kind != EntryKind::kPut) continue;
+      if (record.kind != EntryKind::kPut || IsRetainedKey(record.key)) continue;
       const ValueId value = GetValueId(*MakeObjectInfo(record.key, record));
       if (std::exchange(committed_versions.at(value), record.position) != Version()) {
         throw Failure("exactly once: value {} is committed again as {}", value, Describe(entry));

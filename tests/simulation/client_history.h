@@ -37,7 +37,8 @@ class ClientHistory {
   void FinishRead(Operation operation, const Result<ObjectInfo>& info);
   // Checks that `data` is `range` of the value that `info` describes.
   void CheckData(const ObjectInfo& info, ByteRange range, std::string_view data) const;
-  void FinishList(Operation operation, const ListOptions& options, const Result<ListPage>& page);
+  void FinishList(Operation operation, const ListOptions& options, std::string_view delimiter,
+                  const Result<ListPage>& page);
 
   // Drops what is known about the keys of lost groups. The next operation on each must be a put.
   void ForgetLostKeys();

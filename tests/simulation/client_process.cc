@@ -24,7 +24,9 @@ Actor& ClientProcess::CreateActor() {
   options.client = {.timeout = is_verifier_ || random.DrawFlag(0.5) ? kLongTimeout : short_timeout,
                     .read_policy = random.DrawFlag(0.7) ? ReadPolicy::kPair : ReadPolicy::kPrimary,
                     .connect_eagerly = random.DrawFlag(0.5)};
-  core_ = ClientCore::Create(clock_, *this, options, random.DrawBits());
+  core_ = ClientCore::Create(
+      clock_, *this, options, random.DrawBits(),
+      std::make_shared<ClientMemory>(is_verifier_ ? SIZE_MAX : environment_.scenario.client_memory_limit));
   for (uint32_t count = 0; !is_verifier_ && count < environment_.scenario.requests_per_client; ++count) {
     ScheduleRandomRequest();
   }
@@ -61,7 +63,7 @@ void ClientProcess::StartRequest(RequestKind kind, uint32_t key, DoneCallback do
                                status.code() == StatusCode::kCorrupted || status.code() == StatusCode::kIoError ||
                                status.code() == StatusCode::kPermissionDenied;
     const bool may_be_unreadable = (kind == RequestKind::kGet || kind == RequestKind::kDownload) &&
-                                   cluster_.destroyed_payloads.contains(history_.GetKeys()[key]);
+                                   cluster_.MayBeUnreadable(history_.GetKeys()[key]);
     if ((is_late || is_impossible) && cluster_.lost_groups.empty() && !may_be_unreadable) {
       throw Failure("request {}: {}: {}", is_late ? "timeout" : "error", Describe(GetId()), status.message());
     }
@@ -206,8 +208,10 @@ void ClientProcess::StartList(uint32_t key, DoneCallback done) {
                             .start_after = random.DrawFlag(0.3) ? name : "",
                             .limit = random.DrawOneOf({1U, 2U, 3U, 1000U})};
   const Operation operation = history_.StartOperation({.type = Operation::Type::kHead});
-  core_->List(options, [this, operation, options, done = std::move(done)](const Result<ListPage>& page) {
-    history_.FinishList(operation, options, page);
+  // Keys are "k" and a number, so a digit rolls up some of them.
+  const std::string delimiter = key % 2 == 0 ? "" : name.substr(1, 1);
+  core_->ListDelimited(options, delimiter, [=, this, done = std::move(done)](const Result<ListPage>& page) {
+    history_.FinishList(operation, options, delimiter, page);
     done(page.status());
   });
 }

@@ -27,6 +27,13 @@ struct Cluster {
     return rolled_back_disk && rolled_back_disk->first == member ? rolled_back_disk->second.FindGroup(group) : nullptr;
   }
   bool IsKeyInLostGroup(const std::string& key) const { return lost_groups.contains(GetMap().GetGroupOfKey(key)); }
+  bool MayLoseWrites(const std::string& key) const {
+    return IsKeyInLostGroup(key) && !intact_released_groups.contains(GetMap().GetGroupOfKey(key));
+  }
+  bool HasUntrustedStart() const { return std::ranges::any_of(nodes, &NodeProcess::HasBeenUntrusted); }
+  bool MayBeUnreadable(const std::string& key) const {
+    return destroyed_payloads.contains(key) || (damaged_sole_copies.contains(key) && HasUntrustedStart());
+  }
   bool IsIntact(Member member) const {
     return GetMap().GetMember(member.node) == member && !destroyed_disks.contains(member);
   }
@@ -43,8 +50,13 @@ struct Cluster {
   std::multiset<std::pair<GroupId, LogIndex>> corrupted_versions;
   // By key, the puts that may have lost every copy of their payload before they were committed.
   std::map<std::string, std::set<LogPosition>> destroyed_payloads;
+  // By key, the uncommitted puts whose only copy on a voter was damaged. Peering keeps one without its payload if a
+  // voter is untrusted, since that voter may have held a second copy.
+  std::map<std::string, std::set<LogPosition>> damaged_sole_copies;
   // Groups that lost more copies than the fault model allows, so that acknowledged writes may be gone.
   std::set<GroupId> lost_groups;
+  // Those of them that an operator released while all disks were intact. Their histories must stay linearizable.
+  std::set<GroupId> intact_released_groups;
 };
 
 // Whether `group`, which may be null, has the log entry at `position` in its tail or has applied it.

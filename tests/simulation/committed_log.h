@@ -27,6 +27,7 @@ class CommittedLog {
   bool HasDeleteAfter(const std::string& key, LogIndex index) const;
 
  private:
+  void CheckRetainedValue(const ObjectRecord& retained) const;
   StatusCode GetExpectedResult(const WriteRequest& request) const;
 
   std::deque<LogEntry> entries_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "map/retained_key.h"
 #include "simulation/describe.h"
 
 namespace kaskade::simulation {
@@ -17,6 +18,7 @@ Problem FindCopyProblem(const MemoryGroup& copy, const std::vector<ObjectRecord>
     const ObjectRecord& record = object.stored.record;
     if (record.kind != EntryKind::kPut) continue;
     ++put_count;
+    if (IsRetainedKey(key)) return "leaked retained value: " + Describe(record);
     if (!Contains(expected_puts, record)) return "wrong record: " + Describe(record);
     if (object.stored.missing || !HoldsPayload(&copy, record)) return "missing payload: " + Describe(record);
     const Bytes& payload = record.blob ? copy.blobs.at(*record.blob).data : object.payload.data;
@@ -49,7 +51,7 @@ Problem FindGroupProblem(const Cluster& cluster, GroupId group, const CommittedL
   }
   std::erase_if(expected_puts, [](const ObjectRecord& record) { return record.kind != EntryKind::kPut; });
   const LogPosition last = is_lost ? primary_copy->snapshot.applied : log.GetLastPosition();
-  if (last.term != row.term) return "not peered: the log ends at " + Describe(last);
+  if (GetTerm(last) != row.term) return "not peered: the log ends at " + Describe(last);
 
   for (const NodeId target : row.targets) {
     const MemoryGroup* copy = cluster.nodes[target].GetImage().FindGroup(group);

@@ -28,8 +28,8 @@ std::string DescribeValue(const T& value) {
     return value ? "T" : "F";
   } else if constexpr (std::is_enum_v<T>) {
     return fmt::format("#{}", static_cast<int>(value));
-  } else if constexpr (std::is_integral_v<T>) {
-    return std::to_string(value);
+  } else if constexpr (std::is_integral_v<T> || IsEpochNumber<T>) {
+    return fmt::format("{}", value);
   } else if constexpr (std::is_floating_point_v<T>) {
     return fmt::format("{:.3g}", value);
   } else if constexpr (std::is_convertible_v<T, Duration>) {

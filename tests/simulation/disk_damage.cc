@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulation/describe.h"
+#include "store/loss_mark.h"
 
 namespace kaskade::simulation {
 
@@ -20,11 +21,14 @@ void DiskDamage::TakeSnapshotsPeriodically() {
   environment.Schedule(environment.scenario.fault_time / 30, [this] { TakeSnapshotsPeriodically(); });
 }
 
+bool DiskDamage::HoldsIntactCopy(Member member, GroupId group, const ObjectRecord& record) const {
+  return cluster_.IsIntact(member) && HoldsPayload(cluster_.FindDurableGroup(member, group), record) &&
+         HoldsPayload(cluster_.nodes[member.node].GetImage().FindGroup(group), record);
+}
+
 bool DiskDamage::HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const {
   return std::ranges::any_of(cluster_.GetMap().groups[group].voters, [&](Member voter) {
-    return voter.node != lost_node && cluster_.IsIntact(voter) &&
-           HoldsPayload(cluster_.FindDurableGroup(voter, group), record) &&
-           HoldsPayload(cluster_.nodes[voter.node].GetImage().FindGroup(group), record);
+    return voter.node != lost_node && HoldsIntactCopy(voter, group, record);
   });
 }
 
@@ -81,11 +85,14 @@ bool DiskDamage::Wipe(NodeProcess& node) {
 bool DiskDamage::RollBack(NodeProcess& node) {
   std::vector<MemoryImage>& snapshots = snapshots_[node.GetNodeId()];
   if (snapshots.empty() || !CanLoseDisk(node)) return false;
-  if (cluster_.environment.scenario.node.group.wait_for_all_voters) return RollBackUndetectably(node, snapshots.back());
+  if (cluster_.environment.scenario.hides_rollbacks) return RollBackUndetectably(node, snapshots.back());
   const MemoryImage& snapshot = cluster_.environment.random.DrawElement(snapshots);
-  // The fault model excludes the loss of only those writes that the monitors have not yet heard of.
+  // The loss of only those writes that the monitors have not yet heard of is left to RollBackUndetectably.
   const bool is_same_store = snapshot.identity.store_id == node.GetImage().identity.store_id;
   if (is_same_store && snapshot.sequence >= cluster_.etcd.GetSavedSequence(node.GetNodeId())) return false;
+  for (const FormerStore& former : cluster_.etcd.GetState().GetLedger(node.GetNodeId()).former_stores) {
+    if (former.store_id == snapshot.identity.store_id && snapshot.sequence >= former.sequence) return false;
+  }
   ReplaceDisk(node, snapshot);
   return true;
 }
@@ -104,17 +111,56 @@ bool DiskDamage::RollBackUndetectably(NodeProcess& node, const MemoryImage& snap
   return true;
 }
 
+bool DiskDamage::DamageGroups(NodeProcess& node) {
+  if (!CanLoseDisk(node)) return false;
+  Random& random = cluster_.environment.random;
+  node.Kill(random.DrawFlag(0.3));
+  MemoryImage image = node.GetImage();
+  cluster_.rolled_back_disk.emplace(cluster_.GetMap().GetMember(node.GetNodeId()), image);
+  KASKADE_TRACE(cluster_.environment, "FAULT n{} loses parts of its index", node.GetNodeId());
+  std::erase_if(image.groups, [&](const auto& /*group*/) { return random.DrawFlag(0.2); });
+  for (auto& [id, group] : image.groups) {
+    if (id >= kLossMarkGroup || random.DrawFlag(0.3)) continue;
+    group.snapshot.lineage = kDamagedLineage;
+    for (const auto& [key, object] : std::map(group.objects)) {
+      if (random.DrawFlag(0.5)) group.EraseObject(key);
+    }
+  }
+  image.groups[kLossMarkGroup] = {};
+  ++image.identity.boot_count;
+  node.ReplaceDisk(std::move(image));
+  return true;
+}
+
+// While the voters are not the targets, the primary has yet to read its payloads for the release.
+bool DiskDamage::HasPastMemberCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const {
+  const ClusterMap& map = cluster_.GetMap();
+  const GroupRow& row = map.groups[group];
+  if (std::ranges::all_of(row.targets, [&](NodeId target) { return map.IsVoter(row, target); })) return false;
+  return std::ranges::any_of(row.past_members, [&](Member member) {
+    return member.node != lost_node && HoldsIntactCopy(member, group, record);
+  });
+}
+
 void DiskDamage::CorruptPayload(NodeProcess& node, GroupId group) {
   const CommittedLog& log = invariants_.GetLog(group);
-  if (cluster_.rolled_back_disk || !node.IsRunning() || log.GetRecords().empty() ||
-      cluster_.lost_groups.contains(group))
-    return;
+  if (cluster_.rolled_back_disk || log.GetRecords().empty() || cluster_.lost_groups.contains(group)) return;
   const ObjectRecord& record = *cluster_.environment.random.DrawElement(log.GetRecords()).second;
-  if (record.kind != EntryKind::kPut || !HasOtherCopy(group, record, node.GetNodeId())) return;
-  // If all 3 voters had undetected damage, they would release the last good copy.
-  if (cluster_.corrupted_versions.count({group, record.position.index}) + 1 == kReplicaCount) return;
+  if (record.kind != EntryKind::kPut) return;
+  CorruptCopy(node, group, record);
+  if (!cluster_.environment.random.DrawFlag(0.3)) return;
+  for (const Member voter : cluster_.GetMap().groups[group].voters)
+    CorruptCopy(cluster_.nodes[voter.node], group, record);
+}
+
+void DiskDamage::CorruptCopy(NodeProcess& node, GroupId group, const ObjectRecord& record) {
+  const NodeId id = node.GetNodeId();
+  if (!node.IsRunning() || !(HasOtherCopy(group, record, id) || HasPastMemberCopy(group, record, id))) return;
+  const MemoryGroup* copy = node.GetImage().FindGroup(group);
+  const MemoryObject* object = copy != nullptr ? copy->FindObject(record.key) : nullptr;
+  if (object == nullptr || object->stored.record.position != record.position || !HoldsPayload(copy, record)) return;
   if (!node.GetStore()->CorruptPayload(group, record.key)) return;
-  KASKADE_TRACE(cluster_.environment, "FAULT n{} corrupts {}", node.GetNodeId(), record.key);
+  KASKADE_TRACE(cluster_.environment, "FAULT n{} corrupts {}", id, record.key);
   cluster_.corrupted_versions.emplace(group, record.position.index);
 }
 
@@ -135,6 +181,8 @@ void DiskDamage::CorruptTail(NodeProcess& node, GroupId group) {
       return HoldsPayload(disk.second.FindGroup(group), entry.record);
     });
     if ((is_committed || has_lost_copy) && !HasOtherCopy(group, entry.record, node.GetNodeId())) continue;
+    if (!HasOtherCopy(group, entry.record, node.GetNodeId()))
+      cluster_.damaged_sole_copies[entry.record.key].insert(entry.record.position);
     CorruptEntry(node, group, entry);
   }
   node.ReplaceDisk(std::move(image));

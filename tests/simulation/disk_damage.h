@@ -15,6 +15,9 @@ class DiskDamage {
   // These return false if they did nothing, and otherwise leave `node` killed.
   bool Wipe(NodeProcess& node);
   bool RollBack(NodeProcess& node);
+  // Leaves each group as a salvage of the disk store can: intact, damaged or absent.
+  bool DamageGroups(NodeProcess& node);
+  // Damages one payload on `node`, and sometimes on every voter.
   void CorruptPayload(NodeProcess& node, GroupId group);
   // Damages payloads of unapplied entries. Requires: `node` is not running.
   void CorruptTail(NodeProcess& node, GroupId group);
@@ -24,15 +27,21 @@ class DiskDamage {
   // Kills and wipes at least two voters of `group`, and returns them.
   std::vector<Member> DestroyVoters(GroupId group);
 
- private:
-  void TakeSnapshotsPeriodically();
   // Whether every group has recovered from all earlier damage so far that it survives the loss of `node`.
   bool CanLoseDisk(const NodeProcess& node) const;
+  // Kills `node`, and counts its member as destroyed.
+  void ReplaceDisk(NodeProcess& node, MemoryImage image);
+
+ private:
+  void TakeSnapshotsPeriodically();
+  bool HoldsIntactCopy(Member member, GroupId group, const ObjectRecord& record) const;
+  // Whether a voter, or a past member that cannot be released yet, has the payload on a node other than `lost_node`.
   bool HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const;
+  bool HasPastMemberCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const;
+  void CorruptCopy(NodeProcess& node, GroupId group, const ObjectRecord& record);
   // Requires: the scenario waits for all voters, which promises to survive this.
   bool RollBackUndetectably(NodeProcess& node, const MemoryImage& snapshot);
   void CorruptEntry(const NodeProcess& node, GroupId group, LogEntry& entry);
-  void ReplaceDisk(NodeProcess& node, MemoryImage image);
 
   Cluster& cluster_;
   const Invariants& invariants_;

@@ -6,9 +6,12 @@
 
 namespace kaskade::simulation {
 
-const GroupRow* Etcd::FindRow(GroupId group, Epoch version) const {
-  const auto found = rows_.find({group, version});
-  return found == rows_.end() ? nullptr : &found->second;
+std::optional<GroupRow> Etcd::FindRow(GroupId group, RowVersion version) const {
+  const auto found = rows_.find({group, RemoveBallot(version)});
+  if (found == rows_.end()) return std::nullopt;
+  GroupRow row = found->second;
+  row.version = version;
+  return row;
 }
 
 Sequence Etcd::GetSavedSequence(NodeId node) const {
@@ -34,6 +37,7 @@ Status Etcd::Append(Epoch expected_head, StoredEpoch record) {
   }
   for (const RowChange& change : decoded->delta.rows) {
     KASKADE_TRACE(environment_, "EPOCH {} G{} {}", GetMap().epoch, change.group, Describe(change.row));
+    if (!state_.held_groups.contains(change.group)) lost_rows_.erase(change.group);
     rows_[{change.group, change.row.version}] = change.row;
   }
   for (const Observer& observer : observers_) observer(previous, decoded->delta);
@@ -63,6 +67,7 @@ void Etcd::RestoreSnapshot() {
   const Snapshot& snapshot = snapshot_.value();
   was_restored_ = true;
   restored_state_ = snapshot.state;
+  for (GroupId group = 0; group < GetMap().groups.size(); ++group) lost_rows_[group] = GetMap().groups[group];
   records_ = snapshot.records;
   sequences_ = snapshot.sequences;
 }

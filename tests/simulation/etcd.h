@@ -24,7 +24,8 @@ class Etcd {
   const MonitorState& GetState() const { return state_; }
   const ClusterMap& GetMap() const { return state_.map; }
   // Returns null if `group` never had a row of `version`.
-  const GroupRow* FindRow(GroupId group, Epoch version) const;
+  // For the version of a ballot, only the members and the version of the result are right.
+  std::optional<GroupRow> FindRow(GroupId group, RowVersion version) const;
   // Returns the lowest durable sequence that the monitors have saved for the current store of `node`.
   Sequence GetSavedSequence(NodeId node) const;
   void AddObserver(Observer observer) { observers_.push_back(std::move(observer)); }
@@ -44,6 +45,11 @@ class Etcd {
     if (restored_state_) state_ = *std::exchange(restored_state_, std::nullopt);
   }
   bool WasRestored() const { return was_restored_; }
+  // From a restore until the monitors change the row of `group` without holding it, returns the row that it had before
+  // the restore. Otherwise returns null.
+  const GroupRow* FindLostRow(GroupId group) const {
+    return lost_rows_.contains(group) ? &lost_rows_.at(group) : nullptr;
+  }
 
   // Commits an epoch as a monitor with wrong beliefs would. Returns its notice for the monitors.
   EpochNotice CommitEpoch(const EpochBuilder& builder);
@@ -63,10 +69,11 @@ class Etcd {
   MonitorState state_;
   std::vector<StoredEpoch> records_;  // The first may be a snapshot.
   std::map<uint32_t, std::string> sequences_;
-  std::map<std::pair<GroupId, Epoch>, GroupRow> rows_;
+  std::map<std::pair<GroupId, RowVersion>, GroupRow> rows_;
   std::vector<Observer> observers_;
   std::optional<Snapshot> snapshot_;
   bool was_restored_ = false;
+  std::map<GroupId, GroupRow> lost_rows_;       // Those that a restore has replaced.
   std::optional<MonitorState> restored_state_;  // What `records_` hold, from a restore until the next commit.
 };
 

@@ -7,6 +7,7 @@ namespace kaskade::simulation {
 EtcdRestore::EtcdRestore(Cluster& cluster, const Invariants& invariants) : cluster_(cluster), invariants_(invariants) {
   Environment& environment = cluster.environment;
   environment.Schedule(environment.random.AddJitter(environment.scenario.fault_time / 4), [this, &environment] {
+    if (environment.random.DrawFlag(0.3)) return PrepareFork();
     awaits_voter_change_ = environment.random.DrawFlag(0.5);
     if (!awaits_voter_change_) SaveSnapshot(environment.random.DrawDuration(10ms, environment.scenario.fault_time / 2));
   });
@@ -15,7 +16,14 @@ EtcdRestore::EtcdRestore(Cluster& cluster, const Invariants& invariants) : clust
     if (const auto* batch = std::get_if<RowChangeBatch>(&message)) HandleVoterChange(batch->requests.at(0));
     const auto* request = std::get_if<MapRequest>(&message);
     if (request == nullptr || sender.role != Role::kClient || request->known_epoch <= cluster_.GetMap().epoch) return;
-    // The client holds a lost epoch that no node has kept.
+    const auto has_epoch = [&](const NodeProcess& node) {
+      return node.IsRunning() && node.GetNode()->GetMap().epoch >= request->known_epoch;
+    };
+    const auto is_verified = [](const MonitorProcess& monitor) {
+      return monitor.IsRunning() && monitor.GetMonitor()->IsMapVerified();
+    };
+    if (std::ranges::any_of(cluster_.nodes, has_epoch) || !std::ranges::all_of(cluster_.monitors, is_verified)) return;
+    // The client holds a lost epoch that no node has kept, and no rebuild is due.
     cluster_.environment.Schedule({}, [this, sender] {
       for (Process* process : cluster_.fabric.GetProcesses()) {
         if (process->GetId() == sender) RestartProcess(*process);
@@ -25,7 +33,7 @@ EtcdRestore::EtcdRestore(Cluster& cluster, const Invariants& invariants) : clust
 }
 
 void EtcdRestore::SaveSnapshot(Duration restore_delay) {
-  snapshot_epoch_ = cluster_.GetMap().epoch;
+  snapshot_ = cluster_.etcd.GetState().MakeSnapshot();
   cluster_.etcd.SaveSnapshot();
   cluster_.environment.Schedule(restore_delay, [this] { RestoreSnapshot(); });
 }
@@ -39,22 +47,43 @@ void EtcdRestore::HandleVoterChange(const RowChangeRequest& request) {
   awaits_voter_change_ = false;
   const Duration restore_delay = (environment.fault_end_time - environment.GetTime()) / 3;
   SaveSnapshot(restore_delay);
+  HideEpochs({row.primary.node, added->node}, restore_delay);
+}
+
+void EtcdRestore::PrepareFork() {
+  Environment& environment = cluster_.environment;
+  is_fork_ = true;
+  const Duration restore_delay = environment.random.DrawDuration(100ms, 400ms);
+  SaveSnapshot(restore_delay);
+  HideEpochs({environment.random.DrawElement(cluster_.nodes).GetNodeId()}, restore_delay);
+  for (MonitorProcess& monitor : cluster_.monitors) RestartProcess(monitor);
+}
+
+void EtcdRestore::HideEpochs(const std::vector<NodeId>& witnesses, Duration duration) {
   for (const NodeProcess& node : cluster_.nodes) {
-    if (node.GetNodeId() == row.primary.node || node.GetNodeId() == added->node) continue;
+    if (Contains(witnesses, node.GetNodeId())) continue;
     for (const Process* sender : cluster_.fabric.GetProcesses()) {
-      cluster_.fabric.GetLink(*sender, node).dropping_until = environment.GetTime() + restore_delay;
+      cluster_.fabric.GetLink(*sender, node).dropping_until = cluster_.environment.GetTime() + duration;
     }
   }
 }
 
-void EtcdRestore::CutOffWitnesses() {
-  std::vector<const Process*> witnesses;
+void EtcdRestore::DrainNodesPeriodically() {
+  Environment& environment = cluster_.environment;
+  if (!environment.AreFaultsActive()) return;
+  const NodeId node = environment.random.DrawElement(cluster_.nodes).GetNodeId();
+  SendCommand({{"command", "change-membership"}, {"drained", nlohmann::json::array({node})}});
+  environment.Schedule(environment.random.DrawDuration(50ms, 500ms), [this] { DrainNodesPeriodically(); });
+}
+
+void EtcdRestore::CutOffWitnesses(std::vector<const Process*> witnesses) {
+  const bool cuts_only_monitors = is_fork_ && cluster_.environment.random.DrawFlag(0.5);
   for (const NodeProcess& node : cluster_.nodes) {
-    if (node.IsRunning() && node.GetNode()->GetMap().epoch > snapshot_epoch_) witnesses.push_back(&node);
+    if (node.IsRunning() && node.GetNode()->GetMap().epoch > snapshot_.delta.epoch) witnesses.push_back(&node);
   }
   for (const Process* witness : witnesses) {
     for (const Process* other : cluster_.fabric.GetProcesses()) {
-      if (Contains(witnesses, other)) continue;
+      if (Contains(witnesses, other) || (cuts_only_monitors && other->GetId().role != Role::kMonitor)) continue;
       cluster_.fabric.GetLink(*witness, *other).dropping_until = cluster_.environment.fault_end_time;
     }
   }
@@ -74,9 +103,19 @@ void EtcdRestore::RestoreSnapshot() {
     for (const Process* peer : cluster_.fabric.GetProcesses()) ++cluster_.fabric.GetLink(*peer, *process).connection;
     RestartProcess(*process);
   }
-  for (MonitorProcess& monitor : cluster_.monitors) monitor.DeleteBackup();
-  if (cluster_.environment.random.DrawFlag(0.7)) CutOffWitnesses();
+  Random& random = cluster_.environment.random;
+  const bool restores_backups = is_fork_ || random.DrawFlag(0.7);
+  std::vector<const Process*> late_monitors;
+  for (MonitorProcess& monitor : cluster_.monitors) {
+    if (is_fork_ && monitor.GetId().id == 1 && random.DrawFlag(0.5)) {
+      late_monitors.push_back(&monitor);
+    } else {
+      monitor.SetBackup(restores_backups ? snapshot_ : EpochRecord());
+    }
+  }
+  if (is_fork_ || random.DrawFlag(0.7)) CutOffWitnesses(late_monitors);
   cluster_.etcd.RestoreSnapshot();
+  if (is_fork_) DrainNodesPeriodically();
   RebuildMapPeriodically();
 }
 

@@ -4,6 +4,7 @@
 #include "simulation/describe.h"
 #include "simulation/process.h"
 #include "wire/message_codec.h"
+#include "wire/message_validation.h"
 
 namespace kaskade::simulation {
 namespace {
@@ -42,6 +43,12 @@ bool Fabric::IsCongested(const Process& sender, PeerId peer) const {
   const Process* receiver = FindProcess(peer);
   return receiver != nullptr &&
          links_[sender.GetIndex()][receiver->GetIndex()].last_arrival_time > environment_.GetTime() + 100ms;
+}
+
+std::optional<bool> Fabric::IsNewRelease(const Process& process, PeerId peer) const {
+  const Process* other = FindProcess(peer);
+  if (other == nullptr || !links_[process.GetIndex()][other->GetIndex()].is_open) return std::nullopt;
+  return !other->IsOldRelease();
 }
 
 bool Fabric::OpenLink(Process& sender, Process& receiver) {
@@ -102,6 +109,7 @@ void Fabric::Connect(Process& sender, PeerId peer) {
 }
 
 void Fabric::Send(Process& sender, PeerId peer, Message message) {
+  if (const char* violation = FindViolation(message)) throw Failure("{}: {}", Describe(message), violation);
   Process* receiver = FindProcess(peer);
   std::optional<TimePoint> arrival_time;
   if (receiver != nullptr && OpenLink(sender, *receiver)) {

@@ -12,6 +12,8 @@ std::optional<GroupId> FindWindowGroup(const Message& message) {
   using Found = std::optional<GroupId>;
   return std::visit(Overloaded{
                         [](const Report& report) -> Found { return report.header.group; },
+                        [](const Offer& offer) -> Found { return offer.header.group; },
+                        [](const Admission& admission) -> Found { return admission.header.group; },
                         [](const CatchUpReply& reply) -> Found { return reply.header.group; },
                         [](const RefillReply& reply) -> Found { return reply.page.header.group; },
                         [](const BlobReply& reply) -> Found { return reply.header.group; },
@@ -40,6 +42,9 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
   cluster.fabric.AddObserver(std::bind_front(&FaultInjector::HandleMessage, this));
   ScheduleRandomFault();
   if (environment_.scenario.restores_etcd) etcd_restore_.emplace(cluster, invariants);
+  if (environment_.scenario.upgrades_release) rolling_upgrade_.emplace(cluster);
+  if (environment_.scenario.trusts_disks) trusting_operator_.emplace(cluster);
+  if (environment_.scenario.unmounts_disks) unmounted_disks_.emplace(cluster, damage_);
 }
 
 void FaultInjector::ScheduleRandomFault() {
@@ -111,6 +116,9 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
     case FaultKind::kRollBack:
       if (kind == FaultKind::kWipe ? damage_.Wipe(node) : damage_.RollBack(node)) KillUntil(node, false, end_time);
       return;
+    case FaultKind::kDamageGroups:
+      if (damage_.DamageGroups(node)) KillUntil(node, false, end_time);
+      return;
     case FaultKind::kDestroyVoters:
       return DestroyVoters(group, end_time);
     case FaultKind::kCutOffFollowers:
@@ -119,6 +127,8 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
       return RestartBeforeReplies(node, end_time);
     case FaultKind::kAppointPrimary:
       return editor_.AppointPrimary(group);
+    case FaultKind::kOfferBallot:
+      return OfferBallot(group);
     case FaultKind::kMarkDown:
       return editor_.MarkDown(id);
     case FaultKind::kRetarget:
@@ -178,6 +188,27 @@ void FaultInjector::InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePo
     cluster_.fabric.ResetConnections(random_.DrawFlag(0.7) ? node : *random_.DrawElement(processes), true);
   } else if (kind == FaultKind::kDelayMaps) {
     cluster_.fabric.HoldMessages<MapUpdate>(node, end_time);
+  }
+}
+
+// A takeover without a cause, often with an offer that arrives late or a voter that forgets it.
+void FaultInjector::OfferBallot(GroupId group) {
+  const VoterSet& voters = cluster_.GetMap().groups[group].voters;
+  for (const Member voter : voters) {
+    NodeProcess& node = cluster_.nodes[voter.node];
+    if (!node.IsRunning() || node.GetNode()->GetDataService() == nullptr) continue;
+    const NodeId primary = random_.DrawElement(voters).node;
+    const std::vector<NodeId> successors = node.GetNode()->GetDataService()->ListSuccessors(primary);
+    if (successors.empty()) continue;
+    const NodeId successor = random_.DrawElement(successors);
+    const TimePoint end_time = environment_.GetFaultEnd(random_.DrawDuration(5ms, 500ms));
+    if (random_.DrawFlag(0.3)) cluster_.fabric.HoldMessages<Offer>(cluster_.nodes[successor], end_time);
+    if (random_.DrawFlag(0.4)) CutLink(cluster_.nodes[successor], cluster_.nodes[primary], true, end_time);
+    if (random_.DrawFlag(0.4)) CutLink(cluster_.nodes[successor], node, true, end_time);
+    node.Run([&node, primary, successor] { node.GetNode()->GetDataService()->ReplacePrimary(primary, successor); });
+    if (!random_.DrawFlag(0.4)) continue;
+    environment_.ScheduleAt(environment_.GetFaultEnd(DrawProtocolDelay(1)),
+                            [this, &node] { KillUntil(node, random_.DrawFlag(0.5), environment_.GetTime()); });
   }
 }
 

@@ -6,6 +6,9 @@
 #include "simulation/disk_damage.h"
 #include "simulation/etcd_restore.h"
 #include "simulation/map_editor.h"
+#include "simulation/rolling_upgrade.h"
+#include "simulation/trusting_operator.h"
+#include "simulation/unmounted_disks.h"
 
 namespace kaskade::simulation {
 
@@ -27,6 +30,7 @@ class FaultInjector {
   // Injects a fault of a random kind that concerns `node` or `group`.
   void InjectFault(NodeProcess& node, GroupId group);
   void InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePoint end_time);
+  void OfferBallot(GroupId group);
   // Leaves the other voters on an old row while the primary changes its voters, which is what rule V's mark is for.
   // The cut starts before the mark is sent, or just when the primary asks for the swap.
   void PlanFollowerCut(GroupId group);
@@ -50,6 +54,9 @@ class FaultInjector {
   std::optional<FollowerCut> planned_cut_;
   uint32_t triggered_fault_count_ = 0;
   std::optional<EtcdRestore> etcd_restore_;
+  std::optional<RollingUpgrade> rolling_upgrade_;
+  std::optional<TrustingOperator> trusting_operator_;
+  std::optional<UnmountedDisks> unmounted_disks_;
 };
 
 }  // namespace kaskade::simulation

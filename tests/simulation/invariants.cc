@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/retained_key.h"
 #include "simulation/describe.h"
 
 namespace kaskade::simulation {
@@ -59,26 +60,28 @@ void Invariants::HandleMessage(PeerId sender, PeerId receiver, const Message& me
     requests_.insert_or_assign(request->request, *request);
     requests_by_tag_[{sender, request->header.tag}] = request->request;
   } else if (const auto* reply = std::get_if<WriteReply>(&message)) {
-    HandleWriteReply(receiver, *reply);
+    HandleWriteReply(cluster_.nodes.at(sender.id), receiver, *reply);
   }
 }
 
-void Invariants::HandleWriteReply(PeerId client, const WriteReply& reply) {
+void Invariants::HandleWriteReply(const NodeProcess& primary, PeerId client, const WriteReply& reply) {
   if (reply.header.code != ReplyCode::kOk || reply.result != StatusCode::kOk) return;
   const WriteRequest& request = requests_.at(requests_by_tag_.at({client, reply.header.tag}));
   const GroupId group = request.header.group;
   const Epoch lineage = cluster_.GetMap().groups[group].lineage;
-  if (reply.header.row_version >= lineage && reply.position.term < lineage) {
+  if (reply.header.row_version.value() >= lineage && reply.position.term < lineage) {
     throw Failure("lost lineage: {} of G{} is acknowledged in lineage {}", Describe(reply.position), group, lineage);
   }
   ClaimCommitted(group, reply.position, "an acknowledgement");
+  CheckAcknowledgedCopies(primary, group, {.position = reply.position});
   const ObjectRecord* newest = logs_[group].FindRecord(request.key);
   if (newest != nullptr && newest->position.index > reply.position.index) return;
-  CheckPayloadCopies(group, {.position = reply.position,
-                             .kind = request.kind,
-                             .key = request.key,
-                             .size = request.digest.size,
-                             .blob = request.payload ? std::nullopt : std::optional(request.request)});
+  CheckAcknowledgedCopies(primary, group,
+                          {.position = reply.position,
+                           .kind = request.kind,
+                           .key = request.key,
+                           .size = request.digest.size,
+                           .blob = request.payload ? std::nullopt : std::optional(request.request)});
 }
 
 void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) {
@@ -100,10 +103,14 @@ void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) 
 void Invariants::CheckEntryCopies(GroupId group, LogPosition position) const {
   if (position.index == 0 || IsLost(group)) return;
   const GroupRow& row = cluster_.GetMap().groups[group];
-  const auto count = std::ranges::count_if(row.voters, [&](Member voter) {
+  const auto holds_entry = [&](Member voter) {
     return HoldsEntry(cluster_.FindDurableGroup(voter, group), position) ||
            HoldsEntry(cluster_.FindRolledBackGroup(voter, group), position);
-  });
+  };
+  ptrdiff_t count = std::ranges::count_if(row.voters, holds_entry);
+  if (const GroupRow* lost_row = cluster_.etcd.FindLostRow(group)) {
+    count = std::max(count, std::ranges::count_if(lost_row->voters, holds_entry));
+  }
   if (count < 2) {
     throw Failure("entry copies: committed entry {} of G{} is durable on {} voters of {}", Describe(position), group,
                   count, Describe(row));
@@ -119,14 +126,35 @@ void Invariants::CheckPayloadCopies(GroupId group, const ObjectRecord& record) c
     count += HoldsPayload(image.FindGroup(group), record) ? 1 : 0;
   if (cluster_.rolled_back_disk)
     count += HoldsPayload(cluster_.rolled_back_disk->second.FindGroup(group), record) ? 1 : 0;
-  if (count + cluster_.corrupted_versions.count({group, record.position.index}) < 2) {
+  if (count == 0 || count + cluster_.corrupted_versions.count({group, record.position.index}) < 2) {
     throw Failure("payload copies: committed {} of G{} is durable on {} disks", Describe(record), group, count);
   }
 }
 
+void Invariants::CheckAcknowledgedCopies(const NodeProcess& primary, GroupId group, const ObjectRecord& record) const {
+  if (IsLost(group)) return;
+  const bool is_put = record.kind == EntryKind::kPut;
+  const auto holds = [&](const MemoryImage& image) {
+    return is_put ? HoldsPayload(image.FindGroup(group), record) : HoldsEntry(image.FindGroup(group), record.position);
+  };
+  size_t count = is_put ? cluster_.corrupted_versions.count({group, record.position.index}) : 0;
+  for (const NodeProcess& node : cluster_.nodes) count += holds(node.GetDurableImage()) ? 1 : 0;
+  if (cluster_.rolled_back_disk && holds(cluster_.rolled_back_disk->second)) ++count;
+  const Duration lifetime = cluster_.environment.scenario.node.group.confirmation_lifetime;
+  for (const auto& [member, image] : cluster_.destroyed_disks) {
+    count += holds(image) && primary.GetReplyTime(member) + lifetime >= cluster_.environment.GetTime() ? 1 : 0;
+  }
+  if (count < 2) throw Failure("acknowledged copies: {} of G{} is on {} disks", Describe(record), group, count);
+}
+
 void Invariants::CheckCommittedPayload(GroupId group, const ObjectRecord& record) const {
-  const auto destroyed = cluster_.destroyed_payloads.find(record.key);
-  if (destroyed != cluster_.destroyed_payloads.end() && destroyed->second.contains(record.position)) return;
+  if (IsRetainedKey(record.key) && record.blob) return;  // The voters pull it from the primary after the commit.
+  const auto is_listed = [&](const std::map<std::string, std::set<LogPosition>>& puts) {
+    const auto found = puts.find(record.key);
+    return found != puts.end() && found->second.contains(record.position);
+  };
+  if (is_listed(cluster_.destroyed_payloads)) return;
+  if (is_listed(cluster_.damaged_sole_copies) && cluster_.HasUntrustedStart()) return;
   CheckPayloadCopies(group, record);
 }
 

@@ -37,10 +37,13 @@ class Invariants final : public StoreObserver {
   };
 
   void HandleMessage(PeerId sender, PeerId receiver, const Message& message);
-  void HandleWriteReply(PeerId client, const WriteReply& reply);
+  void HandleWriteReply(const NodeProcess& primary, PeerId client, const WriteReply& reply);
   void HandleEpoch(const ClusterMap& previous, const MapDelta& delta);
   void CheckEntryCopies(GroupId group, LogPosition position) const;
   void CheckPayloadCopies(GroupId group, const ObjectRecord& record) const;
+  // Checks the payload of a put, and otherwise the entry. A destroyed disk counts only if `primary` has just received a
+  // reply from it.
+  void CheckAcknowledgedCopies(const NodeProcess& primary, GroupId group, const ObjectRecord& record) const;
   // Like CheckPayloadCopies, but a destroyed payload may commit as long as it is not acknowledged.
   void CheckCommittedPayload(GroupId group, const ObjectRecord& record) const;
   void CheckAllPayloadsPeriodically();

@@ -51,7 +51,7 @@ bool TraceSeed(uint64_t seed) {
 }
 
 int RunCommandLine(int argc, char** argv) {
-  CLI::App app("Runs Kaskade's nodes, monitors and clients on a simulated network, disks and clock");
+  CLI::App app("Runs Kaskade's own code under simulated time and faults, reproducibly from seeds");
   CampaignOptions options{.job_count = std::thread::hardware_concurrency(), .max_failure_count = 20};
   uint64_t first_seed = 1;
   uint64_t seed_count = 1000;

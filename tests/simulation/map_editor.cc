@@ -3,10 +3,14 @@
 #include <algorithm>
 
 #include "monitor/admin_changes.h"
+#include "monitor/held_groups.h"
+#include "monitor/voter_changes.h"
+#include "wire/copy_progress.h"
 
 namespace kaskade::simulation {
 
-void MapEditor::Commit(const EpochBuilder& builder) {
+void MapEditor::Commit(EpochBuilder& builder) {
+  ApplyHoldRules(builder);
   // The map of a restored etcd may lack an epoch that a node has seen, which only monitors check.
   if (!builder.HasChanges() || cluster_.etcd.WasRestored()) return;
   const EpochNotice notice = cluster_.etcd.CommitEpoch(builder);
@@ -36,6 +40,7 @@ void MapEditor::ReplaceTarget(GroupId group) {
   const NodeId node = random.DrawIndex(cluster_.nodes.size());
   TargetSet& targets = builder.EditRow(group).targets;
   if (!Contains(targets, node) && builder.GetNode(node).in) random.DrawElement(targets) = node;
+  KeepFormerLearners(builder);
   Commit(builder);
 }
 
@@ -53,8 +58,10 @@ std::vector<NodeId> MapEditor::RankSurvivors(GroupId group) const {
   std::vector<GroupInspection> copies;
   for (const NodeProcess& node : cluster_.nodes) {
     if (!node.IsRunning() || node.GetNode()->GetDataService() == nullptr) continue;
-    for (GroupInspection& copy : node.GetNode()->GetDataService()->Inspect({.groups = {group}}).groups) {
-      if (cluster_.GetMap().IsLive(copy.member)) copies.push_back(std::move(copy));
+    const InspectReply reply = node.GetNode()->GetDataService()->Inspect({.groups = {group}});
+    for (const GroupInspection& copy : reply.groups) {
+      if (!cluster_.GetMap().IsLive(copy.member)) continue;
+      copies.push_back(ExtendToNewestRecord(copy, reply, cluster_.GetMap().groups[group]));
     }
   }
   std::ranges::stable_sort(copies, std::greater(),

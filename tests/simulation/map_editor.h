@@ -23,7 +23,7 @@ class MapEditor {
 
  private:
   std::vector<NodeId> RankSurvivors(GroupId group) const;
-  void Commit(const EpochBuilder& builder);
+  void Commit(EpochBuilder& builder);
 
   Cluster& cluster_;
 };

@@ -6,6 +6,7 @@ Actor& MonitorProcess::CreateActor() {
   known_sequences_.clear();
   MonitorOptions options = environment_.scenario.monitor;
   options.index = GetId().id;
+  options.uses_takeovers = !IsOldRelease();
   options.seed = environment_.random.DrawBits();
   monitor_ = Monitor::Create(options, clock_, *this, *this);
   if (backup_.delta.epoch != 0) monitor_->SetBackup(backup_);
@@ -48,6 +49,10 @@ void MonitorProcess::Append(Epoch expected_head, StoredEpoch record, DoneCallbac
 
 void MonitorProcess::Read(Epoch known_epoch, ReadCallback done) {
   CallEtcd([=, this] { return etcd_.Read(known_epoch); }, std::move(done));
+}
+
+void MonitorProcess::WriteProbe(DoneCallback done) {
+  CallEtcd([] { return Status(); }, std::move(done));
 }
 
 void MonitorProcess::Compact(StoredEpoch snapshot, DoneCallback done) {

@@ -16,7 +16,7 @@ class MonitorProcess final : public Process, private EpochStore {
 
   // Returns null unless it is running.
   const Monitor* GetMonitor() const { return monitor_.get(); }
-  void DeleteBackup() { backup_ = {}; }
+  void SetBackup(EpochRecord backup) { backup_ = std::move(backup); }
 
  private:
   Actor& CreateActor() override;
@@ -26,6 +26,7 @@ class MonitorProcess final : public Process, private EpochStore {
 
   void Append(Epoch expected_head, StoredEpoch record, DoneCallback done) override;
   void Read(Epoch known_epoch, ReadCallback done) override;
+  void WriteProbe(DoneCallback done) override;
   void Compact(StoredEpoch snapshot, DoneCallback done) override;
   void ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) override;
 

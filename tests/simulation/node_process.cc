@@ -35,6 +35,7 @@ class ObservedStore final : public MemoryStore {
 
 Actor& NodeProcess::CreateActor() {
   const Scenario& scenario = environment_.scenario;
+  if (std::exchange(has_rebooted_, false)) proof_memory_.Reboot();
   MemoryStoreOptions store_options = scenario.store;
   store_options.seed = environment_.random.DrawBits();
   store_ = std::make_unique<ObservedStore>(std::move(disk_), store_options, observer_, id_);
@@ -44,8 +45,9 @@ Actor& NodeProcess::CreateActor() {
   options.id = id_;
   options.address = fmt::format("node-{}:1", id_);
   options.rack = fmt::format("rack-{}", id_ % scenario.rack_count);
+  options.group.starts_takeovers = !IsOldRelease();
   options.seed = environment_.random.DrawBits();
-  node_ = Node::Create(options, clock_, *store_, *this);
+  node_ = Node::Create(options, clock_, *store_, proof_memory_, *this);
   RunBackgroundWork();
   return *node_;
 }
@@ -54,6 +56,9 @@ void NodeProcess::DestroyActor() {
   const bool is_clean_close = node_->GetExitStatus().has_value();
   node_.reset();
   disk_ = is_clean_close ? store_->GetImage() : store_->MakeCrashImage();
+  // The old release leaves no proof of an intact disk.
+  if (IsOldRelease()) disk_.groups.erase(kStopRecordGroup);
+  has_rebooted_ = !HasPower() || IsOldRelease() || (is_clean_close && environment_.random.DrawFlag(0.5));
   store_.reset();
   sync_start_time_.reset();
   scheduled_callback_count_ = 0;
@@ -86,6 +91,8 @@ void NodeProcess::Flush() {
     return environment_.Schedule(environment_.random.DrawDuration(1ms, environment_.scenario.max_fault_duration),
                                  [this] { Start(); });
   }
+  if (const std::optional<DiskProof> proof = proof_memory_.LoadProof())
+    has_been_untrusted_ |= !proof->untrusted_groups.empty();
   if (!sync_start_time_ && store_->GetRequestedSequence() > store_->GetDurableSequence()) StartSync();
   store_->SetSyncTimes(environment_.GetTime() - sync_start_time_.value_or(environment_.GetTime()), last_sync_time_);
   for (; scheduled_callback_count_ < store_->GetLateCallbackCount(); ++scheduled_callback_count_) {

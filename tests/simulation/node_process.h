@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "consensus/volatile_proof_memory.h"
 #include "memory_store/memory_store.h"
 #include "node/node.h"
 #include "simulation/process.h"
@@ -35,6 +36,9 @@ class NodeProcess final : public Process {
   // Requires: it is not running.
   void ReplaceDisk(MemoryImage image) { disk_ = std::move(image); }
 
+  // Whether any of its starts has lacked a proof that the disk is intact.
+  bool HasBeenUntrusted() const { return has_been_untrusted_; }
+
   void RequestStop();
   void SlowDiskUntil(TimePoint time) { slow_until_ = time; }
   void SetSpaceState(SpaceState state);
@@ -51,6 +55,9 @@ class NodeProcess final : public Process {
   StoreObserver& observer_;
   const NodeId id_;
   MemoryImage disk_;  // While it is not running.
+  VolatileProofMemory proof_memory_;
+  bool has_rebooted_ = false;
+  bool has_been_untrusted_ = false;
   std::unique_ptr<MemoryStore> store_;
   std::unique_ptr<Node> node_;
 

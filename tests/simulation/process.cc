@@ -18,7 +18,8 @@ Process::Process(Environment& environment, Fabric& fabric, PeerId id)
 void Process::Start() {
   if (IsRunning()) return;
   if (id_.role == Role::kClient && instance_ != 0) id_.id += kClientIdStep;
-  KASKADE_TRACE(environment_, "{} starts", Describe(id_));
+  is_old_release_ = has_old_release_;
+  KASKADE_TRACE(environment_, "{} starts{}", Describe(id_), is_old_release_ ? " as the old release" : "");
   if (!std::exchange(has_power_, true)) fabric_.ResetConnections(*this, false);
   ++instance_;
   // The monotonic clock counts from the machine's boot.
@@ -35,8 +36,8 @@ void Process::Kill(bool is_power_loss) {
   actor_ = nullptr;
   deferred_tasks_.clear();
   datagrams_.clear();
-  DestroyActor();
   has_power_ = !is_power_loss;
+  DestroyActor();
   paused_until_ = {};
   poll_time_ = timer_time_ = kNever;
   if (has_power_) fabric_.ResetConnections(*this, environment_.random.DrawFlag(0.3));
@@ -69,9 +70,22 @@ void Process::RunLater(Duration delay, Task task) {
 
 void Process::DeliverMessage(PeerId sender, Message message) {
   Run([this, received = ReceivedMessage{sender, std::move(message)}]() mutable {
+    std::visit(
+        [this]<typename Body>(const Body& body) {
+          if constexpr (std::is_same_v<Body, AppendReply> || std::is_same_v<Body, BlobReply> ||
+                        std::is_same_v<Body, CopyReply>) {
+            reply_times_[body.header.sender] = environment_.GetTime();
+          }
+        },
+        received.message);
     actor_->PrefetchMessages({&received, 1});
     actor_->HandleMessage(received.sender, std::move(received.message));
   });
+}
+
+TimePoint Process::GetReplyTime(Member member) const {
+  const auto found = reply_times_.find(member);
+  return found == reply_times_.end() ? TimePoint::min() : found->second;
 }
 
 void Process::DeliverDisconnect(PeerId peer) {

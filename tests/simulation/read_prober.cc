@@ -1,6 +1,7 @@
 #include "simulation/read_prober.h"
 
 #include "client/pair_read.h"
+#include "map/retained_key.h"
 #include "simulation/describe.h"
 
 namespace kaskade::simulation {
@@ -33,11 +34,13 @@ void ReadProber::HandleMessage(PeerId sender, PeerId receiver, const Message& me
   }
   // Probes follow the messages that change answers. Confirmations are left out, since probes cause them.
   const auto* append = std::get_if<Append>(&message);
-  if (append != nullptr && !append->entries.empty() && append->entries.back().record.ChangesKey()) {
+  if (append != nullptr && !append->entries.empty() && append->entries.back().record.ChangesKey() &&
+      !IsRetainedKey(append->entries.back().record.key)) {
     written_key_index_ = std::ranges::find(keys_, append->entries.back().record.key, &KeyState::key) - keys_.begin();
   }
   const bool changes_answers = (append != nullptr && !append->entries.empty()) ||
-                               std::holds_alternative<Report>(message) || std::holds_alternative<MapUpdate>(message) ||
+                               std::holds_alternative<Report>(message) || std::holds_alternative<Offer>(message) ||
+                               std::holds_alternative<MapUpdate>(message) ||
                                std::holds_alternative<WriteReply>(message);
   Environment& environment = cluster_.environment;
   if (!changes_answers || sender.role == Role::kClient || !environment.AreFaultsActive() ||
@@ -79,8 +82,8 @@ void ReadProber::HandleReply(const ReadReply& reply) {
   Answer answer{reply, question.bound};
   if (question.path == ReadPath::kPrimary) return CheckResult(state, reply, answer, answer);
 
-  const GroupRow* row = cluster_.etcd.FindRow(group, reply.header.row_version);
-  if (row == nullptr) throw Failure("{} names a row that does not exist", Describe(reply));
+  const std::optional<GroupRow> row = cluster_.etcd.FindRow(group, reply.header.row_version);
+  if (!row) throw Failure("{} names a row that does not exist", Describe(reply));
   for (const Answer& other : state.answers) {
     if (const ReadReply* result = DecidePairRead(*row, other.reply, reply)) CheckResult(state, *result, other, answer);
     if (const ReadReply* result = DecidePairRead(*row, reply, other.reply)) CheckResult(state, *result, answer, other);

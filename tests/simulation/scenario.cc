@@ -25,12 +25,16 @@ void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   ShrinkLimit(random, group.catch_up_page_records, 1, 5);
   ShrinkLimit(random, group.refill_page_records, 1, 6);
   ShrinkLimit(random, group.max_results, 1, 40);
+  group.min_result_retention = random.Fork("min_result_retention").DrawFlag(0.2) ? 100ms : 0ms;
   ShrinkLimit(random, group.tombstone_retention, 1, 20);
   if (random.DrawFlag(0.3)) group.result_retention = random.DrawDuration(100ms, 5s);
   group.blob_expiry = random.DrawDuration(200ms, 2s);
+  group.abandoned_blob_timeout = random.Fork("abandoned blobs").DrawDuration(10ms, 1s);
   group.sweep_interval = random.DrawDuration(20ms, 500ms);
   ShrinkLimit(random, group.max_running_catch_ups, 1, 3);
   ShrinkLimit(random, group.recovery_batch_objects, 1, 4);
+  ShrinkLimit(random, group.min_recovery_request_bytes, 16, 1000);
+  ShrinkLimit(random, group.max_recovery_batches, 1, 8);
   if (random.DrawFlag(0.2)) group.busy_source_bytes_per_s = random.DrawInteger(50'000, 1'000'000);
   if (random.DrawFlag(0.2)) group.rack_recovery_bytes_per_s = random.DrawInteger(5'000, 100'000);
   group.min_rack_share_bytes_per_s = 5'000;
@@ -42,6 +46,7 @@ void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   ShrinkTimer(random, group.resend_interval, 30ms);
   ShrinkTimer(random, group.request_hold_time, 100ms);
   ShrinkTimer(random, group.voter_change_timeout, 200ms);
+  ShrinkTimer(random, group.takeover_timeout, 5ms);
 }
 
 void DrawNodeOptions(KeyedRandom& random, NodeOptions& node) {
@@ -58,9 +63,11 @@ void DrawNodeOptions(KeyedRandom& random, NodeOptions& node) {
   node.stop_timeout = random.DrawDuration(100ms, 1s);
   node.liveness.boot_timeout = random.DrawDuration(200ms, 1s);
   ShrinkTimer(random, node.liveness.echo_timeout, 300ms);
-  node.liveness.echo_interval = node.liveness.echo_timeout / 3;
+  ShrinkTimer(random, node.liveness.failure_timeout, 70ms);
+  ShrinkTimer(random, node.liveness.short_failure_timeout, 20ms);
+  ShrinkTimer(random, node.liveness.lone_witness_timeout, 300ms);
+  node.liveness.partition_timeout = random.DrawDuration(300ms, 3s);
   ShrinkTimer(random, node.liveness.cut_off_timeout, 600ms);
-  node.liveness.min_rejoin_delay = 100ms;
   node.liveness.max_rejoin_delay = 1s;
   node.liveness.lag_half_life = 100ms;
 }
@@ -95,6 +102,9 @@ void DrawMonitorOptions(KeyedRandom& random, MonitorOptions& monitor) {
   ShrinkLimit(random, monitor.retargets_per_epoch, 1, 3);
   monitor.status_expiry = 3s;
   monitor.join_delay = 100ms;
+  monitor.displacement_probation = 100ms;
+  ShrinkTimer(random, monitor.ratification_delay, 5ms);
+  ShrinkLimit(random, monitor.ratifications_per_epoch, 1, 2);
   ShrinkTimer(random, monitor.store_read_interval, 100ms);
 }
 
@@ -117,6 +127,13 @@ void DrawClientOptions(KeyedRandom& random, ClientCoreOptions& client) {
   ShrinkLimit(random, client.list_request_burst, 1, 10);
   client.chunk_size = random.DrawOneOf({64, 100, 512});
   ShrinkLimit(random, client.window_chunks, 1, 4);
+  ShrinkLimit(random, client.min_transfer_window_size, 16, 512);
+  ShrinkLimit(random, client.initial_unleased_size, 1, 128);
+  KeyedRandom fork = random.Fork("forwarding");
+  client.forwards_uploads = fork.DrawFlag(0.8);
+  client.small_chunk_size = fork.DrawOneOf({32, 512});
+  client.slow_chunk_delay = fork.DrawDuration(100us, 20ms);
+  client.max_star_chunks = fork.DrawOneOf({0, 1, 8});
 }
 
 void DrawWorkload(KeyedRandom& random, Scenario& scenario) {
@@ -170,7 +187,8 @@ void FocusOnBlobExpiry(KeyedRandom& random, Scenario& scenario) {
   scenario.node.group.max_results = random.DrawInteger(1, 4);
   scenario.client.resend_interval = random.DrawDuration(30ms, 100ms);
   scenario.delay_probabilities[Message(WriteRequest()).index()] = 0.5;
-  scenario.delay_probabilities[Message(StageRequest()).index()] = random.DrawScale(0.02, 0.5);
+  scenario.delay_probabilities[Message(StageRequest()).index()] =
+      scenario.delay_probabilities[Message(ForwardedStageRequest()).index()] = random.DrawScale(0.02, 0.5);
 }
 
 // Members leave and join again while a blob write waits for its holders.
@@ -202,9 +220,8 @@ void FocusOnDamagedTails(KeyedRandom& random, Scenario& scenario) {
   GetWeight(scenario, FaultKind::kCorruptTail) = 60;
 }
 
-// Primaries hold read leases, and learn late that they were deposed.
-void FocusOnReadLeases(KeyedRandom& random, Scenario& scenario) {
-  scenario.monitor.initial_settings.read_lease_us = ToMicroseconds(random.DrawDuration(100ms, 1s));
+// Primaries learn late that they were deposed.
+void FocusOnDeposedPrimaries(KeyedRandom& random, Scenario& scenario) {
   scenario.read_probe_probability = 0.3;
   scenario.request_gap /= 2;
   for (const Message& notice : {Message(RowNotice()), Message(ReportRequest()), Message(Append())}) {
@@ -217,11 +234,23 @@ void FocusOnReadLeases(KeyedRandom& random, Scenario& scenario) {
 
 // A disk loses synced writes that no monitor knows of, while the other voters fail too.
 void FocusOnUndetectedRollback(KeyedRandom& random, Scenario& scenario) {
-  scenario.node.group.wait_for_all_voters = true;
+  scenario.hides_rollbacks = true;
   scenario.monitor.sequence_save_interval = 500ms;
   scenario.loss_probabilities[Message(Append()).index()] = random.DrawScale(0.05, 0.5);
-  for (const FaultKind kind : {FaultKind::kRollBack, FaultKind::kKill, FaultKind::kIsolate})
+  for (const FaultKind kind : {FaultKind::kRollBack, FaultKind::kKill, FaultKind::kIsolate, FaultKind::kGracefulStop})
     GetWeight(scenario, kind) = 30;
+}
+
+// Voters take over without a cause, while they restart and while their rows change.
+void FocusOnTakeovers(KeyedRandom& random, Scenario& scenario) {
+  GetWeight(scenario, FaultKind::kOfferBallot) = 100;
+  scenario.fault_gap /= 2;
+  scenario.read_probe_probability = random.DrawOneOf({0.03, 0.3});
+  scenario.node.group.takeover_timeout = random.DrawDuration(20ms, 1s);
+  scenario.monitor.ratification_delay = random.DrawDuration(200ms, 2s);
+  scenario.monitor.boot_epoch_interval = 1ms;
+  for (const FaultKind kind : {FaultKind::kRetarget, FaultKind::kMarkDown, FaultKind::kDelayMaps, FaultKind::kCutLink})
+    GetWeight(scenario, kind) = random.DrawOneOf({0, 10, 40});
 }
 
 // Several members pull payloads from busy sources, whose rate limit delays a request beyond its hold time.
@@ -237,7 +266,30 @@ void FocusOnEtcdRestore(Scenario& scenario) {
   scenario.restores_etcd = true;
   GetWeight(scenario, FaultKind::kRetarget) = 20;
   for (const FaultKind kind : {FaultKind::kWipe, FaultKind::kRollBack, FaultKind::kDestroyVoters,
-                               FaultKind::kDestroyUncommittedPayloads, FaultKind::kDrain}) {
+                               FaultKind::kDamageGroups, FaultKind::kDestroyUncommittedPayloads, FaultKind::kDrain}) {
+    GetWeight(scenario, kind) = 0;
+  }
+}
+
+// Voters lose power together, and an operator releases the groups that wait, in half of the runs after a rollback.
+void FocusOnReleases(KeyedRandom& random, Scenario& scenario) {
+  scenario.trusts_disks = true;
+  scenario.fault_time = 4s;
+  scenario.fault_gap = random.DrawDuration(100ms, 500ms);
+  scenario.max_fault_duration = random.DrawDuration(1s, 3s);
+  scenario.loss_probabilities[Message(Append()).index()] = random.DrawScale(0.05, 0.5);
+  if (random.DrawFlag(0.5)) FocusOnUndetectedRollback(random, scenario);
+  GetWeight(scenario, FaultKind::kPowerLoss) = 30;
+  GetWeight(scenario, FaultKind::kPowerLossEverywhere) = 10;
+  GetWeight(scenario, FaultKind::kDestroyVoters) = 0;
+}
+
+// Release 0244dab has neither rule A nor the trust rule, so no disk is lost or rolled back.
+void FocusOnUpgrade(Scenario& scenario) {
+  scenario.upgrades_release = true;
+  scenario.hides_rollbacks = scenario.trusts_disks = scenario.unmounts_disks = false;
+  for (const FaultKind kind :
+       {FaultKind::kWipe, FaultKind::kRollBack, FaultKind::kDestroyVoters, FaultKind::kDestroyUncommittedPayloads}) {
     GetWeight(scenario, kind) = 0;
   }
 }
@@ -252,6 +304,7 @@ Scenario DrawScenario(uint32_t seed) {
   DrawNodeOptions(random, scenario.node);
   DrawMonitorOptions(random, scenario.monitor);
   DrawClientOptions(random, scenario.client);
+  ShrinkLimit(random, scenario.client_memory_limit, 512, 65536);
   scenario.monitor.liveness = scenario.node.liveness;
   scenario.monitor.initial_node_count = scenario.node_count;
   scenario.node.monitor_count = scenario.client.monitor_count = scenario.monitor.monitor_count;
@@ -268,13 +321,22 @@ Scenario DrawScenario(uint32_t seed) {
   DrawWorkload(random, scenario);
   DrawFaults(random, scenario);
   for (const auto focus : {FocusOnBlobExpiry, FocusOnBlobHolders, FocusOnRebuilds, FocusOnDamagedTails,
-                           FocusOnReadLeases, FocusOnUndetectedRollback}) {
+                           FocusOnDeposedPrimaries, FocusOnUndetectedRollback}) {
     KeyedRandom fork = random.Fork("focus");
     if (fork.DrawFlag(0.1)) focus(fork, scenario);
   }
   if (KeyedRandom fork = random.Fork("throttled recovery"); fork.DrawFlag(0.03))
     FocusOnThrottledRecovery(fork, scenario);
+  if (KeyedRandom fork = random.Fork("takeovers"); fork.DrawFlag(0.25)) FocusOnTakeovers(fork, scenario);
+  if (KeyedRandom fork = random.Fork("takeovers before rule X"); fork.DrawFlag(0.02)) {
+    FocusOnTakeovers(fork, scenario);
+    GetWeight(scenario, FaultKind::kDestroyVoters) = 40;
+  }
   if (random.Fork("etcd restore").DrawFlag(0.05)) FocusOnEtcdRestore(scenario);
+  scenario.unmounts_disks = random.Fork("unmounted disks").DrawFlag(0.1) && !scenario.restores_etcd;
+  if (KeyedRandom fork = random.Fork("releases"); !scenario.restores_etcd && fork.DrawFlag(0.05))
+    FocusOnReleases(fork, scenario);
+  if (random.Fork("upgrade").DrawFlag(0.06)) FocusOnUpgrade(scenario);
   return scenario;
 }
 

@@ -43,6 +43,8 @@ enum class FaultKind : uint8_t {
   kCutOffFollowers,
   kRestartBeforeReplies,
   kDestroyUncommittedPayloads,
+  kOfferBallot,
+  kDamageGroups,
   kCount,
 };
 
@@ -57,6 +59,7 @@ struct Scenario {
   NodeOptions node;
   MonitorOptions monitor;
   ClientCoreOptions client;
+  size_t client_memory_limit = SIZE_MAX;
   MemoryStoreOptions store;
 
   Duration network_delay{};
@@ -84,7 +87,11 @@ struct Scenario {
   // That a message which marks a narrow window, such as peering, starts a fault at its sender or receiver.
   double trigger_probability = 0;
   double etcd_failure_probability = 0;
-  bool restores_etcd = false;  // Once, from a snapshot of this run.
+  bool trusts_disks = false;
+  bool hides_rollbacks = false;  // A disk loses only writes that no monitor knows of.
+  bool restores_etcd = false;    // Once, from a snapshot of this run.
+  bool unmounts_disks = false;
+  bool upgrades_release = false;  // Monitors and nodes start as release 0244dab.
 };
 
 Scenario DrawScenario(uint32_t seed);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "simulation/ballot_coverage.h"
 #include "simulation/client_process.h"
 #include "simulation/convergence.h"
 #include "simulation/describe.h"
@@ -22,6 +23,7 @@ class Simulation {
         cluster_(environment_),
         invariants_(cluster_),
         history_(cluster_),
+        ballot_coverage_(cluster_),
         prober_(cluster_, invariants_, history_.GetKeys()) {}
 
   Environment& GetEnvironment() { return environment_; }
@@ -67,19 +69,46 @@ class Simulation {
 
   void VerifyCluster() {
     ClientProcess& verifier = clients_.emplace_back(cluster_, history_, clients_.size(), true);
-    const std::vector<std::string>& keys = history_.GetKeys();
-    if (!cluster_.lost_groups.empty() || !cluster_.destroyed_payloads.empty()) {
-      // Payloads that are gone for good keep a group from being clean until they are overwritten.
-      history_.ForgetLostKeys();
-      RunRequests(verifier, RequestKind::kPut, [&](uint32_t key) {
-        return cluster_.IsKeyInLostGroup(keys[key]) || cluster_.destroyed_payloads.contains(keys[key]);
-      });
-    }
+    const size_t lost_group_count = cluster_.lost_groups.size();
+    if (lost_group_count != 0 || !cluster_.destroyed_payloads.empty() || !cluster_.damaged_sole_copies.empty())
+      OverwriteLostKeys(verifier);
     // The cluster must become clean while it is idle, since requests could hide a lost wake-up.
-    WaitUntil("not clean", [this] { return FindUncleanState(cluster_, invariants_); });
+    const auto find_unclean_state = [this] { return FindUncleanState(cluster_, invariants_); };
+    // The operator may confirm the loss of a group only during this wait.
+    bool has_late_loss = false;
+    WaitUntil("not clean", [&] {
+      const Problem problem = find_unclean_state();
+      has_late_loss = problem && cluster_.lost_groups.size() > lost_group_count && HasUnreadableLostKey();
+      return has_late_loss ? Problem() : problem;
+    });
+    if (has_late_loss) {
+      OverwriteLostKeys(verifier);
+      WaitUntil("not clean", find_unclean_state);
+    }
     for (const RequestKind kind : {RequestKind::kGet, RequestKind::kPut}) {
       RunRequests(verifier, kind, [](uint32_t) { return true; });
     }
+  }
+
+  // Whether the primary of a lost group has started its new lineage with a missing payload.
+  bool HasUnreadableLostKey() const {
+    return std::ranges::any_of(cluster_.lost_groups, [this](GroupId group) {
+      const GroupRow& row = cluster_.GetMap().groups[group];
+      const MemoryGroup* copy = cluster_.nodes[row.primary.node].GetImage().FindGroup(group);
+      return copy != nullptr && row.lineage != 0 && copy->snapshot.applied.term >= row.lineage &&
+             std::ranges::any_of(copy->objects, [](const auto& item) { return item.second.stored.missing; });
+    });
+  }
+
+  // Payloads that are gone for good keep a group from being clean until they are overwritten.
+  void OverwriteLostKeys(ClientProcess& client) {
+    const std::vector<std::string>& keys = history_.GetKeys();
+    history_.ForgetLostKeys();
+    // A damaged sole copy may become unreadable only later, by an untrusted start during `rebuild-map`.
+    RunRequests(client, RequestKind::kPut, [&](uint32_t key) {
+      return cluster_.MayLoseWrites(keys[key]) || cluster_.MayBeUnreadable(keys[key]) ||
+             cluster_.damaged_sole_copies.contains(keys[key]);
+    });
   }
 
   // Runs one request for each key that `is_selected`, all of which must succeed.
@@ -117,6 +146,7 @@ class Simulation {
   Cluster cluster_;
   Invariants invariants_;
   ClientHistory history_;
+  BallotCoverage ballot_coverage_;
   ReadProber prober_;
   std::deque<ClientProcess> clients_;
   std::optional<FaultInjector> injector_;

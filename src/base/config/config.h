@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "kaskade/status.h"
+
+namespace kaskade {
+
+using SecretKey = std::array<uint8_t, 32>;
+
+// The contents of kaskade.toml, which every process of a cluster and its clients share. Paths in the file are relative
+// to the file; here they are absolute.
+struct Config {
+  std::string cluster_id;
+  std::vector<std::string> monitors;  // "host:port"; a monitor's index is its position here.
+
+  // Files that hold a key in hexadecimal. A process reads only those that it needs.
+  std::filesystem::path client_key_file;
+  std::filesystem::path admin_key_file;
+  std::filesystem::path cluster_key_file;  // For nodes and monitors.
+
+  // The monitors place `group_count` groups once `initial_node_count` nodes have booted.
+  uint32_t group_count = 0;
+  uint32_t initial_node_count = 0;
+
+  bool takeover = true;         // GroupOptions::starts_takeovers and MonitorOptions::uses_takeovers.
+  bool stand_in_voters = true;  // MonitorOptions::stand_in_voters.
+  // A client sends each chunk once, and the nodes forward it. Without this it sends to each voter, which saves one or
+  // two hops and takes three times its bandwidth (journal/upload-forwarding.md).
+  bool forward_uploads = true;
+  // GroupOptions::rack_recovery_bytes_per_s, in MB. 0 keeps its default.
+  uint32_t rack_recovery_mb_per_s = 0;
+  // Nodes and clients poll their sockets for this time after a message, instead of sleeping. That spares a request
+  // three wake-ups. Off by default, since each such process then uses a whole core; turn it on where cores are reserved
+  // and latency at low load matters (journal/busy-polling.md).
+  uint32_t busy_poll_us = 0;
+
+  struct Etcd {
+    std::vector<std::string> endpoints;  // "http://host:port" or "https://host:port".
+    std::filesystem::path ca_file;
+    std::filesystem::path certificate_file;
+    std::filesystem::path key_file;
+  } etcd;
+
+  // For tests only. Without the table [injection] no process injects anything.
+  struct Injection {
+    uint32_t network_delay_us = 0;
+    uint32_t sync_delay_us = 0;
+    uint8_t serial_steps = 0;        // The initial ClusterSettings::serial_steps.
+    uint32_t eviction_delay_us = 0;  // Replaces MonitorOptions::eviction_delay, unless 0.
+  };
+  std::optional<Injection> injection;
+};
+
+// Fails with a message that names the file, the line and the setting. An unknown setting is an error.
+Result<Config> LoadConfig(const std::filesystem::path& path);
+
+// Writes `config` to `path`, and generates those of its key files that do not exist, readable by their owner only.
+Status SaveConfig(const Config& config, const std::filesystem::path& path);
+
+Result<SecretKey> LoadKey(const std::filesystem::path& path);
+
+}  // namespace kaskade

@@ -1,5 +1,0 @@
-find_package(pugixml REQUIRED)
-kaskade_add_module(bench kaskade_client kaskade_history kaskade_testbed pugixml::pugixml)
-if(KASKADE_BUILD_TESTS)
-  target_compile_definitions(bench_test PRIVATE KASKADE_WORKLOAD_DIRECTORY="${PROJECT_SOURCE_DIR}/workloads")
-endif()

@@ -1,0 +1,48 @@
+#include "cli/restore_command.h"
+
+#include "base/status.h"
+#include "cli/object_format.h"
+#include "kaskade/blocking.h"
+#include "map/retained_key.h"
+
+namespace kaskade {
+namespace {
+
+Result<ObjectInfo> FindRetainedValue(Client& client, const ObjectInfo& current) {
+  const ListOptions options{.prefix = MakeRetainedKeyPrefix(current.key, current.version), .limit = 1};
+  const auto page = WaitForCallback<Result<ListPage>>([&](auto done) { client.List(options, done); });
+  KASKADE_RETURN_IF_ERROR(page.status());
+  if (!page->objects.empty()) return page->objects.front();
+  return MakeError(StatusCode::kConditionFailed, "no value is retained for the current version, {}",
+                   FormatVersion(current.version));
+}
+
+}  // namespace
+
+Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, bool is_dry_run) {
+  auto current = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client.Head(key, done); });
+  KASKADE_RETURN_IF_ERROR(current.status());
+  current->key = key;
+  Result<ObjectInfo> retained = FindRetainedValue(client, *current);
+  KASKADE_RETURN_IF_ERROR(retained.status());
+  const std::string retained_key = std::exchange(retained->key, key);
+  if (is_dry_run) return retained;
+
+  const auto download = WaitForCallback<Result<std::shared_ptr<Download>>>(
+      [&](auto done) { client.StartDownload(retained_key, {}, done); });
+  KASKADE_RETURN_IF_ERROR(download.status());
+  const std::shared_ptr<Upload> upload = client.StartUpload(key);
+  while (true) {
+    const auto data = WaitForCallback<Result<Bytes>>([&](auto done) { (*download)->Read(done); });
+    KASKADE_RETURN_IF_ERROR(data.status());
+    if (data->empty()) break;
+    KASKADE_RETURN_IF_ERROR(WaitForCallback<Status>([&](auto done) { upload->Write(*data, done); }));
+  }
+  const PutOptions options{(*download)->GetInfo().metadata, {Condition::Kind::kVersionEquals, current->version}};
+  const auto version = WaitForCallback<Result<Version>>([&](auto done) { upload->Finish(options, done); });
+  KASKADE_RETURN_IF_ERROR(version.status());
+  retained->version = *version;
+  return retained;
+}
+
+}  // namespace kaskade

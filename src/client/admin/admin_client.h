@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/config/config.h"
+#include "kaskade/status.h"
+#include "map/cluster_map.h"
+#include "wire/admin_messages.h"
+#include "wire/monitor_messages.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// A connection to the monitors and nodes with the admin key. It runs its own thread. All methods block and are
+// thread-safe; they retry until `timeout` and then fail with kUnavailable.
+class AdminClient {
+ public:
+  // Runs on the client's thread for each delta or snapshot, in epoch order, after `delta` is applied to `map`. It must
+  // not call the client.
+  using DeltaCallback = std::function<void(const ClusterMap& map, const MapDelta& delta)>;
+
+  // Subscribes to the map at all monitors. Succeeds even if no monitor runs yet.
+  static Result<std::unique_ptr<AdminClient>> Create(const Config& config, DeltaCallback on_delta = {});
+  virtual ~AdminClient() = default;
+
+  // Returns a copy of the map once its epoch is at least `min_epoch`.
+  virtual Result<ClusterMap> WaitForMap(Epoch min_epoch, Duration timeout) = 0;
+
+  // Sends an AdminRequest ({"command": NAME, ...}) to the leading monitor and returns its result.
+  virtual Result<nlohmann::json> CallMonitor(const nlohmann::json& request, Duration timeout) = 0;
+
+  // Sends an InspectRequest for the given groups to each node at once. Nodes that do not answer, or are still
+  // starting, are left out.
+  virtual std::map<NodeId, InspectReply> InspectNodes(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
+                                                      Duration timeout) = 0;
+
+  // Like InspectNodes, with a FenceRequest. Nodes of release 0244dab are left out too.
+  virtual std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
+                                                     Duration timeout) = 0;
+
+  // Returns the error of the last connection to `peer`, unless it has sent a message since.
+  virtual Status GetConnectionStatus(PeerId peer) = 0;
+
+  // Returns what the leading monitor knows now. It lags the nodes by a message, and a failure by its detection.
+  Result<ClusterHealth> GetHealth(Duration timeout);
+
+  // These wait for the state according to reports that every node that is up has sent after the call began.
+  Status WaitUntilServing(Duration timeout);
+  Status WaitUntilClean(Duration timeout);
+  // Returns the health once it meets `predicate`. The error of a timeout describes the last health.
+  Result<ClusterHealth> WaitForHealth(const std::function<bool(const ClusterHealth&)>& predicate, Duration timeout);
+};
+
+}  // namespace kaskade

@@ -1,0 +1,145 @@
+#include "client/admin/loss_assessment.h"
+
+#include <algorithm>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <tuple>
+
+#include "base/status.h"
+#include "map/quorum.h"
+#include "wire/copy_progress.h"
+
+namespace kaskade {
+namespace {
+
+using Replies = std::map<NodeId, InspectReply>;
+using Copies = std::map<NodeId, GroupInspection>;
+
+bool IsDamaged(const GroupInspection& copy) { return copy.lineage == kDamagedLineage; }
+
+// Whether too few voters have a history for `row` ever to peer, although their stores exist (rule O).
+bool LacksHistory(const ClusterMap& remaining, const GroupRow& row, const Copies& copies) {
+  size_t reporter_count = 0;
+  bool is_any_unknown = false;
+  LogPosition best_intact;
+  std::vector<LogPosition> damaged_positions;
+  bool may_source_adopt = false;
+  for (const Member voter : row.voters) {
+    if (!remaining.IsCurrent(voter)) continue;
+    const auto found = copies.find(voter.node);
+    if (found == copies.end() || found->second.row_version.value() < row.lineage) {
+      ++reporter_count;
+      is_any_unknown = true;
+    } else if (const GroupInspection& copy = found->second; copy.lineage == row.lineage) {
+      ++reporter_count;
+      best_intact = std::max(best_intact, copy.last);
+    } else if (!IsDamaged(copy)) {
+      may_source_adopt |= voter == row.lineage_source && row.voters.size() == 2;
+    } else if (copy.last.index != 0 && copy.last.term + 1 >= row.lineage) {
+      damaged_positions.push_back(copy.last);
+    }
+  }
+  if (may_source_adopt && damaged_positions.empty()) return false;
+  for (const LogPosition last : damaged_positions) {
+    if (last.term >= row.lineage && (is_any_unknown || last <= best_intact)) ++reporter_count;
+  }
+  return !IsBlockingSet(reporter_count, row);
+}
+
+// Returns nothing if a blocking set of the voters has the history of `row`.
+std::optional<LostGroup> RankSurvivors(GroupId group, const GroupRow& row, const Copies& copies,
+                                       const Replies& replies) {
+  LostGroup lost{group, row.version};
+  size_t reporter_count = 0;
+  bool has_complete_copy = false;
+  for (const auto& [node, copy] : copies) {
+    const GroupInspection survivor = ExtendToNewestRecord(copy, replies.at(node), row);
+    const bool has_history = copy.last.index > 0 && copy.lineage == row.lineage;
+    if (has_history && Contains(row.voters, copy.member)) ++reporter_count;
+    has_complete_copy |= has_history;
+    if (survivor.last.index > 0) lost.survivors.push_back(survivor);
+  }
+  if (IsBlockingSet(reporter_count, row)) return std::nullopt;
+  // A damaged copy may lack any record, so it yields to a whole log of its lineage, but not to a fragment.
+  std::ranges::stable_sort(lost.survivors, std::greater(), [&](const GroupInspection& copy) {
+    const bool is_current = copy.last.term + 1 >= row.lineage || copy.last.term == 0;
+    const Epoch lineage = IsDamaged(copy) ? (is_current ? row.lineage : 0) : copy.lineage;
+    return std::tuple(!IsDamaged(copy) || !has_complete_copy, lineage, copy.last, !IsDamaged(copy),
+                      ~copy.missing_count);
+  });
+  if (lost.survivors.empty()) return lost;
+  const GroupInspection& best = lost.survivors[0];
+  lost.is_damaged = IsDamaged(best);
+  lost.has_surviving_voter = Contains(row.voters, best.member) && (reporter_count > 0 || lost.is_damaged);
+  lost.is_partial = !lost.is_damaged && best.last != copies.at(best.member.node).last;
+  lost.has_newer_damaged_copy = std::ranges::any_of(
+      lost.survivors, [&](const GroupInspection& copy) { return IsDamaged(copy) && copy.last > best.last; });
+  return lost;
+}
+
+}  // namespace
+
+Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
+                                  Duration timeout) {
+  LossAssessment assessment{.epoch = map.epoch};
+  ClusterMap remaining{.nodes = map.nodes};
+  for (const NodeId node : lost_nodes) {
+    if (map.GetNode(node).up) return MakeError(StatusCode::kConditionFailed, "node {} is up, so it is not lost", node);
+    assessment.lost_members.push_back(map.GetMember(node));
+    ++remaining.nodes[node].generation;
+  }
+  // The map does not show damage, so every group is inspected.
+  std::map<NodeId, std::vector<GroupId>> groups_by_node;
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    for (const NodeId node : ListMemberNodes(map.groups[group])) {
+      if (map.GetNode(node).up) groups_by_node[node].push_back(group);
+    }
+  }
+  const Replies replies = client.InspectNodes(groups_by_node, timeout);
+  std::map<GroupId, Copies> copies_by_group;
+  for (const auto& [node, reply] : replies) {
+    for (const GroupInspection& copy : reply.groups) copies_by_group[copy.group][node] = copy;
+  }
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    const GroupRow& row = map.groups[group];
+    const Copies& copies = copies_by_group[group];
+    const bool has_stores = remaining.CanEverPeer(row) && !remaining.HasLostLineageSource(row);
+    if (has_stores && !LacksHistory(remaining, row, copies)) continue;
+    for (const NodeId node : ListMemberNodes(row)) {
+      if (Contains(lost_nodes, node) || replies.contains(node)) continue;
+      if (map.GetNode(node).up) {
+        return MakeError(StatusCode::kUnavailable, "node {} does not answer, or is still starting; try again", node);
+      }
+      return MakeError(StatusCode::kConditionFailed,
+                       "node {} is down and may hold the best copy of group {}; start it, or declare it lost too", node,
+                       group);
+    }
+    if (std::optional<LostGroup> lost = RankSurvivors(group, row, copies, replies)) {
+      lost->lacks_history = has_stores;
+      assessment.groups.push_back(*std::move(lost));
+    }
+  }
+  return assessment;
+}
+
+nlohmann::json MakeDeclareLostRequest(const LossAssessment& assessment) {
+  const nlohmann::json empty = nlohmann::json::array();
+  nlohmann::json request = {{"command", "declare-lost"}, {"nodes", empty}, {"generations", empty}, {"groups", empty}};
+  request["epoch"] = assessment.epoch;
+  for (const Member member : assessment.lost_members) {
+    request["nodes"].push_back(member.node);
+    request["generations"].push_back(member.generation);
+  }
+  for (const LostGroup& lost : assessment.groups) {
+    nlohmann::json survivors = empty;
+    for (const GroupInspection& copy : lost.survivors) survivors.push_back(copy.member.node);
+    request["groups"].push_back({{"group", lost.group},
+                                 {"row_version", lost.row_version.value()},
+                                 {"survivors", survivors},
+                                 {"lacks_history", lost.lacks_history}});
+  }
+  return request;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "client/client_context.h"
+
+namespace kaskade {
+
+// How uploads and downloads tell a failed node from a slow link. A chunk may wait long for a disk or a link, so only
+// pings show a failure early, and only if another node answers its ping in time.
+class TransferOperation : public ClientOperation {
+ protected:
+  TransferOperation(ClientContext& context, GroupId group) : ClientOperation(context, kNever), group_(group) {}
+
+  const GroupRow& GetRow() const { return context_.map.groups[group_]; }
+  RequestHeader MakeHeader(uint64_t tag) const {
+    return {.tag = tag, .group = group_, .row_version = GetRow().version};
+  }
+
+  // Returns whether to call PingNode now for a reply that has been awaited since `wait_time`. The pauses grow.
+  bool IsPingDue(TimePoint wait_time);
+  void PingNode(NodeId node);
+  // Returns whether `node` has missed the timeout of a ping or of another request, and has Advance called when it does.
+  bool HasNodeFailed(NodeId node);
+  // Whether `node` has answered its latest ping in time. A ping that is still on its way does not count.
+  bool IsResponsive(NodeId node) const;
+
+  // Call for each reply that makes progress, with the time since which it was awaited.
+  void RecordChunkTime(TimePoint wait_time);
+  // Returns how long a node that answers pings may make no progress. It grows with the time that chunks take.
+  Duration GetLagTimeout() const {
+    return context_.options.lag_timeout +
+           2 * std::max({chunk_time_, context_.GetTransferWindow(RequestKind::kRead).GetQueueingDelay(),
+                         context_.GetTransferWindow(RequestKind::kWrite).GetQueueingDelay()});
+  }
+
+  GroupId group_;
+
+ private:
+  TimePoint next_ping_time_ = TimePoint::min();
+  Duration chunk_time_{};
+};
+
+}  // namespace kaskade

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "consensus/replica.h"
+#include "consensus/takeover.h"
+#include "recovery/catch_up.h"
+
+namespace kaskade {
+
+// The role of every member but the primary during one term: reports (rule P), appends (rule W) and catch-up (rule C).
+class Follower {
+ public:
+  explicit Follower(Replica& replica);
+
+  void HandleAppend(Append& append);
+  void HandleAdmission(const Admission& admission);
+  void HandleEpochRequest(const EpochRequest& request);
+  void HandleReportRequest(const ReportRequest& request);
+  void HandleCatchUpReply(const CatchUpReply& reply, const PackedPayloads& payloads = {});
+  // Sends the log tail to the other replicas, once for each last entry. Requires: MayAnswerReads().
+  void RelayTail();
+  // Rule T. See Takeover::FindSuccessor.
+  std::optional<Member> FindSuccessor() const;
+  // Calls Takeover::ReplacePrimary if FindSuccessor names `successor`.
+  void ReplacePrimary(NodeId successor);
+  void HandleLostOffer(const Offer& offer) { takeover_.HandleLostOffer(offer); }
+  // Repeats what the primary may have missed.
+  void Sweep();
+  TimePoint Poll();
+
+  // Rule R. A restarted member first regains the entries that a rollback may have removed (rule O).
+  bool MayAnswerReads() const { return FollowsPrimary() && replica_.HasCaughtUp(); }
+  bool IsCatchingUp() const { return catch_up_.has_value(); }
+  std::string Describe() const;
+
+ private:
+  // Whether the log is a prefix of the primary's, and the member has seen the primary's pending mark.
+  bool FollowsPrimary() const { return accepted_append_ && GetTerm(replica_.log.last()) == replica_.row().term; }
+  // Rule O. Returns whether the member may follow this term, and otherwise asks the sender of `append` to admit it.
+  bool RequireAdmission(const Append& append);
+  void CheckCaughtUp();
+  // Rules V and E: the mark holds at once, and is acknowledged when the disk has the epoch of the row.
+  void AcceptMark(const VoterSet& pending_voters);
+  RowVersion GetMarkedRowVersion() const;
+  bool IsBoundByPromise() const;
+  void HandleRelayedAppend(Append& append);
+  // Removes the entries that the disk cannot take now. Returns whether there were none.
+  bool FitEntriesToDisk(Append& append) const;
+  bool CanStorePayloads() const;
+  LogIndex GetDurableMatchedIndex() const;
+  void SendReply(AppendReply::State state, LogIndex rejected_index = 0);
+  TimePoint PollTerm();
+  TimePoint PollReport();
+
+  Replica& replica_;
+  Incarnation primary_incarnation_ = 0;  // Set by the first append of the term.
+  // Set once the member may follow this term. No earlier incarnation has acknowledged an entry of it after this index.
+  std::optional<LogIndex> catch_up_index_;
+  bool accepted_append_ = false;
+  bool paused_ = false;  // Entries were dropped for lack of disk throughput or space.
+  bool reply_due_ = false;
+  LogIndex matched_index_ = 0;
+  LogIndex relayed_index_ = 0;
+  uint64_t confirmation_ = 0;
+  AppendReply last_reply_;
+  TimePoint append_time_;
+  TimePoint next_report_time_;
+  std::optional<ReportRequest> report_request_;  // Not yet answered.
+  HeapOptional<EpochRequest> epoch_request_;     // Likewise.
+  std::optional<CatchUp> catch_up_;
+  Takeover takeover_{replica_};
+};
+
+}  // namespace kaskade

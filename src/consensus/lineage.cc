@@ -1,0 +1,92 @@
+#include "consensus/lineage.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+
+std::optional<LogPosition> FindRecordPastLog(const Replica& replica) {
+  std::optional<LogPosition> newest;
+  // The step doubles while there are records, and halves when there are none.
+  for (LogIndex step = 1; step != 0;) {
+    const LogIndex after_index = newest.value_or(replica.log.last()).index + step - 1;
+    const std::vector<ObjectRecord> records = replica.context.store.ScanByIndex(replica.group, after_index, 1);
+    if (!records.empty()) newest = records.front().position;
+    step = records.empty() ? step / 2 : step * 2;
+  }
+  return newest;
+}
+
+bool IsLineageKnownUnstarted(const Replica& replica) {
+  const VoterSet& voters = replica.row().voters;
+  const auto may_return = [&](Member voter) { return replica.MayReturn(voter); };
+  return replica.IsTrusted() || (voters.size() == 2 && !std::ranges::all_of(voters, may_return));
+}
+
+bool ProvesLineageUnstarted(const GroupRow& row, const Report& report) {
+  const Member sender = report.header.sender;
+  return row.voters.size() == 2 && Contains(row.voters, sender) && sender != row.lineage_source &&
+         !report.has_history && report.last.term + 1 < row.lineage;
+}
+
+namespace {
+
+bool MustAdoptLineage(const Replica& replica, bool is_known_unstarted) {
+  const GroupRow& row = replica.row();
+  if (replica.HasHistory() || row.lineage_source != replica.context.self || !replica.IsVoter()) return false;
+  // This process has run since before the lineage, so it would remember an adoption.
+  if (replica.context.incarnation.value() <= row.lineage || KASKADE_PLANTED_BUG("adopt_lineage_again")) return true;
+  return replica.log.lineage() != kDamagedLineage && is_known_unstarted;
+}
+
+LogIndex FindHighestIndex(const Replica& replica) {
+  return FindRecordPastLog(replica).value_or(replica.log.last()).index;
+}
+
+void AdoptLineage(Replica& replica) {
+  GroupLog& log = replica.log;
+  KASKADE_COVER("group: start a new lineage");
+  log.CommitThrough(log.last().index);
+  GroupSnapshot snapshot = log.MakeSnapshot(/*with_results=*/true);
+  // Just below the first term of the lineage, and above every term before it.
+  snapshot.applied = {replica.row().lineage - 1, FindHighestIndex(replica) + 1};
+  snapshot.lineage = replica.row().lineage;
+  // Requests in the lost part of the log may be retried, and their outcome is unknown.
+  snapshot.result_horizon_unix_us = std::max(snapshot.result_horizon_unix_us, replica.context.clock.unix_us);
+  // A write in the surviving part has one copy at most, so a retry of it must not be acknowledged either.
+  for (RequestResult& result : snapshot.results) {
+    if (result.result == StatusCode::kOk && !KASKADE_PLANTED_BUG("acknowledge_across_lineages")) {
+      result.result = StatusCode::kOutcomeUnknown;
+    }
+  }
+  log.InstallSnapshot(snapshot);
+  replica.ClearAcknowledgement();
+  replica.RequireSync();
+}
+
+// An unfinished catch-up may have left records past the log, so the copy is a record after those, and no entry.
+void InstallRetainedValue(Replica& replica, LogEntry copy) {
+  copy.record.position = {replica.row().lineage - 1, FindHighestIndex(replica) + 1};
+  replica.context.store.InstallObject(replica.group, copy.record, /*replace_newer=*/false,
+                                      copy.payload.value_or(Bytes()));
+}
+
+}  // namespace
+
+bool LineageAdopter::Poll(bool is_known_unstarted) {
+  const Epoch lineage = replica_.row().lineage;
+  const bool is_pending = retainer_ && pending_lineage_ == lineage;
+  if (!MustAdoptLineage(replica_, is_known_unstarted || is_pending)) return true;
+  if (!is_pending) {
+    retainer_ = std::make_unique<ValueRetainer>(
+        replica_, [this](LogEntry copy) { InstallRetainedValue(replica_, std::move(copy)); });
+  }
+  pending_lineage_ = lineage;
+  if (!retainer_->Poll(BlobRisk::kAll)) return false;
+  retainer_.reset();
+  AdoptLineage(replica_);
+  return true;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "consensus/replica.h"
+#include "objects/value_retainer.h"
+
+namespace kaskade {
+
+// Returns the position of the newest record, if an unfinished catch-up has left it past the end of the log.
+std::optional<LogPosition> FindRecordPastLog(const Replica& replica);
+
+// Whether the source `replica` has an intact disk, or the only other voter is destroyed.
+bool IsLineageKnownUnstarted(const Replica& replica);
+
+// Whether `report` shows that no other voter than the source has copied the lineage of `row`.
+bool ProvesLineageUnstarted(const GroupRow& row, const Report& report);
+
+// Rule X: all that the source holds becomes the committed start of the lineage that its row names.
+class LineageAdopter {
+ public:
+  explicit LineageAdopter(Replica& replica) : replica_(replica) {}
+
+  // Adopts the lineage if the replica is its source and has yet to start it. A row names its source for ever, and one
+  // that has restarted may have lost a started lineage to damage or a rollback. So it needs `is_known_unstarted`.
+  // Returns false while it retains the values that damaged entries would replace. Until then, call it periodically.
+  bool Poll(bool is_known_unstarted);
+
+ private:
+  Replica& replica_;
+  Epoch pending_lineage_ = 0;  // The lineage for which `retainer_` runs.
+  std::unique_ptr<ValueRetainer> retainer_;
+};
+
+}  // namespace kaskade

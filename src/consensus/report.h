@@ -1,0 +1,10 @@
+#pragma once
+
+#include "consensus/replica.h"
+
+namespace kaskade {
+
+// Rule P. Returns the state of `replica` for the sender of `request`, with the tail that it asks for.
+Report MakeReport(const Replica& replica, const ReportRequest& request);
+
+}  // namespace kaskade

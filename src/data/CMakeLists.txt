@@ -1,1 +1,0 @@
-kaskade_add_module(data kaskade_group TEST_DEPENDS kaskade_memory_store)

@@ -1,8 +1,0 @@
-# RocksDB only reads the index of disk format 1. Linking it statically saves each node the relocation of the library.
-find_library(ROCKSDB_ARCHIVE librocksdb.a REQUIRED)
-kaskade_add_module(disk_store kaskade_store ${ROCKSDB_ARCHIVE} snappy z bz2 lz4 zstd TEST_DEPENDS kaskade_memory_store)
-if(KASKADE_BUILD_TESTS)
-  file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/testdata/aged-stores.tar.xz)
-  target_compile_definitions(disk_store_test PRIVATE KASKADE_TEST_DATA_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/testdata"
-    KASKADE_AGED_STORES_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
-endif()

@@ -1,0 +1,101 @@
+#pragma once
+
+// Bounds the memory of a gateway's connections and requests (journal/s3-memory.md).
+
+#include <array>
+#include <coroutine>
+#include <list>
+#include <mutex>
+
+#include "base/clock.h"
+#include "gateway/task.h"
+
+namespace kaskade::gateway {
+
+// Each has its own share of the budget and its own queue, so that none waits behind another.
+enum class MemoryClass : uint8_t { kConnection, kSmall, kListing, kBulk };
+
+inline constexpr size_t kMaxSmallReservation = size_t{256} * 1024;
+
+inline MemoryClass ClassifyReservation(size_t size) {
+  return size <= kMaxSmallReservation ? MemoryClass::kSmall : MemoryClass::kBulk;
+}
+
+// Thread-safe. A class that uses nothing admits one reservation of any size.
+class MemoryBudget {
+ public:
+  struct Usage {
+    size_t budget_size = 0;
+    size_t reserved_size = 0;
+    size_t waiter_count = 0;
+  };
+
+  explicit MemoryBudget(size_t size) : size_(size) {}
+
+  void SetSize(size_t size);
+  Usage GetUsage() const;
+
+ private:
+  friend class MemoryReservation;
+
+  struct Waiter {
+    size_t size = 0;
+    Executor* executor = nullptr;
+    std::coroutine_handle<> coroutine;  // Null once the memory is granted.
+  };
+
+  struct Pool {
+    size_t reserved_size = 0;
+    std::list<Waiter*> waiters;
+    TimePoint latest_success_start;  // The latest time at which a request that has succeeded got its memory.
+  };
+
+  // These require that `mutex_` is locked.
+  Pool& GetPool(MemoryClass memory_class) { return pools_.at(static_cast<size_t>(memory_class)); }
+  size_t GetShare(MemoryClass memory_class) const;
+  bool TryTake(MemoryClass memory_class, size_t size);
+  void GrantWaiters(MemoryClass memory_class);
+
+  mutable std::mutex mutex_;
+  size_t size_;
+  std::array<Pool, 4> pools_;
+};
+
+// What one connection or request may use. It holds nothing while it waits, so waits cannot deadlock. Not thread-safe.
+class MemoryReservation {
+ public:
+  // Without `budget`, every call succeeds.
+  explicit MemoryReservation(MemoryBudget* budget = nullptr) : budget_(budget) {}
+  MemoryReservation(const MemoryReservation&) = delete;
+  MemoryReservation& operator=(const MemoryReservation&) = delete;
+  ~MemoryReservation() { Release(); }
+
+  // Raises the reservation to `size`, unless that needs a wait. After a failure the caller holds nothing.
+  bool TryReserve(MemoryClass memory_class, size_t size, TimePoint now);
+  // Like TryReserve, but waits in turn. Throws SlowDown if the task's scope is cancelled first.
+  Task<> Reserve(MemoryClass memory_class, size_t size, Executor& executor);
+  void Release();
+
+  // Call when the request has succeeded.
+  void RecordSuccess() { has_succeeded_ = true; }
+  // Whether its class is nearly exhausted, and a request that got its memory after `time` has already succeeded.
+  bool IsScarceAndOvertaken(TimePoint time) const;
+  bool HasWaiters(MemoryClass memory_class) const;
+
+ private:
+  class Wait;
+
+  MemoryBudget* const budget_;
+  MemoryClass class_ = MemoryClass::kSmall;
+  size_t size_ = 0;
+  TimePoint start_time_;
+  bool has_succeeded_ = false;
+};
+
+// Raises the reservation of the task's RequestScope, if it has one, to `size`.
+Task<> ReserveMemory(Executor& executor, MemoryClass memory_class, size_t size);
+inline Task<> ReserveMemory(Executor& executor, size_t size) {
+  return ReserveMemory(executor, ClassifyReservation(size), size);
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,114 @@
+// The program that `kaskade gateway` and `kaskade gateway-key` run.
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "base/config/s3_credentials.h"
+#include "base/log.h"
+#include "cli/command.h"
+#include "gateway/gateway.h"
+
+// Options of jemalloc. Payloads move between threads, and each arena keeps freed ones. Retained address space would
+// count toward RLIMIT_AS.
+extern "C" {
+const char* malloc_conf = "narenas:4,retain:false";
+}
+
+namespace kaskade {
+namespace {
+
+Result<std::string> GetCredentialsPath(const CommandLine& command_line, const std::string& option) {
+  if (!option.empty()) return option;
+  const Result<std::string> config_path = command_line.GetConfigPath();
+  if (!config_path.ok()) return config_path.status();
+  return std::filesystem::path(*config_path).replace_filename("s3.keys").string();
+}
+
+void AddS3CredentialsOption(CLI::App& command, std::string& path) {
+  command.add_option("--credentials", path, "The file of S3 keys (default: s3.keys beside the configuration)");
+}
+
+void AddSecondsOption(CLI::App& command, const std::string& name, std::chrono::seconds& value,
+                      const std::string& description) {
+  command
+      .add_option_function<int64_t>(
+          name, [&value](int64_t seconds) { value = std::chrono::seconds(seconds); }, description)
+      ->check(CLI::Range(int64_t{1}, int64_t{365} * 24 * 3600))
+      ->default_str(std::to_string(value.count()));
+}
+
+Status ServeS3(const CommandLine& command_line, gateway::GatewayOptions options) {
+  const Result<std::string> config_path = command_line.GetConfigPath();
+  if (!config_path.ok()) return config_path.status();
+  options.credentials_file = *GetCredentialsPath(command_line, options.credentials_file);
+  options.config_path = *config_path;
+  SetUpLogging("gateway");
+  return gateway::RunGateway(options);
+}
+
+void AddServeCommand(CommandLine& command_line) {
+  const auto options = std::make_shared<gateway::GatewayOptions>();
+  gateway::HttpServerOptions& server = options->server;
+  server.address = "127.0.0.1:9000";
+  CLI::App& command = command_line.AddCommand(command_line.GetRoot(), "gateway", "Serve the S3 API",
+                                              [&command_line, options] { return ServeS3(command_line, *options); });
+  command.add_option("--listen", server.address, "HOST:PORT to serve on")->capture_default_str();
+  AddS3CredentialsOption(command, options->credentials_file);
+  CLI::Option* certificate =
+      command.add_option("--tls-certificate", server.certificate_file, "Serve HTTPS with this PEM certificate chain");
+  CLI::Option* private_key = command.add_option("--tls-key", server.private_key_file, "The certificate's PEM key");
+  certificate->check(CLI::ExistingFile)->needs(private_key);
+  private_key->check(CLI::ExistingFile)->needs(certificate);
+  command.add_option("--domain", options->domains, "Take the bucket from a Host of the form BUCKET.DOMAIN");
+  command
+      .add_option("--threads", options->thread_count,
+                  "Threads that serve requests (default: one for each core, at most 16)")
+      ->check(CLI::Range(1, 256));
+  command
+      .add_option_function<size_t>(
+          "--memory-budget-mib", [options](size_t size) { options->memory_budget_size = size << 20; },
+          "Memory for connections and requests (default: a third of the process's limit)")
+      ->check(CLI::Range(16, 1 << 24));
+  command.add_option("--max-connections", server.max_connections, "Further connections are answered with SlowDown")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
+  command.add_option("--metrics-address", options->metrics_address, "HOST:PORT for Prometheus metrics");
+  AddSecondsOption(command, "--stall-timeout-s", server.stall_timeout, "Close a connection that stalls this long");
+  AddSecondsOption(command, "--request-timeout-s", server.request_timeout,
+                   "Fail a request that waits this long for the cluster without moving a payload");
+  AddSecondsOption(command, "--upload-lifetime-s", options->sweep.upload_lifetime,
+                   "Abort multipart uploads that are unfinished this long after their creation");
+  AddSecondsOption(command, "--reader-grace-period-s", options->sweep.reader_grace_period,
+                   "Keep the parts of a replaced or deleted object this long, for downloads in progress");
+  AddSecondsOption(command, "--sweep-interval-s", options->sweep.interval, "Time between passes that reclaim parts");
+}
+
+void AddKeyCommand(CommandLine& command_line) {
+  struct Options {
+    std::string credentials_file;
+    bool read_only = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = command_line.AddCommand(
+      command_line.GetRoot(), "gateway-key", "Add an S3 key and print it", [&command_line, options]() -> Status {
+        const Result<std::string> path = GetCredentialsPath(command_line, options->credentials_file);
+        if (!path.ok()) return path.status();
+        const auto key = AddS3Credential(*path, options->read_only);
+        if (!key.ok()) return key.status();
+        fmt::print("AWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n", key->first, key->second);
+        return {};
+      });
+  AddS3CredentialsOption(command, options->credentials_file);
+  command.add_flag("--read-only", options->read_only, "The key can only read and list");
+}
+
+}  // namespace
+}  // namespace kaskade
+
+int main(int argc, char** argv) {
+  kaskade::CommandLine command_line;
+  kaskade::AddServeCommand(command_line);
+  kaskade::AddKeyCommand(command_line);
+  return command_line.Run(argc, argv);
+}

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <exception>
+#include <memory>
+
+#include "gateway/storage.h"
+
+namespace kaskade::gateway {
+
+// Runs tasks concurrently for one coroutine, which need not wait for all of them: a task for an unavailable group
+// continues in the background. So a task must own its arguments and results, and whatever else it uses must outlive the
+// client. Not thread-safe.
+class TaskGroup {
+ public:
+  explicit TaskGroup(Storage& storage) : storage_(storage), state_(std::make_shared<State>()) {}
+
+  void Start(Task<> task);
+  // Replaces the previous timeout.
+  void SetTimeout(Duration timeout);
+
+  size_t GetRunningCount() const { return state_->running_count; }
+  bool HasTimedOut() const { return state_->timed_out; }
+  // Throws the exception of the task that failed last, if any.
+  void RethrowFailure() const;
+
+  // Waits until a task ends or the timeout passes. Requires: one of these is still to happen.
+  Task<> WaitForEvent();
+  // Waits until `count` tasks have succeeded or the timeout has passed. Throws once too many have failed.
+  Task<> WaitForSuccesses(size_t count);
+
+ private:
+  struct State {
+    void ResumeWaiter();
+
+    size_t running_count = 0;
+    size_t success_count = 0;
+    std::exception_ptr failure;
+    uint64_t timeout_number = 0;
+    bool timed_out = false;
+    std::coroutine_handle<> waiter;
+  };
+
+  static Task<> RunTask(std::shared_ptr<State> state, Task<> task);
+  static Task<> ExpireTimeout(Executor& executor, std::shared_ptr<State> state, uint64_t timeout_number);
+
+  Storage& storage_;
+  std::shared_ptr<State> state_;
+};
+
+// For work that the sweeper repeats: waits for `task` for at most `timeout`, and ignores its failure.
+Task<> RunOptionalTask(Storage& storage, Task<> task, Duration timeout);
+
+}  // namespace kaskade::gateway

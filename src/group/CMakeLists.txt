@@ -1,1 +1,0 @@
-kaskade_add_module(group kaskade_store kaskade_wire)

@@ -1,0 +1,20 @@
+#pragma once
+
+// What a map from another process must satisfy before any of its numbers is used as an index or a size.
+
+#include "map/cluster_map.h"
+
+namespace kaskade {
+
+inline constexpr NodeId kMaxNodeCount = 65536;
+// Epochs, log indexes and timestamps are below this, so that sums of them cannot overflow.
+inline constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
+
+// Whether the epochs of `row` are below kMaxCounter, its node IDs are below `node_count`, and its primary is one of at
+// least 2 distinct voters.
+bool IsValidRow(const GroupRow& row, size_t node_count = kMaxNodeCount);
+
+// Whether `delta` has valid node IDs and rows, leaves no group of `map` without a row, and removes no group.
+bool IsValidDelta(const ClusterMap& map, const MapDelta& delta);
+
+}  // namespace kaskade

@@ -1,0 +1,36 @@
+#include "map/retained_key.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "base/checksum.h"
+
+namespace kaskade {
+
+std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position) {
+  return fmt::format("{}{}/{}/{:016x}/", kRetainedKeyPrefix, position.index, position.term, HashKey(key));
+}
+
+std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position) {
+  const std::string prefix = MakeRetainedKeyPrefix(key, position);
+  const GroupId group = map.GetGroupOfKey(key);
+  for (uint64_t suffix = 0;; ++suffix) {
+    std::string candidate = prefix + std::to_string(suffix);
+    if (map.GetGroupOfKey(candidate) == group) return candidate;
+  }
+}
+
+std::string MakeReleasedBlobKey(RequestId blob) {
+  return fmt::format("{}released/{:x}.{:x}", kRetainedKeyPrefix, blob.client, blob.sequence);
+}
+
+std::optional<LogIndex> ParseRetainedKeyIndex(std::string_view retained_key) {
+  if (!IsRetainedKey(retained_key)) return std::nullopt;
+  LogIndex index = 0;
+  const auto [end, error] = std::from_chars(retained_key.data() + kRetainedKeyPrefix.size(),
+                                            retained_key.data() + retained_key.size(), index);
+  return error == std::errc() && index != 0 ? std::optional(index) : std::nullopt;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,27 @@
+#pragma once
+
+// Rule O: the keys under which a group retains the value that a write without a surviving payload has replaced.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "map/cluster_map.h"
+
+namespace kaskade {
+
+// Clients may read and delete keys with this prefix. They cannot write them, and list them only by the whole prefix.
+inline constexpr std::string_view kRetainedKeyPrefix = "\xff\xffkaskade-retained/";
+
+inline bool IsRetainedKey(std::string_view key) { return key.starts_with(kRetainedKeyPrefix); }
+
+// Returns the start of the key that retains what version `position` of `key` has replaced.
+std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position);
+// Returns that whole key, which is in the group of `key`.
+std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position);
+// Rule L. Returns the key whose tombstone shows that the unused `blob` was released. No client reads it.
+std::string MakeReleasedBlobKey(RequestId blob);
+// Returns the index of the `position` that `retained_key` was made from, or nothing if it is malformed.
+std::optional<LogIndex> ParseRetainedKeyIndex(std::string_view retained_key);
+
+}  // namespace kaskade

@@ -1,0 +1,65 @@
+#include "monitor/former_stores.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+namespace {
+
+bool NamesMember(const GroupRow& row, Member member) {
+  return Contains(row.voters, member) || Contains(row.past_members, member);
+}
+
+bool IsNamedInAnyRow(const EpochBuilder& builder, Member member) {
+  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+    if (NamesMember(builder.GetRow(group), member)) return true;
+  }
+  return false;
+}
+
+void ReplaceMember(EpochBuilder& builder, GroupId group, Member former, Member current) {
+  GroupRow& row = builder.EditRow(group);
+  std::ranges::replace(row.past_members, former, current);
+  if (!Contains(row.voters, former)) return;
+  KASKADE_COVER("monitor: a returned store is a voter again");
+  std::ranges::replace(row.voters, former, current);
+  if (row.lineage_source == former) row.lineage_source = current;
+  builder.StartTerm(group, row.primary == former ? current : row.primary);
+}
+
+}  // namespace
+
+void RecordFormerStore(EpochBuilder& builder, NodeId node, Sequence sequence) {
+  NodeLedger& ledger = builder.EditLedger(node);
+  ledger.former_stores.push_back({ledger.store_id, builder.GetNode(node).generation, ledger.boot_count, sequence});
+  const std::vector<FormerStore> stores = ledger.former_stores;
+  // A store that has had several generations is checked for a rollback against the latest, even if no row names that.
+  std::erase_if(ledger.former_stores, [&](const FormerStore& store) {
+    return std::ranges::none_of(stores, [&](const FormerStore& other) {
+      return other.store_id == store.store_id && IsNamedInAnyRow(builder, {node, other.generation});
+    });
+  });
+}
+
+void ReinstateReturnedStores(EpochBuilder& builder) {
+  if (KASKADE_PLANTED_BUG("forget_former_stores")) return;
+  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
+    NodeLedger& ledger = builder.EditLedger(node);
+    std::erase_if(ledger.former_stores, [&](const FormerStore& store) {
+      if (store.store_id != ledger.store_id) return false;
+      const Member former{node, store.generation};
+      const Member current = builder.GetMember(node);
+      const std::set<GroupId> held_groups = ListHeldGroups(builder.GetLedgers());
+      for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+        const GroupRow& row = builder.GetRow(group);
+        if (NamesMember(row, former) && !Contains(row.voters, current) && !held_groups.contains(group)) {
+          ReplaceMember(builder, group, former, current);
+        }
+      }
+      return !IsNamedInAnyRow(builder, former);
+    });
+  }
+}
+
+}  // namespace kaskade

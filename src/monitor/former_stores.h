@@ -1,0 +1,17 @@
+#pragma once
+
+// Rule O: a store that its node has left, such as a disk that was not mounted, keeps its memberships for its return.
+
+#include "monitor/epoch_builder.h"
+
+namespace kaskade {
+
+// Remembers the current store of `node`, whose highest durable sequence seen is `sequence`, and forgets the former
+// stores that no row names. Call it before the node gets its next generation.
+void RecordFormerStore(EpochBuilder& builder, NodeId node, Sequence sequence);
+
+// In each row that names an earlier generation of a node's current store, replaces that generation with the current
+// one. A held group keeps its row, and gets the replacement in the epoch that releases it.
+void ReinstateReturnedStores(EpochBuilder& builder);
+
+}  // namespace kaskade

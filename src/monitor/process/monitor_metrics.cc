@@ -1,0 +1,55 @@
+#include "monitor/process/monitor_metrics.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace kaskade {
+
+void WriteMonitorMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsWriter& writer) {
+  const ClusterHealth health = monitor.GetHealth();
+  const auto add_gauge = [&](const char* name, const char* help, uint64_t value, const MetricLabels& labels = {}) {
+    writer.AddGauge(fmt::format("kaskade_monitor_{}", name), help, static_cast<double>(value), labels);
+  };
+  add_gauge("leader", "1 if this monitor leads.", monitor.IsLeader() ? 1 : 0);
+  add_gauge("epoch", "The newest epoch of the cluster map that this monitor has.", health.epoch);
+  add_gauge("map_store_ok", "1 if etcd accepts writes and holds the newest epoch.", health.is_map_store_ok ? 1 : 0);
+  const MapStoreState store_state = monitor.GetMapStoreHealth().state;
+  for (size_t index = 0; index < kMapStoreStateNames.size(); ++index) {
+    add_gauge("map_store", "1 for the current state of etcd.", static_cast<size_t>(store_state) == index ? 1 : 0,
+              {{"state", kMapStoreStateNames.at(index)}});
+  }
+  const auto add_nodes = [&](const char* state, size_t count) {
+    add_gauge("nodes", "Nodes by state. Slow, full and out nodes are also up or down.", count, {{"state", state}});
+  };
+  const std::vector<NodeRecord>& nodes = monitor.GetMap().nodes;
+  add_nodes("up", health.up_node_count);
+  add_nodes("down", health.node_count - health.up_node_count);
+  add_nodes("slow", std::ranges::count_if(nodes, &NodeRecord::slow));
+  add_nodes("full", std::ranges::count_if(nodes, &NodeRecord::full));
+  add_nodes("out", health.node_count - std::ranges::count_if(nodes, &NodeRecord::in));
+  const auto add_groups = [&](const char* state, size_t count) {
+    add_gauge("groups", "Groups by state.", count, {{"state", state}});
+  };
+  add_groups("clean", health.clean_group_count);
+  add_groups("degraded", health.serving_group_count - health.clean_group_count);
+  add_groups("unavailable", health.group_count - health.serving_group_count);
+  add_gauge("held_groups", "Groups that cannot fail over until a node confirms that etcd has lost no epoch.",
+            monitor.GetState().held_groups.size());
+  std::map<NodeId, std::vector<GroupId>> waiting_groups = monitor.ListGroupsByAwaitedNode();
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].address.empty()) continue;
+    std::set<GroupId> groups(waiting_groups[node].begin(), waiting_groups[node].end());
+    for (const GroupId group : monitor.GetState().GetLedger(node).held_groups) groups.insert(group);
+    add_gauge("waiting_groups", "Groups that wait or are held until this node returns, or trust-disks runs.",
+              groups.size(), {{"node", std::to_string(node)}});
+  }
+  add_gauge("missing_objects", "Payloads that live members lack.", health.missing_count);
+  add_gauge("displaced_primaries", "Groups not led by their preferred primary.", health.handoff_count);
+  writer.AddHistogram("kaskade_monitor_commit_seconds", "Time of a compare-and-swap in etcd.",
+                      store.GetCommitSeconds());
+  writer.AddCounter("kaskade_monitor_failed_commits_total", "Commits that failed or whose outcome was unknown.",
+                    static_cast<double>(store.GetFailedCommitCount()));
+}
+
+}  // namespace kaskade

@@ -1,0 +1,100 @@
+#include "monitor/process/monitor_process.h"
+
+#include <csignal>
+#include <memory>
+#include <random>
+
+#include "base/log.h"
+#include "base/service_manager.h"
+#include "base/status.h"
+#include "monitor/monitor.h"
+#include "monitor/process/etcd_epoch_store.h"
+#include "monitor/process/map_backup.h"
+#include "monitor/process/monitor_metrics.h"
+#include "net/address_check.h"
+#include "net/injection.h"
+#include "net/metrics/metrics_endpoint.h"
+#include "net/transport.h"
+
+namespace kaskade {
+namespace {
+
+Status ValidateSettings(const Config& config, const MonitorProcessOptions& options) {
+  const auto refuse = [](const std::string& message) { return Status(StatusCode::kInvalidArgument, message); };
+  if (options.index >= config.monitors.size()) {
+    return refuse(
+        fmt::format("--index is {}, but the configuration has {} monitors", options.index, config.monitors.size()));
+  }
+  if (config.etcd.endpoints.empty()) return refuse("a monitor needs the setting etcd.endpoints");
+  if (config.group_count == 0) return refuse("a monitor needs the setting group_count");
+  if (config.initial_node_count < kReplicaCount) return refuse("initial_node_count must be at least 3");
+  return {};
+}
+
+MonitorOptions MakeMonitorOptions(const Config& config, uint32_t index) {
+  const Config::Injection injection = config.injection.value_or(Config::Injection());
+  MonitorOptions options{.index = index,
+                         .monitor_count = static_cast<uint32_t>(config.monitors.size()),
+                         .group_count = config.group_count,
+                         .initial_node_count = config.initial_node_count,
+                         .initial_settings = {.serial_steps = injection.serial_steps},
+                         .seed = std::random_device()(),
+                         .uses_takeovers = config.takeover,
+                         .stand_in_voters = config.stand_in_voters};
+  if (injection.eviction_delay_us != 0) options.eviction_delay = std::chrono::microseconds(injection.eviction_delay_us);
+  return options;
+}
+
+// Answers address checks, and passes all else to the monitor.
+class MonitorActor final : public Actor {
+ public:
+  MonitorActor(Monitor& monitor, Transport& transport, const Clock& clock)
+      : monitor_(monitor), address_server_(transport, clock, monitor.GetMap()) {}
+
+  void HandleMessage(PeerId sender, Message&& message) override {
+    if (!address_server_.HandleMessage(sender, message)) monitor_.HandleMessage(sender, std::move(message));
+  }
+  void HandleDisconnect(PeerId peer, const Status& cause) override { monitor_.HandleDisconnect(peer, cause); }
+  TimePoint Poll() override { return monitor_.Poll(); }
+
+ private:
+  Monitor& monitor_;
+  AddressCheckServer address_server_;
+};
+
+}  // namespace
+
+Status RunMonitorProcess(const Config& config, const MonitorProcessOptions& options) {
+  KASKADE_RETURN_IF_ERROR(ValidateSettings(config, options));
+  const Result<std::unique_ptr<EventLoop>> created_loop = EventLoop::Create();
+  KASKADE_RETURN_IF_ERROR(created_loop.status());
+  EventLoop& loop = **created_loop;
+  for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&loop] { loop.Stop(); });
+  const Result<std::shared_ptr<FaultSwitches>> fault_switches = MapFaultFile(config, options.fault_file);
+  KASKADE_RETURN_IF_ERROR(fault_switches.status());
+  const std::string& address = config.monitors[options.index];
+  const auto transport = Transport::Create(loop, config, {MakeMonitorPeer(options.index), address, *fault_switches});
+  KASKADE_RETURN_IF_ERROR(transport.status());
+
+  EtcdEpochStore store(config, options.index, *fault_switches,
+                       [&loop](std::function<void()> task) { loop.Post(std::move(task)); });
+  const std::unique_ptr<Monitor> monitor =
+      Monitor::Create(MakeMonitorOptions(config, options.index), loop.GetClock(), **transport, store);
+  MonitorActor actor(*monitor, **transport, loop.GetClock());
+  (*transport)->Attach(actor);
+  MapBackup backup(options.map_backup_file, config.cluster_id, *monitor);
+  KASKADE_RETURN_IF_ERROR(backup.LoadFile().AddContext("--map-backup-file"));
+  loop.AddPoller([&] { return backup.Poll(loop.GetClock().now); });
+  Result<std::unique_ptr<MetricsEndpoint>> metrics = std::unique_ptr<MetricsEndpoint>();
+  if (!options.metrics_address.empty()) {
+    metrics = MetricsEndpoint::Create(loop, options.metrics_address,
+                                      [&](MetricsWriter& writer) { WriteMonitorMetrics(*monitor, store, writer); });
+  }
+  KASKADE_RETURN_IF_ERROR(metrics.status());
+  spdlog::info("listening on {}", EscapeText(address));
+  NotifyServiceReady();
+  loop.Run();
+  return backup.WriteFinalState();
+}
+
+}  // namespace kaskade

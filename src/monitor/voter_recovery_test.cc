@@ -1,0 +1,85 @@
+#include "monitor/voter_recovery.h"
+
+#include <gtest/gtest.h>
+
+namespace kaskade {
+namespace {
+
+// Nodes 0 to 2 are the voters of the only group. Node 3, which the row does not name, has an unfinished copy.
+class UnfinishedCopyTest : public testing::Test {
+ protected:
+  UnfinishedCopyTest() {
+    state_.map.nodes.assign(4, {.address = "node:1", .generation = 1});
+    state_.map.epoch = 100;
+    state_.ledgers.assign(4, {.store_id = 1});
+    state_.map.groups = {{.primary = {0, 1}, .voters = {{0, 1}, {1, 1}, {2, 1}}, .targets = {0, 1, 2}}};
+    AddStore(3, kUnfinishedCopyPosition);
+  }
+
+  void AddStore(NodeId node, LogPosition last) {
+    stores_.boots[node] = {.node = node, .store_id = 1, .logs = {{.last = last}}};
+  }
+
+  MonitorState state_;
+  SurvivingStores stores_;
+};
+
+TEST_F(UnfinishedCopyTest, SurvivesButDoesNotCountAsALog) {
+  AddStore(0, {1, 5});
+  const Result<RecoveredVoters> recovered = RecoverVoters(stores_, state_);
+  EXPECT_EQ(recovered->restarted_groups.at(0), (std::vector<NodeId>{0, 3}));
+  EXPECT_TRUE(recovered->at_risk_groups.contains(0));
+}
+
+TEST_F(UnfinishedCopyTest, RanksAboveAnEmptyLog) {
+  AddStore(0, {});
+  EXPECT_EQ(RecoverVoters(stores_, state_)->restarted_groups.at(0).at(0), 3);
+}
+
+TEST_F(UnfinishedCopyTest, BecomesAPastMemberOfAnIntactGroup) {
+  for (const NodeId node : {0, 1, 2}) AddStore(node, {1, 5});
+  EXPECT_TRUE(RecoverVoters(stores_, state_)->restarted_groups.empty());
+  EXPECT_TRUE(Contains(state_.map.groups[0].past_members, Member{3, 1}));
+}
+
+// Node 0 appended an entry in lost term 7. Nodes 1 and 2 never stored that epoch, and continued term 1.
+class LostTermTest : public UnfinishedCopyTest {
+ protected:
+  LostTermTest() {
+    stores_.lost_epoch_claims[0] = 7;
+    stores_.gaps = {{.before = 5, .after = 90}};
+    AddStore(0, {7, 5});
+    AddStore(1, {1, 9});
+    AddStore(2, {1, 10});
+  }
+};
+
+TEST_F(LostTermTest, DoesNotReplaceLaterCommitsOfAnOlderTerm) {
+  const Result<RecoveredVoters> recovered = RecoverVoters(stores_, state_);
+  EXPECT_EQ(recovered->restarted_groups.at(0).at(0), 2);
+  EXPECT_TRUE(recovered->at_risk_groups.contains(0));
+}
+
+TEST_F(LostTermTest, DoesNotReplaceThemFromAboveTheStoredEpochs) {
+  stores_.lost_epoch_claims.clear();
+  AddStore(0, {107, 5});
+  state_.map.nodes[0].up = true;
+  const Result<RecoveredVoters> recovered = RecoverVoters(stores_, state_);
+  EXPECT_EQ(recovered->restarted_groups.at(0).at(0), 2);
+  EXPECT_TRUE(recovered->at_risk_groups.contains(0));
+}
+
+TEST_F(LostTermTest, IsKeptIfItMayHaveCommittedUnderNewVoters) {
+  stores_.lost_epoch_claims.clear();
+  state_.map.groups[0].targets[2] = 3;
+  for (const NodeId node : {0, 3}) AddStore(node, {107, 15});
+  EXPECT_EQ(RecoverVoters(stores_, state_)->restarted_groups.at(0).at(0), 0);
+}
+
+TEST_F(LostTermTest, DoesNotMatterOnceItsHolderHasALaterTerm) {
+  AddStore(0, {95, 11});
+  EXPECT_TRUE(RecoverVoters(stores_, state_)->restarted_groups.empty());
+}
+
+}  // namespace
+}  // namespace kaskade

@@ -1,0 +1,1 @@
+kaskade_add_module(data kaskade_replication TEST_DEPENDS kaskade_memory_store)

@@ -1,0 +1,462 @@
+#include "node/data/data_service.h"
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include "base/instrumentation.h"
+#include "consensus/group_table.h"
+#include "consensus/lineage.h"
+#include "node/data/lost_groups.h"
+#include "node/data/message_origin.h"
+#include "node/data/message_prefetch.h"
+#include "node/data/peer_index.h"
+#include "objects/listing.h"
+#include "objects/request_router.h"
+#include "objects/stage_server.h"
+#include "recovery/blob_fetcher.h"
+#include "recovery/payload_recovery.h"
+#include "recovery/payload_server.h"
+#include "recovery/payload_verifier.h"
+#include "wire/copy_progress.h"
+#include "wire/message_validation.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxBackgroundMessages = 1024;
+constexpr size_t kMaxEarlyMessages = 1024;
+
+template <typename Body>
+concept GroupMessage = std::same_as<decltype(Body::header), GroupHeader>;
+
+// Each of these costs the event loop as much as about a hundred client requests.
+bool IsBackgroundWork(const Message& message) {
+  return std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<CatchUpReply>(message) ||
+         std::holds_alternative<RefillRequest>(message) || std::holds_alternative<RefillReply>(message) ||
+         std::holds_alternative<RecoveryReply>(message);
+}
+
+class DataServiceImpl final : public DataService, private GroupHost {
+ public:
+  DataServiceImpl(const GroupOptions& options, Member self, Incarnation incarnation, const Clock& clock,
+                  const ClusterMap& map, Store& store, DiskTrust& disk_trust, std::vector<StoredGroup> recovered_groups,
+                  Network& network, ControlPlane& control_plane)
+      : context_{options, self, incarnation, clock, map, store, disk_trust, network, *this},
+        control_plane_(control_plane),
+        next_sweep_time_(clock.now) {
+    MarkLostGroups(map, self.node, store, recovered_groups);
+    for (StoredGroup& stored : recovered_groups) {
+      // A map without this group cannot say that its data may go.
+      if (stored.group >= map.groups.size()) {
+        unmapped_groups_.push_back(std::move(stored));
+      } else {
+        const GroupRow& row = map.groups[stored.group];
+        groups_.Add(std::move(stored), row);
+      }
+    }
+    for (GroupId group = 0; group < map.groups.size(); ++group) ApplyMapRow(group);
+    std::vector<GroupId> group_ids = groups_.ids();
+    for (const StoredGroup& stored : unmapped_groups_) group_ids.push_back(stored.group);
+    disk_trust.Start(group_ids);
+  }
+
+  void HandleMapDelta(const MapDelta& delta) override {
+    // Rule E: a voter may have acted in the epochs that a new leading monitor skips.
+    const bool skips_epochs =
+        delta.epoch > GetFollowingEpoch(delta.base_epoch) && !KASKADE_PLANTED_BUG("admit_across_skip");
+    if (delta.base_epoch == 0 || skips_epochs) context_.snapshot_epoch = delta.epoch;
+    for (const RowChange& change : delta.rows) ApplyMapRow(change.group);
+    for (const NodeChange& change : delta.nodes) {
+      // After a partition its connections are in TCP's backoff.
+      if (change.node == context_.self.node && change.record.up) ConnectToPeers();
+      if (peers_.FindGroups(change.node).empty()) continue;
+      if (change.record.up) context_.network.Connect(MakeNodePeer(change.node));
+      ForEachGroupOf(change.node, [](Group& group) { group.HandleNodeChange(); });
+    }
+    for (ReceivedMessage& early : std::exchange(early_messages_, {})) DispatchMessage(early.sender, early.message);
+  }
+
+  void HandleMessage(PeerId sender, Message&& message) override {
+    if (IsBackgroundWork(message)) {
+      if (background_messages_.size() + prefetching_page_count_ >= kMaxBackgroundMessages) {
+        return LogDroppedMessage(sender, "too many catch-up and recovery messages wait", context_.clock.now);
+      }
+      if (recovery_pacer_.HasClientTraffic()) return background_messages_.push_back({sender, std::move(message)});
+    }
+    has_new_messages_ = true;
+    DispatchMessage(sender, message);
+  }
+
+  void DispatchMessage(PeerId sender, Message& message) {
+    std::visit(
+        Overloaded{
+            [&](ReadRequest& request) { request_router_.HandleRead(sender, request); },
+            [&](WriteRequest& request) { request_router_.HandleWrite(sender, request); },
+            [&](StageRequest& request) { stage_server_.HandleRequest(sender, std::move(request)); },
+            [&](ForwardedStageRequest& request) { stage_server_.HandleRequest(sender, std::move(request)); },
+            [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
+            [&](DamageReport& report) { payload_server_.HandleDamageReport(report); },
+            [&](FenceRequest& request) { HandleFenceRequest(sender, request.inspection); },
+            [&](PayloadReply& reply) { blob_fetcher_.HandleReply(std::move(reply)); },
+            [&](ListRequest& request) { listing_server_.HandleRequest(sender, std::move(request)); },
+            [&](DelimitedListRequest& request) {
+              listing_server_.HandleRequest(sender, std::move(request.list), std::move(request.delimiter));
+            },
+            [&](RecoveryRequest& request) { payload_server_.HandleRecoveryRequest(sender, std::move(request)); },
+            [&](RecoveryReply& reply) { recovery_.HandleReply(std::move(reply)); },
+            [&](CatchUpRequest& request) { HandleCatchUpRequest(sender, request, /*with_payloads=*/false); },
+            [&](CatchUpReply& reply) { HandleCatchUpReply(sender, std::move(reply), {}); },
+            [&](RefillRequest& request) { HandleCatchUpRequest(sender, request.page, recovery_pacer_.MayRefill()); },
+            [&](RefillReply& reply) { HandleCatchUpReply(sender, std::move(reply.page), std::move(reply.payloads)); },
+            [&]<typename Body>(Body& body) {
+              if constexpr (GroupMessage<Body>) HandleGroupMessage(sender, body.header, message);
+            }},
+        message);
+  }
+
+  void PrefetchMessages(std::span<const ReceivedMessage> messages) const override {
+    PrefetchMessageState(groups_, context_.store, messages);
+  }
+
+  void HandleDisconnect(PeerId peer, const Status& cause) override {
+    if (peer.role != Role::kNode) return stage_server_.HandleClientDisconnect(peer, cause);
+    const auto node = static_cast<NodeId>(peer.id);
+    ForEachGroupOf(node, [&](Group& group) { group.HandleDisconnect(node); });
+    lost_connections_ = true;
+  }
+
+  TimePoint Poll() override {
+    if (context_.clock.now >= next_sweep_time_) Sweep();
+    if (!background_messages_.empty()) RunBackgroundStep();
+    TimePoint deadline;
+    do {
+      for (Message& message : std::exchange(loopback_, {})) {
+        HandleMessage(MakeNodePeer(context_.self.node), std::move(message));
+      }
+      deadline = std::min({groups_.Poll(), recovery_.Poll(), blob_fetcher_.Poll(), payload_server_.Poll(),
+                           verifier_.Poll(), next_sweep_time_});
+    } while (!loopback_.empty() || groups_.HasWokenGroups());
+    context_.disk_trust.SaveChanges();
+    deadline = std::min(deadline, listing_server_.Poll());
+    if (!term_requests_.requests.empty()) control_plane_.SendToMonitors(std::exchange(term_requests_, {}));
+    if (!row_changes_.requests.empty()) control_plane_.SendToMonitors(std::exchange(row_changes_, {}));
+    return background_messages_.empty() ? deadline : context_.clock.now;
+  }
+
+  bool HoldsGroup(GroupId group) const override { return groups_.Find(group) != nullptr; }
+
+  bool SkipsKnownRow(const MapDelta& delta) const override {
+    const bool is_skip = delta.base_epoch == context_.map.epoch && delta.epoch > GetFollowingEpoch(delta.base_epoch);
+    return (is_skip || delta.base_epoch == 0) && std::ranges::any_of(groups_.ids(), [&](GroupId group) {
+             return SkipsRow(delta, group, groups_.Find(group)->row().version);
+           });
+  }
+
+  std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
+
+  std::vector<AwaitedNodes> ListAwaitedNodes() const override {
+    std::vector<AwaitedNodes> groups;
+    for (const GroupHealth& health : groups_.health()) {
+      if (health.state != GroupState::kPeering) continue;
+      const TargetSet nodes = groups_.Find(health.group)->ListAwaitedNodes();
+      if (!nodes.empty()) groups.push_back({health.group, health.row_version, nodes});
+    }
+    return groups;
+  }
+
+  std::vector<NodeId> ListSuccessors(NodeId primary) const override {
+    std::vector<NodeId> successors;
+    for (const PeerIndex::Entry entry : peers_.FindGroups(primary)) {
+      const Group& group = *groups_.Find(entry.group);
+      const std::optional<Member> successor =
+          group.row().primary.node == primary ? group.FindSuccessor() : std::nullopt;
+      if (successor && !Contains(successors, successor->node)) successors.push_back(successor->node);
+    }
+    return successors;
+  }
+
+  void ReplacePrimary(NodeId primary, NodeId successor) override {
+    ForEachGroupOf(primary, [&](Group& group) {
+      if (group.row().primary.node == primary) group.ReplacePrimary(successor);
+    });
+  }
+
+  std::vector<NodeId> ListPeers() const override { return peers_.ListPeers(); }
+
+  InspectReply Inspect(const InspectRequest& request) override {
+    const DataCounters& counters = context_.counters;
+    uint64_t missing_count = 0;
+    for (const GroupId group : groups_.ids()) missing_count += context_.store.GetMissingCount(group);
+    InspectReply reply{.tag = request.tag,
+                       .counters = {{"reads", counters.reads},
+                                    {"payload_reads", counters.payload_reads},
+                                    {"writes", counters.writes},
+                                    {"duplicate_writes", counters.duplicate_writes},
+                                    {"appended_entries", counters.appended_entries},
+                                    {"refused_requests", counters.refused_requests},
+                                    {"peerings", counters.peerings},
+                                    {"peering_report_us", counters.peering_report_us},
+                                    {"peering_adopt_us", counters.peering_adopt_us},
+                                    {"peering_commit_us", counters.peering_commit_us},
+                                    {"takeovers", counters.takeovers},
+                                    {"depositions", counters.depositions},
+                                    {"voter_changes", counters.voter_changes},
+                                    {"catch_ups", counters.catch_ups},
+                                    {"catch_up_records", counters.catch_up_records},
+                                    {"forwarded_bytes", counters.forwarded_bytes},
+                                    {"recovery_bytes", counters.recovery_bytes},
+                                    {"recovered_payload_bytes", counters.recovered_payload_bytes},
+                                    {"verified_payload_bytes", counters.verified_payload_bytes}},
+                       .gauges = {{"groups", groups_.ids().size()},
+                                  {"missing_payloads", missing_count},
+                                  {"untrusted_groups", context_.disk_trust.CountUntrustedGroups()}}};
+    std::set<GroupId> inspected_groups;
+    const size_t unsynced_count = std::ranges::count_if(
+        request.groups, [&](GroupId group) { return HoldsGroup(group) && groups_.Find(group)->IsAwaitingSync(); });
+    if (!request.groups.empty()) reply.gauges.push_back({kUnsyncedGroupsGauge, unsynced_count});
+    for (const GroupId group_id : request.groups) {
+      const Group* group = groups_.Find(group_id);
+      if (group == nullptr || !inspected_groups.insert(group_id).second) continue;
+      reply.groups.push_back(group->Inspect());
+      if (group->replica().log.FindDamagedAfter(0) != nullptr) reply.gauges.push_back({kDamagedTailGauge, group_id});
+      const std::optional<LogPosition> newest = FindRecordPastLog(group->replica());
+      if (newest && !KASKADE_PLANTED_BUG("ignore_unfinished_catch_up")) AddNewestRecordGauges(reply, group_id, *newest);
+    }
+    return reply;
+  }
+
+ private:
+  void SuspectNode(NodeId node) override { control_plane_.SuspectNode(node); }
+
+  void SuspectPrimary(NodeId node) override { control_plane_.SuspectPrimary(node); }
+  bool IsMonitored() const override { return control_plane_.IsMonitored(); }
+
+  void RequestTerm(const TermRequest& request) override { term_requests_.requests.push_back(request); }
+  void RequestRowChange(const RowChangeRequest& request) override { row_changes_.requests.push_back(request); }
+
+  void SendToNode(NodeId node, Message message) override {
+    if (const auto* reply = std::get_if<RefillReply>(&message))
+      recovery_pacer_.CountServedBytes(reply->payloads.chunk.size());
+    if (node == context_.self.node) return loopback_.push_back(std::move(message));
+    context_.network.Send(MakeNodePeer(node), std::move(message));
+  }
+
+  void FetchBlob(BlobSource source, std::function<void(bool)> done) override {
+    if (!blob_fetcher_.HasRoom(source)) return;
+    blob_fetcher_.Fetch(std::move(source),
+                        [done = std::move(done)](const BlobOutcome& outcome) { done(outcome.held); });
+  }
+
+  void RecoverPayloads(GroupId group, const ObjectRecord* urgent_record) override {
+    if (groups_.Find(group) != nullptr && context_.store.GetMissingCount(group) != 0) {
+      recovery_.Recover(group, urgent_record);
+    }
+  }
+
+  void PullPayload(GroupId group, const ObjectRecord& record, std::function<void(bool)> done) override {
+    recovery_.Pull(group, record, std::move(done));
+  }
+
+  std::shared_ptr<Verification> VerifyPayloads(const Verification& range) override { return verifier_.Start(range); }
+
+  RecoveryPacer& GetRecoveryPacer() override { return recovery_pacer_; }
+
+  // Creates, updates or deletes the group as its row in the map says.
+  void ApplyMapRow(GroupId group_id) {
+    const GroupRow& row = context_.map.groups[group_id];
+    const bool is_named = NamesNode(row, context_.self.node);
+    Group* group = groups_.Find(group_id);
+    if (group != nullptr || is_named) control_plane_.RecordRow(row);
+    if (group == nullptr) {
+      if (is_named) UpdatePeers(group_id, AddGroup(group_id, row));
+      return;
+    }
+    group->HandleRow(row);
+    UpdatePeers(group_id, *group);
+    groups_.Wake(group_id);
+    // Only the map may delete a group. After a deletion for a row from a message, an older row of the map could bring
+    // the group back as an empty voter.
+    if (!is_named && row.version == RemoveBallot(group->row().version)) {
+      KASKADE_COVER("data service: delete a group");
+      group->Poll();  // Answers its held requests.
+      groups_.Remove(group_id);
+      peers_.RemoveGroup(group_id);
+      blob_fetcher_.CancelGroup(group_id);
+      context_.store.DeleteGroup(group_id);
+      context_.disk_trust.MarkTrusted(group_id);
+    }
+  }
+
+  Group& AddGroup(GroupId group, const GroupRow& row) {
+    StoredGroup stored{.group = group};
+    const auto unmapped = std::find_if(unmapped_groups_.begin(), unmapped_groups_.end(),
+                                       [&](const StoredGroup& other) { return other.group == group; });
+    if (unmapped != unmapped_groups_.end()) {
+      stored = std::move(*unmapped);
+      unmapped_groups_.erase(unmapped);
+    }
+    return groups_.Add(std::move(stored), row);
+  }
+
+  void UpdatePeers(GroupId group_id, const Group& group) {
+    if (peers_.SetRow(group_id, group.row())) lost_connections_ = true;
+  }
+
+  template <typename Action>
+  void ForEachGroupOf(NodeId node, Action action) {
+    for (const PeerIndex::Entry entry : peers_.FindGroups(node)) {
+      action(*groups_.Find(entry.group));
+      groups_.Wake(entry.group);
+    }
+  }
+
+  // One message a poll, so that a client request waits for at most one. The replies to new messages leave first, but
+  // never twice in a row.
+  void RunBackgroundStep() {
+    has_deferred_step_ = std::exchange(has_new_messages_, false) && !has_deferred_step_;
+    if (has_deferred_step_) return;
+    ReceivedMessage received = std::move(background_messages_.front());
+    background_messages_.pop_front();
+    DispatchMessage(received.sender, received.message);
+  }
+
+  void Sweep() {
+    next_sweep_time_ = context_.clock.now + context_.options.sweep_interval;
+    stage_server_.Sweep();
+    for (const GroupId group : groups_.ids()) {
+      groups_.Find(group)->Sweep();
+      groups_.Wake(group);
+    }
+    if (context_.clock.now >= early_message_deadline_) early_messages_.clear();
+    recovery_pacer_.UpdateClientTraffic();
+    // A failover must not wait for a connection between two replicas that have never talked.
+    if (std::exchange(lost_connections_, false)) ConnectToPeers();
+  }
+
+  void ConnectToPeers() {
+    for (const NodeId peer : peers_.ListPeers()) {
+      if (context_.map.GetNode(peer).up) context_.network.Connect(MakeNodePeer(peer));
+    }
+  }
+
+  void HandleFenceRequest(PeerId sender, const InspectRequest& inspection) {
+    for (const GroupId group_id : inspection.groups) {
+      if (Group* group = groups_.Find(group_id)) group->StartFence();
+    }
+    context_.network.Send(sender, Inspect(inspection));
+  }
+
+  // To the group, the time that a prefetch takes is network delay.
+  void HandleCatchUpRequest(PeerId sender, const CatchUpRequest& request, bool with_payloads) {
+    if (sender.role != Role::kNode) return;
+    const GroupHeader header = request.header;
+    const ScanQuery query{
+        .after_index = std::min(request.cursor, request.previous_applied),
+        .limit = with_payloads ? context_.options.refill_page_records : context_.options.catch_up_page_records};
+    Message message = with_payloads ? Message(RefillRequest{request}) : Message(request);
+    ++prefetching_page_count_;
+    context_.store.PrefetchScan(header.group, query, [this, sender, header, message = std::move(message)]() mutable {
+      --prefetching_page_count_;
+      HandleGroupMessage(sender, header, message);
+    });
+  }
+
+  // The group gets every page as a RefillReply, with or without payloads.
+  void HandleCatchUpReply(PeerId sender, CatchUpReply&& page, PackedPayloads payloads) {
+    if (sender.role != Role::kNode) return;
+    context_.counters.recovery_bytes += payloads.chunk.size();
+    recovery_pacer_.CountPulledBytes(payloads.chunk.size());
+    const auto message = std::make_shared<Message>(RefillReply{std::move(page), std::move(payloads)});
+    const CatchUpReply& reply = std::get<RefillReply>(*message).page;
+    // A rebuild compares the page with this node's own records.
+    const ScanQuery query{.after_index = reply.after_index, .limit = context_.options.catch_up_page_records};
+    ++prefetching_page_count_;
+    context_.store.PrefetchScan(reply.header.group, query, [this, sender, message, &reply] {
+      context_.store.PrefetchForInstall(reply.header.group, reply.records, [this, sender, message, &reply] {
+        --prefetching_page_count_;
+        HandleGroupMessage(sender, reply.header, *message);
+      });
+    });
+  }
+
+  void HandleGroupMessage(PeerId sender, const GroupHeader& header, Message& message) {
+    if (sender != MakeNodePeer(header.sender.node) || header.group >= context_.map.groups.size()) return;
+    if (header.receiver_incarnation != context_.incarnation) return;
+    Group* group = groups_.Find(header.group);
+    const GroupRow& known_row = group != nullptr ? group->row() : context_.map.groups[header.group];
+    switch (ClassifyOrigin(context_.map, known_row, header)) {
+      case MessageOrigin::kOwnHistory:
+        break;
+      case MessageOrigin::kOtherHistory:
+        // The map may be late with the row of a group that this node does not hold.
+        if (group != nullptr) RejectLostRow(sender, header.group);
+        return;
+      case MessageOrigin::kUnknown:
+        return DeferMessage(sender, std::move(message));
+    }
+    const bool has_newer_row = header.row && header.row->version > known_row.version;
+    if (has_newer_row) control_plane_.RecordRow(*header.row);
+    // The group will ignore lower incarnations of the sender, so the monitors must never assign one.
+    if (header.sender_incarnation.value() > context_.map.epoch && !KASKADE_PLANTED_BUG("forget_peer_incarnation")) {
+      control_plane_.RecordEpoch(header.sender_incarnation.value());
+    }
+    if (group == nullptr) {
+      if (!has_newer_row || !NamesNode(*header.row, context_.self.node)) return;
+      group = &AddGroup(header.group, *header.row);
+    }
+    group->HandleMessage(header, message);
+    groups_.Wake(header.group);
+    if (has_newer_row) UpdatePeers(header.group, *group);
+  }
+
+  // The sender follows none of this node's terms until one is above its own.
+  void RejectLostRow(PeerId sender, GroupId group) {
+    LogDroppedMessage(sender, "its row or this node's map is of an epoch that etcd has lost", context_.clock.now);
+    const GroupRow& row = context_.map.groups[group];
+    if (AllowsBallots(row.term)) RequestTerm({group, row.term, row.primary.node});
+  }
+
+  void DeferMessage(PeerId sender, Message&& message) {
+    KASKADE_COVER("data service: defer a message until the map of a new leader");
+    if (early_messages_.empty()) early_message_deadline_ = context_.clock.now + context_.options.sweep_interval;
+    if (early_messages_.size() < kMaxEarlyMessages) early_messages_.push_back({sender, std::move(message)});
+  }
+
+  NodeContext context_;
+  ControlPlane& control_plane_;
+  RecoveryPacer recovery_pacer_{context_};  // Outlives the leases that the groups hold.
+  GroupTable groups_{context_};
+  RequestRouter request_router_{context_, groups_};
+  StageServer stage_server_{context_, groups_};
+  BlobFetcher blob_fetcher_{context_, recovery_pacer_};
+  ListingServer listing_server_{context_, groups_, recovery_pacer_};
+  PayloadRecovery recovery_{context_, groups_, blob_fetcher_, recovery_pacer_};
+  PayloadVerifier verifier_{context_, groups_, recovery_pacer_};
+  PayloadServer payload_server_{context_, groups_, recovery_pacer_};
+  std::vector<StoredGroup> unmapped_groups_;
+  PeerIndex peers_{context_.self.node};
+  std::vector<Message> loopback_;
+  std::deque<ReceivedMessage> background_messages_;
+  std::vector<ReceivedMessage> early_messages_;  // They wait for a newer map.
+  TimePoint early_message_deadline_;
+  size_t prefetching_page_count_ = 0;
+  RowChangeBatch row_changes_;
+  TermRequestBatch term_requests_;
+  TimePoint next_sweep_time_;
+  bool lost_connections_ = false;
+  bool has_new_messages_ = false;  // Since the last RunBackgroundStep.
+  bool has_deferred_step_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<DataService> DataService::Create(const GroupOptions& options, Member self, Incarnation incarnation,
+                                                 const Clock& clock, const ClusterMap& map, Store& store,
+                                                 DiskTrust& disk_trust, std::vector<StoredGroup> recovered_groups,
+                                                 Network& network, ControlPlane& control_plane) {
+  return std::make_unique<DataServiceImpl>(options, self, incarnation, clock, map, store, disk_trust,
+                                           std::move(recovered_groups), network, control_plane);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,172 @@
+#include "node/process/node_process.h"
+
+#include <csignal>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/log.h"
+#include "base/random.h"
+#include "base/service_manager.h"
+#include "base/status.h"
+#include "net/address_check.h"
+#include "net/injection.h"
+#include "net/metrics/metrics_endpoint.h"
+#include "net/socket.h"
+#include "net/transport.h"
+#include "node/node.h"
+#include "node/process/address_space_holder.h"
+#include "node/process/node_metrics.h"
+#include "node/process/proof_file.h"
+#include "node/process/self_restart.h"
+#include "store/disk/disk_store.h"
+#include "wire/connection_failures.h"
+
+namespace kaskade {
+namespace {
+
+// Connects a Node to its event loop, store and transport.
+class NodeProcess final : private Actor {
+ public:
+  NodeProcess(const Config& config, NodeProcessOptions options) : config_(config), options_(std::move(options)) {}
+
+  Status Run() {
+    KASKADE_RETURN_IF_ERROR(MoveValue(AddressSpaceHolder::Create(), address_space_holder_));
+    RaiseDescriptorLimit();
+    KASKADE_RETURN_IF_ERROR(MoveValue(EventLoop::Create(EventLoop::Mode::kWithBlockingTasks), loop_));
+    for (const int signal : {SIGTERM, SIGINT}) loop_->WatchSignal(signal, [this] { RequestStop(); });
+    KASKADE_RETURN_IF_ERROR(MoveValue(MapFaultFile(config_, options_.fault_file), fault_switches_));
+    KASKADE_RETURN_IF_ERROR(OpenStore());
+    const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
+                                                .listen_address = options_.node.address,
+                                                .fault_switches = fault_switches_,
+                                                .client_memory_bytes = size_t{options_.client_memory_mb} << 20};
+    KASKADE_RETURN_IF_ERROR(MoveValue(Transport::Create(*loop_, config_, transport_options), transport_));
+    options_.node.group.starts_takeovers = config_.takeover;
+    if (config_.rack_recovery_mb_per_s != 0) {
+      options_.node.group.rack_recovery_bytes_per_s = uint64_t{config_.rack_recovery_mb_per_s} * 1'000'000;
+    }
+    options_.node.monitor_count = static_cast<uint32_t>(config_.monitors.size());
+    options_.node.seed = GenerateRandomInteger();
+    node_ = Node::Create(options_.node, loop_->GetClock(), *store_, proof_file_, *transport_);
+    address_server_.emplace(*transport_, loop_->GetClock(), node_->GetMap());
+    address_check_.emplace(*transport_, loop_->GetClock(), options_.node.id, options_.node.address,
+                           options_.node.monitor_count);
+    KASKADE_RETURN_IF_ERROR(ServeMetrics());
+    transport_->Attach(*this);
+    spdlog::info("listening on {}; registering with the monitors", EscapeText(options_.node.address));
+    NotifyServiceReady();
+    loop_->Run();
+    const Status status = node_->GetExitStatus().value_or(Status());
+    if (status.ok() && node_->GetDataService() != nullptr) proof_file_.RemoveFile();
+    return status;
+  }
+
+ private:
+  template <typename T>
+  static Status MoveValue(Result<T> result, T& value) {
+    if (!result.ok()) return result.status();
+    value = *std::move(result);
+    return {};
+  }
+
+  Status OpenStore() {
+    DiskStoreOptions store_options = {.directory = options_.data_directory,
+                                      .cluster_id = config_.cluster_id,
+                                      .node_id = options_.node.id,
+                                      .capacity_bytes = options_.capacity_bytes,
+                                      .fault_switches = fault_switches_};
+    if (config_.injection) store_options.sync_delay = std::chrono::microseconds(config_.injection->sync_delay_us);
+    store_options.scrub_period = std::chrono::hours(options_.scrub_period_hours);
+    store_options.on_failure = RestartAfterIndexDamage;
+    store_options.post_blocking = [this](std::function<void()> task) { loop_->PostBlocking(std::move(task)); };
+    const auto post = [this](std::function<void()> task) { loop_->Post(std::move(task)); };
+    return MoveValue(DiskStore::Open(std::move(store_options), post), store_);
+  }
+
+  Status ServeMetrics() {
+    if (options_.metrics_address.empty()) return {};
+    const auto collect = [this](MetricsWriter& writer) { WriteNodeMetrics(options_.node.id, *node_, *store_, writer); };
+    return MoveValue(MetricsEndpoint::Create(*loop_, options_.metrics_address, collect), metrics_endpoint_);
+  }
+
+  void RequestStop() {
+    spdlog::info("stopping");
+    node_->RequestStop();
+  }
+
+  void HandleMessage(PeerId sender, Message&& message) override {
+    if (fault_switches_ && sender.role == Role::kNode && fault_switches_->drop_peer_messages) return;
+    if (const auto* reply = std::get_if<AddressCheckReply>(&message))
+      return address_check_->HandleReply(sender, *reply);
+    if (!address_server_->HandleMessage(sender, message)) node_->HandleMessage(sender, std::move(message));
+  }
+  void PrefetchMessages(std::span<const ReceivedMessage> messages) const override { node_->PrefetchMessages(messages); }
+  void HandleDisconnect(PeerId peer, const Status& cause) override {
+    address_check_->HandleDisconnect(peer);
+    node_->HandleDisconnect(peer, cause);
+    connection_log_.LogFailure(peer, cause, loop_->GetClock().now);
+  }
+
+  TimePoint Poll() override {
+    // The node registers in its first Poll.
+    TimePoint node_deadline = address_check_->HasPassed() ? kNever : address_check_->Poll();
+    if (address_check_->HasPassed()) node_deadline = node_->Poll();
+    const TimePoint store_deadline = store_->Flush(loop_->GetClock().now);
+    LogMapState();
+    if (fault_switches_ && fault_switches_->accuse_peers) SendFalseFailureReport();
+    if (node_->GetExitStatus()) loop_->Stop();
+    return std::min(node_deadline, store_deadline);
+  }
+
+  // The fault `accuse-peers`: the worst report that a broken detector can send, as often as a detector may send one.
+  void SendFalseFailureReport() {
+    const TimePoint now = loop_->GetClock().now;
+    if (node_->GetDataService() == nullptr || now < next_accusation_time_) return;
+    if (next_accusation_time_ == TimePoint()) spdlog::info("injected fault: accusing all peers");
+    next_accusation_time_ = now + options_.node.liveness.report_delay;
+    FailureReport report;
+    for (const NodeId peer : node_->GetDataService()->ListPeers()) {
+      report.suspicions.push_back(
+          {.node = peer, .incarnation = node_->GetMap().GetNode(peer).incarnation, .disconnected = true});
+    }
+    transport_->Multicast(MakeMonitorPeers(options_.node.monitor_count), report);
+  }
+
+  void LogMapState() {
+    if (node_->GetDataService() == nullptr) return;
+    const ClusterMap& map = node_->GetMap();
+    const NodeRecord& record = map.GetNode(options_.node.id);
+    if (std::exchange(logged_up_, record.up) == record.up) return;
+    spdlog::info("marked {} by epoch {} (incarnation {}, store generation {})", record.up ? "up" : "down", map.epoch,
+                 record.incarnation, record.generation);
+  }
+
+  const Config& config_;
+  NodeProcessOptions options_;
+  ProofFile proof_file_{options_.proof_file.empty()
+                            ? fmt::format("/dev/shm/kaskade-{}-node-{}.proof", config_.cluster_id, options_.node.id)
+                            : options_.proof_file};
+  std::optional<bool> logged_up_;
+  TimePoint next_accusation_time_;
+  ConnectionFailureLog connection_log_;
+
+  std::unique_ptr<AddressSpaceHolder> address_space_holder_;
+  // The transport is destroyed before the store, so that peers see the disconnect without waiting for the last sync.
+  std::unique_ptr<EventLoop> loop_;
+  std::shared_ptr<FaultSwitches> fault_switches_;
+  std::unique_ptr<DiskStore> store_;
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<Node> node_;
+  std::optional<AddressCheckServer> address_server_;
+  std::optional<AddressCheck> address_check_;
+  std::unique_ptr<MetricsEndpoint> metrics_endpoint_;
+};
+
+}  // namespace
+
+Status RunNodeProcess(const Config& config, NodeProcessOptions options) {
+  return NodeProcess(config, std::move(options)).Run();
+}
+
+}  // namespace kaskade

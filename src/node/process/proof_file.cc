@@ -1,0 +1,82 @@
+#include "node/process/proof_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstring>
+#include <string>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/file.h"
+#include "base/file_descriptor.h"
+#include "base/log.h"
+#include "base/status.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxFileSize = size_t{16} << 20;
+
+// Follows the current sequence, which has a fixed width.
+struct Contents {
+  std::string kernel_boot_id;
+  DiskProof proof;
+};
+
+Result<std::string> ReadKernelBootId() { return ReadFile("/proc/sys/kernel/random/boot_id", 64); }
+
+}  // namespace
+
+std::optional<DiskProof> ProofFile::LoadProof() {
+  struct stat attributes{};
+  if (::lstat(path_.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode) || attributes.st_uid != ::geteuid()) {
+    return std::nullopt;
+  }
+  const Result<std::string> bytes = ReadFile(path_, kMaxFileSize);
+  const Result<std::string> boot_id = ReadKernelBootId();
+  if (!bytes.ok() || !boot_id.ok() || bytes->size() < sizeof(Sequence)) return std::nullopt;
+  std::optional<Contents> contents = Decode<Contents>(std::string_view(*bytes).substr(sizeof(Sequence)));
+  if (!contents || contents->kernel_boot_id != *boot_id) return std::nullopt;
+  std::memcpy(&contents->proof.sequence, bytes->data(), sizeof(Sequence));
+  return std::move(contents->proof);
+}
+
+void ProofFile::SaveProof(const DiskProof& proof) {
+  const Status status = ReplaceMappedFile(proof);
+  if (!status.ok() && !std::exchange(has_logged_failure_, true)) {
+    spdlog::warn("{}; after a crash this node will count only once it has caught up", status.message());
+  }
+}
+
+void ProofFile::SaveSequence(Sequence sequence) {
+  if (mapped_sequence_) std::atomic_ref(*mapped_sequence_).store(sequence, std::memory_order_release);
+}
+
+void ProofFile::RemoveFile() { ::unlink(path_.c_str()); }
+
+// The new file is mapped before it replaces the old one, so that the file at `path_` never misses a sequence.
+Status ProofFile::ReplaceMappedFile(const DiskProof& proof) {
+  const Result<std::string> boot_id = ReadKernelBootId();
+  if (!boot_id.ok()) return boot_id.status();
+  const std::string bytes =
+      std::string(reinterpret_cast<const char*>(&proof.sequence), sizeof(Sequence)) + Encode(Contents{*boot_id, proof});
+  const std::string new_path = path_.string() + ".new";
+  ::unlink(new_path.c_str());
+  const FileDescriptor file(::open(new_path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file.is_open() || ::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
+    return MakeErrnoError("cannot write proof file {}", new_path);
+  }
+  void* const memory = ::mmap(nullptr, sizeof(Sequence), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (memory == MAP_FAILED) return MakeErrnoError("cannot map proof file {}", new_path);
+  std::shared_ptr<Sequence> mapping(static_cast<Sequence*>(memory),
+                                    [](Sequence* sequence) { ::munmap(sequence, sizeof(Sequence)); });
+  if (::rename(new_path.c_str(), path_.c_str()) != 0) return MakeErrnoError("cannot rename proof file {}", new_path);
+  mapped_sequence_ = std::move(mapping);
+  return {};
+}
+
+}  // namespace kaskade

@@ -1,0 +1,72 @@
+// The program that `kaskade node` runs.
+
+#include <linux/mman.h>
+#include <sys/mman.h>
+
+#include <memory>
+
+#include "base/log.h"
+#include "cli/command.h"
+#include "monitor/boot_registry.h"
+#include "node/process/node_process.h"
+
+// Options of jemalloc. The two threads of the event loop free each other's memory, so they share one arena.
+extern "C" {
+const char* malloc_conf = "narenas:1";
+}
+
+namespace kaskade {
+namespace {
+
+// A node sleeps between requests, so each wake-up starts with an empty TLB. Huge pages for the code spare it a page
+// walk for nearly every function that it calls. A kernel or file system without them ignores the advice.
+void MapCodeOnHugePages() {
+  constexpr uintptr_t kHugePageSize = uintptr_t{2} << 20;
+  auto* const function = reinterpret_cast<char*>(&MapCodeOnHugePages);
+  char* const start = function - reinterpret_cast<uintptr_t>(function) % kHugePageSize;
+  ::madvise(start, kHugePageSize, MADV_HUGEPAGE);
+  ::madvise(start, kHugePageSize, MADV_COLLAPSE);
+}
+
+void AddNodeCommand(CommandLine& command_line) {
+  const auto options = std::make_shared<NodeProcessOptions>();
+  CLI::App& command = command_line.AddCommand(command_line.GetRoot(), "node", "Run a storage node until SIGTERM",
+                                              [&command_line, options]() -> Status {
+                                                const Result<std::string> path = command_line.GetConfigPath();
+                                                if (!path.ok()) return path.status();
+                                                const Result<Config> config = LoadConfig(*path);
+                                                if (!config.ok()) return config.status();
+                                                SetUpLogging(fmt::format("node-{}", options->node.id));
+                                                return RunNodeProcess(*config, *options);
+                                              });
+  command.add_option("--id", options->node.id, "The node's number, unique in the cluster; keep them small")
+      ->required()
+      ->check(CLI::Range(NodeId{0}, kMaxNodeCount - 1));
+  command.add_option("--address", options->node.address, "HOST:PORT on which others reach it, for TCP and UDP")
+      ->required();
+  command.add_option("--rack", options->node.rack, "Its failure domain; copies go to different racks")->required();
+  command.add_option("--data", options->data_directory, "Its data directory, created if absent")->required();
+  command.add_option("--weight", options->node.weight, "Its share of the groups, relative to other nodes")
+      ->capture_default_str();
+  command.add_option("--capacity-bytes", options->capacity_bytes, "Disk space to use at most (default: all)");
+  command.add_option("--client-memory-mb", options->client_memory_mb, "MiB that the buffers of all clients may hold")
+      ->capture_default_str()
+      ->check(CLI::Range(16, 1 << 20));
+  command.add_option("--scrub-period-hours", options->scrub_period_hours, "The time in which it reads all of its data")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 24 * 365));
+  command.add_option("--metrics-address", options->metrics_address, "HOST:PORT on which to serve Prometheus metrics");
+  command.add_option("--proof-file", options->proof_file,
+                     "A file in tmpfs that proves the disk intact after a crash (default: in /dev/shm)");
+  command.add_option("--fault-file", options->fault_file, "For tests: the file through which faults are injected");
+}
+
+}  // namespace
+}  // namespace kaskade
+
+int main(int argc, char** argv) {
+  kaskade::MapCodeOnHugePages();
+  kaskade::CommandLine command_line;
+  kaskade::AddNodeCommand(command_line);
+  return command_line.Run(argc, argv);
+}

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "consensus/replica.h"
+#include "consensus/replicator.h"
+
+namespace kaskade {
+
+// Rule R: the reads that wait at a primary for a commit, or for a confirmation of its term.
+class ReadBarriers {
+ public:
+  // Gets true if the applied state may now be read, and false if the term ended or the wait timed out.
+  using Callback = std::function<void(bool)>;
+
+  ReadBarriers(Replica& replica, Replicator& replicator) : replica_(replica), replicator_(replicator) {}
+
+  // Waits until `index` is committed. With `confirm_term`, also for the term's first entry and for a commit quorum to
+  // confirm the term after this call.
+  void Add(LogIndex index, bool confirm_term, Callback done);
+  TimePoint Poll();
+  void Interrupt();
+
+ private:
+  struct Barrier {
+    LogIndex index = 0;
+    uint64_t confirmation = 0;
+    TimePoint deadline;
+    Callback done;
+  };
+
+  Replica& replica_;
+  Replicator& replicator_;
+  std::vector<Barrier> barriers_;  // In deadline order.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,48 @@
+#include "objects/staged_blobs.h"
+
+#include <utility>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+
+void StagedBlobs::HandleRequest(const BlobRequest& request) {
+  // A refusal that this member has yet to apply, and that the primary has forgotten, could release the blob.
+  if (!replica_.HasHistory() || replica_.log.commit_index() < request.result_index) return;
+  // So could one that it applies again after a crash. The primary repeats the request.
+  if (replica_.log.durable_commit_index() < request.result_index &&
+      !KASKADE_PLANTED_BUG("confirm_blob_before_durable_commit")) {
+    return replica_.log.RequestDurableCommitIndex();
+  }
+  BlobSource source{replica_.group, request.blob, request.digest, {request.holders.begin(), request.holders.end()}};
+  for (const Member voter : replica_.row().voters) {
+    if (!Contains(source.nodes, voter.node)) source.nodes.push_back(voter.node);
+  }
+  GroupHost& host = replica_.context.host;
+  BlobReply reply{replica_.MakeHeader(request.header.sender_incarnation), request.blob, request.nonce};
+  host.FetchBlob(std::move(source), [&host, primary = request.header.sender.node, reply](bool held) mutable {
+    reply.held = held;
+    host.SendToNode(primary, reply);
+  });
+}
+
+void StagedBlobs::ExpireUnused(bool is_serving) {
+  const GroupOptions& options = replica_.options();
+  std::map<RequestId, TimePoint> expiry_times;
+  for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group)) {
+    const auto known = expiry_times_.find(blob);
+    TimePoint expiry_time = known != expiry_times_.end() ? known->second : replica_.now() + options.blob_expiry;
+    // A past member receives no entries; its blobs go with the group.
+    const bool is_member = replica_.IsVoterOrTarget() || KASKADE_PLANTED_BUG("past_member_expires_blobs");
+    if (replica_.now() >= expiry_time && is_member && is_serving) {
+      const Member primary = replica_.row().primary;
+      replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
+      // The primary drops the request while its log is full.
+      expiry_time = replica_.now() + options.blob_expiry / (KASKADE_PLANTED_BUG("repeat_blob_expiry_late") ? 1 : 8);
+    }
+    expiry_times.emplace(blob, expiry_time);
+  }
+  expiry_times_ = std::move(expiry_times);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "consensus/acknowledger.h"
+#include "consensus/replica.h"
+#include "consensus/replicator.h"
+
+namespace kaskade {
+
+// A primary's handling of writes: duplicates (rule D), admission, conditions and staged blobs (rule L).
+class Writer {
+ public:
+  Writer(Replica& replica, Replicator& replicator);
+
+  // Requires: `request` is well formed and its payload is verified.
+  void HandleWrite(PeerId client, WriteRequest&& request);
+  void HandleBlobReply(const BlobReply& reply);
+  void HandleBlobExpiry(const BlobExpiry& expiry);
+  void HandleCopyReply(const CopyReply& reply) { acknowledger_.HandleReply(reply); }
+  TimePoint Poll();
+
+  // Answers every open request, at the end of the term.
+  void Interrupt();
+
+ private:
+  // A write whose blob is not yet known to be on enough voters.
+  struct BlobWrite {
+    PeerId client;
+    WriteRequest request;
+    RowVersion row_version = 0;  // Under which the members were asked.
+    uint64_t nonce = 0;
+    Acknowledger::Confirmations holders;
+    std::set<Member> failed_members;
+    bool has_asked = false;
+    TimePoint next_request_time;
+    TimePoint deadline;
+  };
+
+  // Returns whether `request` is in the log or may have been, in which case it has been dealt with.
+  bool HandleDuplicate(PeerId client, const WriteRequest& request);
+  ReplyCode CheckAdmission(const WriteRequest& request);
+  // Whether the disks of this node and of another live voter are in `worst_state` or a better one.
+  bool HasSpace(SpaceState worst_state) const;
+  // Returns whether full disks take `request`, an inline put, and counts its growth if so.
+  bool AdmitToReserve(const WriteRequest& request);
+  // Returns the key's newest record, committed or not, if that is a put.
+  std::optional<ObjectRecord> FindObject(std::string_view key) const;
+  bool IsBlobReleased(RequestId blob) const;
+  StatusCode EvaluateCondition(const WriteRequest& request) const;
+  void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
+  LogPosition AppendRequest(LogEntry entry);
+  void Refuse(PeerId client, const RequestHeader& header, ReplyCode code) const;
+
+  void StartBlobWrite(PeerId client, WriteRequest&& request);
+  // Returns whether the write has been appended or refused.
+  bool PollBlobWrite(BlobWrite& write);
+  void SendBlobRequests(BlobWrite& write);
+
+  Replica& replica_;
+  Replicator& replicator_;
+  Acknowledger acknowledger_{replica_, replicator_};
+  std::map<RequestId, BlobWrite> blob_writes_;
+  uint64_t reserve_growth_bytes_ = 0;  // Since the disks last had space.
+};
+
+}  // namespace kaskade

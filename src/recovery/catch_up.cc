@@ -1,0 +1,255 @@
+#include "recovery/catch_up.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/instrumentation.h"
+#include "objects/read.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kQueuePollInterval = 5ms;
+constexpr Duration kRefillPollInterval = 1ms;
+
+// Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
+std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
+                                     size_t max_payload_bytes) {
+  if (!replica.HasHistory()) return std::nullopt;
+  const GroupOptions& options = replica.options();
+  // After an unfinished catch-up of its own the source has records past its applied index. If the cursor is among them,
+  // entries that were applied since the previous page lie before it.
+  const bool has_applied_more = replica.log.commit_index() != request.previous_applied;
+  CatchUpReply reply{
+      .header = replica.MakeHeader(request.header.sender_incarnation),
+      .tag = request.tag,
+      .after_index = has_applied_more ? std::min(request.cursor, request.previous_applied) : request.cursor};
+  reply.records = replica.context.store.ScanByIndex(replica.group, reply.after_index, max_count);
+  size_t count = 0;
+  size_t payload_bytes = 0;
+  for (size_t size = 0; count < reply.records.size() && size < options.max_message_bytes; ++count) {
+    const ObjectRecord& record = reply.records[count];
+    if (record.HasInlinePayload()) payload_bytes += record.size;
+    if (count != 0 && payload_bytes > max_payload_bytes) break;
+    size += EstimateSize(record);
+  }
+  reply.is_last = count == reply.records.size() && count < max_count;
+  reply.records.resize(count);
+  reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
+  return reply;
+}
+
+}  // namespace
+
+CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation, bool urgent)
+    : replica_(replica),
+      source_(source),
+      source_incarnation_(source_incarnation),
+      urgent_(urgent),
+      cursor_(replica.log.commit_index()),
+      previous_applied_(cursor_) {
+  ++replica_.context.counters.catch_ups;
+  if (!replica_.HasHistory()) StartRebuild();
+}
+
+void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
+  if (tag_ == 0 || reply.tag != tag_ || reply.snapshot.lineage != replica_.row().lineage) return;
+  tag_ = 0;
+  if (const std::unique_ptr<PullLease> lease = std::move(lease_)) {
+    expected_payload_bytes_ = payloads.chunk.size();
+    lease->HandleReply(expected_payload_bytes_);
+  }
+  DataCounters& counters = replica_.context.counters;
+  counters.recovery_bytes += 1 + Encode(reply).size();  // MeasureMessage would first copy every record.
+  counters.catch_up_records += reply.records.size();
+
+  if (IsRebuilding() && reply.after_index == 0) rebuild_start_index_ = reply.snapshot.applied.index;
+  if (reply.snapshot.purge_horizon > std::max(reply.after_index, rebuild_start_index_) &&
+      !KASKADE_PLANTED_BUG("ignore_purge_horizon")) {
+    KASKADE_COVER("catch-up: behind the purge horizon");
+    needs_rebuild_ = true;
+  }
+  // The tail may hold one of the two copies of a committed payload, so the pages that cover it come before the rebuild.
+  const bool is_past_tail =
+      reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
+  if (needs_rebuild_ && (IsRebuilding() || KASKADE_PLANTED_BUG("rebuild_before_own_tail"))) return StartRebuild();
+  if (IsRebuilding()) EraseUnlistedRecords(reply);
+  std::vector<Bytes> received = payloads.SplitChunk();
+  received.resize(reply.records.size());
+  for (size_t index = 0; index < received.size(); ++index) {
+    if (!IsInlinePayloadOf(reply.records[index], received[index])) received[index] = {};
+    counters.recovered_payload_bytes += received[index].size();
+    InstallRecord(reply.records[index], received[index]);
+  }
+  if (needs_rebuild_ && is_past_tail) return StartRebuild();
+  if (reply.is_last) return Finish(reply.snapshot);
+  KASKADE_COVER("catch-up: several pages");
+  if (!reply.records.empty()) cursor_ = reply.records.back().position.index;
+  unpaced_record_count_ -= unpaced_record_count_ >= reply.records.size() ? reply.records.size() : 0;
+  if (reply.after_index != 0) {
+    unpaced_record_count_ += std::max(reply.snapshot.applied.index, previous_applied_) - previous_applied_;
+  }
+  previous_applied_ = reply.snapshot.applied.index;
+}
+
+TimePoint CatchUp::Poll() {
+  NodeContext& context = replica_.context;
+  if (done_) return kNever;
+  if (tag_ != 0) {
+    if (replica_.now() < request_deadline_) return request_deadline_;
+    // Lets other groups proceed while this source does not answer.
+    context.host.SuspectNode(source_.node);
+    tag_ = 0;
+    lease_.reset();
+    has_timed_out_ = true;
+    StopRunning();
+    return replica_.now() + 2 * kQueuePollInterval;
+  }
+  if (!running_) {
+    if (!urgent_ && context.running_catch_ups >= context.options.max_running_catch_ups) {
+      return replica_.now() + kQueuePollInterval;
+    }
+    running_ = true;
+    ++context.running_catch_ups;
+  }
+  if (!urgent_ && context.store.IsBacklogged()) return replica_.now() + kQueuePollInterval;
+  const bool refills = ShouldRefill();
+  RecoveryPacer& pacer = context.host.GetRecoveryPacer();
+  if (refills && expected_payload_bytes_ != 0 &&
+      (pacer.IsDiskBehind() || replica_.now() < pacer.GetPullTime(source_.node)))
+    return replica_.now() + kRefillPollInterval;
+  if (IsPaced() && !context.stand_in_limiter.TryAdmit(replica_.now(), context.options.stand_in_page_interval)) {
+    KASKADE_COVER("catch-up: pace a stand-in");
+    StopRunning();
+    return context.stand_in_limiter.GetAdmissionTime();
+  }
+  if (refills) lease_ = pacer.StartRefill(source_.node, expected_payload_bytes_);
+  tag_ = ++context.last_tag;
+  request_deadline_ = replica_.now() + 5 * context.options.resend_interval;
+  const CatchUpRequest request{replica_.MakeHeader(source_incarnation_), tag_, cursor_, previous_applied_};
+  replica_.Send(source_, refills ? Message(RefillRequest{request}) : Message(request));
+  return request_deadline_;
+}
+
+// A stand-in is a precaution while two other voters are live and not slow. Otherwise writes wait for it.
+bool CatchUp::IsPaced() const {
+  const NodeContext& context = replica_.context;
+  const auto is_healthy = [&](Member voter) {
+    return voter != context.self && context.map.IsLive(voter) && !context.map.GetNode(voter.node).slow;
+  };
+  return !urgent_ && replica_.row().stand_in == context.self.node &&
+         unpaced_record_count_ < context.options.catch_up_page_records &&
+         std::ranges::count_if(replica_.row().voters, is_healthy) >= 2;
+}
+
+// One pass over records and payloads costs a third of two, but delays the metadata (journal/refill.md). So the group
+// must not need this member to serve, and the member must lack and want all those payloads.
+bool CatchUp::ShouldRefill() const {
+  NodeContext& context = replica_.context;
+  return !urgent_ && !has_timed_out_ && context.host.GetRecoveryPacer().MayRefill() &&
+         replica_.ListOtherLiveNodes(replica_.row().voters).size() >= 2 &&
+         Contains(replica_.row().targets, context.self.node) && context.store.GetSpaceState() == SpaceState::kNormal &&
+         context.store.ScanByIndex(replica_.group, cursor_, 1).empty();
+}
+
+// A rebuild erases records, so the member first gives up its position. That never happens to an intact voter of the
+// current lineage, because the purge horizon never passes a voter's durable commit index. A damaged log claims no
+// records, and stays until the last page, since peering needs its position and its tail.
+void CatchUp::StartRebuild() {
+  GroupLog& log = replica_.log;
+  if (dropped_tail_.empty()) {
+    for (LogIndex index = log.commit_index() + 1; index <= log.last().index; ++index) {
+      dropped_tail_.push_back(log.GetEntry(index));
+    }
+  }
+  if (!IsRebuilding() || (log.last().index != 0 && KASKADE_PLANTED_BUG("rebuild_drops_damaged_log"))) {
+    log.InstallSnapshot({.lineage = kNoLineage});
+    replica_.ClearAcknowledgement();
+  }
+  cursor_ = previous_applied_ = rebuild_start_index_ = 0;
+  needs_rebuild_ = false;
+}
+
+void CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
+  Store& store = replica_.context.store;
+  const size_t limit = replica_.options().catch_up_page_records;
+  const LogIndex page_end = page.records.empty() ? page.after_index : page.records.back().position.index;
+  for (LogIndex cursor = page.after_index;;) {
+    const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, cursor, limit);
+    for (const ObjectRecord& record : records) {
+      cursor = record.position.index;
+      if (!page.is_last && cursor > page_end) return;
+      const auto listed =
+          std::partition_point(page.records.begin(), page.records.end(),
+                               [&](const ObjectRecord& other) { return other.position.index < cursor; });
+      if (listed != page.records.end() && listed->position == record.position) continue;
+      KASKADE_COVER("catch-up: erase a record that the source does not list");
+      store.EraseRecord(replica_.group, record.key);
+    }
+    if (records.size() < limit) return;
+  }
+}
+
+void CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
+  GroupLog& log = replica_.log;
+  Store& store = replica_.context.store;
+  if (!IsRebuilding() && record.position.index > log.commit_index() && log.Contains(record.position)) {
+    // The record proves these entries committed. Applying them keeps their payloads, which may be the last copies.
+    KASKADE_COVER("catch-up: commit own tail");
+    return log.CommitThrough(record.position.index);
+  }
+  if (payload.empty() || store.GetSpaceState() == SpaceState::kExhausted) {
+    store.InstallRecord(replica_.group, record, IsRebuilding());
+  } else {
+    KASKADE_COVER("catch-up: install a record with its payload");
+    store.InstallObject(replica_.group, record, IsRebuilding(), payload);
+  }
+  for (const LogEntry& entry : dropped_tail_) {
+    if (entry.record == record && entry.payload && IsInlinePayloadOf(record, *entry.payload)) {
+      store.RepairPayload(replica_.group, record.key, record.position, *entry.payload);
+    }
+  }
+}
+
+void CatchUp::Finish(GroupSnapshot snapshot) {
+  GroupLog& log = replica_.log;
+  if (!IsRebuilding() && log.Matches(snapshot.applied)) {
+    log.CommitThrough(snapshot.applied.index);
+  } else {
+    KASKADE_COVER("catch-up: install snapshot");
+    if (KASKADE_PLANTED_BUG("catch_up_without_results")) snapshot.results.clear();
+    if (!IsRebuilding()) snapshot.purge_horizon = std::max(snapshot.purge_horizon, log.purge_horizon());
+    log.InstallSnapshot(snapshot);
+  }
+  done_ = true;
+  StopRunning();
+  replica_.context.host.RecoverPayloads(replica_.group, nullptr);
+}
+
+void CatchUp::StopRunning() {
+  if (std::exchange(running_, false)) --replica_.context.running_catch_ups;
+}
+
+void ServeCatchUp(Replica& replica, const CatchUpRequest& request) {
+  if (auto page = MakePage(replica, request, replica.options().catch_up_page_records, SIZE_MAX))
+    replica.Send(request.header.sender, *std::move(page));
+}
+
+// To the receiver, the time that the read takes is network delay.
+void ServeRefill(Replica& replica, const RefillRequest& request) {
+  const size_t max_payload_bytes = std::min<size_t>(kMaxChunkSize, 4 * replica.options().max_message_bytes);
+  std::optional<CatchUpReply> page =
+      MakePage(replica, request.page, replica.options().refill_page_records, max_payload_bytes);
+  if (!page) return;
+  std::vector<ObjectReference> objects;
+  objects.reserve(page->records.size());
+  for (const ObjectRecord& record : page->records) objects.push_back({record.key, record.position});
+  replica.context.store.ReadPackedPayloads(replica.group, std::move(objects),
+                                           [&host = replica.context.host, receiver = request.page.header.sender.node,
+                                            page = *std::move(page)](PackedPayloads payloads) mutable {
+                                             host.SendToNode(receiver,
+                                                             RefillReply{std::move(page), std::move(payloads)});
+                                           });
+}
+
+}  // namespace kaskade

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "consensus/replica.h"
+#include "recovery/recovery_pacer.h"
+
+namespace kaskade {
+
+// Rule C: brings a log that is too far behind to the applied position of a source, by pulling the newest record of each
+// changed key. Payloads that do not come along join the missing set. Valid for one term and one source incarnation.
+class CatchUp {
+ public:
+  // An `urgent` catch-up does not queue behind those of the node's other groups.
+  CatchUp(Replica& replica, Member source, Incarnation source_incarnation, bool urgent);
+  CatchUp(const CatchUp&) = delete;
+  CatchUp& operator=(const CatchUp&) = delete;
+  ~CatchUp() { StopRunning(); }
+
+  // `payloads` are those of a RefillReply, or none.
+  void HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads = {});
+  TimePoint Poll();
+
+  bool IsDone() const { return done_; }
+  Member source() const { return source_; }
+  Incarnation source_incarnation() const { return source_incarnation_; }
+
+ private:
+  bool IsPaced() const;
+  bool ShouldRefill() const;
+  void StartRebuild();
+  void EraseUnlistedRecords(const CatchUpReply& page);
+  void InstallRecord(const ObjectRecord& record, const Bytes& payload);
+  void Finish(GroupSnapshot snapshot);
+  void StopRunning();
+  bool IsRebuilding() const {
+    return replica_.log.lineage() == kNoLineage || replica_.log.lineage() == kDamagedLineage;
+  }
+
+  Replica& replica_;
+  const Member source_;
+  const Incarnation source_incarnation_;
+  const bool urgent_;
+  bool running_ = false;
+  bool done_ = false;
+  bool has_timed_out_ = false;
+  bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
+  uint64_t tag_ = 0;            // Of the request in flight, or 0.
+  TimePoint request_deadline_;
+  std::unique_ptr<PullLease> lease_;  // If that request is a RefillRequest.
+  uint64_t expected_payload_bytes_ = replica_.options().min_recovery_request_bytes;  // Of the next page.
+  LogIndex cursor_;
+  LogIndex previous_applied_;
+  // The entries that the source has applied meanwhile, less the records received. Pacing must not let it get away.
+  uint64_t unpaced_record_count_ = 0;
+  // In a rebuild, the source's applied index at the first page: no record that was copied is deleted before it.
+  LogIndex rebuild_start_index_ = 0;
+  std::vector<LogEntry> dropped_tail_;  // After rule X it may hold the last copy of a payload.
+};
+
+// Both answer `request` from the applied state of `replica`. Requires: Replica::IsRequiredSyncComplete.
+void ServeCatchUp(Replica& replica, const CatchUpRequest& request);
+void ServeRefill(Replica& replica, const RefillRequest& request);
+
+}  // namespace kaskade

@@ -1,0 +1,172 @@
+#include "recovery/recovery_pacer.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace kaskade {
+namespace {
+
+constexpr uint64_t kObjectCostBytes = 4096;
+constexpr uint64_t kRequestsPerWindow = 4;
+constexpr int kIdleDelayFactor = 6;  // Without client traffic, this multiple of the queueing delay is tolerated.
+// Refill pages are charged afterwards, several in one batch of events, and may exceed a rate limit by this time.
+constexpr Duration kMaxRefillDebt = 10ms;
+// Under a lower limit, the first pages are too large a burst.
+constexpr uint64_t kMinRefillBytesPerSecond = 100'000'000;
+// Enough to keep the disk busy. More would only take new receive buffers instead of reusing warm ones.
+constexpr uint64_t kMaxUnwrittenBytes = uint64_t{12} << 20;
+// For this time in each BaseDelay::kInterval, a node has only one request in flight.
+constexpr Duration kBaseMeasurementTime = 100ms;
+
+}  // namespace
+
+PullLease::PullLease(RecoveryPacer& pacer, NodeId source, uint64_t size)
+    : pacer_(pacer),
+      source_(source),
+      size_(size),
+      start_time_(pacer.context_.clock.now),
+      is_measurement_(pacer.lease_count_ == 0 && start_time_ < pacer.GetBaseMeasurementEnd()) {
+  const uint64_t unit_bytes = pacer_.context_.options.min_recovery_request_bytes;
+  if (pacer_.lease_count_++ == 0 && start_time_ > pacer_.last_lease_end_time_ + BaseDelay::kInterval)
+    pacer_.congestion_ = RecoveryPacer::Congestion(unit_bytes);
+  pacer_.congestion_.window.AddRequest(size_);
+  pacer_.congestion_.source_windows.try_emplace(source_, unit_bytes).first->second.AddRequest(size_);
+}
+
+PullLease::~PullLease() {
+  --pacer_.lease_count_;
+  pacer_.last_lease_end_time_ = pacer_.context_.clock.now;
+  pacer_.congestion_.window.RemoveRequest(size_);
+  pacer_.congestion_.source_windows.at(source_).RemoveRequest(size_);
+}
+
+void PullLease::HandleReply(uint64_t received_size) { pacer_.HandleReply(*this, received_size); }
+
+void RecoveryPacer::UpdateClientTraffic() {
+  // Every node with client traffic is a primary or a witness of reads, or appends their writes.
+  const uint64_t request_count = context_.counters.reads + context_.counters.appended_requests;
+  if (std::exchange(seen_request_count_, request_count) != request_count) {
+    busy_until_ = context_.clock.now + context_.options.client_traffic_timeout;
+  }
+}
+
+bool RecoveryPacer::HasClientTraffic() {
+  UpdateClientTraffic();
+  return context_.clock.now < busy_until_;
+}
+
+bool RecoveryPacer::MayRefill() {
+  return !HasClientTraffic() && GetRateLimit() >= kMinRefillBytesPerSecond &&
+         context_.clock.now + kMaxRefillDebt >= std::max(pull_limiter_.GetAdmissionTime(), next_serve_time());
+}
+
+bool RecoveryPacer::IsDiskBehind() const {
+  return context_.store.IsBacklogged() || context_.store.GetStatistics().unwritten_bytes > kMaxUnwrittenBytes;
+}
+
+TimePoint RecoveryPacer::GetPullTime(NodeId source) const {
+  const auto found = congestion_.source_windows.find(source);
+  return std::max({pull_limiter_.GetAdmissionTime(), congestion_.window.GetStartTime(),
+                   lease_count_ != 0 ? GetBaseMeasurementEnd() : TimePoint(),
+                   found != congestion_.source_windows.end() ? found->second.GetStartTime() : TimePoint()});
+}
+
+// A power of two, so that few base delays are needed. Under a rate limit one request is at most 5 ms of it.
+uint64_t RecoveryPacer::GetRequestSize() const {
+  const GroupOptions& options = context_.options;
+  const uint64_t size = std::bit_floor(std::min(congestion_.window.size() / kRequestsPerWindow, GetRateLimit() / 200));
+  return std::min<uint64_t>(
+      {std::max(size, options.min_recovery_request_bytes), kMaxChunkSize, 4 * options.max_message_bytes});
+}
+
+double RecoveryPacer::GetLoad(NodeId source) const {
+  const auto found = congestion_.source_windows.find(source);
+  if (found == congestion_.source_windows.end()) return 0;
+  return static_cast<double>(found->second.in_flight_bytes()) / static_cast<double>(found->second.size());
+}
+
+std::unique_ptr<PullLease> RecoveryPacer::StartPull(NodeId source, uint64_t size, size_t inline_count) {
+  CountPulledBytes(size);
+  if (HasClientTraffic())
+    ChargeBytes(pull_limiter_, inline_count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
+  return std::make_unique<PullLease>(*this, source, size);
+}
+
+std::unique_ptr<PullLease> RecoveryPacer::StartRefill(NodeId source, uint64_t size) {
+  return std::make_unique<PullLease>(*this, source, size);
+}
+
+void RecoveryPacer::CountPulledBytes(uint64_t size) {
+  rack_share_.CountBytes(size, /*is_pulled=*/true);
+  ChargeBytes(pull_limiter_, size, GetRateLimit());
+}
+
+void RecoveryPacer::CountServedBytes(uint64_t size) {
+  rack_share_.CountBytes(size, /*is_pulled=*/false);
+  const uint64_t busy_limit = HasClientTraffic() ? context_.options.busy_source_bytes_per_s : UINT64_MAX;
+  ChargeBytes(serve_limiter_, size, std::min(GetRateLimit(), busy_limit));
+}
+
+void RecoveryPacer::CountServedObjects(size_t count) {
+  if (HasClientTraffic())
+    ChargeBytes(serve_limiter_, count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
+}
+
+void RecoveryPacer::HandleReply(const PullLease& lease, uint64_t received_size) {
+  const TimePoint now = context_.clock.now;
+  const Duration delay = now - lease.start_time_;
+  PullWindow& source_window = congestion_.source_windows.at(lease.source_);
+  if (received_size == 0) {
+    // A late reply without payloads is a refusal or a timeout, which must not slow the pulls from other sources.
+    if (delay >= context_.options.request_hold_time / 2) source_window.HandleReply(now, lease.size_, delay, {-1});
+    return;
+  }
+  const int size_class = std::bit_width(std::max(received_size, kObjectCostBytes));
+  const Duration base_delay =
+      congestion_.base_delays[{context_.map.GetNode(lease.source_).rack, size_class}].Update(now, delay);
+  if (lease.is_measurement_) congestion_.reply_jitter.AddSample(now, delay - base_delay);
+  const double headroom = ComputeHeadroom(delay, base_delay + congestion_.reply_jitter.mean());
+  source_window.HandleReply(now, lease.size_, delay, {headroom});
+  congestion_.window.HandleReply(now, lease.size_, delay, {headroom, MeasureSyncHeadroom(lease.is_measurement_)});
+}
+
+double RecoveryPacer::ComputeHeadroom(Duration delay, Duration normal_delay) {
+  const Duration queueing_delay =
+      context_.options.recovery_queueing_delay * (HasClientTraffic() ? 1 : kIdleDelayFactor);
+  // The clients' latency grows with the normal delay, and so does the tolerated queueing delay.
+  const Duration tolerated_delay = normal_delay + std::max(normal_delay / 2, queueing_delay);
+  return 1 - std::chrono::duration<double>(delay) / tolerated_delay;
+}
+
+// The syncs of client writes wait for recovered bytes on the same disk.
+double RecoveryPacer::MeasureSyncHeadroom(bool is_measurement) {
+  const TimePoint now = context_.clock.now;
+  const Sequence durable_sequence = context_.store.GetDurableSequence();
+  if (std::exchange(seen_durable_sequence_, durable_sequence) != durable_sequence) {
+    const Duration sync_time = context_.store.GetStatistics().last_sync_time;
+    const Duration base_time = base_sync_time_.Update(now, sync_time);
+    if (is_measurement) congestion_.sync_jitter.AddSample(now, sync_time - base_time);
+    sync_headroom_ = ComputeHeadroom(sync_time, base_time + congestion_.sync_jitter.mean());
+    sync_headroom_expiry_time_ = now + sync_time;
+  }
+  return now < sync_headroom_expiry_time_ && HasClientTraffic() ? sync_headroom_ : 1;
+}
+
+// Otherwise a base delay would come to include the queue that the windows keep. The wall clock makes the nodes that
+// share a link do this together.
+TimePoint RecoveryPacer::GetBaseMeasurementEnd() const {
+  const std::chrono::microseconds elapsed(context_.clock.unix_us % ToMicroseconds(BaseDelay::kInterval));
+  return context_.clock.now - elapsed + kBaseMeasurementTime;
+}
+
+uint64_t RecoveryPacer::GetRateLimit() const {
+  const uint64_t node_limit = context_.map.settings.recovery_bytes_per_s;
+  return std::min(node_limit == 0 ? UINT64_MAX : node_limit, rack_share_.GetBytesPerSecond());
+}
+
+void RecoveryPacer::ChargeBytes(RateLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const {
+  limiter.ChargeCost(context_.clock.now, std::chrono::duration_cast<Duration>(1s * static_cast<double>(size) /
+                                                                              static_cast<double>(bytes_per_s)));
+}
+
+}  // namespace kaskade

@@ -1,0 +1,434 @@
+// Cuts the power at every write, sync, rename and removal, and checks what each resulting directory recovers.
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/file.h"
+#include "store/disk/fault_injection.h"
+#include "store/disk/identity_file.h"
+#include "store/disk/random_workload.h"
+#include "store/disk/sync_tracker.h"
+
+namespace kaskade {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct CrashImage {
+  fs::path directory;
+  std::string boundary;
+  size_t durable_step = 0;
+};
+
+// Before each change, saves a copy of the data directory in which whatever is not synced is damaged or undone.
+class CrashingFileSystem : public FileSystem {
+ public:
+  CrashingFileSystem(fs::path directory, uint64_t seed) : directory_(std::move(directory)), random_(seed) {}
+
+  Result<std::shared_ptr<File>> CreateFile(const fs::path& path) override {
+    const std::lock_guard lock(mutex_);
+    if (!fs::exists(path)) unsynced_names_.insert(path);
+    return FileSystem::CreateFile(path);
+  }
+
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    const auto lock = SaveImage("write", file.path());
+    unsynced_offsets_.try_emplace(file.path(), IsPack(file.path()) ? file.GetSize() : offset);
+    SaveSyncedContent(file);
+    return FileSystem::Write(file, offset, parts);
+  }
+
+  Status Resize(const File& file, uint64_t size) override {
+    const auto lock = SaveImage("resize", file.path());
+    if (size < file.GetSize()) unsynced_truncations_[GetCurrentPath(file)] = file.GetSize();
+    SaveSyncedContent(file);
+    return FileSystem::Resize(file, size);
+  }
+
+  Status Deallocate(const File& file, uint64_t offset, uint64_t size) override {
+    const auto lock = SaveImage("deallocate", file.path());
+    SaveSyncedContent(file);
+    return FileSystem::Deallocate(file, offset, size);
+  }
+
+  Status Sync(const File& file) override {
+    const auto lock = SaveImage("sync", file.path());
+    const fs::path path = GetCurrentPath(file);
+    if (IsSyncOmitted(path)) return {};
+    unsynced_truncations_.erase(path);
+    unsynced_offsets_.erase(path);
+    synced_contents_.erase(path);
+    return {};
+  }
+
+  Status SyncDirectory(const fs::path& path) override {
+    const auto lock = SaveImage("sync", path);
+    if (IsSyncOmitted(path)) return {};
+    std::erase_if(unsynced_names_, [&](const fs::path& file) { return file.parent_path() == path; });
+    std::erase_if(unsynced_removals_, [&](const auto& item) { return item.first.parent_path() == path; });
+    return {};
+  }
+
+  Status Rename(const fs::path& from, const fs::path& to) override {
+    const auto lock = SaveImage("rename", from);
+    EXPECT_FALSE(unsynced_offsets_.contains(from)) << from;
+    if (fs::exists(to)) {
+      KeepUnsyncedRemoval(to);
+    } else {
+      unsynced_names_.insert(to);
+    }
+    if (IsSegment(from)) {
+      ++reuse_count;
+      KeepUnsyncedRemoval(from);
+      if (auto truncation = unsynced_truncations_.extract(from)) unsynced_truncations_[to] = truncation.mapped();
+      if (auto content = synced_contents_.extract(from)) synced_contents_[to] = content.mapped();
+    }
+    return FileSystem::Rename(from, to);
+  }
+
+  Status Remove(const fs::path& path) override {
+    const auto lock = SaveImage("remove", path);
+    unsynced_offsets_.erase(path);
+    synced_contents_.erase(path);
+    KeepUnsyncedRemoval(path);
+    return FileSystem::Remove(path);
+  }
+
+  std::vector<CrashImage> TakeImages() { return std::move(images_); }
+
+  std::atomic<size_t> durable_step = 0;
+  std::atomic<size_t> reuse_count = 0;             // Of segment files.
+  std::optional<std::string> omitted_sync_suffix;  // A sync of a path with this suffix has no effect.
+
+ private:
+  bool IsSyncOmitted(const fs::path& path) const {
+    return omitted_sync_suffix && path.native().ends_with(*omitted_sync_suffix);
+  }
+  bool IsSegment(const fs::path& path) const { return path.parent_path() == Layout{directory_}.segments(); }
+  bool IsPack(const fs::path& path) const { return path.parent_path() == Layout{directory_}.packs(); }
+
+  // A segment may have been renamed since it was opened.
+  static fs::path GetCurrentPath(const File& file) {
+    const fs::path path = fs::read_symlink(fmt::format("/proc/self/fd/{}", file.descriptor()));
+    return fs::exists(path) ? path : file.path();
+  }
+
+  void SaveSyncedContent(const File& file) {
+    if (!IsSegment(file.path()) && !IsPack(file.path())) return;
+    const auto [content, is_new] = synced_contents_.try_emplace(GetCurrentPath(file), file.GetSize(), '\0');
+    EXPECT_TRUE(!is_new || file.Read(0, content->second).ok());
+  }
+
+  void KeepUnsyncedRemoval(const fs::path& path) {
+    if (!fs::is_regular_file(path) || unsynced_names_.contains(path)) return;
+    unsynced_removals_[path] = directory_.parent_path() / fmt::format("removed-{}", images_.size());
+    fs::create_hard_link(path, unsynced_removals_[path]);
+  }
+
+  // Gives none, a third, two thirds or all of the sectors of `copy` their `synced_content` again.
+  void RestoreSectors(const fs::path& copy, std::string_view synced_content) {
+    constexpr size_t kSectorSize = 512;
+    const std::shared_ptr<File> file = *File::Open(copy);
+    synced_content = synced_content.substr(0, file->GetSize());
+    const Bytes content = *file->ReadBytes(0, synced_content.size());
+    const uint64_t third_count = random_() % 4;
+    for (size_t offset = 0; offset < synced_content.size(); offset += kSectorSize) {
+      const std::string_view sector = synced_content.substr(offset, kSectorSize);
+      if (random_() % 3 >= third_count || content.view().substr(offset, kSectorSize) == sector) continue;
+      EXPECT_TRUE(FileSystem().WriteBytes(*file, offset, sector).ok());
+    }
+  }
+
+  std::unique_lock<std::mutex> SaveImage(std::string_view action, const fs::path& path) {
+    std::unique_lock lock(mutex_);
+    const fs::path image = directory_.parent_path() / fmt::format("image-{}", images_.size());
+    images_.push_back({image, fmt::format("{} {}", action, path.string()), durable_step});
+    fs::copy(directory_, image, fs::copy_options::recursive);
+    const auto map_path = [&](const fs::path& original) { return image / original.lexically_relative(directory_); };
+    for (const auto& [file, offset] : unsynced_offsets_) {
+      const fs::path copy = map_path(file);
+      if (!fs::exists(copy) || random_() % 4 == 0) continue;
+      if (file == Layout{directory_}.identity()) {
+        FlipBit(copy, offset + random_() % 4096);
+      } else {
+        EXPECT_TRUE(DamageUnsyncedBytes(copy, offset, random_).ok());
+      }
+    }
+    for (const auto& [file, old_size] : unsynced_truncations_) {
+      if (fs::exists(map_path(file)) && random_() % 2 == 0) fs::resize_file(map_path(file), old_size);
+    }
+    for (const auto& [file, content] : synced_contents_) {
+      if (fs::exists(map_path(file))) RestoreSectors(map_path(file), content);
+    }
+    for (const fs::path& file : unsynced_names_) {
+      if (random_() % 2 == 0) fs::remove(map_path(file));
+    }
+    for (const auto& [file, saved] : unsynced_removals_) {
+      std::error_code error;
+      if (random_() % 2 == 0) fs::copy_file(saved, map_path(file), fs::copy_options::overwrite_existing, error);
+    }
+    return lock;
+  }
+
+  const fs::path directory_;
+  std::mutex mutex_;
+  std::mt19937_64 random_;
+  std::map<fs::path, uint64_t> unsynced_offsets_;
+  std::map<fs::path, uint64_t> unsynced_truncations_;  // To the previous size.
+  std::map<fs::path, std::string> synced_contents_;    // Of the segments and packs with unsynced changes.
+  std::set<fs::path> unsynced_names_;
+  std::map<fs::path, fs::path> unsynced_removals_;  // To a link that keeps the content.
+  std::vector<CrashImage> images_;
+};
+
+class CrashFixture : public StoreFixture {
+ protected:
+  void UseCrashingFileSystem(uint64_t seed) {
+    options_.file_system = file_system_ = std::make_shared<CrashingFileSystem>(options_.directory, seed);
+  }
+
+  void RunWorkload(uint64_t seed) {
+    options_.segment_bytes = 4 << 10;
+    Reopen();
+    store_id_ = store_->GetIdentity().store_id;
+    RandomWorkload workload(store_, seed);
+    states_ = {workload.DescribeModel()};
+    for (size_t step = 1; step <= 700 || file_system_->reuse_count < 5; ++step) {
+      ASSERT_LT(step, 5000) << "the journal does not reuse segments";
+      workload.Mutate();
+      states_.push_back(workload.DescribeModel());
+      if (workload.Draw(3) == 0) store_.Poll();
+      if (workload.Draw(20) == 0) store_.SkipTime(3s);
+      if (workload.Draw(20) == 0) {
+        store_.Sync();
+        file_system_->durable_step = step;
+      }
+      if (step == 300) options_.compresses_index = true;
+      if (step % 300 == 0) Reopen();
+    }
+  }
+
+  // Closes the store, and checks that each image recovers one of `states_`, at or after its durable step.
+  testing::AssertionResult RecoverImages() {
+    store_.Close();
+    options_.file_system = nullptr;
+    for (const CrashImage& image : file_system_->TakeImages()) {
+      auto failure = testing::AssertionFailure() << image.directory.filename() << " before " << image.boundary;
+      SCOPED_TRACE(failure.message());
+      options_.directory = image.directory;
+      const bool was_created = fs::exists(GetLayout().segments());
+      Reopen();
+      if (was_created && store_->GetIdentity().store_id != store_id_) return failure << " has a new store ID";
+      const std::string state = DescribeStore(*store_);
+      const auto allowed_states = std::span(states_).subspan(image.durable_step);
+      if (std::ranges::find(allowed_states, state) == allowed_states.end()) return failure << " holds\n" << state;
+      if (VerifyPayloads(store_) != 0) return failure << " has damaged payloads";
+      store_.Close();
+      fs::remove_all(image.directory);
+    }
+    return testing::AssertionSuccess();
+  }
+
+  std::shared_ptr<CrashingFileSystem> file_system_;
+  uint64_t store_id_ = 0;
+  std::vector<std::string> states_;
+};
+
+class CrashTest : public CrashFixture, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(CrashTest, RecoversPrefixWithAllSyncedMutations) {
+  const uint64_t seed = GetParam() + 1000 * GTEST_FLAG_GET(random_seed);
+  SCOPED_TRACE(seed);
+  UseCrashingFileSystem(seed);
+  if (GetParam() % 2 == 1) options_.prewrite_bytes = 3 << 10;
+  RunWorkload(seed);
+  EXPECT_TRUE(RecoverImages());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Values(0, 1));
+
+// Shows that CrashTest would notice a missing sync of the index.
+class OmittedSyncTest : public CrashFixture, public testing::WithParamInterface<const char*> {};
+
+TEST_P(OmittedSyncTest, LosesData) {
+  UseCrashingFileSystem(0);
+  file_system_->omitted_sync_suffix = GetParam();
+  RunWorkload(0);
+  EXPECT_FALSE(RecoverImages());
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, OmittedSyncTest, testing::Values(".run", "/index"));
+
+// Overwrites a few keys with packed blobs, several at a time, so that each soon takes the pages of another. Blob N
+// belongs to the entry with index N. The durable step is the last blob that was completed.
+class PackCrashTest : public CrashFixture {
+ protected:
+  static constexpr LogIndex kKeyCount = 4;
+  static constexpr LogIndex kRoundSize = 3;
+
+  static LogEntry MakeEntry(LogIndex index) {
+    return MakeBlobPut(index, std::to_string(index % kKeyCount), 127'000 + index * 7919 % 30'000);
+  }
+
+  void RunOverwrites() {
+    options_.blob_retention = 0s;
+    Reopen();
+    for (LogIndex first = 1; first < 10 * kRoundSize; first += kRoundSize) {
+      std::vector<LogEntry> entries;
+      for (LogIndex index = first; index < first + kRoundSize; ++index) entries.push_back(MakeEntry(index));
+      ASSERT_TRUE(StoreBlobs(entries).ok());
+      file_system_->durable_step = entries.back().index();
+      for (const LogEntry& entry : entries) store_.AppendAndApply(0, entry);
+      // Nothing but the removal requests a sync of these entries.
+      ASSERT_TRUE(store_.WaitUntil([&] { return ListPayloads(GetLayout())->size() <= kKeyCount; }));
+    }
+    EXPECT_LT(CountFileBytes(GetLayout().packs()), 16 * 150'000) << "the pages were not reused";
+  }
+
+  testing::AssertionResult RecoverPackImages() {
+    store_.Close();
+    options_.file_system = nullptr;
+    for (const CrashImage& image : file_system_->TakeImages()) {
+      auto failure = testing::AssertionFailure() << image.directory.filename() << " before " << image.boundary;
+      options_.directory = image.directory;
+      Reopen();
+      const std::vector<StoredGroup> groups = store_->TakeRecoveredGroups();
+      const LogIndex applied_index = groups.empty() ? 0 : groups[0].snapshot.applied.index;
+      for (LogIndex index = applied_index - std::min(applied_index, kKeyCount) + 1;
+           index <= image.durable_step + kRoundSize; ++index) {
+        const ObjectRecord record = MakeEntry(index).record;
+        const bool is_complete = store_->HasCompleteBlob(0, *record.blob);
+        if (!is_complete && index <= image.durable_step) return failure << " lacks blob " << index;
+        if (is_complete && !IsBlobIntact(record)) return failure << " has damaged blob " << index;
+      }
+      for (const RequestId blob : store_->ListUnusedBlobs(0)) {
+        if (blob.sequence <= applied_index)
+          return failure << " has used or removed blob " << blob.sequence << " as unused";
+      }
+      store_.Close();
+      fs::remove_all(image.directory);
+    }
+    return testing::AssertionSuccess();
+  }
+};
+
+TEST_F(PackCrashTest, KeepsEveryCompleteBlobWhilePagesAreReused) {
+  UseCrashingFileSystem(GTEST_FLAG_GET(random_seed));
+  RunOverwrites();
+  EXPECT_TRUE(RecoverPackImages());
+}
+
+TEST_F(PackCrashTest, NoticesAnOmittedSync) {
+  UseCrashingFileSystem(0);
+  file_system_->omitted_sync_suffix = "/packs/00000001";
+  RunOverwrites();
+  EXPECT_FALSE(RecoverPackImages());
+}
+
+// The crash may come while both copies are in tables.
+TEST_F(PackCrashTest, ReplacementOfDamagedBlobNeverLosesItsIntactBlocks) {
+  const LogEntry entry = MakeEntry(1);
+  Reopen();
+  ASSERT_TRUE(StoreBlobs({entry}).ok());
+  store_.AppendAndApply(0, entry);
+  const FileRange stored = ListPayloads(GetLayout())->at(0);
+  FlipBit(stored.path, stored.offset);
+  ASSERT_FALSE(store_.Read(0, entry.record.key).ok());
+  store_.Close();
+  UseCrashingFileSystem(GTEST_FLAG_GET(random_seed));
+  Reopen();
+  ASSERT_TRUE(StoreBlobs({entry}).ok());
+  file_system_->durable_step = 1;
+  store_->RepairPayload(0, entry.record.key, entry.record.position, {});
+  store_.Close();
+  options_.file_system = nullptr;
+  for (const CrashImage& image : file_system_->TakeImages()) {
+    SCOPED_TRACE(image.boundary);
+    options_.directory = image.directory;
+    Reopen();
+    const size_t copy_count = ListPayloads(GetLayout())->size();
+    EXPECT_TRUE(IsBlobIntact(entry.record, kBlobBlockSize));
+    EXPECT_EQ(copy_count, 1);
+    EXPECT_EQ(IsBlobIntact(entry.record), ListPayloads(GetLayout())->at(0).offset != stored.offset);
+    EXPECT_TRUE(image.durable_step == 0 || IsBlobIntact(entry.record));
+  }
+}
+
+// Each directory is what a release left after 4,000 steps of RandomWorkload, with merged index files and survivor
+// segments. The text file beside it is that workload's DescribeModel.
+class AgedStoreTest : public CrashFixture, public testing::WithParamInterface<const char*> {};
+
+TEST_P(AgedStoreTest, OpensWholeAfterAPowerLossAtEachStepOfItsFirstStart) {
+  const fs::path sample = fs::path(KASKADE_AGED_STORES_DIRECTORY) / GetParam();
+  fs::copy(sample, options_.directory, fs::copy_options::recursive);
+  store_id_ = ReadIdentity(**File::Open(GetLayout().identity()))->store_id;
+  states_ = {*ReadFile(sample.string() + ".txt", 1 << 20)};
+  UseCrashingFileSystem(GTEST_FLAG_GET(random_seed));
+  Reopen();
+  EXPECT_EQ(DescribeStore(*store_), states_[0]);
+  EXPECT_EQ(VerifyPayloads(store_), 0);
+  EXPECT_TRUE(RecoverImages());
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, AgedStoreTest, testing::Values("aged-format-2"));
+
+class PowerLossTest : public StoreFixture {};
+
+TEST_F(PowerLossTest, DropsOnlyUnsyncedWrites) {
+  options_.checkpoint_records = 1000;
+  Reopen();
+  const uint64_t store_id = store_->GetIdentity().store_id;
+  for (LogIndex index = 1; index <= 40; ++index) {
+    store_->AppendEntry(0, MakePut(index, "key", MakePayload(index, 1000)));
+    if (index == 20) store_.Sync();
+  }
+  const fs::path live_directory = options_.directory;
+  ASSERT_TRUE(store_.WaitUntil([&] { return CountFileBytes(GetLayout().segments()) > 41'000; }));
+  fs::copy(live_directory, root_ / "paused", fs::copy_options::recursive);
+
+  std::set<size_t> tail_sizes;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    options_.directory = root_ / std::to_string(seed);
+    fs::copy(root_ / "paused", options_.directory, fs::copy_options::recursive);
+    ASSERT_TRUE(SimulatePowerLoss(options_.directory, seed).ok());
+    Reopen();
+    EXPECT_EQ(store_->GetIdentity().store_id, store_id);
+    tail_sizes.insert(store_->TakeRecoveredGroups().at(0).tail.size());
+  }
+  EXPECT_EQ(*tail_sizes.begin(), 20);
+  EXPECT_LT(*tail_sizes.rbegin(), 40);
+}
+
+TEST_F(PowerLossTest, DropsTheUnsyncedBytesAndNamesOfIndexFiles) {
+  Reopen();
+  store_.Close();
+  SyncTracker tracker(GetLayout());
+  const fs::path index = GetLayout().index();
+  const std::string content(2000, 'x');
+  std::map<std::string, std::set<std::string>> outcomes;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    fs::create_directory(index);
+    for (const std::string name : {"synced", "unsynced-bytes", "unsynced-name"}) {
+      const std::shared_ptr<File> file = *tracker.CreateFile(index / (name + ".new"));
+      ASSERT_TRUE(tracker.WriteBytes(*file, 0, content).ok());
+      ASSERT_TRUE(name == "unsynced-bytes" || tracker.Sync(*file).ok());
+      ASSERT_TRUE(tracker.Rename(file->path(), index / name).ok());
+      ASSERT_TRUE(name == "unsynced-name" || tracker.SyncDirectory(index).ok());
+      outcomes.try_emplace(name);
+    }
+    ASSERT_TRUE(SimulatePowerLoss(options_.directory, seed).ok());
+    for (auto& [name, seen] : outcomes) {
+      const Result<std::string> stored = ReadFile(index / name, content.size());
+      seen.insert(!stored.ok() ? "absent" : *stored == content ? "intact" : "damaged");
+    }
+    fs::remove_all(index);
+  }
+  EXPECT_EQ(outcomes["synced"], std::set<std::string>{"intact"});
+  EXPECT_EQ(outcomes["unsynced-bytes"], std::set<std::string>{"damaged"});
+  EXPECT_EQ(outcomes["unsynced-name"], (std::set<std::string>{"absent", "intact"}));
+}
+
+}  // namespace
+}  // namespace kaskade

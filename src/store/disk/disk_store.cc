@@ -1,0 +1,405 @@
+#include "store/disk/disk_store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/status.h"
+#include "store/disk/blob_store.h"
+#include "store/disk/checkpointer.h"
+#include "store/disk/file_auditor.h"
+#include "store/disk/garbage_collector.h"
+#include "store/disk/header_scrubber.h"
+#include "store/disk/index_compactor.h"
+#include "store/disk/index_scrubber.h"
+#include "store/disk/memory_prefetch.h"
+#include "store/disk/payload_batch.h"
+#include "store/disk/payload_reader.h"
+#include "store/disk/payload_restorer.h"
+#include "store/disk/prefetcher.h"
+#include "store/disk/recovery.h"
+#include "store/disk/scrubber.h"
+#include "store/disk/space_monitor.h"
+#include "store/disk/spare_reclaimer.h"
+#include "store/disk/sync_tracker.h"
+
+namespace kaskade {
+namespace {
+
+constexpr uint64_t kMaxUnwrittenBytes = uint64_t{64} << 20;
+constexpr Duration kMaxPollInterval = 250ms;  // Of background work, while the driver calls Flush anyway.
+constexpr Duration kMaxSyncInterval = 100ms;
+constexpr uint64_t kMaxUnpolledOperations = 128;
+
+// Turns the calls of Store into journal operations and reads, and drives the background work.
+class JournaledStore final : public DiskStore {
+ public:
+  JournaledStore(DiskStoreOptions options, std::unique_ptr<IdentityFile> identity, PostFunction post)
+      : context_(std::move(options), std::move(identity), std::move(post)) {}
+
+  ~JournaledStore() override {
+    context_.closing = true;
+    if (state_.journal) state_.journal->Stop();
+    context_.blob_writers.Stop();
+    for (WorkerPool* pool : {&context_.collectors, &context_.pack_writers, &context_.remover, &context_.maintenance,
+                             &context_.compactor, &context_.blob_readers, &context_.readers}) {
+      pool->Stop();
+    }
+    blobs_.SuspendStagedBlobs();
+  }
+
+  Status Recover() {
+    Result<std::vector<StoredGroup>> groups = RecoverStore(state_);
+    if (groups.code() == StatusCode::kNoSpace) context_.ReleaseReserve();
+    if (!groups.ok()) return groups.status();
+    recovered_groups_ = std::move(*groups);
+    KASKADE_RETURN_IF_ERROR(blobs_.ResumeStagedBlobs());
+    restorer_.FindKeptPayloads();
+    auditor_.AuditAtStart();
+    CopyIdentity();
+    space_.Poll(std::chrono::steady_clock::now());
+    return {};
+  }
+
+  // Most calls follow a read or a heartbeat, on cold CPU caches, and must touch only `flush_` and one more flag.
+  TimePoint Flush(TimePoint now) override {
+    const bool is_due = now >= flush_.next_time || context_.has_background_event;
+    if (!is_due && !flush_.has_new_calls) return flush_.deadline;
+    if (is_due || state_.sequence >= flush_.next_sequence ||
+        state_.segments.total_bytes() >= flush_.next_segment_bytes) {
+      PollBackgroundWork(now);
+    }
+    flush_.has_new_calls = false;
+    state_.TrimCache();
+    flush_.deadline = std::min(flush_.background_deadline, state_.journal->Flush(now));
+    flush_.next_time = std::min(flush_.next_time, flush_.deadline);
+    return flush_.deadline;
+  }
+
+  StoreIdentity GetIdentity() const override { return identity_; }
+
+  void RenewStoreId() override {
+    context_.DelaySync();
+    context_.RequireOk(context_.identity->RenewStoreId());
+    CopyIdentity();
+  }
+
+  std::vector<StoredGroup> TakeRecoveredGroups() override { return std::exchange(recovered_groups_, {}); }
+
+  void AppendEntry(GroupId group, const LogEntry& entry) override {
+    const ObjectRecord& record = entry.record;
+    KASKADE_CHECK(!entry.payload || (record.HasInlinePayload() && entry.payload->size() == record.size));
+    static const Bytes kNoPayload;
+    Commit({.kind = OperationKind::kAppend,
+            .group = group,
+            .data = EncodeRecord(record),
+            .request = entry.request,
+            .unix_us = entry.issued_unix_us,
+            .result = entry.result,
+            .missing = record.HasInlinePayload() && !entry.payload},
+           entry.payload ? *entry.payload : kNoPayload);
+    if (record.ChangesKey() && !state_.FindGroup(group)->records.CanSetWithoutIndex(record.key)) {
+      prefetcher_.LoadRecord(group, record.key, [] {});
+    }
+  }
+
+  void ApplyEntry(GroupId group_id, const LogEntry& entry) override {
+    const ObjectRecord& record = entry.record;
+    GroupStorage* group = state_.FindGroup(group_id);
+    KASKADE_CHECK(group != nullptr && !group->tail.empty() && group->tail.front().record->index == entry.index());
+    bool replaces = record.ChangesKey();
+    if (replaces && entry.index() <= group->records.counts().max_index) {
+      const CachedRecord* current = group->records.Find(record.key);
+      replaces = current == nullptr || current->index < entry.index();
+    }
+    const bool has_payload = !record.blob && !group->tail.front().record->missing;
+    const bool missing = replaces && !has_payload && IsMissingWithoutPayload(group_id, record);
+    Commit({.kind = OperationKind::kApply, .group = group_id, .missing = missing, .replaces = replaces});
+  }
+
+  void InstallObject(GroupId group_id, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override {
+    KASKADE_CHECK(record.ChangesKey());
+    KASKADE_CHECK(payload.empty() || (record.HasInlinePayload() && payload.size() == record.size));
+    GroupStorage* group = state_.FindGroup(group_id);
+    if (group != nullptr && record.position.index <= group->records.counts().max_index) {
+      const CachedRecord* current = group->records.Find(record.key);
+      if (current != nullptr && (current->Parse().position == record.position ||
+                                 (current->index > record.position.index && !replace_newer))) {
+        return;
+      }
+    }
+    Commit({.kind = OperationKind::kSetRecord,
+            .group = group_id,
+            .data = EncodeRecord(record),
+            .missing = payload.empty() && IsMissingWithoutPayload(group_id, record)},
+           payload);
+  }
+
+  void EraseRecord(GroupId group, std::string_view key) override {
+    flush_.has_new_calls = true;
+    state_.EraseRecord(group, key);
+  }
+
+  void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {
+    Commit({.kind = OperationKind::kInstallSnapshot, .group = group, .data = Encode(snapshot)});
+  }
+
+  void TrimResults(GroupId group, LogIndex through_index, uint64_t result_horizon_unix_us) override {
+    Commit({.kind = OperationKind::kTrimResults,
+            .group = group,
+            .index = through_index,
+            .unix_us = result_horizon_unix_us});
+  }
+
+  void PurgeTombstones(GroupId group, LogIndex purge_horizon) override {
+    Commit({.kind = OperationKind::kPurgeTombstones, .group = group, .index = purge_horizon});
+  }
+
+  void RepairPayload(GroupId group, std::string_view key, LogPosition position, const Bytes& payload) override {
+    const CachedRecord* current = state_.FindRecord(group, key);
+    if (current == nullptr || !current->missing) return;
+    const RecordView record = current->Parse();
+    if (record.position != position || (record.blob && !HasCompleteBlob(group, *record.blob))) return;
+    KASKADE_CHECK(payload.size() == (record.blob ? 0 : record.size));
+    Commit({.kind = OperationKind::kSetRecord, .group = group, .data = record.encoded}, payload);
+  }
+
+  void RepairTailEntry(GroupId group, const LogEntry& entry) override {
+    KASKADE_CHECK(entry.payload && entry.payload->size() == entry.record.size);
+    Commit({.kind = OperationKind::kSetTailRecord, .group = group, .data = EncodeRecord(entry.record)}, *entry.payload);
+  }
+
+  void DeleteGroup(GroupId group) override {
+    blobs_.DropStagedBlobs(group);
+    if (state_.FindGroup(group) != nullptr) Commit({.kind = OperationKind::kDeleteGroup, .group = group});
+  }
+
+  Sequence RequestSync() override {
+    flush_.has_new_calls = has_sync_request_ = true;
+    return state_.journal->RequestSync();
+  }
+
+  // The node detects a rollback by the sequence that a start finds, so the store's own repairs must not raise that.
+  Sequence GetDurableSequence() const override {
+    return has_sync_request_ ? state_.journal->durable_sequence() : state_.journal->initial_sequence();
+  }
+
+  bool IsBacklogged() const override {
+    return state_.journal->unwritten_bytes() + blobs_.unwritten_bytes() > kMaxUnwrittenBytes || space_.IsBacklogged() ||
+           checkpointer_.IsBacklogged() || compactor_.IsBacklogged();
+  }
+
+  SpaceState GetSpaceState() const override { return space_.state(); }
+
+  StoreStatistics GetStatistics() const override {
+    return {space_.used_bytes(), space_.available_bytes(), state_.journal->GetPendingSyncTime(),
+            state_.journal->last_sync_time(), state_.journal->unwritten_bytes()};
+  }
+
+  bool IsCached(GroupId group_id, std::string_view key) const override {
+    const GroupStorage* group = state_.FindGroup(group_id);
+    return group == nullptr || group->records.IsCached(key);
+  }
+
+  void Prefetch(GroupId group, std::string_view key, std::function<void()> done) override {
+    flush_.has_new_calls = true;
+    prefetcher_.LoadRecord(group, key, std::move(done), Prefetcher::Use::kOnlyInCallback);
+  }
+
+  void PrefetchForInstall(GroupId group, std::span<const ObjectRecord> records, std::function<void()> done) override {
+    prefetcher_.LoadPredecessors(group, records, std::move(done));
+  }
+
+  void PrefetchScan(GroupId group, ScanQuery query, std::function<void()> done) override {
+    prefetcher_.LoadScan(group, std::move(query), std::move(done));
+  }
+
+  void PrefetchMemory(std::span<const KeyAccess> accesses) const override {
+    PrefetchStoreMemory(state_, payload_reader_.cache(), accesses);
+  }
+
+  std::optional<StoredObject> Lookup(GroupId group, std::string_view key) override {
+    const CachedRecord* record = state_.FindRecord(group, key);
+    if (record == nullptr) return std::nullopt;
+    return StoredObject{record->Parse().ToRecord(), record->missing, record->location};
+  }
+
+  std::vector<ObjectRecord> ScanByIndex(GroupId group, LogIndex after_index, size_t limit) override {
+    return Scan(group, {.kind = ScanQuery::Kind::kByIndex, .after_index = after_index, .limit = limit});
+  }
+
+  std::vector<ObjectRecord> ScanByKey(GroupId group, std::string_view prefix, std::string_view start_after,
+                                      size_t limit) override {
+    return Scan(group, {ScanQuery::Kind::kByKey, 0, std::string(prefix), std::string(start_after), limit});
+  }
+
+  KeyScan ScanKeys(GroupId group_id, std::string_view prefix, std::string_view start_after, bool may_wait,
+                   const KeySelector& select) override {
+    GroupStorage* group = state_.FindGroup(group_id);
+    if (group == nullptr) return {};
+    return group->records.ScanKeys(prefix, start_after, may_wait || context_.is_in_memory, select);
+  }
+
+  std::vector<ObjectRecord> ScanMissing(GroupId group, LogIndex after_index, size_t limit) override {
+    return Scan(group, {.kind = ScanQuery::Kind::kMissing, .after_index = after_index, .limit = limit});
+  }
+
+  uint64_t GetMissingCount(GroupId group_id) const override {
+    const GroupStorage* group = state_.FindGroup(group_id);
+    return group != nullptr ? group->records.counts().missing_count : 0;
+  }
+
+  bool IsAudited(GroupId group) const override { return auditor_.IsAudited(group); }
+
+  void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
+                   ReadCallback done) override {
+    const ObjectRecord& record = object.record;
+    KASKADE_CHECK(record.kind == EntryKind::kPut && !object.missing);
+    if (record.blob)
+      return blobs_.ReadBlob(group, *record.blob, &record, offset, length, BlobStore::Verifier::kStore,
+                             std::move(done));
+    payload_reader_.Read(group, object, offset, length, std::move(done));
+  }
+
+  void ReadPackedPayloads(GroupId group, std::vector<ObjectReference> objects,
+                          std::function<void(PackedPayloads)> done) override {
+    flush_.has_new_calls = true;
+    ReadPayloadBatch(state_, prefetcher_, group, std::move(objects), std::move(done));
+  }
+
+  void ReadBlob(GroupId group, RequestId blob, uint64_t offset, uint32_t length, ReadCallback done) override {
+    blobs_.ReadBlob(group, blob, nullptr, offset, length, BlobStore::Verifier::kStore, std::move(done));
+  }
+
+  void ReadBlobUnverified(GroupId group, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
+                          ReadCallback done) override {
+    blobs_.ReadBlob(group, blob, record, offset, length, BlobStore::Verifier::kReceiver, std::move(done));
+  }
+
+  void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
+                  std::function<void(Status)> done) override {
+    if (space_.state() == SpaceState::kExhausted && offset + chunk.data.size() > GetStagedSize(group, blob)) {
+      return done({StatusCode::kNoSpace, "the disk is full"});
+    }
+    space_.CountWrite(chunk.data.size());
+    context_.has_background_event = true;
+    blobs_.StageChunk(group, blob, offset, chunk, std::move(done));
+  }
+
+  uint64_t GetStagedSize(GroupId group, RequestId blob) const override { return blobs_.GetStagedSize(group, blob); }
+
+  void CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c,
+                    std::function<void(Status)> done) override {
+    blobs_.CompleteBlob(group, blob, size, crc32c, std::move(done));
+  }
+
+  bool HasCompleteBlob(GroupId group, RequestId blob) const override { return blobs_.HasCompleteBlob(group, blob); }
+  std::vector<RequestId> ListUnusedBlobs(GroupId group) const override { return blobs_.ListUnusedBlobs(group); }
+
+ private:
+  struct FlushSchedule {
+    bool has_new_calls = false;  // A mutation, a sync request or a prefetch.
+    TimePoint deadline;          // What Flush last returned.
+    TimePoint background_deadline;
+    // Background work is polled when any of these is reached.
+    TimePoint next_time;
+    Sequence next_sequence = 0;
+    uint64_t next_segment_bytes = 0;
+  };
+
+  void PollBackgroundWork(TimePoint now) {
+    context_.has_background_event = false;
+    space_.Poll(now);
+    flush_.background_deadline =
+        std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now),
+                  scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now), auditor_.Poll(now),
+                  restorer_.Poll(now, space_.state()), checkpointer_.Poll(now)});
+    ThrottleWrites();
+    flush_.next_time = now + kMaxPollInterval;
+    flush_.next_sequence = state_.sequence + std::min(kMaxUnpolledOperations, context_.options.checkpoint_records / 8);
+    flush_.next_segment_bytes = state_.segments.total_bytes() + space_.reserve_bytes() / 16;
+  }
+
+  // Fewer syncs slow the writers down by degrees. A backlog refuses them, and followers then fall behind.
+  void ThrottleWrites() {
+    const double lag = std::clamp(std::max(space_.GetCollectionLag(), compactor_.GetLag()), 0.0, 1.0);
+    state_.journal->set_min_sync_interval(std::chrono::duration_cast<Duration>(kMaxSyncInterval * lag * lag));
+  }
+
+  void Commit(const JournalOperation& operation, const Bytes& payload = {}) {
+    flush_.has_new_calls = true;
+    state_.Commit(operation, payload);
+  }
+
+  void CopyIdentity() {
+    const IdentityRecord record = context_.identity->GetRecord();
+    identity_ = {record.store_id, record.boot_count};
+  }
+
+  // The result is valid until the next call.
+  std::string_view EncodeRecord(const ObjectRecord& record) {
+    encoding_buffer_.clear();
+    Encoder(encoding_buffer_).Write(record);
+    return encoding_buffer_;
+  }
+
+  bool IsMissingWithoutPayload(GroupId group, const ObjectRecord& record) const {
+    return record.kind == EntryKind::kPut && (record.blob ? !HasCompleteBlob(group, *record.blob) : record.size != 0);
+  }
+
+  std::vector<ObjectRecord> Scan(GroupId group_id, const ScanQuery& query) {
+    std::vector<ObjectRecord> records;
+    GroupStorage* group = state_.FindGroup(group_id);
+    if (group == nullptr) return records;
+    records.reserve(std::min<size_t>(query.limit, 64));
+    group->records.Scan(query, [&](const RecordView& record) {
+      records.push_back(record.ToRecord());
+      return true;
+    });
+    return records;
+  }
+
+  FlushSchedule flush_;
+  bool has_sync_request_ = false;
+  StoreIdentity identity_;
+  StoreContext context_;
+  StoreState state_{context_};
+  SpaceMonitor space_{
+      state_, [this] { return blobs_.CountStoredBytes() + state_.removing_segment_bytes + auditor_.damaged_bytes(); }};
+  BlobStore blobs_{state_, space_};
+  PayloadReader payload_reader_{state_};
+  Prefetcher prefetcher_{state_};
+  Checkpointer checkpointer_{state_};
+  FileAuditor auditor_{state_, prefetcher_, checkpointer_};
+  SpareReclaimer reclaimer_{context_, space_};
+  IndexCompactor compactor_{state_.index.directory(), space_};
+  GarbageCollector collector_{state_, prefetcher_, checkpointer_, compactor_, space_};
+  Scrubber scrubber_{state_, checkpointer_, blobs_};
+  IndexScrubber index_scrubber_{state_.index.directory()};
+  HeaderScrubber header_scrubber_{state_};
+  PayloadRestorer restorer_{state_, prefetcher_, blobs_};
+  std::vector<StoredGroup> recovered_groups_;
+  std::string encoding_buffer_;
+};
+
+Result<std::unique_ptr<DiskStore>> OpenStore(const DiskStoreOptions& options, const DiskStore::PostFunction& post) {
+  auto identity =
+      IdentityFile::Open(*options.file_system, Layout{options.directory}, options.cluster_id, options.node_id);
+  if (!identity.ok()) return identity.status();
+  auto store = std::make_unique<JournaledStore>(options, std::move(*identity), post);
+  KASKADE_RETURN_IF_ERROR(store->Recover());
+  return std::unique_ptr<DiskStore>(std::move(store));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DiskStore>> DiskStore::Open(DiskStoreOptions options, const PostFunction& post) {
+  if (!options.file_system && options.fault_switches)
+    options.file_system = std::make_shared<SyncTracker>(Layout{options.directory});
+  if (!options.file_system) options.file_system = std::make_shared<FileSystem>();
+  Result<std::unique_ptr<DiskStore>> store = OpenStore(options, post);
+  // On a full disk the first attempt has released the reserve file.
+  return store.code() == StatusCode::kNoSpace ? OpenStore(options, post) : std::move(store);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,286 @@
+#include "store/disk/record_salvage.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/status.h"
+#include "store/disk/pack_store.h"
+
+namespace kaskade {
+namespace {
+
+bool HasPayload(const RecordView& record) {
+  return record.kind == EntryKind::kPut && (record.blob || record.size != 0);
+}
+
+}  // namespace
+
+Status RecordSalvage::LoadCheckpoint(LoadedIndex& loaded) {
+  std::ranges::sort(loaded.checkpoint.groups, {}, [](const SavedGroup& group) { return group.header.instance; });
+  lost_keys_ = loaded.lost_keys;
+  std::vector<GroupInstance> rebuilt_instances;
+  std::map<GroupId, std::vector<RecordPointer>> records;
+  for (SavedGroup& group : loaded.checkpoint.groups) {
+    const GroupInstance instance = group.header.instance;
+    const size_t lost_chunk_count = std::erase_if(group.header.result_chunks, [&](const ResultChunk& chunk) {
+      return !loaded.result_chunks.contains({instance, chunk.id});
+    });
+    const auto has_lost = [&](IndexKeySpace space) {
+      return group.counts.max_index != 0 && lost_keys_.Overlaps(instance, space);
+    };
+    if (lost_chunk_count != 0 || (has_lost(IndexKeySpace::kByIndex) && has_lost(IndexKeySpace::kByKey))) {
+      damaged_instances_.insert(instance);
+    }
+    if (has_lost(IndexKeySpace::kByIndex) || has_lost(IndexKeySpace::kByKey) || has_lost(IndexKeySpace::kMissing)) {
+      has_unlocated_payloads_ |= has_lost(IndexKeySpace::kByKey);
+      rebuilt_instances.push_back(instance);
+      records[group.header.id] = CollectRecords(instance);
+      group.counts = {.max_index = group.counts.max_index};
+    }
+  }
+  KASKADE_RETURN_IF_ERROR(DeleteIndexEntries(rebuilt_instances));
+  for (SavedSegment& segment : loaded.checkpoint.segments) segment.live_bytes = 0;
+  state_.LoadCheckpoint(loaded.checkpoint);
+  KASKADE_RETURN_IF_ERROR(CountLiveBytes());
+  for (auto& [id, group_records] : records) {
+    for (const RecordPointer& record : std::exchange(group_records, {})) {
+      const RecordView view = record->Parse();
+      const bool is_found_blob = view.blob && record->missing && FindBlob(*state_.FindGroup(id), *view.blob);
+      SetRecord(id, view.encoded, record->missing && !is_found_blob, record->location);
+    }
+  }
+  return {};
+}
+
+// Outside `lost_keys_`, the key space kByKey is right. Inside, the location of a payload is unknown or may be outdated.
+std::vector<RecordPointer> RecordSalvage::CollectRecords(GroupInstance instance) const {
+  const auto scan = [&](IndexKeySpace space, const std::function<void(std::string_view)>& visit) {
+    state_.index.Scan(MakeIndexKey(instance, space), MakeIndexLimit(instance, space), [&](std::string_view value) {
+      visit(value);
+      return true;
+    });
+  };
+  const auto is_lost = [&](const RecordView& record) {
+    return lost_keys_.Contains(MakeIndexKey(instance, IndexKeySpace::kByKey, record.key));
+  };
+  std::map<std::string, RecordPointer> unlocated_records;
+  const auto add_unlocated = [&](const RecordView& record) {
+    RecordPointer& newest = unlocated_records[std::string(record.key)];
+    if (!newest || newest->index < record.position.index) newest = CachedRecord::Create(record, HasPayload(record), 0);
+  };
+  std::vector<RecordPointer> records;
+  const bool has_lost_both = lost_keys_.Overlaps(instance, IndexKeySpace::kByIndex);
+  scan(IndexKeySpace::kByKey, [&](std::string_view value) {
+    const IndexedRecord indexed = IndexedRecord::Parse(value);
+    if (!is_lost(indexed.record)) {
+      records.push_back(CachedRecord::Create(indexed.record, indexed.missing, indexed.location));
+    } else if (has_lost_both) {
+      add_unlocated(indexed.record);
+    }
+  });
+  scan(IndexKeySpace::kByIndex, [&](std::string_view value) {
+    if (const RecordView record = RecordView::ParseTrusted(value); is_lost(record)) add_unlocated(record);
+  });
+  for (auto& [key, record] : unlocated_records) records.push_back(std::move(record));
+  return records;
+}
+
+Status RecordSalvage::DeleteIndexEntries(const std::vector<GroupInstance>& instances) {
+  IndexDirectory& directory = state_.index.directory();
+  IndexVersion version = *directory.GetVersion();
+  RunWriter writer(directory, UINT64_MAX);
+  for (const GroupInstance instance : instances) {
+    KASKADE_RETURN_IF_ERROR(state_.index.VisitEntries(
+        MakeIndexKey(instance, IndexKeySpace::kByIndex), MakeIndexLimit(instance, IndexKeySpace::kMissing),
+        [&](std::string_view key, std::string_view /*value*/) { writer.Add(key, std::nullopt); }));
+  }
+  KASKADE_RETURN_IF_ERROR(writer.Finish());
+  if (writer.files().empty()) return {};
+  version.runs.insert(version.runs.begin(), {.id = directory.AllocateId(), .files = writer.files()});
+  directory.SetVersion(std::move(version));
+  writer.KeepFiles();
+  return {};
+}
+
+// The saved sums include the payloads of the lost entries, which would never count as garbage.
+Status RecordSalvage::CountLiveBytes() {
+  const auto add_payload = [&](const RecordView& record, Location location) {
+    state_.segments.AddLiveBytes(GetSegment(location), GetChargedBytes(record.key.size(), record.size));
+  };
+  std::vector<GroupInstance> instances = state_.checkpointed_deleted_instances;
+  for (const auto& [id, group] : state_.groups) {
+    instances.push_back(group->header.instance);
+    for (const TailEntry& entry : group->tail) add_payload(entry.record->Parse(), entry.record->location);
+  }
+  for (const GroupInstance instance : instances) {
+    KASKADE_RETURN_IF_ERROR(state_.index.VisitEntries(MakeIndexKey(instance, IndexKeySpace::kByKey),
+                                                      MakeIndexLimit(instance, IndexKeySpace::kByKey),
+                                                      [&](std::string_view /*key*/, std::string_view value) {
+                                                        const IndexedRecord indexed = IndexedRecord::Parse(value);
+                                                        add_payload(indexed.record, indexed.location);
+                                                      }));
+  }
+  return {};
+}
+
+Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index) {
+  if (journal.has_lost_batches) KASKADE_RETURN_IF_ERROR(MoveUnknownBlobs());
+  for (const auto& [id, group] : state_.groups) {
+    const auto last = journal.broken_logs.find(id);
+    if (has_lost_index || last != journal.broken_logs.end()) damaged_instances_.insert(group->header.instance);
+    if (last != journal.broken_logs.end()) ReplaceLog(*group, last->second);
+  }
+  if (journal.has_lost_batches || has_unlocated_payloads_) {
+    std::set<SegmentId> segments;  // Journal segments come first, since only they hold whole records.
+    for (const auto& [id, segment] : state_.segments.segments()) segments.insert(id);
+    for (const SegmentId id : segments) KASKADE_RETURN_IF_ERROR(ScanSegment(id, journal, has_lost_index));
+  }
+  for (const auto& [id, group] : state_.groups) {
+    if (!damaged_instances_.contains(group->header.instance)) continue;
+    spdlog::error("store: group {} may lack records, and counts again once it has been compared with a peer", id);
+    group->header.snapshot.lineage = kDamagedLineage;
+  }
+  return {};
+}
+
+void RecordSalvage::ReplaceLog(GroupStorage& group, LogPosition last) {
+  const std::deque<TailEntry> tail = group.tail;
+  GroupSnapshot snapshot = group.header.snapshot;
+  snapshot.applied = last;
+  Execute({.kind = OperationKind::kInstallSnapshot, .group = group.header.id, .data = Encode(snapshot)});
+  for (const TailEntry& entry : tail)
+    SalvageRecord(group, entry.record->Parse(), entry.record->location, /*may_be_newest=*/true);
+}
+
+// The operation that created their group may be lost, and with it the instance.
+Status RecordSalvage::MoveUnknownBlobs() {
+  const Layout& layout = context_.layout;
+  const std::filesystem::path parent = layout.damaged() / "blobs";
+  auto directories = ListDirectory(layout.blobs());
+  if (!directories.ok()) return directories.status();
+  const auto is_known = [this](GroupInstance instance) {
+    return instance == kUnknownInstance || state_.FindInstance(instance) != nullptr ||
+           std::ranges::count(state_.checkpointed_deleted_instances, instance) != 0 ||
+           std::ranges::count(state_.deleted_groups, instance, &DeletedGroup::instance) != 0;
+  };
+  for (const GroupInstance instance : context_.packs->ListInstances()) {
+    if (is_known(instance)) continue;
+    KASKADE_RETURN_IF_ERROR(context_.packs->KeepUnknownBlobs(context_.packs->ListBlobs(instance)));
+  }
+  for (const auto& directory : *directories) {
+    const std::optional<GroupInstance> instance = ParseBlobDirectory(directory);
+    if (!instance || is_known(*instance)) continue;
+    KASKADE_RETURN_IF_ERROR(context_.file_system.CreateDirectory(parent));
+    KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(
+        directory, parent / fmt::format("{}-{}", *instance, context_.identity->GetRecord().boot_count)));
+  }
+  directories = ListDirectory(parent);
+  if (directories.ok()) unknown_blob_directories_ = std::move(*directories);
+  return directories.status();
+}
+
+Status RecordSalvage::ScanSegment(SegmentId segment, const ReplayedJournal& journal, bool has_lost_index) {
+  const auto file = File::Open(context_.layout.GetSegmentPath(segment));
+  if (!file.ok()) return file.code() == StatusCode::kNotFound ? Status() : file.status();
+  for (Location position = MakeLocation(segment, 0);; state_.TrimCache()) {
+    const Result<ParsedBatch> batch = ReadNextIntactBatch(**file, context_.journal_salt, position);
+    if (!batch.ok()) return batch.code() == StatusCode::kNotFound ? Status() : batch.status();
+    position += batch->header.GetBatchSize();
+    // Bytes past the size are from batches that were not synced, and are about to be cut off.
+    if (GetOffset(position) > state_.segments.segments().at(segment).size) return {};
+    Sequence next_sequence = batch->header.first_sequence;
+    for (const JournalOperation& operation : batch->operations) {
+      const Sequence sequence = next_sequence++;
+      const bool is_survivor = operation.kind == OperationKind::kSurvivor;
+      if (is_survivor && has_lost_index && state_.FindGroup(operation.group) == nullptr) {
+        state_.Execute({.kind = OperationKind::kPurgeTombstones, .group = operation.group});  // Only creates it.
+        damaged_instances_.insert(state_.sequence);
+      }
+      GroupStorage* group = state_.FindGroup(operation.group);
+      if (group == nullptr) continue;
+      if (group->records.counts().missing_count == 0 && !damaged_instances_.contains(group->header.instance)) continue;
+      if (is_survivor) {
+        SalvageSurvivor(*group, operation, has_lost_index || IsRecordLost(*group, operation.data));
+      } else if (operation.HasRecord() && sequence >= group->header.instance) {
+        const RecordView record = RecordView::ParseTrusted(operation.data);
+        const bool was_skipped =
+            sequence >= journal.first_lost_sequence && journal.broken_logs.contains(operation.group);
+        SalvageRecord(*group, record, operation.location,
+                      has_lost_index || was_skipped || IsRecordLost(*group, record.key));
+      }
+    }
+  }
+}
+
+bool RecordSalvage::IsRecordLost(const GroupStorage& group, std::string_view key) const {
+  const GroupInstance instance = group.header.instance;
+  return damaged_instances_.contains(instance) &&
+         lost_keys_.Contains(MakeIndexKey(instance, IndexKeySpace::kByKey, key));
+}
+
+// A survivor has only the key and index of its record. If that is lost, one without a term or metadata stands in.
+void RecordSalvage::SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest) {
+  const CachedRecord* current = group.records.Find(operation.data);
+  if (current != nullptr && current->index >= operation.index) {
+    if (current->index == operation.index)
+      SalvageRecord(group, current->Parse(), operation.location, /*may_be_newest=*/false);
+    return;
+  }
+  const auto file = state_.segments.GetFile(GetSegment(operation.location));
+  if (!file.ok() || !may_be_newest) return;
+  const Result<Bytes> payload = (*file)->ReadBytes(GetOffset(operation.location), operation.payload_size);
+  if (!payload.ok()) return;
+  const std::string record = Encode(ObjectRecord{.position = {0, operation.index},
+                                                 .kind = EntryKind::kPut,
+                                                 .key = std::string(operation.data),
+                                                 .size = payload->size(),
+                                                 .crc32c = ComputeCrc32c(payload->view())});
+  SalvageRecord(group, RecordView::ParseTrusted(record), operation.location, may_be_newest);
+}
+
+void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record, Location location,
+                                  bool may_be_newest) {
+  if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) return;
+  const CachedRecord* current = group.records.Find(record.key);
+  const LogPosition position = current != nullptr ? current->Parse().position : LogPosition();
+  const bool is_current = position == record.position;
+  const bool is_newer = std::tie(record.position.index, record.position.term) > std::tie(position.index, position.term);
+  const bool is_in_tail = !group.tail.empty() && record.position.index > group.header.snapshot.applied.index;
+  if (is_current ? current == nullptr || !current->missing : !is_newer || is_in_tail || !may_be_newest) {
+    return;
+  }
+  const bool has_payload = record.blob ? FindBlob(group, *record.blob)
+                                       : location != 0 && ReadInlinePayload(context_.layout, location, record).ok();
+  if (is_current && !has_payload) return;
+  SetRecord(group.header.id, record.encoded, HasPayload(record) && !has_payload, has_payload ? location : 0);
+}
+
+bool RecordSalvage::FindBlob(const GroupStorage& group, RequestId blob) {
+  if (state_.released_blobs.contains({group.header.instance, blob})) return false;
+  PackStore& packs = *context_.packs;
+  context_.RequireOk(packs.Move(std::array{BlobKey{kUnknownInstance, blob}}, group.header.instance));
+  if (packs.FindSize({group.header.instance, blob})) return true;
+  const std::filesystem::path path = context_.layout.GetBlobPath(group.header.instance, blob);
+  FileSystem& file_system = context_.file_system;
+  return GetFileSize(path).ok() || std::ranges::any_of(unknown_blob_directories_, [&](const auto& directory) {
+           return GetFileSize(directory / path.filename()).ok() &&
+                  file_system.CreateDirectory(path.parent_path()).ok() &&
+                  file_system.Rename(directory / path.filename(), path).ok() &&
+                  file_system.SyncDirectory(path.parent_path()).ok();
+         });
+}
+
+void RecordSalvage::SetRecord(GroupId group, std::string_view encoded, bool missing, Location location) {
+  Execute(
+      {.kind = OperationKind::kSetRecord, .group = group, .data = encoded, .missing = missing, .location = location});
+}
+
+void RecordSalvage::Execute(const JournalOperation& operation) {
+  --state_.sequence;
+  state_.Execute(operation);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <vector>
+
+#include "store/disk/index_loader.h"
+#include "store/disk/journal_replay.h"
+
+namespace kaskade {
+
+// Rebuilds the records that damage has cost a store from their other copies: the second key space of the index, and the
+// operations in the segments. A group that may still lack some gets kDamagedLineage, and keeps all that was found.
+// The changes are in no journal, so a checkpoint must commit them before the store is used. For the start only.
+class RecordSalvage {
+ public:
+  explicit RecordSalvage(StoreState& state) : state_(state), context_(state.context) {}
+
+  // Replaces StoreState::LoadCheckpoint for an index that `is_salvaged`.
+  Status LoadCheckpoint(LoadedIndex& loaded);
+  // Call it after the replay. `has_lost_index` says that neither a checkpoint nor the journal holds the older state.
+  Status Finish(const ReplayedJournal& journal, bool has_lost_index);
+
+  bool has_damaged_groups() const { return !damaged_instances_.empty(); }
+
+ private:
+  std::vector<RecordPointer> CollectRecords(GroupInstance instance) const;
+  // Hides the records of `instances`, which ascend, behind a run of deletions.
+  Status DeleteIndexEntries(const std::vector<GroupInstance>& instances);
+  Status CountLiveBytes();
+
+  // Moves the records of the tail into the applied state, and gives the group the position `last`.
+  void ReplaceLog(GroupStorage& group, LogPosition last);
+  Status MoveUnknownBlobs();
+  Status ScanSegment(SegmentId segment, const ReplayedJournal& journal, bool has_lost_index);
+  void SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest);
+  // Uses the inline payload at `location` or the blob of `record` if the group lacks it. If `may_be_newest`, also uses
+  // `record` unless the group has a newer version of its key.
+  void SalvageRecord(GroupStorage& group, const RecordView& record, Location location, bool may_be_newest);
+  // Whether both key spaces of the index may have lost the newest version of `key`.
+  bool IsRecordLost(const GroupStorage& group, std::string_view key) const;
+  // Whether the group has the blob, or could take it from those of unknown groups.
+  bool FindBlob(const GroupStorage& group, RequestId blob);
+  void SetRecord(GroupId group, std::string_view encoded, bool missing, Location location);
+  // Runs `operation` without giving it a sequence.
+  void Execute(const JournalOperation& operation);
+
+  StoreState& state_;
+  StoreContext& context_;
+  std::set<GroupInstance> damaged_instances_;
+  LostKeys lost_keys_;
+  bool has_unlocated_payloads_ = false;
+  std::vector<std::filesystem::path> unknown_blob_directories_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,217 @@
+#include "store/disk/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "store/disk/blob_recovery.h"
+#include "store/disk/checkpointer.h"
+#include "store/disk/pack_store.h"
+#include "store/disk/record_salvage.h"
+#include "store/disk/sync_mark.h"
+#include "store/loss_mark.h"
+
+namespace kaskade {
+namespace {
+
+class Recovery {
+ public:
+  explicit Recovery(StoreState& state)
+      : state_(state), context_(state.context), layout_(context_.layout), file_system_(context_.file_system) {}
+
+  Result<std::vector<StoredGroup>> Run() {
+    const Result<std::vector<BlobKey>> rebuilt_blobs = context_.packs->Load();
+    if (!rebuilt_blobs.ok()) return rebuilt_blobs.status();
+    KASKADE_RETURN_IF_ERROR(LoadCheckpoint());
+    KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
+    for (const auto& directory : {layout_.segments(), layout_.staging(), layout_.blobs()}) {
+      KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(directory));
+    }
+    const auto mark_file = file_system_.CreateFile(layout_.sync_mark());
+    if (!mark_file.ok()) return mark_file.status();
+    const SyncMark mark = ReadSyncMark(**mark_file);
+    const auto segment_ids = layout_.ListSegments();
+    if (!segment_ids.ok()) return segment_ids.status();
+    segment_ids_ = *segment_ids;
+
+    const Location start = index_.checkpoint.journal_end;
+    const Result<ReplayedJournal> journal = ReplayJournal(state_, start, mark, segment_ids_);
+    if (!journal.ok()) return journal.status();
+    end_ = journal->end;
+    const bool needs_salvage = index_.is_salvaged || journal->has_lost_batches;
+    KASKADE_RETURN_IF_ERROR(needs_salvage ? SalvageRecords(*journal, mark) : RemoveUnusedIndexFiles());
+    KASKADE_RETURN_IF_ERROR(TrimSegments());
+    KASKADE_RETURN_IF_ERROR(RewriteJournal(file_system_, layout_, std::max(mark.end, start), journal->end));
+    KASKADE_RETURN_IF_ERROR(WriteSyncMark(file_system_, **mark_file, {state_.sequence, end_}));
+    KASKADE_RETURN_IF_ERROR(file_system_.Sync(**mark_file));
+    KASKADE_RETURN_IF_ERROR(file_system_.SyncDirectory(layout_.directory));
+    context_.DelaySync();
+    state_.journal = std::make_unique<JournalWriter>(context_, *mark_file, end_, state_.sequence);
+    for (const auto& [id, group] : state_.groups) CollectResults(*group, results_[id]);
+    if (needs_salvage) KASKADE_RETURN_IF_ERROR(CommitSalvage());
+    if (context_.identity->GetRecord().index_damaged)
+      KASKADE_RETURN_IF_ERROR(context_.identity->SetIndexDamaged(false));
+
+    KASKADE_RETURN_IF_ERROR(RecoverBlobs(state_, has_lost_state_, *rebuilt_blobs));
+    std::vector<StoredGroup> groups;
+    for (const auto& [id, group] : state_.groups) {
+      KASKADE_RETURN_IF_ERROR(ExportGroup(*group, groups.emplace_back()));
+    }
+    std::ranges::sort(groups, {}, &StoredGroup::group);
+    if (const auto reserve = File::Open(layout_.reserve()); reserve.ok()) {
+      context_.reserve_file_bytes = (*reserve)->GetSize();
+    }
+    state_.journal->SyncAndWait();
+    return groups;
+  }
+
+ private:
+  Status LoadCheckpoint() {
+    Result<LoadedIndex> loaded = LoadIndex(state_.index);
+    if (!loaded.ok()) return loaded.status();
+    index_ = std::move(*loaded);
+    if (index_.is_salvaged) return salvage_.LoadCheckpoint(index_);
+    state_.LoadCheckpoint(index_.checkpoint);
+    return {};
+  }
+
+  Status SalvageRecords(const ReplayedJournal& journal, const SyncMark& mark) {
+    bool has_lost_index = false;
+    if (journal.has_lost_batches) {
+      KeepAllSegments(mark);
+      const auto index_files = ListDirectory(layout_.index());
+      if (!index_files.ok()) return index_files.status();
+      const bool has_survivors = !segment_ids_.empty() && segment_ids_.back() >= kFirstSurvivorSegment;
+      has_lost_index = index_.checkpoint.sequence == 0 && (has_survivors || !index_files->empty());
+    }
+    KASKADE_RETURN_IF_ERROR(salvage_.Finish(journal, has_lost_index));
+    state_.damage_suspected = true;
+    has_lost_state_ = journal.has_lost_batches || salvage_.has_damaged_groups();
+    return has_lost_state_ ? ReportLoss() : Status();
+  }
+
+  // The durable sequence does not show the loss, and a proof of an intact disk holds only for the next boot count.
+  Status ReportLoss() {
+    spdlog::error("store: {} may have lost synced mutations; its groups must catch up before they count alone",
+                  layout_.directory.string());
+    return context_.identity->CountBoot();
+  }
+
+  // Any segment that is newer than the checkpoint may hold a last copy. The journal continues in a new one.
+  void KeepAllSegments(const SyncMark& mark) {
+    const Checkpoint& checkpoint = index_.checkpoint;
+    SegmentId last_journal_segment = GetSegment(std::max(end_, mark.end));
+    for (const SegmentId id : segment_ids_) {
+      const bool is_survivor = id >= kFirstSurvivorSegment;
+      if (id < (is_survivor ? checkpoint.next_survivor_segment : GetSegment(checkpoint.journal_end))) continue;
+      if (is_survivor) {
+        state_.next_survivor_segment = id + 1;
+      } else {
+        last_journal_segment = std::max(last_journal_segment, id);
+      }
+      const auto known = state_.segments.segments().find(id);
+      const Result<uint64_t> size = GetFileSize(layout_.GetSegmentPath(id));
+      if (size.ok() && *size > (known != state_.segments.segments().end() ? known->second.size : 0)) {
+        state_.segments.Extend(MakeLocation(id, *size));
+      }
+    }
+    end_ = MakeLocation(last_journal_segment + 1, 0);
+  }
+
+  // Until this checkpoint is committed, the next start would find the same damage and repeat the salvage.
+  Status CommitSalvage() {
+    if (has_lost_state_) state_.Commit({.kind = OperationKind::kPurgeTombstones, .group = kLossMarkGroup});
+    state_.index_file_bytes = UINT64_MAX;
+    Checkpointer(state_).RunNow();
+    if (!has_lost_state_) return RemoveUnusedIndexFiles();
+    // What the device could not read may become readable again.
+    const auto paths = state_.index.directory().ListUnusedFiles();
+    if (!paths.ok()) return paths.status();
+    for (const std::filesystem::path& path : *paths) {
+      KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(layout_.damaged()));
+      KASKADE_RETURN_IF_ERROR(file_system_.Rename(path, layout_.damaged() / path.filename()));
+    }
+    return {};
+  }
+
+  Status RemoveUnusedIndexFiles() {
+    const auto paths = state_.index.directory().ListUnusedFiles();
+    if (!paths.ok()) return paths.status();
+    for (const std::filesystem::path& path : *paths) KASKADE_RETURN_IF_ERROR(file_system_.Remove(path));
+    return {};
+  }
+
+  // Makes the segment files match the segment table, so that no dropped batch can come back later.
+  Status TrimSegments() {
+    const auto& segments = state_.segments.segments();
+    for (const SegmentId id : segment_ids_) {
+      if (!segments.contains(id)) KASKADE_RETURN_IF_ERROR(file_system_.Remove(layout_.GetSegmentPath(id)));
+    }
+    for (const auto& [id, segment] : segments) {
+      // The FileAuditor handles a file that is absent or too short.
+      const Result<uint64_t> size = GetFileSize(layout_.GetSegmentPath(id));
+      if (!size.ok() || *size <= segment.size) continue;
+      const auto file = file_system_.CreateFile(layout_.GetSegmentPath(id));
+      if (!file.ok()) return file.status();
+      KASKADE_RETURN_IF_ERROR(file_system_.Resize(**file, segment.size));
+      KASKADE_RETURN_IF_ERROR(file_system_.Sync(**file));
+    }
+    return file_system_.SyncDirectory(layout_.segments());
+  }
+
+  void CollectResults(const GroupStorage& group, std::vector<RequestResult>& results) {
+    for (const ResultChunk& chunk : group.header.result_chunks) {
+      std::ranges::copy_if(std::exchange(index_.result_chunks.at({group.header.instance, chunk.id}), {}),
+                           std::back_inserter(results),
+                           [&](const RequestResult& result) { return result.position.index > chunk.trimmed_through; });
+    }
+    results.insert(results.end(), group.new_results.begin(), group.new_results.end());
+  }
+
+  Status ExportGroup(GroupStorage& group, StoredGroup& stored) {
+    const CheckpointedGroup& header = group.header;
+    stored = {header.id, header.snapshot};
+    stored.snapshot.results = std::move(results_[header.id]);
+    for (const TailEntry& tail_entry : group.tail) {
+      const RecordView record = tail_entry.record->Parse();
+      LogEntry entry{record.ToRecord(), tail_entry.request, tail_entry.issued_unix_us, tail_entry.result};
+      const bool was_missing = tail_entry.record->missing;
+      if (entry.record.HasInlinePayload() && (!was_missing || tail_entry.record->location != 0)) {
+        const Result<Bytes> payload = ReadInlinePayload(layout_, tail_entry.record->location, record);
+        if (payload.ok()) {
+          entry.payload = *payload;
+          if (was_missing)
+            state_.Commit({.kind = OperationKind::kSetTailRecord, .group = header.id, .data = record.encoded},
+                          *payload);
+        } else if (IsDamage(payload.status())) {
+          spdlog::warn("store: the payload of unapplied index {} in group {} is damaged", entry.index(), header.id);
+          state_.damage_suspected = true;
+          state_.Commit(
+              {.kind = OperationKind::kSetTailRecord, .group = header.id, .data = record.encoded, .missing = true});
+        } else {
+          return payload.status();
+        }
+      }
+      stored.tail.push_back(std::move(entry));
+    }
+    return {};
+  }
+
+  StoreState& state_;
+  StoreContext& context_;
+  const Layout& layout_;
+  FileSystem& file_system_;
+  std::vector<SegmentId> segment_ids_;
+  LoadedIndex index_;
+  RecordSalvage salvage_{state_};
+  std::map<GroupId, std::vector<RequestResult>> results_;
+  Location end_ = 0;
+  bool has_lost_state_ = false;
+};
+
+}  // namespace
+
+Result<std::vector<StoredGroup>> RecoverStore(StoreState& state) { return Recovery(state).Run(); }
+
+}  // namespace kaskade

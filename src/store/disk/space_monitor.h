@@ -1,0 +1,96 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "store/disk/store_state.h"
+
+namespace kaskade {
+
+// Derives the space state, the reserve and the segment size from the capacity and the use of bytes and inodes, keeps
+// the reserve files, and limits the spare segments. Both count as available space, like the spare pages of packs.
+class SpaceMonitor {
+ public:
+  // `count_other_bytes` returns the bytes outside the segment table and the index.
+  SpaceMonitor(StoreState& state, std::function<uint64_t()> count_other_bytes);
+
+  // Measures again if enough time has passed or enough has changed.
+  void Poll(TimePoint now);
+  // Counts bytes that were accepted for writing.
+  void CountWrite(uint64_t bytes) { written_bytes_ += bytes; }
+
+  // Counts a new blob file, or returns false if it would take an inode that deletes need.
+  bool AdmitFile();
+
+  SpaceState state() const { return space_state_; }
+  // Whether space should be freed even at a high cost.
+  bool IsShort() const { return available_bytes_ < 2 * reserve_bytes_ || IsShortOfInodes(); }
+  bool IsShortOfInodes() const { return available_inodes_ < 2 * reserve_inodes_; }
+  // Whether spare segments or pages take space that other files may soon need.
+  bool NeedsSpareBytes() const;
+  // Whether nothing was written in the last second.
+  bool IsIdle() const { return bytes_per_second_ == 0; }
+  // Whether writes are using up the reserve only because garbage collection lags.
+  bool IsBacklogged() const { return backlogged_; }
+  // At most 0 while garbage collection and its checkpoints keep up, and at least 1 before a backlog.
+  double GetCollectionLag() const;
+  uint64_t used_bytes() const { return used_bytes_; }
+  uint64_t available_bytes() const { return available_bytes_; }
+  // What the file system can still take, the reserve file included and whatever the configured capacity.
+  uint64_t GetDiskAvailableBytes() const;
+  // Garbage that is not worth collecting unless space is short, however little is live.
+  uint64_t GetToleratedGarbageBytes() const;
+  uint64_t reserve_bytes() const { return reserve_bytes_; }
+  // The space above the reserve that garbage collection keeps free, counting the victims that wait for a checkpoint.
+  uint64_t headroom_bytes() const { return headroom_bytes_; }
+  uint64_t segment_bytes() const { return segment_bytes_; }
+  uint64_t useful_spare_segment_bytes() const { return useful_spare_segment_bytes_; }
+  uint64_t index_file_bytes() const { return state_.index_file_bytes; }
+
+ private:
+  struct WriteSample {
+    TimePoint time;
+    uint64_t written_bytes = 0;
+  };
+
+  uint64_t CountUnmeasuredBytes() const;
+  void MeasureWriteRate(TimePoint now);
+  void MeasureSpace();
+  void MeasureInodes(const DiskSpace& disk);
+  void UpdateSpaceState(TimePoint now);
+  bool HasGarbage() const;
+  void MeasureHeadroom(TimePoint now);
+  void LimitSpareSegments();
+  void GrowReserveFile(const DiskSpace& disk);
+
+  StoreState& state_;
+  const std::function<uint64_t()> count_other_bytes_;
+  TimePoint next_poll_time_;
+  uint64_t written_bytes_ = 0;       // Since the last measurement.
+  uint64_t created_file_count_ = 0;  // Likewise.
+  uint64_t measured_no_space_count_ = 0;
+  TimePoint no_space_end_time_;  // Until then, the store is full because a write has failed.
+  Generation measured_generation_ = 0;
+  uint64_t measured_segment_bytes_ = 0;
+  std::optional<uint64_t> used_bytes_at_disk_full_;  // Set while FaultSwitches::disk_full is.
+  bool growing_reserve_file_ = false;
+  uint64_t useful_spare_segment_bytes_ = 0;
+  std::optional<WriteSample> rate_start_;
+  uint64_t bytes_per_second_ = 0;    // Written to segments.
+  uint64_t rate_segment_bytes_ = 0;  // The segment size for that rate, with hysteresis.
+
+  SpaceState space_state_ = SpaceState::kNormal;
+  bool backlogged_ = false;
+  uint64_t used_bytes_ = 0;
+  uint64_t available_bytes_ = 0;
+  uint64_t disk_available_bytes_ = 0;
+  uint64_t reserve_bytes_ = 0;
+  uint64_t headroom_bytes_ = 0;
+  TimePoint headroom_time_;
+  uint64_t freeing_bytes_ = 0;
+  uint64_t segment_bytes_ = 0;
+  uint64_t available_inodes_ = 0;
+  uint64_t reserve_inodes_ = 0;  // 0 if the file system has no limit.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,303 @@
+#include "store/disk/store_state.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace kaskade {
+namespace {
+
+constexpr uint64_t kMaxLoggedMissingCount = 100;  // A lost directory may hold millions of payloads.
+
+void TrimResults(GroupStorage& group, LogIndex through_index) {
+  std::erase_if(group.header.result_chunks, [&](ResultChunk& chunk) {
+    chunk.trimmed_through = std::max(chunk.trimmed_through, through_index);
+    if (chunk.last_index > through_index) return false;
+    group.dropped_result_chunks.push_back(chunk.id);
+    return true;
+  });
+  std::deque<RequestResult>& results = group.new_results;
+  while (!results.empty() && results.front().position.index <= through_index) results.pop_front();
+}
+
+}  // namespace
+
+CachedRecord* GroupStorage::FindTailRecord(LogIndex index) const {
+  const LogIndex applied_index = header.snapshot.applied.index;
+  return index > applied_index && index - applied_index <= tail.size() ? tail[index - applied_index - 1].record.get()
+                                                                       : nullptr;
+}
+
+StoreState::StoreState(StoreContext& store_context)
+    : context(store_context), index(store_context), segments(store_context.layout) {}
+
+void StoreState::LoadCheckpoint(const Checkpoint& checkpoint) {
+  sequence = checkpoint_sequence = checkpoint.sequence;
+  next_survivor_segment = checkpoint.next_survivor_segment;
+  checkpointed_deleted_instances = checkpoint.deleted_instances;
+  scrub_cursor = checkpoint.scrub_cursor;
+  for (const SavedSegment& segment : checkpoint.segments) {
+    segments.Extend(MakeLocation(segment.id, segment.size));
+    segments.AddLiveBytes(segment.id, segment.live_bytes);
+  }
+  for (const SavedBlob& blob : checkpoint.released_blobs) {
+    released_blobs[newly_released_blobs.emplace_back(BlobKey{blob.instance, blob.id})] = {blob.size};
+  }
+  for (const SavedGroup& saved : checkpoint.groups) {
+    auto group = std::make_unique<GroupStorage>(index, totals, saved.header, saved.counts, saved.counts.max_index == 0);
+    for (const SavedTailEntry& entry : saved.tail) {
+      group->tail.push_back(
+          {CachedRecord::Create(RecordView::ParseTrusted(entry.record), entry.missing, entry.location), entry.request,
+           entry.issued_unix_us, entry.result});
+    }
+    for (const SavedBlob& blob : saved.unused_blobs) group->unused_blobs[blob.id] = blob.size;
+    groups[saved.header.id] = std::move(group);
+  }
+}
+
+void StoreState::Commit(JournalOperation operation, const Bytes& payload) {
+  journal->Add(operation, payload);
+  segments.Extend(journal->end());
+  Execute(operation);
+}
+
+void StoreState::Execute(const JournalOperation& operation) {
+  ++sequence;
+  payload_bytes_to_replay += operation.payload_size + operation.data.size();
+  GroupStorage& group = GetOrCreateGroup(operation.group);
+  GroupSnapshot& snapshot = group.header.snapshot;
+  const auto create_record = [&] {
+    const RecordView view = RecordView::ParseTrusted(operation.data);
+    const Location location = operation.missing ? FindKeptLocation(group, operation, view) : operation.location;
+    auto record = CachedRecord::Create(view, operation.missing, location);
+    AddLiveBytes(*record);
+    return record;
+  };
+  switch (operation.kind) {
+    case OperationKind::kAppend: {
+      RecordPointer record = create_record();
+      KASKADE_CHECK(record->index > snapshot.applied.index);
+      TruncateTail(group, record->index);
+      KASKADE_CHECK(record->index == group.last_index() + 1);
+      group.tail.push_back({std::move(record), operation.request, operation.unix_us, operation.result});
+      return;
+    }
+    case OperationKind::kApply:
+      return ApplyFirstEntry(group, operation.replaces, operation.missing);
+    case OperationKind::kSetRecord:
+      return SetRecord(group, create_record());
+    case OperationKind::kSetTailRecord: {
+      RecordPointer record = create_record();
+      const CachedRecord* previous = group.FindTailRecord(record->index);
+      KASKADE_CHECK(previous != nullptr);
+      RemoveLiveBytes(*previous);
+      TailEntry& entry = group.tail[record->index - snapshot.applied.index - 1];
+      entry.record = std::move(record);
+      return;
+    }
+    case OperationKind::kInstallSnapshot: {
+      GroupSnapshot installed;
+      Decoder(operation.data).Read(installed);
+      return InstallSnapshot(group, std::move(installed));
+    }
+    case OperationKind::kTrimResults:
+      snapshot.result_horizon_unix_us = operation.unix_us;
+      return TrimResults(group, operation.index);
+    case OperationKind::kPurgeTombstones:
+      snapshot.purge_horizon = std::max(snapshot.purge_horizon, operation.index);
+      return;
+    case OperationKind::kDeleteGroup:
+      return DeleteGroup(group);
+    case OperationKind::kTruncateTail:
+      return TruncateTail(group, operation.index);
+    case OperationKind::kRegisterBlob:
+      released_blobs.erase({group.header.instance, operation.request});
+      group.unused_blobs[operation.request] = operation.blob_size;
+      return;
+    case OperationKind::kReleaseBlob:
+      return ReleaseBlob(group, operation.request, operation.blob_size);
+    case OperationKind::kSurvivor:
+      break;
+  }
+  FailCheck("the operation belongs in the journal", __FILE__, __LINE__);
+}
+
+GroupStorage* StoreState::FindGroup(GroupId id) const {
+  const auto group = groups.find(id);
+  return group == groups.end() ? nullptr : group->second.get();
+}
+
+GroupStorage* StoreState::FindGroup(GroupId id, GroupInstance instance) const {
+  GroupStorage* group = FindGroup(id);
+  return group != nullptr && group->header.instance == instance ? group : nullptr;
+}
+
+GroupStorage* StoreState::FindInstance(GroupInstance instance) const {
+  for (const auto& [id, group] : groups) {
+    if (group->header.instance == instance) return group.get();
+  }
+  return nullptr;
+}
+
+const CachedRecord* StoreState::FindRecord(GroupId id, std::string_view key) const {
+  GroupStorage* group = FindGroup(id);
+  return group != nullptr ? group->records.Find(key) : nullptr;
+}
+
+GroupStorage& StoreState::GetOrCreateGroup(GroupId id) {
+  std::unique_ptr<GroupStorage>& group = groups[id];
+  if (!group)
+    group = std::make_unique<GroupStorage>(index, totals, CheckpointedGroup{id, sequence}, RecordCounts(), true);
+  return *group;
+}
+
+Location StoreState::FindKeptLocation(GroupStorage& group, const JournalOperation& operation,
+                                      const RecordView& record) {
+  const CachedRecord* previous = nullptr;
+  if (operation.kind == OperationKind::kSetTailRecord) {
+    previous = group.FindTailRecord(record.position.index);
+  } else if (operation.kind == OperationKind::kSetRecord && record.position.index <= group.records.counts().max_index) {
+    previous = group.records.Find(record.key);
+  }
+  return previous != nullptr && previous->encoded() == record.encoded ? previous->location : 0;
+}
+
+void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing) {
+  KASKADE_CHECK(!group.tail.empty());
+  TailEntry entry = std::move(group.tail.front());
+  group.tail.pop_front();
+  const RecordView record = entry.record->Parse();
+  group.header.snapshot.applied = record.position;
+  if (entry.request != RequestId()) {
+    group.new_results.push_back({record.position, entry.request, entry.issued_unix_us, entry.result});
+  }
+  if (replaces) {
+    entry.record->missing = missing;
+    return SetRecord(group, std::move(entry.record));
+  }
+  RemoveLiveBytes(*entry.record);
+  const std::optional<RequestId> blob = record.kind == EntryKind::kRefusal ? entry.request : record.blob;
+  if (!blob) return;
+  // A blob that a record uses is unused or incomplete only while that record is missing.
+  if (group.records.counts().missing_count != 0) {
+    const CachedRecord* current = group.records.Find(record.key);
+    if (current != nullptr && current->Parse().blob == blob) return;
+  }
+  ReleaseBlob(group, *blob, std::nullopt);
+}
+
+void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
+  const CachedRecord& current = *record;
+  const RecordPointer previous = group.records.Set(std::move(record));
+  has_unknown_predecessors |= current.predecessor == CachedRecord::Predecessor::kUnknown;
+  if (current.kind == EntryKind::kDelete) {
+    group.header.purged_through = std::min(group.header.purged_through, current.index - 1);
+    group.lowest_new_tombstone = std::min(group.lowest_new_tombstone, current.index);
+  }
+  const std::optional<RequestId> blob = current.has_blob ? current.Parse().blob : std::nullopt;
+  if (blob && !current.missing) group.unused_blobs.erase(*blob);
+  has_kept_payloads |= current.missing && current.location != 0;
+  if (!previous) return;
+  RemoveLiveBytes(*previous);
+  if (!previous->has_blob) return;
+  const RecordView old = previous->Parse();
+  const bool payload_lost = current.missing && !previous->missing;
+  if (old.blob && (old.blob != blob || payload_lost)) {
+    ReleaseBlob(group, *old.blob, previous->missing ? std::nullopt : std::optional(old.size));
+    if (old.blob == blob) has_kept_payloads = released_blobs.at({group.header.instance, *blob}).is_kept = true;
+  }
+}
+
+void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index) {
+  while (!group.tail.empty() && group.last_index() >= first_dropped_index) {
+    RemoveLiveBytes(*group.tail.back().record);
+    group.tail.pop_back();
+  }
+}
+
+void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
+  TruncateTail(group, 0);
+  TrimResults(group, std::numeric_limits<LogIndex>::max());
+  const std::vector<RequestResult> results = std::exchange(snapshot.results, {});
+  group.new_results.assign(results.begin(), results.end());
+  group.header.snapshot = std::move(snapshot);
+}
+
+void StoreState::DeleteGroup(GroupStorage& group) {
+  const GroupInstance instance = group.header.instance;
+  context.has_background_event = true;
+  TruncateTail(group, 0);
+  deleted_groups.push_back({instance, group.records.FreezeChanges()});
+  std::erase_if(released_blobs, [&](const auto& item) { return item.first.instance == instance; });
+  // Freeing touches every record, which takes milliseconds.
+  context.maintenance.Submit([records = group.records.TakeCachedRecords()] {});
+  groups.erase(GroupId{group.header.id});
+}
+
+void StoreState::ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<uint64_t> used_size) {
+  const auto unused = group.unused_blobs.extract(blob);
+  const BlobKey key{group.header.instance, blob};
+  if (unused || used_size) {
+    released_blobs[newly_released_blobs.emplace_back(key)] = {used_size ? *used_size : unused.mapped(), sequence};
+  } else if (const auto kept = released_blobs.find(key); kept != released_blobs.end() && kept->second.is_kept) {
+    kept->second = {kept->second.size, sequence};
+    newly_released_blobs.push_back(key);
+  }
+  context.has_background_event = true;
+  if (on_blob_released) on_blob_released(group.header.id, blob);
+}
+
+void StoreState::AddLiveBytes(const CachedRecord& record) {
+  segments.AddLiveBytes(GetSegment(record.location), GetChargedBytes(record.key().size(), record.inline_size));
+}
+
+void StoreState::RemoveLiveBytes(const CachedRecord& record) {
+  segments.RemoveLiveBytes(GetSegment(record.location), GetChargedBytes(record.key().size(), record.inline_size));
+}
+
+void StoreState::EraseRecord(GroupId id, std::string_view key) {
+  Commit({.kind = OperationKind::kSetRecord, .group = id, .data = CachedRecord::CreateAbsent(key)->encoded()});
+}
+
+void StoreState::MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location) {
+  const CachedRecord* record = FindRecord(id, key);
+  if (record == nullptr || record->missing || record->location != location || record->Parse().position != position) {
+    return;
+  }
+  if (FindGroup(id)->records.counts().missing_count < kMaxLoggedMissingCount) {
+    spdlog::warn("store: the payload of index {} in group {} is damaged and is now missing", position.index, id);
+  }
+  damage_suspected = context.has_background_event = true;
+  Commit({.kind = OperationKind::kSetRecord, .group = id, .data = record->encoded(), .missing = true});
+}
+
+void StoreState::RelocatePayload(GroupStorage& group, std::string_view key, LogIndex log_index, Location from,
+                                 Location to) {
+  if (CachedRecord* entry = group.FindTailRecord(log_index); entry != nullptr && entry->location == from) {
+    RemoveLiveBytes(*entry);
+    entry->location = to;
+    AddLiveBytes(*entry);
+  } else if (const CachedRecord* record = group.records.Find(key); record != nullptr && record->location == from) {
+    RecordPointer relocated = CachedRecord::Create(record->Parse(), record->missing, to);
+    AddLiveBytes(*relocated);
+    SetRecord(group, std::move(relocated));
+  }
+}
+
+void StoreState::TrimCache() {
+  constexpr size_t kStepCount = 128;
+  constexpr size_t kMaxRoundCount = 64;  // Uncommitted records cannot be evicted, so the limit may be unreachable.
+  const uint64_t limit = context.options.record_cache_bytes;
+  for (size_t round = 0; round < kMaxRoundCount && totals.memory_bytes > limit && !groups.empty(); ++round) {
+    auto group = groups.find(eviction_group_);
+    if (group == groups.end()) group = groups.begin();
+    if (group->second->records.Evict(kStepCount)) ++group;
+    if (group == groups.end()) group = groups.begin();
+    eviction_group_ = group->first;
+  }
+}
+
+}  // namespace kaskade

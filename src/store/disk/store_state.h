@@ -1,0 +1,143 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <limits>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "store/disk/checkpoint_format.h"
+#include "store/disk/journal_writer.h"
+#include "store/disk/record_table.h"
+#include "store/disk/segment_table.h"
+
+namespace kaskade {
+
+struct TailEntry {
+  RecordPointer record;  // Its `missing` says that the entry lacks its inline payload.
+  RequestId request;
+  uint64_t issued_unix_us = 0;
+  StatusCode result = StatusCode::kOk;
+};
+
+struct GroupStorage {
+  GroupStorage(const RecordIndex& index, CacheTotals& totals, CheckpointedGroup group_header, RecordCounts counts,
+               bool is_new)
+      : header(std::move(group_header)), records(index, totals, header.instance, counts, is_new) {}
+
+  LogIndex last_index() const { return header.snapshot.applied.index + tail.size(); }
+  // Returns the tail's record at `index`, or null.
+  CachedRecord* FindTailRecord(LogIndex index) const;
+
+  CheckpointedGroup header;
+  RecordTable records;
+  std::deque<TailEntry> tail;
+  std::map<RequestId, uint64_t> unused_blobs;  // Their sizes.
+
+  // Since the last checkpoint started.
+  std::deque<RequestResult> new_results;
+  std::vector<Sequence> dropped_result_chunks;
+  LogIndex lowest_new_tombstone = std::numeric_limits<LogIndex>::max();
+};
+
+// A blob that is to be deleted.
+struct ReleasedBlob {
+  uint64_t size = 0;
+  Sequence sequence = 0;  // Must be durable first.
+  bool was_read = false;  // Since the BlobRemover last saw it.
+  bool removing = false;
+  bool is_kept = false;  // It is damaged or unreadable, and its record still needs the blob.
+};
+
+// A deleted group whose last changes no checkpoint has taken yet.
+struct DeletedGroup {
+  GroupInstance instance = 0;
+  std::shared_ptr<const ChangeList> changes;
+};
+
+// The store's state in memory. Apart from relocations by garbage collection it changes only by journal operations,
+// which run through the same code live and in replay. For the node's thread only.
+class StoreState {
+ public:
+  explicit StoreState(StoreContext& store_context);
+
+  void LoadCheckpoint(const Checkpoint& checkpoint);
+  // Runs the operation with the next sequence.
+  void Execute(const JournalOperation& operation);
+  // Adds `operation` to the journal and runs it.
+  void Commit(JournalOperation operation, const Bytes& payload = {});
+
+  GroupStorage* FindGroup(GroupId id) const;
+  // Returns null if `instance` of the group was deleted, even if the group was created again.
+  GroupStorage* FindGroup(GroupId id, GroupInstance instance) const;
+  GroupStorage* FindInstance(GroupInstance instance) const;
+  // Returns the key's put or tombstone, or null. May read the index.
+  const CachedRecord* FindRecord(GroupId id, std::string_view key) const;
+
+  // Commits the removal of the key's record.
+  void EraseRecord(GroupId id, std::string_view key);
+  // Marks the key's payload as missing if its record is still at `position` and `location`. The record keeps its
+  // location or its blob file, which may be the last copy.
+  void MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location);
+  // Points the key's record, or the tail entry at `index`, from the payload at `from` to its copy at `to`.
+  void RelocatePayload(GroupStorage& group, std::string_view key, LogIndex index, Location from, Location to);
+  // Evicts some records if the cache is over its limit.
+  void TrimCache();
+  // The size of the collected segments whose space waits for a checkpoint.
+  uint64_t CountFreeingBytes() const { return segments.collected_bytes() + removing_segment_bytes; }
+
+  StoreContext& context;
+  RecordIndex index;
+  SegmentTable segments;
+  CacheTotals totals;
+  boost::unordered_flat_map<GroupId, std::unique_ptr<GroupStorage>> groups;
+  Sequence sequence = 0;
+
+  std::map<BlobKey, ReleasedBlob> released_blobs;
+  std::deque<BlobKey> newly_released_blobs;  // The BlobRemover takes them.
+  // Called when a blob, complete or not, is no longer needed. Empty during replay.
+  std::function<void(GroupId, RequestId)> on_blob_released;
+
+  std::vector<DeletedGroup> deleted_groups;
+  std::vector<GroupInstance> checkpointed_deleted_instances;  // The next checkpoint removes them from the index.
+  SegmentId next_survivor_segment = kFirstSurvivorSegment;
+  // Those written since the last checkpoint started, and whether more than their names needs a sync.
+  std::map<SegmentId, bool> unsynced_survivor_segments;
+  ScrubCursor scrub_cursor;
+  bool damage_suspected = false;   // Asks for a scrub pass.
+  bool has_kept_payloads = false;  // Asks for a pass of the PayloadRestorer.
+
+  // Set by the Checkpointer.
+  uint64_t removing_segment_bytes = 0;  // Of the collected segments that the running checkpoint will delete.
+  Duration checkpoint_duration{};       // The longest of the recent ones.
+
+  // Set by the SpaceMonitor.
+  uint64_t index_file_bytes = 0;
+  uint64_t max_change_bytes = 0;  // A checkpoint is due from this size on.
+
+  Sequence checkpoint_sequence = 0;       // Of the last checkpoint that started.
+  uint64_t payload_bytes_to_replay = 0;   // Journaled since then.
+  bool has_unknown_predecessors = false;  // Since then: the next checkpoint will find more garbage.
+
+  std::unique_ptr<JournalWriter> journal;  // Null during replay.
+
+ private:
+  GroupStorage& GetOrCreateGroup(GroupId id);
+  // Returns the location of the bytes that `record` has now, if `operation` only marks it as missing.
+  static Location FindKeptLocation(GroupStorage& group, const JournalOperation& operation, const RecordView& record);
+  void ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing);
+  void SetRecord(GroupStorage& group, RecordPointer record);
+  void TruncateTail(GroupStorage& group, LogIndex first_dropped_index);
+  void InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot);
+  void DeleteGroup(GroupStorage& group);
+  // `used_size` is set if a record was using the blob's file.
+  void ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<uint64_t> used_size);
+  void AddLiveBytes(const CachedRecord& record);
+  void RemoveLiveBytes(const CachedRecord& record);
+
+  GroupId eviction_group_ = 0;
+};
+
+}  // namespace kaskade

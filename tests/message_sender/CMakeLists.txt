@@ -1,0 +1,3 @@
+find_package(CLI11 REQUIRED)
+add_executable(message_sender main.cc)
+target_link_libraries(message_sender PRIVATE kaskade_net CLI11::CLI11)

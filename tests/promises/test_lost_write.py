@@ -1,0 +1,66 @@
+"""A write that loses its only payload does not destroy the acknowledged value before it."""
+
+import random
+
+import pytest
+
+from cluster.harness import wait_until
+from cluster.status_codes import CONDITION_FAILED, UNAVAILABLE
+from promises.faults import apply_faults
+from promises.stores import list_segments
+
+LOST_VALUE = random.Random(1).randbytes(4096)
+
+
+def find_segments(cluster, node):
+    return [path for path in list_segments(cluster, node) if LOST_VALUE in path.read_bytes()]
+
+
+def get_voters(cluster):
+    """Returns the voters of "key", the primary first."""
+    row = cluster.run_json("locate", "key")
+    return sorted(row["voters"], key=lambda node: node != row["primary"])
+
+
+def lose_write(cluster, damaged_node, wiped_node):
+    """Sends a put of "key" that cannot commit, damages it on `damaged_node`, and wipes `wiped_node`."""
+    assert cluster.run("put", "key", "-", "--timeout-s", 1.5, stdin=LOST_VALUE, check=False).returncode != 0
+    segments = wait_until(lambda: find_segments(cluster, damaged_node), f"node {damaged_node} has written the put")
+    apply_faults(cluster, "kill", 0, 1, 2)
+    for path in segments:
+        path.write_bytes(path.read_bytes().replace(LOST_VALUE, bytes(len(LOST_VALUE))))
+    apply_faults(cluster, "wipe", wiped_node)
+    apply_faults(cluster, "restart", 0, 1, 2)
+
+
+def test_older_value_is_served_if_the_primary_recorded_that_the_write_stalled(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("key", b"acknowledged")
+    cluster.wait_until_clean()
+    primary, *followers = get_voters(cluster)
+    apply_faults(cluster, "pause", *followers)
+    lose_write(cluster, damaged_node=primary, wiped_node=followers[0])
+    cluster.wait_until_clean()
+    assert cluster.get_object("key") == b"acknowledged"
+
+
+@pytest.mark.parametrize("size", [100, 3_000_000])
+def test_operator_restores_the_value_before_a_write_of_unknown_outcome(start_cluster, size):
+    cluster = start_cluster(nodes=3, groups=1)
+    value = random.Random(size).randbytes(size)
+    cluster.run("put", "key", "-", "-m", "type=clip", stdin=value)
+    cluster.wait_until_clean()
+    assert cluster.run("restore-previous", "key", check=False).returncode == CONDITION_FAILED
+    primary, holder, intact_node = get_voters(cluster)
+    apply_faults(cluster, "pause", intact_node)
+    cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60000)
+    lose_write(cluster, damaged_node=holder, wiped_node=primary)
+    assert cluster.run_json("restore-previous", "key", "--dry-run")["size"] == size
+    failed_get = cluster.run("get", "key", "-", "--timeout-s", 0.5, check=False)
+    assert failed_get.returncode == UNAVAILABLE
+    assert b"restore-previous" in failed_get.stderr
+    assert cluster.run("ls").stdout == b"key\n"
+    cluster.run("restore-previous", "key")
+    assert cluster.get_object("key") == value
+    assert cluster.run_json("head", "key")["metadata"] == {"type": "clip"}
+    cluster.wait_until_clean()

@@ -1,0 +1,103 @@
+"""A gateway's memory budget, and its limits of address space and descriptors."""
+
+import contextlib
+import re
+import resource
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from cluster.harness import fetch_metrics, wait_until
+from s3.endpoint import MIB, find_free_port, format_header, generate_bytes, run_gateway
+
+CLIP = generate_bytes(12 * MIB)
+THUMBNAIL = generate_bytes(4096)
+
+
+@pytest.fixture
+def targets(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="clip", Body=CLIP)
+    s3.put_object(Bucket=bucket, Key="thumbnail", Body=THUMBNAIL)
+    return f"/{bucket}/clip", f"/{bucket}/thumbnail"
+
+
+@contextlib.contextmanager
+def start_gateway(cluster, *options):
+    """Yields the endpoint, the pid, a function that reads a metric, and a stack for connections."""
+    address = f"{cluster.get_host()}:{find_free_port(cluster)}"
+
+    def read_metric(name):
+        return float(re.search(rf"^kaskade_s3_{name} (\S+)$", fetch_metrics(address), re.MULTILINE)[1])
+
+    with run_gateway(cluster, "--metrics-address", address, *options) as (endpoint, pid):
+        with contextlib.ExitStack() as connections:
+            yield endpoint, pid, read_metric, connections
+
+
+def start_stalled_request(endpoint, connections, method, target, headers):
+    connection = connections.enter_context(socket.socket())
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    connection.connect(endpoint.get_address())
+    connection.sendall(format_header(method, target, endpoint.sign_request(method, target, headers)[0]))
+
+
+def test_transfers_wait_for_the_budget_and_small_requests_do_not(s3_cluster, targets):
+    clip, thumbnail = targets
+    with start_gateway(s3_cluster, "--memory-budget-mib=16") as (endpoint, _, read_metric, connections):
+        start_stalled_request(endpoint, connections, "PUT", clip, {"Content-Length": str(64 * MIB)})
+        wait_until(lambda: read_metric("memory_reserved_bytes") > 7 * MIB, "the upload to get its memory")
+        with ThreadPoolExecutor(4) as pool:
+            download = pool.submit(endpoint.send_signed, "GET", clip, {})
+            tail = pool.submit(endpoint.send_signed, "GET", clip, {"Range": f"bytes={MIB}-"})
+            upload = pool.submit(endpoint.send_signed, "PUT", f"{clip}-new", {}, CLIP)
+            copy = pool.submit(endpoint.send_signed, "PUT", f"{clip}-copy", {"x-amz-copy-source": clip})
+            wait_until(lambda: read_metric("memory_waiting_requests") == 4, "the transfers to wait")
+            assert endpoint.send_signed("PUT", thumbnail, {}, THUMBNAIL)[0] == 200
+            assert endpoint.send_signed("GET", thumbnail, {}) == (200, THUMBNAIL)
+            assert endpoint.send_signed("GET", clip, {"Range": "bytes=0-199999"}) == (206, CLIP[:200_000])
+            assert endpoint.send_signed("GET", clip.rsplit("/", 1)[0], {})[0] == 200
+            connections.close()
+            assert (download.result(), tail.result()) == ((200, CLIP), (206, CLIP[MIB:]))
+            assert (upload.result()[0], copy.result()[0]) == (200, 200)
+        for suffix in ("-new", "-copy"):
+            assert endpoint.send_signed("GET", clip + suffix, {}) == (200, CLIP)
+        wait_until(lambda: read_metric("memory_reserved_bytes") == 0, "all memory to be released")
+
+
+def test_request_that_gets_no_memory_is_refused_at_its_timeout(s3_cluster, targets):
+    clip, _ = targets
+    options = ("--memory-budget-mib=16", "--request-timeout-s=1")
+    with start_gateway(s3_cluster, *options) as (endpoint, _, read_metric, connections):
+        start_stalled_request(endpoint, connections, "PUT", clip, {"Content-Length": str(64 * MIB)})
+        wait_until(lambda: read_metric("memory_reserved_bytes") > 7 * MIB, "the upload to get its memory")
+        status, body = endpoint.send_signed("PUT", clip, {"Content-Length": str(8 * MIB)})
+        assert status == 503 and b"SlowDown" in body and b"memory budget" in body
+
+
+def test_slow_readers_do_not_exhaust_the_address_space(s3_cluster, targets):
+    clip, thumbnail = targets
+    with start_gateway(s3_cluster) as (endpoint, pid, read_metric, connections):
+        mapped_size = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * resource.getpagesize()
+        resource.prlimit(pid, resource.RLIMIT_AS, (mapped_size + 200 * MIB,) * 2)
+        for _ in range(250):
+            start_stalled_request(endpoint, connections, "GET", clip, {})
+        wait_until(lambda: read_metric("memory_waiting_requests") > 200, "most downloads to wait")
+        assert endpoint.send_signed("GET", thumbnail, {}) == (200, THUMBNAIL)
+        connections.close()
+        assert endpoint.send_signed("GET", clip, {}) == (200, CLIP)
+
+
+def test_connections_leave_descriptors_for_the_nodes(s3_cluster, targets):
+    clip, _ = targets
+    with start_gateway(s3_cluster) as (endpoint, pid, read_metric, connections):
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (128, 128))
+        first = connections.enter_context(endpoint.connect())
+        for _ in range(200):
+            connections.enter_context(endpoint.connect())
+        wait_until(lambda: read_metric("dropped_connections_total") >= 201 - 64, "the excess to be dropped")
+        # The first large upload opens further connections to the nodes.
+        headers, _ = endpoint.sign_request("PUT", clip, {"Content-Length": str(len(CLIP))})
+        first.sendall(format_header("PUT", clip, headers) + CLIP)
+        assert first.recv(4096).split()[1] == b"200"

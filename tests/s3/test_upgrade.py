@@ -1,0 +1,55 @@
+"""Data that the gateway of KASKADE_RELEASED_BINARY stored, and both gateways side by side."""
+
+from cluster.harness import wait_until
+from cluster.releases import requires_release
+from s3.endpoint import Endpoint, expect_error, run_gateway
+
+pytestmark = requires_release
+
+
+def start_upload(s3, key, data):
+    """Returns the arguments that complete a new upload of one part."""
+    upload = {"Bucket": "clips", "Key": key}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    etag = s3.upload_part(**upload, PartNumber=1, Body=data)["ETag"]
+    return {**upload, "MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": etag}]}}
+
+
+def read_bucket(s3):
+    keys = [entry["Key"] for entry in s3.list_objects_v2(Bucket="clips").get("Contents", [])]
+    return {key: s3.get_object(Bucket="clips", Key=key)["Body"].read() for key in keys}
+
+
+def test_buckets_objects_and_uploads_of_the_release(select_release, start_cluster):
+    cluster = start_cluster(nodes=3, s3=True)
+    old = Endpoint.from_cluster(cluster).create_client()
+    old.create_bucket(Bucket="clips")
+    old.create_bucket(Bucket="idle", CreateBucketConfiguration={"LocationConstraint": "eu-west-1"})
+    old.put_object(Bucket="clips", Key="single", Body=b"single")
+    completed, deleted, unfinished = (start_upload(old, key, key.encode()) for key in ("multi", "deleted", "open"))
+    for completion in (completed, deleted):
+        old.complete_multipart_upload(**completion)
+    old.delete_object(Bucket="clips", Key="deleted")
+    buckets = old.list_buckets()["Buckets"]
+
+    select_release("new")
+    with run_gateway(cluster, "--sweep-interval-s=1", "--reader-grace-period-s=1") as (endpoint, _):
+        new = endpoint.create_client()
+        assert new.list_buckets()["Buckets"] == buckets
+        wait_until(lambda: not cluster.run("ls", f".s3/m/{deleted['UploadId']}").stdout, "the deleted object's sweep")
+        assert len(cluster.run("ls", ".s3/c/idle/").stdout.split()) == 8
+        assert new.get_bucket_location(Bucket="idle")["LocationConstraint"] == "eu-west-1"
+        assert [upload["Key"] for upload in new.list_multipart_uploads(Bucket="clips")["Uploads"]] == ["open"]
+        for completion in (completed, unfinished):
+            new.complete_multipart_upload(**completion)
+        old.complete_multipart_upload(**start_upload(new, "mixed", b"mixed"))
+        old.create_bucket(Bucket="later")
+        new.create_bucket(Bucket="newer")
+        expected = {key: key.encode() for key in ("single", "multi", "open", "mixed")}
+        for s3 in (old, new):
+            assert read_bucket(s3) == expected
+            assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == ["clips", "idle", "later", "newer"]
+        new.delete_bucket(Bucket="idle")
+        for s3 in (old, new):
+            with expect_error("NoSuchBucket"):
+                s3.put_object(Bucket="idle", Key="key", Body=b"")

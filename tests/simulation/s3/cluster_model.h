@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "kaskade/client.h"
+#include "simulation/s3/environment.h"
+
+namespace kaskade::simulation::s3 {
+
+// A cluster that promises no more than include/kaskade/client.h does: each key is linearizable, a listing reads each
+// group at another time, and a write of unknown outcome is applied at once, much later or never.
+class ClusterModel {
+ public:
+  struct Group {
+    std::map<std::string, Object> objects;
+    uint64_t lineage = 0;
+    uint64_t last_index = 0;
+    Duration clock_error{};
+    TimePoint outage_end;
+  };
+
+  struct Write {
+    std::string key;
+    std::optional<Bytes> data;  // Nothing for a delete.
+    PutOptions options;
+  };
+
+  explicit ClusterModel(Environment& environment);
+
+  // `caller` is for the trace.
+  void StartRead(uint32_t caller, std::string key, Callback<Result<Object>> done);
+  void StartWrite(uint32_t caller, Write write, Callback<Result<Version>> done);
+  void StartListing(uint32_t caller, ListOptions options, Callback<Result<ListPage>> done);
+
+  KeyLocation Locate(const std::string& key) const;
+
+  // Empties `group`, as an operator's declare-lost does, and returns what it held.
+  std::map<std::string, Object> LoseGroup(size_t group);
+  // Returns the size of each native value that holds bytes of an object or a part, by key.
+  std::map<std::string, size_t> ListDataKeys() const;
+  bool IsFull() const { return environment_.GetTime() < full_end; }
+  // Returns true if no write is on its way.
+  bool IsSettled() const { return pending_write_count_ == 0; }
+
+  std::vector<Group> groups;
+  TimePoint full_end;  // Until then the disks are full.
+
+ private:
+  Group& GetGroup(const std::string& key) { return groups[Locate(key).group]; }
+  bool DrawFailure(const Group& group);
+  bool HasSpace(const Write& write, const Object* current) const;
+  Result<Version> ApplyWrite(uint32_t caller, const Write& write);
+  template <typename T>
+  void SendReply(Callback<Result<T>> done, Result<T> result);
+
+  Environment& environment_;
+  const uint64_t placement_seed_;
+  uint64_t last_term_ = 1;
+  size_t pending_write_count_ = 0;
+};
+
+}  // namespace kaskade::simulation::s3

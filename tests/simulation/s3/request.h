@@ -1,0 +1,89 @@
+#pragma once
+
+// S3 requests and responses as a client sees them.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "kaskade/client.h"
+
+namespace kaskade::simulation::s3 {
+
+inline constexpr uint32_t kMaxBucketCount = 2;
+inline constexpr uint32_t kMaxKeysPerBucket = 3;
+inline constexpr uint32_t kMaxObjectCount = kMaxBucketCount * kMaxKeysPerBucket;
+inline constexpr uint32_t kMaxUploadCount = 12;
+inline constexpr uint32_t kMaxPartCount = 3;
+// Starts every object and part that is not empty, so that their bytes can be found among the native values.
+inline constexpr std::string_view kDataMarker = "<data ";
+
+enum class Action : uint8_t {
+  kCreateBucket,
+  kDeleteBucket,
+  kHeadBucket,
+  kListBuckets,
+  kPutObject,
+  kGetObject,
+  kHeadObject,
+  kCopyObject,
+  kDeleteObject,
+  kDeleteObjects,  // Of one key.
+  kListObjects,
+  kCreateUpload,
+  kUploadPart,
+  kUploadPartCopy,
+  kListParts,
+  kCompleteUpload,
+  kAbortUpload,
+  kListUploads,
+  kCount,
+};
+
+// Objects are numbered across buckets.
+inline uint32_t GetBucketIndex(uint32_t object) { return object / kMaxKeysPerBucket; }
+inline std::string GetBucketName(uint32_t bucket) { return "bucket-" + std::to_string(bucket); }
+inline std::string GetKeyName(uint32_t object) { return "object-" + std::to_string(object); }
+
+struct Request {
+  Action action = Action::kHeadBucket;
+  uint32_t object = 0;  // A request for a bucket names any of its objects.
+  uint32_t source = 0;  // The object to copy.
+  uint32_t upload = 0;  // An index of History::uploads.
+  std::string upload_id;
+  uint32_t part_number = 0;
+  std::map<uint32_t, std::string> part_etags;  // Of a completion, by part number.
+  std::string data;
+  std::string etag;  // Of the object or the part that the request stores, if the client can compute it.
+  uint32_t tag = 0;  // User metadata, unique to the request. A copy with 0 keeps that of its source.
+  std::string if_match;
+  bool if_none_match = false;
+  std::optional<ByteRange> range;
+};
+
+struct Response {
+  bool IsOk() const { return error.empty(); }
+  bool IsOutcomeUnknown() const { return error == "InternalError" || error == "ConnectionLost"; }
+  // Returns true if the request had no effect, and the error says nothing about the state.
+  bool IsRefusal() const {
+    return error == "ServiceUnavailable" || error == "SlowDown" || error == "InsufficientStorage" ||
+           error == "ConditionalRequestConflict" || error == "OperationAborted";
+  }
+  bool IsRetriable() const { return IsOutcomeUnknown() || IsRefusal(); }
+
+  std::string error;  // S3's error code.
+  std::string message;
+  std::string etag;
+  uint32_t tag = 0;
+  std::string upload_id;
+  // Of a listing: the ETag, if any, of each bucket name, key, upload ID or part number.
+  std::map<std::string, std::string> entries;
+  bool is_truncated = false;
+};
+
+std::string Describe(const Request& request);
+std::string Describe(const Response& response);
+
+}  // namespace kaskade::simulation::s3

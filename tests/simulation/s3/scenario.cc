@@ -1,0 +1,103 @@
+#include "simulation/s3/scenario.h"
+
+#include <fmt/format.h>
+
+#include "simulation/keyed_random.h"
+
+namespace kaskade::simulation::s3 {
+namespace {
+
+void AddActions(Scenario& scenario, size_t weight, std::initializer_list<Action> actions) {
+  for (const Action action : actions) scenario.actions.insert(scenario.actions.end(), weight, action);
+}
+
+void DrawWorkload(KeyedRandom random, Scenario& scenario) {
+  using enum Action;
+  scenario.client_count = random.DrawInteger(2, 5);
+  scenario.request_count = random.DrawInteger(20, 80);
+  const uint32_t bucket_count = random.DrawFlag(0.2) ? kMaxBucketCount : 1;
+  const uint32_t key_count = random.DrawOneOf({1U, 1U, 2U, kMaxKeysPerBucket});
+  for (uint32_t bucket = 0; bucket < bucket_count; ++bucket) {
+    for (uint32_t key = 0; key < key_count; ++key) scenario.objects.push_back(bucket * kMaxKeysPerBucket + key);
+  }
+  for (size_t index = 0; index < static_cast<size_t>(kCount); ++index) {
+    AddActions(scenario, random.DrawOneOf({0, 0, 1, 2}), {static_cast<Action>(index)});
+  }
+  AddActions(scenario, 2, {kGetObject});
+  if (random.DrawFlag(0.5)) AddActions(scenario, 6, {kCreateUpload, kCompleteUpload, kCompleteUpload, kGetObject});
+  if (random.DrawFlag(0.3)) AddActions(scenario, 6, {kCreateUpload, kCompleteUpload, kAbortUpload});
+  if (random.DrawFlag(0.3)) AddActions(scenario, 6, {kDeleteBucket, kCreateBucket, kPutObject, kGetObject});
+  if (random.DrawFlag(0.2)) AddActions(scenario, 6, {kCopyObject, kPutObject, kGetObject});
+  if (random.DrawFlag(0.5)) AddActions(scenario, 4, {kPutObject, kDeleteObject});
+  if (random.DrawFlag(0.1)) AddActions(scenario, 10, {kCreateUpload, kGetObject, kGetObject, kDeleteObject});
+  scenario.request_gap = scenario.network_delay * random.DrawOneOf({1, 3, 20});
+  scenario.conditional_probability = random.DrawOneOf({0.0, 0.2, 0.6});
+  scenario.duplicate_probability = random.DrawOneOf({0.0, 0.1, 0.4});
+  scenario.large_body_probability = random.DrawFlag(0.01) ? 0.2 : 0;
+}
+
+void DrawFaults(KeyedRandom random, Scenario& scenario) {
+  scenario.max_delay = random.DrawDuration(1s, 60s);
+  scenario.long_delay_probability = random.DrawOneOf({0.0, 0.01, 0.03, 0.1});
+  scenario.failure_probability = random.DrawOneOf({0.0, 0.0, 0.02, 0.1});
+  scenario.crash_probability = random.DrawOneOf({0.0, 0.0, 0.01, 0.05});
+  scenario.max_clock_error = random.DrawOneOf<Duration>({0s, 10s, 2h, 240h});
+  for (size_t index = 0; index < static_cast<size_t>(FaultKind::kCount); ++index) {
+    if (random.DrawFlag(0.3)) scenario.faults.push_back(static_cast<FaultKind>(index));
+  }
+  scenario.fault_gap = scenario.network_delay * random.DrawOneOf({20, 100});
+  scenario.loses_group = random.DrawFlag(0.2);
+  if (scenario.loses_group) scenario.request_count /= 2;
+  scenario.loses_group_under_load = !scenario.loses_group && random.DrawFlag(0.15);
+  scenario.ends_full = !scenario.LosesData() && random.DrawFlag(0.3);
+  scenario.is_exhausted = random.DrawFlag(0.4);
+}
+
+// Few keys and few kinds of request, with long delays and little else that would end a request early.
+void FocusOnRaces(Scenario& scenario, std::initializer_list<Action> actions) {
+  scenario.client_count = 5;
+  scenario.objects = {0};
+  scenario.actions = actions;
+  scenario.request_gap = scenario.network_delay;
+  scenario.max_delay = scenario.network_delay * 100;
+  scenario.long_delay_probability = 0.1;
+  scenario.failure_probability /= 4;
+  scenario.crash_probability /= 4;
+}
+
+}  // namespace
+
+Scenario DrawScenario(uint32_t seed) {
+  KeyedRandom random(seed);
+  Scenario scenario;
+  scenario.gateway_count = random.DrawInteger(2, 3);
+  scenario.group_count = random.DrawInteger(2, 6);
+  scenario.sweep.interval = random.DrawOneOf({1s, 1s, 4s});
+  scenario.sweep.upload_lifetime = random.DrawOneOf<std::chrono::seconds>({3s, 15s, 168h, 168h});
+  scenario.sweep.reader_grace_period = random.DrawOneOf<std::chrono::seconds>({1s, 1s, 10s, 1h});
+  scenario.max_page_size = random.DrawOneOf({2, 5, 10'000, 10'000});
+  scenario.network_delay = random.DrawDuration(5ms, 100ms);
+  DrawWorkload(random.Fork("workload"), scenario);
+  DrawFaults(random.Fork("faults"), scenario);
+  scenario.cancel_probability = random.Fork("cancellation").DrawOneOf({0.0, 0.0, 0.0, 0.05, 0.3});
+  using enum Action;
+  if (KeyedRandom fork = random.Fork("focus"); fork.DrawFlag(0.1)) {
+    scenario.gateway_count = 5;  // More of them have a stale cache.
+    FocusOnRaces(scenario, {kDeleteBucket, kPutObject, kPutObject, kGetObject, kGetObject, kGetObject, kListObjects});
+  } else if (fork.DrawFlag(0.15)) {
+    FocusOnRaces(scenario, {kCreateUpload, kCompleteUpload, kCompleteUpload, kAbortUpload, kPutObject, kDeleteObject,
+                            kGetObject, kGetObject});
+  }
+  return scenario;
+}
+
+std::string Describe(const Scenario& scenario) {
+  return fmt::format(
+      "{} gateways, {} groups, {} clients, {} objects, sweep interval {} s, upload lifetime {} s, grace period {} s, "
+      "page size {}, clock error {} s",
+      scenario.gateway_count, scenario.group_count, scenario.client_count, scenario.objects.size(),
+      scenario.sweep.interval.count(), scenario.sweep.upload_lifetime.count(),
+      scenario.sweep.reader_grace_period.count(), scenario.max_page_size, ToSeconds(scenario.max_clock_error));
+}
+
+}  // namespace kaskade::simulation::s3

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/disk_damage.h"
+
+namespace kaskade::simulation {
+
+// Starts voters on empty directories, and later on their intact disks again. One node may run there for as long as the
+// faults last, and acknowledge writes. Several return as soon as the monitors have registered the empty stores.
+class UnmountedDisks {
+ public:
+  UnmountedDisks(Cluster& cluster, DiskDamage& damage);
+
+ private:
+  void ScheduleFault();
+  void UnmountVoters();
+  // Mounts the disk once the loss of the node's current store is within the fault model.
+  void ScheduleMount(NodeProcess& node, MemoryImage image);
+  void MountRegisteredNodes();
+  void RestartNode(NodeProcess& node, MemoryImage image);
+
+  Cluster& cluster_;
+  DiskDamage& damage_;
+  std::map<NodeId, MemoryImage> awaiting_registration_;
+};
+
+}  // namespace kaskade::simulation

@@ -1,0 +1,34 @@
+#include "bench/key_space.h"
+
+#include <fmt/format.h>
+
+namespace kaskade {
+
+KeySpace::KeySpace(uint32_t run_id, std::string native_prefix)
+    : prefix_(fmt::format("bench/{:08x}/", run_id)), native_prefix_(std::move(native_prefix)) {}
+
+std::string KeySpace::GetName(uint32_t key) const {
+  std::string name(prefix_.size() + 2 * sizeof(key), '0');
+  prefix_.copy(name.data(), prefix_.size());
+  for (auto digit = name.rbegin(); key != 0; key >>= 4) *digit++ = "0123456789abcdef"[key & 15];
+  return name;
+}
+
+GroupId KeySpace::GetGroup(const ClusterMap& map, uint32_t key) const {
+  return map.GetGroupOfKey(native_prefix_ + GetName(key));
+}
+
+std::vector<ProbeKeys> KeySpace::FindProbeKeys(const ClusterMap& map) const {
+  std::vector<ProbeKeys> keys(map.groups.size());
+  std::vector<size_t> counts(keys.size());
+  size_t incomplete_count = keys.size();
+  for (uint32_t key = uint32_t{1} << 31; incomplete_count > 0; ++key) {
+    const GroupId group = GetGroup(map, key);
+    if (counts[group] == keys[group].size()) continue;
+    keys[group][counts[group]++] = key;
+    if (counts[group] == keys[group].size()) --incomplete_count;
+  }
+  return keys;
+}
+
+}  // namespace kaskade

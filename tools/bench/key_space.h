@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "map/cluster_map.h"
+
+namespace kaskade {
+
+// A probe writes these keys of its group in turn, and reads the one that it wrote longest ago. So its reads check
+// recent writes, but in normal operation do not wait for one in flight.
+using ProbeKeys = std::array<uint32_t, 8>;
+
+// A read and a write of one of `keys` every `interval_ns`, from `next_ns` until `end_ns`.
+struct ProbeOrder {
+  GroupId group = 0;
+  ProbeKeys keys{};
+  uint64_t next_ns = 0;
+  uint64_t interval_ns = 0;
+  uint64_t end_ns = 0;
+};
+
+// Returns the index of the generator that probes `group` around a fault.
+inline uint32_t GetProbingGenerator(GroupId group, uint32_t generator_count) { return group % generator_count; }
+
+// Names the keys of a run by number: preloaded keys from 0, then created keys, and probe keys from 2^31.
+class KeySpace {
+ public:
+  // A gateway stores the object NAME as the native object `native_prefix` + NAME.
+  explicit KeySpace(uint32_t run_id, std::string native_prefix = "");
+
+  const std::string& GetPrefix() const { return prefix_; }
+  std::string GetName(uint32_t key) const;
+  GroupId GetGroup(const ClusterMap& map, uint32_t key) const;
+
+  // Returns the probe keys of each group of `map`.
+  std::vector<ProbeKeys> FindProbeKeys(const ClusterMap& map) const;
+
+ private:
+  std::string prefix_;
+  std::string native_prefix_;
+};
+
+}  // namespace kaskade

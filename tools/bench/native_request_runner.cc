@@ -1,0 +1,153 @@
+#include "bench/native_request_runner.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "bench/payload.h"
+
+namespace kaskade {
+namespace {
+
+// Larger objects are streamed, so that making or verifying one does not delay the thread's other requests.
+constexpr uint64_t kMaxChunkSize = uint64_t{1} << 20;
+
+// The metadata holds the ValueId, so that a head, and a get of an object of any size, identify the put.
+PutOptions MakePutOptions(ValueId value) {
+  PutOptions options;
+  options.metadata.emplace("id", std::string(reinterpret_cast<const char*>(&value), sizeof(value)));
+  return options;
+}
+
+Bytes MakePayload(ValueId value, uint64_t offset, size_t size) {
+  char* memory = nullptr;
+  Bytes bytes = Bytes::Allocate(size, &memory);
+  FillPayload(value, offset, {memory, size});
+  return bytes;
+}
+
+}  // namespace
+
+NativeRequestRunner::NativeRequestRunner(const Options& options, Client& client)
+    : RequestRunner(options), client_(client), stream_gets_(std::ranges::max(options.sizes) > kMaxChunkSize) {}
+
+void NativeRequestRunner::Start(Sample& sample) {
+  if (sample.IsListing()) return StartListing(sample);
+  switch (sample.operation.type) {
+    case Operation::Type::kPut:
+      StartPut(sample);
+      break;
+    case Operation::Type::kGet:
+      stream_gets_&& sample.purpose != Sample::Purpose::kProbe ? StartDownload(sample) : StartGet(sample);
+      break;
+    case Operation::Type::kHead:
+      client_.Head(GetKeyName(sample), [this, &sample](const Result<ObjectInfo>& info) {
+        if (info.ok()) sample.operation.value = IdentifyValue(*info);
+        Complete(sample, info.status());
+      });
+      break;
+    case Operation::Type::kDelete:
+      client_.Delete(GetKeyName(sample), {},
+                     [this, &sample](const Result<Version>& result) { CompleteWrite(sample, result); });
+      break;
+  }
+}
+
+void NativeRequestRunner::StartPut(Sample& sample) {
+  const ValueId value = sample.operation.value;
+  const uint64_t size = GetValueSize(value);
+  if (size > kMaxChunkSize) {
+    ContinueUpload(sample, client_.StartUpload(GetKeyName(sample)), 0);
+    return;
+  }
+  client_.Put(GetKeyName(sample), MakePayload(value, 0, size), MakePutOptions(value),
+              [this, &sample](const Result<Version>& result) { CompleteWrite(sample, result); });
+}
+
+void NativeRequestRunner::ContinueUpload(Sample& sample, const std::shared_ptr<Upload>& upload, uint64_t offset) {
+  const ValueId value = sample.operation.value;
+  const uint64_t size = std::min(GetValueSize(value) - offset, kMaxChunkSize);
+  if (size == 0) {
+    upload->Finish(MakePutOptions(value), [this, &sample, upload](const Result<Version>& result) {
+      result.ok() ? CompleteWrite(sample, result) : HandleUploadError(sample, result.status());
+    });
+    return;
+  }
+  upload->Write(MakePayload(value, offset, size), [this, &sample, upload, end = offset + size](const Status& status) {
+    status.ok() ? ContinueUpload(sample, upload, end) : HandleUploadError(sample, status);
+  });
+}
+
+// An upload whose staged copies are all lost starts again, as Client::Put does. It was not applied.
+void NativeRequestRunner::HandleUploadError(Sample& sample, const Status& error) {
+  error.code() == StatusCode::kUnavailable&& BeginRestart(sample) ? StartPut(sample) : Complete(sample, error);
+}
+
+void NativeRequestRunner::StartListing(Sample& sample) {
+  const auto handle_page = [this, &sample](const Result<ListPage>& page) {
+    if (!page.ok()) return Complete(sample, page.status());
+    std::string previous_key = GetKeyName(sample);
+    for (const ObjectInfo& info : page->objects) {
+      if (info.key <= previous_key || !info.key.starts_with(GetKeyPrefix()) || IdentifyValue(info) == kDamagedValue) {
+        return Complete(sample, {StatusCode::kCorrupted, "the page has a misplaced or damaged entry " + info.key});
+      }
+      previous_key = info.key;
+    }
+    Complete(sample, {});
+  };
+  client_.List({.prefix = GetKeyPrefix(), .start_after = GetKeyName(sample)}, handle_page);
+}
+
+void NativeRequestRunner::StartGet(Sample& sample) {
+  client_.Get(GetKeyName(sample), {}, [this, &sample](const Result<Object>& object) {
+    if (object.ok()) {
+      const ValueId value = IdentifyValue(object->info);
+      const bool intact = object->data.size() == object->info.size && VerifyPayload(value, 0, object->data.view());
+      sample.operation.value = intact ? value : kDamagedValue;
+    }
+    Complete(sample, object.status());
+  });
+}
+
+void NativeRequestRunner::StartDownload(Sample& sample) {
+  client_.StartDownload(GetKeyName(sample), {}, [this, &sample](const Result<std::shared_ptr<Download>>& download) {
+    if (!download.ok()) {
+      HandleDownloadError(sample, download.status());
+      return;
+    }
+    sample.operation.value = IdentifyValue((*download)->GetInfo());
+    ContinueDownload(sample, *download, 0);
+  });
+}
+
+void NativeRequestRunner::ContinueDownload(Sample& sample, const std::shared_ptr<Download>& download, uint64_t offset) {
+  download->Read([this, &sample, download, offset](const Result<Bytes>& data) {
+    if (!data.ok()) {
+      HandleDownloadError(sample, data.status());
+      return;
+    }
+    const bool intact = data->empty() ? offset == download->GetInfo().size
+                                      : VerifyPayload(sample.operation.value, offset, data->view());
+    if (!intact) sample.operation.value = kDamagedValue;
+    intact && !data->empty() ? ContinueDownload(sample, download, offset + data->size()) : Complete(sample, {});
+  });
+}
+
+// A download whose version is gone starts again with the new version, as Client::Get does.
+void NativeRequestRunner::HandleDownloadError(Sample& sample, const Status& error) {
+  sample.operation.value = kNoValue;
+  error.code() == StatusCode::kObjectChanged&& BeginRestart(sample) ? StartDownload(sample) : Complete(sample, error);
+}
+
+ValueId NativeRequestRunner::IdentifyValue(const ObjectInfo& info) const {
+  ValueId value = kDamagedValue;
+  if (info.metadata.size() != 1 || info.metadata.begin()->second.size() != sizeof(value)) return kDamagedValue;
+  std::memcpy(&value, info.metadata.begin()->second.data(), sizeof(value));
+  return CheckValueSize(value, info.size);
+}
+
+void NativeRequestRunner::CompleteWrite(Sample& sample, const Result<Version>& result) {
+  if (result.ok()) sample.term = GetTerm(*result);
+  Complete(sample, result.status());
+}
+
+}  // namespace kaskade

@@ -1,0 +1,119 @@
+#include "bench/s3_request_runner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "gateway/text.h"
+
+namespace kaskade {
+namespace {
+
+using Type = Operation::Type;
+
+constexpr size_t kMaxConnectionCount = 4000;  // Below a gateway's default limit.
+constexpr Duration kTimeoutCheckInterval = 250ms;
+constexpr Duration kMinRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+constexpr auto kMethods = std::to_array<std::string_view>({"PUT", "GET", "HEAD", "DELETE"});  // By Type.
+
+std::string EncodeParameter(std::string_view text) { return gateway::EncodeUri(text, gateway::UriComponent::kQuery); }
+
+// kUnavailable and kOutcomeUnknown are worth another attempt.
+Status ConvertResponse(Type type, const Result<S3Response>& response) {
+  if (!response.ok()) return response.status();
+  if (response->status == (type == Type::kDelete ? 204 : 200)) return {};
+  if (response->status == 404 && (type == Type::kHead || response->HasErrorCode("NoSuchKey"))) {
+    return {StatusCode::kNotFound, ""};
+  }
+  static const std::map<unsigned, StatusCode> codes = {{403, StatusCode::kPermissionDenied},
+                                                       {500, StatusCode::kOutcomeUnknown},
+                                                       {503, StatusCode::kUnavailable},
+                                                       {507, StatusCode::kNoSpace}};
+  const auto code = codes.find(response->status);
+  return {code == codes.end() ? StatusCode::kInvalidArgument : code->second, response->Describe()};
+}
+
+}  // namespace
+
+S3RequestRunner::S3RequestRunner(const Options& options, EventLoop& loop, const S3Endpoint& endpoint,
+                                 uint32_t runner_count)
+    : RequestRunner(options), session_(loop, endpoint), max_slot_count_(kMaxConnectionCount / runner_count) {
+  loop.Post([this] { AbortOverdueRequests(); });
+}
+
+void S3RequestRunner::Start(Sample& sample) {
+  Delay([this, &sample] {
+    waiting_samples_.push_back(&sample);
+    SendWaitingRequests();
+  });
+}
+
+void S3RequestRunner::Delay(std::function<void()> task) {
+  const Duration delay = session_.GetEndpoint().network_delay;
+  if (delay == Duration::zero()) return task();
+  session_.GetLoop().Schedule(std::chrono::steady_clock::now() + delay, std::move(task));
+}
+
+void S3RequestRunner::SendWaitingRequests() {
+  while (!waiting_samples_.empty()) {
+    if (idle_slots_.empty() && slots_.size() == max_slot_count_) return;
+    if (idle_slots_.empty()) idle_slots_.push_back(&slots_.emplace_back(session_));
+    Slot& slot = *idle_slots_.back();
+    idle_slots_.pop_back();
+    Sample& sample = *waiting_samples_.front();
+    waiting_samples_.pop_front();
+
+    const Operation& operation = sample.operation;
+    S3Call call{kMethods[static_cast<size_t>(operation.type)], GetKeyName(sample)};
+    if (operation.type == Type::kPut) {
+      call.value = operation.value;
+      call.size = GetValueSize(operation.value);
+    } else if (sample.IsListing()) {
+      call = {.method = "GET",
+              .query = fmt::format("list-type=2&prefix={}&start-after={}", EncodeParameter(GetKeyPrefix()),
+                                   EncodeParameter(call.key))};
+    }
+    slot.deadline = GetDeadline(sample);
+    slot.connection.Send(call, [this, &slot, &sample](const Result<S3Response>& response) {
+      slot.deadline = kNever;
+      idle_slots_.push_back(&slot);
+      SendWaitingRequests();
+      Delay([this, &sample, response] { HandleResponse(sample, response); });
+    });
+  }
+}
+
+void S3RequestRunner::HandleResponse(Sample& sample, const Result<S3Response>& response) {
+  Operation& operation = sample.operation;
+  const Status status = ConvertResponse(sample.IsListing() ? Type::kGet : operation.type, response);
+  if (status.ok() && !operation.IsWrite() && !sample.IsListing()) {
+    operation.value = CheckValueSize(response->value, response->size);
+  }
+  const bool is_unknown = status.code() == StatusCode::kOutcomeUnknown;
+  if ((!is_unknown && status.code() != StatusCode::kUnavailable) || !BeginRestart(sample))
+    return Complete(sample, status);
+  if (is_unknown && operation.IsWrite()) RecordUnknownAttempt(sample);
+  const TimePoint now = std::chrono::steady_clock::now();
+  const Duration pause =
+      std::clamp<Duration>((now - ToTimePoint(operation.start_ns)) / 4, kMinRetryDelay, kMaxRetryDelay);
+  session_.GetLoop().Schedule(now + pause, [this, &sample] { Start(sample); });
+}
+
+void S3RequestRunner::AbortOverdueRequests() {
+  const TimePoint now = std::chrono::steady_clock::now();
+  while (!waiting_samples_.empty() && GetDeadline(*waiting_samples_.front()) <= now) {
+    Sample& sample = *waiting_samples_.front();
+    waiting_samples_.pop_front();
+    Complete(sample, {StatusCode::kUnavailable, "no connection was free before the timeout"});
+  }
+  // An abort may add slots.
+  for (size_t index = 0, count = slots_.size(); index < count; ++index) {
+    if (slots_[index].deadline <= now) slots_[index].connection.Abort("no answer before the timeout");
+  }
+  session_.GetLoop().Schedule(now + kTimeoutCheckInterval, [this] { AbortOverdueRequests(); });
+}
+
+}  // namespace kaskade

@@ -1,0 +1,131 @@
+#include "testbed/lifecycle.h"
+
+#include <sys/socket.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "base/fault_switches.h"
+#include "base/status.h"
+#include "net/socket.h"
+#include "store/disk/fault_injection.h"
+#include "testbed/core_partition.h"
+
+namespace kaskade {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<Process> SpawnComponent(const ClusterLayout& layout, Component component) {
+  const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForComponent(layout, component);
+  return Process::Spawn(layout.BuildArguments(component), layout.GetDirectory(component));
+}
+
+Status ProbePort(const ClusterLayout& layout, Component component) {
+  const Result<SocketAddress> address = ResolveAddress(layout.GetAddress(component));
+  if (!address.ok()) return address.status();
+  const FileDescriptor connection(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::connect(connection.get(), &address->generic, address->GetSize()) != 0) {
+    return MakeErrnoError("{} does not listen on {}", component.GetName(), layout.GetAddress(component));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<Process> FindProcesses(const ClusterLayout& layout, std::span<const Component> components) {
+  std::vector<Process> processes;
+  for (const Component component : components) {
+    if (std::optional<Process> process = layout.FindProcess(component)) processes.push_back(std::move(*process));
+  }
+  return processes;
+}
+
+Status FinishPowerLoss(const ClusterLayout& layout, std::span<const Component> components) {
+  std::vector<Component> unpowered(components.begin(), components.end());
+  std::erase_if(unpowered, [&](Component component) { return !fs::exists(layout.GetPowerLossFile(component)); });
+  TerminateProcesses(FindProcesses(layout, unpowered), SIGKILL, kStopTimeout);
+  for (const Component component : unpowered) {
+    if (component.kind == Component::Kind::kNode && fs::exists(layout.GetDataDirectory(component))) {
+      uint64_t seed = 0;
+      std::ifstream(layout.GetPowerLossFile(component)) >> seed;
+      KASKADE_RETURN_IF_ERROR(SimulatePowerLoss(layout.GetDataDirectory(component), seed));
+    }
+    fs::remove(layout.GetProofFile(component));
+    fs::remove(layout.GetPowerLossFile(component));
+  }
+  return {};
+}
+
+Status ClearFaultSwitches(const ClusterLayout& layout, Component component) {
+  const auto switches = MapFaultSwitches(layout.GetFaultFile(component));
+  if (!switches.ok()) return switches.status();
+  (*switches)->sync_delay_us = 0;
+  (*switches)->drop_incoming = false;
+  (*switches)->drop_outgoing = false;
+  (*switches)->disk_full = false;
+  (*switches)->drop_peer_messages = false;
+  (*switches)->accuse_peers = false;
+  (*switches)->network_delay_us = 0;
+  (*switches)->link_kbit_per_s = 0;
+  return {};
+}
+
+Status StartComponents(const ClusterLayout& layout, std::span<const Component> components,
+                       std::vector<StartedProcess>& started) {
+  KASKADE_RETURN_IF_ERROR(FinishPowerLoss(layout, components));
+  for (const Component component : components) {
+    fs::create_directories(layout.GetDirectory(component));
+    KASKADE_RETURN_IF_ERROR(ClearFaultSwitches(layout, component));
+    if (const std::optional<Process> running = layout.FindProcess(component)) {
+      running->SendSignal(SIGCONT);
+      continue;
+    }
+    Result<Process> process = SpawnComponent(layout, component);
+    if (!process.ok()) return process.status();
+    // A node runs for about 50 us at a time, so preempting it only adds task switches (journal/wake-ups.md).
+    if (component.kind == Component::Kind::kNode && IsMachineOversubscribed(layout)) process->DisablePreemption();
+    started.push_back({component, std::move(*process)});
+  }
+  return {};
+}
+
+Status WaitWhileRunning(const ClusterLayout& layout, std::span<const StartedProcess> started, Duration timeout,
+                        const std::function<Status()>& poll) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    const Status status = poll();
+    for (const auto& [component, process] : started) {
+      if (!process.HasExited()) continue;
+      const fs::path directory = layout.GetDirectory(component);
+      return MakeError(StatusCode::kIoError, "{} exited; {}/log ends with:\n{}", component.GetName(),
+                       directory.string(), ReadLogTail(directory));
+    }
+    if (status.ok()) return {};
+    if (std::chrono::steady_clock::now() > deadline) {
+      return status.AddContext(fmt::format("timeout after {} s", timeout / 1s));
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+Status WaitUntilListening(const ClusterLayout& layout, std::span<const StartedProcess> started) {
+  size_t listening_count = 0;
+  return WaitWhileRunning(layout, started, 120s, [&]() -> Status {
+    for (; listening_count < started.size(); ++listening_count) {
+      KASKADE_RETURN_IF_ERROR(ProbePort(layout, started[listening_count].component));
+    }
+    return {};
+  });
+}
+
+Status CatchFileErrors(const std::function<Status()>& function) {
+  try {
+    return function();
+  } catch (const fs::filesystem_error& error) {
+    return {StatusCode::kIoError, error.what()};
+  }
+}
+
+}  // namespace kaskade

@@ -1,0 +1,231 @@
+#include "testbed/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <csignal>
+#include <random>
+
+#include "base/config/config.h"
+#include "base/config/s3_credentials.h"
+#include "base/file.h"
+#include "base/random.h"
+#include "base/status.h"
+#include "client/admin/admin_client.h"
+#include "net/socket.h"
+#include "testbed/fault_injector.h"
+#include "testbed/lifecycle.h"
+
+namespace kaskade {
+namespace {
+
+namespace fs = std::filesystem;
+using enum Component::Kind;
+
+constexpr uint32_t kDefaultNodeCount = 6;
+constexpr uint32_t kDefaultGroupsPerNode = 16;
+constexpr uint32_t kMaxGroupCount = 1'000'000;
+constexpr Duration kStartTimeout = 180s;
+
+std::string GenerateLoopbackHost() {
+  std::random_device random;
+  std::uniform_int_distribution<int> octet(1, 254);
+  return fmt::format("127.{}.{}.{}", octet(random), octet(random), octet(random));
+}
+
+// Serializes the starts and stops of one cluster.
+Result<FileDescriptor> LockDirectory(const fs::path& directory) {
+  FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open() || ::flock(lock.get(), LOCK_EX) != 0) return MakeErrnoError("cannot lock {}", directory.string());
+  return lock;
+}
+
+std::vector<Component> ListComponents(const ClusterLayout& layout, Component::Kind kind) {
+  std::vector<Component> components = layout.ListComponents();
+  std::erase_if(components, [&](Component component) { return component.kind != kind; });
+  return components;
+}
+
+Status CheckRange(std::string_view name, uint32_t value, uint32_t minimum, uint32_t maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return MakeError(StatusCode::kInvalidArgument, "{} is {}; expected {} to {}", name, value, minimum, maximum);
+}
+
+// Fills in a new cluster's layout and configuration.
+Status PlanCluster(const fs::path& directory, const ClusterOptions& options, ClusterLayout& layout, Config& config) {
+  layout = {.directory = directory,
+            .host = GenerateLoopbackHost(),
+            .node_count = options.node_count.value_or(std::max(kDefaultNodeCount, options.rack_count.value_or(0))),
+            .rack_count = options.rack_count.value_or(kReplicaCount),
+            .disposable = options.disposable};
+  config = {.cluster_id = GenerateRandomHex(16),
+            .client_key_file = directory / "client.key",
+            .admin_key_file = directory / "admin.key",
+            .cluster_key_file = directory / "cluster.key",
+            .group_count = options.group_count.value_or(layout.node_count * kDefaultGroupsPerNode),
+            .initial_node_count = layout.node_count,
+            .stand_in_voters = options.stand_in_voters,
+            .injection = Config::Injection{.serial_steps = options.serial_steps,
+                                           .eviction_delay_us = options.eviction_delay_ms * 1000}};
+  for (uint32_t index = 0; index < kLocalMonitorCount; ++index) {
+    config.monitors.push_back(layout.GetAddress({kMonitor, index}));
+    config.etcd.endpoints.push_back("http://" + layout.GetAddress({kEtcd, index}));
+  }
+  KASKADE_RETURN_IF_ERROR(CheckRange("nodes", layout.node_count, kReplicaCount, kMaxLocalNodeCount));
+  KASKADE_RETURN_IF_ERROR(CheckRange("racks", layout.rack_count, kReplicaCount, layout.node_count));
+  return CheckRange("groups", config.group_count, 1, kMaxGroupCount);
+}
+
+// Loads an existing cluster's configuration, and checks that `options` fit it.
+Status ReopenCluster(const ClusterOptions& options, ClusterLayout& layout, Config& config) {
+  Result<Config> loaded = LoadConfig(layout.GetConfigPath());
+  if (!loaded.ok()) return loaded.status();
+  config = *loaded;
+  if (options.node_count.value_or(layout.node_count) < layout.node_count ||
+      options.rack_count.value_or(layout.rack_count) != layout.rack_count ||
+      options.group_count.value_or(config.group_count) != config.group_count) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "{} holds a cluster of {} nodes, {} racks and {} groups, of which only the node count can be raised",
+        layout.directory.string(), layout.node_count, layout.rack_count, config.group_count);
+  }
+  layout.node_count = options.node_count.value_or(layout.node_count);
+  layout.disposable = false;
+  return CheckRange("nodes", layout.node_count, kReplicaCount, kMaxLocalNodeCount);
+}
+
+Status RemoveCluster(const ClusterLayout& layout) {
+  if (!FindProcesses(layout, layout.ListComponents()).empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "the cluster in {0} is running; run kaskade cluster stop {0}",
+                     layout.directory.string());
+  }
+  for (const Component component : layout.ListComponents()) fs::remove_all(layout.GetDirectory(component));
+  return {};
+}
+
+Status WriteGatewayFiles(const ClusterLayout& layout) {
+  const fs::path keys_path = layout.directory / "s3.keys";
+  if (!fs::exists(keys_path)) KASKADE_RETURN_IF_ERROR(AddS3Credential(keys_path, /*read_only=*/false).status());
+  const Result<S3Credentials> credentials = LoadS3Credentials(keys_path);
+  if (!credentials.ok()) return credentials.status();
+  const auto& [access_key, credential] =
+      *std::ranges::min_element(*credentials, {}, [](const auto& entry) { return entry.second.line_number; });
+  return ReplaceFile(layout.directory / "s3.env",
+                     fmt::format("AWS_ENDPOINT_URL=http://{}\nAWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n"
+                                 "AWS_DEFAULT_REGION=us-east-1\n",
+                                 layout.GetAddress({kGateway, 0}), access_key, credential.secret),
+                     0600);
+}
+
+// Creates or updates the cluster's files in `directory`.
+Status PrepareCluster(const fs::path& directory, const ClusterOptions& options, ClusterLayout& layout, Config& config) {
+  const Result<ClusterLayout> existing = ClusterLayout::Load(directory);
+  if (!existing.ok() && existing.code() != StatusCode::kNotFound) return existing.status();
+  const bool reopen = existing.ok() && !(existing->disposable && options.disposable);
+  if (reopen) {
+    layout = *existing;
+    KASKADE_RETURN_IF_ERROR(ReopenCluster(options, layout, config));
+  } else {
+    KASKADE_RETURN_IF_ERROR(PlanCluster(directory, options, layout, config));
+    if (existing.ok()) {
+      KASKADE_RETURN_IF_ERROR(RemoveCluster(*existing));
+    } else if (fs::exists(layout.GetConfigPath())) {
+      return MakeError(StatusCode::kInvalidArgument, "{} exists, but is not a local cluster's; use another directory",
+                       layout.GetConfigPath().string());
+    }
+  }
+  layout.capacity_bytes = options.capacity_bytes.value_or(layout.capacity_bytes);
+  layout.has_gateway |= options.with_gateway;
+  KASKADE_RETURN_IF_ERROR(layout.Save());
+  if (!reopen || options.sync_delay_us || options.network_delay_us) {
+    Config::Injection injection = config.injection.value_or(Config::Injection{});
+    injection.sync_delay_us = options.sync_delay_us.value_or(injection.sync_delay_us);
+    injection.network_delay_us = options.network_delay_us.value_or(injection.network_delay_us);
+    config.injection = injection;
+    KASKADE_RETURN_IF_ERROR(SaveConfig(config, layout.GetConfigPath()));
+  }
+  return layout.has_gateway ? WriteGatewayFiles(layout) : Status();
+}
+
+Status CheckServing(const ClusterLayout& layout, AdminClient& admin) {
+  const Result<ClusterHealth> health = admin.GetHealth(1s);
+  if (!health.ok()) return health.status().AddContext("no monitor leads");
+  if (health->up_node_count >= layout.node_count && health->IsServing()) return admin.WaitUntilServing(5s);
+  return MakeError(StatusCode::kUnavailable, "{} of {} nodes are up, and {} of {} groups serve", health->up_node_count,
+                   layout.node_count, health->serving_group_count, health->group_count);
+}
+
+Status LaunchProcesses(const ClusterLayout& layout, const Config& config, std::vector<StartedProcess>& started) {
+  for (const Component::Kind kind : {kEtcd, kMonitor, kNode}) {
+    KASKADE_RETURN_IF_ERROR(StartComponents(layout, ListComponents(layout, kind), started));
+  }
+  const auto admin = AdminClient::Create(config);
+  if (!admin.ok()) return admin.status();
+  KASKADE_RETURN_IF_ERROR(
+      WaitWhileRunning(layout, started, kStartTimeout, [&] { return CheckServing(layout, **admin); }));
+  const size_t first_gateway = started.size();
+  KASKADE_RETURN_IF_ERROR(StartComponents(layout, ListComponents(layout, kGateway), started));
+  return WaitUntilListening(layout, std::span(started).subspan(first_gateway));
+}
+
+Result<uint32_t> QueryLeader(const ClusterLayout& layout) {
+  const Result<Config> config = LoadConfig(layout.GetConfigPath());
+  if (!config.ok()) return config.status();
+  const auto admin = AdminClient::Create(*config);
+  if (!admin.ok()) return admin.status();
+  const Result<ClusterHealth> health = (*admin)->GetHealth(10s);
+  if (!health.ok()) return health.status();
+  return health->leader_index;
+}
+
+}  // namespace
+
+Result<ClusterLayout> StartCluster(const fs::path& directory, const ClusterOptions& options) {
+  RaiseDescriptorLimit();
+  ClusterLayout layout;
+  std::vector<StartedProcess> started;
+  const Status status = CatchFileErrors([&]() -> Status {
+    fs::create_directories(directory);
+    const Result<FileDescriptor> lock = LockDirectory(directory);
+    if (!lock.ok()) return lock.status();
+    Config config;
+    KASKADE_RETURN_IF_ERROR(PrepareCluster(fs::canonical(directory), options, layout, config));
+    return LaunchProcesses(layout, config, started);
+  });
+  if (status.ok()) return layout;
+  std::vector<Process> processes;
+  processes.reserve(started.size());
+  for (StartedProcess& entry : started) processes.push_back(std::move(entry.process));
+  TerminateProcesses(processes, SIGKILL, kStopTimeout);
+  return status;
+}
+
+Status StopCluster(const ClusterLayout& layout, bool graceful) {
+  RaiseDescriptorLimit();
+  return CatchFileErrors([&]() -> Status {
+    const std::vector<Component> components = layout.ListComponents();
+    // Before the lock too, so that a start in progress fails and releases it.
+    if (!graceful) TerminateProcesses(FindProcesses(layout, components), SIGKILL, kStopTimeout);
+    const Result<FileDescriptor> lock = LockDirectory(layout.directory);
+    if (!lock.ok()) return lock.status();
+    Status status = FinishPowerLoss(layout, components);
+    // etcd is always killed: it has synced all that it confirmed, and on SIGTERM it waits to transfer its leadership.
+    for (const Component::Kind kind : {kGateway, kNode, kMonitor}) {
+      if (graceful) TerminateProcesses(FindProcesses(layout, ListComponents(layout, kind)), SIGTERM, kStopTimeout);
+    }
+    TerminateProcesses(FindProcesses(layout, components), SIGKILL, kStopTimeout);
+    return status;
+  });
+}
+
+Status ApplyFault(const ClusterLayout& layout, const Fault& fault) {
+  RaiseDescriptorLimit();
+  const auto components = ResolveTarget(layout, fault, [&] { return QueryLeader(layout); });
+  if (!components.ok()) return components.status();
+  const auto started = InjectFault(layout, fault, *components, [] {});
+  if (!started.ok()) return started.status();
+  return WaitUntilListening(layout, *started);
+}
+
+}  // namespace kaskade
