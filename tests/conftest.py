@@ -6,6 +6,7 @@ import pytest
 
 from cluster import harness
 from cluster.harness import Cluster
+from cluster.namespaces import Network, enter_network_namespace
 from cluster.releases import BINARIES
 
 
@@ -43,6 +44,13 @@ def unstarted_cluster():
     """An empty directory for a cluster, cleaned up like that of a running one."""
     with Cluster() as new_cluster:
         yield new_cluster
+
+
+@pytest.fixture
+def network():
+    """Runs the test in a network namespace of its own. It must precede the fixtures that start processes."""
+    with enter_network_namespace():
+        yield Network()
 
 
 @pytest.fixture
