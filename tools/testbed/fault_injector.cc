@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "base/status.h"
 #include "store/disk/fault_injection.h"
+#include "testbed/directory_ownership.h"
 
 namespace kaskade {
 namespace {
@@ -225,7 +226,10 @@ Result<std::vector<StartedProcess>> InjectFault(const ClusterLayout& layout, con
                                                 std::span<const Component> components,
                                                 const std::function<void()>& on_injected) {
   std::vector<StartedProcess> started;
-  KASKADE_RETURN_IF_ERROR(CatchFileErrors([&] { return ApplyAction(layout, fault, components, started); }));
+  KASKADE_RETURN_IF_ERROR(CatchFileErrors([&] {
+    KASKADE_RETURN_IF_ERROR(CheckComponentDirectories(layout, components));
+    return ApplyAction(layout, fault, components, started);
+  }));
   on_injected();
   if (fault.action == FaultAction::kKill || fault.action == FaultAction::kStop) {
     TerminateProcesses(FindProcesses(layout, components), /*signal=*/0, kStopTimeout);

@@ -11,6 +11,7 @@
 #include "net/socket.h"
 #include "store/disk/fault_injection.h"
 #include "testbed/core_partition.h"
+#include "testbed/directory_ownership.h"
 
 namespace kaskade {
 namespace {
@@ -76,7 +77,7 @@ Status StartComponents(const ClusterLayout& layout, std::span<const Component> c
                        std::vector<StartedProcess>& started) {
   KASKADE_RETURN_IF_ERROR(FinishPowerLoss(layout, components));
   for (const Component component : components) {
-    fs::create_directories(layout.GetDirectory(component));
+    KASKADE_RETURN_IF_ERROR(CreateComponentDirectory(layout, component));
     KASKADE_RETURN_IF_ERROR(ClearFaultSwitches(layout, component));
     if (const std::optional<Process> running = layout.FindProcess(component)) {
       running->SendSignal(SIGCONT);

@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "client/admin/admin_client.h"
 #include "net/socket.h"
+#include "testbed/directory_ownership.h"
 #include "testbed/fault_injector.h"
 #include "testbed/lifecycle.h"
 
@@ -95,12 +96,29 @@ Status ReopenCluster(const ClusterOptions& options, ClusterLayout& layout, Confi
   return CheckRange("nodes", layout.node_count, kReplicaCount, kMaxLocalNodeCount);
 }
 
+Status MakeForeignFileError(const fs::path& path) {
+  return MakeError(StatusCode::kInvalidArgument, "{} exists, but is not a local cluster's; use another directory",
+                   path.string());
+}
+
 Status RemoveCluster(const ClusterLayout& layout) {
   if (!FindProcesses(layout, layout.ListComponents()).empty()) {
     return MakeError(StatusCode::kInvalidArgument, "the cluster in {0} is running; run kaskade cluster stop {0}",
                      layout.directory.string());
   }
-  for (const Component component : layout.ListComponents()) fs::remove_all(layout.GetDirectory(component));
+  const Result<Config> config = LoadConfig(layout.GetConfigPath());
+  if (config.ok() && config->monitors.front() != layout.GetAddress({kMonitor, 0})) {
+    return MakeForeignFileError(layout.GetConfigPath());
+  }
+  return RemoveComponentDirectories(layout);
+}
+
+// Fails if a new cluster would overwrite or share a file of another.
+Status CheckFilesAreAbsent(const ClusterLayout& layout, const Config& config) {
+  for (const fs::path& path : {layout.GetConfigPath(), config.client_key_file, config.admin_key_file,
+                               config.cluster_key_file, layout.directory / "s3.keys", layout.directory / "s3.env"}) {
+    if (fs::exists(fs::symlink_status(path))) return MakeForeignFileError(path);
+  }
   return {};
 }
 
@@ -128,15 +146,11 @@ Status PrepareCluster(const fs::path& directory, const ClusterOptions& options, 
     KASKADE_RETURN_IF_ERROR(ReopenCluster(options, layout, config));
   } else {
     KASKADE_RETURN_IF_ERROR(PlanCluster(directory, options, layout, config));
-    if (existing.ok()) {
-      KASKADE_RETURN_IF_ERROR(RemoveCluster(*existing));
-    } else if (fs::exists(layout.GetConfigPath())) {
-      return MakeError(StatusCode::kInvalidArgument, "{} exists, but is not a local cluster's; use another directory",
-                       layout.GetConfigPath().string());
-    }
+    KASKADE_RETURN_IF_ERROR(existing.ok() ? RemoveCluster(*existing) : CheckFilesAreAbsent(layout, config));
   }
   layout.capacity_bytes = options.capacity_bytes.value_or(layout.capacity_bytes);
   layout.has_gateway |= options.with_gateway;
+  KASKADE_RETURN_IF_ERROR(CheckComponentDirectories(layout, layout.ListComponents()));
   KASKADE_RETURN_IF_ERROR(layout.Save());
   if (!reopen || options.sync_delay_us || options.network_delay_us) {
     Config::Injection injection = config.injection.value_or(Config::Injection{});

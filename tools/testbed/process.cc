@@ -130,6 +130,13 @@ std::optional<Process> Process::Find(const fs::path& directory) {
   return process;
 }
 
+bool Process::HasRecord(const fs::path& directory) {
+  std::istringstream identity(ReadFirstLine(directory / "identity"));
+  std::string boot_id;
+  uint64_t number = 0;
+  return identity >> number >> number >> boot_id >> number >> number && identity.eof();
+}
+
 void Process::DisablePreemption() const {
   const sched_param parameters{};
   ::sched_setscheduler(pid_, SCHED_BATCH, &parameters);

@@ -24,6 +24,9 @@ class Process {
   // Returns the process recorded in `directory`, unless it has exited. Waits for one that is being killed.
   static std::optional<Process> Find(const std::filesystem::path& directory);
 
+  // Whether Spawn has recorded a process in `directory`, or in the directory of which that is a copy.
+  static bool HasRecord(const std::filesystem::path& directory);
+
   // Keeps the wake-ups of the main thread, and of the threads that it starts later, from preempting other threads.
   void DisablePreemption() const;
   void SendSignal(int signal) const;
