@@ -126,9 +126,12 @@ Status ValidateAddress(const std::string& address) { return ParseAddress(address
 
 Status ValidateUrl(const std::string& url) {
   for (const std::string_view scheme : {"http://", "https://"}) {
-    if (url.starts_with(scheme) && url.size() > scheme.size() && url[scheme.size()] != '/') return {};
+    if (!url.starts_with(scheme)) continue;
+    const std::string authority = url.substr(scheme.size(), url.find('/', scheme.size()) - scheme.size());
+    const std::string address = authority.substr(authority.rfind('@') + 1);
+    if (ParseAddress(address).ok() || ParseAddress(address + ":80").ok()) return {};
   }
-  return MakeError(StatusCode::kInvalidArgument, "'{}' does not start with http://HOST or https://HOST",
+  return MakeError(StatusCode::kInvalidArgument, "'{}' does not start with http://HOST[:PORT] or https://HOST[:PORT]",
                    EscapeText(url));
 }
 

@@ -99,6 +99,8 @@ TEST_F(ConfigTest, ErrorsNameTheLineAndTheSetting) {
       {"[etcd]\nendpoints = 'http://a'", "'etcd.endpoints' must be an array"},
       {"[etcd]\nendpoints = ['a:1']", "'a:1' does not start with http://"},
       {"[etcd]\nendpoints = ['http://a', 'http://a']", "lists 'http://a' twice"},
+      {"[etcd]\nendpoints = ['http://:2379']", "'http://:2379' does not start with http://HOST"},
+      {"[etcd]\nendpoints = ['http://a:65536/']", "'http://a:65536/' does not start with http://HOST[:PORT]"},
       {"[etcd]\nendpoints = ['http://']", "'http://' does not start with http://HOST"},
       {"[injection]\nsync_delay_ms = nan", "'injection.sync_delay_ms' must be a number"},
       {"\"\\u001b[2J\" = 1", R"('\x1b[2J' is unknown)"},
