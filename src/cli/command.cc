@@ -1,9 +1,14 @@
 #include "cli/command.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <charconv>
 #include <cmath>
+#include <cstdio>
 #include <cstdlib>
 #include <utility>
+#include <vector>
 
 #include "base/log.h"
 #include "base/status.h"
@@ -27,8 +32,20 @@ std::string ValidateFloat(const std::string& text) {
   return fmt::format("'{}' is not a finite number", EscapeText(text));
 }
 
-// Covers every numeric option of `command` and its subcommands. A transform runs before the option's own validators.
-void AddNumberValidators(CLI::App& command) {
+// CLI11 takes "++" for the end of a subcommand, and the argument after "--name=" for that option's value. It does
+// neither if they end with a zero byte, which no real argument contains.
+std::string EscapeArgument(std::string argument) {
+  if (argument == "++" || (argument.starts_with("--") && argument.ends_with('='))) argument.push_back('\0');
+  return argument;
+}
+
+std::string UnescapeValue(std::string value) {
+  if (value.ends_with('\0')) value.pop_back();
+  return value;
+}
+
+// Covers every option of `command` and its subcommands. A transform runs before those that were added earlier.
+void AddTransforms(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string type_name = option->get_type_name();
     if (type_name.starts_with("UINT") || type_name.starts_with("INT")) {
@@ -36,9 +53,20 @@ void AddNumberValidators(CLI::App& command) {
     } else if (type_name.starts_with("FLOAT")) {
       option->transform(CLI::Validator(ValidateFloat, ""));
     }
+    if (option->get_items_expected_max() > 0) option->transform(UnescapeValue);
   }
-  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{})) AddNumberValidators(*subcommand);
+  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{})) AddTransforms(*subcommand);
 }
+
+// A file or socket that is opened later must not become a standard stream. Reads and writes of these descriptors fail.
+void ReserveStandardDescriptors() {
+  for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; ++descriptor) {
+    if (::fcntl(descriptor, F_GETFD) < 0) ::open("/", O_PATH);
+  }
+}
+
+// Unlike fmt::print it does not throw, so an unwritable standard error leaves the exit code as it is.
+void PrintError(const std::string& line) { std::fputs((line + "\n").c_str(), stderr); }
 
 }  // namespace
 
@@ -64,14 +92,17 @@ Result<std::string> CommandLine::GetConfigPath() const {
 }
 
 int CommandLine::Run(int argc, char** argv) {
-  AddNumberValidators(root_);
+  AddTransforms(root_);
+  ReserveStandardDescriptors();
+  std::vector<std::string> reversed_arguments;
+  for (int index = argc - 1; index > 0; --index) reversed_arguments.push_back(EscapeArgument(argv[index]));
   try {
-    root_.parse(argc, argv);
+    root_.parse(std::move(reversed_arguments));
   } catch (const CLI::RequiredError& error) {
     // CLI11 would report a misspelled subcommand or option only as a missing one.
     if (const std::vector<std::string> unknown_arguments = root_.remaining(/*recurse=*/true);
         !unknown_arguments.empty() && unknown_arguments.front() != "--") {
-      fmt::print(stderr, "Unknown argument '{}'\n", EscapeText(unknown_arguments.front()));
+      PrintError(fmt::format("Unknown argument '{}'", EscapeText(UnescapeValue(unknown_arguments.front()))));
     }
     root_.exit(error);
     return static_cast<int>(StatusCode::kInvalidArgument);
@@ -79,7 +110,7 @@ int CommandLine::Run(int argc, char** argv) {
     return root_.exit(error) == 0 ? 0 : static_cast<int>(StatusCode::kInvalidArgument);
   }
   const Status status = selected_action_();
-  if (!status.ok()) fmt::print(stderr, "kaskade: {}\n", status.message());
+  if (!status.ok()) PrintError("kaskade: " + status.message());
   return static_cast<int>(status.code());
 }
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 #include <limits>
 #include <memory>
@@ -76,11 +77,23 @@ Status PrintOutput(const std::string& text) {
   return MakeErrnoError("cannot write to standard output");
 }
 
+// The exit code of a write tells whether it was applied, so an output that cannot be written must not change it.
+void IgnoreOutputSignals() {
+  for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
+}
+
+Status ReportAppliedWrite(const std::string& text) {
+  std::fputs(text.c_str(), stdout);
+  return {};
+}
+
 Status ReportVersion(const Arguments& arguments, const Result<Version>& version) {
   if (!version.ok() || !arguments.json) return version.status();
-  // The write is applied, so a failure to print must not yield an exit code that says otherwise.
-  std::puts(fmt::format(R"({{"version":"{}"}})", FormatVersion(*version)).c_str());
-  return {};
+  return ReportAppliedWrite(fmt::format(R"({{"version":"{}"}})", FormatVersion(*version)) + "\n");
+}
+
+std::string FormatObject(const Arguments& arguments, const ObjectInfo& info) {
+  return arguments.json ? FormatObjectJson(info) + "\n" : FormatObjectText(info);
 }
 
 Status RunPut(Client& client, const Arguments& arguments) {
@@ -117,14 +130,14 @@ Status RunGet(Client& client, const Arguments& arguments) {
     info = DownloadObject(client, arguments, **output);
   }
   if (!info.ok()) return info.status();
-  KASKADE_RETURN_IF_ERROR((*output)->Commit());
-  return arguments.json ? PrintOutput(FormatObjectJson(*info) + "\n") : Status();
+  if (arguments.json) KASKADE_RETURN_IF_ERROR(PrintOutput(FormatObject(arguments, *info)));
+  return (*output)->Commit();
 }
 
 Status RunHead(Client& client, const Arguments& arguments) {
   const auto info = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client.Head(arguments.key, done); });
   if (!info.ok()) return info.status();
-  return PrintOutput(arguments.json ? FormatObjectJson(*info) + "\n" : FormatObjectText(*info));
+  return PrintOutput(FormatObject(arguments, *info));
 }
 
 Status RunRemove(Client& client, const Arguments& arguments) {
@@ -137,7 +150,7 @@ Status RunRemove(Client& client, const Arguments& arguments) {
 Status RunRestore(Client& client, const Arguments& arguments) {
   const Result<ObjectInfo> info = RestorePreviousValue(client, arguments.key, arguments.is_dry_run);
   if (!info.ok()) return info.status();
-  return PrintOutput(arguments.json ? FormatObjectJson(*info) + "\n" : FormatObjectText(*info));
+  return (arguments.is_dry_run ? PrintOutput : ReportAppliedWrite)(FormatObject(arguments, *info));
 }
 
 std::string FormatListEntry(const Arguments& arguments, const ObjectInfo& info, bool is_terminal) {
@@ -175,6 +188,7 @@ void AddObjectCommands(CommandLine& command_line) {
                                Status (*run)(Client&, const Arguments&)) -> CLI::App& {
     const bool takes_key = run != RunList;
     CLI::App& command = command_line.AddCommand(command_line.GetRoot(), name, description, [=, &command_line] {
+      if (run == RunPut || run == RunRemove || run == RunRestore) IgnoreOutputSignals();
       if (takes_key) KASKADE_RETURN_IF_ERROR(ValidateKey(arguments->key));
       const Result<std::string> config_path = command_line.GetConfigPath();
       if (!config_path.ok()) return config_path.status();

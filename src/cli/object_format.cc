@@ -9,6 +9,17 @@
 #include "base/text.h"
 
 namespace kaskade {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string DumpJson(const Json& json, Json::error_handler_t handler) { return json.dump(-1, ' ', true, handler); }
+
+bool IsUtf8(const std::string& text) {
+  return DumpJson(text, Json::error_handler_t::replace) == DumpJson(text, Json::error_handler_t::ignore);
+}
+
+}  // namespace
 
 std::string FormatVersion(Version version) { return fmt::format("{}.{}", version.term, version.index); }
 
@@ -38,18 +49,24 @@ std::string FormatObjectText(const ObjectInfo& info) {
 }
 
 std::string FormatObjectJson(const ObjectInfo& info) {
-  using Json = nlohmann::ordered_json;
-  const auto dump = [](const Json& json, Json::error_handler_t handler) { return json.dump(-1, ' ', true, handler); };
+  Metadata text_pairs;
+  Metadata hex_pairs;
+  for (const auto& [name, value] : info.metadata) {
+    if (IsUtf8(name) && IsUtf8(value)) {
+      text_pairs.emplace(name, value);
+    } else {
+      hex_pairs.emplace(EncodeHex(name), EncodeHex(value));
+    }
+  }
   Json json = {{"key", info.key},
                {"size", info.size},
                {"version", FormatVersion(info.version)},
                {"crc32c", fmt::format("{:08x}", info.crc32c)},
                {"modified_unix_us", info.modified_unix_us},
-               {"metadata", info.metadata}};
-  if (dump(json["key"], Json::error_handler_t::replace) != dump(json["key"], Json::error_handler_t::ignore)) {
-    json["key_hex"] = EncodeHex(info.key);
-  }
-  return dump(json, Json::error_handler_t::replace);
+               {"metadata", text_pairs}};
+  if (!IsUtf8(info.key)) json["key_hex"] = EncodeHex(info.key);
+  if (!hex_pairs.empty()) json["metadata_hex"] = hex_pairs;
+  return DumpJson(json, Json::error_handler_t::replace);
 }
 
 }  // namespace kaskade

@@ -20,7 +20,8 @@ std::string FormatUnixTime(uint64_t unix_us);
 // Returns one "name: value" line for each field, with user text escaped.
 std::string FormatObjectText(const ObjectInfo& info);
 
-// Returns one line of JSON. Invalid UTF-8 is replaced; such a key is also given exactly, as "key_hex".
+// Returns one line of JSON. A key that is not UTF-8 is also given exactly, as "key_hex". A metadata pair that is not
+// UTF-8 is given only in "metadata_hex".
 std::string FormatObjectJson(const ObjectInfo& info);
 
 }  // namespace kaskade

@@ -1,18 +1,29 @@
 #include "cli/output_file.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
+#include <linux/magic.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/xattr.h>
 
 #include <atomic>
 #include <csignal>
 #include <cstdio>
-#include <cstdlib>
+#include <utility>
 
 #include "base/log.h"
+#include "base/random.h"
 #include "base/status.h"
+#include "base/text.h"
 
 namespace kaskade {
 namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMaxLinkCount = 40;  // As in path_resolution(7).
 
 std::atomic<const char*> path_to_remove = nullptr;
 
@@ -22,40 +33,94 @@ void RemoveTemporaryFileAndExit(int signal) {
   std::raise(signal);
 }
 
-mode_t GetDefaultFileMode() {
-  const mode_t mask = ::umask(0);
-  ::umask(mask);
-  return 0666 & ~mask;
+void BlockSignals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+fs::path GetDirectory(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
+
+bool IsInProcFileSystem(const fs::path& path) {
+  struct statfs file_system{};
+  return ::statfs(GetDirectory(path).c_str(), &file_system) == 0 && file_system.f_type == PROC_SUPER_MAGIC;
+}
+
+// Also follows a link whose target does not exist. A link in /proc stands for an open file, and is not followed.
+fs::path FollowLinks(fs::path path) {
+  for (int count = 0; count < kMaxLinkCount && !IsInProcFileSystem(path); ++count) {
+    std::error_code error;
+    const fs::path target = fs::read_symlink(path, error);
+    if (error) break;
+    path = path.parent_path() / target;
+  }
+  return path;
+}
+
+// A duplicate shares the offset with the other writers of an inherited descriptor.
+int OpenDirectly(const fs::path& path) {
+  std::error_code error;
+  const std::optional<uint16_t> descriptor = ParseUnsigned<uint16_t>(path.filename().string());
+  if (!descriptor || !fs::equivalent(GetDirectory(path), "/proc/self/fd", error)) {
+    return ::open(path.c_str(), O_WRONLY | O_CLOEXEC | (fs::is_regular_file(path, error) ? O_APPEND : 0));
+  }
+  // The descriptors that this process has opened itself have FD_CLOEXEC.
+  if (::fcntl(*descriptor, F_GETFD) == 0) return ::dup(*descriptor);
+  errno = EBADF;
+  return -1;
+}
+
+// Pipes, terminals and the directories of some file systems have nothing to sync.
+bool SyncDescriptor(const FileDescriptor& descriptor) { return ::fsync(descriptor.get()) == 0 || errno == EINVAL; }
+
+bool CopyExtendedAttributes(const fs::path& source, int destination) {
+  ::fremovexattr(destination, "system.posix_acl_access");  // Inherited from the directory.
+  std::string buffer(XATTR_LIST_MAX, '\0');
+  const ssize_t list_size = ::listxattr(source.c_str(), buffer.data(), buffer.size());
+  if (list_size < 0) return errno == ENOTSUP;
+  std::string value(XATTR_SIZE_MAX, '\0');
+  for (std::string_view names(buffer.data(), list_size); !names.empty();) {
+    const std::string name(TakeToken(names, '\0'));
+    if (name == "security.capability") continue;  // Any write removes it.
+    const ssize_t size = ::getxattr(source.c_str(), name.c_str(), value.data(), value.size());
+    if (size < 0 || ::fsetxattr(destination, name.c_str(), value.data(), size, 0) != 0) return false;
+  }
+  return true;
+}
+
+bool CopyAttributes(const fs::path& source, const struct stat& status, int destination) {
+  return ::fchown(destination, status.st_uid, status.st_gid) == 0 && CopyExtendedAttributes(source, destination) &&
+         ::fchmod(destination, status.st_mode & ACCESSPERMS) == 0;
 }
 
 }  // namespace
 
 Result<std::unique_ptr<OutputFile>> OutputFile::Open(const std::string& path) {
   std::unique_ptr<OutputFile> file(new OutputFile);
-  file->path_ = path;
+  file->path_ = path == "-" ? fs::path(path) : FollowLinks(path);
   struct stat existing{};
   const bool exists = ::stat(path.c_str(), &existing) == 0;
+  const bool is_absent = !exists && errno == ENOENT;
   if (path == "-") {
     file->descriptor_ = FileDescriptor(::dup(STDOUT_FILENO));
-  } else if (exists && !S_ISREG(existing.st_mode)) {
-    file->descriptor_ = FileDescriptor(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
-  } else if (!exists || ::access(path.c_str(), W_OK) == 0) {
-    std::error_code error;
-    if (exists) file->path_ = std::filesystem::canonical(path, error);  // Keeps a symbolic link.
-    if (error) return MakeError(StatusCode::kIoError, "cannot resolve {}: {}", EscapeText(path), error.message());
-    std::string name = file->path_.parent_path() / ".kaskade-get-XXXXXX";
-    file->descriptor_ = FileDescriptor(::mkostemp(name.data(), O_CLOEXEC));
-    if (file->descriptor_.is_open()) {
-      file->temporary_path_ = name;
-      path_to_remove = file->temporary_path_.c_str();
-      for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
-        if (std::signal(signal, RemoveTemporaryFileAndExit) == SIG_IGN) std::signal(signal, SIG_IGN);
-      }
-      ::fchmod(file->descriptor_.get(), exists ? existing.st_mode & 0777 : GetDefaultFileMode());
-    }
+  } else if (IsInProcFileSystem(file->path_) || (!is_absent && !S_ISREG(existing.st_mode))) {
+    file->descriptor_ = FileDescriptor(OpenDirectly(exists ? file->path_ : fs::path(path)));
+  } else if (is_absent || ::access(path.c_str(), W_OK) == 0) {
+    file->CreateTemporaryFile(/*is_private=*/exists);
   }
   if (!file->descriptor_.is_open()) return MakeErrnoError("cannot write to {}", EscapeText(path));
   return file;
+}
+
+void OutputFile::CreateTemporaryFile(bool is_private) {
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGPIPE}) {
+    if (std::signal(signal, RemoveTemporaryFileAndExit) == SIG_IGN) std::signal(signal, SIG_IGN);
+  }
+  std::signal(SIGXFSZ, SIG_IGN);
+  temporary_path_ = path_.parent_path() / (".kaskade-get-" + GenerateRandomHex(8));
+  path_to_remove = temporary_path_.c_str();
+  descriptor_ =
+      FileDescriptor(::open(temporary_path_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, is_private ? 0600 : 0666));
 }
 
 OutputFile::~OutputFile() {
@@ -78,13 +143,47 @@ bool OutputFile::Rewind() {
 }
 
 Status OutputFile::Commit() {
+  struct stat existing{};
+  const bool exists = !temporary_path_.empty() && ::stat(path_.c_str(), &existing) == 0;
+  const bool keeps_inode = exists && (existing.st_nlink > 1 || !CopyAttributes(path_, existing, descriptor_.get()));
+  if (!SyncDescriptor(descriptor_)) return MakeErrnoError("cannot write to {}", EscapeText(path_.string()));
   if (temporary_path_.empty()) return {};
+  BlockSignals();
+  return keeps_inode ? OverwriteInPlace() : RenameTemporaryFile();
+}
+
+Status OutputFile::RenameTemporaryFile() {
   if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
     return MakeErrnoError("cannot create {}", EscapeText(path_.string()));
   }
+  ReleaseTemporaryFile();
+  // A directory may be writable and not readable.
+  const FileDescriptor directory(::open(GetDirectory(path_).c_str(), O_RDONLY | O_CLOEXEC));
+  if (directory.is_open() ? SyncDescriptor(directory) : ::syncfs(descriptor_.get()) == 0) return {};
+  return {StatusCode::kOutcomeUnknown,
+          MakeErrnoError("{} is replaced, but its directory cannot be synced", EscapeText(path_.string())).message()};
+}
+
+Status OutputFile::OverwriteInPlace() {
+  const FileDescriptor target(::open(path_.c_str(), O_WRONLY | O_CLOEXEC));
+  const off_t size = ::lseek(descriptor_.get(), 0, SEEK_END);
+  // A lack of space shows before the first byte changes.
+  if (!target.is_open() || size < 0 ||
+      (size > 0 && ::fallocate(target.get(), FALLOC_FL_KEEP_SIZE, 0, size) != 0 && errno != EOPNOTSUPP)) {
+    return MakeErrnoError("cannot write to {}", EscapeText(path_.string()));
+  }
+  off_t offset = 0;
+  while (offset < size && ::sendfile(target.get(), descriptor_.get(), &offset, size - offset) > 0) {
+  }
+  if (offset == size && ::ftruncate(target.get(), size) == 0 && SyncDescriptor(target)) return {};
+  const Status error = MakeErrnoError("{} may be partly overwritten", EscapeText(path_.string()));
+  return MakeError(StatusCode::kOutcomeUnknown, "{}; the complete download is in {}", error.message(),
+                   EscapeText(ReleaseTemporaryFile()));
+}
+
+std::string OutputFile::ReleaseTemporaryFile() {
   path_to_remove = nullptr;
-  temporary_path_.clear();
-  return {};
+  return std::exchange(temporary_path_, {});
 }
 
 }  // namespace kaskade

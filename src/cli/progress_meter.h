@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "base/clock.h"
@@ -31,8 +32,10 @@ class ProgressMeter {
     next_update_time_ = now + 200ms;
     is_shown_ = true;
     const double megabytes = static_cast<double>(size_) / 1e6;
-    fmt::print(stderr, "\r\033[K{:.1f} MB, {:.1f} MB/s", megabytes, megabytes / ((now - start_time_) / 1.0s));
-    if (total_size_ > 0) fmt::print(stderr, ", {}%", 100 * size_ / *total_size_);
+    std::string line =
+        fmt::format("\r\033[K{:.1f} MB, {:.1f} MB/s", megabytes, megabytes / ((now - start_time_) / 1.0s));
+    if (total_size_ > 0) line += fmt::format(", {}%", 100 * size_ / *total_size_);
+    std::fputs(line.c_str(), stderr);
   }
 
  private:
