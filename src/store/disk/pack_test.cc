@@ -127,13 +127,33 @@ class PackTest : public StoreFixture {
     return store_.WaitUntil([&] { return store_->GetMissingCount(0) == count; }, 1s);
   }
 
-  // Afterwards no start replays the release of a removed blob.
-  void RunCheckpoints() {
-    for (int count = 0; count < 3; ++count) {
-      const std::vector<fs::path> old_paths = ListFiles(GetLayout().index());
-      store_->InstallRecord(1, MakeDelete(++other_index_, "key").record, false);
-      ASSERT_TRUE(store_.WaitUntil([&] { return ListFiles(GetLayout().index()) != old_paths; }, 100h));
+  // Afterwards no start replays the release of an earlier blob.
+  void ForgetReleasedBlobs() {
+    // The store forgets a batch of removals before it starts the next, and the first file may join an earlier batch.
+    for (int count = 0; count < 2; ++count) {
+      const uint64_t removal_count = file_system_->removal_count;
+      Put(1, kMinPackedBlobSize - 1);
+      Delete(last_index_);
+      ASSERT_TRUE(store_.WaitUntil([&] { return file_system_->removal_count > removal_count; }));
     }
+    RunCheckpoints();
+  }
+
+  void RunCheckpoints() {
+    // The first may have started before this call, and a merge also writes a manifest.
+    for (int count = 0; count < 4; ++count) {
+      const fs::path old_path = FindNewestManifest();
+      store_->InstallRecord(1, MakeDelete(++other_index_, "key").record, false);
+      ASSERT_TRUE(store_.WaitUntil([&] { return FindNewestManifest() > old_path; }, 100h));
+    }
+  }
+
+  fs::path FindNewestManifest() const {
+    fs::path newest_path;
+    for (const fs::path& path : ListFiles(GetLayout().index())) {
+      if (path.extension() == ".manifest") newest_path = std::max(newest_path, path);
+    }
+    return newest_path;
   }
 
   uint64_t CountAllocatedBytes() const {
@@ -365,6 +385,7 @@ TEST_F(PackTest, LostTableIsRebuiltFromThePages) {
   Delete(3);
   ASSERT_TRUE(WaitForBlobCount(2));
   Put(1);
+  ForgetReleasedBlobs();
   const LogEntry unapplied = MakeNextPut(4 * kBlobSize);
   ASSERT_TRUE(StoreBlobs({unapplied}).ok());
   RunCheckpoints();
@@ -445,7 +466,7 @@ TEST_F(PackTest, BlobThatWasDeletedWhileItsPackWasUnreadableBecomesUnused) {
     const InjectedFileError error(FileAccess::kLookup, pack_, EIO);
     Reopen();
     Delete(1);
-    RunCheckpoints();
+    ForgetReleasedBlobs();
     store_.Close();
   }
   Reopen();
