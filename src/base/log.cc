@@ -1,9 +1,13 @@
 #include "base/log.h"
 
 #include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <unistd.h>
 
 #include <boost/nowide/utf/utf.hpp>
+#include <cstdlib>
+
+#include "base/check.h"
+#include "base/log_sink.h"
 
 namespace kaskade {
 namespace {
@@ -17,9 +21,14 @@ bool NeedsEscape(boost::nowide::utf::code_point code) {
 
 void SetUpLogging(const std::string& process_name) {
   spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>(process_name, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+      std::make_shared<spdlog::logger>(process_name, std::make_shared<BackgroundLogSink>(STDERR_FILENO)));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
   spdlog::cfg::load_env_levels();
+  SetCheckFailureHandler([](const char* message) {
+    spdlog::critical("{}", message);
+    spdlog::default_logger()->flush();
+    std::abort();
+  });
 }
 
 std::string EscapeText(std::string_view text) {

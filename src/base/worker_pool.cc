@@ -4,7 +4,18 @@
 
 #include <algorithm>
 
+#include "base/background_thread.h"
+#include "base/check.h"
+
 namespace kaskade {
+
+WorkerPool::WorkerPool(const char* thread_name, size_t max_thread_count, Duration idle_timeout)
+    : thread_name_(thread_name), idle_timeout_(idle_timeout), slots_(max_thread_count) {
+  const std::lock_guard lock(mutex_);
+  StartThread(slots_.at(0));
+  const bool is_below_thread_limit = slots_[0].running;
+  KASKADE_CHECK(is_below_thread_limit);
+}
 
 void WorkerPool::Submit(std::function<void()> task) {
   {
@@ -12,11 +23,7 @@ void WorkerPool::Submit(std::function<void()> task) {
     if (stopped_) return;
     tasks_.push_back(std::move(task));
     const auto slot = std::ranges::find(slots_, false, &Slot::running);
-    if (tasks_.size() > idle_count_ && slot != slots_.end()) {
-      if (slot->thread.joinable()) slot->thread.join();
-      slot->running = true;
-      slot->thread = std::thread([this, slot] { RunTasks(*slot); });
-    }
+    if (tasks_.size() > idle_count_ && slot != slots_.end()) StartThread(*slot);
   }
   condition_.notify_one();
 }
@@ -33,12 +40,24 @@ void WorkerPool::Stop() {
   tasks_.clear();
 }
 
+void WorkerPool::StartThread(Slot& slot) {
+  if (slot.thread.joinable()) slot.thread.join();
+  std::optional<std::thread> thread = StartBackgroundThread([this, &slot] { RunTasks(slot); });
+  if (!thread) return;
+  slot = {std::move(*thread), /*running=*/true};
+  ++idle_count_;
+}
+
 void WorkerPool::RunTasks(Slot& slot) {
   ::pthread_setname_np(::pthread_self(), thread_name_);
   std::unique_lock lock(mutex_);
+  const auto has_work = [this] { return stopped_ || !tasks_.empty(); };
   while (true) {
-    ++idle_count_;
-    condition_.wait_for(lock, idle_timeout_, [this] { return stopped_ || !tasks_.empty(); });
+    if (&slot == slots_.data()) {
+      condition_.wait(lock, has_work);
+    } else {
+      condition_.wait_for(lock, idle_timeout_, has_work);
+    }
     --idle_count_;
     if (stopped_ || tasks_.empty()) break;
     std::function<void()> task = std::move(tasks_.front());
@@ -47,6 +66,7 @@ void WorkerPool::RunTasks(Slot& slot) {
     task();
     task = nullptr;
     lock.lock();
+    ++idle_count_;
   }
   slot.running = false;
 }

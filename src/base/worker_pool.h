@@ -11,14 +11,13 @@
 
 namespace kaskade {
 
-// Runs tasks on threads that start on demand and end after `idle_timeout` without a task. A pool of one thread keeps
-// the tasks' order.
+// Runs tasks on threads. The first exists as long as the pool, so a later limit on threads only delays tasks. The
+// others start on demand, and end after `idle_timeout` without a task. A pool of one thread keeps the tasks' order.
 class WorkerPool {
  public:
   static constexpr Duration kNoIdleTimeout = std::chrono::years(100);
 
-  WorkerPool(const char* thread_name, size_t max_thread_count, Duration idle_timeout = 5s)
-      : thread_name_(thread_name), idle_timeout_(idle_timeout), slots_(max_thread_count) {}
+  WorkerPool(const char* thread_name, size_t max_thread_count, Duration idle_timeout = 5s);
   ~WorkerPool() { Stop(); }
 
   void Submit(std::function<void()> task);
@@ -31,6 +30,8 @@ class WorkerPool {
     bool running = false;
   };
 
+  // Requires: `mutex_` is locked, and `slot` is not running. It stays so if no thread can be created.
+  void StartThread(Slot& slot);
   void RunTasks(Slot& slot);
 
   const char* const thread_name_;

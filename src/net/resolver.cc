@@ -2,43 +2,61 @@
 
 #include <utility>
 
+#include "base/background_thread.h"
+#include "base/status.h"
+
 namespace kaskade {
 namespace {
 
 constexpr Duration kResultLifetime = 10s;
 constexpr Duration kFailureLifetime = 1s;
+constexpr size_t kMaxLookupCount = 128;
+constexpr size_t kMaxLookupCountForRefresh = 16;  // The rest is for names without an address, which a request awaits.
 
 }  // namespace
 
 std::optional<Result<SocketAddress>> Resolver::Resolve(const std::string& address, TimePoint now) {
+  CollectResults(now);
   Entry& entry = cache_[address];
-  if (entry.refresh_time <= now) {
-    entry.refresh_time = kNever;
-    if (const std::optional<SocketAddress> numeric = ParseNumericAddress(address)) {
-      entry.result = *numeric;
-    } else {
-      queued_addresses_.insert(address);
-    }
+  if (entry.refresh_time > now) return entry.result;
+  const bool has_address = entry.result && entry.result->ok();
+  if (const std::optional<SocketAddress> numeric = ParseNumericAddress(address)) {
+    entry = {*numeric, kNever};
+  } else if (running_lookups_.size() < (has_address ? kMaxLookupCountForRefresh : kMaxLookupCount)) {
+    StartLookup(address, now);
   }
-  AdvanceLookups(now);
   return entry.result;
 }
 
-void Resolver::AdvanceLookups(TimePoint now) {
-  if (running_lookups_.valid()) {
-    if (running_lookups_.wait_for(0s) != std::future_status::ready) return;
-    for (auto& [address, result] : running_lookups_.get()) {
-      Entry& entry = cache_[address];
-      entry.refresh_time = now + (result.ok() ? kResultLifetime : kFailureLifetime);
-      if (result.ok() || !entry.result) entry.result = std::move(result);
+void Resolver::CollectResults(TimePoint now) {
+  for (auto lookup = running_lookups_.begin(); lookup != running_lookups_.end();) {
+    if (lookup->second.wait_for(0s) != std::future_status::ready) {
+      ++lookup;
+      continue;
     }
+    StoreResult(lookup->first, lookup->second.get(), now);
+    lookup = running_lookups_.erase(lookup);
   }
-  if (queued_addresses_.empty()) return;
-  running_lookups_ = std::async(std::launch::async, [addresses = std::exchange(queued_addresses_, {})] {
-    Results results;
-    for (const std::string& address : addresses) results.emplace(address, ResolveAddress(address));
-    return results;
-  });
+}
+
+void Resolver::StartLookup(const std::string& address, TimePoint now) {
+  const auto promise = std::make_shared<std::promise<Result<SocketAddress>>>();
+  std::future<Result<SocketAddress>> future = promise->get_future();
+  std::optional<std::thread> thread =
+      StartBackgroundThread([promise, address] { promise->set_value(ResolveAddress(address)); });
+  if (!thread) {
+    return StoreResult(address, MakeError(StatusCode::kUnavailable, "cannot start a thread to resolve {}", address),
+                       now);
+  }
+  thread->detach();
+  running_lookups_.emplace(address, std::move(future));
+  cache_[address].refresh_time = kNever;
+}
+
+void Resolver::StoreResult(const std::string& address, Result<SocketAddress> result, TimePoint now) {
+  Entry& entry = cache_[address];
+  entry.refresh_time = now + (result.ok() ? kResultLifetime : kFailureLifetime);
+  if (result.ok() || !entry.result) entry.result = std::move(result);
 }
 
 }  // namespace kaskade

@@ -3,7 +3,6 @@
 #include <future>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/clock.h"
@@ -11,26 +10,26 @@
 
 namespace kaskade {
 
-// Resolves addresses without blocking. Names are looked up on one temporary thread, and cached. Not thread-safe.
+// Resolves addresses without blocking, and caches them. Each lookup of a name has its own temporary thread, so that a
+// slow one delays neither the others nor the destructor. Not thread-safe.
 class Resolver {
  public:
-  // Returns nothing while the first lookup of `address` runs; ask again later. An old result is returned while it is
-  // refreshed, and is kept if the refresh fails.
+  // Returns nothing until the first lookup of `address` has ended; ask again later. An old result is returned while it
+  // is refreshed, and is kept if the refresh fails.
   std::optional<Result<SocketAddress>> Resolve(const std::string& address, TimePoint now);
 
  private:
-  using Results = std::map<std::string, Result<SocketAddress>>;
-
   struct Entry {
     std::optional<Result<SocketAddress>> result;
     TimePoint refresh_time = TimePoint::min();
   };
 
-  void AdvanceLookups(TimePoint now);
+  void CollectResults(TimePoint now);
+  void StartLookup(const std::string& address, TimePoint now);
+  void StoreResult(const std::string& address, Result<SocketAddress> result, TimePoint now);
 
   std::map<std::string, Entry> cache_;
-  std::set<std::string> queued_addresses_;
-  std::future<Results> running_lookups_;
+  std::map<std::string, std::future<Result<SocketAddress>>> running_lookups_;
 };
 
 }  // namespace kaskade
