@@ -21,6 +21,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr ptrdiff_t kMaxDotCount = 4096;
 constexpr size_t kMaxFileSize = size_t{1} << 20;
 constexpr size_t kMaxClusterIdSize = 128;
 constexpr uint32_t kMaxGroupCount = 1U << 24;
@@ -210,6 +211,11 @@ Status GenerateKeyFile(const fs::path& path) {
 Result<Config> LoadConfig(const fs::path& path) {
   const Result<std::string> text = ReadFile(path, kMaxFileSize);
   KASKADE_RETURN_IF_ERROR(text.status());
+  // The parser recurses once for each part of a dotted key, and has no limit of its own.
+  if (std::ranges::count(*text, '.') > kMaxDotCount) {
+    return MakeError(StatusCode::kInvalidArgument, "{}: the file contains more than {} dots", path.string(),
+                     kMaxDotCount);
+  }
   try {
     return ReadSettings(toml::parse(*text), path);
   } catch (const toml::parse_error& error) {

@@ -88,6 +88,8 @@ TEST_F(ConfigTest, SavesAndLoadsFractionalBusyPollTime) {
 }
 
 TEST_F(ConfigTest, ErrorsNameTheLineAndTheSetting) {
+  std::string deep_key = "a";
+  for (int count = 0; count < 200'000; ++count) deep_key += ".a";
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"group_cuont = 1", "file:3: setting 'group_cuont' is unknown"},
       {"group_count = '1'", "file:3: setting 'group_count' must be an integer"},
@@ -104,6 +106,7 @@ TEST_F(ConfigTest, ErrorsNameTheLineAndTheSetting) {
       {"[etcd]\nendpoints = ['http://']", "'http://' does not start with http://HOST"},
       {"[injection]\nsync_delay_ms = nan", "'injection.sync_delay_ms' must be a number"},
       {"\"\\u001b[2J\" = 1", R"('\x1b[2J' is unknown)"},
+      {deep_key + " = 1", "more than 4096 dots"},
       {"group_count = ", "file:3: invalid TOML"}};
   for (const auto& [text, expected] : cases) {
     EXPECT_THAT(LoadConfig(WriteFile(kMinimalConfig + text)).status().message(), HasSubstr(expected));
