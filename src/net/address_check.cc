@@ -96,6 +96,12 @@ TimePoint AddressCheck::Poll() {
       continue;
     }
     monitors_[index] = MonitorState::kAsked;
+    if (const std::string setting = transport_.FindDifferentKey(monitor); !setting.empty()) {
+      HandleReply(monitor, {.request = request_,
+                            .error = fmt::format("its setting '{}' is absent, or names another key than that of {}",
+                                                 setting, DescribePeer(monitor))});
+      continue;
+    }
     // A monitor of a release without this check has no objection.
     transport_.AcceptsExtensions(monitor) ? transport_.Send(monitor, request_) : HandleReply(monitor, {request_});
   }
@@ -130,7 +136,7 @@ void AddressCheck::FinishRound() {
   has_passed_ = success_count_ > failure_count_;
   if (has_passed_ || failure_count_ == 0 || !log_limiter_.TryAdmit(clock_.now, kLogInterval)) return;
   spdlog::error(
-      "node {} does not join, because {} of {} monitors and nodes cannot reach its address {}; {}; trying again",
+      "node {} does not join, because {} of {} checks of its address {} and its keys have failed; {}; trying again",
       request_.node, failure_count_, success_count_ + failure_count_, EscapeText(request_.address), error_);
 }
 

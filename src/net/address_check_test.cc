@@ -34,6 +34,7 @@ class AddressCheckTest : public testing::Test, private Transport {
   void Attach(Actor& /*actor*/) override {}
   PeerId GetSelf() const override { return MakeNodePeer(7); }
   uint64_t GetInstance() const override { return 1; }
+  std::string FindDifferentKey(PeerId /*peer*/) const override { return ""; }
   void IdentifyProcess(PeerId /*peer*/, const std::string& /*address*/,
                        std::function<void(const Result<uint64_t>&)> /*done*/) override {}
 };

@@ -97,7 +97,8 @@ Result<Authenticator> Authenticator::Create(const Config& config, PeerId self) {
 
 std::string Authenticator::MakeHello(Handshake& handshake) {
   handshake.transcript = Encode(Hello{std::string(kMagic), kMinVersion, kMaxVersion, kFeatures, cluster_id_, self_,
-                                      handshake.peer, handshake.channel, instance_, GenerateNonce()});
+                                      handshake.peer, handshake.channel, instance_, GenerateNonce()}) +
+                         EncodeKeyDigests(handshake.peer.role);
   handshake.transcript += ComputeMac(self_.role, {"H", handshake.transcript});
   return handshake.transcript;
 }
@@ -133,6 +134,7 @@ Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) 
                .peer_instance = hello.instance,
                .version = std::min(hello.max_version, kMaxVersion),
                .features = hello.features & kFeatures,
+               .different_key = CompareKeyDigests(decoder),
                .transcript = std::string(frame)};
   return {};
 }
@@ -142,7 +144,8 @@ std::string Authenticator::MakeChallenge(Handshake& handshake) {
                                                  .features = handshake.features,
                                                  .instance = instance_,
                                                  .already_connected = handshake.already_connected,
-                                                 .nonce = GenerateNonce()});
+                                                 .nonce = GenerateNonce()}) +
+                                EncodeKeyDigests(handshake.peer.role);
   handshake.transcript += challenge;
   return challenge + ComputeMac(handshake.peer.role, {"C", handshake.transcript});
 }
@@ -167,6 +170,7 @@ Status Authenticator::VerifyChallenge(std::string_view frame, Handshake& handsha
   handshake.version = challenge.version;
   handshake.features = challenge.features & kFeatures;
   handshake.already_connected = challenge.already_connected;
+  handshake.different_key = CompareKeyDigests(decoder);
   return {};
 }
 
@@ -208,6 +212,24 @@ Result<Datagram> Authenticator::OpenDatagram(std::string_view packet) {
   KASKADE_RETURN_IF_ERROR(
       DecodePermittedMessage(datagram.message, decoder.remaining(), nullptr, header.sender.role, self_.role));
   return datagram;
+}
+
+std::string Authenticator::EncodeKeyDigests(Role peer_role) {
+  if (!IsServerRole(self_.role) || !IsServerRole(peer_role)) return "";
+  return Encode(ComputeKeyDigest(Role::kClient)) + Encode(ComputeKeyDigest(Role::kAdmin));
+}
+
+std::string Authenticator::ComputeKeyDigest(Role role) { return GetContext(role) ? ComputeMac(role, {"K"}) : ""; }
+
+std::string Authenticator::CompareKeyDigests(Decoder& decoder) {
+  for (const Role role : {Role::kClient, Role::kAdmin}) {
+    std::string digest;
+    decoder.Read(digest);
+    if (decoder.ok() && !digest.empty() && digest != ComputeKeyDigest(role)) {
+      return fmt::format("{}_key_file", GetKeyName(role));
+    }
+  }
+  return "";
 }
 
 Status Authenticator::LoadRoleKey(Role role, const char* setting, const std::filesystem::path& path) {

@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/codec.h"
 #include "base/config/config.h"
 #include "net/message_rules.h"
 #include "wire/network.h"
@@ -21,7 +22,7 @@ inline constexpr size_t kMaxHandshakeFrameSize = 1024;
 
 // Bits of Handshake::features.
 inline constexpr uint64_t kBaseFeatures = 1 | 4;  // Release 0244dab uses attachments and refills only if they are set.
-inline constexpr uint64_t kExtensionFeature = 8;  // The message types after RefillReply.
+inline constexpr uint64_t kExtensionFeature = 8;  // The message types after RefillReply, and checks of frame sizes.
 
 // The state of one connection's three-frame handshake, and its outcome.
 struct Handshake {
@@ -31,6 +32,7 @@ struct Handshake {
   uint32_t version = 0;
   uint64_t features = 0;           // Those that both sides support.
   bool already_connected = false;  // The acceptor has another connection to the initiator on this channel.
+  std::string different_key;       // The setting of a key that the peer, a server, holds and this server does not.
   std::string transcript;
 };
 
@@ -62,6 +64,11 @@ class Authenticator {
  private:
   using MacContext = std::optional<hmac_sha256_ctx>;
 
+  // Servers append this to Hello and Challenge for each other: a digest of the client key and of the admin key.
+  std::string EncodeKeyDigests(Role peer_role);
+  std::string ComputeKeyDigest(Role role);
+  // Reads the peer's digests, if any follow, and returns Handshake::different_key.
+  std::string CompareKeyDigests(Decoder& decoder);
   Status LoadRoleKey(Role role, const char* setting, const std::filesystem::path& path);
   MacContext& GetContext(Role role);
   // Returns the HMAC-SHA256 of `parts` under the key of `role`.

@@ -16,15 +16,22 @@ constexpr size_t kMaxTailSize = size_t{256} << 10;  // Bounds the bytes that are
 
 // In a header's size: the body ends with the size of an attachment, which follows it.
 constexpr uint32_t kAttachmentFlag = uint32_t{1} << 31;
+// In a header's size: a check of its other bits, or 0. A receiver cannot verify a body's CRC32C before it has the body,
+// and would wait for ever for one whose size was damaged.
+constexpr int kSizeCheckShift = 27;
+constexpr uint32_t kSizeCheckMask = uint32_t{15} << kSizeCheckShift;
 static_assert(kMaxChunkSize <= AttachmentPool::kMaxBufferSize);
 
 uint32_t LoadUint32(const char* source) {
   return boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(source));
 }
 
-void StoreHeader(char* header, size_t body_size, uint32_t crc32c) {
+// Any single changed bit of `size_field` changes the result.
+uint32_t AddSizeCheck(uint32_t size_field) { return size_field | ((size_field % 13 + 1) << kSizeCheckShift); }
+
+void StoreHeader(char* header, uint32_t size_field, uint32_t crc32c) {
   auto* bytes = reinterpret_cast<unsigned char*>(header);
-  boost::endian::store_little_u32(bytes, static_cast<uint32_t>(body_size));
+  boost::endian::store_little_u32(bytes, size_field);
   boost::endian::store_little_u32(bytes + 4, crc32c);
 }
 
@@ -40,7 +47,7 @@ size_t MoveBytes(std::string_view& input, std::span<char> destination) {
 Bytes MakeFrame(std::string_view body) {
   char* memory = nullptr;
   Bytes frame = Bytes::Allocate(kFrameHeaderSize + body.size(), &memory);
-  StoreHeader(memory, body.size(), ComputeCrc32c(body));
+  StoreHeader(memory, static_cast<uint32_t>(body.size()), ComputeCrc32c(body));
   body.copy(memory + kFrameHeaderSize, body.size());
   return frame;
 }
@@ -57,10 +64,14 @@ Result<std::optional<Frame>> FrameReader::ReadFrame(std::string_view& input, siz
   if (!attachment_.empty()) return ReadAttachment(input);
   header_size_ += MoveBytes(input, std::span(header_).subspan(header_size_));
   if (header_size_ < kFrameHeaderSize) return std::optional<Frame>();
-  const size_t body_size = LoadUint32(header_.data()) & ~kAttachmentFlag;
+  const uint32_t size_field = LoadUint32(header_.data());
+  const size_t body_size = size_field & ~(kAttachmentFlag | kSizeCheckMask);
   if (body_size == 0 || body_size > max_body_size) {
     return MakeError(StatusCode::kCorrupted, "frame size {} is outside the range from 1 to {} bytes", body_size,
                      max_body_size);
+  }
+  if ((size_field & kSizeCheckMask) != 0 && size_field != AddSizeCheck(size_field & ~kSizeCheckMask)) {
+    return MakeError(StatusCode::kCorrupted, "frame size {} fails its check", body_size);
   }
 
   Frame frame;
@@ -81,7 +92,7 @@ Result<std::optional<Frame>> FrameReader::ReadFrame(std::string_view& input, siz
   if (ComputeCrc32c(frame.body) != LoadUint32(header_.data() + 4)) {
     return MakeError(StatusCode::kCorrupted, "frame of {} bytes fails its CRC32C check", body_size);
   }
-  if ((LoadUint32(header_.data()) & kAttachmentFlag) != 0) {
+  if ((size_field & kAttachmentFlag) != 0) {
     KASKADE_RETURN_IF_ERROR(StartAttachment(frame.body, max_body_size - body_size, pool));
     return ReadAttachment(input);
   }
@@ -129,7 +140,11 @@ void BufferPool::ReleaseBuffer(std::unique_ptr<FrameBuffer> buffer) {
 
 void FrameQueue::AppendFrame(const Bytes& frame) {
   SealTail();
-  AppendSegment(frame);
+  char* memory = nullptr;
+  Bytes header = Bytes::Allocate(kFrameHeaderSize, &memory);
+  StoreHeader(memory, MakeSizeField(LoadUint32(frame.data())), LoadUint32(frame.data() + 4));
+  AppendSegment(std::move(header));
+  AppendSegment(frame.Slice(kFrameHeaderSize, frame.size() - kFrameHeaderSize));
   size_ += frame.size();
 }
 
@@ -159,21 +174,13 @@ void FrameQueue::AppendMessage(const Message& message, BufferPool& pool, const C
   }
   size_ += kFrameHeaderSize + body_size;
   if (attachment != nullptr) body_size |= kAttachmentFlag;
-  StoreHeader(&bytes[header_offset], body_size, ComputeCrc32c(encoded.substr(offset), crc32c));
+  StoreHeader(&bytes[header_offset], MakeSizeField(body_size), ComputeCrc32c(encoded.substr(offset), crc32c));
 
   if (attachment != nullptr || bytes.size() >= kMaxTailSize) SealTail();
   if (attachment == nullptr) return;
   AppendSegment(attachment->data, attachment->extent);
   size_ += attachment->size();
   if (attachment->extent) extent_size_ += attachment->size();
-}
-
-void FrameQueue::AppendQueue(FrameQueue& other) {
-  SealTail();
-  segments_.splice(segments_.end(), other.segments_);
-  tail_ = std::move(other.tail_);
-  size_ += std::exchange(other.size_, 0);
-  extent_size_ += std::exchange(other.extent_size_, 0);
 }
 
 std::span<iovec> FrameQueue::GatherBytes(std::span<iovec> vectors, size_t max_size) const {
@@ -223,6 +230,11 @@ void FrameQueue::ConsumeBytes(size_t size, BufferPool& pool) {
     if (segment.extent) extent_size_ -= consumed_size;
     if (segment.GetRemainingSize() == 0) segments_.pop_front();
   }
+}
+
+uint32_t FrameQueue::MakeSizeField(size_t size_and_flag) const {
+  const auto size_field = static_cast<uint32_t>(size_and_flag);
+  return adds_size_checks_ ? AddSizeCheck(size_field) : size_field;
 }
 
 void FrameQueue::AppendSegment(Bytes bytes, std::shared_ptr<const FileExtent> extent) {

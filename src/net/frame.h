@@ -89,8 +89,8 @@ class FrameQueue {
 
   // `attachment` is null, or the chunk inside `message`, of at least Chunk::kMinAttachmentSize bytes.
   void AppendMessage(const Message& message, BufferPool& pool, const Chunk* attachment = nullptr);
-  // Moves all of `other` to the end of this queue.
-  void AppendQueue(FrameQueue& other);
+  // The headers of all later frames get a check of their size, which release 0244dab would refuse.
+  void EnableSizeChecks() { adds_size_checks_ = true; }
 
   // Describes at most `max_size` leading bytes in `vectors`, and returns the part of `vectors` that it used. It stops
   // before the first file extent.
@@ -113,6 +113,7 @@ class FrameQueue {
     size_t GetRemainingSize() const { return (extent ? extent->size : bytes.size()) - consumed_size; }
   };
 
+  uint32_t MakeSizeField(size_t size_and_flag) const;
   // Neither changes `size_`.
   void AppendSegment(Bytes bytes, std::shared_ptr<const FileExtent> extent = nullptr);
   void SealTail();
@@ -121,6 +122,7 @@ class FrameQueue {
   std::unique_ptr<FrameBuffer> tail_;  // Follows `segments_`. Null or not empty, and never partly consumed.
   size_t size_ = 0;
   size_t extent_size_ = 0;
+  bool adds_size_checks_ = false;
 };
 
 }  // namespace kaskade

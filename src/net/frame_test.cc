@@ -31,13 +31,8 @@ TEST(FrameQueueTest, YieldsItsFramesInOrderAcrossPartialWrites) {
       const Message message = MakeRandomMessage(random);
       const Bytes frame = MakeMessageFrame(message);
       expected += frame.view();
-      if (action == 0) {
+      if (action < 2) {
         queue.AppendFrame(frame);
-      } else if (action == 1) {
-        FrameQueue other;
-        other.AppendMessage(message, pool);
-        queue.AppendQueue(other);
-        ASSERT_TRUE(other.empty());
       } else {
         queue.AppendMessage(message, pool);
       }
@@ -56,6 +51,33 @@ TEST(FrameQueueTest, YieldsItsFramesInOrderAcrossPartialWrites) {
       expected.erase(0, accepted_size);
     }
     ASSERT_EQ(queue.size(), expected.size());
+  }
+}
+
+TEST(FrameReaderTest, NeverWaitsForMoreInputAfterOneBitOfTheSizeWasFlipped) {
+  std::minstd_rand random;
+  BufferPool pool;
+  const auto attachment_pool = std::make_shared<AttachmentPool>();
+  for (int step = 0; step < 100; ++step) {
+    const Message message = MakeRandomMessage(random);
+    FrameQueue queue;
+    queue.EnableSizeChecks();
+    step % 2 == 0 ? queue.AppendMessage(message, pool) : queue.AppendFrame(MakeMessageFrame(message));
+    std::array<iovec, 16> vectors{};
+    std::string intact_bytes;
+    for (const iovec& vector : queue.GatherBytes(vectors, SIZE_MAX)) {
+      intact_bytes.append(static_cast<const char*>(vector.iov_base), vector.iov_len);
+    }
+    for (int bit = 0; bit < 32; ++bit) {
+      std::string bytes = intact_bytes;
+      bytes[bit / 8] = static_cast<char>(bytes[bit / 8] ^ (1 << (bit % 8)));
+      std::string_view input = bytes;
+      FrameReader reader;
+      const Result<std::optional<Frame>> frame = reader.ReadFrame(input, size_t{64} << 20, *attachment_pool);
+      if (!frame.ok()) continue;
+      ASSERT_TRUE(frame->has_value()) << "bit " << bit;
+      EXPECT_EQ((*frame)->body, intact_bytes.substr(kFrameHeaderSize));  // Only the check itself was erased.
+    }
   }
 }
 

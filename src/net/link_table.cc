@@ -120,6 +120,11 @@ bool LinkTable::HasFeature(PeerId id, uint64_t feature) const {
          std::ranges::any_of(peer->links, [&](const Link& link) { return link.HasFeature(feature); });
 }
 
+std::string LinkTable::FindDifferentKey(PeerId id) const {
+  const Peer* peer = FindPeer(id);
+  return peer != nullptr && peer->links[0].IsEstablished() ? peer->links[0].session->handshake.different_key : "";
+}
+
 // The sender of a request that is dropped here repeats it.
 void LinkTable::IdentifyProcess(PeerId id, const std::string& address, IdentityCallback done) {
   if (identifications_.size() + handshakes_.size() >= kMaxHandshakeCount) return;
@@ -141,11 +146,12 @@ void LinkTable::QueueMessage(PeerId id, const Message& message) {
   const bool has_attachment = chunk != nullptr && chunk->size() >= Chunk::kMinAttachmentSize && link->IsEstablished();
   // The connection that asked for the extent has failed.
   if (!has_attachment && chunk != nullptr && chunk->extent) return;
+  if (!link->IsEstablished()) return link->AppendFrame(MakeMessageFrame(message));
   // Reads that waited for the disk or for a failover may complete together, long after their requests were admitted.
-  if (chunk != nullptr && !chunk->extent && link->IsEstablished() && !link->session->AdmitsPayload(chunk->size())) {
-    link->PrepareQueue().AppendMessage(MakeOverloadedReply(message), scheduler_.GetBufferPool());
+  if (chunk != nullptr && !chunk->extent && !link->session->AdmitsPayload(chunk->size())) {
+    link->session->PrepareOutput().AppendMessage(MakeOverloadedReply(message), scheduler_.GetBufferPool());
   } else {
-    link->PrepareQueue().AppendMessage(message, scheduler_.GetBufferPool(), has_attachment ? chunk : nullptr);
+    link->session->PrepareOutput().AppendMessage(message, scheduler_.GetBufferPool(), has_attachment ? chunk : nullptr);
   }
   link->UpdateCharge();
 }
@@ -153,7 +159,7 @@ void LinkTable::QueueMessage(PeerId id, const Message& message) {
 void LinkTable::QueueFrame(PeerId id, Channel channel, const Bytes& frame) {
   Link* link = PrepareLink(id, channel);
   if (link == nullptr) return;
-  link->PrepareQueue().AppendFrame(frame);
+  link->AppendFrame(frame);
   link->UpdateCharge();
 }
 
@@ -420,7 +426,8 @@ void LinkTable::EstablishSession(Session& session) {
       !peer.address.empty()) {
     QueueDial(handshake.peer, Channel::kBulk, peer.GetLink(Channel::kBulk));
   }
-  if (!link.waiting_frames.empty()) session.PrepareOutput().AppendQueue(link.waiting_frames);
+  if (link.HasFeature(kExtensionFeature)) session.PrepareOutput().EnableSizeChecks();
+  for (const Bytes& frame : link.TakeWaitingFrames()) link.AppendFrame(frame);
 }
 
 // Closes the link's other session, if any. Requires: that session is not established.
@@ -438,7 +445,7 @@ void LinkTable::FailLink(PeerId id, Link& link, const Status& cause) {
                        : std::clamp(2 * link.backoff, kMinBackoff, kMaxBackoff);
     link.next_dial_time = clock_.now + link.backoff;
   }
-  link.waiting_frames.ConsumeBytes(link.waiting_frames.size(), scheduler_.GetBufferPool());
+  link.TakeWaitingFrames();
   ReportDisconnect(id, cause);
   if (link.session != nullptr) CloseSession(*link.session);
 }

@@ -47,15 +47,24 @@ class Session final : public Connection {
 struct Link {
   bool IsEstablished() const { return session != nullptr && session->state == Session::State::kEstablished; }
   bool HasFeature(uint64_t feature) const { return IsEstablished() && (session->handshake.features & feature) != 0; }
-  size_t GetQueuedSize() const { return IsEstablished() ? session->GetOutputSize() : waiting_frames.size(); }
-  FrameQueue& PrepareQueue() { return IsEstablished() ? session->PrepareOutput() : waiting_frames; }
+  size_t GetQueuedSize() const { return IsEstablished() ? session->GetOutputSize() : waiting_size; }
+  void AppendFrame(const Bytes& frame) {
+    if (IsEstablished()) return session->PrepareOutput().AppendFrame(frame);
+    waiting_frames.push_back(frame);
+    waiting_size += frame.size();
+  }
+  std::vector<Bytes> TakeWaitingFrames() {
+    waiting_size = 0;
+    return std::exchange(waiting_frames, {});
+  }
   void UpdateCharge() const {
     if (session != nullptr) session->UpdateCharge();
   }
 
   Session* session = nullptr;
-  FrameQueue waiting_frames;  // Until `session` is established.
-  bool dial_queued = false;   // It is in LinkTable::dial_queue_.
+  std::vector<Bytes> waiting_frames;  // Until `session` is established, which decides the form of their headers.
+  size_t waiting_size = 0;
+  bool dial_queued = false;  // It is in LinkTable::dial_queue_.
   TimePoint next_dial_time;
   Duration backoff{};
 };
@@ -75,6 +84,7 @@ class LinkTable {
   bool HasFeature(PeerId id, uint64_t feature) const;
 
   // As in Transport.
+  std::string FindDifferentKey(PeerId id) const;
   void IdentifyProcess(PeerId id, const std::string& address, IdentityCallback done);
 
   // Both drop their argument if `id` is a client without a connection, or too much is queued for it. A reply whose

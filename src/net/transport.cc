@@ -58,6 +58,8 @@ class SocketTransport final : public Transport {
     links_.IdentifyProcess(id, address, std::move(done));
   }
 
+  std::string FindDifferentKey(PeerId id) const override { return links_.FindDifferentKey(id); }
+
   void SetAddress(PeerId id, const std::string& address) override { links_.SetAddress(id, address); }
 
   void Connect(PeerId id) override { links_.Connect(id); }

@@ -36,6 +36,10 @@ class Transport : public Network {
   // Random for each process.
   virtual uint64_t GetInstance() const = 0;
 
+  // Returns the setting of the client or admin key if the connected server `peer` holds another one than this server,
+  // and otherwise an empty string.
+  virtual std::string FindDifferentKey(PeerId peer) const = 0;
+
   // Dials `address` and yields the instance of the process that authenticates there as `peer`. The connection ends
   // before the handshake does, so it replaces no other one. `done` runs later, or never under overload.
   virtual void IdentifyProcess(PeerId peer, const std::string& address,

@@ -58,7 +58,8 @@ TEST_F(TransportTest, NamesMalformedTruncatedAndOversizedFrames) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {damaged, "CRC32C"},
       {MakeMessageFrame(ReadRequest{}).substr(0, 10), "truncated frame"},
-      {std::string(8, '\xff'), "frame size 2147483647"},
+      {std::string(8, '\xff'), "frame size 134217727"},
+      {std::string("\x01\x00\x00\x08", 4) + std::string(8, '\0'), "fails its check"},
       {std::string(8, '\0'), "frame size 0"},
       {MakeAttachmentHeader(kMaxChunkSize + 1), "attachment size 1048577"},
       {MakeAttachmentHeader(0), "attachment size 0"},
