@@ -57,7 +57,7 @@ bool RecoveryPacer::HasClientTraffic() {
 
 bool RecoveryPacer::MayRefill() {
   return !HasClientTraffic() && GetRateLimit() >= kMinRefillBytesPerSecond &&
-         context_.clock.now + kMaxRefillDebt >= std::max(pull_limiter_.GetAdmissionTime(), next_serve_time());
+         context_.clock.now + kMaxRefillDebt >= std::max(GetAdmissionTime(pull_limiter_), next_serve_time());
 }
 
 bool RecoveryPacer::IsDiskBehind() const {
@@ -66,7 +66,7 @@ bool RecoveryPacer::IsDiskBehind() const {
 
 TimePoint RecoveryPacer::GetPullTime(NodeId source) const {
   const auto found = congestion_.source_windows.find(source);
-  return std::max({pull_limiter_.GetAdmissionTime(), congestion_.window.GetStartTime(),
+  return std::max({GetAdmissionTime(pull_limiter_), congestion_.window.GetStartTime(),
                    lease_count_ != 0 ? GetBaseMeasurementEnd() : TimePoint(),
                    found != congestion_.source_windows.end() ? found->second.GetStartTime() : TimePoint()});
 }
@@ -159,14 +159,26 @@ TimePoint RecoveryPacer::GetBaseMeasurementEnd() const {
   return context_.clock.now - elapsed + kBaseMeasurementTime;
 }
 
-uint64_t RecoveryPacer::GetRateLimit() const {
-  const uint64_t node_limit = context_.map.settings.recovery_bytes_per_s;
-  return std::min(node_limit == 0 ? UINT64_MAX : node_limit, rack_share_.GetBytesPerSecond());
+uint64_t RecoveryPacer::GetOperatorLimit() const {
+  const uint64_t limit = context_.map.settings.recovery_bytes_per_s;
+  return limit == 0 ? UINT64_MAX : limit;
 }
 
-void RecoveryPacer::ChargeBytes(RateLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const {
-  limiter.ChargeCost(context_.clock.now, std::chrono::duration_cast<Duration>(1s * static_cast<double>(size) /
-                                                                              static_cast<double>(bytes_per_s)));
+uint64_t RecoveryPacer::GetRateLimit() const { return std::min(GetOperatorLimit(), rack_share_.GetBytesPerSecond()); }
+
+TimePoint RecoveryPacer::GetAdmissionTime(const ByteLimiter& limiter) const {
+  const TimePoint time = limiter.debt.GetAdmissionTime();
+  if (GetOperatorLimit() <= limiter.operator_limit) return time;
+  const double ratio = static_cast<double>(limiter.operator_limit) / static_cast<double>(GetOperatorLimit());
+  return limiter.charge_time + std::chrono::duration_cast<Duration>((time - limiter.charge_time) * ratio);
+}
+
+void RecoveryPacer::ChargeBytes(ByteLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const {
+  ByteLimiter charged{.charge_time = context_.clock.now, .operator_limit = GetOperatorLimit()};
+  charged.debt.PauseUntil(GetAdmissionTime(limiter));
+  charged.debt.ChargeCost(context_.clock.now, std::chrono::duration_cast<Duration>(1s * static_cast<double>(size) /
+                                                                                   static_cast<double>(bytes_per_s)));
+  limiter = charged;
 }
 
 }  // namespace kaskade

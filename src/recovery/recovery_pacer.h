@@ -67,7 +67,7 @@ class RecoveryPacer {
   void HandlePullNotice(NodeId sender) { rack_share_.HandleNotice(sender); }
 
   // The earliest time at which the node may start to serve its next request.
-  TimePoint next_serve_time() const { return serve_limiter_.GetAdmissionTime(); }
+  TimePoint next_serve_time() const { return GetAdmissionTime(serve_limiter_); }
   void CountServedBytes(uint64_t size);
   // Each inline payload costs the event loop microseconds, whatever its size.
   void CountServedObjects(size_t count);
@@ -77,12 +77,22 @@ class RecoveryPacer {
 
   static constexpr Duration kMaxBurstTime = 1ms;
 
+  // A debt of bytes, as the time that they take under the operator's limit at the latest charge.
+  struct ByteLimiter {
+    RateLimiter debt{kMaxBurstTime};
+    TimePoint charge_time;
+    uint64_t operator_limit = UINT64_MAX;
+  };
+
   void HandleReply(const PullLease& lease, uint64_t received_size);
   double ComputeHeadroom(Duration delay, Duration normal_delay);
   double MeasureSyncHeadroom(bool is_measurement);
   TimePoint GetBaseMeasurementEnd() const;
   uint64_t GetRateLimit() const;
-  void ChargeBytes(RateLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const;
+  uint64_t GetOperatorLimit() const;
+  // A limit that has been raised since the charge also applies to the debt.
+  TimePoint GetAdmissionTime(const ByteLimiter& limiter) const;
+  void ChargeBytes(ByteLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const;
 
   // What is forgotten after a pause in the pulls.
   struct Congestion {
@@ -98,8 +108,8 @@ class RecoveryPacer {
 
   const NodeContext& context_;
   RackShare rack_share_{context_};
-  RateLimiter pull_limiter_{kMaxBurstTime};
-  RateLimiter serve_limiter_{kMaxBurstTime};
+  ByteLimiter pull_limiter_;
+  ByteLimiter serve_limiter_;
   uint64_t seen_request_count_ = 0;
   TimePoint busy_until_;
   Congestion congestion_{context_.options.min_recovery_request_bytes};
