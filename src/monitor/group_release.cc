@@ -31,7 +31,7 @@ Result<GroupInspection> FindWaitingCopy(const std::map<NodeId, InspectReply>& re
   }
   const auto copy = std::ranges::find(reply->second.groups, group, &GroupInspection::group);
   if (copy == reply->second.groups.end() || copy->member != voter || copy->row_version != row.version ||
-      copy->lineage != row.lineage || GetTerm(copy->last) >= row.term) {
+      (copy->lineage != row.lineage && copy->lineage != kDamagedLineage) || GetTerm(copy->last) >= row.term) {
     return MakeError(StatusCode::kConditionFailed, "node {} does not confirm that group {} waits", voter.node, group);
   }
   return *copy;
@@ -85,9 +85,10 @@ Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId
       copies.push_back(*std::move(copy));
     }
     const auto is_damaged = [&](const GroupInspection& copy) {
-      return std::ranges::any_of(replies.at(copy.member.node).gauges, [&](const Counter& gauge) {
-        return gauge.name == kDamagedTailGauge && gauge.value == group;
-      });
+      return copy.lineage == kDamagedLineage ||
+             std::ranges::any_of(replies.at(copy.member.node).gauges, [&](const Counter& gauge) {
+               return gauge.name == kDamagedTailGauge && gauge.value == group;
+             });
     };
     const auto best = std::ranges::max_element(copies, {}, [&](const GroupInspection& copy) {
       return std::tuple(KASKADE_PLANTED_BUG("release_from_any_voter") ? LogPosition() : copy.last, !is_damaged(copy),

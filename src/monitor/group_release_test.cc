@@ -77,6 +77,17 @@ TEST_F(GroupReleaseTest, LeavesOutAGroupWhoseBestLogIsDamaged) {
   EXPECT_EQ(MakePlan()->damaged_groups, std::vector<GroupId>{0});
 }
 
+TEST_F(GroupReleaseTest, CopyThatMayLackRecordsIsNeverTheSourceAndFailsNoPlan) {
+  GroupInspection& damaged_copy = replies_[voters_[0].node].groups[0];
+  damaged_copy.lineage = kDamagedLineage;
+  damaged_copy.last = replies_[voters_[1].node].groups[0].last;
+  ASSERT_TRUE(MakePlan().ok());
+  EXPECT_EQ(MakePlan()->groups.at(0).source, voters_[1].node);
+  ++damaged_copy.last.index;
+  EXPECT_TRUE(MakePlan()->groups.empty());
+  EXPECT_EQ(MakePlan()->damaged_groups, std::vector<GroupId>{0});
+}
+
 // While it was up, the group may have committed entries without the source.
 TEST_F(GroupReleaseTest, ReportFromBeforeABriefReturnOfTheAbsentVoterIsVoid) {
   const ReleasePlan plan = *MakePlan();
