@@ -41,8 +41,9 @@ class DamageTest : public StoreFixture {
     const StoreIdentity previous = store_->GetIdentity();
     Reopen();
     const StoreIdentity current = store_->GetIdentity();
-    EXPECT_EQ(current.store_id, previous.store_id);
-    return current.boot_count != previous.boot_count + 1;
+    const bool has_reported_loss = current.boot_count != previous.boot_count + 1;
+    EXPECT_EQ(current.store_id != previous.store_id, has_reported_loss);
+    return has_reported_loss;
   }
 };
 

@@ -88,14 +88,17 @@ class Recovery {
     KASKADE_RETURN_IF_ERROR(salvage_.Finish(journal, has_lost_index));
     state_.damage_suspected = true;
     has_lost_state_ = journal.has_lost_batches || salvage_.has_damaged_groups();
-    return has_lost_state_ ? ReportLoss() : Status();
+    return has_lost_state_ ? ReportLoss(journal) : Status();
   }
 
   // The durable sequence does not show the loss, and a proof of an intact disk holds only for the next boot count.
-  Status ReportLoss() {
+  Status ReportLoss(const ReplayedJournal& journal) {
     spdlog::error("store: {} may have lost synced mutations; its groups must catch up before they count alone",
                   layout_.directory.string());
-    return context_.identity->CountBoot();
+    KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
+    // Nothing shows which groups a lost batch belonged to, so no report of this store may stand for what it has
+    // acknowledged. Under another ID it is a new member, which keeps its data.
+    return journal.has_lost_batches ? context_.identity->RenewStoreId() : Status();
   }
 
   // Any segment that is newer than the checkpoint may hold a last copy. The journal continues in a new one.

@@ -186,7 +186,7 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
   void ExpectSalvage(const std::function<void()>& damage,
                      const std::function<bool(const std::string&, GroupId)>& is_right) {
     const std::string state = OpenDamaged(damage);
-    ASSERT_EQ(store_->GetIdentity().store_id, identity_.store_id);
+    ASSERT_EQ(store_->GetIdentity().store_id != identity_.store_id, damages_journal_ && has_reported_loss_);
     for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
       ASSERT_TRUE(IsDamagedGroup(state, group) ? has_reported_loss_ : is_right(state, group)) << state << expected_;
       std::vector<ObjectRecord> puts = store_->ScanByIndex(group, 0, SIZE_MAX);
@@ -212,6 +212,7 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
   std::map<GroupId, GroupHistory> histories_;
   std::string expected_;
   bool has_reported_loss_ = false;
+  bool damages_journal_ = false;
 };
 
 TEST_P(RandomStoreSalvageTest, AnyBitOrSectorOfIndexOrIdentityCostsNothing) {
@@ -273,6 +274,7 @@ TEST_P(RandomStoreSalvageTest, LostOrTruncatedRunFileLeavesEachGroupRightOrMarke
 }
 
 TEST_P(RandomStoreSalvageTest, LostPartOfJournalIsReportedOrCostsOnlyPayloads) {
+  damages_journal_ = true;
   const auto is_right = [&](const std::string& state, GroupId group) {
     return has_reported_loss_ ? histories_[group].Allows(SelectGroup(state, group)) : IsUnchanged(state, group);
   };
