@@ -62,7 +62,7 @@ def test_a_put_survives_on_a_disk_that_is_mounted_late(start_cluster, first_faul
     apply_faults(cluster, "restart", 1)
     cluster.wait_until_clean()
     value = cluster.get_object(KEY)
-    assert_promise(value == NEW_VALUE, f"get returned {value}, although the intact disk of node 1 held {NEW_VALUE}")
+    assert_promise(value == NEW_VALUE, f"get returned {value!r}, although the intact disk of node 1 held the put")
 
 
 def test_declare_lost_keeps_the_writes_before_a_lost_batch(start_cluster):
