@@ -98,16 +98,21 @@ void Follower::HandleAppend(Append& append) {
   }
 
   replica_.RepairTail(append.entries);
-  paused_ = !FitEntriesToDisk(append);
-  log.Merge(append.entries);
+  const size_t merged_count = MergeEntries(append);
+  paused_ = merged_count < append.entries.size();
   accepted_append_ = true;
   append_time_ = replica_.now();
-  matched_index_ = std::max(matched_index_, append.previous.index + append.entries.size());
+  matched_index_ = std::max(matched_index_, append.previous.index + merged_count);
   log.CommitThrough(std::min(append.commit_index,
                              KASKADE_PLANTED_BUG("commit_past_matched_index") ? log.last().index : matched_index_));
   log.RaisePurgeHorizon(append.purge_horizon);
   log.Trim(append.retention_index);
-  if (paused_) return SendReply(AppendReply::State::kCatchingUp);
+  // Only a catch-up can pass the puts that do not fit, and reach the deletes that free space for them.
+  if (paused_ && !awaits_write_limit_ && refused_index_ <= append.commit_index) {
+    paused_ = false;
+    catch_up_.emplace(replica_, append.header.sender, primary_incarnation_, /*urgent=*/false);
+  }
+  if (paused_ || catch_up_) return SendReply(AppendReply::State::kCatchingUp);
   reply_due_ = reply_due_ || append.reply_now;
 }
 
@@ -212,7 +217,7 @@ TimePoint Follower::PollTerm() {
   }
   if (catch_up_) return catch_up_->Poll();
   if (primary_incarnation_ == 0) return PollReport();
-  if (paused_ && CanStorePayloads()) {
+  if (paused_ && CanResume()) {
     paused_ = false;
     SendReply(AppendReply::State::kMismatched);
   }
@@ -235,24 +240,47 @@ std::string Follower::Describe() const {
   return fmt::format("{}, following node {}", role, primary);
 }
 
-bool Follower::FitEntriesToDisk(Append& append) const {
-  if (append.entries.empty() || CanStorePayloads()) return true;
-  for (auto entry = append.entries.begin(); entry != append.entries.end(); ++entry) {
-    if (!entry->payload || entry->payload->empty() || replica_.log.Matches(entry->record.position)) continue;
-    if (entry->index() > append.commit_index && !KASKADE_PLANTED_BUG("acknowledge_without_payload")) {
+size_t Follower::MergeEntries(Append& append) {
+  for (size_t count = 0; count < append.entries.size(); ++count) {
+    LogEntry& entry = append.entries[count];
+    if (!FitEntryToDisk(entry, append.commit_index)) {
       KASKADE_COVER("follower: pause for the disk");
-      append.entries.erase(entry, append.entries.end());
-      return false;
+      if (std::exchange(refused_index_, entry.index()) != entry.index()) refusal_time_ = replica_.now();
+      awaits_write_limit_ = replica_.context.store.GetWriteLimit() == WriteLimit::kPaused;
+      return count;
     }
-    KASKADE_COVER("follower: store a committed entry without its payload");
-    entry->payload.reset();
+    replica_.log.Merge({&entry, 1});
   }
+  return append.entries.size();
+}
+
+bool Follower::FitEntryToDisk(LogEntry& entry, LogIndex commit_index) const {
+  if (CanStorePayloads() || entry.record.kind == EntryKind::kNoop || replica_.log.Matches(entry.record.position))
+    return true;
+  const Store& store = replica_.context.store;
+  const WriteLimit limit = store.GetWriteLimit();
+  if (entry.record.kind != EntryKind::kPut) return limit != WriteLimit::kPaused;
+  const bool is_committed = entry.index() <= commit_index;
+  // No other voter takes it either, and the deletes behind it wait.
+  const bool is_urgent = !is_committed && commit_index < refused_index_ && replica_.IsVoter() &&
+                         replica_.now() >= refusal_time_ + replica_.options().request_hold_time;
+  if (is_urgent && !store.IsBacklogged()) return limit <= WriteLimit::kUrgentPuts;
+  if (limit != WriteLimit::kNone) return false;
+  if (!entry.payload || entry.payload->empty()) return true;
+  if (!is_committed && !KASKADE_PLANTED_BUG("acknowledge_without_payload")) return false;
+  KASKADE_COVER("follower: store a committed entry without its payload");
+  entry.payload.reset();
   return true;
+}
+
+bool Follower::CanResume() const {
+  return awaits_write_limit_ ? replica_.context.store.GetWriteLimit() != WriteLimit::kPaused : CanStorePayloads();
 }
 
 bool Follower::CanStorePayloads() const {
   const Store& store = replica_.context.store;
-  return !store.IsBacklogged() && store.GetSpaceState() != SpaceState::kExhausted;
+  return !store.IsBacklogged() && store.GetSpaceState() != SpaceState::kExhausted &&
+         store.GetWriteLimit() == WriteLimit::kNone;
 }
 
 LogIndex Follower::GetDurableMatchedIndex() const {

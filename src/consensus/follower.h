@@ -46,8 +46,11 @@ class Follower {
   RowVersion GetMarkedRowVersion() const;
   bool IsBoundByPromise() const;
   void HandleRelayedAppend(Append& append);
-  // Removes the entries that the disk cannot take now. Returns whether there were none.
-  bool FitEntriesToDisk(Append& append) const;
+  // Merges the entries of `append` until the disk cannot take one, and returns their number.
+  size_t MergeEntries(Append& append);
+  // Returns whether the disk takes `entry` now, and drops its payload if only that does not fit.
+  bool FitEntryToDisk(LogEntry& entry, LogIndex commit_index) const;
+  bool CanResume() const;
   bool CanStorePayloads() const;
   LogIndex GetDurableMatchedIndex() const;
   void SendReply(AppendReply::State state, LogIndex rejected_index = 0);
@@ -59,7 +62,10 @@ class Follower {
   // Set once the member may follow this term. No earlier incarnation has acknowledged an entry of it after this index.
   std::optional<LogIndex> catch_up_index_;
   bool accepted_append_ = false;
-  bool paused_ = false;  // Entries were dropped for lack of disk throughput or space.
+  bool paused_ = false;              // Entries were dropped for lack of disk throughput or space.
+  bool awaits_write_limit_ = false;  // The pause is for WriteLimit::kPaused.
+  LogIndex refused_index_ = 0;       // Of the first entry that the latest pause dropped.
+  TimePoint refusal_time_;           // When that entry was first dropped.
   bool reply_due_ = false;
   LogIndex matched_index_ = 0;
   LogIndex relayed_index_ = 0;

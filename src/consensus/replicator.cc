@@ -155,13 +155,17 @@ void Replicator::UpdateMembers() {
 void Replicator::Sweep() {
   GroupLog& log = replica_.log;
   LogIndex durable_commit_index = log.durable_commit_index();
+  bool needs_purge = replica_.context.store.NeedsTombstonePurge();
   for (Progress& progress : members_) {
     if (progress.missing_count != 0 || progress.space != SpaceState::kNormal) progress.send_now = true;
-    if (Contains(replica_.row().voters, progress.member) || progress.live) {
+    needs_purge |= progress.live && progress.space != SpaceState::kNormal;
+    // A learner without space may never catch up, and a rebuild frees more of it than the tombstones would.
+    const bool is_stuck = progress.space == SpaceState::kExhausted && progress.probing;
+    if (Contains(replica_.row().voters, progress.member) || (progress.live && !is_stuck)) {
       durable_commit_index = std::min(durable_commit_index, progress.durable_commit_index);
     }
   }
-  const LogIndex retention = replica_.options().tombstone_retention;
+  const LogIndex retention = needs_purge ? 0 : replica_.options().tombstone_retention;
   if (replica_.pending_voters().empty() && durable_commit_index > log.purge_horizon() + retention + retention / 8) {
     log.RaisePurgeHorizon(durable_commit_index - retention);
   }

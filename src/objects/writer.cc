@@ -150,14 +150,30 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) {
       blob_writes_.size() >= options.max_waiting_requests) {
     return ReplyCode::kOverloaded;
   }
-  if (!request.payload) return ReplyCode::kOk;  // A blob has its space already, and deletes must work on a full disk.
+  const WriteLimit limit = store.GetWriteLimit();
+  if (request.kind != EntryKind::kPut || request.abandon) {
+    // A refusal frees nothing until its result expires.
+    const bool must_wait = limit == WriteLimit::kPaused ||
+                           (limit == WriteLimit::kDeletes && EvaluateCondition(request) != StatusCode::kOk);
+    return must_wait ? ReplyCode::kOverloaded : ReplyCode::kOk;
+  }
+  if (!request.payload) {
+    // A blob has its space already, unlike its record.
+    if (limit == WriteLimit::kNone) return ReplyCode::kOk;
+    return store.GetSpaceState() == SpaceState::kNormal ? ReplyCode::kOverloaded : ReplyCode::kNoSpace;
+  }
   if (HasSpace(SpaceState::kNormal)) {
     reserve_growth_bytes_ = 0;
   } else if (!AdmitToReserve(request)) {
     KASKADE_COVER("writer: no space");
     return ReplyCode::kNoSpace;
   }
-  return store.IsBacklogged() ? ReplyCode::kOverloaded : ReplyCode::kOk;
+  return IsStoreBusy() ? ReplyCode::kOverloaded : ReplyCode::kOk;
+}
+
+bool Writer::IsStoreBusy() const {
+  const Store& store = replica_.context.store;
+  return store.IsBacklogged() || store.GetWriteLimit() == WriteLimit::kPaused;
 }
 
 bool Writer::HasSpace(SpaceState worst_state) const {
@@ -176,7 +192,7 @@ bool Writer::AdmitToReserve(const WriteRequest& request) {
   const bool is_exhausted = !HasSpace(SpaceState::kFull);
   if (is_exhausted && request.digest.size != 0) return false;
   // The caller refuses a request for a backlogged store, which must not use the allowance.
-  if (bytes <= replaced_bytes || replica_.context.store.IsBacklogged()) return true;
+  if (bytes <= replaced_bytes || IsStoreBusy()) return true;
   const uint64_t growth_bytes = reserve_growth_bytes_ + bytes - replaced_bytes;
   if (growth_bytes > (is_exhausted ? kMaxExhaustedGrowthBytes : kMaxFullGrowthBytes)) return false;
   reserve_growth_bytes_ = growth_bytes;

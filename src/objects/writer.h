@@ -41,6 +41,7 @@ class Writer {
   // Returns whether `request` is in the log or may have been, in which case it has been dealt with.
   bool HandleDuplicate(PeerId client, const WriteRequest& request);
   ReplyCode CheckAdmission(const WriteRequest& request);
+  bool IsStoreBusy() const;
   // Whether the disks of this node and of another live voter are in `worst_state` or a better one.
   bool HasSpace(SpaceState worst_state) const;
   // Returns whether full disks take `request`, an inline put, and counts its growth if so.

@@ -39,6 +39,13 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   return reply;
 }
 
+// Whether the store needs no more space with `record` than with `stored`, the key's present record.
+bool FreesSpace(const ObjectRecord& record, const std::optional<StoredObject>& stored) {
+  if (!stored || stored->record.kind != EntryKind::kPut) return false;
+  // The index holds the record of a missing payload once more.
+  return record.kind == EntryKind::kDelete || (!stored->missing && stored->record.size >= 3 * EstimateSize(record));
+}
+
 }  // namespace
 
 CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation, bool urgent)
@@ -72,17 +79,25 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
   // The tail may hold one of the two copies of a committed payload, so the pages that cover it come before the rebuild.
   const bool is_past_tail =
       reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
-  if (needs_rebuild_ && (IsRebuilding() || KASKADE_PLANTED_BUG("rebuild_before_own_tail"))) return StartRebuild();
-  if (IsRebuilding()) EraseUnlistedRecords(reply);
+  // A rebuild that has skipped records is repeated anyway, and must go on to erase the others.
+  const bool restarts_rebuild = needs_rebuild_ && !(IsRebuilding() && has_skipped_records_);
+  if (restarts_rebuild && (IsRebuilding() || KASKADE_PLANTED_BUG("rebuild_before_own_tail"))) return StartRebuild();
+  if (IsRebuilding() && !EraseUnlistedRecords(reply)) return;
   std::vector<Bytes> received = payloads.SplitChunk();
   received.resize(reply.records.size());
   for (size_t index = 0; index < received.size(); ++index) {
     if (!IsInlinePayloadOf(reply.records[index], received[index])) received[index] = {};
     counters.recovered_payload_bytes += received[index].size();
-    InstallRecord(reply.records[index], received[index]);
+    if (!InstallRecord(reply.records[index], received[index])) return;
   }
-  if (needs_rebuild_ && is_past_tail) return StartRebuild();
-  if (reply.is_last) return Finish(reply.snapshot);
+  if (restarts_rebuild && is_past_tail) return StartRebuild();
+  if (reply.is_last && !has_skipped_records_) return Finish(reply.snapshot);
+  if (reply.is_last) {
+    next_request_time_ = replica_.now() + replica_.options().sweep_interval;
+    StopRunning();
+    // Only a new pass finds the records whose tombstones the source has purged.
+    if (needs_rebuild_ || HasSpaceForRecords()) return RepeatPass();
+  }
   KASKADE_COVER("catch-up: several pages");
   if (!reply.records.empty()) cursor_ = reply.records.back().position.index;
   unpaced_record_count_ -= unpaced_record_count_ >= reply.records.size() ? reply.records.size() : 0;
@@ -105,6 +120,8 @@ TimePoint CatchUp::Poll() {
     StopRunning();
     return replica_.now() + 2 * kQueuePollInterval;
   }
+  if (replica_.now() < next_request_time_) return next_request_time_;
+  if (context.store.GetWriteLimit() == WriteLimit::kPaused) return replica_.now() + kQueuePollInterval;
   if (!running_) {
     if (!urgent_ && context.running_catch_ups >= context.options.max_running_catch_ups) {
       return replica_.now() + kQueuePollInterval;
@@ -167,10 +184,20 @@ void CatchUp::StartRebuild() {
     replica_.ClearAcknowledgement();
   }
   cursor_ = previous_applied_ = rebuild_start_index_ = 0;
-  needs_rebuild_ = false;
+  needs_rebuild_ = has_skipped_records_ = false;
 }
 
-void CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
+bool CatchUp::HasSpaceForRecords() const {
+  return replica_.context.store.GetWriteLimit() <= (urgent_ ? WriteLimit::kUrgentPuts : WriteLimit::kNone);
+}
+
+void CatchUp::RepeatPass() {
+  if (IsRebuilding()) return StartRebuild();
+  cursor_ = previous_applied_ = replica_.log.commit_index();
+  has_skipped_records_ = false;
+}
+
+bool CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
   Store& store = replica_.context.store;
   const size_t limit = replica_.options().catch_up_page_records;
   const LogIndex page_end = page.records.empty() ? page.after_index : page.records.back().position.index;
@@ -178,25 +205,38 @@ void CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
     const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, cursor, limit);
     for (const ObjectRecord& record : records) {
       cursor = record.position.index;
-      if (!page.is_last && cursor > page_end) return;
+      if (!page.is_last && cursor > page_end) return true;
       const auto listed =
           std::partition_point(page.records.begin(), page.records.end(),
                                [&](const ObjectRecord& other) { return other.position.index < cursor; });
       if (listed != page.records.end() && listed->position == record.position) continue;
+      if (store.GetWriteLimit() == WriteLimit::kPaused) return false;
       KASKADE_COVER("catch-up: erase a record that the source does not list");
       store.EraseRecord(replica_.group, record.key);
     }
-    if (records.size() < limit) return;
+    if (records.size() < limit) return true;
   }
 }
 
-void CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
+bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
   GroupLog& log = replica_.log;
   Store& store = replica_.context.store;
   if (!IsRebuilding() && record.position.index > log.commit_index() && log.Contains(record.position)) {
     // The record proves these entries committed. Applying them keeps their payloads, which may be the last copies.
     KASKADE_COVER("catch-up: commit own tail");
-    return log.CommitThrough(record.position.index);
+    log.CommitThrough(record.position.index);
+    return true;
+  }
+  if (!HasSpaceForRecords()) {
+    const std::optional<StoredObject> stored = store.Lookup(replica_.group, record.key);
+    const bool is_present = stored && stored->record.position == record.position;
+    if (!is_present && store.GetWriteLimit() == WriteLimit::kPaused) return false;
+    if (!is_present && !FreesSpace(record, stored) &&
+        std::ranges::count(dropped_tail_, record, &LogEntry::record) == 0) {
+      KASKADE_COVER("catch-up: skip a record for lack of space");
+      has_skipped_records_ = true;
+      return true;
+    }
   }
   if (payload.empty() || store.GetSpaceState() == SpaceState::kExhausted) {
     store.InstallRecord(replica_.group, record, IsRebuilding());
@@ -209,6 +249,7 @@ void CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
       store.RepairPayload(replica_.group, record.key, record.position, *entry.payload);
     }
   }
+  return true;
 }
 
 void CatchUp::Finish(GroupSnapshot snapshot) {

@@ -30,8 +30,12 @@ class CatchUp {
   bool IsPaced() const;
   bool ShouldRefill() const;
   void StartRebuild();
-  void EraseUnlistedRecords(const CatchUpReply& page);
-  void InstallRecord(const ObjectRecord& record, const Bytes& payload);
+  // Both return false if the store is paused. The page is then requested again.
+  bool EraseUnlistedRecords(const CatchUpReply& page);
+  bool InstallRecord(const ObjectRecord& record, const Bytes& payload);
+  bool HasSpaceForRecords() const;
+  // Starts again at the first record that may have been skipped.
+  void RepeatPass();
   void Finish(GroupSnapshot snapshot);
   void StopRunning();
   bool IsRebuilding() const {
@@ -46,7 +50,10 @@ class CatchUp {
   bool done_ = false;
   bool has_timed_out_ = false;
   bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
-  uint64_t tag_ = 0;            // Of the request in flight, or 0.
+  // Records did not fit. The pass goes on with those that free space, and is repeated once there is some.
+  bool has_skipped_records_ = false;
+  TimePoint next_request_time_;  // Set when such a pass has reached the source's newest record.
+  uint64_t tag_ = 0;             // Of the request in flight, or 0.
   TimePoint request_deadline_;
   std::unique_ptr<PullLease> lease_;  // If that request is a RefillRequest.
   uint64_t expected_payload_bytes_ = replica_.options().min_recovery_request_bytes;  // Of the next page.

@@ -72,6 +72,15 @@ struct StoreStatistics {
   uint64_t unwritten_bytes = 0;  // Of mutations that wait in memory for the disk.
 };
 
+// Which new records a store takes, so that the work that frees space can always finish. Each value refuses what the one
+// before it refuses. No-ops and the entries of a log adoption are exempt, since their number is bounded.
+enum class WriteLimit : uint8_t {
+  kNone,
+  kUrgentPuts,  // Takes a put only if its group can commit nothing otherwise, and so no delete.
+  kDeletes,     // Takes only what frees at least the space that it needs.
+  kPaused,      // Takes nothing until the disk or the background work has caught up.
+};
+
 // A node's durable state: for each group a log tail, the newest record of each key, payloads and request results.
 //
 // All calls and callbacks run on the node's thread. A callback runs exactly once, possibly inside the call, unless the
@@ -146,6 +155,10 @@ class Store {
   // Whether the disk is so far behind that the node must accept no payloads for now.
   virtual bool IsBacklogged() const = 0;
   virtual SpaceState GetSpaceState() const = 0;
+  // May change with each mutation.
+  virtual WriteLimit GetWriteLimit() const = 0;
+  // Whether tombstones may take space that objects need, so that purge horizons should advance as far as they can.
+  virtual bool NeedsTombstonePurge() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
 
   // Records. These calls are always correct, but may wait for the disk unless they were prefetched.

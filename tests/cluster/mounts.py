@@ -48,13 +48,14 @@ def mount_tmpfs(directory: Path, size_mib: int) -> contextlib.AbstractContextMan
 
 @contextlib.contextmanager
 def mount_ext4(directory: Path, size_mib: int, *mkfs_options: str) -> Iterator[Path]:
-    """Mounts an empty ext4 file system with no blocks reserved for root. Its image is a file beside `directory`."""
+    """Mounts an empty ext4 file system with no blocks reserved for root."""
     directory.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=directory.parent, suffix=".img") as image:
+    with contextlib.ExitStack() as stack, tempfile.NamedTemporaryFile(dir=directory.parent) as image:
         command = ["/sbin/mkfs.ext4", "-q", "-m0", "-b4096", *mkfs_options, image.name, f"{size_mib}M"]
         subprocess.run(command, check=True, capture_output=True)
-        with mount_file_system(directory, "-o", "loop", image.name):
-            yield directory
+        stack.enter_context(mount_file_system(directory, "-o", "loop", image.name))
+        image.close()  # The loop device keeps the deleted file open.
+        yield directory
 
 
 @contextlib.contextmanager

@@ -115,6 +115,15 @@ StoreStatistics MemoryStore::GetStatistics() const {
   return statistics;
 }
 
+void MemoryStore::SetWriteLimit(WriteLimit limit, uint64_t mutation_count) {
+  write_limit_ = limit;
+  write_limit_sequence_ = image_.sequence + mutation_count;
+}
+
+WriteLimit MemoryStore::GetWriteLimit() const {
+  return image_.sequence >= write_limit_sequence_ ? write_limit_ : WriteLimit::kNone;
+}
+
 bool MemoryStore::IsCached(GroupId /*group*/, std::string_view key) const {
   const uint64_t hash = HashKey(key);
   const uint64_t draw = (hash ^ cache_salt_) * 0x9E3779B97F4A7C15ULL;

@@ -42,6 +42,8 @@ class MemoryStore : public Store {
 
   void SetBacklogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
   void SetSpaceState(SpaceState state) { space_state_ = state; }
+  // `limit` applies once the store has taken `mutation_count` further mutations.
+  void SetWriteLimit(WriteLimit limit, uint64_t mutation_count = 0);
   void SetAvailableBytes(uint64_t available_bytes) { available_bytes_ = available_bytes; }
   void SetSyncTimes(Duration pending_sync_time, Duration last_sync_time);
   // Damages the payload of the key's applied record. Returns false if the store holds none.
@@ -74,6 +76,8 @@ class MemoryStore : public Store {
   Sequence GetDurableSequence() const override { return durable_image_.sequence; }
   bool IsBacklogged() const override { return is_backlogged_; }
   SpaceState GetSpaceState() const override { return space_state_; }
+  WriteLimit GetWriteLimit() const override;
+  bool NeedsTombstonePurge() const override { return space_state_ != SpaceState::kNormal; }
   StoreStatistics GetStatistics() const override;
 
   bool IsCached(GroupId group, std::string_view key) const override;
@@ -157,6 +161,8 @@ class MemoryStore : public Store {
 
   bool is_backlogged_ = false;
   SpaceState space_state_ = SpaceState::kNormal;
+  WriteLimit write_limit_ = WriteLimit::kNone;
+  Sequence write_limit_sequence_ = 0;
   uint64_t available_bytes_ = uint64_t{1} << 40;  // While `space_state_` is kNormal.
   StoreStatistics statistics_;
 };

@@ -95,9 +95,19 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
       return (random_.DrawFlag(0.7) ? node : *random_.DrawElement(cluster_.fabric.GetProcesses())).PauseUntil(end_time);
     case FaultKind::kSlowDisk:
       return node.SlowDiskUntil(end_time);
-    case FaultKind::kFullDisk:
-      node.SetSpaceState(random_.DrawOneOf({SpaceState::kFull, SpaceState::kExhausted}));
-      return environment_.ScheduleAt(end_time, [&node] { node.SetSpaceState(SpaceState::kNormal); });
+    case FaultKind::kFullDisk: {
+      const SpaceState state = random_.DrawOneOf({SpaceState::kFull, SpaceState::kExhausted});
+      node.SetSpaceState(state);
+      if (state == SpaceState::kExhausted) {
+        const WriteLimit limit =
+            random_.DrawOneOf({WriteLimit::kNone, WriteLimit::kUrgentPuts, WriteLimit::kDeletes, WriteLimit::kPaused});
+        node.SetWriteLimit(limit, random_.DrawIndex(16));
+      }
+      return environment_.ScheduleAt(end_time, [&node] {
+        node.SetSpaceState(SpaceState::kNormal);
+        node.SetWriteLimit(WriteLimit::kNone, 0);
+      });
+    }
     case FaultKind::kBacklog:
       node.SetBacklogged(true);
       return environment_.ScheduleAt(end_time, [&node] { node.SetBacklogged(false); });

@@ -74,6 +74,10 @@ void NodeProcess::SetSpaceState(SpaceState state) {
   Run([this, state] { store_->SetSpaceState(state); });
 }
 
+void NodeProcess::SetWriteLimit(WriteLimit limit, uint64_t mutation_count) {
+  Run([this, limit, mutation_count] { store_->SetWriteLimit(limit, mutation_count); });
+}
+
 void NodeProcess::SetBacklogged(bool is_backlogged) {
   Run([this, is_backlogged] { store_->SetBacklogged(is_backlogged); });
 }

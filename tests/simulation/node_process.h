@@ -42,6 +42,8 @@ class NodeProcess final : public Process {
   void RequestStop();
   void SlowDiskUntil(TimePoint time) { slow_until_ = time; }
   void SetSpaceState(SpaceState state);
+  // Until the process ends. See MemoryStore::SetWriteLimit.
+  void SetWriteLimit(WriteLimit limit, uint64_t mutation_count);
   void SetBacklogged(bool is_backlogged);
 
  private:

@@ -55,7 +55,9 @@ TimePoint BlobRemover::ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now)
     if (IsBatchFull()) return kNever;
     QueuedBlob queued = queue.front();
     const bool retains_too_much = queue.size() > kMaxRetainedCount || 2 * released_bytes_ > space_.available_bytes();
-    if (now < queued.deadline && !space_.IsShort() && !(is_unused_queue && retains_too_much)) return queued.deadline;
+    // Writers could otherwise reach the reserve before a removal that starts there has ended.
+    const bool ends_retention = space_.IsShort() || released_bytes_ > 2 * space_.available_bytes();
+    if (now < queued.deadline && !ends_retention && !(is_unused_queue && retains_too_much)) return queued.deadline;
     if (queued.sequence > state_.journal->durable_sequence()) {
       state_.journal->RequestSync();
       return now + kSyncPollInterval;
@@ -67,8 +69,10 @@ TimePoint BlobRemover::ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now)
       released_bytes_ -= queued.size;
     } else if ((std::exchange(blob->was_read, false) && !space_.IsShort()) || use_counts_.contains(queued.key)) {
       queued.deadline = now + state_.context.options.blob_retention;
+      queued.is_in_use = true;
       used_queue_.push_back(queued);
-    } else if (queued.size > kMaxPackedBlobSize && now < queued.deadline && !space_.IsShort()) {
+    } else if (now < queued.deadline &&
+               (queued.is_in_use ? !space_.IsShort() : queued.size > kMaxPackedBlobSize && !ends_retention)) {
       // It takes several reads, and the next keep-alive of a paused download may come seconds after the release.
       used_queue_.push_back(queued);
     } else {

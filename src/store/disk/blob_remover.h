@@ -36,6 +36,7 @@ class BlobRemover {
     uint64_t size = 0;
     Sequence sequence = 0;  // Differs from that in `released_blobs` if the blob was stored again.
     TimePoint deadline;
+    bool is_in_use = false;  // It was read after its release.
   };
   struct Batch {
     std::vector<BlobKey> keys;

@@ -57,6 +57,7 @@ class BlobStore {
   TimePoint Poll(TimePoint now);
 
   uint64_t CountStoredBytes() const;
+  uint64_t released_bytes() const { return remover_.released_bytes(); }
   uint64_t unwritten_bytes() const { return unwritten_bytes_; }
 
   uint64_t completion_count() const { return completion_count_; }

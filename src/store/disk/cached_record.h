@@ -39,6 +39,8 @@ class CachedRecord {
   bool IsMissingOrBlob() const { return missing || has_blob; }
   // Includes the allocator's header and the hash table's slot.
   size_t GetMemoryBytes() const { return sizeof(CachedRecord) + encoded_size_ + 40; }
+  // About what a checkpoint writes for it: an entry by key, and unless it is absent one by index and one if missing.
+  size_t GetIndexBytes() const { return key_size_ + (encoded_size_ + 32) * (1 + exists() + missing); }
   void PrefetchMemory() const { PrefetchBytes(this, sizeof(*this) + 72); }  // A typical encoded size.
 
   LogIndex index = 0;

@@ -59,6 +59,7 @@ void ResolvePredecessors(const RecordIndex& index, GroupInstance instance, std::
     const IndexedRecord indexed = IndexedRecord::Parse(*value);
     change.predecessor_index = indexed.record.position.index;
     CountDeadPayload(indexed, job);
+    job.shrinkage_bytes += 2 * SubtractOrZero(indexed.record.encoded.size(), change.record->encoded().size());
   }
 }
 
@@ -129,9 +130,16 @@ void WriteGroup(const GroupChanges& group, const std::vector<KeyChange>& changes
   writer.Add(MakeIndexKey(group.instance, IndexKeySpace::kResults, sequence), Encode(group.new_results));
 }
 
-// `budget` bounds the work that the node's thread has with the results.
-void FindTombstones(const RecordIndex& index, GroupChanges& group, size_t& budget) {
-  if (group.purged_through >= group.purge_horizon || budget == 0) return;
+// Bounds the work that the node's thread has with the tombstones, and the space that their removal needs at first.
+struct PurgeBudget {
+  bool IsSpent() const { return count == 0 || bytes == 0; }
+
+  size_t count = 0;
+  uint64_t bytes = 0;
+};
+
+void FindTombstones(const RecordIndex& index, GroupChanges& group, PurgeBudget& budget) {
+  if (group.purged_through >= group.purge_horizon || budget.IsSpent()) return;
   const std::string begin = MakeIndexKey(group.instance, IndexKeySpace::kByIndex, group.purged_through + 1);
   group.purged_through = group.purge_horizon;
   index.Scan(begin, MakeIndexLimit(group.instance, IndexKeySpace::kByIndex), [&](std::string_view value) {
@@ -139,8 +147,9 @@ void FindTombstones(const RecordIndex& index, GroupChanges& group, size_t& budge
     if (record.position.index > group.purge_horizon) return false;
     if (record.kind != EntryKind::kDelete) return true;
     group.tombstones.push_back(CachedRecord::Create(record, false, 0));
-    if (--budget == 0) group.purged_through = record.position.index - 1;
-    return budget != 0;
+    budget = {budget.count - 1, SubtractOrZero(budget.bytes, group.tombstones.back()->GetIndexBytes())};
+    if (budget.IsSpent()) group.purged_through = record.position.index - 1;
+    return !budget.IsSpent();
   });
 }
 
@@ -202,8 +211,8 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
                                        : context.spare_segments.Add(segment));
     file = nullptr;
   }
-  size_t tombstone_budget = context.options.checkpoint_records / 2 + 1;
-  for (GroupChanges& group : job.groups) FindTombstones(index, group, tombstone_budget);
+  PurgeBudget purge_budget{context.options.checkpoint_records / 2 + 1, job.max_purge_bytes};
+  for (GroupChanges& group : job.groups) FindTombstones(index, group, purge_budget);
 }
 
 }  // namespace kaskade

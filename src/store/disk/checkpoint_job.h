@@ -30,11 +30,13 @@ struct CheckpointJob {
   std::vector<GroupChanges> groups;
   std::vector<GroupInstance> removed_instances;
   uint64_t index_file_bytes = 0;
+  uint64_t max_purge_bytes = 0;
   std::vector<SegmentId> unsynced_segments;
   bool has_new_survivors = false;
   std::map<SegmentId, std::shared_ptr<File>> removed_segments;  // Closing the last descriptor frees the space, slowly.
 
   std::map<SegmentId, uint64_t> dead_bytes;  // Payloads that the job found to be replaced or deleted.
+  uint64_t shrinkage_bytes = 0;              // See CacheTotals. The job adds that of the unknown predecessors.
 };
 
 // Commits `job` to `index` and deletes the files that are then unused, unless the store closes first. Requires: the

@@ -4,6 +4,7 @@ namespace kaskade {
 
 constexpr Duration kGroupRemovalDelay = 1s;  // Lets several deleted groups share their two checkpoints.
 constexpr uint64_t kMaxPendingCheckpoints = 4;
+constexpr uint64_t kMaxPendingCheckpointsInBacklog = 5;
 constexpr uint64_t kTypicalRecordBytes = 256;
 constexpr uint64_t kTypicalOperationsPerRecord = 3;
 
@@ -23,12 +24,22 @@ bool Checkpointer::IsBacklogged() const {
              kMaxPendingCheckpoints * state_.context.options.checkpoint_records;
 }
 
+bool Checkpointer::HasMaxChanges() const { return HasChangesFor(kMaxPendingCheckpointsInBacklog); }
+
+bool Checkpointer::CanPurgeTombstones() const {
+  return state_.max_purge_bytes != 0 && std::ranges::any_of(state_.groups, [](const auto& item) {
+           const CheckpointedGroup& header = item.second->header;
+           return header.purged_through < header.snapshot.purge_horizon;
+         });
+}
+
 TimePoint Checkpointer::Poll(TimePoint now) {
   if (running_) return kNever;
   if (!state_.deleted_groups.empty() || !state_.checkpointed_deleted_instances.empty()) {
     Request(now + kGroupRemovalDelay);
   }
-  if (now >= deadline_ || HasChangesFor(1) || state_.totals.change_bytes > state_.max_change_bytes) StartJob();
+  const uint64_t bytes = std::max(state_.totals.change_index_bytes, state_.totals.shrinkage_bytes);
+  if (now >= deadline_ || HasChangesFor(1) || bytes > state_.max_change_bytes) StartJob();
   return deadline_;
 }
 
@@ -62,6 +73,8 @@ std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob() {
   checkpoint.next_survivor_segment = state_.next_survivor_segment;
   checkpoint.scrub_cursor = state_.scrub_cursor;
   job->index_file_bytes = state_.index_file_bytes;
+  job->max_purge_bytes = state_.max_purge_bytes;
+  job->shrinkage_bytes = std::exchange(state_.totals.shrinkage_bytes, 0);
   CaptureSegments(*job);
   for (const auto& [id, group] : state_.groups) CaptureGroup(*group, *job);
   for (const auto& [key, blob] : state_.released_blobs) {
@@ -76,7 +89,8 @@ std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob() {
 
   ++state_.totals.active_generation;
   unprocessed_change_count_ = std::exchange(state_.totals.change_count, 0);
-  state_.totals.frozen_change_bytes = std::exchange(state_.totals.change_bytes, 0);
+  state_.totals.change_bytes = 0;
+  state_.totals.frozen_index_bytes = std::exchange(state_.totals.change_index_bytes, 0);
   state_.checkpoint_sequence = state_.sequence;
   state_.payload_bytes_to_replay = 0;
   state_.has_unknown_predecessors = false;
@@ -123,7 +137,8 @@ void Checkpointer::FinishJob(CheckpointJob& job) {
   unprocessed_change_count_ = 0;
   state_.removing_segment_bytes = 0;
   ++state_.totals.committed_generation;
-  state_.totals.frozen_change_bytes = 0;
+  state_.totals.frozen_index_bytes = 0;
+  state_.index_shrinkage_bytes += job.shrinkage_bytes;
   for (const auto& [segment, bytes] : job.dead_bytes) state_.segments.RemoveLiveBytes(segment, bytes);
   for (const auto& [id, group] : state_.groups) {
     group->records.HandleCommit();

@@ -24,6 +24,12 @@ class Checkpointer {
 
   // Whether changes accumulate much faster than checkpoints commit them.
   bool IsBacklogged() const;
+  // Whether they have reached the most that memory may hold.
+  bool HasMaxChanges() const;
+  // Whether the index holds all changes.
+  bool IsIdle() const { return !running_ && state_.totals.change_count == 0; }
+  // Whether a checkpoint would look for tombstones to purge.
+  bool CanPurgeTombstones() const;
 
  private:
   bool HasChangesFor(uint64_t checkpoint_count) const;

@@ -27,6 +27,8 @@ namespace kaskade {
 namespace {
 
 constexpr uint64_t kMaxUnwrittenBytes = uint64_t{64} << 20;
+constexpr uint64_t kMaxUnwrittenBytesInBacklog = uint64_t{80} << 20;
+constexpr Duration kPurgeInterval = 100ms;
 constexpr Duration kMaxPollInterval = 250ms;  // Of background work, while the driver calls Flush anyway.
 constexpr Duration kMaxSyncInterval = 100ms;
 constexpr uint64_t kMaxUnpolledOperations = 128;
@@ -66,7 +68,7 @@ class JournaledStore final : public DiskStore {
     const bool is_due = now >= flush_.next_time || context_.has_background_event;
     if (!is_due && !flush_.has_new_calls) return flush_.deadline;
     if (is_due || state_.sequence >= flush_.next_sequence ||
-        state_.segments.total_bytes() >= flush_.next_segment_bytes) {
+        state_.segments.total_bytes() >= flush_.next_segment_bytes || space_.IsBelowFloor()) {
       PollBackgroundWork(now);
     }
     flush_.has_new_calls = false;
@@ -191,6 +193,14 @@ class JournaledStore final : public DiskStore {
 
   SpaceState GetSpaceState() const override { return space_.state(); }
 
+  WriteLimit GetWriteLimit() const override {
+    const bool is_memory_full =
+        state_.journal->unwritten_bytes() > kMaxUnwrittenBytesInBacklog || checkpointer_.HasMaxChanges();
+    return is_memory_full ? WriteLimit::kPaused : space_.GetWriteLimit();
+  }
+
+  bool NeedsTombstonePurge() const override { return space_.NeedsTombstonePurge(); }
+
   StoreStatistics GetStatistics() const override {
     return {space_.used_bytes(), space_.available_bytes(), state_.journal->GetPendingSyncTime(),
             state_.journal->last_sync_time(), state_.journal->unwritten_bytes()};
@@ -313,11 +323,24 @@ class JournaledStore final : public DiskStore {
     flush_.background_deadline =
         std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now),
                   scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now), auditor_.Poll(now),
-                  restorer_.Poll(now, space_.state()), checkpointer_.Poll(now)});
+                  restorer_.Poll(now, space_.state()), PollCheckpointer(now)});
+    const bool is_idle = checkpointer_.IsIdle() && compactor_.IsIdle() && collector_.IsIdle();
+    flush_.background_deadline = std::min(flush_.background_deadline, space_.ReportBackgroundWork(now, is_idle));
     ThrottleWrites();
     flush_.next_time = now + kMaxPollInterval;
     flush_.next_sequence = state_.sequence + std::min(kMaxUnpolledOperations, context_.options.checkpoint_records / 8);
     flush_.next_segment_bytes = state_.segments.total_bytes() + space_.reserve_bytes() / 16;
+  }
+
+  TimePoint PollCheckpointer(TimePoint now) {
+    if (space_.GetWriteLimit() == WriteLimit::kPaused && state_.totals.change_count != 0) checkpointer_.Request(now);
+    if (space_.NeedsTombstonePurge() && checkpointer_.CanPurgeTombstones()) checkpointer_.Request(now + kPurgeInterval);
+    return checkpointer_.Poll(now);
+  }
+
+  SpaceMonitor::Usage GetUsage() const {
+    return {blobs_.CountStoredBytes() + state_.removing_segment_bytes + auditor_.damaged_bytes(),
+            blobs_.released_bytes() + compactor_.CountFreeingBytes()};
   }
 
   // Fewer syncs slow the writers down by degrees. A backlog refuses them, and followers then fall behind.
@@ -364,15 +387,14 @@ class JournaledStore final : public DiskStore {
   StoreIdentity identity_;
   StoreContext context_;
   StoreState state_{context_};
-  SpaceMonitor space_{
-      state_, [this] { return blobs_.CountStoredBytes() + state_.removing_segment_bytes + auditor_.damaged_bytes(); }};
+  SpaceMonitor space_{state_, [this] { return GetUsage(); }};
   BlobStore blobs_{state_, space_};
   PayloadReader payload_reader_{state_};
   Prefetcher prefetcher_{state_};
   Checkpointer checkpointer_{state_};
   FileAuditor auditor_{state_, prefetcher_, checkpointer_};
   SpareReclaimer reclaimer_{context_, space_};
-  IndexCompactor compactor_{state_.index.directory(), space_};
+  IndexCompactor compactor_{state_, space_};
   GarbageCollector collector_{state_, prefetcher_, checkpointer_, compactor_, space_};
   Scrubber scrubber_{state_, checkpointer_, blobs_};
   IndexScrubber index_scrubber_{state_.index.directory()};

@@ -130,6 +130,7 @@ struct GarbageCollector::Step {
   std::vector<Candidate> next;
   bool found_damage = false;
   bool is_victim_absent = false;
+  bool has_survivors = false;  // In this step or an earlier one.
   std::shared_ptr<File> survivor_file;
   std::optional<RecordCursor> cursor;  // Yields the candidates, if the batches do not.
 };
@@ -144,8 +145,7 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   const bool is_short = space_.available_bytes() + freeing_bytes < space_.reserve_bytes() + space_.headroom_bytes() ||
                         space_.IsShortOfInodes();
   const uint64_t tolerated_bytes = std::max(segments.live_bytes(), space_.GetToleratedGarbageBytes());
-  // Each relocation also adds an entry to the index.
-  const bool is_due = (is_short || segments.GetGarbageBytes() > tolerated_bytes) && !compactor_.IsBacklogged();
+  const bool is_due = is_short || segments.GetGarbageBytes() > tolerated_bytes;
 
   // While writes are refused, survivors may take a part of the reserve. Each victim would need its own checkpoint.
   const uint64_t kept_bytes =
@@ -231,8 +231,8 @@ std::optional<SegmentId> GarbageCollector::ChooseVictim(TimePoint now) const {
     const uint64_t garbage_bytes = segment.GetGarbageBytes();
     if (segment.collected || garbage_bytes * kMinGarbageDivisor < segment.size) continue;
     if (IsInUse(id) || IsPostponed(now, id, segment)) continue;
-    const uint64_t required_bytes = segment.live_bytes * 9 / 8 + 2 * state_.totals.change_bytes + kMinCheckpointBytes;
-    if (segment.live_bytes != 0 && required_bytes > space_.GetDiskAvailableBytes()) continue;
+    // Each relocation also adds an entry to the index.
+    if (segment.live_bytes != 0 && (compactor_.IsBacklogged() || !HasSpaceForSurvivors(segment.live_bytes))) continue;
     // Space gained for each byte copied, weighted by age: a young segment will soon hold more garbage by itself.
     const auto age = static_cast<double>(state_.segments.written_bytes() - segment.birth);
 
@@ -244,6 +244,11 @@ std::optional<SegmentId> GarbageCollector::ChooseVictim(TimePoint now) const {
     if (score > best_score) std::tie(victim, best_score) = std::pair(id, score);
   }
   return victim;
+}
+
+bool GarbageCollector::HasSpaceForSurvivors(uint64_t bytes) const {
+  const uint64_t index_bytes = state_.totals.change_index_bytes + state_.totals.frozen_index_bytes;
+  return bytes * 9 / 8 + index_bytes + kMinCheckpointBytes <= space_.GetDiskAvailableBytes();
 }
 
 bool GarbageCollector::IsPostponed(TimePoint now, SegmentId id, const Segment& segment) const {
@@ -298,6 +303,7 @@ void GarbageCollector::StartStep(const std::shared_ptr<Step>& step) {
 void GarbageCollector::FinishStep(const std::shared_ptr<Step>& step) {
   if (step->survivor_file) {
     const SegmentId survivor = GetSegment(step->survivor_end);
+    step->has_survivors = true;
     state_.segments.Extend(step->survivor_end);
     step->worker.survivor_end = step->IsSurvivorFull() ? 0 : step->survivor_end;
     state_.unsynced_survivor_segments[survivor] = !step->IsSurvivorFull();
@@ -326,6 +332,13 @@ void GarbageCollector::ContinueVictim(const std::shared_ptr<Step>& step) {
   const SegmentId victim = GetSegment(step->end);
   step->copying = std::exchange(step->next, {});
   FilterCandidates(*step);
+  // Small payloads with large records add far more to the index than their segment holds. A later attempt continues.
+  if (step->has_survivors && !step->copying.empty() && space_.IsBelowFloor() &&
+      state_.totals.change_index_bytes > state_.max_change_bytes) {
+    step->worker.victim = 0;
+    disk_was_full_ = true;
+    return;
+  }
   if (step->position < step->end || !step->copying.empty()) return StartStep(step);
   if (step->cursor && !step->cursor->IsAtEnd()) {
     return step->cursor->LoadPage(prefetcher_, [this, step, victim](const RecordPage& page) {

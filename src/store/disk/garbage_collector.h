@@ -25,6 +25,7 @@ class GarbageCollector {
 
   // Starts on a victim if there is too much garbage. Returns the next deadline.
   TimePoint Poll(TimePoint now);
+  bool IsIdle() const { return CountRunningWorkers() == 0 && state_.CountFreeingBytes() == 0; }
 
  private:
   struct Step;
@@ -45,6 +46,8 @@ class GarbageCollector {
 
   // Considers only segments whose survivors fit on the disk and leave room for a checkpoint.
   std::optional<SegmentId> ChooseVictim(TimePoint now) const;
+  // Whether the disk has room for `bytes` of survivors, and for the checkpoint that follows.
+  bool HasSpaceForSurvivors(uint64_t bytes) const;
   bool IsPostponed(TimePoint now, SegmentId id, const Segment& segment) const;
   // Whether a worker is collecting the segment or adding survivors to it.
   bool IsInUse(SegmentId id) const;

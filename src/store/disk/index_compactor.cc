@@ -47,14 +47,26 @@ bool IndexCompactor::Merge::HasInput(const SortedRun& run) const {
   return std::ranges::count(input_run_ids, run.id) != 0;
 }
 
+// A purge adds to the journal and the index, and frees space only through a merge.
 TimePoint IndexCompactor::Poll(TimePoint now) {
+  const TimePoint deadline = PollMerges(now);
+  const bool may_purge = HasSpaceForStep() && !IsBacklogged();
+  state_.max_purge_bytes = may_purge ? std::min(space_.reserve_bytes() / 8 + space_.available_bytes() / 16,
+                                                space_.GetDiskAvailableBytes() / 8)
+                                     : 0;
+  return deadline;
+}
+
+TimePoint IndexCompactor::PollMerges(TimePoint now) {
   if (std::exchange(disk_was_full_, false)) retry_time_ = now + kRetryInterval;
   if (running_) return kNever;
   if (now < retry_time_) return retry_time_;
   // While space is short, a merge may become due without a new version.
-  if (const uint64_t version_id = directory_.version_id(); version_id != planned_version_id_ || space_.IsShort()) {
+  if (const uint64_t version_id = directory_.version_id(); version_id != planned_version_id_ || space_.IsShort() ||
+                                                           state_.index_shrinkage_bytes != planned_shrinkage_bytes_) {
     planned_version_id_ = version_id;
     PlanMerge(*directory_.GetVersion());
+    planned_shrinkage_bytes_ = state_.index_shrinkage_bytes;
   }
   if (merges_.empty()) return kNever;
   if (!HasSpaceForStep()) return now + kRetryInterval;
@@ -75,6 +87,7 @@ TimePoint IndexCompactor::Poll(TimePoint now) {
         }
         context.RequireIntactIndex(is_complete.status());
         if (*is_complete) merges_.pop_back();
+        if (merges_.empty()) merging_garbage_bytes_ = 0;
       });
   return kNever;
 }
@@ -105,8 +118,11 @@ size_t IndexCompactor::CountStepFiles() const {
 
 void IndexCompactor::PlanMerge(const IndexVersion& version) {
   const std::vector<SortedRun>& runs = version.runs;
-  uint64_t dropped_bytes = 0;
-  for (const DroppedInstance& dropped : version.dropped_instances) dropped_bytes += dropped.bytes;
+  // The garbage that the size of the newer runs does not show.
+  uint64_t garbage_bytes = state_.index_shrinkage_bytes;
+  for (const DroppedInstance& dropped : version.dropped_instances) garbage_bytes += dropped.bytes;
+  has_merged_all_runs_ |= runs.size() <= 1;
+  if (!has_merged_all_runs_ && IsNearlyFull()) garbage_bytes = directory_.file_bytes();
   run_count_ = runs.size();
   waiting_bytes_ = 0;
   for (const SortedRun& run : runs) {
@@ -123,11 +139,16 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
     if (!merges_.empty() && merges_.back().UsesRun(run)) break;
     const uint64_t bytes = run.bytes;
     const bool fills_tier = count >= kMinMergeWidth && newer_bytes >= bytes * min_percent / 100;
-    const bool frees_space = count == runs.size() && newer_bytes + 4 * dropped_bytes >= GetMaxNewerBytes(bytes);
+    const bool frees_space = count == runs.size() && newer_bytes + 4 * garbage_bytes >= GetMaxNewerBytes(bytes);
     if (fills_tier || frees_space) due_count = count;
     newer_bytes += bytes;
   }
   if (due_count == 0) return;
+  if (due_count == runs.size()) {
+    has_merged_all_runs_ = true;
+    merging_garbage_bytes_ = garbage_bytes;
+    state_.index_shrinkage_bytes = 0;
+  }
   Merge& merge = merges_.emplace_back(
       Merge{.output_run_id = directory_.AllocateId(), .includes_oldest_run = due_count == runs.size()});
   for (const SortedRun& run : std::span(runs).first(due_count)) merge.input_run_ids.push_back(run.id);
@@ -135,7 +156,7 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
   std::ranges::sort(merge.dropped_instances);
 }
 
-// The newer runs replace entries of the oldest, so their size bounds the index's garbage.
+// The newer runs replace entries of the oldest, so their size and the shrinkage bound the index's garbage.
 uint64_t IndexCompactor::GetMaxNewerBytes(uint64_t oldest_run_bytes) const {
   const uint64_t min_bytes = space_.reserve_bytes() / 4;
   if (space_.state() != SpaceState::kNormal || IsReserveLow()) return min_bytes;

@@ -14,7 +14,8 @@ namespace kaskade {
 // of older runs. For the node's thread only.
 class IndexCompactor {
  public:
-  IndexCompactor(IndexDirectory& directory, const SpaceMonitor& space) : directory_(directory), space_(space) {}
+  IndexCompactor(StoreState& state, const SpaceMonitor& space)
+      : state_(state), directory_(state.index.directory()), space_(space) {}
 
   // Starts a step if a merge is due and the step fits on the disk. Returns the next deadline.
   TimePoint Poll(TimePoint now);
@@ -23,6 +24,10 @@ class IndexCompactor {
   bool IsBacklogged() const;
   // 0 while merges keep up with the checkpoints, and 1 when the number of runs is about to cause a backlog.
   double GetLag() const;
+  // Whether no merge can advance.
+  bool IsIdle() const { return !running_ && (merges_.empty() || !HasSpaceForStep()); }
+  // An estimate of what the merge that is under way will free.
+  uint64_t CountFreeingBytes() const { return IsIdle() ? 0 : merging_garbage_bytes_; }
 
  private:
   struct Merge {
@@ -41,6 +46,7 @@ class IndexCompactor {
     return space_.available_bytes() < space_.reserve_bytes() * 9 / 4 + space_.headroom_bytes();
   }
   bool IsReserveLow() const { return space_.available_bytes() < space_.reserve_bytes() * 3 / 4; }
+  TimePoint PollMerges(TimePoint now);
   bool HasSpaceForStep() const;
   size_t CountStepFiles() const;
   // Adds a merge of the runs that are newer than all those being merged, if one is due.
@@ -50,6 +56,7 @@ class IndexCompactor {
   // Runs on the compaction thread, and advances `merge`. Returns whether that is complete.
   Result<bool> RunStep(Merge& merge, uint64_t max_file_bytes, size_t file_count);
 
+  StoreState& state_;
   IndexDirectory& directory_;
   const SpaceMonitor& space_;
   std::vector<Merge> merges_;  // Incomplete ones, of the oldest runs first. A running step owns the last.
@@ -57,6 +64,9 @@ class IndexCompactor {
   bool disk_was_full_ = false;
   TimePoint retry_time_;
   uint64_t planned_version_id_ = 0;
+  uint64_t planned_shrinkage_bytes_ = 0;
+  bool has_merged_all_runs_ = false;  // Since the start. Until then the shrinkage of earlier checkpoints is unknown.
+  uint64_t merging_garbage_bytes_ = 0;
   size_t run_count_ = 0;
   uint64_t waiting_bytes_ = 0;  // In the runs that are newer than the first of `merges_`.
 };

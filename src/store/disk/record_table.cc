@@ -112,6 +112,9 @@ RecordPointer RecordTable::Set(RecordPointer record) {
     record->predecessor = previous->missing ? Predecessor::kMissing : Predecessor::kPresent;
     record->predecessor_index = previous->index;
     record->equals_predecessor = previous->encoded() == record->encoded();
+    if (previous->generation != record->generation) {
+      totals_.shrinkage_bytes += SubtractOrZero(previous->GetIndexBytes(), record->GetIndexBytes());
+    }
     if (!previous->exists()) {
       record->predecessor = Predecessor::kAbsent;
       previous = nullptr;
@@ -124,6 +127,7 @@ RecordPointer RecordTable::Set(RecordPointer record) {
   if (record->missing && record->location != 0) has_no_kept_locations_ = false;
   ++totals_.change_count;
   totals_.change_bytes += record->GetMemoryBytes();
+  totals_.change_index_bytes += record->GetIndexBytes();
   changes_.push_back(std::move(record));
   return previous;
 }

@@ -20,7 +20,9 @@ struct CacheTotals {
   uint64_t memory_bytes = 0;
   uint64_t change_count = 0;  // In the active generation.
   uint64_t change_bytes = 0;
-  uint64_t frozen_change_bytes = 0;  // In the checkpoint that is running.
+  uint64_t change_index_bytes = 0;  // What their checkpoint will add to the index.
+  uint64_t shrinkage_bytes = 0;     // By how much they are smaller than the entries that they replace in the index.
+  uint64_t frozen_index_bytes = 0;  // Of the checkpoint that is running.
   // A record that was read from the index for the running callback of a prefetch, and is not worth caching.
   GroupInstance transient_instance = 0;
   RecordPointer transient_record;

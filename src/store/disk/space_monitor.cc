@@ -29,6 +29,9 @@ constexpr uint64_t kMaxInodeSavingFileBytes = 32 * kMebibyte;
 constexpr double kHeadroomCheckpointCount = 10;
 constexpr Duration kHeadroomHalfLife = 20s;
 constexpr Duration kNoSpaceHoldTime = 1s;
+constexpr uint64_t kMinMaintenanceBytes = 2 * kMebibyte;  // Unless the store is tiny.
+constexpr uint64_t kMinDeleteRoundBytes = 16 * kKibibyte;
+constexpr Duration kMinIdleTime = 150ms;  // Garbage collection looks for a victim in this time.
 
 // 1% of a disk that the store fills, but little of a large disk that is nearly full of other data.
 uint64_t ComputeReserveBytes(uint64_t capacity_bytes, uint64_t used_bytes) {
@@ -37,11 +40,51 @@ uint64_t ComputeReserveBytes(uint64_t capacity_bytes, uint64_t used_bytes) {
 
 }  // namespace
 
-SpaceMonitor::SpaceMonitor(StoreState& state, std::function<uint64_t()> count_other_bytes)
-    : state_(state), count_other_bytes_(std::move(count_other_bytes)) {}
+SpaceMonitor::SpaceMonitor(StoreState& state, std::function<Usage()> get_usage)
+    : state_(state), get_usage_(std::move(get_usage)) {}
 
 uint64_t SpaceMonitor::CountUnmeasuredBytes() const {
-  return written_bytes_ + SubtractOrZero(state_.segments.total_bytes(), measured_segment_bytes_);
+  return written_bytes_ + state_.segments.written_bytes() - measured_segment_bytes_;
+}
+
+int64_t SpaceMonitor::GetFreeBytes() const {
+  return free_bytes_ -
+         static_cast<int64_t>(CountUnmeasuredBytes() + state_.accepted_index_bytes - measured_index_bytes_);
+}
+
+WriteLimit SpaceMonitor::GetWriteLimit() const {
+  const int64_t free_bytes = GetFreeBytes();
+  if (free_bytes >= GetFloorBytes()) return WriteLimit::kNone;
+  // Another program may have taken the space, and background work would then only spend the reserve file.
+  const bool has_own_writes = state_.accepted_index_bytes >= round_start_index_bytes_ + kMinDeleteRoundBytes;
+  if (free_bytes < pause_level_ && has_own_writes) return WriteLimit::kPaused;
+  return free_bytes >= -static_cast<int64_t>(maintenance_bytes_ / 2) ? WriteLimit::kUrgentPuts : WriteLimit::kDeletes;
+}
+
+int64_t SpaceMonitor::ComputePauseLevel() const {
+  const uint64_t round_bytes = std::clamp(GetDiskAvailableBytes() / 8, kMinDeleteRoundBytes, reserve_bytes_ / 4);
+  return std::min(GetFreeBytes(), GetFloorBytes()) - static_cast<int64_t>(round_bytes);
+}
+
+// A delete needs no more space than it frees, but frees it only through a checkpoint, a merge and a collection. So the
+// deletes continue when their space is back, or when only more of them can give that work something to free.
+TimePoint SpaceMonitor::ReportBackgroundWork(TimePoint now, bool is_idle) {
+  const bool is_paused = GetWriteLimit() == WriteLimit::kPaused;
+  if (!is_paused || !is_idle) {
+    idle_time_.reset();
+    return is_paused ? now + kPollIntervalWhenShort : kNever;
+  }
+  if (!idle_time_) idle_time_ = now;
+  if (now < *idle_time_ + kMinIdleTime) return *idle_time_ + kMinIdleTime;
+  idle_time_.reset();
+  pause_level_ = ComputePauseLevel();
+  round_start_index_bytes_ = state_.accepted_index_bytes;
+  return kNever;
+}
+
+bool SpaceMonitor::NeedsTombstonePurge() const {
+  return space_state_ != SpaceState::kNormal ||
+         available_bytes_ < 4 * reserve_bytes_ + state_.index.directory().file_bytes();
 }
 
 bool SpaceMonitor::AdmitFile() {
@@ -70,7 +113,7 @@ void SpaceMonitor::Poll(TimePoint now) {
   const auto& switches = state_.context.options.fault_switches;
   const bool disk_full = switches && switches->disk_full;
 
-  if (now < next_poll_time_ && CountUnmeasuredBytes() < reserve_bytes_ / 16 &&
+  if (now < next_poll_time_ && free_bytes_ - GetFreeBytes() < static_cast<int64_t>(reserve_bytes_ / 16) &&
       (reserve_inodes_ == 0 || created_file_count_ < reserve_inodes_ / 8) &&
       measured_no_space_count_ == state_.context.no_space_count && disk_full == used_bytes_at_disk_full_.has_value() &&
       measured_generation_ == state_.totals.committed_generation) {
@@ -78,10 +121,12 @@ void SpaceMonitor::Poll(TimePoint now) {
   }
 
   written_bytes_ = created_file_count_ = 0;
-  measured_segment_bytes_ = state_.segments.total_bytes();
+  measured_segment_bytes_ = state_.segments.written_bytes();
+  measured_index_bytes_ = state_.accepted_index_bytes;
   measured_generation_ = state_.totals.committed_generation;
-  used_bytes_ = SubtractOrZero(measured_segment_bytes_, state_.segments.absent_bytes()) +
-                state_.index.directory().file_bytes() + count_other_bytes_();
+  usage_ = get_usage_();
+  used_bytes_ = SubtractOrZero(state_.segments.total_bytes(), state_.segments.absent_bytes()) +
+                state_.index.directory().file_bytes() + usage_.other_bytes;
   if (disk_full != used_bytes_at_disk_full_.has_value()) {
     used_bytes_at_disk_full_ = disk_full ? std::optional(used_bytes_) : std::nullopt;
   }
@@ -112,19 +157,24 @@ void SpaceMonitor::MeasureSpace() {
   StoreContext& context = state_.context;
   const DiskSpace disk = context.file_system.GetSpace(context.layout.directory);
   uint64_t capacity_bytes = disk.total_bytes;
-  available_bytes_ = disk_available_bytes_ =
-      SubtractOrZero(disk.available_bytes + context.reserve_file_bytes + context.spare_segments.bytes() +
-                         context.packs->GetSpareBytes(),
-                     state_.journal->unwritten_bytes());
-  const auto limit_capacity = [&](uint64_t limit) {
-    capacity_bytes = std::min(capacity_bytes, limit);
-    available_bytes_ = std::min(available_bytes_, SubtractOrZero(limit, used_bytes_));
-  };
-  if (context.options.capacity_bytes != 0) limit_capacity(context.options.capacity_bytes);
-  if (const auto used = used_bytes_at_disk_full_) limit_capacity(*used + ComputeReserveBytes(*used, *used) * 7 / 8);
-  // The checkpoints of these changes will add about as much to the index.
-  available_bytes_ = SubtractOrZero(available_bytes_, state_.totals.change_bytes + state_.totals.frozen_change_bytes);
+  disk_available_bytes_ = SubtractOrZero(disk.available_bytes + context.reserve_file_bytes +
+                                             context.spare_segments.bytes() + context.packs->GetSpareBytes(),
+                                         state_.journal->unwritten_bytes());
+  if (context.options.capacity_bytes != 0) capacity_bytes = std::min(capacity_bytes, context.options.capacity_bytes);
+  if (const auto used = used_bytes_at_disk_full_) {
+    capacity_bytes = std::min(capacity_bytes, *used + ComputeReserveBytes(*used, *used) * 7 / 8);
+  }
   reserve_bytes_ = ComputeReserveBytes(capacity_bytes, used_bytes_);
+  // Unlike the capacity, the end of the file system cannot be passed for the moment of a merge or a collection.
+  maintenance_bytes_ = std::min(std::max(reserve_bytes_, kMinMaintenanceBytes), used_bytes_ / 8);
+  if (free_bytes_ >= GetFloorBytes()) round_start_index_bytes_ = state_.accepted_index_bytes;
+  free_bytes_ = static_cast<int64_t>(disk_available_bytes_ - maintenance_bytes_);
+  if (capacity_bytes < disk.total_bytes) {
+    free_bytes_ = std::min(free_bytes_, static_cast<int64_t>(capacity_bytes - used_bytes_));
+  }
+  free_bytes_ -= static_cast<int64_t>(state_.CountPendingIndexBytes());
+  available_bytes_ = std::max<int64_t>(free_bytes_, 0);
+  pause_level_ = std::max(pause_level_, ComputePauseLevel());
   // The reserve file counts as available, so it must stay within the half of the reserve that no payload uses.
   state_.max_change_bytes = reserve_bytes_ / 8;
   // A compaction keeps one partly merged file of each input run, and all those must fit in the reserve.
@@ -139,7 +189,9 @@ void SpaceMonitor::MeasureSpace() {
   if (segment_bytes_ == 0) {
     // Powers of two change rarely, so a spare segment usually has the right size.
     const uint64_t preferred_bytes = std::max(std::bit_floor(used_bytes_ / 32), rate_segment_bytes_);
-    segment_bytes_ = std::clamp(std::min(preferred_bytes, capacity_bytes / 1024), 128 * kKibibyte, 128 * kMebibyte);
+    // The survivors of several segments must fit in the reserve.
+    const uint64_t max_bytes = std::min(capacity_bytes / 1024, std::bit_floor(reserve_bytes_ / 4));
+    segment_bytes_ = std::clamp(std::min(preferred_bytes, max_bytes), 128 * kKibibyte, 128 * kMebibyte);
   }
   MeasureInodes(disk);
   state_.journal->set_segment_bytes(segment_bytes_);
@@ -167,9 +219,10 @@ void SpaceMonitor::UpdateSpaceState(TimePoint now) {
   const bool uses_inode_reserve = available_inodes_ < reserve_inodes_ + (was_normal ? 0 : reserve_inodes_ / 8);
   const uint64_t hysteresis_bytes = was_normal ? 0 : reserve_bytes_ / 8;
   const bool uses_reserve = available_bytes_ < reserve_bytes_ + hysteresis_bytes;
+  const bool will_have_space = HasGarbage() || usage_.freeing_bytes > reserve_bytes_;
   if (available_bytes_ < reserve_bytes_ / 2 || available_inodes_ < reserve_inodes_ / 2) {
     space_state_ = SpaceState::kExhausted;
-  } else if ((uses_reserve && (!HasGarbage() || !was_normal)) || uses_inode_reserve || now < no_space_end_time_) {
+  } else if ((uses_reserve && (!will_have_space || !was_normal)) || uses_inode_reserve || now < no_space_end_time_) {
     space_state_ = SpaceState::kFull;
   } else {
     space_state_ = SpaceState::kNormal;
@@ -224,7 +277,7 @@ void SpaceMonitor::LimitSpareSegments() {
 // enough to collect one segment and to commit the checkpoint that deletes it. Empty files hold the inodes for that.
 void SpaceMonitor::GrowReserveFile(const DiskSpace& disk) {
   StoreContext& context = state_.context;
-  const uint64_t size = 2 * segment_bytes_ + 2 * std::min(state_.totals.change_bytes, state_.max_change_bytes);
+  const uint64_t size = 2 * segment_bytes_ + 2 * std::min(state_.totals.change_index_bytes, state_.max_change_bytes);
   if (growing_reserve_file_ || used_bytes_ == 0 || size * 3 / 4 < context.reserve_file_bytes ||
       disk.available_bytes < size + reserve_bytes_ || disk.available_inodes < reserve_inodes_) {
     return;

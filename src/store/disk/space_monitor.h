@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <optional>
 
 #include "store/disk/store_state.h"
@@ -11,11 +12,17 @@ namespace kaskade {
 // the reserve files, and limits the spare segments. Both count as available space, like the spare pages of packs.
 class SpaceMonitor {
  public:
-  // `count_other_bytes` returns the bytes outside the segment table and the index.
-  SpaceMonitor(StoreState& state, std::function<uint64_t()> count_other_bytes);
+  struct Usage {
+    uint64_t other_bytes = 0;    // Outside the segment table and the index.
+    uint64_t freeing_bytes = 0;  // Of released blobs and of the index, which background work will free soon.
+  };
+
+  SpaceMonitor(StoreState& state, std::function<Usage()> get_usage);
 
   // Measures again if enough time has passed or enough has changed.
   void Poll(TimePoint now);
+  // Tells whether the background work has freed all that it can. Returns the next deadline.
+  TimePoint ReportBackgroundWork(TimePoint now, bool is_idle);
   // Counts bytes that were accepted for writing.
   void CountWrite(uint64_t bytes) { written_bytes_ += bytes; }
 
@@ -23,6 +30,10 @@ class SpaceMonitor {
   bool AdmitFile();
 
   SpaceState state() const { return space_state_; }
+  WriteLimit GetWriteLimit() const;
+  // Whether so little is free that puts are limited, and deletes run only as fast as their space comes back.
+  bool IsBelowFloor() const { return GetFreeBytes() < GetFloorBytes(); }
+  bool NeedsTombstonePurge() const;
   // Whether space should be freed even at a high cost.
   bool IsShort() const { return available_bytes_ < 2 * reserve_bytes_ || IsShortOfInodes(); }
   bool IsShortOfInodes() const { return available_inodes_ < 2 * reserve_inodes_; }
@@ -35,6 +46,7 @@ class SpaceMonitor {
   // At most 0 while garbage collection and its checkpoints keep up, and at least 1 before a backlog.
   double GetCollectionLag() const;
   uint64_t used_bytes() const { return used_bytes_; }
+  // Without the maintenance reserve, and without what the accepted records will add to the index.
   uint64_t available_bytes() const { return available_bytes_; }
   // What the file system can still take, the reserve file included and whatever the configured capacity.
   uint64_t GetDiskAvailableBytes() const;
@@ -54,6 +66,11 @@ class SpaceMonitor {
   };
 
   uint64_t CountUnmeasuredBytes() const;
+  // `available_bytes` at this moment. Negative if the maintenance reserve is in use or the capacity is exceeded.
+  int64_t GetFreeBytes() const;
+  int64_t GetFloorBytes() const { return static_cast<int64_t>(reserve_bytes_ / 4); }
+  // Returns the free bytes at which the writes that start now must wait for the background work.
+  int64_t ComputePauseLevel() const;
   void MeasureWriteRate(TimePoint now);
   void MeasureSpace();
   void MeasureInodes(const DiskSpace& disk);
@@ -64,14 +81,16 @@ class SpaceMonitor {
   void GrowReserveFile(const DiskSpace& disk);
 
   StoreState& state_;
-  const std::function<uint64_t()> count_other_bytes_;
+  const std::function<Usage()> get_usage_;
+  Usage usage_;
   TimePoint next_poll_time_;
   uint64_t written_bytes_ = 0;       // Since the last measurement.
   uint64_t created_file_count_ = 0;  // Likewise.
   uint64_t measured_no_space_count_ = 0;
   TimePoint no_space_end_time_;  // Until then, the store is full because a write has failed.
   Generation measured_generation_ = 0;
-  uint64_t measured_segment_bytes_ = 0;
+  uint64_t measured_segment_bytes_ = 0;              // SegmentTable::written_bytes.
+  uint64_t measured_index_bytes_ = 0;                // StoreState::accepted_index_bytes.
   std::optional<uint64_t> used_bytes_at_disk_full_;  // Set while FaultSwitches::disk_full is.
   bool growing_reserve_file_ = false;
   uint64_t useful_spare_segment_bytes_ = 0;
@@ -84,7 +103,12 @@ class SpaceMonitor {
   uint64_t used_bytes_ = 0;
   uint64_t available_bytes_ = 0;
   uint64_t disk_available_bytes_ = 0;
+  int64_t free_bytes_ = 0;
+  int64_t pause_level_ = std::numeric_limits<int64_t>::min();  // With fewer free bytes the store is paused.
+  std::optional<TimePoint> idle_time_;    // Since when the store is paused without background work.
+  uint64_t round_start_index_bytes_ = 0;  // StoreState::accepted_index_bytes at the floor, or when a pause ended.
   uint64_t reserve_bytes_ = 0;
+  uint64_t maintenance_bytes_ = 0;
   uint64_t headroom_bytes_ = 0;
   TimePoint headroom_time_;
   uint64_t freeing_bytes_ = 0;

@@ -74,6 +74,7 @@ void StoreState::Execute(const JournalOperation& operation) {
     const Location location = operation.missing ? FindKeptLocation(group, operation, view) : operation.location;
     auto record = CachedRecord::Create(view, operation.missing, location);
     AddLiveBytes(*record);
+    accepted_index_bytes += record->GetIndexBytes();
     return record;
   };
   switch (operation.kind) {
@@ -283,8 +284,17 @@ void StoreState::RelocatePayload(GroupStorage& group, std::string_view key, LogI
   } else if (const CachedRecord* record = group.records.Find(key); record != nullptr && record->location == from) {
     RecordPointer relocated = CachedRecord::Create(record->Parse(), record->missing, to);
     AddLiveBytes(*relocated);
+    accepted_index_bytes += relocated->GetIndexBytes();
     SetRecord(group, std::move(relocated));
   }
+}
+
+uint64_t StoreState::CountPendingIndexBytes() const {
+  uint64_t bytes = totals.change_index_bytes + totals.frozen_index_bytes;
+  for (const auto& [id, group] : groups) {
+    for (const TailEntry& entry : group->tail) bytes += entry.record->GetIndexBytes();
+  }
+  return bytes;
 }
 
 void StoreState::TrimCache() {

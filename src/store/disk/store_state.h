@@ -87,6 +87,8 @@ class StoreState {
   void TrimCache();
   // The size of the collected segments whose space waits for a checkpoint.
   uint64_t CountFreeingBytes() const { return segments.collected_bytes() + removing_segment_bytes; }
+  // What the uncommitted changes and the entries of the tails will add to the index.
+  uint64_t CountPendingIndexBytes() const;
 
   StoreContext& context;
   RecordIndex index;
@@ -106,16 +108,23 @@ class StoreState {
   // Those written since the last checkpoint started, and whether more than their names needs a sync.
   std::map<SegmentId, bool> unsynced_survivor_segments;
   ScrubCursor scrub_cursor;
-  bool damage_suspected = false;   // Asks for a scrub pass.
-  bool has_kept_payloads = false;  // Asks for a pass of the PayloadRestorer.
+  bool damage_suspected = false;      // Asks for a scrub pass.
+  bool has_kept_payloads = false;     // Asks for a pass of the PayloadRestorer.
+  uint64_t accepted_index_bytes = 0;  // The sum of CachedRecord::GetIndexBytes over all new records and relocations.
 
   // Set by the Checkpointer.
   uint64_t removing_segment_bytes = 0;  // Of the collected segments that the running checkpoint will delete.
   Duration checkpoint_duration{};       // The longest of the recent ones.
+  // CacheTotals::shrinkage_bytes of the checkpoints that no merge of all runs has covered. The IndexCompactor lowers
+  // it.
+  uint64_t index_shrinkage_bytes = 0;
 
   // Set by the SpaceMonitor.
   uint64_t index_file_bytes = 0;
-  uint64_t max_change_bytes = 0;  // A checkpoint is due from this size on.
+  uint64_t max_change_bytes = 0;  // A checkpoint is due when it would add this much to the index or its garbage.
+
+  // Set by the IndexCompactor.
+  uint64_t max_purge_bytes = 0;  // What the tombstones that one checkpoint purges may take in the index.
 
   Sequence checkpoint_sequence = 0;       // Of the last checkpoint that started.
   uint64_t payload_bytes_to_replay = 0;   // Journaled since then.

@@ -1,0 +1,84 @@
+// How a group goes on while some of its stores have a write limit.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "node/data/scripted_cluster.h"
+
+namespace kaskade {
+namespace {
+
+class WriteLimitTest : public testing::Test {
+ protected:
+  void SetWriteLimit(NodeId node, WriteLimit limit) {
+    cluster_.GetStore(node).SetSpaceState(limit == WriteLimit::kNone ? SpaceState::kNormal : SpaceState::kExhausted);
+    cluster_.GetStore(node).SetWriteLimit(limit);
+  }
+
+  ReplyCode Put(const std::string& key) { return cluster_.Write(0, cluster_.MakePut(key, "value")).header.code; }
+  ReplyCode Delete(const std::string& key) { return cluster_.Write(0, cluster_.MakeDelete(key)).header.code; }
+
+  std::vector<std::string> ListKeys(NodeId node) {
+    std::vector<std::string> keys;
+    for (const ObjectRecord& record : cluster_.GetStore(node).ScanByKey(0, "", "", 100)) keys.push_back(record.key);
+    return keys;
+  }
+
+  ScriptedCluster cluster_;
+};
+
+TEST_F(WriteLimitTest, FollowerPassesPutsToReachDeletesAndGetsThemLater) {
+  ASSERT_EQ(Put("old"), ReplyCode::kOk);
+  cluster_.RunFor(1s);
+  SetWriteLimit(2, WriteLimit::kDeletes);
+  ASSERT_EQ(Put("new"), ReplyCode::kOk);
+  cluster_.RunFor(5s);
+  EXPECT_THAT(ListKeys(2), testing::ElementsAre("old"));
+  ASSERT_EQ(Delete("old"), ReplyCode::kOk);
+  cluster_.RunFor(5s);
+  EXPECT_THAT(ListKeys(2), testing::IsEmpty());
+  EXPECT_NE(cluster_.GetState(), GroupState::kClean);
+
+  SetWriteLimit(2, WriteLimit::kNone);
+  cluster_.RunFor(10s);
+  EXPECT_THAT(ListKeys(2), testing::ElementsAre("new"));
+  EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
+}
+
+TEST_F(WriteLimitTest, PausedFollowerStoresNothing) {
+  ASSERT_EQ(Put("old"), ReplyCode::kOk);
+  cluster_.RunFor(5s);
+  cluster_.GetStore(2).SetWriteLimit(WriteLimit::kPaused);
+  const Sequence sequence = cluster_.GetStore(2).GetImage().sequence;
+  ASSERT_EQ(Delete("old"), ReplyCode::kOk);
+  ASSERT_EQ(Put("new"), ReplyCode::kOk);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.GetStore(2).GetImage().sequence, sequence);
+
+  SetWriteLimit(2, WriteLimit::kNone);
+  cluster_.RunFor(5s);
+  EXPECT_THAT(ListKeys(2), testing::ElementsAre("new"));
+}
+
+TEST_F(WriteLimitTest, PutThatNoFollowerHasSpaceForDoesNotBlockDeletes) {
+  ASSERT_EQ(Put("old"), ReplyCode::kOk);
+  for (const NodeId node : {1, 2}) SetWriteLimit(node, WriteLimit::kUrgentPuts);
+  cluster_.SendRequest(0, cluster_.MakePut("new", "value"));
+  cluster_.RunFor(3s);
+  EXPECT_EQ(Put("refused"), ReplyCode::kNoSpace);
+  EXPECT_EQ(Delete("old"), ReplyCode::kOk);
+  EXPECT_EQ(cluster_.Read(0, "old"), "absent");
+  EXPECT_EQ(cluster_.Read(0, "new"), "value");
+}
+
+TEST_F(WriteLimitTest, PrimaryAdmitsOnlyWhatFreesSpace) {
+  ASSERT_EQ(Put("old"), ReplyCode::kOk);
+  SetWriteLimit(0, WriteLimit::kPaused);
+  EXPECT_EQ(Delete("old"), ReplyCode::kOverloaded);
+  SetWriteLimit(0, WriteLimit::kDeletes);
+  EXPECT_EQ(Delete("absent"), ReplyCode::kOverloaded);
+  EXPECT_EQ(Delete("old"), ReplyCode::kOk);
+}
+
+}  // namespace
+}  // namespace kaskade

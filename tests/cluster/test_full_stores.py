@@ -1,0 +1,108 @@
+"""Stores that clients fill: deletes always work, their space returns, and no store passes its limit."""
+
+import os
+import time
+
+import pytest
+
+from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
+from cluster.harness import TIMEOUT_S
+from cluster.known_issues import assert_promise
+from cluster.mounts import create_cluster_on_ext4, get_data_directory
+from cluster.status_codes import NO_SPACE, OK
+
+PAYLOAD = os.urandom(4096)
+
+
+def fill_cluster(client, key_size, data=PAYLOAD, prefix=b""):
+    """Returns the keys that were stored before the first refusal."""
+    results = run_requests(lambda key: client.put_object(key, data), make_keys(60_000, key_size, prefix))
+    assert_promise(set(results) - {OK} == {NO_SPACE}, count_codes(results))
+    return results.get(OK, [])
+
+
+def delete_objects(client, keys):
+    results = run_requests(client.delete_object, sorted(keys))
+    assert_promise(set(results) == {OK}, count_codes(results))
+
+
+def wait_for_promise(holds, description):
+    deadline = time.monotonic() + TIMEOUT_S / 2
+    while not holds():
+        assert_promise(time.monotonic() < deadline, description)
+        time.sleep(0.2)
+
+
+def count_stored_bytes(cluster, node):
+    """Stops `node`, and returns the size of its files without the reserve, which counts as free space."""
+    cluster.apply_fault("kill", f"node:{node}")
+    paths = get_data_directory(cluster, node).rglob("*")
+    return sum(path.stat().st_size for path in paths if path.is_file() and path.name != "reserve")
+
+
+def assert_no_node_was_full(cluster):
+    load_percents = [node["load_percent"] for node in cluster.get_nodes().values()]
+    assert_promise(load_percents == [100] * 3, load_percents)
+
+
+@pytest.mark.parametrize("key_size, payload_size", [(20, 4096), (200, 4096), (20, 128 * 1024)])
+def test_full_file_systems_can_be_emptied_and_filled_again(key_size, payload_size):
+    data = os.urandom(payload_size)
+    with create_cluster_on_ext4({node: 32 for node in range(3)}) as cluster:
+        cluster.start(nodes=3, groups=4)
+        with BulkClient(cluster) as client:
+            keys = fill_cluster(client, key_size, data)
+            delete_objects(client, keys)
+            cluster.apply_fault("stop", "all")
+            cluster.apply_fault("restart", "all")
+            for batch in range(10):
+                batch_keys = make_keys(len(keys) // 15, key_size, b"%d" % batch)
+                wait_for_promise(
+                    lambda: set(run_requests(lambda key: client.put_object(key, data), batch_keys)) == {OK},
+                    f"batch {batch} of the second fill is refused",
+                )
+
+
+def test_replica_that_fills_first_serves_again_after_deletes():
+    with create_cluster_on_ext4({2: 24}) as cluster:
+        cluster.start(nodes=3, groups=4)
+        with BulkClient(cluster) as client:
+            keys = make_keys(12_000, 200)
+            assert set(run_requests(lambda key: client.put_object(key, PAYLOAD), keys)) == {OK}
+            delete_objects(client, keys)
+            result = cluster.run("wait-clean", "--timeout-s", TIMEOUT_S - 10, check=False)
+            assert_promise(result.returncode == 0, result.stderr)
+            cluster.apply_fault("stop", "node:0")
+            wait_for_promise(lambda: client.put_object(b"later", PAYLOAD) == OK, "node 2 takes no put")
+
+
+def test_replica_stays_within_its_capacity(start_cluster):
+    capacity_bytes = 10_000_000
+    cluster = start_cluster(nodes=3, groups=4)
+    cluster.apply_fault("stop", "node:2")
+    cluster.start(capacity_bytes=capacity_bytes)
+    with BulkClient(cluster) as client:
+        results = run_requests(lambda key: client.put_object(key, PAYLOAD, os.urandom(1024)), make_keys(8000, 200))
+        assert set(results) == {OK}
+    stored_bytes = count_stored_bytes(cluster, 2)
+    assert_promise(stored_bytes < capacity_bytes * 1.25, stored_bytes)
+
+
+def test_tombstones_leave_space_for_objects(start_cluster):
+    cluster = start_cluster(nodes=3, groups=4, capacity_bytes=16_000_000)
+    with BulkClient(cluster) as client:
+        for batch in range(16):
+            keys = make_keys(600, 1024, b"%d" % batch)
+            wait_for_promise(
+                lambda: set(run_requests(lambda key: client.put_object(key, PAYLOAD), keys)) == {OK},
+                f"batch {batch} is refused by an empty cluster",
+            )
+            delete_objects(client, keys)
+
+
+def test_overwrites_of_a_large_object_fill_no_node(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=200_000_000)
+    data = os.urandom(6_000_000)
+    with BulkClient(cluster) as client:
+        assert [client.put_object(b"large", data) for _ in range(80)] == [OK] * 80
+    assert_no_node_was_full(cluster)
