@@ -23,6 +23,8 @@ constexpr auto kCounterFields = std::to_array<std::pair<std::string_view, uint64
      {"depositions", &NodeCounters::depositions}});
 // An inferred fault is dated this long before its first map change, and includes the changes up to this long after it.
 constexpr uint64_t kInferenceMarginNs = 1'000'000'000;
+// Takeovers reach the map before the down mark. Those within this time of it are part of the fault.
+constexpr uint64_t kMaxTakeoverLeadNs = 10'000'000'000;
 
 std::optional<NodeEvent::Kind> ClassifyChange(const NodeRecord& before, const NodeRecord& after) {
   if (before.up && !after.up) return NodeEvent::Kind::kDown;
@@ -137,6 +139,10 @@ void ClusterObserver::RecordChanges(const MapDelta& delta) {
   for (const auto& [group, row] : delta.rows) {
     if (row.term == map_.groups[group].term) continue;
     const bool primary_changed = row.primary != map_.groups[group].primary;
+    if (primary_changed && record_.faults_inferred) {
+      std::erase_if(primary_losses_, [&](const auto& loss) { return loss.first + kMaxTakeoverLeadNs < time_ns; });
+      primary_losses_.emplace_back(time_ns, map_.groups[group].primary.node);
+    }
     record_.term_events.push_back(
         {time_ns, group, row.term, primary_changed, primary_changed && prober_->ProbeNewPrimary(group)});
   }
@@ -149,8 +155,13 @@ void ClusterObserver::InferFault(const NodeEvent& event) {
   if (faults.empty() || faults.back().fault.action != action ||
       event.time_ns > faults.back().planned_ns + kInferenceMarginNs) {
     const uint64_t earliest_ns = faults.empty() ? 0 : faults.back().planned_ns;
+    const auto first_loss = std::ranges::find_if(primary_losses_, [&](const auto& loss) {
+      return action == FaultAction::kKill && loss.second == event.node &&
+             loss.first + kMaxTakeoverLeadNs >= event.time_ns;
+    });
+    const uint64_t first_change_ns = first_loss != primary_losses_.end() ? first_loss->first : event.time_ns;
     faults.push_back({.planned_ns = event.time_ns,
-                      .injected_ns = std::max(event.time_ns - kInferenceMarginNs, earliest_ns),
+                      .injected_ns = std::max(first_change_ns - kInferenceMarginNs, earliest_ns),
                       .fault = {.action = action, .target = {FaultTarget::Kind::kNode, event.node}}});
   }
   faults.back().nodes.push_back(event.node);

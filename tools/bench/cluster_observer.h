@@ -65,7 +65,8 @@ class ClusterObserver {
   ClusterRecord record_;
   std::optional<uint32_t> leader_;
   FaultState fault_state_;
-  std::vector<CounterReading> readings_;  // By node.
+  std::vector<std::pair<uint64_t, NodeId>> primary_losses_;  // The recent ones, with their times in nanoseconds.
+  std::vector<CounterReading> readings_;                     // By node.
   std::vector<NodeId> requested_nodes_;
   NodeId next_polled_node_ = 0;
 

@@ -1,0 +1,8 @@
+# `bench --faults map` missed the takeovers of a fault
+
+**Found by** continuous integration on an overloaded machine: `test_several_generators_report_a_fault_from_outside[map]` saw a paused node with 12 affected groups and no peering.
+
+**Cause.** An inferred fault was dated a second before its down mark. The monitors' logs show the node's four takeovers in the map 2.1 s before that mark, since a loaded cluster is slow to mark a node down. So the
+report left out the peerings, and the stall with them.
+
+**Fix.** The fault is dated from the first epoch of the preceding 10 s that took a primary from the node. The test is unchanged.
