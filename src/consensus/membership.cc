@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "map/rack_rule.h"
 
 namespace kaskade {
 
@@ -72,7 +73,8 @@ GroupHealth Membership::GetHealth() const {
   return health;
 }
 
-// Returns the best 3 candidates, with the current voters in their order. Returns the current voters if fewer than 2.
+// Returns the best 3 candidates that fit the rack limit, with the current voters in their order. Returns the current
+// voters if fewer than 2.
 VoterSet Membership::ChooseVoters() const {
   const GroupRow& row = replica_.row();
   const ClusterMap& map = replica_.context.map;
@@ -84,11 +86,12 @@ VoterSet Membership::ChooseVoters() const {
   const auto choose = [&](const auto& is_candidate) {
     for (const Progress& progress : members) {
       if (chosen.size() < kReplicaCount && !Contains(chosen, progress.member) && is_candidate(progress) &&
-          !IsSpareStandIn(progress.member)) {
+          FitsRackLimit(map, row, chosen, progress.member.node)) {
         chosen.push_back(progress.member);
       }
     }
   };
+  choose([&](const Progress& progress) { return ReplacesSlowTarget(progress); });
   choose(
       [&](const Progress& progress) { return is_live_voter(progress) && Contains(row.targets, progress.member.node); });
   const auto is_promotable = [&](const Progress& progress) {
@@ -117,23 +120,17 @@ VoterSet Membership::ChooseVoters() const {
   return voters;
 }
 
-// As a voter it could form a pair within one rack. So it only follows the log while the group has a pair without it.
-bool Membership::IsSpareStandIn(Member member) const {
+// While a target is down, writes need both others. A stand-in in the rack of a slow one then votes in its place.
+bool Membership::ReplacesSlowTarget(const Progress& progress) const {
   const GroupRow& row = replica_.row();
-  if (member.node != row.stand_in || KASKADE_PLANTED_BUG("promote_stand_in_beside_rack_mate")) return false;
   const ClusterMap& map = replica_.context.map;
-  const NodeRecord& primary = map.GetNode(replica_.context.self.node);
-  const auto is_rack_mate = [&](Member voter) {
-    return voter != member && map.IsLive(voter) && map.GetNode(voter.node).rack == map.GetNode(member.node).rack;
+  if (progress.member.node != row.stand_in || map.GetNode(row.stand_in).slow) return false;
+  const auto is_slow_in_rack = [&](NodeId target) {
+    return map.GetNode(target).up && map.GetNode(target).slow && SharesRack(map, target, row.stand_in);
   };
-  const auto completes_pair = [&](const Progress& progress) {
-    const NodeRecord& record = map.GetNode(progress.member.node);
-    // A voter that has just returned must have caught up before the stand-in leaves.
-    return progress.member != member && replicator_.IsLiveVoter(progress) && !record.slow &&
-           record.rack != primary.rack && (!Contains(row.voters, member) || replicator_.IsFollowing(progress));
-  };
-  return !primary.slow && std::ranges::any_of(row.voters, is_rack_mate) &&
-         std::ranges::any_of(replicator_.members(), completes_pair);
+  return (replicator_.IsLiveVoter(progress) || IsPromotable(progress)) &&
+         std::ranges::any_of(row.targets, is_slow_in_rack) &&
+         std::ranges::any_of(row.targets, [&](NodeId target) { return !map.GetNode(target).up; });
 }
 
 // The barrier makes the learner's commit index durable, so no member's purge horizon is ever past a voter's.

@@ -32,7 +32,7 @@ class Membership {
   };
 
   VoterSet ChooseVoters() const;
-  bool IsSpareStandIn(Member member) const;
+  bool ReplacesSlowTarget(const Progress& progress) const;
   bool IsPromotable(const Progress& progress) const;
   bool WouldWeakenVoters(const VoterSet& voters) const;
   void StartChange(const VoterSet& voters);

@@ -144,7 +144,7 @@ class Balancer {
       const size_t rack = indexes.try_emplace(nodes_[node].rack, indexes.size()).first->second;
       rack_of_node_.push_back(rack);
       nodes_by_rack_.resize(indexes.size());
-      if (!nodes_[node].rack.empty()) nodes_by_rack_[rack].push_back(node);
+      if (!nodes_[node].rack.empty() && !nodes_[node].is_leaving) nodes_by_rack_[rack].push_back(node);
     }
     for (; max_per_rack_ < kReplicaCount; ++max_per_rack_) {
       size_t capacity = 0;

@@ -11,9 +11,10 @@
 namespace kaskade {
 
 struct PlacementNode {
-  std::string rack;          // Empty if the node is no part of the cluster's intended shape.
+  std::string rack;          // Empty if the ID is unused.
   double weight = 0;         // With 0, its replicas move to other nodes where the rack rule allows that.
   bool may_receive = false;  // Replicas may move to it.
+  bool is_leaving = false;   // It is no part of the cluster's intended shape, but its replicas count for its rack.
 };
 
 struct PlacementGroup {

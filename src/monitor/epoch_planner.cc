@@ -198,7 +198,11 @@ void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
   RatifyBallots(builder, reports_, options_);
   HandOffPrimaries(builder, reports_, options_);
   const bool may_move_data = !node_policy_.IsStarting() && !builder.GetSettings().maintenance;
-  if (may_move_data) RetargetLoneVoters(builder);
+  // While most nodes are starting, the other voter probably is too.
+  RetargetLoneVoters(builder, [&](NodeId voter) {
+    return may_move_data ||
+           (!builder.GetSettings().maintenance && reports_.GetTimeSinceChange(voter) >= options_.eviction_delay);
+  });
   UpdateStandIns(builder, options_, may_move_data);
   PlanTargetChanges(builder);
   KeepFormerLearners(builder);

@@ -6,6 +6,7 @@
 
 #include "base/instrumentation.h"
 #include "map/ballot.h"
+#include "map/rack_rule.h"
 #include "monitor/mass_failure.h"
 #include "monitor/target_policy.h"
 
@@ -21,9 +22,17 @@ bool IsStandInUseful(const EpochBuilder& builder, const GroupRow& row, bool has_
 }
 
 bool SharesRackWithOtherTarget(const EpochBuilder& builder, const GroupRow& row, NodeId node, NodeId replaced) {
-  return std::ranges::any_of(row.targets, [&](NodeId target) {
-    return target != replaced && builder.GetNode(target).rack == builder.GetNode(node).rack;
-  });
+  return std::ranges::any_of(row.targets,
+                             [&](NodeId target) { return target != replaced && SharesRack(builder, target, node); });
+}
+
+// Whether the stand-in of `row` cannot vote beside the targets other than `evicted`, while a node of another rack
+// could.
+bool IsStandInMisplaced(const EpochBuilder& builder, const GroupRow& row, NodeId evicted,
+                        const std::set<std::string_view>& receiving_racks) {
+  return !builder.IsVoter(row, row.stand_in) && GetRackLimit(builder, row) == 1 &&
+         SharesRackWithOtherTarget(builder, row, row.stand_in, evicted) &&
+         HasRackForSubstitute(builder, row, evicted, receiving_racks);
 }
 
 }  // namespace
@@ -32,6 +41,7 @@ void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool m
   const std::vector<NodeRecord>& nodes = builder.GetNodes();
   std::vector<std::pair<GroupId, NodeId>> vacancies;  // With the evicted target.
   std::vector<uint32_t> stand_in_counts(nodes.size());
+  const std::set<std::string_view> receiving_racks = ListReceivingRacks(builder);
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     const auto evicted =
@@ -39,7 +49,8 @@ void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool m
     const bool has_evicted_target = evicted != row.targets.end();
     if (row.stand_in == kNoNode) {
       if (has_evicted_target && builder.CountLiveVoters(row) < kReplicaCount) vacancies.emplace_back(group, *evicted);
-    } else if (IsStandInUseful(builder, row, has_evicted_target)) {
+    } else if (IsStandInUseful(builder, row, has_evicted_target) &&
+               !(has_evicted_target && IsStandInMisplaced(builder, row, *evicted, receiving_racks))) {
       ++stand_in_counts[row.stand_in];
     } else {
       builder.EditRow(group).stand_in = kNoNode;
@@ -53,7 +64,7 @@ void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool m
     const NodeId node = ChooseSubstitute(builder, group, evicted, stand_in_counts);
     if (node == kNoNode) continue;
     if (SharesRackWithOtherTarget(builder, builder.GetRow(group), node, evicted)) {
-      // A primary of release 0244dab would promote it at once, and the only 2 copies of a write could be in one rack.
+      // It votes only in place of that target. A primary of release 0244dab would ask to promote it at once.
       if (!AllowsBallots(builder.GetRow(group).term)) continue;
       KASKADE_COVER("monitor: stand-in assigned in the rack of a voter");
     }

@@ -75,19 +75,77 @@ TEST_F(StandInPolicyTest, SpreadsTheGroupsOverTheOtherTwoOfThreeRacks) {
   for (const auto& [node, count] : CountStandIns()) EXPECT_LE(count, 17) << "node " << node;  // 240 on 16 nodes.
 }
 
-TEST_F(StandInPolicyTest, LoneVoterWithAStandInKeepsItsTargets) {
-  StartCluster(3);
-  KillRack(0);
-  cluster_->RunFor(kAssignmentTime);
-  const GroupRow before = GetMap().groups[0];
-  VoterSet voters;
-  std::ranges::copy_if(before.voters, std::back_inserter(voters), [&](Member voter) { return GetMap().IsLive(voter); });
-  cluster_->SendToMonitors(MakeNodePeer(before.primary.node), RowChangeBatch{{{0, before.version, voters}}});
-  cluster_->RunFor(1s);
-  ASSERT_EQ(GetMap().groups[0].voters, voters);
-  cluster_->KillNode(voters[1].node);
+// Rack 0 of 3 is down, and group 0 has 2 voters and a stand-in in the rack of one of them.
+class LoneVoterTest : public StandInPolicyTest {
+ protected:
+  LoneVoterTest() {
+    StartCluster(3);
+    KillRack(0);
+    cluster_->RunFor(kAssignmentTime);
+    for (const Member voter : GetRow().voters) {
+      if (!GetMap().IsLive(voter)) continue;
+      (voter.node % 3 == GetRow().stand_in % 3 ? same_rack_voter_ : other_rack_voter_) = voter;
+    }
+    RequestVoters({same_rack_voter_, other_rack_voter_});
+    EXPECT_EQ(GetRow().voters.size(), 2);
+    targets_ = GetRow().targets;
+  }
+
+  const GroupRow& GetRow() const { return GetMap().groups[0]; }
+
+  void RequestVoters(const VoterSet& voters) {
+    cluster_->SendToMonitors(MakeNodePeer(GetRow().primary.node), RowChangeBatch{{{0, GetRow().version, voters}}});
+    cluster_->RunFor(1s);
+  }
+
+  // Returns the racks of the targets that are up.
+  std::multiset<uint32_t> ListLiveTargetRacks() const {
+    std::multiset<uint32_t> racks;
+    for (const NodeId target : GetRow().targets) {
+      if (GetMap().GetNode(target).up) racks.insert(target % 3);
+    }
+    return racks;
+  }
+
+  Member same_rack_voter_;
+  Member other_rack_voter_;
+  TargetSet targets_;
+};
+
+TEST_F(LoneVoterTest, KeepsItsTargetsIfTheStandInIsInAnotherRack) {
+  cluster_->KillNode(same_rack_voter_.node);
   cluster_->RunFor(5s);
-  EXPECT_EQ(GetMap().groups[0].targets, before.targets);
+  EXPECT_EQ(GetRow().targets, targets_);
+}
+
+TEST_F(LoneVoterTest, GetsATargetInAnotherRackIfTheStandInIsInItsOwn) {
+  cluster_->KillNode(other_rack_voter_.node);
+  cluster_->RunFor(5s);
+  EXPECT_EQ(ListLiveTargetRacks(), (std::multiset<uint32_t>{1, 2}));
+}
+
+TEST_F(LoneVoterTest, GetsNoTargetInItsOwnRack) {
+  KillRack(other_rack_voter_.node % 3);
+  cluster_->RunFor(kAssignmentTime);
+  EXPECT_EQ(GetRow().targets, targets_);
+}
+
+TEST_F(LoneVoterTest, GetsATargetWhileMostNodesAreDown) {
+  // Only the lone voter, the stand-in and one node of the other rack remain.
+  const NodeId spare_node = (other_rack_voter_.node + 3) % kNodeCount;
+  const std::set<NodeId> remaining_nodes = {same_rack_voter_.node, GetRow().stand_in, spare_node};
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    if (!remaining_nodes.contains(node) && node != other_rack_voter_.node) cluster_->KillNode(node);
+  }
+  cluster_->RunFor(10s);
+  cluster_->KillNode(other_rack_voter_.node);
+  cluster_->RunFor(kAssignmentTime);
+  EXPECT_TRUE(Contains(GetRow().targets, spare_node));
+}
+
+TEST_F(LoneVoterTest, MonitorRefusesTwoVotersInOneRack) {
+  RequestVoters({same_rack_voter_, other_rack_voter_, GetMap().GetMember(GetRow().stand_in)});
+  EXPECT_EQ(GetRow().voters.size(), 2);
 }
 
 TEST_F(StandInPolicyTest, AssignsNoneWhileTwoRacksAreDown) {

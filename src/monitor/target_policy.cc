@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
+#include "map/rack_rule.h"
 #include "monitor/mass_failure.h"
 
 namespace kaskade {
@@ -17,7 +18,8 @@ std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const Moni
   for (NodeId node = 0; node < records.size(); ++node) {
     const NodeRecord& record = records[node];
     const NodeLedger& ledger = builder.GetLedger(node);
-    if (record.in || ledger.out_while_down) nodes[node].rack = record.rack;
+    nodes[node].rack = record.rack;
+    nodes[node].is_leaving = !record.in && !ledger.out_while_down;
     if (!record.in || (record.full && empties_full_nodes)) continue;
     nodes[node].weight = static_cast<double>(record.weight) * ledger.load_percent;
     nodes[node].may_receive = record.up && !record.full && !record.slow;
@@ -25,18 +27,25 @@ std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const Moni
   return nodes;
 }
 
-// Its primary promotes such a stand-in only once a voter has failed.
-bool HasSpareStandIn(const EpochBuilder& builder, const GroupRow& row) {
-  if (row.stand_in == kNoNode || builder.IsVoter(row, row.stand_in)) return false;
-  const NodeRecord& record = builder.GetNode(row.stand_in);
-  return record.up &&
-         std::ranges::any_of(row.voters, [&](Member voter) { return builder.GetNode(voter.node).rack == record.rack; });
+bool CanTakeGroups(const NodeRecord& record) { return record.up && record.in && !record.full; }
+
+// Whether the primary of `row` is its only live voter, and has no learner that it could promote. A stand-in counts only
+// in the rack of the other voter, where it has followed the log for this case.
+bool HasLoneVoter(const EpochBuilder& builder, const GroupRow& row) {
+  if (row.voters.size() != 2 || builder.CountLiveVoters(row) != 1) return false;
+  const auto is_learner = [&](NodeId node) {
+    return node != row.primary.node && builder.GetNode(node).up && FitsRackLimit(builder, row, {row.primary}, node);
+  };
+  const auto is_in_rack_of_stand_in = [&](Member voter) { return SharesRack(builder, voter.node, row.stand_in); };
+  return std::ranges::none_of(row.targets, is_learner) &&
+         !(is_learner(row.stand_in) && std::ranges::any_of(row.voters, is_in_rack_of_stand_in));
 }
 
-bool HasLoneVoter(const EpochBuilder& builder, const GroupRow& row) {
-  return row.voters.size() == 2 && builder.CountLiveVoters(row) == 1 &&
-         std::ranges::none_of(row.targets,
-                              [&](NodeId target) { return target != row.primary.node && builder.GetNode(target).up; });
+// Returns how many of the primary and the targets of `row`, apart from `replaced`, are in `rack`.
+ptrdiff_t CountRackConflicts(const EpochBuilder& builder, const GroupRow& row, NodeId replaced, std::string_view rack) {
+  const auto is_conflict = [&](NodeId node) { return node != replaced && builder.GetNode(node).rack == rack; };
+  const ptrdiff_t count = std::ranges::count_if(row.targets, is_conflict);
+  return count == 0 && is_conflict(row.primary.node) ? 1 : count;
 }
 
 }  // namespace
@@ -74,10 +83,6 @@ bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options) {
 NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId replaced, std::span<const uint32_t> loads) {
   const std::vector<NodeRecord>& nodes = builder.GetNodes();
   const GroupRow& row = builder.GetRow(group);
-  const auto count_rack_conflicts = [&](NodeId node) {
-    return std::ranges::count_if(
-        row.targets, [&](NodeId target) { return target != replaced && nodes[target].rack == nodes[node].rack; });
-  };
   NodeId best = kNoNode;
   std::tuple<ptrdiff_t, bool, uint32_t> best_cost{kReplicaCount, false, 0};
   for (size_t step = 0; step < nodes.size(); ++step) {
@@ -85,29 +90,49 @@ NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId repla
     const NodeRecord& record = nodes[node];
     decltype(best_cost) cost{0, record.slow, loads.empty() ? 0 : loads[node]};
     // The racks are compared last, since that costs the most.
-    if (cost >= best_cost || !record.up || !record.in || record.full || node == row.primary.node ||
-        Contains(row.targets, node)) {
+    if (cost >= best_cost || !CanTakeGroups(record) || node == row.primary.node || Contains(row.targets, node))
       continue;
-    }
-    std::get<0>(cost) = count_rack_conflicts(node);
+    std::get<0>(cost) = CountRackConflicts(builder, row, replaced, record.rack);
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(node, cost);
   }
   return best;
 }
 
-void RetargetLoneVoters(EpochBuilder& builder) {
+std::set<std::string_view> ListReceivingRacks(const EpochBuilder& builder) {
+  std::set<std::string_view> racks;
+  for (const NodeRecord& record : builder.GetNodes()) {
+    if (CanTakeGroups(record)) racks.insert(record.rack);
+  }
+  return racks;
+}
+
+bool HasRackForSubstitute(const EpochBuilder& builder, const GroupRow& row, NodeId replaced,
+                          const std::set<std::string_view>& receiving_racks) {
+  const ptrdiff_t limit = GetRackLimit(builder, row);
+  return std::ranges::any_of(
+      receiving_racks, [&](std::string_view rack) { return CountRackConflicts(builder, row, replaced, rack) < limit; });
+}
+
+void RetargetLoneVoters(EpochBuilder& builder, const std::function<bool(NodeId)>& may_replace_voter) {
+  const std::set<std::string_view> receiving_racks = ListReceivingRacks(builder);
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
-    if (!HasLoneVoter(builder, row) || HasSpareStandIn(builder, row)) continue;
+    if (!HasLoneVoter(builder, row) || !may_replace_voter(row.voters[row.voters[0] == row.primary ? 1 : 0].node))
+      continue;
     // Replace the target that left the voters first, since it has the least data.
-    const auto replaced = std::ranges::min_element(row.targets, {}, [&](NodeId target) {
-      return std::tuple(target == row.primary.node, builder.IsVoter(row, target));
-    });
-    const size_t slot = replaced - row.targets.begin();
-    const NodeId best = ChooseSubstitute(builder, group, *replaced);
-    if (best == kNoNode) continue;
-    KASKADE_COVER("monitor: lone voter retargeted");
-    builder.EditRow(group).targets[slot] = best;
+    TargetSet candidates = row.targets;
+    std::ranges::stable_partition(candidates, [&](NodeId target) { return !builder.IsVoter(row, target); });
+    for (const NodeId replaced : candidates) {
+      if (builder.GetNode(replaced).up || !HasRackForSubstitute(builder, row, replaced, receiving_racks)) continue;
+      const NodeId best = ChooseSubstitute(builder, group, replaced);
+      if (best == kNoNode ||
+          CountRackConflicts(builder, row, replaced, builder.GetNode(best).rack) >= GetRackLimit(builder, row)) {
+        continue;
+      }
+      KASKADE_COVER("monitor: lone voter retargeted");
+      *std::ranges::find(builder.EditRow(group).targets, replaced) = best;
+      break;
+    }
   }
 }
 

@@ -2,7 +2,10 @@
 
 // Chooses the targets of groups.
 
+#include <functional>
+#include <set>
 #include <span>
+#include <string_view>
 
 #include "map/placement.h"
 #include "monitor/epoch_builder.h"
@@ -21,7 +24,14 @@ bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options);
 NodeId ChooseSubstitute(const EpochBuilder& builder, GroupId group, NodeId replaced,
                         std::span<const uint32_t> loads = {});
 
-// Gives a live target to each group that can peer but has no second live member, and so cannot serve.
-void RetargetLoneVoters(EpochBuilder& builder);
+// Returns the racks in which ChooseSubstitute may find a node.
+std::set<std::string_view> ListReceivingRacks(const EpochBuilder& builder);
+// Whether a node in one of `receiving_racks` could take the place of `replaced` within the rack limit of `row`.
+bool HasRackForSubstitute(const EpochBuilder& builder, const GroupRow& row, NodeId replaced,
+                          const std::set<std::string_view>& receiving_racks);
+
+// Gives a live target, within the rack limit, to each group that can peer but has no second live member, and so cannot
+// serve. `may_replace_voter` gets the node of its other voter.
+void RetargetLoneVoters(EpochBuilder& builder, const std::function<bool(NodeId)>& may_replace_voter);
 
 }  // namespace kaskade

@@ -5,6 +5,7 @@
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "map/quorum.h"
+#include "map/rack_rule.h"
 #include "monitor/held_groups.h"
 
 namespace kaskade {
@@ -15,8 +16,15 @@ bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const Vot
   return voters.size() >= 2 && Contains(voters, row.primary) && std::ranges::all_of(voters, [&](Member voter) {
            const bool may_be_added =
                builder.IsLive(voter) && (Contains(row.targets, voter.node) || voter.node == row.stand_in);
-           return std::ranges::count(voters, voter) == 1 && (Contains(row.voters, voter) || may_be_added);
+           return std::ranges::count(voters, voter) == 1 && (Contains(row.voters, voter) || may_be_added) &&
+                  FitsRackLimit(builder, row, voters, voter.node);
          });
+}
+
+// Whether all nodes of other racks are drained or given up. The targets may still name those.
+bool IsOnlyRack(const EpochBuilder& builder, const std::string& rack) {
+  return std::ranges::all_of(builder.GetNodes(),
+                             [&](const NodeRecord& record) { return !record.in || record.rack == rack; });
 }
 
 // Keeps one past member for each node, so that the list is bounded however often a node is wiped.
@@ -100,10 +108,16 @@ Status RestartLineage(EpochBuilder& builder, GroupId group, const std::vector<No
   VoterSet voters;
   for (const NodeId node : candidates) {
     const Member member = builder.GetMember(node);
-    if (voters.size() < 2 && builder.IsLive(member) && !Contains(voters, member)) voters.push_back(member);
+    if (voters.size() == kQuorumSize || !builder.IsLive(member) || Contains(voters, member)) continue;
+    if (FitsRackLimit(builder, old_row, voters, node) || IsOnlyRack(builder, builder.GetNode(node).rack)) {
+      voters.push_back(member);
+    }
   }
-  if (voters.size() < 2) {
-    return MakeError(StatusCode::kConditionFailed, "group {} needs 2 nodes that are up; add or start one", group);
+  if (!IsQuorum(voters.size())) {
+    return MakeError(StatusCode::kConditionFailed,
+                     "group {} needs 2 nodes that are up, in different racks unless only one rack is left; add or "
+                     "start one",
+                     group);
   }
   GroupRow& row = builder.EditRow(group);
   std::erase_if(row.past_members, [&](Member past) { return !builder.IsCurrent(past); });

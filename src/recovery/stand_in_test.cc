@@ -86,10 +86,12 @@ TEST_F(SpareStandInTest, VotesOnlyWhileAVoterIsDown) {
   EXPECT_LT(MeasurePut(0), 60ms);
 }
 
-TEST_F(SpareStandInTest, VotesBesideItsRackMateIfThePrimaryDies) {
+TEST_F(SpareStandInTest, NeverVotesBesideItsRackMate) {
   cluster_.Crash(0);
   cluster_.Appoint(1);
-  EXPECT_LT(MeasurePut(1), 80ms);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.row().voters, (VoterSet{{0, 1}, {1, 1}}));
+  EXPECT_NE(cluster_.Write(1, cluster_.MakePut("key", "value")).header.code, ReplyCode::kOk);
 }
 
 TEST_F(SpareStandInTest, VotesWhileAVoterIsSlow) {

@@ -57,6 +57,8 @@ struct Cluster {
   std::set<GroupId> lost_groups;
   // Those of them that an operator released while all disks were intact. Their histories must stay linearizable.
   std::set<GroupId> intact_released_groups;
+  // Groups to which a fault has given two targets in one rack.
+  std::set<GroupId> misplaced_groups;
 };
 
 // Whether `group`, which may be null, has the log entry at `position` in its tail or has applied it.

@@ -98,6 +98,32 @@ void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) 
     CheckEntryCopies(change.group, logs_[change.group].GetLastPosition());
     if (change.row.lineage != 0 && !IsLost(change.group)) throw Failure("G{} restarts its history", change.group);
   }
+  CheckRacks(delta);
+}
+
+void Invariants::CheckRacks(const MapDelta& delta) {
+  const MonitorState& state = cluster_.etcd.GetState();
+  std::set<std::string> planned_racks;
+  std::set<std::string> remaining_racks;
+  for (NodeId node = 0; node < state.map.nodes.size(); ++node) {
+    const NodeRecord& record = state.map.nodes[node];
+    if (record.in || state.GetLedger(node).out_while_down) planned_racks.insert(record.rack);
+    if (record.in) remaining_racks.insert(record.rack);
+  }
+  has_lacked_racks_ |=
+      !state.map.groups.empty() && (planned_racks.size() < kReplicaCount || remaining_racks.size() < 2);
+  // `rebuild-map` must take the voters from the logs that it finds, whatever their racks.
+  if (has_lacked_racks_ || cluster_.etcd.WasRestored()) return;
+  for (const auto& [group, row] : delta.rows) {
+    if (cluster_.misplaced_groups.contains(group)) continue;
+    std::set<std::string> voter_racks;
+    std::set<std::string> target_racks;
+    for (const Member voter : row.voters) voter_racks.insert(state.map.GetNode(voter.node).rack);
+    for (const NodeId target : row.targets) target_racks.insert(state.map.GetNode(target).rack);
+    if (voter_racks.size() < row.voters.size() || target_racks.size() < row.targets.size()) {
+      throw Failure("shared rack: G{} has two voters or targets in one rack in {}", group, Describe(row));
+    }
+  }
 }
 
 void Invariants::CheckEntryCopies(GroupId group, LogPosition position) const {

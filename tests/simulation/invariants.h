@@ -39,6 +39,8 @@ class Invariants final : public StoreObserver {
   void HandleMessage(PeerId sender, PeerId receiver, const Message& message);
   void HandleWriteReply(const NodeProcess& primary, PeerId client, const WriteReply& reply);
   void HandleEpoch(const ClusterMap& previous, const MapDelta& delta);
+  // Checks that no rack holds two voters or two targets of a row in `delta`, while the cluster has had 3 racks.
+  void CheckRacks(const MapDelta& delta);
   void CheckEntryCopies(GroupId group, LogPosition position) const;
   void CheckPayloadCopies(GroupId group, const ObjectRecord& record) const;
   // Checks the payload of a put, and otherwise the entry. A destroyed disk counts only if `primary` has just received a
@@ -55,6 +57,7 @@ class Invariants final : public StoreObserver {
   std::map<RequestId, WriteRequest> requests_;
   std::map<std::pair<PeerId, uint64_t>, RequestId> requests_by_tag_;
   std::vector<Claim> claims_;
+  bool has_lacked_racks_ = false;
 };
 
 }  // namespace kaskade::simulation

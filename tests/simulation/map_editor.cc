@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/rack_rule.h"
 #include "monitor/admin_changes.h"
 #include "monitor/held_groups.h"
 #include "monitor/voter_changes.h"
@@ -40,6 +41,7 @@ void MapEditor::ReplaceTarget(GroupId group) {
   const NodeId node = random.DrawIndex(cluster_.nodes.size());
   TargetSet& targets = builder.EditRow(group).targets;
   if (!Contains(targets, node) && builder.GetNode(node).in) random.DrawElement(targets) = node;
+  if (GetRackLimit(builder, builder.GetRow(group)) > 1) cluster_.misplaced_groups.insert(group);
   KeepFormerLearners(builder);
   Commit(builder);
 }
