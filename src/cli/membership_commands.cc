@@ -1,7 +1,9 @@
 #include <memory>
+#include <thread>
 
 #include "base/status.h"
 #include "cli/admin_command.h"
+#include "consensus/options.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {
@@ -35,11 +37,19 @@ constexpr auto kNodeCommands = std::to_array<NodeCommand>({
 Status RunNodeCommand(const AdminSession& session, const NodeCommand& command, const Selectors& selectors) {
   const Result<std::vector<NodeId>> nodes = session.SelectNodes(selectors);
   KASKADE_RETURN_IF_ERROR(nodes.status());
-  if (command.needs_fresh_reports) {
-    KASKADE_RETURN_IF_ERROR(
-        session.client.WaitForHealth([](const ClusterHealth&) { return true; }, session.timeout).status());
+  const auto call_monitor = [&]() -> Result<json> {
+    if (command.needs_fresh_reports) {
+      KASKADE_RETURN_IF_ERROR(
+          session.client.WaitForHealth([](const ClusterHealth&) { return true; }, session.timeout).status());
+    }
+    return session.CallMonitor({{"command", command.request_command}, {command.request_field, *nodes}});
+  };
+  Result<json> result = call_monitor();
+  if (result.ok() && command.needs_fresh_reports) {
+    // A voter counts as complete for this time after its disk has hung, so the first answer may miss recent writes.
+    std::this_thread::sleep_for(GroupOptions().request_hold_time);
+    result = call_monitor();
   }
-  Result<json> result = session.CallMonitor({{"command", command.request_command}, {command.request_field, *nodes}});
   KASKADE_RETURN_IF_ERROR(result.status());
   (*result)["nodes"] = *nodes;
   session.PrintResult(*result,

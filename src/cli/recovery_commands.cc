@@ -38,7 +38,7 @@ json DescribeLoss(const LossAssessment& assessment) {
   json result = {{"nodes", json::array()}, {"groups", json::array()}};
   for (const Member member : assessment.lost_members) result["nodes"].push_back(member.node);
   for (const LostGroup& lost : assessment.groups) {
-    json& group = result["groups"].emplace_back(json{{"group", lost.group}, {"survivor", nullptr}});
+    json& group = result["groups"].emplace_back(json{{"group", lost.group}, {"restarts", true}, {"survivor", nullptr}});
     if (lost.survivors.empty()) continue;
     const GroupInspection& best = lost.survivors[0];
     group["survivor"] = {{"node", best.member.node},           {"was_voter", lost.has_surviving_voter},
@@ -47,7 +47,17 @@ json DescribeLoss(const LossAssessment& assessment) {
                          {"missing_keys", best.missing_keys},  {"is_damaged", lost.is_damaged}};
     group["has_newer_damaged_copy"] = lost.has_newer_damaged_copy;
   }
+  for (const auto& [group, voter] : assessment.incomplete_groups) {
+    const json survivor = {
+        {"node", voter.member.node}, {"missing_count", voter.missing_count}, {"missing_keys", voter.missing_keys}};
+    result["groups"].push_back({{"group", group}, {"restarts", false}, {"survivor", survivor}});
+  }
   return result;
+}
+
+std::string FormatMissingObjects(const GroupInspection& copy) {
+  return fmt::format("lacks the data of {} objects{}", copy.missing_count,
+                     copy.missing_keys.empty() ? "" : ", such as " + EscapeText(copy.missing_keys[0]));
 }
 
 std::string FormatGroupLoss(const LostGroup& lost) {
@@ -64,8 +74,7 @@ std::string FormatGroupLoss(const LostGroup& lost) {
         "without their metadata and with term 0 in their version";
   }
   if (lost.has_newer_damaged_copy) text += "; the later writes on a damaged copy will be erased";
-  if (best.missing_count > 0) text += fmt::format("; it lacks the data of {} objects", best.missing_count);
-  if (!best.missing_keys.empty()) text += fmt::format(", such as {}", EscapeText(best.missing_keys[0]));
+  if (best.missing_count > 0) text += "; it " + FormatMissingObjects(best);
   return text;
 }
 
@@ -80,7 +89,16 @@ std::string FormatLoss(const LossAssessment& assessment) {
   for (const LostGroup& lost : assessment.groups | std::views::take(kMaxListedGroups)) {
     text += fmt::format("\n  group {}: {}", lost.group, FormatGroupLoss(lost));
   }
-  if (assessment.groups.size() > kMaxListedGroups) text += "\n  ... (--dry-run --json lists all)";
+  if (!assessment.incomplete_groups.empty()) {
+    text += fmt::format("\n{} other groups MAY LOSE OBJECTS, since no surviving voter holds all their data.",
+                        assessment.incomplete_groups.size());
+  }
+  for (const auto& [group, voter] : assessment.incomplete_groups | std::views::take(kMaxListedGroups)) {
+    text += fmt::format("\n  group {}: node {} {}", group, voter.member.node, FormatMissingObjects(voter));
+  }
+  if (std::max(assessment.groups.size(), assessment.incomplete_groups.size()) > kMaxListedGroups) {
+    text += "\n  ... (--dry-run --json lists all)";
+  }
   return text;
 }
 
@@ -96,7 +114,9 @@ Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, co
   }
   const Result<LossAssessment> current = AssessLoss(session.client, map, lost_nodes, session.timeout);
   KASKADE_RETURN_IF_ERROR(current.status());
-  if (MakeDeclareLostRequest(*current) == MakeDeclareLostRequest(assessment)) return {};
+  const bool were_all_shown = std::ranges::includes(assessment.incomplete_groups, current->incomplete_groups, {},
+                                                    &IncompleteGroup::group, &IncompleteGroup::group);
+  if (were_all_shown && MakeDeclareLostRequest(*current) == MakeDeclareLostRequest(assessment)) return {};
   return MakeError(StatusCode::kConditionFailed, "the surviving copies have changed since they were shown; try again");
 }
 

@@ -92,6 +92,10 @@ std::string FormatGroups(const json& status, const ClusterHealth& health) {
   if (const std::vector<GroupId> groups = status.at("first_unavailable_groups"); !groups.empty()) {
     text += fmt::format("\n  try `kaskade explain GROUP` on {}", fmt::join(groups, ", "));
   }
+  if (const size_t count = status.value("incomplete_group_count", size_t{0}); count > 0) {
+    text += fmt::format("\n  {} have no live voter that holds all their objects; try `kaskade explain GROUP` on {}",
+                        count, fmt::join(status.at("first_incomplete_groups").get<std::vector<GroupId>>(), ", "));
+  }
   std::vector<NodeId> awaited_nodes;
   size_t waiting_count = 0;
   for (const json& awaited : status.value("awaited_nodes", json::array())) {
@@ -154,6 +158,7 @@ Status ShowStatus(const AdminSession& session) {
   const char* summary = health.IsServing() ? "serving, but not clean" : "NOT SERVING ALL GROUPS";
   if (health.IsClean()) summary = "clean";
   if (health.IsServing() && status->value("full_group_count", 0) > 0) summary = "FULL, REFUSING PUTS";
+  if (health.IsServing() && status->value("incomplete_group_count", 0) > 0) summary = "OBJECTS MAY BE UNREADABLE";
   if (!health.is_map_store_ok) summary = "THE MAP CANNOT CHANGE, and this report may be outdated";
   session.PrintResult(
       *status, fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"

@@ -7,6 +7,7 @@
 
 #include "base/instrumentation.h"
 #include "base/prefetch.h"
+#include "consensus/copy_release.h"
 #include "objects/read.h"
 
 namespace kaskade {
@@ -117,7 +118,10 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                         [&](BlobExpiry& expiry) {
                           if (primary_) primary_->writer.HandleBlobExpiry(expiry);
                         },
-                        [](auto& /*row_notice*/) {}},
+                        [&](ReleaseRequest& request) {
+                          if (primary_) AnswerCopyRelease(*primary_, request);
+                        },
+                        [](auto& /*row_notice_or_release_reply*/) {}},
              message);
 }
 
@@ -150,6 +154,7 @@ void Group::AwaitReadBarrier(ReadBarriers::Callback done) {
 void Group::Sweep() {
   replica_.log.ExpireResults();
   fence_.Sweep(replica_);
+  RequestCopyRelease(replica_);
   if (follower_) follower_->Sweep();
   if (primary_) primary_->Sweep();
   // A catch-up skips releases, and each one adds a tombstone to its work.

@@ -58,16 +58,15 @@ GroupHealth Membership::GetHealth() const {
     health.current_voters.push_back(node);
     if (is_complete) health.complete_members.push_back(node);
   };
-  add_voter(replica_.context.self.node, health.missing_count == 0);
+  add_voter(replica_.context.self.node, replicator_.IsOwnCopyComplete());
   for (const Progress& progress : replicator_.members()) {
     if (progress.live) health.missing_count += progress.missing_count;
     if (Contains(row.voters, progress.member) && replicator_.IsFollowing(progress)) {
-      add_voter(progress.member.node,
-                progress.missing_count == 0 && progress.commit_index >= replicator_.first_index());
+      add_voter(progress.member.node, replicator_.HasCompleteCopy(progress));
     }
   }
   if (replicator_.IsFirstEntryCommitted()) {
-    const bool is_clean = row.past_members.empty() && AreVotersTheTargets() && AreVotersComplete();
+    const bool is_clean = row.past_members.empty() && AreTargetsComplete();
     health.state = is_clean ? GroupState::kClean : GroupState::kDegraded;
   }
   return health;
@@ -207,11 +206,8 @@ bool Membership::AreVotersTheTargets() const {
 }
 
 bool Membership::AreVotersComplete() const {
-  const std::span<const Progress> members = replicator_.members();
-  return replicator_.IsFirstEntryCommitted() && replica_.log.durable_index() >= replicator_.first_index() &&
-         replica_.GetMissingCount() == 0 && std::all_of(members.begin(), members.end(), [&](const Progress& progress) {
-           return replicator_.IsCurrent(progress) && progress.missing_count == 0;
-         });
+  const auto is_complete = [&](const Progress& progress) { return replicator_.HasCompleteCopy(progress); };
+  return replicator_.IsOwnCopyComplete() && std::ranges::all_of(replicator_.members(), is_complete);
 }
 
 // A stand-in pulls payloads only while fewer than 2 targets are live voters. Otherwise it holds only later writes.

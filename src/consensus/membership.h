@@ -19,6 +19,8 @@ class Membership {
   TimePoint Poll();
 
   GroupHealth GetHealth() const;
+  // Whether the voters are the targets, and each has a complete copy.
+  bool AreTargetsComplete() const { return AreVotersTheTargets() && AreVotersComplete(); }
 
  private:
   struct AddedVoter {
@@ -40,7 +42,6 @@ class Membership {
   bool MustAbort() const;
   bool IsReadyToSwap() const;
   bool AreVotersTheTargets() const;
-  // Whether every voter is current and lacks no payload.
   bool AreVotersComplete() const;
   void TrackStandIn();
   // Whether this member has just read its copies of all that past members may hold. Starts to read them if not.

@@ -28,7 +28,8 @@ struct Primary {
   // The replicator comes last, so that one append carries all that the others have added.
   TimePoint Poll() {
     replicator.AdvanceCommitIndex();
-    return std::min({writer.Poll(), read_barriers.Poll(), admitter.Poll(), membership.Poll(), replicator.Poll()});
+    return std::min({replicator.PollDurability(), writer.Poll(), read_barriers.Poll(), admitter.Poll(),
+                     membership.Poll(), replicator.Poll()});
   }
 
   // Call after the row or a member's node record changed.

@@ -241,11 +241,17 @@ bool Replicator::IsFollowing(const Progress& progress) const {
   const bool is_stalled = progress.overdue_since != kNever &&
                           replica_.now() > progress.overdue_since + replica_.options().request_hold_time;
   return progress.live && !progress.probing && !is_stalled &&
+         (progress.durability.IsKeepingUp() || KASKADE_PLANTED_BUG("ignore_durable_lag")) &&
          progress.durable_index >= std::max(first_index_, progress.admission_index);
 }
 
 bool Replicator::IsCurrent(const Progress& progress) const {
   return IsFollowing(progress) && std::min(progress.commit_index, progress.durable_index) >= required_commit_index_;
+}
+
+bool Replicator::IsOwnCopyComplete() const {
+  return IsFirstEntryCommitted() && replica_.log.durable_index() >= first_index_ && replica_.GetMissingCount() == 0 &&
+         (own_durability_.IsKeepingUp() || KASKADE_PLANTED_BUG("ignore_durable_lag"));
 }
 
 bool Replicator::IsOverdue(Member member) const {
@@ -310,6 +316,18 @@ LogIndex Replicator::GetRetentionIndex() const {
     if (progress.live) index = std::min(index, progress.durable_index);
   }
   return index;
+}
+
+TimePoint Replicator::PollDurability() {
+  const auto update = [&](DurabilityTracker& tracker, LogIndex durable_index) {
+    return tracker.Update(durable_index, replica_.log.commit_index(), replica_.now(),
+                          replica_.options().request_hold_time);
+  };
+  TimePoint deadline = update(own_durability_, replica_.log.durable_index());
+  for (Progress& progress : members_) {
+    if (progress.live) deadline = std::min(deadline, update(progress.durability, progress.durable_index));
+  }
+  return deadline;
 }
 
 TimePoint Replicator::PollStallMark() {

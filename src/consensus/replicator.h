@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "consensus/durability_tracker.h"
 #include "consensus/replica.h"
 #include "consensus/stall_mark.h"
 
@@ -40,6 +41,7 @@ struct Progress {
 
   TimePoint overdue_since = kNever;  // Since when a reply is expected and none has shown progress.
   TimePoint suspicion_time;          // When the failure detector was last told.
+  DurabilityTracker durability;
 };
 
 // Rule W: sends a primary's log to the other voters and to learners, and commits what 2 voters hold durably.
@@ -70,6 +72,8 @@ class Replicator {
   // Repeats questions whose answers may have been lost, and advances the purge horizon.
   void Sweep();
   void AdvanceCommitIndex();
+  // Call after AdvanceCommitIndex, and before the predicates below.
+  TimePoint PollDurability();
   TimePoint Poll();
 
   uint64_t GetConfirmation() const;
@@ -86,6 +90,9 @@ class Replicator {
   bool IsFollowing(const Progress& progress) const;
   // Whether it also holds all that RequireApplied and barriers have named.
   bool IsCurrent(const Progress& progress) const;
+  // A complete copy keeps up durably with the commit index, and lacks no payload.
+  bool HasCompleteCopy(const Progress& progress) const { return IsCurrent(progress) && progress.missing_count == 0; }
+  bool IsOwnCopyComplete() const;
   // Whether the connection to `member` has failed, or a reply is overdue by `suspicion_delay`. Poll returns that time.
   bool IsOverdue(Member member) const;
 
@@ -108,6 +115,7 @@ class Replicator {
   const bool has_ordinary_tail_;  // Of the adopted log.
   boost::container::small_vector<Progress, kReplicaCount - 1> members_;
   StallMark stall_mark_{replica_};
+  DurabilityTracker own_durability_;
   LogIndex first_index_ = 0;
   LogIndex required_commit_index_ = 0;
   LogIndex swap_index_ = 0;  // The last index at the latest voter swap.

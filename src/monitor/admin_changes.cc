@@ -27,7 +27,8 @@ bool IsPlanCurrent(const EpochBuilder& builder, const GroupRow& row, const Linea
     const bool is_given_up = builder.GetLedger(node).store_id == 0;
     return record.incarnation.value() <= plan.epoch && (record.up || is_given_up);
   };
-  return plan.row_version == row.version && std::ranges::all_of(ListMemberNodes(row), is_unchanged);
+  return plan.row_version == row.version && std::ranges::all_of(ListMemberNodes(row), is_unchanged) &&
+         std::ranges::all_of(plan.survivors, is_unchanged);
 }
 
 }  // namespace

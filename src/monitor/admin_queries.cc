@@ -127,8 +127,16 @@ std::string ExplainDegradation(const ClusterView& view, GroupId group) {
     if (map.IsVoter(row, target)) continue;
     return fmt::format("it serves, while node {} catches up to become a voter", target);
   }
+  for (const NodeId target : row.targets) {
+    if (map.GetNode(target).in) continue;
+    return fmt::format("it serves, but node {} is drained, and no other node can take its copy yet", target);
+  }
   const uint64_t missing_count = view.reports.FindHealth(group)->missing_count;
   if (missing_count > 0) return fmt::format("it serves, while its members recover {} objects", missing_count);
+  for (const NodeId target : row.targets) {
+    if (view.reports.HasCompleteCopy(group, target)) continue;
+    return fmt::format("it serves, but node {} lacks recent writes on its disk, or cannot write to it", target);
+  }
   return "it serves, and waits for its primary to confirm that all voters are complete";
 }
 
@@ -203,6 +211,11 @@ json DescribeCluster(const ClusterView& view) {
   for (GroupId group = 0; group < map.groups.size() && unavailable.size() < kMaxListedIds; ++group) {
     if (view.reports.GetGroupState(group) == GroupState::kPeering) unavailable.push_back(group);
   }
+  result["incomplete_group_count"] = view.reports.CountGroups().incomplete;
+  json& incomplete = result["first_incomplete_groups"] = json::array();
+  for (GroupId group = 0; group < map.groups.size() && incomplete.size() < kMaxListedIds; ++group) {
+    if (view.reports.MayLackObjects(group)) incomplete.push_back(group);
+  }
   result["nodes"] = DescribeNodes(view);
   return result;
 }
@@ -218,6 +231,9 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
   std::string reason = "it serves, and all 3 targets hold every object";
   if (state == GroupState::kPeering) reason = ExplainUnavailability(view, group, absent_voters);
   if (state == GroupState::kDegraded) reason = ExplainDegradation(view, group);
+  if (view.reports.MayLackObjects(group)) {
+    reason += "; no live voter holds all its objects, so some may be unreadable";
+  }
   if (const std::vector<NodeId> nodes = ListUnreportedNodes(view.log.GetState(), group); !nodes.empty()) {
     reason += fmt::format("; it gets no new primary or voter until node {} confirms that etcd has lost no epoch",
                           fmt::join(nodes, " and "));
@@ -237,8 +253,8 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
     const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
     if (std::ranges::none_of(row.voters, is_stopped) && std::ranges::none_of(row.past_members, is_stopped)) continue;
     const auto remaining_count = std::ranges::count_if(row.voters, [&](Member voter) {
-      return map.IsLive(voter) && !is_stopped(voter) &&
-             view.reports.IsListed(group, &GroupHealth::complete_members, voter.node);
+      return map.IsLive(voter) && !is_stopped(voter) && view.reports.HasCompleteCopy(group, voter.node) &&
+             view.reports.GetObservation(voter.node).status.space == SpaceState::kNormal;
     });
     // A held group cannot fail over.
     const bool is_held = view.log.GetState().held_groups.contains(group);
@@ -246,8 +262,8 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
   }
   if (blocking_groups.empty()) return {};
   return MakeError(StatusCode::kConditionFailed,
-                   "{} groups would keep fewer than 2 complete live voters, or no primary: {}", blocking_groups.size(),
-                   FormatFirstIds(blocking_groups));
+                   "{} groups would keep fewer than 2 complete live voters with free space, or no primary: {}",
+                   blocking_groups.size(), FormatFirstIds(blocking_groups));
 }
 
 Status CheckNoGroupIsHeld(const MonitorState& state) {
@@ -255,6 +271,18 @@ Status CheckNoGroupIsHeld(const MonitorState& state) {
   return MakeError(StatusCode::kConditionFailed,
                    "{} groups may have other voters than the map shows, until the nodes {} report",
                    state.held_groups.size(), FormatFirstIds(ListUnreportedNodes(state)));
+}
+
+Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view.log.GetState(), nodes));
+  std::vector<GroupId> groups;
+  for (GroupId group = 0; group < view.GetMap().groups.size(); ++group) {
+    if (view.reports.GetGroupState(group) == GroupState::kPeering) groups.push_back(group);
+  }
+  if (groups.empty()) return {};
+  return MakeError(StatusCode::kUnavailable,
+                   "{} groups are unavailable, and these nodes may hold their last copies as former members: {}",
+                   groups.size(), FormatFirstIds(groups));
 }
 
 Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& nodes) {

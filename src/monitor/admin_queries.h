@@ -38,11 +38,14 @@ nlohmann::json DescribeCluster(const ClusterView& view);
 // Requires: `group` exists.
 nlohmann::json ExplainGroup(const ClusterView& view, GroupId group);
 
-// Fails with kConditionFailed unless each group of `nodes` keeps 2 live voters that hold all its objects without them.
+// Fails with kConditionFailed unless each group of `nodes` keeps 2 voters with a complete copy and free space without
+// them.
 Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes);
 // Fails with kConditionFailed while any group has one of `nodes` as a voter, a target or a past member, or may
 // have had one in a lost epoch.
 Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& nodes);
+// Also fails, with kUnavailable, while any group is unavailable, since `nodes` may keep a former copy of it (rule C).
+Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& nodes);
 
 // Fails, and names the awaited nodes, while rule E holds a group.
 Status CheckNoGroupIsHeld(const MonitorState& state);

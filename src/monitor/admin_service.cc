@@ -100,8 +100,7 @@ void AdminService::RunCommand(Caller caller, const json& request) {
   if (view_.GetMap().epoch == 0)
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "no node has booted yet"));
   if (command == "ok-to-stop") return SendReply(caller, CheckOkToStop(view_, request.at("nodes")));
-  if (command == "safe-to-destroy")
-    return SendReply(caller, CheckSafeToDestroy(view_.log.GetState(), request.at("nodes")));
+  if (command == "safe-to-destroy") return SendReply(caller, CheckSafeToDestroy(view_, request.at("nodes")));
   const bool is_queued = std::ranges::any_of(changes_, [&](const auto& queued) { return queued.first == caller; });
   if (is_queued || changes_.size() == kMaxQueuedChanges) return;
   spdlog::info("admin command {}", command);

@@ -54,7 +54,8 @@ void EpochPlanner::HandleDelta(const MapDelta& delta) {
   for (const NodeChange& change : delta.nodes) returning_nodes_.erase(change.node);
   admitted_boots_.clear();
   next_evaluation_time_ = clock_.now;
-  next_background_time_ = clock_.now + options_.background_epoch_interval;
+  background_deadline_ = std::min(background_deadline_, clock_.now + options_.max_background_delay);
+  next_background_time_ = std::min(clock_.now + options_.background_epoch_interval, background_deadline_);
   // Such a group takes no write until the policies have given it another member.
   const auto has_lost_second_voter = [&](const GroupRow& row) {
     const auto is_failed_voter = [&](const NodeChange& change) {
@@ -152,7 +153,8 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
     RestartTermsWithoutBallots(*builder);
     PlaceInitialGroups(*builder, options_);
   }
-  const bool runs_background = is_background_due && !has_failure;
+  const bool runs_background = is_background_due && (!has_failure || clock_.now >= background_deadline_);
+  if (runs_background) background_deadline_ = kNever;
   const bool runs_policy = runs_background && clock_.now >= next_policy_time_;
   if (runs_policy) node_policy_.ApplyTimers(*builder);
   ReleaseSettledGroups(*builder);

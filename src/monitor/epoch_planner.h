@@ -75,6 +75,7 @@ class EpochPlanner {
   TimePoint next_evaluation_time_;
   TimePoint next_boot_epoch_time_;
   TimePoint next_background_time_;
+  TimePoint background_deadline_ = kNever;  // Set by the first epoch that postpones the background changes.
   TimePoint next_policy_time_;
 };
 

@@ -19,6 +19,7 @@ struct GroupCounts {
   size_t serving = 0;  // Includes the clean ones.
   size_t clean = 0;
   uint64_t missing_objects = 0;
+  size_t incomplete = 0;  // See ReportTable::MayLackObjects.
 };
 
 enum class MapStoreState : uint8_t { kOk, kUnavailable, kNoSpace, kCorrupted, kBehind, kUnverified };

@@ -32,6 +32,7 @@ struct MonitorOptions {
   // Epochs. A failover starts its commit at once; other changes wait for these intervals since the last epoch.
   Duration boot_epoch_interval = 50ms;
   Duration background_epoch_interval = 200ms;
+  Duration max_background_delay = 2s;  // Failures and boots postpone the other changes by this time at most.
   Duration policy_interval = 500ms;    // How often the timers below are checked.
   size_t retained_epoch_count = 512;   // Deltas kept in memory; the store is compacted after as many.
   size_t retained_row_count = 100000;  // Rows in all deltas kept in memory.

@@ -135,6 +135,22 @@ bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId 
          GetObservation(node).changed_epoch <= groups_[group].map_epoch;
 }
 
+bool ReportTable::HasCompleteCopy(GroupId group, NodeId node) const {
+  return state_.map.GetNode(node).up && IsListed(group, &GroupHealth::complete_members, node) &&
+         GetObservation(node).status.space != SpaceState::kExhausted;
+}
+
+bool ReportTable::MayLackObjects(GroupId group) const {
+  if (GetGroupState(group) != GroupState::kDegraded) return false;
+  const ClusterMap& map = state_.map;
+  const GroupRow& row = map.groups[group];
+  const GroupHealth& health = groups_[group].health;
+  const auto is_live = [&](Member member) { return map.IsLive(member); };
+  const bool has_sources = !row.past_members.empty() && std::ranges::all_of(row.past_members, is_live) &&
+                           std::ranges::all_of(row.voters, is_live);
+  return health.complete_members.empty() && health.missing_count > 0 && !has_sources;
+}
+
 GroupState ReportTable::GetGroupState(GroupId group) const {
   const ClusterMap& map = state_.map;
   const GroupRow& row = map.groups[group];
@@ -146,7 +162,7 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
   const bool is_clean = health->state == GroupState::kClean && RemoveBallot(health->row_version) == row.version &&
                         row.past_members.empty() && map.AreTargetsLiveVoters(row) &&
                         std::ranges::all_of(row.targets, [&](NodeId target) {
-                          return GetObservation(target).changed_epoch <= groups_[group].map_epoch;
+                          return map.GetNode(target).in && HasCompleteCopy(group, target);
                         });
   return is_clean ? GroupState::kClean : GroupState::kDegraded;
 }
@@ -157,6 +173,7 @@ GroupCounts ReportTable::CountGroups() const {
     const GroupState state = GetGroupState(group);
     counts.serving += state != GroupState::kPeering ? 1 : 0;
     counts.clean += state == GroupState::kClean ? 1 : 0;
+    counts.incomplete += MayLackObjects(group) ? 1 : 0;
     if (state == GroupState::kDegraded) counts.missing_objects += groups_[group].health.missing_count;
   }
   return counts;

@@ -56,6 +56,10 @@ class ReportTable {
   std::optional<Duration> GetBallotAge(GroupId group) const;
   // Whether the primary reported `node` in `list`, one of the lists in GroupHealth, after its last failure or return.
   bool IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const;
+  // Whether `node` is a live voter with a complete copy of `group`, on a disk that takes writes.
+  bool HasCompleteCopy(GroupId group, NodeId node) const;
+  // Whether `group` serves, but no voter holds all its objects, and a member that may hold the others is absent.
+  bool MayLackObjects(GroupId group) const;
   // Returns kPeering for a group that is not known to serve. A stale report never yields kClean.
   GroupState GetGroupState(GroupId group) const;
   GroupCounts CountGroups() const;

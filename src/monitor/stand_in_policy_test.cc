@@ -127,7 +127,7 @@ TEST_F(LoneVoterTest, GetsATargetInAnotherRackIfTheStandInIsInItsOwn) {
 TEST_F(LoneVoterTest, GetsNoTargetInItsOwnRack) {
   KillRack(other_rack_voter_.node % 3);
   cluster_->RunFor(kAssignmentTime);
-  EXPECT_EQ(GetRow().targets, targets_);
+  EXPECT_EQ(ListLiveTargetRacks(), std::multiset<uint32_t>{same_rack_voter_.node % 3});
 }
 
 TEST_F(LoneVoterTest, GetsATargetWhileMostNodesAreDown) {

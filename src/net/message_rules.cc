@@ -52,7 +52,7 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, MapSubscription>) return kClientToMonitor | kNodeToMonitor | kMonitorToMonitor;
   if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, PartnerReport, ReportRequest, CatchUpRequest, CatchUpReply,
                BlobRequest, BlobReply, BlobExpiry, CopyRequest, CopyReply, RecoveryRequest, RecoveryReply,
-               RefillRequest, RefillReply, AdmissionRequest, Admission>) {
+               RefillRequest, RefillReply, AdmissionRequest, Admission, ReleaseRequest, ReleaseReply>) {
     return kNodeToNode;
   }
   if (kIsOneOf<T, Offer, EpochRequest, EpochReply>) return kNodeToNode;

@@ -126,6 +126,16 @@ struct RefillReply {
   PackedPayloads payloads;  // Of `page.records`.
 };
 
+// Rule C. A node that stores a group whose row omits it asks the primary whether it may delete that copy.
+struct ReleaseRequest {
+  GroupHeader header;
+};
+
+// The voters of `header.row_version` are the targets, and hold every object. There is no reply otherwise.
+struct ReleaseReply {
+  GroupHeader header;
+};
+
 // Rule L. Asks a voter to reply once it holds the blob durably, and to copy it from `holders` if it does not.
 struct BlobRequest {
   GroupHeader header;

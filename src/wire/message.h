@@ -49,7 +49,9 @@ using Message = std::variant<
     // stage_messages.h, only where Network::AcceptsExtensions
     ForwardedStageRequest,
     // monitor_messages.h, only where Network::AcceptsExtensions
-    FenceRequest>;
+    FenceRequest,
+    // group_messages.h, only where Network::AcceptsExtensions
+    ReleaseRequest, ReleaseReply>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

@@ -37,7 +37,7 @@ struct GroupHealth {
   GroupState state = GroupState::kPeering;
   uint64_t missing_count = 0;  // Payloads that live members lack, summed.
   TargetSet current_voters;    // Live voters that follow the log closely, and so can become primary at once.
-  TargetSet complete_members;  // Those of `current_voters` that lack no payload.
+  TargetSet complete_members;  // Those of `current_voters` that keep up durably, and lack no payload.
 
   bool operator==(const GroupHealth&) const = default;
 };
@@ -61,6 +61,9 @@ struct WaitReport {
 inline constexpr const char* kUnsyncedGroupsGauge = "unsynced_groups";
 // Occurs once for each requested group that lacks the payload of an uncommitted entry. Its value is the group.
 inline constexpr const char* kDamagedTailGauge = "group_with_damaged_tail";
+// Occurs once for each requested group that the node leads, and of which no live voter has a complete copy. Its value
+// is the group.
+inline constexpr const char* kIncompleteGroupGauge = "group_without_complete_voter";
 
 struct Counter {
   std::string name;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <ranges>
 #include <tuple>
 
 #include "base/status.h"
@@ -78,6 +79,72 @@ std::optional<LostGroup> RankSurvivors(GroupId group, const GroupRow& row, const
   return lost;
 }
 
+// Returns the surviving voter that lacks the fewest payloads, unless one of them holds every object.
+std::optional<GroupInspection> FindIncompleteVoter(const GroupRow& row, const Copies& copies, const Replies& replies) {
+  std::vector<GroupInspection> voters;
+  bool is_reported = false;  // Only the primary knows whether a voter without missing payloads is behind.
+  for (const auto& [node, copy] : copies) {
+    if (!Contains(row.voters, copy.member)) continue;
+    voters.push_back(copy);
+    is_reported |= std::ranges::any_of(replies.at(node).gauges, [group = copy.group](const Counter& gauge) {
+      return gauge.name == kIncompleteGroupGauge && gauge.value == group;
+    });
+  }
+  const size_t complete_count =
+      std::erase_if(voters, [](const GroupInspection& copy) { return copy.missing_count == 0; });
+  if (voters.empty() || (complete_count > 0 && !is_reported)) return std::nullopt;
+  return std::ranges::min(voters, {}, &GroupInspection::missing_count);
+}
+
+Status MakeSilentNodeError(NodeId node) {
+  return MakeError(StatusCode::kUnavailable, "node {} does not answer, or is still starting; try again", node);
+}
+
+// Fails if one of `nodes`, which may hold the best copy of `group`, is down and not among `lost_nodes`.
+Status CheckNodesAreUp(const ClusterMap& map, const std::vector<NodeId>& nodes, const std::vector<NodeId>& lost_nodes,
+                       GroupId group) {
+  for (const NodeId node : nodes) {
+    if (map.GetNode(node).up || Contains(lost_nodes, node)) continue;
+    return MakeError(StatusCode::kConditionFailed,
+                     "node {} is down and may hold the best copy of group {}; start it, or declare it lost too", node,
+                     group);
+  }
+  return {};
+}
+
+std::map<GroupId, Copies> CollectCopies(const Replies& replies) {
+  std::map<GroupId, Copies> copies_by_group;
+  for (const auto& [node, reply] : replies) {
+    for (const GroupInspection& copy : reply.groups) copies_by_group[copy.group][node] = copy;
+  }
+  return copies_by_group;
+}
+
+// Adds those of `groups` that must restart to `assessment`. Each has a flag for LostGroup::lacks_history. A former
+// member keeps its copy of a group that does not serve (rule C), so it asks nodes that the rows omit too.
+Status AssessRestarts(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
+                      const std::map<GroupId, bool>& groups, Duration timeout, LossAssessment& assessment) {
+  std::vector<NodeId> nodes;
+  std::map<NodeId, std::vector<GroupId>> groups_by_node;
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    if (!map.nodes[node].address.empty()) nodes.push_back(node);
+    if (map.nodes[node].up) std::ranges::copy(std::views::keys(groups), std::back_inserter(groups_by_node[node]));
+  }
+  const Replies replies = client.InspectNodes(groups_by_node, timeout);
+  for (const NodeId node : std::views::keys(groups_by_node)) {
+    if (!replies.contains(node)) return MakeSilentNodeError(node);
+  }
+  std::map<GroupId, Copies> copies_by_group = CollectCopies(replies);
+  for (const auto& [group, lacks_history] : groups) {
+    std::optional<LostGroup> lost = RankSurvivors(group, map.groups[group], copies_by_group[group], replies);
+    if (!lost) continue;
+    if (lost->survivors.empty()) KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, nodes, lost_nodes, group));
+    lost->lacks_history = lacks_history;
+    assessment.groups.push_back(*std::move(lost));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
@@ -97,28 +164,24 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
     }
   }
   const Replies replies = client.InspectNodes(groups_by_node, timeout);
-  std::map<GroupId, Copies> copies_by_group;
-  for (const auto& [node, reply] : replies) {
-    for (const GroupInspection& copy : reply.groups) copies_by_group[copy.group][node] = copy;
-  }
+  std::map<GroupId, Copies> copies_by_group = CollectCopies(replies);
+  std::map<GroupId, bool> stopped_groups;
   for (GroupId group = 0; group < map.groups.size(); ++group) {
     const GroupRow& row = map.groups[group];
     const Copies& copies = copies_by_group[group];
+    const std::vector<NodeId> members = ListMemberNodes(row);
     const bool has_stores = remaining.CanEverPeer(row) && !remaining.HasLostLineageSource(row);
-    if (has_stores && !LacksHistory(remaining, row, copies)) continue;
-    for (const NodeId node : ListMemberNodes(row)) {
-      if (Contains(lost_nodes, node) || replies.contains(node)) continue;
-      if (map.GetNode(node).up) {
-        return MakeError(StatusCode::kUnavailable, "node {} does not answer, or is still starting; try again", node);
+    if (!has_stores || LacksHistory(remaining, row, copies)) {
+      KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, members, lost_nodes, group));
+      stopped_groups[group] = has_stores;
+    } else if (std::ranges::any_of(members, [&](NodeId node) { return Contains(lost_nodes, node); })) {
+      if (std::optional<GroupInspection> voter = FindIncompleteVoter(row, copies, replies)) {
+        assessment.incomplete_groups.push_back({group, *std::move(voter)});
       }
-      return MakeError(StatusCode::kConditionFailed,
-                       "node {} is down and may hold the best copy of group {}; start it, or declare it lost too", node,
-                       group);
     }
-    if (std::optional<LostGroup> lost = RankSurvivors(group, row, copies, replies)) {
-      lost->lacks_history = has_stores;
-      assessment.groups.push_back(*std::move(lost));
-    }
+  }
+  if (!stopped_groups.empty()) {
+    KASKADE_RETURN_IF_ERROR(AssessRestarts(client, map, lost_nodes, stopped_groups, timeout, assessment));
   }
   return assessment;
 }

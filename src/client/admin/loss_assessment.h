@@ -20,14 +20,21 @@ struct LostGroup {
   bool lacks_history = false;              // The stores of a blocking set exist, but have lost the group's history.
 };
 
+// A group that needs no restart, but whose surviving voters lack payloads that the lost nodes may have held.
+struct IncompleteGroup {
+  GroupId group = 0;
+  GroupInspection best_voter;  // The one that lacks the fewest.
+};
+
 struct LossAssessment {
   Epoch epoch = 0;  // Of the map on which it is based.
   std::vector<Member> lost_members;
   std::vector<LostGroup> groups;
+  std::vector<IncompleteGroup> incomplete_groups;
 };
 
-// Inspects the survivors of each group that has no blocking set once `lost_nodes` are given up. Fails if one of those
-// is up, or if another node that may hold a copy does not answer.
+// Finds the groups that have no blocking set once `lost_nodes` are given up, and asks every node that is up for copies
+// of them. Fails if one of `lost_nodes` is up, or if another node that may hold the best copy does not answer.
 Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
                                   Duration timeout);
 

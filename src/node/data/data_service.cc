@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/instrumentation.h"
+#include "consensus/copy_release.h"
 #include "consensus/group_table.h"
 #include "consensus/lineage.h"
 #include "node/data/lost_groups.h"
@@ -220,6 +221,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
       if (group == nullptr || !inspected_groups.insert(group_id).second) continue;
       reply.groups.push_back(group->Inspect());
       if (group->replica().log.FindDamagedAfter(0) != nullptr) reply.gauges.push_back({kDamagedTailGauge, group_id});
+      if (const std::optional<GroupHealth> health = group->GetHealth();
+          health && health->missing_count > 0 && health->complete_members.empty()) {
+        reply.gauges.push_back({kIncompleteGroupGauge, group_id});
+      }
       const std::optional<LogPosition> newest = FindRecordPastLog(group->replica());
       if (newest && !KASKADE_PLANTED_BUG("ignore_unfinished_catch_up")) AddNewestRecordGauges(reply, group_id, *newest);
     }
@@ -262,7 +267,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   RecoveryPacer& GetRecoveryPacer() override { return recovery_pacer_; }
 
-  // Creates, updates or deletes the group as its row in the map says.
+  // Creates or updates the group as its row in the map says.
   void ApplyMapRow(GroupId group_id) {
     const GroupRow& row = context_.map.groups[group_id];
     const bool is_named = NamesNode(row, context_.self.node);
@@ -275,17 +280,23 @@ class DataServiceImpl final : public DataService, private GroupHost {
     group->HandleRow(row);
     UpdatePeers(group_id, *group);
     groups_.Wake(group_id);
-    // Only the map may delete a group. After a deletion for a row from a message, an older row of the map could bring
-    // the group back as an empty voter.
-    if (!is_named && row.version == RemoveBallot(group->row().version)) {
-      KASKADE_COVER("data service: delete a group");
-      group->Poll();  // Answers its held requests.
-      groups_.Remove(group_id);
-      peers_.RemoveGroup(group_id);
-      blob_fetcher_.CancelGroup(group_id);
-      context_.store.DeleteGroup(group_id);
-      context_.disk_trust.MarkTrusted(group_id);
-    }
+    if (KASKADE_PLANTED_BUG("delete_copy_without_release")) return DeleteOmittedGroup(group_id);
+    RequestCopyRelease(group->replica());
+  }
+
+  // The map itself must omit this node. After a deletion for a row from a message, an older row of the map could bring
+  // the group back as an empty voter.
+  void DeleteOmittedGroup(GroupId group_id) {
+    Group& group = *groups_.Find(group_id);
+    const GroupRow& row = context_.map.groups[group_id];
+    if (NamesNode(row, context_.self.node) || row.version != RemoveBallot(group.row().version)) return;
+    KASKADE_COVER("data service: delete a group");
+    group.Poll();  // Answers its held requests.
+    groups_.Remove(group_id);
+    peers_.RemoveGroup(group_id);
+    blob_fetcher_.CancelGroup(group_id);
+    context_.store.DeleteGroup(group_id);
+    context_.disk_trust.MarkTrusted(group_id);
   }
 
   Group& AddGroup(GroupId group, const GroupRow& row) {
@@ -408,6 +419,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
     group->HandleMessage(header, message);
     groups_.Wake(header.group);
     if (has_newer_row) UpdatePeers(header.group, *group);
+    const bool is_release = std::holds_alternative<ReleaseReply>(message) && header.sender == group->row().primary;
+    if (is_release && header.row_version == group->row().version) DeleteOmittedGroup(header.group);
   }
 
   // The sender follows none of this node's terms until one is above its own.

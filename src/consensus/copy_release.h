@@ -1,0 +1,16 @@
+#pragma once
+
+// Rule C: a node deletes its copy of a group whose row omits it only once the present voters confirm that they hold
+// the group. They may have been destroyed while the node was down, which makes its copy the last one.
+
+#include "consensus/primary.h"
+
+namespace kaskade {
+
+// Asks the primary for that confirmation, if the row of `replica` omits its node.
+void RequestCopyRelease(const Replica& replica);
+
+// Confirms once a pair of voters has answered after `request`, if the row omits its sender and all voters are complete.
+void AnswerCopyRelease(Primary& primary, const ReleaseRequest& request);
+
+}  // namespace kaskade

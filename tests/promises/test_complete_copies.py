@@ -1,0 +1,70 @@
+"""The operator's commands count only copies that are durable, whole and on a disk that takes writes."""
+
+import os
+
+import pytest
+
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise
+from promises.faults import apply_faults
+
+
+def is_successful(cluster, *arguments):
+    return cluster.run(*arguments, check=False).returncode == 0
+
+
+@pytest.mark.parametrize("hangs_primary", [False, True])
+def test_a_hung_disk_does_not_count_directly_after_a_write(start_cluster, hangs_primary):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.wait_until_clean()
+    row = cluster.run_json("locate", "key")
+    replica, healthy_node = [node for node in row["voters"] if node != row["primary"]]
+    cluster.apply_fault("slow-disk", f"node:{row['primary'] if hangs_primary else replica}", sync_delay_ms=60_000)
+    # A node reads its injected faults periodically, so the first puts may still be synced.
+    for index in range(20):
+        cluster.put_object(f"key-{index}", b"value")
+        cluster.run("ls")
+    assert_promise(not is_successful(cluster, "ok-to-stop", f"node:{healthy_node}"), "ok-to-stop succeeded")
+    assert_promise(not is_successful(cluster, "wait-clean", "--timeout-s=2"), "wait-clean succeeded")
+
+
+def test_ok_to_stop_does_not_count_a_full_disk(start_cluster):
+    cluster = start_cluster(nodes=3, groups=4)
+    apply_faults(cluster, "fill-disk", 1)
+    cluster.wait_for_node(1, full=True)
+    assert_promise(not is_successful(cluster, "ok-to-stop", "node:0"), "ok-to-stop succeeded")
+    wait_until(lambda: is_successful(cluster, "ok-to-stop", "node:1"), "the full node itself may stop")
+
+
+def test_a_drained_node_whose_groups_cannot_move_is_not_clean(start_cluster):
+    cluster = start_cluster(groups=8)
+    cluster.run("drain", "node:3")
+    cluster.wait_until_clean()
+    apply_faults(cluster, "kill", 3)
+    cluster.wait_for_node(3, up=False)
+    cluster.run("replace", "node:0", "node:3")
+    assert_promise(not is_successful(cluster, "wait-clean", "--timeout-s=3"), "wait-clean succeeded")
+    wait_until(lambda: "node 0 is drained" in cluster.run_json("explain", 0)["reason"], "explain names the node")
+    apply_faults(cluster, "restart", 3)
+    cluster.wait_until_clean()
+    cluster.run("safe-to-destroy", "node:0")
+
+
+def test_declare_lost_and_status_name_a_group_whose_payloads_are_on_the_lost_nodes(start_cluster):
+    cluster = start_cluster(groups=1)
+    for index in range(8):
+        cluster.put_object(f"key-{index}", os.urandom(1 << 20))
+    cluster.wait_until_clean()
+    old_nodes = cluster.run_json("locate", "key")["voters"]
+    selectors = [f"node:{node}" for node in old_nodes]
+    cluster.run("throttle", "10kB")
+    cluster.run("drain", *selectors)
+    wait_until(lambda: set(old_nodes).isdisjoint(cluster.run_json("locate", "key")["voters"]), "only new nodes vote")
+    apply_faults(cluster, "kill", *old_nodes)
+    for node in old_nodes:
+        cluster.wait_for_node(node, up=False)
+    groups = cluster.run_json("declare-lost", *selectors, "--dry-run")["groups"]
+    assert_promise([(group["group"], group["restarts"]) for group in groups] == [(0, False)], groups)
+    wait_until(lambda: b"OBJECTS MAY BE UNREADABLE" in cluster.run("status").stdout, "status reports the group")
+    apply_faults(cluster, "restart", *old_nodes)
+    wait_until(lambda: cluster.run_json("status")["incomplete_group_count"] == 0, "the payloads have a source again")

@@ -1,0 +1,69 @@
+"""A former member keeps its copy until the voters confirm theirs, and `declare-lost` restarts a group from it."""
+
+import os
+
+import pytest
+
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise
+from promises.faults import apply_faults
+
+
+def put_objects(cluster, count, size):
+    objects = {f"key-{index}": os.urandom(size) for index in range(count)}
+    for key, data in objects.items():
+        cluster.put_object(key, data)
+    cluster.wait_until_clean()
+    return objects
+
+
+def assert_readable(cluster, objects):
+    for key, data in objects.items():
+        assert_promise(cluster.run("get", key, "-", check=False).stdout == data, f"{key} is lost")
+
+
+@pytest.fixture
+def moved_group(start_cluster):
+    """Returns a cluster, the objects of its group, and a stopped node from which that group has moved."""
+    cluster = start_cluster(groups=1)
+    objects = put_objects(cluster, 3, 200_000)
+    former_voter = cluster.run_json("locate", "key")["voters"][2]
+    apply_faults(cluster, "kill", former_voter)
+    cluster.run("drain", f"node:{former_voter}")
+    wait_until(lambda: cluster.run("safe-to-destroy", f"node:{former_voter}", check=False).returncode == 0, "the move")
+    return cluster, objects, former_voter
+
+
+def test_a_returning_node_keeps_the_last_copy(moved_group):
+    cluster, objects, former_voter = moved_group
+    voters = cluster.run_json("locate", "key")["voters"]
+    apply_faults(cluster, "kill", *voters)
+    for node in voters:
+        cluster.wait_for_node(node, up=False)
+    command = ("declare-lost", *(f"node:{node}" for node in voters), "--yes")
+    result = cluster.run(*command, check=False)
+    assert_promise(f"node {former_voter} is down".encode() in result.stderr, "the group restarted empty beside a copy")
+    apply_faults(cluster, "restart", former_voter)
+    cluster.wait_for_node(former_voter, up=True)
+    result = cluster.run("safe-to-destroy", f"node:{former_voter}", "--timeout-s=2", check=False)
+    assert_promise(result.returncode != 0, "the last copy is safe to destroy")
+    wait_until(lambda: cluster.run(*command, check=False).returncode == 0, "declare-lost succeeds")
+    assert_readable(cluster, objects)
+
+
+def test_restored_nodes_keep_the_groups_that_moved_after_their_backup(start_cluster):
+    cluster = start_cluster(groups=16)
+    objects = put_objects(cluster, 40, 100)
+    apply_faults(cluster, "stop", *range(6))
+    apply_faults(cluster, "snapshot", *range(6))
+    cluster.apply_fault("restart", "all")
+    cluster.run("drain", "node:0", "node:1", "node:2")
+    cluster.wait_until_clean()
+    apply_faults(cluster, "kill", *range(6))
+    apply_faults(cluster, "rollback", *range(6))
+    cluster.apply_fault("restart", "all")
+    for node in range(6):
+        cluster.wait_for_node(node, up=True, generation=2)
+    wait_until(lambda: cluster.run("declare-lost", "--yes", check=False).returncode == 0, "declare-lost succeeds")
+    cluster.wait_until_clean()
+    assert_readable(cluster, objects)
