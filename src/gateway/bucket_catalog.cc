@@ -22,26 +22,33 @@ void ThrowNoSuchBucket(std::string_view name) { throw S3Error(kNoSuchBucket, "Th
 Task<bool> BucketCatalog::Create(std::string name, std::string location) {
   Executor& executor = storage_.GetExecutor();
   const BucketRecord record{executor.GenerateRandomHex(8), executor.ReadClock().unix_us, std::move(location)};
-  const Bucket bucket{{name, record.id}, record, std::nullopt, BucketState::kCreated};
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
     const std::optional<Bucket> existing = co_await Find(name);
     if (existing) co_return false;
     co_await records_.FinishDeletion(name);
-    const std::optional<Version> version = co_await records_.WritePrimary(bucket);
-    if (!version) continue;
+    Bucket bucket{{name, record.id}, record, std::nullopt, BucketState::kCreating};
+    bucket.version = co_await records_.WritePrimary(bucket);
+    if (!bucket.version) {
+      const std::optional<Bucket> other = co_await records_.ReadPrimary(name);
+      if (other) co_await records_.FinishCreation(*other);
+      continue;
+    }
     try {
+      co_await records_.FinishCreation(bucket);
       co_await records_.Publish(bucket);
     } catch (const S3Error& error) {
-      throw S3Error(kInternalError, "The bucket was created, but its record could not be copied: {}", error.what());
+      throw S3Error(kInternalError, "The bucket may have been created, or may still be: {}", error.what());
     }
     co_return true;
   }
-  ThrowTooManyConflicts();
 }
 
 Task<> BucketCatalog::Delete(std::string name) {
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
     std::optional<Bucket> bucket = co_await records_.ReadPrimary(name);
+    // In state kCreating, the creation and the deletion take effect together.
     if (!bucket) ThrowNoSuchBucket(name);
     // Only an empty bucket loses its copies.
     bool has_objects = co_await HasObjects(*bucket);
@@ -59,7 +66,6 @@ Task<> BucketCatalog::Delete(std::string name) {
     const bool deleted = co_await records_.CommitDeletion(*bucket);
     if (deleted) co_return co_await RunOptionalTask(storage_, RemoveDeletedBucket(*bucket), kOptionalStepTimeout);
   }
-  ThrowTooManyConflicts();
 }
 
 Task<> BucketCatalog::RemoveDeletedBucket(BucketIdentity bucket) {
@@ -159,6 +165,11 @@ Task<Bucket> BucketCatalog::GetCached(std::string name) {
     if (const std::optional<Bucket>& bucket = entry->second.bucket) co_return *bucket;
   }
   co_return co_await GetCurrent(std::move(name));
+}
+
+Task<bool> BucketCatalog::Exists(const BucketIdentity& bucket) {
+  const std::optional<Bucket> current = co_await Find(bucket.name);
+  co_return current && current->id == bucket.id;
 }
 
 Task<bool> BucketCatalog::Retain(const BucketIdentity& bucket) {

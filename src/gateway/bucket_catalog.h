@@ -39,7 +39,10 @@ class BucketCatalog {
   // Like GetCurrent, but the bucket may have been deleted. The caller must validate its result with Retain.
   Task<Bucket> GetCached(std::string name);
 
+  // Returns whether `bucket` still exists, and leaves a running deletion alone.
+  Task<bool> Exists(const BucketIdentity& bucket);
   // Returns whether `bucket` still exists. If so, it will exist as long as any object that was in it before this call.
+  // It cancels a running deletion, so only a caller that has seen or written an object may use it.
   Task<bool> Retain(const BucketIdentity& bucket);
   // Retain, after the caller read `version` of `key`. Sends no request if an earlier read or write covers that version.
   Task<bool> RetainAfterRead(const BucketIdentity& bucket, std::string key, Version version);

@@ -12,7 +12,6 @@ namespace {
 constexpr size_t kCopyMajority = kBucketCopyCount / 2 + 1;
 // A lookup asks a further copy after this time without an answer.
 constexpr Duration kHedgeDelay = 10ms;
-constexpr Duration kPublishTimeout = 1s;
 
 }  // namespace
 
@@ -47,15 +46,10 @@ Task<std::optional<Bucket>> BucketRecords::Lookup(std::string name, std::shared_
     co_await reads.WaitForEvent();
   }
   const std::optional<Bucket> bucket = result->bucket;
-  if (bucket && bucket->state == BucketState::kCreated && !KASKADE_PLANTED_BUG("s3_unindexed_bucket_is_visible")) {
-    // No copy has answered, so its creation may be unfinished. ListBuckets must include a bucket that a request has
-    // seen.
-    co_await AddToIndex(*bucket);
+  if (bucket && bucket->state == BucketState::kCreating && !KASKADE_PLANTED_BUG("s3_unindexed_bucket_is_visible")) {
+    co_return std::nullopt;
   }
-  if (!bucket || bucket->record.deleting || !result->lacks_copy) co_return bucket;
-  if (bucket->state == BucketState::kCreated) {
-    co_await RunOptionalTask(storage_, Publish(*bucket), kPublishTimeout);
-  } else if (!std::exchange(state->publishing, true)) {
+  if (bucket && !bucket->record.deleting && result->lacks_copy && !std::exchange(state->publishing, true)) {
     reads.Start(Republish(*bucket, state));
   }
   co_return bucket;
@@ -158,7 +152,7 @@ Task<> BucketRecords::ReadCopyAndLineage(std::string name, size_t copy, std::sha
 Task<std::optional<Version>> BucketRecords::WritePrimary(const Bucket& bucket) {
   Metadata metadata = EncodeRecord(bucket.record);
   if (bucket.state != BucketState::kAdopted) metadata[kExtensionName] = Encode(bucket.state);
-  const bool is_creation = !bucket.version && bucket.state == BucketState::kCreated;
+  const bool is_creation = !bucket.version && bucket.state == BucketState::kCreating;
   if (!is_creation) metadata = AddReclaimEntry(std::move(metadata));
   return storage_.Put(GetBucketKey(bucket.name), Bytes(), std::move(metadata), RequireVersion(bucket.version));
 }
@@ -167,6 +161,17 @@ Task<> BucketRecords::AddToIndex(const BucketIdentity& bucket) {
   BucketIndex::Change change;
   change.added.buckets.insert(bucket);
   return index_.Update(std::move(change));
+}
+
+Task<> BucketRecords::FinishCreation(Bucket bucket) {
+  while (std::exchange(bucket.state, BucketState::kAdopted) == BucketState::kCreating) {
+    co_await AddToIndex(bucket);
+    const std::optional<Version> version = co_await WritePrimary(bucket);
+    if (version) co_return;
+    const std::optional<Bucket> current = co_await ReadPrimary(bucket.name);
+    if (!current || current->id != bucket.id) co_return;
+    bucket = *current;
+  }
 }
 
 Task<> BucketRecords::Publish(BucketIdentity bucket) {
@@ -199,7 +204,8 @@ Task<> BucketRecords::WriteCopy(BucketIdentity indexed, size_t copy) {
     const std::optional<ObjectInfo> primary = co_await storage_.Head(GetBucketKey(name));
     const std::optional<Bucket> bucket = primary ? DecodeBucket(name, *primary) : std::nullopt;
     // A later bucket of this name may not be in the index yet, which a copy would imply.
-    const bool is_indexed = bucket && (bucket->id == indexed.id || KASKADE_PLANTED_BUG("s3_copy_of_unindexed_bucket"));
+    const bool is_indexed = bucket && ((bucket->id == indexed.id && bucket->state != BucketState::kCreating) ||
+                                       KASKADE_PLANTED_BUG("s3_copy_of_unindexed_bucket"));
     if (!bucket || !is_indexed || bucket->record.deleting || bucket->state == BucketState::kRestoring) {
       co_await storage_.Delete(key, RequireVersion(version));
       co_return;

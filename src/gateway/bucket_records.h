@@ -36,10 +36,12 @@ class BucketRecords {
 
   // Reads a copy, or the primary record if no copy answers with the bucket. Linearizable.
   Task<std::optional<Bucket>> Lookup(std::string name, std::shared_ptr<LookupState> state);
-  // Reads the primary record, and restores it from a copy or the index if it was lost.
+  // Reads the primary record, and restores it from a copy or the index if it was lost. It may be in state kCreating.
   Task<std::optional<Bucket>> ReadPrimary(std::string name);
   // Writes `bucket` if its primary record still has `bucket.version`, or is absent if that is unset.
   Task<std::optional<Version>> WritePrimary(const Bucket& bucket);
+  // If `bucket` is in state kCreating, adds it to the index, and then makes it exist.
+  Task<> FinishCreation(Bucket bucket);
   // Adds `bucket` to the index, and writes its missing copies. Waits for most of them.
   Task<> Publish(BucketIdentity bucket);
 

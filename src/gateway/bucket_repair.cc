@@ -10,7 +10,7 @@ struct ListedBucket {
       const std::optional<Bucket> copy = BucketRecords::DecodeBucket(name, info);
       return copy && copy->id == primary->id;
     };
-    return primary && !primary->record.deleting && primary->state != BucketState::kRestoring &&
+    return primary && !primary->record.deleting && primary->state == BucketState::kAdopted &&
            copies.size() == kBucketCopyCount && std::ranges::all_of(copies, is_current);
   }
 
@@ -41,6 +41,7 @@ Task<> RepairBucket(Storage& storage, BucketRecords& records, const ListedBucket
     const std::optional<Bucket> copy = BucketRecords::DecodeBucket(listed.name, info);
     if (copy && copy->id != bucket->id) co_await storage.Delete(info.key, RequireVersion(info.version));
   }
+  co_await records.FinishCreation(*bucket);
   // The gateway of this deletion may have died. If not, it starts again.
   if (std::exchange(bucket->record.deleting, false)) co_await records.WritePrimary(*bucket);
   co_await records.Publish(*bucket);

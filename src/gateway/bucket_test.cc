@@ -54,8 +54,10 @@ TEST(BucketTest, InterruptedCreationIsInvisibleUntilTheIndexHasIt) {
   cluster.RunUntilCrash(TestGateway::GetOutcome(cluster.first.buckets.Create("other", "")),
                         [&] { return client.objects.contains(GetBucketKey("other")); });
   client.is_full = true;
-  EXPECT_EQ(client.Run(TestGateway::GetOutcome(cluster.second.buckets.GetCurrent("other"))), "InsufficientStorage");
+  EXPECT_EQ(client.Run(TestGateway::GetOutcome(cluster.second.buckets.GetCurrent("other"))), "NoSuchBucket");
+  EXPECT_EQ(client.Run(ListBuckets(cluster.third.buckets)), "bucket,");
   client.is_full = false;
+  EXPECT_FALSE(client.Run(cluster.second.buckets.Create("other", "")));
   EXPECT_EQ(client.Run(TestGateway::GetOutcome(cluster.second.buckets.GetCurrent("other"))), kOk);
   client.is_unavailable = [](const std::string& key) { return key.empty(); };
   EXPECT_EQ(client.Run(ListBuckets(cluster.third.buckets)), "bucket,other,");

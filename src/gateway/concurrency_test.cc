@@ -190,7 +190,8 @@ TEST(ConcurrencyTest, ExactlyOneOfCompletionAndAbortSucceedsDespitePuts) {
   });
 }
 
-TEST(ConcurrencyTest, CompletionNeverUsesAPartWhoseReplacementSucceeded) {
+TEST(ConcurrencyTest, CompletionNeverUsesAPartWhoseReplacementSucceededOrWasListed) {
+  size_t refusal_count = 0;
   RunSeeds([&](TestCluster& cluster, double failure_rate, uint64_t /*seed*/) {
     FakeClient& client = cluster.client;
     const std::string upload_id = client.Run(cluster.first.PrepareUpload());
@@ -200,7 +201,47 @@ TEST(ConcurrencyTest, CompletionNeverUsesAPartWhoseReplacementSucceeded) {
     cluster.Start(cluster.first.Complete(upload_id), completion);
     cluster.Start(TestGateway::GetOutcome(cluster.second.WritePart(upload_id, 2, "other")), part);
     client.RunSteps();
-    EXPECT_FALSE(completion == kOk && part == kOk);
+    if (completion != kOk) return;
+    EXPECT_NE(part, kOk);
+    refusal_count += static_cast<size_t>(part == "NoSuchUpload");
+    const auto listed = DecodeRecord<PartRecord>(client.objects.at(GetPartKey(upload_id, 2)).info);
+    EXPECT_EQ(listed.content.md5, ComputeDigest(Algorithm::kMd5, "second"));
+  });
+  EXPECT_GT(refusal_count, 0);
+}
+
+TEST(ConcurrencyTest, ContinuousPutsDoNotStarveACompletion) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    TestCluster cluster(seed);
+    const std::string upload_id = cluster.client.Run(cluster.first.PrepareUpload());
+    std::string completion;
+    const auto put_repeatedly = [&]() -> Task<> {
+      while (completion.empty()) co_await cluster.second.Put("data");
+    };
+    for (int index = 0; index < 32; ++index) StartDetached(put_repeatedly());
+    cluster.Start(cluster.first.Complete(upload_id), completion);
+    cluster.client.RunSteps();
+    ASSERT_EQ(completion, kOk);
+    EXPECT_EQ(cluster.client.Run(cluster.third.Abort(upload_id)), "NoSuchUpload");
+    cluster.client.Run(cluster.third.Sweep(3));
+    cluster.ExpectNoMissingPart();
+  }
+}
+
+TEST(ConcurrencyTest, ConditionalPutDoesNotSupersedeACompletion) {
+  RunSeeds([&](TestCluster& cluster, double /*failure_rate*/, uint64_t /*seed*/) {
+    const std::string upload_id = cluster.client.Run(cluster.first.PrepareUpload());
+    cluster.client.Run(cluster.first.Put("0"));
+    const auto increment_repeatedly = [&]() -> Task<> {
+      for (int value = 0; value < 4; ++value) {
+        WriteCondition condition;
+        condition.if_match = EncodeHex(ComputeDigest(Algorithm::kMd5, std::to_string(value)));
+        co_await cluster.second.Put(std::to_string(value + 1), condition);
+      }
+    };
+    StartDetached(increment_repeatedly());
+    EXPECT_EQ(cluster.client.Run(cluster.first.Complete(upload_id)), kOk);
+    EXPECT_EQ(cluster.client.Run(cluster.third.Get()), "first,second");
   });
 }
 

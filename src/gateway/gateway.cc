@@ -32,7 +32,8 @@ Status RunGateway(const GatewayOptions& options) {
   if (!created_loop.ok()) return created_loop.status();
   EventLoop& loop = **created_loop;
   std::unique_ptr<SweepScheduler> sweeps;
-  for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&] { sweeps->StopLoop(); });
+  for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&loop] { loop.Stop(); });
+  loop.WatchSignal(SIGHUP, [] { spdlog::info("ignored SIGHUP; a restart reads the keys and the certificate again"); });
 
   std::vector<std::unique_ptr<Client>> clients;
   std::vector<EventLoop*> client_loops;
@@ -44,7 +45,7 @@ Status RunGateway(const GatewayOptions& options) {
     client_loops.push_back(&GetClientLoop(**client));
     clients.push_back(*std::move(client));
   }
-  sweeps = std::make_unique<SweepScheduler>(loop, *clients.front(), options.sweep);
+  sweeps = std::make_unique<SweepScheduler>(*clients.front(), options.sweep);
 
   LimitStackSizeOfNewThreads();
   const BudgetSizer sizer(options.memory_budget_size);
@@ -90,6 +91,7 @@ Status RunGateway(const GatewayOptions& options) {
     metrics_endpoint = *std::move(endpoint);
   }
 
+  sweeps->Start();
   NotifyServiceReady();
   spdlog::info("serving S3 on {}://{} with {} threads and a memory budget of {} MiB",
                options.server.certificate_file.empty() ? "http" : "https", options.server.address, thread_count,
@@ -98,6 +100,7 @@ Status RunGateway(const GatewayOptions& options) {
   spdlog::info("stopping");
   // The handlers' background tasks run on the clients' threads, so those end before the handlers are destroyed.
   (*server)->Stop();
+  sweeps->Stop();
   clients.clear();
   return {};
 }

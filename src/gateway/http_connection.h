@@ -88,7 +88,7 @@ class HttpConnection final : public ByteSource {
   void CheckTimeout() {
     if (watchdog_ && !stream_.IsWaitingForPeer()) {
       if (worker_.GetTime() >= worker_.stop_deadline) watchdog_->GetScope().Cancel("the gateway is stopping");
-      watchdog_->CheckRequest(worker_.GetTime(), stream_.HasPeerClosed());
+      watchdog_->CheckRequest(worker_.GetTime(), needs_client_ && stream_.HasPeerClosed());
     }
     if (is_sending_) ExtendSendTimeout();
     if (IsOverdue() || (idle_ && worker_.stop_deadline != kNever)) timed_out_ |= stream_.Cancel();
@@ -111,6 +111,7 @@ class HttpConnection final : public ByteSource {
       if (overloaded) throw S3Error(kSlowDown, "The gateway has reached its limit of connections.");
       const HttpRequest& request = parser_->GetRequest();
       expects_continue_ = ConvertToLowercase(FindField(request.headers, "expect").value_or("")) == "100-continue";
+      needs_client_ = !request.chunked || expects_continue_;
       response = co_await worker_.handler->HandleRequest(request, *this);
       keep_alive = parser_->IsDone() && !expects_continue_ && parser_->IsKeepAlive() &&
                    worker_.stop_deadline == kNever && watchdog_->HasConnectionSlot();
@@ -244,6 +245,8 @@ class HttpConnection final : public ByteSource {
   bool idle_ = false;  // Between requests.
   bool timed_out_ = false;
   bool expects_continue_ = false;
+  // If false, a disconnect does not cancel the request: encoders such as ffmpeg close after the last chunk of a body.
+  bool needs_client_ = true;
 };
 
 }  // namespace kaskade::gateway

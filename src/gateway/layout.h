@@ -87,7 +87,7 @@ struct BucketRecord {
 // The extension of a bucket's primary record.
 enum class BucketState : uint8_t {
   kAdopted,    // Never stored: the record has no extension.
-  kCreated,    // If it has no copy, its creation may not have reached the index yet.
+  kCreating,   // The bucket may not be in the index yet, and does not exist for any request.
   kRestoring,  // Written from a copy. It is valid unless the bucket has a tombstone.
 };
 
@@ -161,6 +161,9 @@ struct SweepTime {
 // The extension of an upload's record.
 struct UploadState {
   bool released_after_completion = false;
+  bool is_aborted = false;  // No object has ever referred to the parts, so they need no grace period.
+  // The completion has no condition, and read `replaced_version` while the phase was kCompleting already.
+  bool is_supersedable = false;
   SweepTime timer_start;  // Of the lifetime, or in phase kReleased of the grace period. The sweeper sets it.
   uint64_t lineage = 0;   // A lineage of the object's group in which the sweeper has seen the object.
 };
@@ -179,6 +182,10 @@ inline constexpr const char* kExtensionName = "s3.v2";
 inline constexpr const char* kDeletedBucketName = "s3.deleted";
 // Marks an object whose completion may not have taken effect, and holds that attempt's `replaced_version`.
 inline constexpr const char* kTentativeName = "s3.tentative";
+// Marks an object whose write did not depend on the previous contents of its key.
+inline constexpr const char* kUnconditionalName = "s3.any";
+// Marks a part's record that a request intends to replace. Removing the mark cancels that attempt.
+inline constexpr const char* kReplacingName = "s3.replacing";
 
 template <typename Record>
 Metadata EncodeRecord(const Record& record, const char* name = kRecordName) {

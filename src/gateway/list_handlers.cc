@@ -26,8 +26,10 @@ class Listing {
       const Bucket bucket = co_await context_.buckets.GetCached(context_.name.bucket);
       query.native_prefix = bucket.GetObjectKey("");
       page = co_await ListKeys(context_.storage, query);
-      const bool retained = co_await context_.buckets.Retain(bucket);
-      if (retained) co_return;
+      // A listed object may be that of a put that is racing with the bucket's deletion.
+      Task<bool> check = page.entries.empty() ? context_.buckets.Exists(bucket) : context_.buckets.Retain(bucket);
+      const bool exists = co_await check;
+      if (exists) co_return;
     }
     ThrowTooManyConflicts();
   }

@@ -1,6 +1,7 @@
 #include "gateway/multipart.h"
 
 #include "base/base64.h"
+#include "base/instrumentation.h"
 #include "gateway/task_group.h"
 #include "gateway/text.h"
 
@@ -123,17 +124,22 @@ Task<Content> MultipartStore::WritePart(const StoredUpload& upload, uint32_t num
   PartRecord part{number, storage_.GetExecutor().GenerateRandomHex(8)};
   ContentWriter writer(storage_, GetPartDataKey(upload.id, part.data_id));
   part.content = co_await writer.Receive(source);
-  const std::optional<StoredUpload> current = co_await Find(upload.id);
-  if (!current || !current->record.IsActive()) ThrowNoSuchUpload();
+  const ObjectName name{upload.record.bucket.name, upload.record.key};
+  co_await GetActive(name, upload.id);
   // If the upload ends meanwhile, the sweeper deletes both keys.
   const PartDataRecord data_record{upload.record.GetObjectKey()};
   co_await writer.Commit(EncodeRecord(data_record), Condition());
-  const std::string key = GetPartKey(upload.id, number);
-  const auto first_version = co_await storage_.Put(key, Bytes(), EncodeRecord(part), RequireVersion(std::nullopt));
-  if (!first_version) co_await storage_.Put(key, Bytes(), EncodeRecord(part));
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
+    const std::optional<Version> first_version =
+        co_await storage_.Put(GetPartKey(upload.id, number), Bytes(), EncodeRecord(part), RequireVersion(std::nullopt));
+    if (first_version) break;
+    const bool replaced = co_await ReplacePart(upload.id, part);
+    if (replaced) co_return std::move(part.content);
+  }
   bool confirmed = false;
   try {
-    confirmed = co_await ConfirmPart(upload.id, part, !first_version);
+    confirmed = co_await ConfirmPart(upload.id, part);
   } catch (const S3Error& error) {
     throw S3Error(kInternalError, "The part was written, but its upload could not be checked: {}", error.what());
   }
@@ -141,17 +147,47 @@ Task<Content> MultipartStore::WritePart(const StoredUpload& upload, uint32_t num
   co_return std::move(part.content);
 }
 
-Task<bool> MultipartStore::ConfirmPart(std::string upload_id, const PartRecord& part, bool replaces_part) {
-  std::optional<StoredUpload> upload;
-  for (bool needs_new_version = replaces_part;; needs_new_version = false) {
-    upload = co_await ReadUpload(storage_, upload_id);
+// The new part becomes visible only once no completion can succeed with the old one: a completion that read the old
+// record before it was marked fails on the new version of the upload's record, and a later one removes the mark.
+Task<bool> MultipartStore::ReplacePart(std::string upload_id, const PartRecord& part) {
+  std::optional<ObjectInfo> stored = co_await storage_.Head(GetPartKey(upload_id, part.number));
+  if (!stored) co_return false;
+  std::optional<Version> version = stored->version;
+  if (stored->metadata.try_emplace(kReplacingName).second) {
+    version = co_await storage_.Put(stored->key, Bytes(), stored->metadata, RequireVersion(version));
+    if (!version) co_return false;
+  }
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
+    std::optional<StoredUpload> upload = co_await ReadUpload(storage_, upload_id);
     upload = co_await SettleUpload(storage_, buckets_, std::move(upload));
-    if (!upload) throw S3Error(kNoSuchUpload, "The upload's record is gone.");
-    if (!needs_new_version || !upload->record.IsActive()) break;
-    // A completion may have read the replaced part. Any new version of the record makes it read the parts again.
+    if (!upload || !upload->record.IsActive()) ThrowNoSuchUpload();
     const bool changed = co_await WriteUpload(storage_, *upload);
     if (changed) break;
   }
+  version = co_await storage_.Put(stored->key, Bytes(), EncodeRecord(part), RequireVersion(version));
+  co_return version.has_value();
+}
+
+Task<std::optional<PartRecord>> MultipartStore::ReadStablePart(std::string upload_id, uint64_t number) {
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
+    const std::optional<ObjectInfo> info = co_await storage_.Head(GetPartKey(upload_id, number));
+    if (!info) co_return std::nullopt;
+    const auto part = DecodeRecord<PartRecord>(*info);
+    if (!info->metadata.contains(kReplacingName) || KASKADE_PLANTED_BUG("s3_replacement_races_completion")) {
+      co_return part;
+    }
+    const Metadata metadata = AddReclaimEntry(EncodeRecord(part));
+    const auto version = co_await storage_.Put(info->key, Bytes(), metadata, RequireVersion(info->version));
+    if (version) co_return part;
+  }
+}
+
+Task<bool> MultipartStore::ConfirmPart(std::string upload_id, const PartRecord& part) {
+  std::optional<StoredUpload> upload = co_await ReadUpload(storage_, upload_id);
+  upload = co_await SettleUpload(storage_, buckets_, std::move(upload));
+  if (!upload) throw S3Error(kNoSuchUpload, "The upload's record is gone.");
   if (!upload->WasCompleted()) co_return true;
   if (upload->payload.empty()) throw S3Error(kNoSuchUpload, "The completed upload no longer lists its parts.");
   const Manifest manifest = DecodeManifest(upload->payload);
@@ -168,9 +204,9 @@ Task<> MultipartStore::BuildObject(StoredUpload& upload, const CompletionRequest
   Manifest parts(request.parts.size());
   std::vector<bool> valid(parts.size());
   const auto read_part = [&](size_t index) -> Task<> {
-    const std::optional<ObjectInfo> info = co_await storage_.Head(GetPartKey(upload.id, request.parts[index].number));
-    if (!info) co_return;
-    parts[index] = DecodeRecord<PartRecord>(*info);
+    const std::optional<PartRecord> part = co_await ReadStablePart(upload.id, request.parts[index].number);
+    if (!part) co_return;
+    parts[index] = *part;
     // A part whose bytes were lost with their group must be uploaded again.
     const std::string data_key = GetPartDataKey(upload.id, parts[index].data_id);
     const KeyLocation location = co_await storage_.Locate(data_key);
@@ -210,28 +246,31 @@ Task<std::optional<Version>> MultipartStore::PrepareTarget(const UploadRecord& u
   co_return co_await storage_.Put(native_key, Bytes(), EncodeRecord(placeholder), RequireVersion(std::nullopt));
 }
 
-Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const CompletionRequest& request) {
+Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const CompletionRequest& request,
+                                             bool is_supersedable) {
   std::optional<Version> replaced_version;
   std::exception_ptr refusal;
-  bool has_invalid_part = false;
   try {
     co_await BuildObject(upload, request);
+    upload.record.phase = UploadPhase::kCompleting;
+    if (is_supersedable) {
+      // No object has this version, so whoever reads the record now reopens the upload, and this attempt fails.
+      upload.record.replaced_version = Version();
+      const bool is_closed = co_await WriteUpload(storage_, upload);
+      if (!is_closed) co_return false;
+    }
     replaced_version = co_await PrepareTarget(upload.record, request.condition);
-  } catch (const S3Error& error) {
+  } catch (const S3Error&) {
     refusal = std::current_exception();
-    has_invalid_part = error.code() == kInvalidPart;
   }
   if (refusal) {
     // The upload may have ended, which deletes the records of its parts, and may have written the object.
-    std::optional<StoredUpload> current = co_await ReadUpload(storage_, upload.id);
-    bool is_current = current && current->version == upload.version;
-    // This refusal may reveal a new part. A new version makes a completion that has read the old one start again.
-    if (is_current && has_invalid_part) is_current = co_await WriteUpload(storage_, *current);
-    if (is_current) std::rethrow_exception(refusal);
+    const std::optional<StoredUpload> current = co_await ReadUpload(storage_, upload.id);
+    if (current && current->version == upload.version) std::rethrow_exception(refusal);
   }
   if (!replaced_version) co_return false;
-  upload.record.phase = UploadPhase::kCompleting;
   upload.record.replaced_version = *replaced_version;
+  upload.state.is_supersedable = is_supersedable;
   const bool started = co_await WriteUpload(storage_, upload);
   if (!started) {
     const std::optional<StoredUpload> current = co_await ReadUpload(storage_, upload.id);
@@ -248,7 +287,8 @@ Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const Complet
 
 Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string upload_id,
                                             const CompletionRequest& request) {
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
     StoredUpload upload = co_await Get(name, upload_id);
     upload = co_await Settle(std::move(upload));
     if (!upload.record.IsActive()) {
@@ -256,22 +296,22 @@ Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string 
       VerifyObject(upload.record.object, request);
       co_return std::move(upload.record.object);
     }
-    const bool completed = co_await AttemptCompletion(upload, request);
+    // A supersedable attempt costs one more write.
+    const bool completed = co_await AttemptCompletion(upload, request, attempt > 0 && request.condition.IsEmpty());
     if (!completed) continue;
     co_await RunOptionalTask(storage_, DeleteRemains(upload, false), kCleanupTimeout);
     co_return std::move(upload.record.object);
   }
-  ThrowTooManyConflicts();
 }
 
 Task<> MultipartStore::Abort(const ObjectName& name, std::string upload_id) {
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+  for (int attempt = 0;; ++attempt) {
+    co_await storage_.WaitBeforeAttempt(attempt);
     StoredUpload upload = co_await Get(name, upload_id);
     if (!upload.record.IsActive()) ThrowNoSuchUpload();
     const bool discarded = co_await Discard(std::move(upload));
     if (discarded) co_return;
   }
-  ThrowTooManyConflicts();
 }
 
 Task<bool> MultipartStore::Discard(StoredUpload upload) {
@@ -292,6 +332,7 @@ Task<bool> MultipartStore::Discard(StoredUpload upload) {
   }
   // The record stays for the grace period, so that the sweeper finds a placeholder that a completion writes meanwhile.
   upload.state.timer_start = SweepTime();
+  upload.state.is_aborted = true;
   const bool released = co_await ReleaseUpload(storage_, upload);
   if (released) co_await RunOptionalTask(storage_, DeleteRemains(upload, true), kCleanupTimeout);
   co_return released;
@@ -302,6 +343,7 @@ Task<> MultipartStore::RestoreRecord(StoredUpload upload, ObjectInfo object) {
   if (!manifest || manifest->info.version != object.version) co_return;
   std::tie(upload.record.bucket, upload.record.key) = ParseObjectKey(object.key);
   upload.record.phase = UploadPhase::kCompleted;
+  upload.state.is_aborted = false;
   upload.record.replaced_version = object.version;
   upload.record.object = DecodeRecord<ObjectRecord>(object);
   upload.payload = manifest->data;
@@ -316,10 +358,13 @@ Task<> MultipartStore::DeletePlaceholder(const UploadRecord& upload) {
 
 Task<> MultipartStore::DeleteRemains(StoredUpload upload, bool with_parts) {
   co_await storage_.Delete(upload.record.bucket.GetUploadIndexKey(upload.record.key, upload.id));
-  if (!with_parts) co_return;
-  const ListPage page = co_await storage_.List(GetUploadKey(upload.id), GetUploadKey(upload.id), 1000);
-  const auto delete_key = [&](size_t index) { return storage_.Delete(page.objects[index].key); };
-  co_await RunConcurrently(storage_.GetExecutor(), page.objects.size(), delete_key);
+  for (std::string cursor = GetUploadKey(upload.id); with_parts;) {
+    const ListPage page = co_await storage_.List(GetUploadKey(upload.id), cursor, 1000);
+    const auto delete_key = [&](size_t index) { return storage_.Delete(page.objects[index].key); };
+    co_await RunConcurrently(storage_.GetExecutor(), page.objects.size(), delete_key);
+    if (!page.truncated || page.objects.empty()) break;
+    cursor = page.objects.back().key;
+  }
 }
 
 }  // namespace kaskade::gateway

@@ -62,15 +62,19 @@ class MultipartStore {
   Task<StoredUpload> Get(const ObjectName& name, std::string upload_id);
   Task<StoredUpload> Settle(StoredUpload upload);
   Task<std::optional<StoredUpload>> SettleUnlessFull(std::optional<StoredUpload> upload);
-  // Returns whether `part`, whose record has been written, counts as uploaded before the upload ended. Throws if that
-  // is unknown.
-  Task<bool> ConfirmPart(std::string upload_id, const PartRecord& part, bool replaces_part);
+  // Returns whether `part`, whose record was written where there was none, counts as uploaded before the upload ended.
+  // Throws if that is unknown.
+  Task<bool> ConfirmPart(std::string upload_id, const PartRecord& part);
+  // Replaces the stored record of `part.number`. Returns false after a conflict, or if there is none.
+  Task<bool> ReplacePart(std::string upload_id, const PartRecord& part);
+  // Reads a part for a completion, and cancels a running replacement of it.
+  Task<std::optional<PartRecord>> ReadStablePart(std::string upload_id, uint64_t number);
   // Validates `request`, and sets the object and the manifest of `upload`.
   Task<> BuildObject(StoredUpload& upload, const CompletionRequest& request);
   // Returns the version that a completion is to replace, or nothing after a conflict.
   Task<std::optional<Version>> PrepareTarget(const UploadRecord& upload, const WriteCondition& condition);
   // Returns whether this attempt has taken effect; if not, it never will. Requires: phase kOpen.
-  Task<bool> AttemptCompletion(StoredUpload& upload, const CompletionRequest& request);
+  Task<bool> AttemptCompletion(StoredUpload& upload, const CompletionRequest& request, bool is_supersedable);
   Task<> DeleteRemains(StoredUpload upload, bool with_parts);
 
   Storage& storage_;

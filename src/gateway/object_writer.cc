@@ -109,10 +109,14 @@ Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const Object
   ObjectRecord record;
   record.content = co_await writer.Receive(source);
   record.headers = std::move(headers);
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+  Metadata metadata = EncodeRecord(record);
+  if (condition.IsEmpty() || KASKADE_PLANTED_BUG("s3_conditional_put_supersedes"))
+    metadata.try_emplace(kUnconditionalName);
+  for (int attempt = 0;; ++attempt) {
+    co_await storage.WaitBeforeAttempt(attempt);
     const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
     if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
-    const std::optional<Version> version = co_await writer.Commit(EncodeRecord(record), native_condition);
+    const std::optional<Version> version = co_await writer.Commit(metadata, native_condition);
     if (!version) continue;
     const bool retained = co_await buckets.RetainAfterWrite(bucket, name.key, *version);
     if (retained) co_return std::move(record.content);
@@ -120,7 +124,6 @@ Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const Object
     bucket = co_await buckets.GetCurrent(name.bucket);
     writer.SetNativeKey(bucket.GetObjectKey(name.key));
   }
-  ThrowTooManyConflicts();
 }
 
 Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,
@@ -130,7 +133,8 @@ Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdenti
     co_await storage.Delete(native_key);
     co_return;
   }
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+  for (int attempt = 0;; ++attempt) {
+    co_await storage.WaitBeforeAttempt(attempt);
     const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
     const bool is_absent = !current || current->record.placeholder;
     if (is_absent && KASKADE_PLANTED_BUG("s3_conditional_delete_of_absent_key")) co_return;
@@ -139,7 +143,6 @@ Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdenti
     const bool deleted = co_await storage.Delete(native_key, RequireVersion(current->version));
     if (deleted) co_return;
   }
-  ThrowTooManyConflicts();
 }
 
 }  // namespace kaskade::gateway

@@ -93,7 +93,8 @@ TEST(S3RequestTest, TakesTheBucketFromTheHostOrThePath) {
   for (const char* host : {"127.0.0.1:9000", "[::ffff:127.0.0.1]:9000", "localhost", "s3.example.com"}) {
     EXPECT_EQ(parse(host, "/a/b"), "a|b") << host;
   }
-  for (const char* host : {"clips.s3.example.com", "clips.localhost:9000", "clips.127.0.0.1", "s3.clips.localhost"}) {
+  for (const char* host : {"clips.s3.example.com", "clips.localhost:9000", "clips.127.0.0.1", "s3.clips.localhost",
+                           "clips.s3.test..", ".test"}) {
     EXPECT_EQ(GetErrorName([&] { parse(host, "/a/b"); }), "InvalidRequest") << host;
   }
   EXPECT_EQ(GetErrorName([&] { parse("test", "/a/%FF"); }), "InvalidURI");

@@ -61,7 +61,7 @@ Selection SelectBytes(const S3Request& request, const StoredObject& object, cons
   const Content& content = object.record.content;
   if (!range || !IsRangeCurrent(request, object)) return {{0, content.size}, false, content.checksum};
   const std::optional<ByteRange> resolved = range->Resolve(content.size);
-  if (!resolved) throw S3Error(kInvalidRange, "The range selects none of the object's {} bytes.", content.size);
+  if (!resolved) throw InvalidRangeError(content.size);
   return {*resolved, true};
 }
 

@@ -73,6 +73,19 @@ class S3Error : public std::runtime_error {
   ErrorCode code_;
 };
 
+// The AWS Common Runtime recognizes an empty object by the size in this error.
+class InvalidRangeError : public S3Error {
+ public:
+  explicit InvalidRangeError(uint64_t object_size)
+      : S3Error(kInvalidRange, "The range selects none of the object's {} bytes.", object_size),
+        object_size_(object_size) {}
+
+  uint64_t GetObjectSize() const { return object_size_; }
+
+ private:
+  uint64_t object_size_;
+};
+
 // The object was replaced while it was read, and the old version is gone. A new read can succeed.
 class ObjectReplacedError : public S3Error {
  public:

@@ -52,7 +52,7 @@ std::string GetBucketOfHost(std::string_view host_header, const std::vector<std:
   std::optional<size_t> bucket_size;  // The longest matching domain wins.
   for (const std::string& domain : domains) {
     if (host == domain) return {};
-    if (host.size() <= domain.size() || !host.ends_with(domain)) continue;
+    if (host.size() <= domain.size() + 1 || !host.ends_with(domain)) continue;
     const size_t size = host.size() - domain.size() - 1;
     if (host[size] == '.') bucket_size = std::min(size, bucket_size.value_or(size));
   }

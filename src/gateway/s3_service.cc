@@ -87,7 +87,11 @@ HttpResponse S3Service::MakeErrorResponse(const S3Error& error) {
   XmlWriter xml("Error");
   // A message may quote the request, and XML cannot hold arbitrary bytes.
   xml.Add("Code", error.code().name).Add("Message", EscapeText(error.what())).Add("RequestId", request_id);
+  const auto* range_error = dynamic_cast<const InvalidRangeError*>(&error);
+  if (range_error != nullptr) xml.AddNumber("ActualObjectSize", range_error->GetObjectSize());
   HttpResponse response = xml.Finish();
+  if (range_error != nullptr)
+    response.AddHeader("Content-Range", fmt::format("bytes */{}", range_error->GetObjectSize()));
   response.status = error.code().http_status;
   if (error.code() == kNoSuchKey) response.AddHeader("x-amz-delete-marker", "false");
   response.AddHeader("x-amz-request-id", request_id);

@@ -25,6 +25,9 @@ Result<TlsContext> CreateTlsContext(const std::string& certificate_file, const s
   }
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context.get(), 1);
+  // A client that uploads and closes without reading, as ffmpeg does, resets the connection if TLS 1.3 session tickets
+  // are unread, and its kernel then discards the end of the body.
+  SSL_CTX_set_num_tickets(context.get(), 0);
   return context;
 }
 

@@ -7,6 +7,9 @@
 namespace kaskade::gateway {
 namespace {
 
+constexpr int kMaxBackoffAttempts = 256;
+constexpr Duration kMaxBackoff = 400ms;
+
 // Awaiting it calls `start` with a callback, and yields the value that the callback receives on the client's thread.
 // The native requests that `start` makes belong to the scope of the awaiting task.
 template <typename T>
@@ -68,7 +71,7 @@ void RecordProgress(RequestScope* scope) {
 }  // namespace
 
 void ThrowTooManyConflicts() {
-  throw S3Error(kSlowDown, "Concurrent writes interrupted the request {} times.", kMaxAttempts);
+  throw S3Error(kSlowDown, "Concurrent writes interrupted every attempt of the request.");
 }
 
 Task<std::optional<ObjectInfo>> Storage::Head(std::string key) {
@@ -157,6 +160,14 @@ Task<std::optional<Version>> Storage::FinishUpload(Upload& upload, Metadata meta
 Task<> Storage::SleepUntil(std::chrono::steady_clock::time_point time) {
   Completion<bool> timer(executor_, [&](const auto& done) { client_.Schedule(time, [done] { done(true); }); });
   co_await timer;
+}
+
+Task<> Storage::WaitBeforeAttempt(int attempt) {
+  if (attempt == kMaxBackoffAttempts) ThrowTooManyConflicts();
+  if (attempt < 2) co_return;
+  const Duration max_delay = std::min<Duration>(kMaxBackoff, 1ms * attempt * attempt);
+  const int random_byte = std::stoi(executor_.GenerateRandomHex(1), nullptr, 16);
+  co_await SleepUntil(executor_.ReadClock().now + max_delay * random_byte / 255);
 }
 
 }  // namespace kaskade::gateway

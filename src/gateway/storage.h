@@ -57,6 +57,9 @@ class Storage {
   Task<std::optional<Version>> FinishUpload(Upload& upload, Metadata metadata, Condition condition);
 
   Task<> SleepUntil(std::chrono::steady_clock::time_point time);
+  // Call before each attempt, counted from 0, of a request that other writers can interrupt. Sleeps for a random time
+  // that grows with `attempt`, and throws SlowDown after about the default request timeout in total.
+  Task<> WaitBeforeAttempt(int attempt);
   // Runs `task` on the client's thread, which may not be the executor's.
   void Schedule(Duration delay, std::function<void()> task) {
     client_.Schedule(executor_.ReadClock().now + delay, std::move(task));

@@ -7,6 +7,7 @@
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "gateway/bucket_repair.h"
+#include "gateway/request_scope.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -28,10 +29,11 @@ std::vector<std::string> SelectKeys(std::span<const ObjectInfo> entries, const s
 
 // One unreadable key must not stop the pass from reaching the keys after it.
 Task<> LogFailure(Task<> task) {
+  const RequestScope* scope = co_await CurrentScope();
   try {
     co_await task;
   } catch (const std::exception& error) {
-    spdlog::warn("S3 sweep: {}", EscapeText(error.what()));
+    if (scope == nullptr || !scope->IsCancelled()) spdlog::warn("S3 sweep: {}", EscapeText(error.what()));
   }
 }
 
@@ -47,6 +49,7 @@ Task<> Sweeper::RunPass() {
     const bool has_turn = co_await turn_.Save(cursor);
     if (!has_turn) co_return;
     co_await LogFailure(RepairBuckets(storage_, buckets_.GetRecords()));
+    co_await LogFailure(SweepPlaceholders());
   }
   using Step = Task<std::optional<std::string>> (Sweeper::*)(std::string);
   static constexpr std::array<std::pair<std::string_view, Step>, 3> kSteps = {
@@ -57,7 +60,7 @@ Task<> Sweeper::RunPass() {
     const std::string end = fmt::format("{}{}", step.first, kAfterAllKeys);
     while (cursor < end) {
       const bool has_turn = co_await turn_.Save(cursor);
-      if (!has_turn || stopped_) co_return;
+      if (!has_turn) co_return;
       const std::optional<std::string> next_cursor = co_await (this->*step.second)(cursor);
       cursor = next_cursor.value_or(end);
     }
@@ -142,12 +145,19 @@ Task<> Sweeper::SweepCompletedUpload(StoredUpload upload, std::span<const Object
 }
 
 Task<> Sweeper::SweepReleasedUpload(StoredUpload upload, std::span<const ObjectInfo> entries) {
-  const bool expired = co_await CheckTimer(upload, options_.reader_grace_period);
+  // The record is the proof that the parts are garbage, so it goes last.
+  std::vector<std::string> keys = SelectKeys(entries, {GetUploadKey(upload.id)});
+  Duration retention = options_.reader_grace_period;
+  if (!keys.empty() && upload.state.is_aborted) retention = Duration::zero();
+  if (keys.empty() && upload.WasCompleted()) {
+    // The record answers a repetition of the completion.
+    const bool is_bucket_deleted = co_await buckets_.GetRecords().IsDeleted(upload.record.bucket);
+    if (!is_bucket_deleted) retention = std::max<Duration>(retention, options_.upload_lifetime);
+  }
+  const bool expired = co_await CheckTimer(upload, retention);
   if (!expired) co_return;
   const std::optional<ObjectInfo> object = co_await storage_.Head(upload.record.GetObjectKey());
   if (RefersToUpload(object, upload.id)) co_return co_await uploads_.RestoreRecord(std::move(upload), *object);
-  // The record is the proof that the parts are garbage, so it goes last.
-  std::vector<std::string> keys = SelectKeys(entries, {GetUploadKey(upload.id)});
   if (!keys.empty()) co_return co_await DeleteKeys(std::move(keys));
   co_await uploads_.DeletePlaceholder(upload.record);
   co_await storage_.Delete(GetUploadKey(upload.id), RequireVersion(upload.version));
@@ -205,6 +215,15 @@ Task<std::optional<std::string>> Sweeper::SweepObjects(std::string cursor) {
   }
   if (!page.truncated) co_return std::nullopt;
   co_return cursor;
+}
+
+// A gateway that pauses until an upload's record is gone, and then dies, leaves a placeholder that no record names.
+Task<> Sweeper::SweepPlaceholders() {
+  const ListPage page = co_await storage_.List(std::string(kObjectPrefix), placeholder_cursor_, kPageSize);
+  placeholder_cursor_ = GetNextCursor(page).value_or("");
+  for (const ObjectInfo& info : page.objects) {
+    if (DecodeRecord<ObjectRecord>(info).placeholder) co_await storage_.Delete(info.key, RequireVersion(info.version));
+  }
 }
 
 Task<std::optional<std::string>> Sweeper::SweepUploadIndex(std::string cursor) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <map>
 #include <span>
@@ -13,7 +14,8 @@ namespace kaskade::gateway {
 struct SweepOptions {
   // The time between the end of one pass over the cluster and the start of the next.
   std::chrono::seconds interval = std::chrono::minutes(1);
-  // An upload that is unfinished this long after the first pass that saw it is aborted.
+  // An upload that is unfinished this long after the first pass that saw it is aborted. The result of a completion
+  // stays this long after its object is gone.
   std::chrono::seconds upload_lifetime = std::chrono::hours(7 * 24);
   // The parts of a replaced or deleted object stay this long, for downloads in progress.
   std::chrono::seconds reader_grace_period = std::chrono::hours(1);
@@ -36,9 +38,8 @@ class Sweeper {
   // Continues the cluster's current pass to its end, once this sweeper has seen no gateway work on it for the interval.
   // Logs failures and throws nothing.
   Task<> RunPassIfDue();
-  // Makes a running pass return after its current page.
-  void Stop() { stopped_ = true; }
 
+  // Thread-safe.
   uint64_t GetDeletedKeyCount() const { return deleted_key_count_; }
 
  private:
@@ -47,6 +48,8 @@ class Sweeper {
   Task<std::optional<std::string>> SweepUploads(std::string cursor);
   Task<std::optional<std::string>> SweepObjects(std::string cursor);
   Task<std::optional<std::string>> SweepUploadIndex(std::string cursor);
+  // Examines one page of objects, after `placeholder_cursor_`.
+  Task<> SweepPlaceholders();
 
   // `entries` are native objects of one upload, but maybe not all of them.
   Task<> SweepUpload(std::string upload_id, std::span<const ObjectInfo> entries);
@@ -68,8 +71,8 @@ class Sweeper {
   SweepTurn turn_;
   // By ID, when this sweeper first saw the deletion of a bucket that had lost a record.
   std::map<std::string, TimePoint> deletion_seen_times_;
-  bool stopped_ = false;
-  uint64_t deleted_key_count_ = 0;
+  std::string placeholder_cursor_;
+  std::atomic<uint64_t> deleted_key_count_ = 0;
 };
 
 }  // namespace kaskade::gateway

@@ -47,6 +47,45 @@ TEST(SweeperTest, DeletesThePlaceholderOfACompletionThatCrashesAfterAnAbort) {
   EXPECT_GT(leftover_count, 0);
 }
 
+TEST(SweeperTest, DeletesAPlaceholderThatNoUploadNames) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+  cluster.RunUntilCrash(cluster.first.Complete(upload_id), [] { return true; });
+  const auto placeholder = *client.objects.find(cluster.GetKeys(kObjectPrefix).at(0));
+  client.Run(cluster.second.Sweep(3));
+  ASSERT_THAT(cluster.GetDataKeys(), IsEmpty());
+  client.objects.insert(placeholder);  // The delayed write of a gateway that has died since.
+  client.Run(cluster.second.Sweep(1));
+  EXPECT_THAT(cluster.GetDataKeys(), IsEmpty());
+}
+
+TEST(SweeperTest, AbortedPartsNeedNoGracePeriod) {
+  for (const bool crashes : {false, true}) {
+    TestCluster cluster;
+    FakeClient& client = cluster.client;
+    client.max_page_size = 1;
+    const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+    cluster.RunUntilCrash(cluster.first.Abort(upload_id), [&] { return crashes; });
+    if (crashes) client.Run(cluster.second.Sweep(1, 1h, 1h));
+    EXPECT_THAT(cluster.GetKeys(kUploadPrefix), testing::ElementsAre(GetUploadKey(upload_id)));
+  }
+}
+
+TEST(SweeperTest, KeepsTheResultOfACompletionForTheUploadLifetime) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  const std::string upload_id = client.Run(cluster.first.PrepareUpload());
+  ASSERT_EQ(client.Run(cluster.first.Complete(upload_id)), kOk);
+  client.Run(cluster.first.Put("newer"));
+  client.Run(cluster.second.Sweep(4, 1h));
+  EXPECT_THAT(cluster.GetKeys(kUploadPrefix), testing::ElementsAre(GetUploadKey(upload_id)));
+  EXPECT_EQ(client.Run(cluster.first.Complete(upload_id)), kOk);
+  EXPECT_EQ(client.Run(cluster.first.Get()), "newer");
+  client.Run(cluster.second.Sweep(1));
+  EXPECT_THAT(cluster.GetKeys(kUploadPrefix), IsEmpty());
+}
+
 TEST(SweeperTest, KeepsAnUploadUntilItsLifetimeEnds) {
   TestCluster cluster;
   cluster.client.Run(cluster.first.PrepareUpload());
@@ -144,8 +183,15 @@ TEST(SweeperTest, ExpiresAnInterruptedCompletionWhoseObjectFullDisksRefuse) {
     return DecodeRecord<UploadRecord>(client.objects.at(GetUploadKey(upload_id)).info).phase ==
            UploadPhase::kCompleting;
   });
+  // The search for placeholders does not get past these objects in 6 passes.
+  client.max_page_size = 1;
+  const std::string prefix = client.Run(cluster.first.buckets.GetCurrent("bucket")).GetObjectKey("a");
+  for (int index = 0; index < 6; ++index) {
+    client.Run(cluster.first.storage.Put(prefix + std::to_string(index), Bytes(), EncodeRecord(ObjectRecord())));
+  }
   client.is_full = true;
   client.Run(cluster.second.Sweep(6));
+  for (const std::string& key : cluster.GetKeys(prefix)) client.objects.erase(key);
   EXPECT_THAT(cluster.GetDataKeys(), IsEmpty());
 }
 
@@ -184,7 +230,7 @@ TEST(SweeperTest, FreesEverythingOnFullDisksWithoutGrowingAnyRecord) {
       }
     };
     sweep_for_minutes(15);
-    EXPECT_EQ(cluster.GetKeys(kUploadPrefix).size(), 5);  // Those of the open upload.
+    EXPECT_EQ(cluster.GetKeys(kUploadPrefix).size(), 6);  // The open upload's, and the completion's result.
     client.Run(cluster.first.buckets.Delete("bucket"));
     EXPECT_EQ(client.Run(cluster.first.Get()), "NoSuchBucket");
     client.is_full = false;

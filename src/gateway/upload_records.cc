@@ -6,7 +6,8 @@
 namespace kaskade::gateway {
 namespace {
 
-// Ends phase kCompleting, after the upload's object was seen with `version`. Returns false after a conflict.
+// Ends phase kCompleting, after the upload's object was seen with `version`, or was superseded. Returns false after a
+// conflict.
 Task<bool> CommitCompletion(Storage& storage, BucketCatalog& buckets, StoredUpload& upload, Version version) {
   const bool retained = co_await buckets.Retain(upload.record.bucket);
   if (!retained) {
@@ -44,6 +45,11 @@ Task<bool> AdvanceCompletion(Storage& storage, BucketCatalog& buckets, StoredUpl
   const bool needs_write = object && object->version == record.replaced_version;
   if (!needs_write && !RefersToUpload(object, upload.id)) {
     // The replaced version is gone for ever, so a delayed write of this attempt cannot apply.
+    if (upload.state.is_supersedable && object && object->metadata.contains(kUnconditionalName)) {
+      KASKADE_COVER("s3_completion_superseded");
+      co_return co_await CommitCompletion(storage, buckets, upload, record.replaced_version);
+    }
+    upload.state.is_supersedable = false;
     record.phase = UploadPhase::kOpen;
     record.replaced_version = Version();
     upload.payload = Bytes();

@@ -7,6 +7,9 @@
 // version. It takes effect if the record then changes to kCompleted. Whoever meets a tentative object makes that change
 // before it uses the object. So if the object is overwritten while the phase is still kCompleting, no request has seen
 // it, and the upload can be reopened.
+//
+// Frequent puts would reopen it for ever. So a completion without a condition counts as having taken effect just before
+// a put without a condition, provided that no request can have seen the upload open since: `is_supersedable`.
 
 #include <optional>
 #include <string>

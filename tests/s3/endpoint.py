@@ -148,6 +148,34 @@ def run_gateway(
         kill_child(process)
 
 
+def create_certificate(cluster: Cluster, directory: Path) -> tuple[Path, Path]:
+    """Returns the paths of a self-signed certificate for the cluster's address, and of its key."""
+    certificate, key = directory / "certificate.pem", directory / "key.pem"
+    command = ["openssl", "req", "-x509", "-newkey=rsa:2048", "-nodes", "-subj=/CN=test", f"-out={certificate}"]
+    subprocess.run([*command, f"-keyout={key}", "-addext", f"subjectAltName=IP:{cluster.get_host()}"], check=True)
+    return certificate, key
+
+
+def start_upload(s3: Any, bucket: str, key: str, parts: list[bytes]) -> tuple[dict[str, str], dict[str, Any]]:
+    """Uploads `parts`, and returns the arguments that name the upload and those that complete it."""
+    upload = {"Bucket": bucket, "Key": key}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    listed = [
+        {"PartNumber": number, "ETag": s3.upload_part(**upload, PartNumber=number, Body=data)["ETag"]}
+        for number, data in enumerate(parts, 1)
+    ]
+    return upload, {**upload, "MultipartUpload": {"Parts": listed}}
+
+
+def get_outcome(method: Any, **parameters: Any) -> str:
+    """Calls a method of a boto3 client, and returns "OK" or the error's code."""
+    try:
+        method(**parameters)
+    except ClientError as error:
+        return str(error.response["Error"]["Code"])
+    return "OK"
+
+
 def format_header(method: str, target: str, headers: dict[str, str]) -> bytes:
     lines = [f"{method} {target} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items())]
     return "\r\n".join([*lines, "", ""]).encode()

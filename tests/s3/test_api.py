@@ -2,7 +2,6 @@
 
 import hashlib
 import io
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +10,7 @@ from botocore.exceptions import ClientError
 
 from cluster.harness import fetch_metrics, wait_until
 from cluster.processes import read_peak_memory_bytes
-from s3.endpoint import MIB, Endpoint, expect_error, find_free_port, generate_bytes, run_gateway
+from s3.endpoint import MIB, Endpoint, create_certificate, expect_error, find_free_port, generate_bytes, run_gateway
 
 UNUSUAL_KEYS = ["a b+c%20d", "/lead//double/", "../up/./x", "<&>\"'?#=;", "line\r\nbreak\t", " ", "日本語/🎬", "k" * 1024]
 
@@ -178,9 +177,7 @@ def test_read_only_key_cannot_write(s3_cluster, s3, bucket):
 
 
 def test_https_with_trailing_checksums_and_bounded_memory(s3_cluster, bucket, tmp_path):
-    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
-    subprocess.run(["openssl", "req", "-x509", "-newkey=rsa:2048", "-nodes", "-subj=/CN=test", "-out", certificate,
-                    "-keyout", key, "-addext", f"subjectAltName=IP:{s3_cluster.get_host()}"], check=True)
+    certificate, key = create_certificate(s3_cluster, tmp_path)
     data = generate_bytes(MIB) * 96
     with run_gateway(s3_cluster, "--tls-certificate", certificate, "--tls-key", key, ca_file=certificate) as (tls, pid):
         client = tls.create_client()

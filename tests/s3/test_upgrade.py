@@ -2,17 +2,13 @@
 
 from cluster.harness import wait_until
 from cluster.releases import requires_release
-from s3.endpoint import Endpoint, expect_error, run_gateway
+from s3.endpoint import Endpoint, expect_error, run_gateway, start_upload
 
 pytestmark = requires_release
 
 
-def start_upload(s3, key, data):
-    """Returns the arguments that complete a new upload of one part."""
-    upload = {"Bucket": "clips", "Key": key}
-    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
-    etag = s3.upload_part(**upload, PartNumber=1, Body=data)["ETag"]
-    return {**upload, "MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": etag}]}}
+def prepare_completion(s3, key):
+    return start_upload(s3, "clips", key, [key.encode()])[1]
 
 
 def read_bucket(s3):
@@ -26,7 +22,7 @@ def test_buckets_objects_and_uploads_of_the_release(select_release, start_cluste
     old.create_bucket(Bucket="clips")
     old.create_bucket(Bucket="idle", CreateBucketConfiguration={"LocationConstraint": "eu-west-1"})
     old.put_object(Bucket="clips", Key="single", Body=b"single")
-    completed, deleted, unfinished = (start_upload(old, key, key.encode()) for key in ("multi", "deleted", "open"))
+    completed, deleted, unfinished = (prepare_completion(old, key) for key in ("multi", "deleted", "open"))
     for completion in (completed, deleted):
         old.complete_multipart_upload(**completion)
     old.delete_object(Bucket="clips", Key="deleted")
@@ -36,13 +32,14 @@ def test_buckets_objects_and_uploads_of_the_release(select_release, start_cluste
     with run_gateway(cluster, "--sweep-interval-s=1", "--reader-grace-period-s=1") as (endpoint, _):
         new = endpoint.create_client()
         assert new.list_buckets()["Buckets"] == buckets
-        wait_until(lambda: not cluster.run("ls", f".s3/m/{deleted['UploadId']}").stdout, "the deleted object's sweep")
+        prefix = f".s3/m/{deleted['UploadId']}/"
+        wait_until(lambda: cluster.run("ls", prefix).stdout.split() == [prefix.encode()], "the deleted object's sweep")
         assert len(cluster.run("ls", ".s3/c/idle/").stdout.split()) == 8
         assert new.get_bucket_location(Bucket="idle")["LocationConstraint"] == "eu-west-1"
         assert [upload["Key"] for upload in new.list_multipart_uploads(Bucket="clips")["Uploads"]] == ["open"]
-        for completion in (completed, unfinished):
+        for completion in (completed, deleted, unfinished):
             new.complete_multipart_upload(**completion)
-        old.complete_multipart_upload(**start_upload(new, "mixed", b"mixed"))
+        old.complete_multipart_upload(**prepare_completion(new, "mixed"))
         old.create_bucket(Bucket="later")
         new.create_bucket(Bucket="newer")
         expected = {key: key.encode() for key in ("single", "multi", "open", "mixed")}

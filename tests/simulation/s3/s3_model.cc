@@ -165,6 +165,10 @@ class StepBuilder {
           }
         }
         break;
+      case Action::kListParts:
+        if (model_.history.IsUploadDamaged(request_.upload)) break;
+        AddRead(GetBit(upload_), [this](State& state) { return state[upload_] == kOpen; });
+        break;
       case Action::kHeadBucket:
         break;
       default:

@@ -87,6 +87,9 @@ Scenario DrawScenario(uint32_t seed) {
   } else if (fork.DrawFlag(0.15)) {
     FocusOnRaces(scenario, {kCreateUpload, kCompleteUpload, kCompleteUpload, kAbortUpload, kPutObject, kDeleteObject,
                             kGetObject, kGetObject});
+  } else if (fork.DrawFlag(0.1)) {
+    FocusOnRaces(scenario, {kCreateUpload, kCompleteUpload, kUploadPart, kListParts, kListParts, kPutObject, kPutObject,
+                            kGetObject});
   }
   return scenario;
 }

@@ -105,9 +105,9 @@ class Simulation {
     while (!cluster_.IsSettled()) co_await environment_.Sleep(1s);
     if (!environment_.failure.empty()) throw Failure("{}", environment_.failure);
     if (scenario_.ends_full) {
-      co_await SendToBuckets(Action::kHeadBucket);  // Finishes an interrupted creation, which needs space.
       KASKADE_TRACE(environment_, "FAULT the cluster is full");
       cluster_.full_end = kNever;
+      co_await SendToBuckets(Action::kHeadBucket);
     }
     co_await FinishUploads();
     co_await SweepRepeatedly();

@@ -35,10 +35,7 @@ PartValues FindPartValues(const History& history, const Operation& reader, uint3
   Interval last_write;  // Of those acknowledged before `reader`, the one that started last.
   for (const Operation& write : history.operations) {
     if (!IsForUpload(write, reader.request.upload) || write.request.part_number != number) continue;
-    // A listing may show a part that is still being uploaded, and that then loses against a completion.
-    const bool is_late = reader.request.action == Action::kListParts && write.response.error == "NoSuchUpload" &&
-                         !write.interval.Precedes(reader.interval);
-    if ((write.MayHaveSucceeded() || is_late) && !reader.interval.Precedes(write.interval)) writes.push_back(&write);
+    if (write.MayHaveSucceeded() && !reader.interval.Precedes(write.interval)) writes.push_back(&write);
     if (write.response.IsOk() && write.interval.Precedes(reader.interval)) last_write = write.interval;
   }
   PartValues values;
