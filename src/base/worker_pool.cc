@@ -28,6 +28,12 @@ void WorkerPool::Submit(std::function<void()> task) {
   condition_.notify_one();
 }
 
+Duration WorkerPool::GetLongestTaskTime() const {
+  const std::lock_guard lock(mutex_);
+  const TimePoint start_time = std::ranges::min_element(slots_, {}, &Slot::task_start_time)->task_start_time;
+  return start_time == kNever ? Duration() : std::chrono::steady_clock::now() - start_time;
+}
+
 void WorkerPool::Stop() {
   {
     const std::lock_guard lock(mutex_);
@@ -62,10 +68,12 @@ void WorkerPool::RunTasks(Slot& slot) {
     if (stopped_ || tasks_.empty()) break;
     std::function<void()> task = std::move(tasks_.front());
     tasks_.pop_front();
+    slot.task_start_time = std::chrono::steady_clock::now();
     lock.unlock();
     task();
     task = nullptr;
     lock.lock();
+    slot.task_start_time = kNever;
     ++idle_count_;
   }
   slot.running = false;

@@ -21,6 +21,8 @@ class WorkerPool {
   ~WorkerPool() { Stop(); }
 
   void Submit(std::function<void()> task);
+  // Returns how long the oldest running task has run.
+  Duration GetLongestTaskTime() const;
   // Waits for the running tasks, and drops the queued and all later ones.
   void Stop();
 
@@ -28,6 +30,7 @@ class WorkerPool {
   struct Slot {
     std::thread thread;
     bool running = false;
+    TimePoint task_start_time = kNever;
   };
 
   // Requires: `mutex_` is locked, and `slot` is not running. It stays so if no thread can be created.
@@ -36,7 +39,7 @@ class WorkerPool {
 
   const char* const thread_name_;
   const Duration idle_timeout_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<std::function<void()>> tasks_;
   std::vector<Slot> slots_;

@@ -50,6 +50,7 @@ struct NodeOptions {
   // sync has for `slow_disk_hold_time`.
   Duration slow_sync_time = 200ms;
   int slow_sync_factor = 4;
+  Duration slow_read_time = 2s;  // A read that has run this long counts like a slow sync.
   Duration slow_disk_hold_time = 10s;
 
   Duration stop_redirect_time = 200ms;  // A stopping node redirects clients for this time after it is marked down.

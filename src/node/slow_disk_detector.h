@@ -8,7 +8,7 @@
 
 namespace kaskade {
 
-// Tells from samples of a store's sync times whether its disk is slow. See NodeOptions::slow_sync_time.
+// Tells from samples of a store's sync and read times whether its disk is slow. See NodeOptions::slow_sync_time.
 class SlowDiskDetector {
  public:
   explicit SlowDiskDetector(const NodeOptions& options) : options_(options) {}
@@ -23,8 +23,10 @@ class SlowDiskDetector {
     if (now < ignored_until_) return;
     const Duration sync_time = std::max(statistics.pending_sync_time, synced ? statistics.last_sync_time : Duration{});
     const Duration limit = std::max(options_.slow_sync_time, options_.slow_sync_factor * usual_sync_time_);
-    if (sync_time >= limit + options_.liveness.lag_factor * scheduling_lag)
+    const Duration lag_allowance = options_.liveness.lag_factor * scheduling_lag;
+    if (sync_time >= limit + lag_allowance || statistics.pending_read_time >= options_.slow_read_time + lag_allowance) {
       slow_until_ = now + options_.slow_disk_hold_time;
+    }
     if (!synced) return;
     // The bound keeps a disk that has been slow for long from counting as usual.
     usual_sync_time_ +=

@@ -70,6 +70,7 @@ struct StoreStatistics {
   Duration pending_sync_time{};  // How long the oldest requested sync has been waiting.
   Duration last_sync_time{};     // How long the latest completed sync took.
   uint64_t unwritten_bytes = 0;  // Of mutations that wait in memory for the disk.
+  Duration pending_read_time{};  // How long the oldest read of a record or a small payload has been running.
 };
 
 // Which new records a store takes, so that the work that frees space can always finish. Each value refuses what the one
@@ -125,7 +126,7 @@ class Store {
   // Removes the key's record without leaving a tombstone.
   virtual void EraseRecord(GroupId group, std::string_view key) = 0;
 
-  // Replaces the group's snapshot and drops its whole tail. The records stay.
+  // Replaces the group's snapshot and drops its whole tail, unless GroupSnapshot::KeepsTailOf. The records stay.
   virtual void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) = 0;
 
   // Drops the results at or below `through_index`, and sets the snapshot's result horizon.

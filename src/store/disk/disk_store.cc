@@ -202,8 +202,12 @@ class JournaledStore final : public DiskStore {
   bool NeedsTombstonePurge() const override { return space_.NeedsTombstonePurge(); }
 
   StoreStatistics GetStatistics() const override {
-    return {space_.used_bytes(), space_.available_bytes(), state_.journal->GetPendingSyncTime(),
-            state_.journal->last_sync_time(), state_.journal->unwritten_bytes()};
+    return {space_.used_bytes(),
+            space_.available_bytes(),
+            state_.journal->GetPendingSyncTime(),
+            state_.journal->last_sync_time(),
+            state_.journal->unwritten_bytes(),
+            context_.readers.GetLongestTaskTime()};
   }
 
   bool IsCached(GroupId group_id, std::string_view key) const override {
