@@ -61,6 +61,8 @@ struct RequestResult {
   bool operator==(const RequestResult&) const = default;
 };
 
+// The lineage of a member whose records are being rebuilt and so belong to no position of any history.
+inline constexpr Epoch kNoLineage = UINT64_MAX;
 // The lineage of a copy that damage may have cost some records. It has its position and what is left of them.
 inline constexpr Epoch kDamagedLineage = UINT64_MAX - 1;
 
@@ -72,6 +74,9 @@ struct GroupSnapshot {
   // Every applied request issued after `result_horizon_unix_us` is in `results`, which is in index order.
   uint64_t result_horizon_unix_us = 0;
   std::vector<RequestResult> results;
+
+  // Whether a group keeps its tail when this replaces its snapshot `previous`. A rebuild needs the payloads.
+  bool KeepsTailOf(const GroupSnapshot& previous) const { return lineage == kNoLineage && applied == previous.applied; }
 
   bool operator==(const GroupSnapshot&) const = default;
 };

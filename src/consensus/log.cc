@@ -25,6 +25,11 @@ bool AreConsecutive(LogPosition previous, std::span<const LogEntry> entries) {
 }
 
 GroupLog::GroupLog(NodeContext& context, StoredGroup stored) : context_(context), group_(stored.group) {
+  if (stored.snapshot.lineage == kNoLineage) {
+    LoadSnapshot({.lineage = kNoLineage});
+    detached_tail_ = std::move(stored.tail);
+    return;
+  }
   LoadSnapshot(stored.snapshot);
   for (LogEntry& entry : stored.tail) PushEntry(std::move(entry));
   durable_index_ = last().index;
@@ -163,6 +168,22 @@ void GroupLog::CommitThrough(LogIndex index) {
 
 void GroupLog::InstallSnapshot(const GroupSnapshot& snapshot) {
   context_.store.InstallSnapshot(group_, snapshot);
+  ReplaceLog(snapshot);
+  detached_tail_.clear();
+}
+
+void GroupLog::GiveUpPosition() {
+  detached_tail_ = CopyUnappliedEntries();
+  context_.store.InstallSnapshot(group_, {.applied = GetPosition(commit_index_), .lineage = kNoLineage});
+  ReplaceLog({.lineage = kNoLineage});
+}
+
+std::vector<LogEntry> GroupLog::CopyUnappliedEntries() const {
+  if (lineage_ == kNoLineage) return detached_tail_;
+  return {entries_.begin() + static_cast<ptrdiff_t>(commit_index_ - base_.index), entries_.end()};
+}
+
+void GroupLog::ReplaceLog(const GroupSnapshot& snapshot) {
   const bool extends_history = snapshot.lineage == lineage_;
   durable_index_ = extends_history ? std::min(durable_index_, commit_index_) : 0;
   if (!extends_history) durable_commit_index_ = 0;

@@ -3,7 +3,6 @@
 #include <boost/container/deque.hpp>
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <limits>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -12,9 +11,6 @@
 #include "objects/result_table.h"
 
 namespace kaskade {
-
-// The lineage of a member whose records are being rebuilt and so belong to no position of any history.
-inline constexpr Epoch kNoLineage = std::numeric_limits<Epoch>::max();
 
 // Returns roughly the memory and the message space that `record` or `entry` takes.
 size_t EstimateSize(const ObjectRecord& record);
@@ -84,6 +80,10 @@ class GroupLog {
   void CommitThrough(LogIndex index);
   // Replaces the whole log. The caller has made the store's records reflect `snapshot.applied`.
   void InstallSnapshot(const GroupSnapshot& snapshot);
+  // Empties the log and gives it kNoLineage. The uncommitted entries stay on the disk until the next InstallSnapshot.
+  void GiveUpPosition();
+  // Returns those entries, or else the uncommitted ones. After rule X they may hold the last copy of a payload.
+  std::vector<LogEntry> CopyUnappliedEntries() const;
   // Frees committed entries through `retention_index`, and beyond it while they exceed the memory limit.
   void Trim(LogIndex retention_index);
   void RaisePurgeHorizon(LogIndex purge_horizon);
@@ -108,6 +108,7 @@ class GroupLog {
 
   void PushEntry(LogEntry entry);
   void TrackUncommitted(const LogEntry& entry);
+  void ReplaceLog(const GroupSnapshot& snapshot);
   void LoadSnapshot(const GroupSnapshot& snapshot);
   size_t GetMaxResultCount() const;
   void TrimResults(uint64_t oldest_unix_us);
@@ -119,6 +120,7 @@ class GroupLog {
   boost::container::deque<LogEntry, void, BlockSize> entries_;
   boost::unordered_flat_map<std::string_view, LogIndex> uncommitted_keys_;  // Each view is of that entry's key.
   ResultTable results_;
+  std::vector<LogEntry> detached_tail_;  // With kNoLineage.
   boost::container::small_vector<PendingSync, 2> pending_syncs_;
   LogIndex commit_index_ = 0;
   LogIndex durable_index_ = 0;

@@ -174,13 +174,9 @@ bool CatchUp::ShouldRefill() const {
 // records, and stays until the last page, since peering needs its position and its tail.
 void CatchUp::StartRebuild() {
   GroupLog& log = replica_.log;
-  if (dropped_tail_.empty()) {
-    for (LogIndex index = log.commit_index() + 1; index <= log.last().index; ++index) {
-      dropped_tail_.push_back(log.GetEntry(index));
-    }
-  }
+  dropped_tail_ = log.CopyUnappliedEntries();
   if (!IsRebuilding() || (log.last().index != 0 && KASKADE_PLANTED_BUG("rebuild_drops_damaged_log"))) {
-    log.InstallSnapshot({.lineage = kNoLineage});
+    log.GiveUpPosition();
     replica_.ClearAcknowledgement();
   }
   cursor_ = previous_applied_ = rebuild_start_index_ = 0;

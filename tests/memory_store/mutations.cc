@@ -84,8 +84,8 @@ void MemoryStore::EraseRecord(GroupId group, std::string_view key) {
 
 void MemoryStore::InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) {
   Mutate(group, [snapshot](MemoryGroup& state) {
+    if (!snapshot.KeepsTailOf(state.snapshot)) state.tail.clear();
     state.snapshot = snapshot;
-    state.tail.clear();
   });
 }
 

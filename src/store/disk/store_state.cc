@@ -220,7 +220,7 @@ void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index)
 }
 
 void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
-  TruncateTail(group, 0);
+  if (!snapshot.KeepsTailOf(group.header.snapshot)) TruncateTail(group, 0);
   TrimResults(group, std::numeric_limits<LogIndex>::max());
   const std::vector<RequestResult> results = std::exchange(snapshot.results, {});
   group.new_results.assign(results.begin(), results.end());
