@@ -58,6 +58,8 @@ Task<std::optional<Bucket>> BucketRecords::Lookup(std::string name, std::shared_
 Task<> BucketRecords::ReadCopy(std::string name, size_t copy, std::shared_ptr<LookupResult> result) {
   const std::optional<ObjectInfo> info = co_await storage_.Head(GetBucketCopyKey(name, copy));
   std::optional<Bucket> bucket = info ? DecodeBucket(name, *info) : std::nullopt;
+  if (bucket) bucket->is_suspect = co_await storage_.MayBeRolledBack(*info);
+  if (bucket && bucket->is_suspect) result->suspect_copies.push_back(*std::exchange(bucket, std::nullopt));
   if (!bucket) result->lacks_copy = true;
   if (bucket && !std::exchange(result->decided, true)) result->bucket = std::move(bucket);
 }
@@ -99,7 +101,14 @@ Task<std::optional<Bucket>> BucketRecords::ReadPrimary(std::string name) {
       if (!info) continue;
     }
     std::optional<Bucket> bucket = DecodeBucket(name, *info);
-    if (!bucket || bucket->state != BucketState::kRestoring) co_return bucket;
+    if (!bucket) co_return std::nullopt;
+    if (bucket->state != BucketState::kRestoring) {
+      bool is_obsolete = co_await storage_.MayBeRolledBack(*info);
+      if (is_obsolete) is_obsolete = co_await HasEnded(*bucket);
+      if (!is_obsolete) co_return bucket;
+      co_await storage_.Delete(GetBucketKey(name), RequireVersion(bucket->version));
+      continue;
+    }
     // A whole deletion may have run between the read of the copy and the write of this record.
     const bool deleted = co_await IsDeleted(*bucket);
     if (deleted) {
@@ -121,7 +130,23 @@ Task<std::optional<Bucket>> BucketRecords::FindSurvivingCopy(std::string name) {
   const auto is_decided = [&] { return result->decided || result->intact_group_count >= kCopyMajority; };
   while (!is_decided() && reads.GetRunningCount() != 0) co_await reads.WaitForEvent();
   if (!is_decided()) reads.RethrowFailure();
-  co_return result->bucket;
+  if (result->bucket) co_return result->bucket;
+  std::vector<Bucket> suspect_copies = result->suspect_copies;  // Reads may still be running.
+  std::ranges::sort(suspect_copies, std::greater(), [](const Bucket& copy) { return copy.record.created_unix_us; });
+  for (const Bucket& bucket : suspect_copies) {
+    const bool deleted = co_await IsDeleted(bucket);
+    if (!deleted) co_return bucket;
+  }
+  co_return std::nullopt;
+}
+
+Task<bool> BucketRecords::HasEnded(const Bucket& bucket) {
+  const bool deleted = co_await IsDeleted(bucket);
+  if (deleted) co_return true;
+  const std::optional<Bucket> copy = co_await FindSurvivingCopy(bucket.name);
+  if (!copy || copy->id == bucket.id) co_return false;
+  // If both records are older than a loss, and both tombstones are missing, only the creation times tell them apart.
+  co_return !copy->is_suspect || copy->record.created_unix_us > bucket.record.created_unix_us;
 }
 
 // A deletion that has revoked the copies may still fail, so a missing primary record is no proof after a loss.
@@ -197,7 +222,11 @@ Task<> BucketRecords::WriteCopy(BucketIdentity indexed, size_t copy) {
   const std::string key = GetBucketCopyKey(name, copy);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     const std::optional<ObjectInfo> info = co_await storage_.Head(key);
-    if (info && DecodeBucket(name, *info)) co_return;
+    const bool has_record = info && DecodeBucket(name, *info);
+    if (has_record) {
+      const bool is_suspect = co_await storage_.MayBeRolledBack(*info);
+      if (!is_suspect) co_return;
+    }
     std::optional<Version> version = info ? std::optional(info->version) : std::nullopt;
     if (!info) version = co_await storage_.Put(key, Bytes(), Metadata(), RequireVersion(std::nullopt));
     if (!version) continue;
@@ -207,7 +236,7 @@ Task<> BucketRecords::WriteCopy(BucketIdentity indexed, size_t copy) {
     const bool is_indexed = bucket && ((bucket->id == indexed.id && bucket->state != BucketState::kCreating) ||
                                        KASKADE_PLANTED_BUG("s3_copy_of_unindexed_bucket"));
     if (!bucket || !is_indexed || bucket->record.deleting || bucket->state == BucketState::kRestoring) {
-      co_await storage_.Delete(key, RequireVersion(version));
+      if (!has_record) co_await storage_.Delete(key, RequireVersion(version));
       co_return;
     }
     Condition condition = RequireVersion(version);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "gateway/bucket_index.h"
 
@@ -14,13 +15,15 @@ struct Bucket : BucketIdentity {
   // Of the primary record. Unset if this was read from a copy, which implies that `record.deleting` is false.
   std::optional<Version> version;
   BucketState state = BucketState::kAdopted;
+  bool is_suspect = false;  // It was read from a copy whose revocation may have been lost.
 };
 
 // The native objects of a bucket (journal/s3-bucket-copies.md). Not thread-safe. Throws S3Error.
 //
 // The primary record decides every change, by compare-and-swap. Requests read any one of its copies. The invariant: if
 // a copy holds the record, then no deletion has got past RevokeCopies. So a copy proves that the bucket exists, and
-// that any deletion will see every object written so far.
+// that any deletion will see every object written so far. A record that is older than a loss in its group proves
+// nothing by itself.
 class BucketRecords {
  public:
   // What the lookups of one bucket share.
@@ -60,6 +63,7 @@ class BucketRecords {
  private:
   struct LookupResult {
     std::optional<Bucket> bucket;
+    std::vector<Bucket> suspect_copies;
     bool decided = false;
     bool lacks_copy = false;
     size_t intact_group_count = 0;  // Of the answers, those from groups that have never lost data.
@@ -72,6 +76,8 @@ class BucketRecords {
                     std::shared_ptr<LookupResult> result);
   Task<> LookupPrimary(std::string name, std::shared_ptr<LookupResult> result);
   Task<std::optional<Bucket>> FindSurvivingCopy(std::string name);
+  // Whether `bucket`, whose primary record may have been rolled back, has a tombstone or a successor.
+  Task<bool> HasEnded(const Bucket& bucket);
   // Returns the bucket that the index names, if the group of its primary record has lost data and it has no tombstone.
   Task<std::optional<Bucket>> FindLostBucket(std::string name);
   Task<> AddToIndex(const BucketIdentity& bucket);

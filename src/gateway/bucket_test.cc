@@ -151,6 +151,47 @@ TEST(BucketTest, SweeperRemovesRecordsOfADeletedBucketThatARollbackBringsBack) {
   }
 }
 
+TEST(BucketTest, RequestsIgnoreRecordsOfADeletedBucketThatARollbackBringsBack) {
+  for (uint64_t seed = 0; seed < 72; ++seed) {
+    TestCluster cluster(seed);
+    FakeClient& client = cluster.client;
+    const bool is_recreated = (seed & 1) != 0;
+    const size_t copy_count = seed / 4 % 9;
+    std::map<std::string, Object> old_records;
+    if ((seed & 2) != 0) old_records.insert(*client.objects.find(GetBucketKey("bucket")));
+    for (size_t copy = 0; copy < copy_count; ++copy) {
+      old_records.insert(*client.objects.find(GetBucketCopyKey("bucket", copy)));
+    }
+    client.Run(cluster.first.buckets.Delete("bucket"));
+    if (is_recreated) client.Run(cluster.first.buckets.Create("bucket", ""));
+    if (is_recreated && copy_count < kBucketCopyCount && seed >= 36) {
+      client.LoseKey(cluster.GetKeys(kBucketTombstonePrefix).at(0));
+    }
+    for (const auto& [key, record] : old_records) {
+      client.LoseKey(key);
+      client.objects[key] = record;
+    }
+    EXPECT_EQ(client.Run(cluster.second.buckets.Create("bucket", "")), !is_recreated);
+    for (size_t round = 0; round < kBucketCopyCount; ++round) {
+      client.Run(cluster.second.Put("deleted"));
+      client.Run(cluster.third.Delete());
+      EXPECT_THAT(cluster.GetDataKeys(), IsEmpty());
+    }
+    EXPECT_EQ(client.Run(cluster.second.Put("data")), kOk);
+    client.Run(cluster.first.Sweep(2));
+    EXPECT_EQ(client.Run(cluster.third.Get()), "data");
+  }
+}
+
+TEST(BucketTest, PrimaryRecordAloneServesAFinishedCreation) {
+  TestCluster cluster;
+  cluster.client.is_unavailable = [](const std::string& key) {
+    return key.starts_with(kBucketCopyPrefix) || key.starts_with(kBucketIndexPrefix);
+  };
+  EXPECT_EQ(RunWithoutWaiting(cluster, cluster.second.Put("data")), kOk);
+  EXPECT_EQ(RunWithoutWaiting(cluster, cluster.third.Get()), "data");
+}
+
 TEST(BucketTest, NoCopyOutlivesADeletion) {
   RunSeeds([](TestCluster& cluster, double failure_rate, uint64_t seed) {
     FakeClient& client = cluster.client;

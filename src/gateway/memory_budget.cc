@@ -112,15 +112,18 @@ void MemoryReservation::Release() {
   const std::lock_guard lock(budget_->mutex_);
   MemoryBudget::Pool& pool = budget_->GetPool(class_);
   pool.reserved_size -= std::exchange(size_, 0);
-  if (has_succeeded_) pool.latest_success_start = std::max(pool.latest_success_start, start_time_);
+  if (has_succeeded_) {
+    TimePoint& latest_start = pool.latest_success_starts[queue_];
+    latest_start = std::max(latest_start, start_time_);
+  }
   budget_->GrantWaiters(class_);
 }
 
 bool MemoryReservation::IsScarceAndOvertaken(TimePoint time) const {
   if (size_ == 0) return false;
   const std::lock_guard lock(budget_->mutex_);
-  const MemoryBudget::Pool& pool = budget_->GetPool(class_);
-  return pool.reserved_size > budget_->GetShare(class_) / 2 && pool.latest_success_start > time;
+  MemoryBudget::Pool& pool = budget_->GetPool(class_);
+  return pool.reserved_size > budget_->GetShare(class_) / 2 && pool.latest_success_starts[queue_] > time;
 }
 
 bool MemoryReservation::HasWaiters(MemoryClass memory_class) const {

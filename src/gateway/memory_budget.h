@@ -5,7 +5,9 @@
 #include <array>
 #include <coroutine>
 #include <list>
+#include <map>
 #include <mutex>
+#include <string_view>
 
 #include "base/clock.h"
 #include "gateway/task.h"
@@ -20,6 +22,10 @@ inline constexpr size_t kMaxSmallReservation = size_t{256} * 1024;
 inline MemoryClass ClassifyReservation(size_t size) {
   return size <= kMaxSmallReservation ? MemoryClass::kSmall : MemoryClass::kBulk;
 }
+
+// A gateway thread and the name of an operation. The thread's client serves these requests in order, but not those of
+// two queues: uploads and downloads have separate windows.
+using RequestQueue = std::pair<const Executor*, std::string_view>;
 
 // Thread-safe. A class that uses nothing admits one reservation of any size.
 class MemoryBudget {
@@ -47,7 +53,8 @@ class MemoryBudget {
   struct Pool {
     size_t reserved_size = 0;
     std::list<Waiter*> waiters;
-    TimePoint latest_success_start;  // The latest time at which a request that has succeeded got its memory.
+    // By queue, the latest time at which a request that has succeeded got its memory.
+    std::map<RequestQueue, TimePoint> latest_success_starts;
   };
 
   // These require that `mutex_` is locked.
@@ -76,9 +83,10 @@ class MemoryReservation {
   Task<> Reserve(MemoryClass memory_class, size_t size, Executor& executor);
   void Release();
 
+  void SetQueue(RequestQueue queue) { queue_ = queue; }
   // Call when the request has succeeded.
   void RecordSuccess() { has_succeeded_ = true; }
-  // Whether its class is nearly exhausted, and a request that got its memory after `time` has already succeeded.
+  // Whether its class is nearly exhausted, and a request of its queue that got its memory after `time` has succeeded.
   bool IsScarceAndOvertaken(TimePoint time) const;
   bool HasWaiters(MemoryClass memory_class) const;
 
@@ -89,6 +97,7 @@ class MemoryReservation {
   MemoryClass class_ = MemoryClass::kSmall;
   size_t size_ = 0;
   TimePoint start_time_;
+  RequestQueue queue_;
   bool has_succeeded_ = false;
 };
 

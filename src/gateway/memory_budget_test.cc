@@ -85,13 +85,15 @@ TEST_F(MemoryBudgetTest, StuckRequestIsCancelledOnlyIfMemoryIsScarceAndALaterReq
     const TimePoint start;
     RequestWatchdog stuck(options, counts, budget, start);
     ASSERT_TRUE(stuck.GetScope().GetMemory().TryReserve(MemoryClass::kBulk, size, start));
-    const auto run_request = [&](Duration delay, bool succeeds) {
+    const auto run_request = [&](Duration delay, bool succeeds, RequestQueue queue = {}) {
       MemoryReservation memory(&budget);
+      memory.SetQueue(queue);
       ASSERT_TRUE(memory.TryReserve(MemoryClass::kBulk, kMib, start + delay));
       if (succeeds) memory.RecordSuccess();
     };
     run_request(RequestWatchdog::kOvertakeMargin / 2, true);
     run_request(RequestWatchdog::kOvertakeMargin * 2, false);
+    run_request(RequestWatchdog::kOvertakeMargin * 2, true, {nullptr, "GetObject"});
     stuck.CheckRequest(start + 20s, false);
     EXPECT_FALSE(stuck.GetScope().IsCancelled());
     run_request(RequestWatchdog::kOvertakeMargin * 2, true);

@@ -47,7 +47,7 @@ S3Service::S3Service(Client& client, Executor& executor, S3Credentials credentia
 Task<HttpResponse> S3Service::HandleRequest(const HttpRequest& http, ByteSource& http_body) {
   const Clock start = storage_.GetExecutor().ReadClock();
   std::string_view operation_name = kUnknownOperation;
-  const RequestScope* scope = co_await CurrentScope();
+  RequestScope* scope = co_await CurrentScope();
   bool is_abandoned = false;
   HttpResponse response;
   try {
@@ -56,6 +56,7 @@ Task<HttpResponse> S3Service::HandleRequest(const HttpRequest& http, ByteSource&
         authenticator_.Authenticate(request, static_cast<int64_t>(start.unix_us / kMicrosecondsPerSecond));
     const Operation& operation = FindOperation(request);
     operation_name = operation.name;
+    if (scope != nullptr) scope->GetMemory().SetQueue({&storage_.GetExecutor(), operation.name});
     if (operation.IsWrite() && authentication.read_only) throw S3Error(kAccessDenied, "The access key is read-only.");
     RequestBody body(request, std::move(authentication), http_body);
     if (operation.IsWrite() && operation.body == Body::kNone) co_await body.VerifyEmpty();

@@ -119,6 +119,11 @@ Task<KeyLocation> Storage::Locate(std::string key) {
   co_return GetValue(co_await location);
 }
 
+Task<bool> Storage::MayBeRolledBack(const ObjectInfo& info) {
+  const KeyLocation location = co_await Locate(info.key);
+  co_return info.version.term < location.lineage;
+}
+
 Task<std::optional<OpenedDownload>> Storage::OpenDownload(std::string key, ByteRange range) {
   for (int attempt = 1;; ++attempt) {
     // The first read starts on the client's thread, which saves a small object two thread switches.

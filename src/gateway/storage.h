@@ -48,6 +48,8 @@ class Storage {
   Task<std::vector<ObjectInfo>> ListAll(std::string prefix);
   // Sends no request.
   Task<KeyLocation> Locate(std::string key);
+  // Whether a later write of the key of `info` may have been lost with its group. Sends no request.
+  Task<bool> MayBeRolledBack(const ObjectInfo& info);
 
   Task<std::optional<OpenedDownload>> OpenDownload(std::string key, ByteRange range);
   Task<Bytes> ReadChunk(Download& download);
