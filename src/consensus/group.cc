@@ -146,9 +146,13 @@ void Group::ReplacePrimary(NodeId successor) {
   if (follower_) follower_->ReplacePrimary(successor);
 }
 
-void Group::AwaitReadBarrier(ReadBarriers::Callback done) {
+void Group::AwaitReadBarrier(std::string_view prefix, ReadBarriers::Callback done) {
   if (!primary_) return done(false);
-  primary_->read_barriers.Add(replica_.log.last().index, /*confirm_term=*/true, std::move(done));
+  // Full disks may never commit the writes of other keys.
+  const GroupLog& log = replica_.log;
+  LogIndex index = log.last().index;
+  while (index > log.commit_index() && !log.GetEntry(index).record.key.starts_with(prefix)) --index;
+  primary_->read_barriers.Add(index, /*confirm_term=*/true, std::move(done));
 }
 
 void Group::Sweep() {

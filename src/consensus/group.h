@@ -33,8 +33,9 @@ class Group {
   // Returns whether the read was answered at once.
   bool HandleRead(PeerId client, ReadRequest&& request);
   void HandleWrite(PeerId client, WriteRequest&& request);
-  // Calls `done` with true once the applied state reflects every write that completed before this call.
-  void AwaitReadBarrier(ReadBarriers::Callback done);
+  // Calls `done` with true once the applied state reflects every write of a key with `prefix` that completed before
+  // this call.
+  void AwaitReadBarrier(std::string_view prefix, ReadBarriers::Callback done);
 
   // Rule T. See Follower.
   std::optional<Member> FindSuccessor() const;

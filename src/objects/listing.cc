@@ -84,7 +84,7 @@ void ListingServer::HandleRequest(PeerId client, ListRequest&& request, std::str
   for (const GroupId group_id : listing->request.groups) {
     Group& group = *groups_.Find(group_id);
     GroupScan scan{listing, group_id, group.row().term, cursor, step_size};
-    group.AwaitReadBarrier([this, scan = std::move(scan)](bool is_reached) {
+    group.AwaitReadBarrier(listing->request.prefix, [this, scan = std::move(scan)](bool is_reached) {
       is_reached ? scans_.push_back(scan) : FinishScan(scan, /*has_failed=*/true);
     });
     groups_.Wake(group_id);

@@ -71,6 +71,20 @@ TEST_F(WriteLimitTest, PutThatNoFollowerHasSpaceForDoesNotBlockDeletes) {
   EXPECT_EQ(cluster_.Read(0, "new"), "value");
 }
 
+TEST_F(WriteLimitTest, ListingWaitsOnlyForUncommittedWritesOfItsPrefix) {
+  ASSERT_EQ(Put("kept/1"), ReplyCode::kOk);
+  ASSERT_EQ(Put("old/1"), ReplyCode::kOk);
+  for (const NodeId node : {1, 2}) SetWriteLimit(node, WriteLimit::kPaused);
+  cluster_.SendRequest(0, cluster_.MakeDelete("old/1"));
+  cluster_.RunFor(2s);
+  const auto list_keys = [&](const std::string& prefix) {
+    cluster_.SendRequest(0, ListRequest{.groups = {0}, .prefix = prefix, .limit = 10});
+    return cluster_.AwaitReply<ListReply>(2s).value();
+  };
+  EXPECT_THAT(list_keys("kept/").records, testing::SizeIs(1));
+  EXPECT_EQ(list_keys("old/").header.code, ReplyCode::kNotServing);
+}
+
 TEST_F(WriteLimitTest, PrimaryAdmitsOnlyWhatFreesSpace) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
   SetWriteLimit(0, WriteLimit::kPaused);

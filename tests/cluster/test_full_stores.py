@@ -1,43 +1,15 @@
 """Stores that clients fill: deletes always work, their space returns, and no store passes its limit."""
 
 import os
-import time
 
 import pytest
 
-from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
+from cluster.bulk_client import BulkClient, make_keys, run_requests
+from cluster.full_stores import PAYLOAD, count_stored_bytes, delete_objects, fill_cluster, wait_for_promise
 from cluster.harness import TIMEOUT_S
 from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4, get_data_directory
-from cluster.status_codes import NO_SPACE, OK
-
-PAYLOAD = os.urandom(4096)
-
-
-def fill_cluster(client, key_size, data=PAYLOAD, prefix=b""):
-    """Returns the keys that were stored before the first refusal."""
-    results = run_requests(lambda key: client.put_object(key, data), make_keys(60_000, key_size, prefix))
-    assert_promise(set(results) - {OK} == {NO_SPACE}, count_codes(results))
-    return results.get(OK, [])
-
-
-def delete_objects(client, keys):
-    results = run_requests(client.delete_object, sorted(keys))
-    assert_promise(set(results) == {OK}, count_codes(results))
-
-
-def wait_for_promise(holds, description):
-    deadline = time.monotonic() + TIMEOUT_S / 2
-    while not holds():
-        assert_promise(time.monotonic() < deadline, description)
-        time.sleep(0.2)
-
-
-def count_stored_bytes(cluster, node):
-    """Stops `node`, and returns the size of its files without the reserve, which counts as free space."""
-    cluster.apply_fault("kill", f"node:{node}")
-    paths = get_data_directory(cluster, node).rglob("*")
-    return sum(path.stat().st_size for path in paths if path.is_file() and path.name != "reserve")
+from cluster.status_codes import OK
 
 
 def assert_no_node_was_full(cluster):
@@ -84,6 +56,7 @@ def test_replica_stays_within_its_capacity(start_cluster):
     with BulkClient(cluster) as client:
         results = run_requests(lambda key: client.put_object(key, PAYLOAD, os.urandom(1024)), make_keys(8000, 200))
         assert set(results) == {OK}
+    cluster.apply_fault("kill", "node:2")
     stored_bytes = count_stored_bytes(cluster, 2)
     assert_promise(stored_bytes < capacity_bytes * 1.25, stored_bytes)
 
@@ -106,3 +79,28 @@ def test_overwrites_of_a_large_object_fill_no_node(start_cluster):
     with BulkClient(cluster) as client:
         assert [client.put_object(b"large", data) for _ in range(80)] == [OK] * 80
     assert_no_node_was_full(cluster)
+
+
+def test_deleted_metadata_leaves_space_for_objects(start_cluster):
+    cluster = start_cluster(nodes=3, groups=4, capacity_bytes=50_000_000)
+    with BulkClient(cluster) as client:
+        keys = make_keys(1500, 24)
+        results = run_requests(lambda key: client.put_object(key, PAYLOAD, os.urandom(8000)), keys, thread_count=4)
+        assert_promise(set(results) == {OK}, "puts of two thirds of the capacity are refused")
+        delete_objects(client, keys)
+        results = run_requests(lambda key: client.put_object(key, PAYLOAD), make_keys(7000, 20), thread_count=4)
+        assert_promise(set(results) == {OK}, "puts of the second fill are refused")
+    assert_no_node_was_full(cluster)
+
+
+def test_full_node_starts_with_a_damaged_index_file():
+    with create_cluster_on_ext4({node: 48 for node in range(3)}) as cluster:
+        cluster.start(nodes=3, groups=6)
+        with BulkClient(cluster) as client:
+            fill_cluster(client, key_size=100)
+        cluster.apply_fault("stop", "node:0")
+        paths = sorted(get_data_directory(cluster, 0).glob("index/*.run"))
+        path = paths[len(paths) // 4]
+        path.write_bytes(bytes(path.stat().st_size))
+        cluster.run("cluster", "fault", cluster.directory, "restart", "node:0", check=False)
+        wait_for_promise(lambda: cluster.get_node_status(0)["up"], "node 0 does not start")

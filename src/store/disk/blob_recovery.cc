@@ -101,12 +101,11 @@ Status RecoverBlobs(StoreState& state, bool has_lost_state, std::span<const Blob
     if (has_lost_state || rebuilt_by_instance.contains(instance) || HasSurplusPackedBlobs(state, *group)) {
       KASKADE_RETURN_IF_ERROR(RegisterUnknownBlobs(state, *group, rebuilt_by_instance[instance]));
     }
-    // A crash may have come between a blob's registration and its publication.
-    for (const auto& [blob, size] : std::map(group->unused_blobs)) {
-      if (FindBlobSize(context, {instance, blob}).code() == StatusCode::kNotFound) {
-        state.Commit({.kind = OperationKind::kReleaseBlob, .group = id, .request = blob});
-      }
-    }
+    // A crash may have come between a blob's registration and its publication. Each start finds that again, so it is
+    // not journaled, which a full disk would prevent.
+    std::erase_if(group->unused_blobs, [&](const auto& blob) {
+      return FindBlobSize(context, {instance, blob.first}).code() == StatusCode::kNotFound;
+    });
   }
   return context.file_system.SyncDirectory(context.layout.blobs());
 }

@@ -59,7 +59,7 @@ void ResolvePredecessors(const RecordIndex& index, GroupInstance instance, std::
     const IndexedRecord indexed = IndexedRecord::Parse(*value);
     change.predecessor_index = indexed.record.position.index;
     CountDeadPayload(indexed, job);
-    job.shrinkage_bytes += 2 * SubtractOrZero(indexed.record.encoded.size(), change.record->encoded().size());
+    job.index_garbage.AddReplacement(2 * value->size(), change.record->GetIndexBytes());
   }
 }
 

@@ -36,7 +36,7 @@ struct CheckpointJob {
   std::map<SegmentId, std::shared_ptr<File>> removed_segments;  // Closing the last descriptor frees the space, slowly.
 
   std::map<SegmentId, uint64_t> dead_bytes;  // Payloads that the job found to be replaced or deleted.
-  uint64_t shrinkage_bytes = 0;              // See CacheTotals. The job adds that of the unknown predecessors.
+  IndexGarbage index_garbage;                // The job adds the unknown predecessors.
 };
 
 // Commits `job` to `index` and deletes the files that are then unused, unless the store closes first. Requires: the

@@ -38,7 +38,7 @@ TimePoint Checkpointer::Poll(TimePoint now) {
   if (!state_.deleted_groups.empty() || !state_.checkpointed_deleted_instances.empty()) {
     Request(now + kGroupRemovalDelay);
   }
-  const uint64_t bytes = std::max(state_.totals.change_index_bytes, state_.totals.shrinkage_bytes);
+  const uint64_t bytes = std::max(state_.totals.change_index_bytes, state_.totals.index_garbage.shrinkage_bytes);
   if (now >= deadline_ || HasChangesFor(1) || bytes > state_.max_change_bytes) StartJob();
   return deadline_;
 }
@@ -74,7 +74,7 @@ std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob() {
   checkpoint.scrub_cursor = state_.scrub_cursor;
   job->index_file_bytes = state_.index_file_bytes;
   job->max_purge_bytes = state_.max_purge_bytes;
-  job->shrinkage_bytes = std::exchange(state_.totals.shrinkage_bytes, 0);
+  job->index_garbage = std::exchange(state_.totals.index_garbage, {});
   CaptureSegments(*job);
   for (const auto& [id, group] : state_.groups) CaptureGroup(*group, *job);
   for (const auto& [key, blob] : state_.released_blobs) {
@@ -138,7 +138,8 @@ void Checkpointer::FinishJob(CheckpointJob& job) {
   state_.removing_segment_bytes = 0;
   ++state_.totals.committed_generation;
   state_.totals.frozen_index_bytes = 0;
-  state_.index_shrinkage_bytes += job.shrinkage_bytes;
+  state_.index_garbage.replaced_bytes += job.index_garbage.replaced_bytes;
+  state_.index_garbage.shrinkage_bytes += job.index_garbage.shrinkage_bytes;
   for (const auto& [segment, bytes] : job.dead_bytes) state_.segments.RemoveLiveBytes(segment, bytes);
   for (const auto& [id, group] : state_.groups) {
     group->records.HandleCommit();

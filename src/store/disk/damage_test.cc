@@ -127,6 +127,27 @@ TEST_F(DamageTest, ScrubFindsEveryDamagedPayloadWithoutReads) {
   EXPECT_FALSE(ReopenReportsLoss());
 }
 
+TEST_F(DamageTest, ScrubOfIdleStoreContinuesAfterRestarts) {
+  options_.scrub_interval = 1s;
+  options_.scrub_bytes_per_second = 1 << 20;  // A pass takes 40 s.
+  Reopen();
+  const std::vector<LogEntry> entries = {MakeBlobPut(1, "key", 40 << 20)};
+  ASSERT_TRUE(StoreBlobs(entries).ok());
+  store_.AppendAndApply(0, entries[0]);
+  store_.Close();
+  FlipBit(ListFiles(GetLayout().blobs()).at(0), (40 << 20) - 1);
+  for (int restart = 0; restart < 30; ++restart) {
+    Reopen();
+    for (int step = 0; step < 100; ++step) {
+      store_.SkipTime(100ms);
+      store_.Poll();
+      std::this_thread::sleep_for(2ms);
+    }
+    if (store_->GetMissingCount(0) == 1) return;
+  }
+  FAIL() << "the scrub never reached the last block";
+}
+
 TEST_F(DamageTest, ScrubAfterDamageAlsoChecksEntriesThatWereNotYetApplied) {
   Reopen();
   WriteSyncedPuts(1, 2);

@@ -19,6 +19,7 @@
 #include "store/disk/prefetcher.h"
 #include "store/disk/recovery.h"
 #include "store/disk/scrubber.h"
+#include "store/disk/segment_scrubber.h"
 #include "store/disk/space_monitor.h"
 #include "store/disk/spare_reclaimer.h"
 #include "store/disk/sync_tracker.h"
@@ -58,6 +59,7 @@ class JournaledStore final : public DiskStore {
     KASKADE_RETURN_IF_ERROR(blobs_.ResumeStagedBlobs());
     restorer_.FindKeptPayloads();
     auditor_.AuditAtStart();
+    scrubber_.LoadCursor();
     CopyIdentity();
     space_.Poll(std::chrono::steady_clock::now());
     return {};
@@ -292,7 +294,8 @@ class JournaledStore final : public DiskStore {
 
   void StageChunk(GroupId group, RequestId blob, uint64_t offset, Chunk chunk,
                   std::function<void(Status)> done) override {
-    if (space_.state() == SpaceState::kExhausted && offset + chunk.data.size() > GetStagedSize(group, blob)) {
+    const bool is_exhausted = space_.state() == SpaceState::kExhausted || space_.IsReserveExhausted();
+    if (is_exhausted && offset + chunk.data.size() > GetStagedSize(group, blob)) {
       return done({StatusCode::kNoSpace, "the disk is full"});
     }
     space_.CountWrite(chunk.data.size());
@@ -324,10 +327,10 @@ class JournaledStore final : public DiskStore {
   void PollBackgroundWork(TimePoint now) {
     context_.has_background_event = false;
     space_.Poll(now);
-    flush_.background_deadline =
-        std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now),
-                  scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now), auditor_.Poll(now),
-                  restorer_.Poll(now, space_.state()), PollCheckpointer(now)});
+    flush_.background_deadline = std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now),
+                                           collector_.Poll(now), scrubber_.Poll(now), index_scrubber_.Poll(now),
+                                           header_scrubber_.Poll(now), segment_scrubber_.Poll(now), auditor_.Poll(now),
+                                           restorer_.Poll(now, space_.state()), PollCheckpointer(now)});
     const bool is_idle = checkpointer_.IsIdle() && compactor_.IsIdle() && collector_.IsIdle();
     flush_.background_deadline = std::min(flush_.background_deadline, space_.ReportBackgroundWork(now, is_idle));
     ThrottleWrites();
@@ -401,8 +404,9 @@ class JournaledStore final : public DiskStore {
   IndexCompactor compactor_{state_, space_};
   GarbageCollector collector_{state_, prefetcher_, checkpointer_, compactor_, space_};
   Scrubber scrubber_{state_, checkpointer_, blobs_};
-  IndexScrubber index_scrubber_{state_.index.directory()};
+  IndexScrubber index_scrubber_{state_.index.directory(), space_};
   HeaderScrubber header_scrubber_{state_};
+  SegmentScrubber segment_scrubber_{state_};
   PayloadRestorer restorer_{state_, prefetcher_, blobs_};
   std::vector<StoredGroup> recovered_groups_;
   std::string encoding_buffer_;

@@ -145,7 +145,8 @@ TimePoint GarbageCollector::Poll(TimePoint now) {
   const bool is_short = space_.available_bytes() + freeing_bytes < space_.reserve_bytes() + space_.headroom_bytes() ||
                         space_.IsShortOfInodes();
   const uint64_t tolerated_bytes = std::max(segments.live_bytes(), space_.GetToleratedGarbageBytes());
-  const bool is_due = is_short || segments.GetGarbageBytes() > tolerated_bytes;
+  has_excess_garbage_ = is_short || segments.GetGarbageBytes() > tolerated_bytes;
+  const bool is_due = has_excess_garbage_ || segments.damaged_count() != 0;
 
   // While writes are refused, survivors may take a part of the reserve. Each victim would need its own checkpoint.
   const uint64_t kept_bytes =
@@ -229,7 +230,8 @@ std::optional<SegmentId> GarbageCollector::ChooseVictim(TimePoint now) const {
   double best_score = 0;
   for (const auto& [id, segment] : state_.segments.segments()) {
     const uint64_t garbage_bytes = segment.GetGarbageBytes();
-    if (segment.collected || garbage_bytes * kMinGarbageDivisor < segment.size) continue;
+    const bool frees_space = has_excess_garbage_ && garbage_bytes * kMinGarbageDivisor >= segment.size;
+    if (segment.collected || !(frees_space || segment.has_damaged_batch)) continue;
     if (IsInUse(id) || IsPostponed(now, id, segment)) continue;
     // Each relocation also adds an entry to the index.
     if (segment.live_bytes != 0 && (compactor_.IsBacklogged() || !HasSpaceForSurvivors(segment.live_bytes))) continue;
@@ -237,7 +239,9 @@ std::optional<SegmentId> GarbageCollector::ChooseVictim(TimePoint now) const {
     const auto age = static_cast<double>(state_.segments.written_bytes() - segment.birth);
 
     double score = static_cast<double>(garbage_bytes) / static_cast<double>(segment.live_bytes + 1) * age;
-    if (IsOpen(id)) {
+    if (segment.has_damaged_batch) {
+      score = std::max(score, std::numeric_limits<double>::min());
+    } else if (IsOpen(id)) {
       if (garbage_bytes < kMinGarbageBytes) continue;
       score = std::numeric_limits<double>::min();  // A segment that is still being written is the last choice.
     }

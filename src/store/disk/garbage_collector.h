@@ -75,6 +75,7 @@ class GarbageCollector {
   // The kernel may forget a writeback error of a file that nobody holds open.
   std::map<SegmentId, UnsyncedFile> unsynced_files_;
   std::array<Worker, StoreContext::kCollectorThreadCount> workers_;
+  bool has_excess_garbage_ = false;  // Otherwise only damaged segments are collected.
   bool disk_was_full_ = false;
   TimePoint retry_time_;
 };

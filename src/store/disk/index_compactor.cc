@@ -62,11 +62,12 @@ TimePoint IndexCompactor::PollMerges(TimePoint now) {
   if (running_) return kNever;
   if (now < retry_time_) return retry_time_;
   // While space is short, a merge may become due without a new version.
-  if (const uint64_t version_id = directory_.version_id(); version_id != planned_version_id_ || space_.IsShort() ||
-                                                           state_.index_shrinkage_bytes != planned_shrinkage_bytes_) {
+  if (const uint64_t version_id = directory_.version_id();
+      version_id != planned_version_id_ || space_.IsShort() ||
+      state_.index_garbage.replaced_bytes != planned_replaced_bytes_) {
     planned_version_id_ = version_id;
     PlanMerge(*directory_.GetVersion());
-    planned_shrinkage_bytes_ = state_.index_shrinkage_bytes;
+    planned_replaced_bytes_ = state_.index_garbage.replaced_bytes;
   }
   if (merges_.empty()) return kNever;
   if (!HasSpaceForStep()) return now + kRetryInterval;
@@ -118,9 +119,14 @@ size_t IndexCompactor::CountStepFiles() const {
 
 void IndexCompactor::PlanMerge(const IndexVersion& version) {
   const std::vector<SortedRun>& runs = version.runs;
+  uint64_t dropped_bytes = 0;
+  for (const DroppedInstance& dropped : version.dropped_instances) dropped_bytes += dropped.bytes;
   // The garbage that the size of the newer runs does not show.
-  uint64_t garbage_bytes = state_.index_shrinkage_bytes;
-  for (const DroppedInstance& dropped : version.dropped_instances) garbage_bytes += dropped.bytes;
+  uint64_t garbage_bytes = state_.index_garbage.shrinkage_bytes + dropped_bytes;
+  // Merges of newer runs may have freed much of what was replaced.
+  uint64_t max_garbage_bytes = garbage_bytes;
+  for (size_t rank = 0; rank + 1 < runs.size(); ++rank) max_garbage_bytes += runs[rank].bytes;
+  unmerged_garbage_bytes_ = std::min(state_.index_garbage.replaced_bytes + dropped_bytes, max_garbage_bytes);
   has_merged_all_runs_ |= runs.size() <= 1;
   if (!has_merged_all_runs_ && IsNearlyFull()) garbage_bytes = directory_.file_bytes();
   run_count_ = runs.size();
@@ -146,8 +152,8 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
   if (due_count == 0) return;
   if (due_count == runs.size()) {
     has_merged_all_runs_ = true;
-    merging_garbage_bytes_ = garbage_bytes;
-    state_.index_shrinkage_bytes = 0;
+    merging_garbage_bytes_ = std::exchange(unmerged_garbage_bytes_, 0);
+    state_.index_garbage = {};
   }
   Merge& merge = merges_.emplace_back(
       Merge{.output_run_id = directory_.AllocateId(), .includes_oldest_run = due_count == runs.size()});
@@ -159,7 +165,7 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
 // The newer runs replace entries of the oldest, so their size and the shrinkage bound the index's garbage.
 uint64_t IndexCompactor::GetMaxNewerBytes(uint64_t oldest_run_bytes) const {
   const uint64_t min_bytes = space_.reserve_bytes() / 4;
-  if (space_.state() != SpaceState::kNormal || IsReserveLow()) return min_bytes;
+  if (space_.state() != SpaceState::kNormal || space_.IsBacklogged() || IsReserveLow()) return min_bytes;
   if (IsNearlyFull()) return std::max(min_bytes, oldest_run_bytes * 2 / 3);
   return std::max(directory_.context().options.tolerated_garbage_bytes, 2 * oldest_run_bytes);
 }

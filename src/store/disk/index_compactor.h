@@ -26,8 +26,8 @@ class IndexCompactor {
   double GetLag() const;
   // Whether no merge can advance.
   bool IsIdle() const { return !running_ && (merges_.empty() || !HasSpaceForStep()); }
-  // An estimate of what the merge that is under way will free.
-  uint64_t CountFreeingBytes() const { return IsIdle() ? 0 : merging_garbage_bytes_; }
+  // An estimate of what merges will free while writes wait for space.
+  uint64_t CountFreeingBytes() const { return merging_garbage_bytes_ + unmerged_garbage_bytes_; }
 
  private:
   struct Merge {
@@ -64,9 +64,10 @@ class IndexCompactor {
   bool disk_was_full_ = false;
   TimePoint retry_time_;
   uint64_t planned_version_id_ = 0;
-  uint64_t planned_shrinkage_bytes_ = 0;
+  uint64_t planned_replaced_bytes_ = 0;
   bool has_merged_all_runs_ = false;  // Since the start. Until then the shrinkage of earlier checkpoints is unknown.
   uint64_t merging_garbage_bytes_ = 0;
+  uint64_t unmerged_garbage_bytes_ = 0;  // That no merge under way covers.
   size_t run_count_ = 0;
   uint64_t waiting_bytes_ = 0;  // In the runs that are newer than the first of `merges_`.
 };

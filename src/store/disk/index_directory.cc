@@ -26,6 +26,14 @@ Result<T> ReadManifestFile(const std::filesystem::path& path, FlippedBit flipped
   return MakeError(StatusCode::kCorrupted, "{} is malformed", path.string());
 }
 
+uint64_t CountFileBytes(const IndexVersion& version) {
+  uint64_t bytes = 0;
+  for (const auto& file : version.ListFiles()) {
+    bytes += file->lacks_parity() ? file->info().GetContentBytes() : file->info().GetFileBytes();
+  }
+  return bytes;
+}
+
 }  // namespace
 
 std::filesystem::path IndexDirectory::GetFilePath(uint64_t id) const {
@@ -87,16 +95,17 @@ std::shared_ptr<const IndexVersion> IndexDirectory::GetVersion() const {
   return version_;
 }
 
+void IndexDirectory::UpdateFileBytes() {
+  const std::lock_guard lock(install_mutex_);
+  file_bytes_ = CountFileBytes(*GetVersion());
+}
+
 void IndexDirectory::SetVersion(IndexVersion version) {
-  uint64_t bytes = 0;
   for (SortedRun& run : version.runs) {
     run.bytes = 0;
-    for (const auto& file : run.files) {
-      run.bytes += file->info().GetContentBytes();
-      bytes += file->info().GetFileBytes();
-    }
+    for (const auto& file : run.files) run.bytes += file->info().GetContentBytes();
   }
-  file_bytes_ = bytes;
+  file_bytes_ = CountFileBytes(version);
   std::shared_ptr<const IndexVersion> pointer = std::make_shared<const IndexVersion>(std::move(version));
   const std::lock_guard lock(version_mutex_);
   version_.swap(pointer);

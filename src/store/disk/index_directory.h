@@ -45,6 +45,11 @@ class IndexDirectory {
   // Whether new files have compressed blocks.
   bool compresses() const { return compresses_; }
   void set_compresses(bool compresses) { compresses_ = compresses; }
+  // Whether new files have parity.
+  bool adds_parity() const { return adds_parity_; }
+  void set_adds_parity(bool adds_parity) { adds_parity_ = adds_parity; }
+  // Call after a file has changed its size.
+  void UpdateFileBytes();
   StoreContext& context() const { return context_; }
 
  private:
@@ -57,6 +62,7 @@ class IndexDirectory {
   std::atomic<uint64_t> file_bytes_ = 0;
   std::atomic<uint64_t> version_id_ = 0;
   std::atomic<bool> compresses_ = false;
+  std::atomic<bool> adds_parity_ = true;
   std::atomic<bool> needs_new_manifest_ = false;
   std::mutex install_mutex_;
   mutable std::mutex version_mutex_;

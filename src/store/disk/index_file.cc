@@ -71,7 +71,7 @@ Result<std::shared_ptr<const IndexFile>> IndexFile::Open(const std::filesystem::
     return MakeError(StatusCode::kCorrupted, "the tables of {} have a wrong checksum", path.string());
   }
   auto opened = std::make_shared<const IndexFile>(*file, info, std::move(tables), std::move(*directory));
-  opened->needs_rewrite_ = !status.ok() || (*file)->GetSize() != info.GetFileBytes();
+  opened->needs_rewrite_ = !status.ok() || (!opened->lacks_parity() && (*file)->GetSize() != info.GetFileBytes());
   return opened;
 }
 
@@ -107,13 +107,15 @@ Status IndexFile::VerifyBlocks() const {
 }
 
 // The descriptor still reads a file that was deleted, and the tables are in memory.
-Status IndexFile::Scrub(FileSystem& file_system) const {
+Status IndexFile::Scrub(FileSystem& file_system, bool adds_parity) const {
   std::string content;
   KASKADE_RETURN_IF_ERROR(ReadBlocks(0, info_.block_count, DiskWait::kAllowed, content));
   ParityEncoder parity;
   parity.Add(content.append(ViewBytes(tables_)).append(Encode(directory_)));
   const std::filesystem::path& path = file_->path();
-  if (!HasContent(path, content.append(parity.Finish()))) {
+  const bool omits_parity = lacks_parity_ && !adds_parity;
+  if (!omits_parity) content.append(parity.Finish());
+  if (!HasContent(path, content)) {
     if (file_->GetSize() != info_.GetContentBytes()) spdlog::warn("store: repairing the damaged {}", path.string());
     const auto replacement = WriteTemporaryFile(file_system, path.parent_path() / "run.new", content);
     if (!replacement.ok()) return replacement.status();
@@ -125,6 +127,7 @@ Status IndexFile::Scrub(FileSystem& file_system) const {
     }
   }
   needs_rewrite_ = false;
+  lacks_parity_ = omits_parity;
   return {};
 }
 
@@ -218,7 +221,7 @@ void IndexFileWriter::SealBlock() {
   block_offsets_.push_back(static_cast<uint32_t>(GetDataBytes()));
 }
 
-Result<std::shared_ptr<const IndexFile>> IndexFileWriter::Finish() {
+Result<std::shared_ptr<const IndexFile>> IndexFileWriter::Finish(bool adds_parity) {
   if (GetDataBytes() != block_offsets_.back()) SealBlock();
   const std::string directory = Encode(directory_);
   IndexFileInfo info{.id = id_,
@@ -237,7 +240,7 @@ Result<std::shared_ptr<const IndexFile>> IndexFileWriter::Finish() {
   std::vector<std::string_view> parts = {buffer_, ViewBytes(tables), directory};
   for (const std::string_view part : parts) parity_.Add(part);
   const std::string trailer = parity_.Finish();
-  parts.emplace_back(trailer);
+  if (adds_parity) parts.emplace_back(trailer);
   KASKADE_RETURN_IF_ERROR(file_system_.Write(*file_, written_bytes_, parts));
   KASKADE_RETURN_IF_ERROR(file_system_.Sync(*file_));
   return std::make_shared<const IndexFile>(file_, info, std::move(tables), std::move(directory_));

@@ -54,20 +54,25 @@ class IndexFile {
 
   static Result<std::shared_ptr<const IndexFile>> Open(const std::filesystem::path& path, const IndexFileInfo& info);
   IndexFile(std::shared_ptr<File> file, IndexFileInfo info, std::vector<uint32_t> tables, IndexFileDirectory directory)
-      : file_(std::move(file)), info_(info), tables_(std::move(tables)), directory_(std::move(directory)) {}
+      : file_(std::move(file)),
+        info_(info),
+        tables_(std::move(tables)),
+        directory_(std::move(directory)),
+        lacks_parity_(file_->GetSize() == info_.GetContentBytes()) {}
 
   // Starts to load the memory that Find reads first.
   void PrefetchSlot(uint64_t hash) const { PrefetchBytes(&tables_[GetSlotOffset(hash)], kTypicalProbeBytes); }
   // Returns whether the file has an entry for `key`, which was added with `hash`. `value` then refers to `buffer`.
   Result<bool> Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer, IndexValue& value) const;
 
-  // Verifies the whole file, and replaces it at its path unless it is intact and has its parity.
-  Status Scrub(FileSystem& file_system) const;
+  // Verifies the whole file, and replaces it at its path if it is damaged, or lacks its parity and `adds_parity`.
+  Status Scrub(FileSystem& file_system, bool adds_parity = true) const;
   // Yields kCorrupted unless every block can be read or reconstructed.
   Status VerifyBlocks() const;
 
-  // Whether a read found damage, or the file lacks its parity.
+  // Whether a read found damage.
   bool needs_rewrite() const { return needs_rewrite_; }
+  bool lacks_parity() const { return lacks_parity_; }
   const IndexFileInfo& info() const { return info_; }
   std::string_view first_key() const { return directory_.seek_keys.front(); }
   std::string_view last_key() const { return directory_.last_key; }
@@ -92,6 +97,7 @@ class IndexFile {
   const IndexFileInfo info_;
   const std::vector<uint32_t> tables_;  // The offsets of the blocks and of their end, then the hash table's slots.
   const IndexFileDirectory directory_;
+  mutable std::atomic<bool> lacks_parity_;
   mutable std::atomic<bool> needs_rewrite_ = false;
 };
 
@@ -131,7 +137,7 @@ class IndexFileWriter {
   // Whether the blocks have reached `max_bytes`, or a limit of the format.
   bool IsFull(uint64_t max_bytes) const;
   // Writes the tables and syncs the file.
-  Result<std::shared_ptr<const IndexFile>> Finish();
+  Result<std::shared_ptr<const IndexFile>> Finish(bool adds_parity = true);
 
  private:
   struct HashedKey {

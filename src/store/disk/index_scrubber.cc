@@ -32,7 +32,7 @@ TimePoint IndexScrubber::Poll(TimePoint now) {
   const uint64_t id = pending_ids_.back();
   std::erase(pending_ids_, id);
   context.RunInBackground(
-      context.compactor, [this, id] { return RunStep(id); },
+      context.compactor, [this, id, adds_parity = HasSpaceForParity()] { return RunStep(id, adds_parity); },
       [this, now, &context](const Result<uint64_t>& bytes) {
         running_ = false;
         next_step_time_ = now + kRetryInterval;
@@ -48,7 +48,8 @@ void IndexScrubber::AddPendingIds(bool adds_all) {
   const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
   std::vector<uint64_t> ids;
   for (const auto& file : version->ListFiles()) {
-    if (adds_all || file->needs_rewrite()) ids.push_back(file->info().id);
+    if (adds_all || file->needs_rewrite() || (file->lacks_parity() && HasSpaceForParity()))
+      ids.push_back(file->info().id);
   }
   if (version->id != 0 && (adds_all || directory_.needs_new_manifest())) ids.push_back(kManifestId);
   std::ranges::sort(ids, std::greater());
@@ -56,16 +57,17 @@ void IndexScrubber::AddPendingIds(bool adds_all) {
   pending_ids_.insert(pending_ids_.end(), ids.begin(), ids.end());
 }
 
-Result<uint64_t> IndexScrubber::RunStep(uint64_t id) const {
+Result<uint64_t> IndexScrubber::RunStep(uint64_t id, bool adds_parity) const {
   Status status;
   uint64_t bytes = 0;
   if (id == kManifestId) status = directory_.ScrubManifest();
   for (const auto& file : directory_.GetVersion()->ListFiles()) {
     if (file->info().id != id) continue;
-    status = file->Scrub(directory_.context().file_system);
+    status = file->Scrub(directory_.context().file_system, adds_parity);
     bytes = file->info().GetFileBytes();
   }
   if (!status.ok()) return status;
+  directory_.UpdateFileBytes();
   return bytes;
 }
 

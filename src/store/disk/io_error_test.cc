@@ -217,6 +217,15 @@ TEST_F(GarbageCollectionErrorTest, CopiesPayloadsBehindDamagedBatchHeader) {
   ExpectCollectionWithoutLoss();
 }
 
+TEST_F(GarbageCollectionErrorTest, ScrubHasSegmentWithDamagedBatchHeaderReplaced) {
+  options_.tolerated_garbage_bytes = 1 << 30;
+  options_.scrub_interval = 10s;
+  FlipBit(victim_, 4);
+  Reopen();
+  ExpectCollectionWithoutLoss();
+  EXPECT_TRUE(fs::exists(GetLayout().GetSegmentPath(2)));
+}
+
 TEST_F(IoErrorTest, PayloadsOfAbsentFilesAreMissingAtStart) {
   Reopen();
   for (int count = 0; count < 3; ++count) PutBlob();

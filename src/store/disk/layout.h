@@ -41,6 +41,7 @@ struct Layout {
 
   std::filesystem::path identity() const { return directory / "identity"; }
   std::filesystem::path identity_backup() const { return directory / "identity-backup"; }
+  std::filesystem::path scrub_cursor() const { return directory / "scrub-cursor"; }
   std::filesystem::path sync_mark() const { return directory / "sync-mark"; }
   std::filesystem::path reserve() const { return directory / "reserve"; }
   std::filesystem::path segments() const { return directory / "segments"; }

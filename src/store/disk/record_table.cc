@@ -112,8 +112,10 @@ RecordPointer RecordTable::Set(RecordPointer record) {
     record->predecessor = previous->missing ? Predecessor::kMissing : Predecessor::kPresent;
     record->predecessor_index = previous->index;
     record->equals_predecessor = previous->encoded() == record->encoded();
-    if (previous->generation != record->generation) {
-      totals_.shrinkage_bytes += SubtractOrZero(previous->GetIndexBytes(), record->GetIndexBytes());
+    if (previous->generation != record->generation && previous->exists()) {
+      // A relocation replaces only the entry by key.
+      const size_t bytes = previous->GetIndexBytes() / (record->equals_predecessor ? 2 : 1);
+      totals_.index_garbage.AddReplacement(bytes, record->GetIndexBytes());
     }
     if (!previous->exists()) {
       record->predecessor = Predecessor::kAbsent;

@@ -13,6 +13,17 @@
 
 namespace kaskade {
 
+// The entries of the index that changes replace. They take space until a merge reaches them.
+struct IndexGarbage {
+  void AddReplacement(uint64_t old_bytes, uint64_t new_bytes) {
+    replaced_bytes += old_bytes;
+    shrinkage_bytes += SubtractOrZero(old_bytes, new_bytes);
+  }
+
+  uint64_t replaced_bytes = 0;
+  uint64_t shrinkage_bytes = 0;  // The part by which they are larger than their replacements.
+};
+
 // Shared by the record tables of one store.
 struct CacheTotals {
   Generation active_generation = 1;
@@ -21,7 +32,7 @@ struct CacheTotals {
   uint64_t change_count = 0;  // In the active generation.
   uint64_t change_bytes = 0;
   uint64_t change_index_bytes = 0;  // What their checkpoint will add to the index.
-  uint64_t shrinkage_bytes = 0;     // By how much they are smaller than the entries that they replace in the index.
+  IndexGarbage index_garbage;       // What they replace.
   uint64_t frozen_index_bytes = 0;  // Of the checkpoint that is running.
   // A record that was read from the index for the running callback of a prefetch, and is not worth caching.
   GroupInstance transient_instance = 0;

@@ -23,6 +23,7 @@ class Recovery {
   Result<std::vector<StoredGroup>> Run() {
     const Result<std::vector<BlobKey>> rebuilt_blobs = context_.packs->Load();
     if (!rebuilt_blobs.ok()) return rebuilt_blobs.status();
+    LimitIndexSize();
     KASKADE_RETURN_IF_ERROR(LoadCheckpoint());
     KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
     for (const auto& directory : {layout_.segments(), layout_.staging(), layout_.blobs()}) {
@@ -67,6 +68,13 @@ class Recovery {
   }
 
  private:
+  // A salvage writes the entries of each affected group again before it frees the old ones.
+  void LimitIndexSize() {
+    const DiskSpace disk = file_system_.GetSpace(layout_.directory);
+    const bool is_nearly_full = disk.available_bytes < disk.total_bytes / 8;
+    state_.index.directory().set_compresses(context_.options.compresses_index.value_or(is_nearly_full));
+  }
+
   Status LoadCheckpoint() {
     Result<LoadedIndex> loaded = LoadIndex(state_.index);
     if (!loaded.ok()) return loaded.status();

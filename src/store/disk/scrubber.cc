@@ -1,6 +1,8 @@
 #include "store/disk/scrubber.h"
 
+#include "base/codec.h"
 #include "store/disk/arithmetic.h"
+#include "store/disk/sealed_block.h"
 #include "store/disk/stored_blobs.h"
 
 namespace kaskade {
@@ -10,6 +12,7 @@ constexpr uint32_t kStepBytes = uint32_t{1} << 20;
 constexpr uint64_t kMinChargedBytes = 4096;  // A small payload costs a whole disk read.
 constexpr Duration kTailPollInterval = 1s;
 constexpr Duration kCountInterval = 10s;
+constexpr size_t kCursorFileBytes = 4096;
 // The rate is this multiple of what the period requires, which leaves time to yield, and for new objects.
 constexpr double kRateMargin = 1.25;
 constexpr double kDamageRateFactor = 8;  // Of the lowest rate. Damage rarely affects a single payload.
@@ -105,6 +108,21 @@ TimePoint Scrubber::Poll(TimePoint now) {
   return kNever;
 }
 
+void Scrubber::LoadCursor() {
+  const auto file = File::Open(state_.context.layout.scrub_cursor());
+  const auto block = file.ok() ? ReadSealedBlock(**file, 0, kCursorFileBytes) : std::nullopt;
+  if (block) Decoder(*block).Read(state_.scrub_cursor);
+}
+
+// An idle store writes no checkpoint. If this write fails, a start only repeats a part of the pass.
+void Scrubber::SaveCursor() {
+  StoreContext& context = state_.context;
+  context.maintenance.Submit([&context, block = SealBlock(Encode(state_.scrub_cursor), kCursorFileBytes)] {
+    const auto file = context.file_system.CreateFile(context.layout.scrub_cursor());
+    if (file.ok()) std::ignore = context.file_system.WriteBytes(**file, 0, block);
+  });
+}
+
 void Scrubber::RecordSuspectTails() {
   for (const auto& [id, group] : state_.groups) {
     if (!group->tail.empty()) suspect_tails_[id] = group->last_index();
@@ -152,6 +170,7 @@ void Scrubber::FinishStep(TimePoint start_time, const StepResult& result) {
   state_.scrub_cursor = result.cursor;
   GroupStorage* group = state_.FindInstance(result.cursor.instance);
   if (group == nullptr || result.group_finished) AdvanceToNextGroup(result.cursor.instance);
+  SaveCursor();
   if (group == nullptr) return;
   // What this pass finds is no reason for another pass.
   const bool damage_was_suspected = state_.damage_suspected;

@@ -22,12 +22,15 @@ class Scrubber {
   Scrubber(StoreState& state, Checkpointer& checkpointer, BlobStore& blobs)
       : state_(state), checkpointer_(checkpointer), blobs_(blobs) {}
 
+  // Continues where the previous process stopped. Call it before the first Poll.
+  void LoadCursor();
   // Starts the next step if it is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
 
  private:
   struct StepResult;
 
+  void SaveCursor();
   void RecordSuspectTails();
   // Returns true once, when the last of `suspect_tails_` is applied or dropped.
   bool HaveSuspectTailsBeenApplied();

@@ -36,6 +36,13 @@ void SegmentTable::MarkCollected(SegmentId id) {
   live_bytes_ -= std::exchange(segment.live_bytes, 0);
   collected_bytes_ += segment.size;
   segment.collected = true;
+  if (std::exchange(segment.has_damaged_batch, false)) --damaged_count_;
+}
+
+void SegmentTable::MarkDamaged(SegmentId id) {
+  const auto segment = segments_.find(id);
+  if (segment == segments_.end() || segment->second.collected) return;
+  if (!std::exchange(segment->second.has_damaged_batch, true)) ++damaged_count_;
 }
 
 std::shared_ptr<File> SegmentTable::Remove(SegmentId id) {

@@ -17,10 +17,11 @@ struct Segment {
   uint64_t size = 0;
   // An upper bound. It only guides garbage collection, which checks each payload before it drops a segment.
   uint64_t live_bytes = 0;
-  uint64_t birth = 0;             // SegmentTable::written_bytes when it was created or loaded.
-  bool collected = false;         // Nothing refers to it any more. The next checkpoint deletes it.
-  std::shared_ptr<File> file;     // Null unless it is open for reading.
-  std::weak_ptr<File> last_file;  // Pending reads may still hold it after `file` is reset.
+  uint64_t birth = 0;              // SegmentTable::written_bytes when it was created or loaded.
+  bool collected = false;          // Nothing refers to it any more. The next checkpoint deletes it.
+  bool has_damaged_batch = false;  // Garbage collection replaces it, however little garbage it has.
+  std::shared_ptr<File> file;      // Null unless it is open for reading.
+  std::weak_ptr<File> last_file;   // Pending reads may still hold it after `file` is reset.
 
   uint64_t GetGarbageBytes() const { return SubtractOrZero(size, live_bytes); }
 };
@@ -36,6 +37,8 @@ class SegmentTable {
   void AddLiveBytes(SegmentId id, uint64_t bytes);
   void RemoveLiveBytes(SegmentId id, uint64_t bytes);
   void MarkCollected(SegmentId id);
+  // Does nothing if the segment is gone or collected.
+  void MarkDamaged(SegmentId id);
   // Returns the segment's file if it is open, here or in a pending read.
   std::shared_ptr<File> Remove(SegmentId id);
 
@@ -46,6 +49,8 @@ class SegmentTable {
   uint64_t total_bytes() const { return total_bytes_; }
   uint64_t written_bytes() const { return written_bytes_; }
   uint64_t collected_bytes() const { return collected_bytes_; }
+  // Of the segments with `has_damaged_batch`.
+  size_t damaged_count() const { return damaged_count_; }
   uint64_t live_bytes() const { return live_bytes_; }
   // The part of `total_bytes` that takes no space, because the files are absent or too short.
   uint64_t absent_bytes() const { return absent_bytes_; }
@@ -62,6 +67,7 @@ class SegmentTable {
   uint64_t collected_bytes_ = 0;
   uint64_t absent_bytes_ = 0;
   uint64_t live_bytes_ = 0;
+  size_t damaged_count_ = 0;
 };
 
 }  // namespace kaskade

@@ -58,7 +58,7 @@ WriteLimit SpaceMonitor::GetWriteLimit() const {
   // Another program may have taken the space, and background work would then only spend the reserve file.
   const bool has_own_writes = state_.accepted_index_bytes >= round_start_index_bytes_ + kMinDeleteRoundBytes;
   if (free_bytes < pause_level_ && has_own_writes) return WriteLimit::kPaused;
-  return free_bytes >= -static_cast<int64_t>(maintenance_bytes_ / 2) ? WriteLimit::kUrgentPuts : WriteLimit::kDeletes;
+  return IsMaintenanceReserveLow() ? WriteLimit::kDeletes : WriteLimit::kUrgentPuts;
 }
 
 int64_t SpaceMonitor::ComputePauseLevel() const {
@@ -184,6 +184,8 @@ void SpaceMonitor::MeasureSpace() {
   // (journal/store-garbage-collection.md).
   state_.index.directory().set_compresses(
       context.options.compresses_index.value_or(available_bytes_ < used_bytes_ / 2));
+  // A merge of files that lack their parity would otherwise need more space than it frees.
+  state_.index.directory().set_adds_parity(free_bytes_ >= 0);
 
   segment_bytes_ = context.options.segment_bytes;
   if (segment_bytes_ == 0) {
@@ -219,10 +221,12 @@ void SpaceMonitor::UpdateSpaceState(TimePoint now) {
   const bool uses_inode_reserve = available_inodes_ < reserve_inodes_ + (was_normal ? 0 : reserve_inodes_ / 8);
   const uint64_t hysteresis_bytes = was_normal ? 0 : reserve_bytes_ / 8;
   const bool uses_reserve = available_bytes_ < reserve_bytes_ + hysteresis_bytes;
-  const bool will_have_space = HasGarbage() || usage_.freeing_bytes > reserve_bytes_;
-  if (available_bytes_ < reserve_bytes_ / 2 || available_inodes_ < reserve_inodes_ / 2) {
+  const bool will_have_space = HasGarbage() || usage_.freeing_bytes > reserve_bytes_ / 2;
+  // The write limit protects the reserve meanwhile. Only another program takes most of the maintenance reserve.
+  const bool awaits_space = was_normal && will_have_space && disk_available_bytes_ >= maintenance_bytes_ / 2;
+  if ((IsReserveExhausted() && !awaits_space) || available_inodes_ < reserve_inodes_ / 2) {
     space_state_ = SpaceState::kExhausted;
-  } else if ((uses_reserve && (!will_have_space || !was_normal)) || uses_inode_reserve || now < no_space_end_time_) {
+  } else if ((uses_reserve && !awaits_space) || uses_inode_reserve || now < no_space_end_time_) {
     space_state_ = SpaceState::kFull;
   } else {
     space_state_ = SpaceState::kNormal;

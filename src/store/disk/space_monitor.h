@@ -34,6 +34,7 @@ class SpaceMonitor {
   // Whether so little is free that puts are limited, and deletes run only as fast as their space comes back.
   bool IsBelowFloor() const { return GetFreeBytes() < GetFloorBytes(); }
   bool NeedsTombstonePurge() const;
+  bool IsReserveExhausted() const { return available_bytes_ < reserve_bytes_ / 2; }
   // Whether space should be freed even at a high cost.
   bool IsShort() const { return available_bytes_ < 2 * reserve_bytes_ || IsShortOfInodes(); }
   bool IsShortOfInodes() const { return available_inodes_ < 2 * reserve_inodes_; }
@@ -69,6 +70,7 @@ class SpaceMonitor {
   // `available_bytes` at this moment. Negative if the maintenance reserve is in use or the capacity is exceeded.
   int64_t GetFreeBytes() const;
   int64_t GetFloorBytes() const { return static_cast<int64_t>(reserve_bytes_ / 4); }
+  bool IsMaintenanceReserveLow() const { return GetFreeBytes() < -static_cast<int64_t>(maintenance_bytes_ / 2); }
   // Returns the free bytes at which the writes that start now must wait for the background work.
   int64_t ComputePauseLevel() const;
   void MeasureWriteRate(TimePoint now);

@@ -115,9 +115,7 @@ class StoreState {
   // Set by the Checkpointer.
   uint64_t removing_segment_bytes = 0;  // Of the collected segments that the running checkpoint will delete.
   Duration checkpoint_duration{};       // The longest of the recent ones.
-  // CacheTotals::shrinkage_bytes of the checkpoints that no merge of all runs has covered. The IndexCompactor lowers
-  // it.
-  uint64_t index_shrinkage_bytes = 0;
+  IndexGarbage index_garbage;           // Of the checkpoints since the IndexCompactor last started a merge of all runs.
 
   // Set by the SpaceMonitor.
   uint64_t index_file_bytes = 0;

@@ -1,0 +1,37 @@
+"""Steps that the tests of full stores share."""
+
+import os
+import time
+
+from cluster.bulk_client import count_codes, make_keys, run_requests
+from cluster.harness import TIMEOUT_S
+from cluster.known_issues import assert_promise
+from cluster.mounts import get_data_directory
+from cluster.status_codes import NO_SPACE, OK
+
+PAYLOAD = os.urandom(4096)
+
+
+def fill_cluster(client, key_size, data=PAYLOAD):
+    """Returns the keys that were stored before the first refusal."""
+    results = run_requests(lambda key: client.put_object(key, data), make_keys(60_000, key_size))
+    assert_promise(set(results) - {OK} == {NO_SPACE}, count_codes(results))
+    return results.get(OK, [])
+
+
+def delete_objects(client, keys):
+    results = run_requests(client.delete_object, sorted(keys))
+    assert_promise(set(results) == {OK}, count_codes(results))
+
+
+def wait_for_promise(holds, description):
+    deadline = time.monotonic() + TIMEOUT_S / 2
+    while not holds():
+        assert_promise(time.monotonic() < deadline, description)
+        time.sleep(0.2)
+
+
+def count_stored_bytes(cluster, node):
+    """Returns the size of the files of the stopped `node`, without the reserve, which counts as free space."""
+    paths = get_data_directory(cluster, node).rglob("*")
+    return sum(path.stat().st_size for path in paths if path.is_file() and path.name != "reserve")
