@@ -149,9 +149,17 @@ std::string FormatRebuildLoss(const json& loss) {
     return fmt::format(": {}{}", fmt::join(ids | std::views::take(kMaxListedCount), ", "),
                        ids.size() > kMaxListedCount ? ", ... (--dry-run --json lists all)" : "");
   };
-  return fmt::format("The data of {} nodes will be given up{}.\n{} groups may lose acknowledged writes{}.",
-                     loss.at("nodes").size(), format_list(loss.at("nodes")), loss.at("groups").size(),
-                     format_list(loss.at("groups")));
+  std::string text = fmt::format("The data of {} nodes will be given up{}.\n{} groups may lose acknowledged writes{}.",
+                                 loss.at("nodes").size(), format_list(loss.at("nodes")), loss.at("groups").size(),
+                                 format_list(loss.at("groups")));
+  for (const json& map : loss.value("abandoned_maps", json::array())) {
+    text += fmt::format(
+        "\nThe map has two histories. That of epoch {}, which most nodes are in, is continued. That of epoch {}, from "
+        "{}, is abandoned, with the writes that only its nodes hold.",
+        loss.at("continued_epoch").get<Epoch>(), map.at("epoch").get<Epoch>(),
+        EscapeText(map.at("source").get<std::string>()));
+  }
+  return text;
 }
 
 Status RebuildMap(const AdminSession& session, const LossOptions& options) {

@@ -46,6 +46,7 @@ struct Evidence {
   std::vector<Report> reports;    // About this node, the oldest first.
   TimePoint next_recruit_time;
   TimePoint rejoin_request_expiry;
+  bool has_sent_status = false;
   Verdict verdict = Verdict::kNone;
 };
 
@@ -89,6 +90,12 @@ class FailureArbiterImpl final : public FailureArbiter {
     return true;
   }
 
+  void HandleStatus(NodeId node) override {
+    if (node >= nodes_.size() || nodes_[node].evidence.up) return;
+    nodes_[node].evidence.has_sent_status = true;
+    SendProbeIfDue(node);
+  }
+
   void HandleDisconnect(PeerId peer) override {
     if (peer.role != Role::kNode || peer.id >= nodes_.size()) return;
     Evidence& evidence = nodes_[peer.id].evidence;
@@ -127,6 +134,8 @@ class FailureArbiterImpl final : public FailureArbiter {
            GetTime() >= nodes_[node].rejoin_time;
   }
 
+  bool HasReturningNode() const override { return has_returning_node_; }
+
   void SetDeferring(bool is_deferring) override { is_deferring_ = is_deferring; }
   bool MayBeCutOff() const override { return has_deferred_verdict_; }
 
@@ -163,7 +172,11 @@ class FailureArbiterImpl final : public FailureArbiter {
     if (std::exchange(state.generation, record.generation) != record.generation) state.durable_sequence = 0;
     if (state.evidence.incarnation == record.incarnation && state.evidence.up == record.up) return;
     // Its own test for a return covers only its observers, so the partition may still exist then.
-    if (state.evidence.verdict == Verdict::kPartitioned && !record.up) {
+    // Another monitor may have reached its verdict first, or may be cut off from the node.
+    const bool is_partitioned = state.evidence.verdict == Verdict::kPartitioned ||
+                                (state.evidence.reports.size() >= kWitnessCount &&
+                                 state.evidence.verdict == Verdict::kNone && !state.evidence.probe.IsOutstanding());
+    if (is_partitioned && !record.up) {
       if (GetTime() > state.rejoin_time + options_.max_rejoin_delay) state.rejoin_delay = {};
       state.rejoin_delay =
           std::min(std::max(2 * state.rejoin_delay, options_.failure_timeout), options_.max_rejoin_delay);
@@ -260,7 +273,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     check_time_ = GetTime();
     check_interval_ = kMaxCheckInterval;
     failed_nodes_.clear();
-    has_deferred_verdict_ = false;
+    has_deferred_verdict_ = has_returning_node_ = false;
     size_t refusing_count = 0;
     for (NodeId node = 0; node < nodes_.size(); ++node) {
       const NodeState& state = nodes_[node];
@@ -279,6 +292,7 @@ class FailureArbiterImpl final : public FailureArbiter {
                      kVerdictNames.at(static_cast<size_t>(verdict)), evidence.reports.size(),
                      evidence.probe.GetSilence(check_time_) / 1ms, ComputeTimeoutExtension(node) / 1ms);
       }
+      has_returning_node_ |= evidence.has_sent_status && MayMarkUp(node);
       has_deferred_verdict_ |= verdict == Verdict::kDeferred;
       if (verdict > Verdict::kDeferred) failed_nodes_.push_back(node);
     }
@@ -403,6 +417,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   Duration check_interval_ = kMaxCheckInterval;  // Until the next one; shortened by new evidence.
   std::vector<NodeId> failed_nodes_;
   bool has_deferred_verdict_ = false;
+  bool has_returning_node_ = false;
   bool are_all_refusing_ = false;  // No witness is left then.
 };
 

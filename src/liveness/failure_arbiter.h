@@ -22,6 +22,8 @@ class FailureArbiter {
 
   // Handles `message` and returns true if it is one of liveness_messages.h.
   virtual bool HandleMessage(PeerId sender, const Message& message) = 0;
+  // Call for each NodeStatus that may lead to MayMarkUp. The node's datagrams may not reach this monitor.
+  virtual void HandleStatus(NodeId node) = 0;
   // Call only for a reset or a refusal (kIoError): other causes are no evidence of a crash.
   virtual void HandleDisconnect(PeerId peer) = 0;
   // Call after the map has changed in any way.
@@ -39,6 +41,9 @@ class FailureArbiter {
   // probes and reaches its peers. The arbiter probes such nodes by itself; ask again on each NodeStatus, which a down
   // node repeats often. A boot needs no permission.
   virtual bool MayMarkUp(NodeId node) const = 0;
+
+  // Whether MayMarkUp holds for a node that has sent a status since it was marked down.
+  virtual bool HasReturningNode() const = 0;
 
   // While `is_deferring`, another monitor may reach more nodes, so a verdict with too few witnesses waits.
   virtual void SetDeferring(bool is_deferring) = 0;

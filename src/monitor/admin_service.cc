@@ -22,52 +22,87 @@ std::vector<NodeId> GetNodeList(const json& request, const char* field) {
   return request.value(field, std::vector<NodeId>());
 }
 
+json ParseRequest(const std::string& request) {
+  return json::parse(request, [](int depth, json::parse_event_t, json&) { return depth < int{kMaxRequestDepth}; });
+}
+
+std::optional<TimePoint> FindDeadline(const std::string& request) {
+  try {
+    const auto deadline_us = ParseRequest(request).at("deadline_us").get<uint64_t>();
+    return TimePoint(std::chrono::microseconds(std::min(deadline_us, ToMicroseconds(kNever.time_since_epoch()))));
+  } catch (const json::exception&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 AdminService::AdminService(const ClusterView& view, MapRebuilder& rebuilder, Network& network)
     : view_(view), rebuilder_(rebuilder), network_(network) {}
 
 void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader) {
-  if (!is_leader) return;
-  const Caller caller{sender, request.tag};
+  const std::optional<TimePoint> deadline = FindDeadline(request.json);
+  PendingRequest pending{.caller = {sender, request.tag},
+                         .json = request.json,
+                         .expiry = deadline.value_or(view_.clock.now + view_.options.admin_request_expiry),
+                         .is_attempt = deadline.has_value()};
+  const auto refuse = [&](const std::string& cause) {
+    SendReply(pending.caller, MakeError(StatusCode::kUnavailable, "monitor {} {}", view_.options.index, cause));
+  };
+  if (!is_leader) return pending.is_attempt ? refuse("does not lead") : void();
   if (!view_.log.IsLoaded()) {
-    return SendReply(caller, MakeError(StatusCode::kUnavailable, "monitor {} has not loaded the map from etcd: {}",
-                                       view_.options.index, view_.log.GetStoreStatus().message()));
+    return refuse("has not loaded the map from etcd: " + view_.log.GetStoreStatus().message());
   }
   // This answers only with the failure. The request still waits, since a store that is merely slow may confirm it.
-  if (!view_.probe.GetStatus().ok()) RunRequest(caller, request.json);
-  const TimePoint expiry = view_.clock.now + view_.options.admin_request_expiry;
-  const auto waiting = std::ranges::find(waiting_requests_, caller, &WaitingRequest::caller);
-  if (waiting != waiting_requests_.end() && waiting->json == request.json) {
-    waiting->expiry = expiry;
-  } else if (waiting_requests_.size() < kMaxWaitingRequests) {
-    waiting_requests_.push_back({caller, request.json, view_.probe.RequestRound(), expiry});
+  if (!pending.is_attempt && !view_.probe.GetStatus().ok()) RunRequest(pending);
+  for (std::deque<PendingRequest>* requests : {&waiting_requests_, &changes_}) {
+    for (PendingRequest& other : *requests) {
+      if (other.caller != pending.caller || other.json != pending.json) continue;
+      other.expiry = pending.expiry;
+      return;
+    }
   }
+  if (waiting_requests_.size() == kMaxWaitingRequests) return refuse("has too many waiting requests");
+  pending.probe_round = view_.probe.RequestRound();
+  waiting_requests_.push_back(std::move(pending));
 }
 
 void AdminService::RunWaitingRequests() {
-  std::erase_if(waiting_requests_, [&](const WaitingRequest& waiting) { return waiting.expiry < view_.clock.now; });
+  if (waiting_requests_.empty() && changes_.empty()) return;
+  const MapStoreHealth store = AssessMapStore(view_);
+  RefuseRequests([&](const PendingRequest& pending) { return pending.expiry < view_.clock.now; },
+                 store.state == MapStoreState::kOk ? "the monitor has not started the change in time" : store.cause);
   while (!waiting_requests_.empty() && view_.probe.HasFinished(waiting_requests_.front().probe_round)) {
-    RunRequest(waiting_requests_.front().caller, waiting_requests_.front().json);
+    RunRequest(waiting_requests_.front());
     waiting_requests_.pop_front();
   }
 }
 
 void AdminService::DropRequests() {
-  waiting_requests_.clear();
-  changes_.clear();
+  RefuseRequests([](const PendingRequest&) { return true; }, "the monitor no longer leads");
 }
 
-void AdminService::RunRequest(Caller caller, const std::string& request) {
-  try {
-    const auto limit_depth = [](int depth, json::parse_event_t, json&) { return depth < int{kMaxRequestDepth}; };
-    RunCommand(caller, json::parse(request, limit_depth));
-  } catch (const json::exception& error) {
-    SendReply(caller, MakeError(StatusCode::kInvalidArgument, "malformed admin request: {}", error.what()));
+void AdminService::RefuseRequests(const std::function<bool(const PendingRequest&)>& predicate,
+                                  const std::string& cause) {
+  for (std::deque<PendingRequest>* requests : {&waiting_requests_, &changes_}) {
+    std::erase_if(*requests, [&](const PendingRequest& pending) {
+      if (!predicate(pending)) return false;
+      if (pending.is_attempt) SendReply(pending.caller, Status(StatusCode::kUnavailable, cause));
+      return true;
+    });
   }
 }
 
-void AdminService::RunCommand(Caller caller, const json& request) {
+void AdminService::RunRequest(const PendingRequest& pending) {
+  try {
+    RunCommand(pending, ParseRequest(pending.json));
+  } catch (const json::exception& error) {
+    SendReply(pending.caller, MakeError(StatusCode::kInvalidArgument, "malformed admin request: {}", error.what()));
+  }
+}
+
+void AdminService::RunCommand(const PendingRequest& pending, const json& request) {
+  const Caller caller = pending.caller;
   const std::string command = request.at("command");
   const bool needs_fresh_reports = request.contains("max_status_age_us");
   // These replies state the health of the store themselves. Callers act on all others, or wait for them.
@@ -83,7 +118,9 @@ void AdminService::RunCommand(Caller caller, const json& request) {
     if (needs_fresh_reports) {
       RequestStatuses(std::chrono::microseconds(request.at("max_status_age_us").get<uint32_t>()));
     }
-    return SendReply(caller, json(SummarizeHealth(view_)));
+    json health = SummarizeHealth(view_);
+    health["clock_us"] = ToMicroseconds(view_.clock.now.time_since_epoch());
+    return SendReply(caller, health);
   }
   if (command == "status") return SendReply(caller, DescribeCluster(view_));
   if (command == "explain") {
@@ -101,31 +138,39 @@ void AdminService::RunCommand(Caller caller, const json& request) {
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "no node has booted yet"));
   if (command == "ok-to-stop") return SendReply(caller, CheckOkToStop(view_, request.at("nodes")));
   if (command == "safe-to-destroy") return SendReply(caller, CheckSafeToDestroy(view_, request.at("nodes")));
-  const bool is_queued = std::ranges::any_of(changes_, [&](const auto& queued) { return queued.first == caller; });
-  if (is_queued || changes_.size() == kMaxQueuedChanges) return;
+  if (changes_.size() == kMaxQueuedChanges) {
+    return SendReply(caller, MakeError(StatusCode::kUnavailable, "{} other changes are waiting", kMaxQueuedChanges));
+  }
   spdlog::info("admin command {}", command);
-  changes_.emplace_back(caller, std::move(change));
+  changes_.emplace_back(pending).change = std::move(change);
 }
 
 void AdminService::RebuildMap(Caller caller, const json& request) {
   if (const Status status = view_.probe.GetStatus(); !status.ok()) {
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "waiting for etcd: {}", status.message()));
   }
-  if (!rebuilder_.IsRebuildNeeded()) return SendReply(caller, CheckNoGroupIsHeld(view_.log.GetState()));
-  if (view_.leadership.GetNewestPeerEpoch() > rebuilder_.GetNewestState().map.epoch) {
-    return SendReply(caller, MakeError(StatusCode::kUnavailable, "another monitor holds a newer map"));
+  if (!rebuilder_.IsRebuildNeeded()) {
+    if (!view_.GetMap().groups.empty()) return SendReply(caller, CheckNoGroupIsHeld(view_.log.GetState()));
+    return SendReply(caller,
+                     MakeError(StatusCode::kUnavailable,
+                               "etcd holds no groups, and no node or backup has reported any; start the nodes"));
   }
   RequestStatuses(view_.clock.now - view_.log.GetStoreLossTime());
   if (std::exchange(rebuild_caller_, caller) != caller) rebuild_request_time_ = view_.clock.now;
   const Result<RebuildPlan> plan =
       rebuilder_.PlanRebuild(request.value("destroyed", std::vector<std::string>()), rebuild_request_time_);
   if (!plan.ok()) return SendReply(caller, plan.status());
-  const json loss = {{"nodes", plan->destroyed_nodes}, {"groups", plan->at_risk_groups}};
-  const bool is_lossless = plan->destroyed_nodes.empty() && plan->at_risk_groups.empty();
+  json loss = {{"nodes", plan->destroyed_nodes}, {"groups", plan->at_risk_groups}};
+  for (const auto& [epoch, source] : plan->abandoned_epochs) {
+    loss["continued_epoch"] = plan->continued_epoch;
+    loss["abandoned_maps"].push_back({{"epoch", epoch}, {"source", source}});
+  }
+  const bool is_lossless =
+      plan->destroyed_nodes.empty() && plan->at_risk_groups.empty() && plan->abandoned_epochs.empty();
   if (request.value("dry_run", false) || (!is_lossless && request.value("confirmed_loss", json()) != loss)) {
     return SendReply(caller, json{{"loss", loss}});
   }
-  rebuilder_.CommitPlan(*plan, [this, caller](const Status& status) { SendReply(caller, status); });
+  rebuilder_.CommitPlan(*plan, MakeCommitCallback(caller));
 }
 
 AdminService::Change AdminService::ParseChange(const std::string& command, const json& request) const {
@@ -187,14 +232,20 @@ Status AdminService::ValidateNodes(const json& request) const {
 }
 
 EpochStore::DoneCallback AdminService::ApplyNextChange(EpochBuilder& builder) {
-  const auto [caller, change] = std::move(changes_.front());
+  const PendingRequest pending = std::move(changes_.front());
   changes_.pop_front();
-  if (const Status status = change(builder); !status.ok() || !builder.HasChanges()) {
-    SendReply(caller, status);
+  if (const Status status = pending.change(builder); !status.ok() || !builder.HasChanges()) {
+    SendReply(pending.caller, status);
     return {};
   }
-  return [this, caller = caller](const Status& status) {
-    SendReply(caller, status.ok() ? status : Status(StatusCode::kUnavailable, status.message()));
+  return MakeCommitCallback(pending.caller);
+}
+
+EpochStore::DoneCallback AdminService::MakeCommitCallback(Caller caller) {
+  return [this, caller](const Status& status) {
+    if (status.ok()) return SendReply(caller, status);
+    const bool is_refused = status.code() == StatusCode::kConditionFailed;
+    SendReply(caller, Status(is_refused ? StatusCode::kUnavailable : StatusCode::kOutcomeUnknown, status.message()));
   };
 }
 

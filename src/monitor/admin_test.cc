@@ -75,6 +75,41 @@ TEST_F(AdminTest, ADeposedMonitorAnswersFromTheNewestMap) {
   EXPECT_EQ(cluster_.CallMonitor({{"command", "safe-to-destroy"}, {"nodes", {6}}}).code, StatusCode::kConditionFailed);
 }
 
+class AttemptTest : public AdminTest {
+ protected:
+  // Sends one attempt to set a throttle, and returns its reply.
+  AdminReply SendAttempt(Duration lifetime) {
+    const uint64_t deadline_us = ToMicroseconds((cluster_.clock.now + lifetime).time_since_epoch());
+    cluster_.is_reachable = [](PeerId from, PeerId to) { return from.role != Role::kAdmin || to.id == 0; };
+    const json request = {{"command", "throttle"}, {"bytes_per_s", 5}, {"deadline_us", deadline_us}};
+    return cluster_.CallMonitorOnce(request, 5s);
+  }
+  uint64_t GetThrottle() { return cluster_.GetMonitor(0).GetMap().settings.recovery_bytes_per_s; }
+};
+
+TEST_F(AttemptTest, TakesEffectOnlyIfItArrivesBeforeItsDeadline) {
+  EXPECT_EQ(SendAttempt(-1s).code, StatusCode::kUnavailable);
+  EXPECT_EQ(GetThrottle(), 0);
+  EXPECT_EQ(SendAttempt(1s).code, StatusCode::kOk);
+  EXPECT_EQ(GetThrottle(), 5);
+}
+
+TEST_F(AttemptTest, CommitWithoutAReplyHasAnUnknownOutcome) {
+  cluster_.loses_append_replies = true;
+  EXPECT_EQ(SendAttempt(1s).code, StatusCode::kOutcomeUnknown);
+  EXPECT_EQ(GetThrottle(), 5);
+}
+
+TEST_F(AttemptTest, ChangeThatIsQueuedBehindASlowCommitNeverRunsAfterItsRefusal) {
+  cluster_.append_delay = 20s;
+  cluster_.SendToMonitors(MonitorTestCluster::kAdmin, AdminRequest{0, R"({"command":"maintenance","enabled":false})"});
+  cluster_.RunFor(100ms);
+  cluster_.append_delay = MonitorTestCluster::kStoreDelay;
+  EXPECT_EQ(SendAttempt(1s).code, StatusCode::kUnavailable);
+  cluster_.RunFor(60s);
+  EXPECT_EQ(GetThrottle(), 0);
+}
+
 TEST_F(AdminTest, JudgesNoBootWhileSavedSequencesCannotBeDecoded) {
   for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
   cluster_.store.sequences[1] = "\xFF";

@@ -26,7 +26,7 @@ class BootTest : public testing::Test {
 };
 
 TEST_F(BootTest, RegistersAllNodesAndPlacesTheGroupsInOneEpoch) {
-  EXPECT_EQ(map_.epoch, kFirstBallotEpoch);
+  EXPECT_EQ(cluster_.store.records.size(), 1);
   ASSERT_EQ(map_.groups.size(), 30);
   EXPECT_EQ(cluster_.GetMonitor(0).CountGroups().clean, 30);
 }
@@ -191,7 +191,7 @@ TEST_F(BootTest, RefusesASecondProcessWhileTheFirstIsUp) {
     cluster_.SendToMonitors(MakeNodePeer(0), second);
     cluster_.RunFor(1s);
   }
-  EXPECT_EQ(map_.epoch, kFirstBallotEpoch);
+  EXPECT_EQ(cluster_.store.records.size(), 1);
   EXPECT_EQ(cluster_.nodes[0].last_reply->outcome, BootReply::Outcome::kRefused);
   EXPECT_EQ(cluster_.nodes[0].last_reply->reason, "node 0 is running at host:0");
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <random>
+#include <vector>
 
 #include "monitor/epoch_store.h"
 #include "monitor/options.h"
@@ -15,13 +16,13 @@ namespace kaskade {
 // Keeps a monitor's copy of the state equal to the committed epochs in the store, and commits new ones.
 class EpochLog {
  public:
-  // The least number of epochs that a new leader skips.
-  static constexpr Epoch kMinSkip = Epoch{1} << 20;
-
   // Runs after each committed record is applied, whichever monitor committed it.
   using Listener = std::function<void(const EpochRecord& record)>;
 
-  EpochLog(const MonitorOptions& options, const Clock& clock, Network& network, EpochStore& store, Listener listener);
+  // `handle_replacement` runs when a read after the first has brought a map with groups that is not known to descend
+  // from an earlier one with groups. What was confirmed about the earlier map says nothing about that one.
+  EpochLog(const MonitorOptions& options, const Clock& clock, Network& network, EpochStore& store, Listener listener,
+           std::function<void()> handle_replacement);
 
   const MonitorState& GetState() const { return state_; }
   // Whether the store has been read at least once.
@@ -29,8 +30,14 @@ class EpochLog {
   // Whether the latest store call succeeded.
   bool IsStoreAvailable() const { return store_status_.ok(); }
   const Status& GetStoreStatus() const { return store_status_; }
-  // Whether the store lacks an epoch that was once committed: it was lost, or restored from an old snapshot.
+  // Whether the store lacks an epoch that was once committed: it was lost, damaged, or restored from a snapshot.
   bool IsStoreBehind() const { return is_store_behind_ || !lost_epoch_claims_.empty(); }
+  // Returns what the store holds in place of GetState, or null. It is empty if the store is empty or damaged.
+  const MonitorState* FindForeignState() const { return foreign_state_ ? &*foreign_state_ : nullptr; }
+  // Whether FindForeignState is yet to be read.
+  bool IsLoadingForeignState() const { return is_loading_foreign_state_; }
+  // Returns the epochs that the store or another process is known to have, and that GetState may lack.
+  std::vector<Epoch> ListClaimedEpochs() const;
   // The nodes that have seen an epoch which the stored history has skipped, each with that epoch.
   const std::map<NodeId, Epoch>& GetLostEpochClaims() const { return lost_epoch_claims_; }
   // When IsStoreBehind last became true, or else when the monitor started.
@@ -42,6 +49,7 @@ class EpochLog {
   bool CanCommit() const;
   // Returns the epoch of the next commit. It follows the current one directly only if this process committed that.
   // Otherwise the store may have lost the successors without any sign, so each leader takes a range of its own.
+  // That includes the first epoch, since an empty store may have lost a whole history.
   // With `enables_ballots` it is at least kFirstBallotEpoch.
   Epoch GetNextEpoch(bool enables_ballots) const;
   // Returns an epoch that is a random distance after `epoch`, so far that it is near no epoch that the store has lost:
@@ -67,11 +75,13 @@ class EpochLog {
 
  private:
   void ApplyRecord(const EpochRecord& record);
-  void HandleRead(Epoch newest_epoch_at_start, const Result<EpochRange>& range);
-  Status ApplyStoredRecords(const EpochRange& range);
+  bool MayApply(const EpochRecord& record) const;
+  void HandleRead(Epoch known_epoch, Epoch newest_epoch_at_start, const Result<EpochRange>& range);
+  Status ApplyStoredRecords(Epoch known_epoch, const EpochRange& range);
+  void AdoptRecords(const std::vector<EpochRecord>& records);
   void CheckNodeClaim(NodeId node, Epoch epoch);
   void CompactStore();
-  // Returns an epoch that is at least kMinSkip, and less than `max_skip`, epochs after `epoch`.
+  // Returns an epoch that is at least kMinEpochSkip, and less than `max_skip`, epochs after `epoch`.
   Epoch SkipEpochs(Epoch epoch, Epoch max_skip) const;
 
   const MonitorOptions& options_;
@@ -79,8 +89,10 @@ class EpochLog {
   Network& network_;
   EpochStore& store_;
   const Listener listener_;
+  const std::function<void()> handle_replacement_;
 
   MonitorState state_;
+  std::optional<MonitorState> foreign_state_;
   Status store_status_;
   Epoch store_head_ = 0;  // As last read.
   Epoch claimed_epoch_ = 0;
@@ -89,7 +101,7 @@ class EpochLog {
   std::map<NodeId, Epoch> lost_epoch_claims_;
   std::mt19937_64 random_;
   uint64_t skip_draw_ = random_();
-  Epoch loaded_epoch_ = 0;     // The head of the store at the first read.
+  Epoch loaded_epoch_ = 0;     // The head of the store at the first read, or at its replacement.
   Epoch committed_epoch_ = 0;  // The newest that this process has committed.
   uint64_t finished_read_count_ = 0;
   size_t uncompacted_count_ = 0;
@@ -98,7 +110,9 @@ class EpochLog {
   bool is_loaded_ = false;
   bool is_store_behind_ = false;
   bool is_outcome_unknown_ = false;  // A commit failed, and no read that began after it has finished.
+  bool is_loading_foreign_state_ = false;
   bool is_reading_ = false;
+  bool is_read_outdated_ = false;  // The store was rebuilt while the current read was in flight.
   bool is_committing_ = false;
   bool is_compacting_ = false;
 };

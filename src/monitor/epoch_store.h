@@ -13,7 +13,7 @@ namespace kaskade {
 // An encoded epoch, or an encoded snapshot of the state at `epoch`. Opaque to the store.
 struct StoredEpoch {
   Epoch epoch = 0;
-  std::string value;
+  std::string value;  // Empty if a read finds it damaged.
 };
 
 struct EpochRange {
@@ -33,7 +33,7 @@ class EpochStore {
   virtual ~EpochStore() = default;
 
   // Compare-and-swap: appends `record` and makes it the head if the head is `expected_head`, and otherwise fails with
-  // kConditionFailed. Requires: `record.epoch > expected_head`.
+  // kConditionFailed, which means that it has not appended `record`. Requires: `record.epoch > expected_head`.
   virtual void Append(Epoch expected_head, StoredEpoch record, DoneCallback done) = 0;
 
   // Returns the records after `known_epoch`. If some of them are compacted, returns the snapshot and those after it.
@@ -42,7 +42,7 @@ class EpochStore {
   // Makes a write that changes no record. Like any write, it fails with kNoSpace while the store is out of space.
   virtual void WriteProbe(DoneCallback done) = 0;
 
-  // Replaces the records through `snapshot.epoch` with `snapshot`, unless the stored snapshot is at least as new.
+  // Replaces the records through `snapshot.epoch` with `snapshot`, if the store has a record of that epoch.
   virtual void Compact(StoredEpoch snapshot, DoneCallback done) = 0;
 
   // Stores `value` under `monitor_index`, unless it is empty, and returns the values of all monitors. It does not

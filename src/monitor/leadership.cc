@@ -1,7 +1,5 @@
 #include "monitor/leadership.h"
 
-#include <algorithm>
-
 namespace kaskade {
 
 Leadership::Leadership(const MonitorOptions& options, const Clock& clock, Network& network)
@@ -22,7 +20,11 @@ void Leadership::HandleDisconnect(uint64_t index) {
   if (index < peers_.size() && index != options_.index) peers_[index].expiry = clock_.now;
 }
 
-TimePoint Leadership::SendBeacon(const MonitorBeacon& own) {
+TimePoint Leadership::SendBeacon(MonitorBeacon own, bool lacks_reports) {
+  if (CanOtherMonitorLead()) other_offer_time_ = clock_.now;
+  // The delay grows with the index, so that only one of several such monitors offers to lead.
+  const Duration offer_delay = options_.leader_timeout * static_cast<int>(options_.index + 1);
+  if (lacks_reports && clock_.now < other_offer_time_ + offer_delay) own.can_lead = false;
   peers_[options_.index] = {kNever, own.can_lead, own.epoch};
   if (clock_.now < next_beacon_time_) return next_beacon_time_;
   next_beacon_time_ = clock_.now + options_.beacon_interval;
@@ -49,21 +51,25 @@ bool Leadership::ShouldLead(uint32_t last_committer) const {
 
 bool Leadership::IsAlive(uint32_t index) const { return index < peers_.size() && clock_.now < peers_[index].expiry; }
 
-bool Leadership::MayOtherMonitorLead() const {
-  size_t alive_count = 0;
+bool Leadership::CanOtherMonitorLead() const {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (index != options_.index && CanLead(index)) return true;
-    alive_count += IsAlive(index) ? 1 : 0;
   }
-  return 2 * alive_count <= peers_.size();
+  return false;
 }
 
-Epoch Leadership::GetNewestPeerEpoch() const {
-  Epoch epoch = 0;
+bool Leadership::MayOtherMonitorLead() const {
+  size_t alive_count = 0;
+  for (uint32_t index = 0; index < peers_.size(); ++index) alive_count += IsAlive(index) ? 1 : 0;
+  return CanOtherMonitorLead() || 2 * alive_count <= peers_.size();
+}
+
+std::map<uint32_t, Epoch> Leadership::ListPeerEpochs() const {
+  std::map<uint32_t, Epoch> epochs;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
-    if (IsAlive(index)) epoch = std::max(epoch, peers_[index].epoch);
+    if (index != options_.index && IsAlive(index)) epochs[index] = peers_[index].epoch;
   }
-  return epoch;
+  return epochs;
 }
 
 }  // namespace kaskade

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "monitor/options.h"
@@ -16,8 +17,9 @@ class Leadership {
   void HandleBeacon(uint64_t index, const MonitorBeacon& beacon);
   void HandleDisconnect(uint64_t index);
 
-  // Sends `own` if it is due. Returns when to call it again.
-  TimePoint SendBeacon(const MonitorBeacon& own);
+  // Sends `own` if it is due. Returns when to call it again. A monitor that `lacks_reports` of a running node offers to
+  // lead only while no other does.
+  TimePoint SendBeacon(MonitorBeacon own, bool lacks_reports);
 
   // Whether this monitor should lead, given that monitor `last_committer` committed the newest epoch.
   bool ShouldLead(uint32_t last_committer) const;
@@ -25,8 +27,8 @@ class Leadership {
   bool IsAlive(uint32_t index) const;
   // Whether another monitor can lead, or this one hears no majority of the monitors and so cannot tell.
   bool MayOtherMonitorLead() const;
-  // The highest epoch in the latest beacons of the other monitors that are alive.
-  Epoch GetNewestPeerEpoch() const;
+  // Returns the epoch in the latest beacon of each other monitor that is alive, by index.
+  std::map<uint32_t, Epoch> ListPeerEpochs() const;
 
  private:
   struct Peer {
@@ -37,11 +39,14 @@ class Leadership {
 
   bool CanLead(uint32_t index) const { return IsAlive(index) && peers_[index].can_lead; }
 
+  bool CanOtherMonitorLead() const;
+
   const MonitorOptions& options_;
   const Clock& clock_;
   Network& network_;
   std::vector<Peer> peers_;  // Has this monitor too.
   TimePoint next_beacon_time_;
+  TimePoint other_offer_time_;  // When another monitor last could lead.
 };
 
 }  // namespace kaskade

@@ -1,5 +1,6 @@
 #include "monitor/map_rebuilder.h"
 
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -30,24 +31,28 @@ Epoch GetEpochMark(const BootRequest& request) {
 }
 
 // A write is on 2 stores. An outdated map does not say which.
-void AddGroupsOfDestroyedPairs(bool is_map_outdated, RebuildPlan& plan) {
-  if (plan.destroyed_nodes.size() < 2) return;
-  const auto is_destroyed = [&](NodeId node) { return Contains(plan.destroyed_nodes, node); };
+void AddGroupsOfLostPairs(std::set<NodeId> lost_nodes, bool is_map_outdated, RebuildPlan& plan) {
+  lost_nodes.insert(plan.destroyed_nodes.begin(), plan.destroyed_nodes.end());
+  if (lost_nodes.size() < 2) return;
+  const auto is_lost = [&](NodeId node) { return lost_nodes.contains(node); };
   for (GroupId group = 0; group < plan.state.map.groups.size(); ++group) {
-    if (is_map_outdated || std::ranges::count_if(ListMemberNodes(plan.state.map.groups[group]), is_destroyed) >= 2) {
+    if (is_map_outdated || std::ranges::count_if(ListMemberNodes(plan.state.map.groups[group]), is_lost) >= 2) {
       plan.at_risk_groups.insert(group);
     }
   }
 }
 
 // Advances `plan.state` to `epoch`: gives up the destroyed stores, restarts `restarted_groups` by rule X, and starts a
-// term in every group, which fences a primary that was appointed in a lost epoch.
-Status AdvanceState(Epoch epoch, const std::map<GroupId, std::vector<NodeId>>& restarted_groups, RebuildPlan& plan) {
+// term in every group, which fences a primary that was appointed in a lost epoch. The destroyed nodes `refilled_nodes`
+// may become voters with their next store.
+Status AdvanceState(Epoch epoch, const std::map<GroupId, std::vector<NodeId>>& restarted_groups,
+                    const std::vector<NodeId>& refilled_nodes, RebuildPlan& plan) {
   EpochBuilder builder(plan.state, epoch);
   ReleaseHeldGroups(builder);
   for (const NodeId node : plan.destroyed_nodes) {
     if (!builder.GetNode(node).address.empty()) GiveUpStore(builder, node);
   }
+  for (const NodeId node : refilled_nodes) builder.EditNode(node).up = builder.EditNode(node).in = true;
   for (const auto& [group, survivors] : restarted_groups) {
     KASKADE_RETURN_IF_ERROR(RestartLineage(builder, group, survivors));
   }
@@ -55,21 +60,24 @@ Status AdvanceState(Epoch epoch, const std::map<GroupId, std::vector<NodeId>>& r
     builder.StartTerm(group, builder.GetRow(group).primary);
   }
   plan.state.ApplyRecord(builder.MakeRecord());
-  // The plan accounts for all that any store did in a lost epoch.
-  plan.state.gaps.clear();
   return {};
 }
 
 }  // namespace
 
-MapRebuilder::MapRebuilder(const Clock& clock, EpochLog& log, MapVerifier& verifier, const ReportTable& reports,
-                           Network& network)
-    : clock_(clock), log_(log), verifier_(verifier), reports_(reports), network_(network) {}
+MapRebuilder::MapRebuilder(const Clock& clock, EpochLog& log, CandidateStates& candidates, MapVerifier& verifier,
+                           const ReportTable& reports, const SequenceTable& sequences, Network& network)
+    : clock_(clock),
+      log_(log),
+      candidates_(candidates),
+      verifier_(verifier),
+      reports_(reports),
+      sequences_(sequences),
+      network_(network) {}
 
-void MapRebuilder::SetBackup(const EpochRecord& snapshot) { backup_.ApplyRecord(snapshot); }
-
-void MapRebuilder::HandleUpdate(const MapUpdate& update) {
-  if (!log_.IsStoreBehind()) return;
+void MapRebuilder::HandleUpdate(NodeId node, const MapUpdate& update) {
+  if (!log_.IsStoreBehind() || node != map_source_) return;
+  fetched_map_ = {};
   for (const MapDelta& delta : DecodeDeltas(update)) fetched_map_.ApplyDelta(delta);
 }
 
@@ -103,62 +111,140 @@ bool MapRebuilder::IsRunning(NodeId node) const {
          (boot == boots_.end() || boot->second.time < observation.status_time);
 }
 
-const MonitorState& MapRebuilder::GetNewestState() const {
-  return backup_.map.epoch > log_.GetState().map.epoch ? backup_ : log_.GetState();
+bool MapRebuilder::IsAnyNodeRunning() const { return ChooseMapSource() != kNoNode; }
+
+std::vector<Epoch> MapRebuilder::ListSeenEpochs(NodeId node) const {
+  std::vector<Epoch> epochs;
+  if (IsRunning(node)) {
+    const NodeStatus& status = reports_.GetObservation(node).status;
+    epochs = {status.map_epoch, status.newest_row_version, status.incarnation.value()};
+  } else if (IsBooting(node)) {
+    for (const StoredLog& log : boots_.at(node).request.logs) epochs.push_back(RoundDownToEpoch(GetTerm(log.last)));
+  }
+  return epochs;
 }
 
-const MonitorState& MapRebuilder::GetBaseState() const {
-  const bool has_diverged =
-      backup_.IsSkipped(log_.GetState().map.epoch) && !KASKADE_PLANTED_BUG("rebuild_from_diverged_map");
-  return has_diverged ? log_.GetState() : GetNewestState();
+MapRebuilder::Base MapRebuilder::ChooseBase(const std::vector<CandidateState>& candidates) const {
+  const size_t node_count = std::max<size_t>(reports_.GetNodeCount(), boots_.empty() ? 0 : boots_.rbegin()->first + 1);
+  std::vector<std::vector<Epoch>> epochs_by_node(node_count);
+  for (NodeId node = 0; node < node_count; ++node) epochs_by_node[node] = ListSeenEpochs(node);
+  Base base{.state = *ChooseBaseState(candidates, epochs_by_node).state};
+  for (const auto& claim : log_.GetLostEpochClaims()) {
+    if (base.state.IsSkipped(claim.second)) base.lost_epoch_claims.insert(claim);
+  }
+  for (NodeId node = 0; node < node_count; ++node) {
+    const Epoch epoch = epochs_by_node[node].empty() ? 0 : std::ranges::max(epochs_by_node[node]);
+    if (base.state.IsSkipped(epoch)) base.lost_epoch_claims.emplace(node, epoch);
+    base.newest_node_epoch = std::max(base.newest_node_epoch, epoch);
+  }
+  base.newest_epoch = log_.GetNewestEpoch();
+  for (const auto& [state, source] : candidates) {
+    if (MayDescendFrom(base.state, state->map.epoch)) continue;
+    if (state->map.epoch == base.newest_epoch) base.newest_epoch = base.newest_node_epoch;
+    if (!state->map.groups.empty()) base.abandoned_epochs.emplace(state->map.epoch, source);
+  }
+  return base;
 }
 
-bool MapRebuilder::IsAnyNodeRunning() const {
-  return std::ranges::any_of(std::views::iota(NodeId{0}, static_cast<NodeId>(reports_.GetNodeCount())),
-                             [&](NodeId node) { return IsRunning(node); });
+NodeId MapRebuilder::ChooseMapSource() const {
+  std::vector<std::pair<Epoch, NodeId>> nodes;
+  for (NodeId node = 0; node < reports_.GetNodeCount(); ++node) {
+    if (IsRunning(node)) nodes.emplace_back(reports_.GetObservation(node).status.map_epoch, node);
+  }
+  std::ranges::sort(nodes);
+  NodeId source = kNoNode;
+  for (size_t index = 0, run_size = 0, max_run_size = 0; index < nodes.size(); ++index) {
+    run_size = index > 0 && AreInSameRun(nodes[index - 1].first, nodes[index].first) ? run_size + 1 : 1;
+    if (run_size < max_run_size && !KASKADE_PLANTED_BUG("rebuild_from_diverged_map")) continue;
+    max_run_size = run_size;
+    source = nodes[index].second;
+  }
+  return source;
+}
+
+std::set<NodeId> MapRebuilder::ListRegressedNodes(const MonitorState& state) const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, boot] : boots_) {
+    const BootRequest& request = boot.request;
+    const NodeLedger& ledger = state.GetLedger(node);
+    if (!IsBooting(node) || ledger.store_id == 0 || request.boot_nonce == ledger.boot_nonce) continue;
+    const Sequence sequence =
+        log_.GetState().GetLedger(node).store_id == request.store_id ? sequences_.GetSequence(node) : 0;
+    const bool is_rolled_back = request.boot_count <= ledger.boot_count || request.durable_sequence < sequence;
+    const bool is_empty =
+        std::ranges::all_of(request.logs, [](const StoredLog& log) { return log.group == kEpochMarkGroup; });
+    if (request.store_id == ledger.store_id ? is_rolled_back : is_empty) nodes.insert(node);
+  }
+  return nodes;
 }
 
 Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& destroyed_selectors,
                                               TimePoint request_time) {
   if (log_.IsCommitting() || !log_.IsStoreAvailable()) return MakeError(StatusCode::kUnavailable, "waiting for etcd");
-  const Result<const ClusterMap*> found_map = CollectMap();
+  const Result<std::vector<CandidateState>> candidates = candidates_.CollectStates(request_time);
+  KASKADE_RETURN_IF_ERROR(candidates.status());
+  const Base base = ChooseBase(*candidates);
+  const Result<const ClusterMap*> found_map = CollectMap(base.state);
   KASKADE_RETURN_IF_ERROR(found_map.status());
   const ClusterMap& map = **found_map;
-  const ClusterMap extended_map = AddUnmappedNodes(map);
+  const ClusterMap extended_map = AddUnmappedNodes(base, map);
   const Result<std::vector<NodeId>> destroyed_nodes = SelectNodes(extended_map, destroyed_selectors);
   // A store that has not reported yet may know the node.
   if (destroyed_nodes.code() == StatusCode::kNotFound) {
     return Status(StatusCode::kUnavailable, destroyed_nodes.status().message());
   }
   KASKADE_RETURN_IF_ERROR(destroyed_nodes.status());
-  RebuildPlan plan{.state = AddLedgers(map), .destroyed_nodes = *destroyed_nodes};
+  RebuildPlan plan{.state = AddLedgers(base.state, map),
+                   .destroyed_nodes = *destroyed_nodes,
+                   .continued_epoch = map.epoch,
+                   .abandoned_epochs = base.abandoned_epochs};
   KASKADE_RETURN_IF_ERROR(CheckEveryNodeIsAccountedFor(plan.state, extended_map, plan.destroyed_nodes));
   const bool is_running = IsAnyNodeRunning();
-  if (is_running) KASKADE_RETURN_IF_ERROR(CheckRunningNodesAgree(map, plan.destroyed_nodes));
+  if (is_running) KASKADE_RETURN_IF_ERROR(CheckRunningNodesAgree(base, map, plan.destroyed_nodes));
   // Time for a node that nobody knows, or that is wrongly declared destroyed, to report.
   if ((!is_running || !plan.destroyed_nodes.empty()) && clock_.now < log_.GetStoreLossTime() + kMaxBootAge) {
     return MakeError(StatusCode::kUnavailable, "waiting for more nodes to report");
   }
   KASKADE_RETURN_IF_ERROR(ConfirmReports(request_time, plan.destroyed_nodes));
-  AddGroupsOfDestroyedPairs(map.epoch < log_.GetNewestEpoch() || !log_.GetLostEpochClaims().empty(), plan);
+  const std::set<NodeId> regressed_nodes = ListRegressedNodes(plan.state);
+  AddGroupsOfLostPairs(regressed_nodes, map.epoch < base.newest_epoch || !base.lost_epoch_claims.empty(), plan);
 
   RecoveredVoters recovered;
+  std::vector<NodeId> refilled_nodes;
   if (!is_running) {
     KASKADE_COVER("monitor: map rebuilt from the stores");
-    SurvivingStores stores{.is_any_destroyed = !plan.destroyed_nodes.empty(),
-                           .lost_epoch_claims = log_.GetLostEpochClaims(),
-                           .gaps = GetBaseState().gaps};
+    SurvivingStores stores{.is_any_destroyed = !plan.destroyed_nodes.empty() || !regressed_nodes.empty(),
+                           .lost_epoch_claims = base.lost_epoch_claims,
+                           .gaps = base.state.gaps};
     for (const auto& [node, boot] : boots_) {
       if (IsBooting(node) && !Contains(plan.destroyed_nodes, node)) stores.boots.emplace(node, boot.request);
     }
-    if (stores.boots.size() < 2) return MakeError(StatusCode::kUnavailable, "fewer than 2 stores have reported");
+    if (stores.boots.size() == 1) {
+      std::ranges::copy_if(plan.destroyed_nodes, std::back_inserter(refilled_nodes),
+                           [&](NodeId node) { return IsBooting(node) && !map.GetNode(node).address.empty(); });
+    }
+    if (stores.boots.size() + refilled_nodes.size() < 2) {
+      return MakeError(StatusCode::kUnavailable,
+                       "fewer than 2 stores have reported; start a destroyed node on an empty directory");
+    }
     Result<RecoveredVoters> result = RecoverVoters(stores, plan.state);
     KASKADE_RETURN_IF_ERROR(result.status());
     recovered = *std::move(result);
     plan.at_risk_groups.merge(recovered.at_risk_groups);
   }
-  KASKADE_RETURN_IF_ERROR(
-      AdvanceState(log_.SkipLostEpochs(std::max(map.epoch, log_.GetNewestEpoch())), recovered.restarted_groups, plan));
+  // The plan accounts for all that any store did in these epochs, so they no longer prove a loss.
+  std::vector<Epoch> merged_epochs = log_.ListClaimedEpochs();
+  merged_epochs.push_back(map.epoch);
+  for (const auto& [node, epoch] : base.lost_epoch_claims) merged_epochs.push_back(epoch);
+  for (const auto& [state, source] : *candidates) {
+    merged_epochs.push_back(state->map.epoch);
+    // No snapshot may shrink the node table of a monitor.
+    plan.state.map.nodes.resize(std::max(plan.state.map.nodes.size(), state->map.nodes.size()));
+  }
+  plan.state.ledgers.resize(plan.state.map.nodes.size());
+  const Epoch epoch = log_.SkipLostEpochs(std::ranges::max(merged_epochs));
+  KASKADE_RETURN_IF_ERROR(AdvanceState(epoch, recovered.restarted_groups, refilled_nodes, plan));
+  plan.state.gaps = MakeRebuiltGaps(base.state.gaps, std::max(map.epoch, base.newest_node_epoch), merged_epochs, epoch);
   // They counted as up only so that rule X could choose them.
   for (NodeRecord& record : plan.state.map.nodes) record.up &= is_running;
   return plan;
@@ -167,29 +253,24 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
 void MapRebuilder::CommitPlan(const RebuildPlan& plan, EpochStore::DoneCallback done) {
   log_.Commit(plan.state.MakeSnapshot(), [this, done = std::move(done)](const Status& status) {
     if (status.ok()) verifier_.MarkVerified();
-    done(status.ok() ? status : Status(StatusCode::kUnavailable, status.message()));
+    done(status);
   });
 }
 
-Result<const ClusterMap*> MapRebuilder::CollectMap() {
-  const ClusterMap& base_map = GetBaseState().map;
-  // Only running nodes can show that a fetched map descends from `base_map`.
-  const bool may_use_fetched_map =
-      base_map.epoch == 0 || IsAnyNodeRunning() || KASKADE_PLANTED_BUG("rebuild_from_diverged_map");
-  const ClusterMap& map = may_use_fetched_map && fetched_map_.epoch > base_map.epoch ? fetched_map_ : base_map;
-  NodeId newest_node = kNoNode;
-  Epoch newest_epoch = map.epoch;
-  for (NodeId node = 0; node < reports_.GetNodeCount(); ++node) {
-    const Epoch epoch = reports_.GetObservation(node).status.map_epoch;
-    if (!IsRunning(node) || epoch <= newest_epoch) continue;
-    newest_node = node;
-    newest_epoch = epoch;
+Result<const ClusterMap*> MapRebuilder::CollectMap(const MonitorState& base_state) {
+  const NodeId source = ChooseMapSource();
+  const Epoch source_epoch = source == kNoNode ? 0 : reports_.GetObservation(source).status.map_epoch;
+  const bool is_source_newer =
+      source != kNoNode && (source_epoch > base_state.map.epoch || base_state.map.groups.empty());
+  if (is_source_newer && (fetched_map_.epoch < source_epoch || !AreInSameRun(fetched_map_.epoch, source_epoch))) {
+    map_source_ = source;
+    network_.Send(MakeNodePeer(source), MapRequest{0});
+    return MakeError(StatusCode::kUnavailable, "fetching epoch {} from node {}", source_epoch, source);
   }
-  if (newest_node != kNoNode) {
-    network_.Send(MakeNodePeer(newest_node), MapRequest{0});
-    return MakeError(StatusCode::kUnavailable, "fetching epoch {} from node {}", newest_epoch, newest_node);
-  }
-  if (map.epoch == 0) {
+  // Only running nodes can show that a fetched map descends from `base_state`.
+  const bool uses_fetched_map = !fetched_map_.groups.empty() && (is_source_newer || base_state.map.groups.empty());
+  const ClusterMap& map = uses_fetched_map ? fetched_map_ : base_state.map;
+  if (map.groups.empty()) {
     return MakeError(StatusCode::kUnavailable,
                      "no running node and no backup holds a map; restore a snapshot of etcd or a map backup");
   }
@@ -202,11 +283,11 @@ Result<const ClusterMap*> MapRebuilder::CollectMap() {
   return MakeError(StatusCode::kUnavailable, "asking {} nodes which other nodes they know", peers.size());
 }
 
-ClusterMap MapRebuilder::AddUnmappedNodes(const ClusterMap& map) const {
+ClusterMap MapRebuilder::AddUnmappedNodes(const Base& base, const ClusterMap& map) const {
   ClusterMap extended_map{.nodes = map.nodes};
   for (const auto& [reporter, boot] : boots_) {
     // An older store may know nodes that were removed since.
-    const bool is_newer = GetEpochMark(boot.request) > map.epoch || log_.GetLostEpochClaims().contains(reporter);
+    const bool is_newer = GetEpochMark(boot.request) > map.epoch || base.lost_epoch_claims.contains(reporter);
     if (!boot.known || !is_newer) continue;
     for (const NodeId node : boot.known->nodes) {
       extended_map.nodes.resize(std::max<size_t>(extended_map.nodes.size(), node + 1));
@@ -262,19 +343,19 @@ Status MapRebuilder::ConfirmReports(TimePoint request_time, const std::vector<No
 
 // A write under newer voters than those of `map` needs two nodes that have seen the newer row. So `map` is safe to
 // continue from if no node has seen a newer epoch, and at most one store cannot tell.
-Status MapRebuilder::CheckRunningNodesAgree(const ClusterMap& map, const std::vector<NodeId>& destroyed_nodes) const {
-  if (map.epoch < log_.GetNewestEpoch()) {
+Status MapRebuilder::CheckRunningNodesAgree(const Base& base, const ClusterMap& map,
+                                            const std::vector<NodeId>& destroyed_nodes) const {
+  if (map.epoch < base.newest_epoch) {
     return MakeError(StatusCode::kUnavailable, "the newest map found has epoch {}, but epoch {} was committed; {}",
-                     map.epoch, log_.GetNewestEpoch(), kRestartAdvice);
+                     map.epoch, base.newest_epoch, kRestartAdvice);
   }
-  for (const auto& [node, epoch] : log_.GetLostEpochClaims()) {
+  for (const auto& [node, epoch] : base.lost_epoch_claims) {
     if (Contains(destroyed_nodes, node)) continue;
     return MakeError(StatusCode::kUnavailable, "node {} has seen epoch {}, which etcd lacks; {}", node, epoch,
                      kRestartAdvice);
   }
-  // The lost epochs may also be above the stored ones. Then any pair that has not seen them may have changed its
-  // voters.
-  const size_t unaware_count = map.epoch > GetBaseState().map.epoch ? CountNodesOnBaseState(destroyed_nodes) : 0;
+  // Any pair of nodes outside the history of `map` may have changed its voters.
+  const size_t unaware_count = CountUnawareNodes(base, map, destroyed_nodes);
   if (unaware_count > 0 && unaware_count + destroyed_nodes.size() >= 2 &&
       !KASKADE_PLANTED_BUG("rebuild_from_diverged_map")) {
     return MakeError(StatusCode::kUnavailable, "{} nodes have seen none of the epochs through {} that etcd lacks; {}",
@@ -288,19 +369,23 @@ Status MapRebuilder::CheckRunningNodesAgree(const ClusterMap& map, const std::ve
                    unmarked_count, map.epoch, kRestartAdvice);
 }
 
-size_t MapRebuilder::CountNodesOnBaseState(const std::vector<NodeId>& destroyed_nodes) const {
-  const ClusterMap& base_map = GetBaseState().map;
+size_t MapRebuilder::CountUnawareNodes(const Base& base, const ClusterMap& map,
+                                       const std::vector<NodeId>& destroyed_nodes) const {
+  const bool is_fetched = &map != &base.state.map;
   size_t node_count = 0;
-  for (NodeId node = 0; node < base_map.nodes.size(); ++node) {
+  for (NodeId node = 0; node < std::max(map.nodes.size(), reports_.GetNodeCount()); ++node) {
     Epoch epoch = IsRunning(node) ? reports_.GetObservation(node).status.map_epoch : 0;
     if (IsBooting(node) && !Contains(destroyed_nodes, node)) epoch = FindNewestEpoch(boots_.at(node).request);
-    if (epoch != 0 && epoch <= base_map.epoch) ++node_count;
+    if (epoch == 0) continue;
+    // A node's map has no gaps, so only its last run is known to be its history.
+    const bool is_aware = is_fetched ? AreInSameRun(epoch, map.epoch) && !MayDescendFrom(base.state, epoch)
+                                     : AreInSameRun(epoch, map.epoch) || DescendsFrom(base.state, epoch);
+    if (!is_aware) ++node_count;
   }
   return node_count;
 }
 
-MonitorState MapRebuilder::AddLedgers(const ClusterMap& map) const {
-  const MonitorState& known = GetBaseState();
+MonitorState MapRebuilder::AddLedgers(const MonitorState& known, const ClusterMap& map) const {
   MonitorState state{.map = map};
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
     NodeLedger& ledger = state.ledgers.emplace_back(known.GetLedger(node));
@@ -320,6 +405,13 @@ MonitorState MapRebuilder::AddLedgers(const ClusterMap& map) const {
     } else if (!is_same_store) {
       ledger = {.store_id = boot->request.store_id};
     }
+  }
+  // A node's map does not say who made a node out. One that was also evicted is taken for out because it was down.
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    const NodeRecord& known_record = known.map.GetNode(node);
+    const bool was_out = !known_record.address.empty() && !known_record.in;
+    state.ledgers[node].out_while_down =
+        !map.nodes[node].in && (was_out ? known.GetLedger(node).out_while_down : map.nodes[node].evicted);
   }
   state.held_groups = ListHeldGroups(state.ledgers);
   return state;

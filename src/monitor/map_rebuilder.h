@@ -6,9 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "monitor/candidate_states.h"
 #include "monitor/epoch_log.h"
 #include "monitor/map_verifier.h"
 #include "monitor/report_table.h"
+#include "monitor/sequence_table.h"
 
 namespace kaskade {
 
@@ -16,19 +18,20 @@ struct RebuildPlan {
   MonitorState state;
   std::vector<NodeId> destroyed_nodes;  // Their stores are given up.
   std::set<GroupId> at_risk_groups;     // They may lose acknowledged writes.
+  // If the map has forked: the epoch from which `state` continues, and the source of each epoch of another history.
+  Epoch continued_epoch = 0;
+  std::map<Epoch, std::string> abandoned_epochs;
 };
 
-// Refills a store that has lost epochs, from the newest map that a node, this monitor or its backup holds
+// Refills a store that has lost epochs, from the newest map of the history that the nodes are in
 // (journal/map-rebuild.md).
 class MapRebuilder {
  public:
-  MapRebuilder(const Clock& clock, EpochLog& log, MapVerifier& verifier, const ReportTable& reports, Network& network);
+  MapRebuilder(const Clock& clock, EpochLog& log, CandidateStates& candidates, MapVerifier& verifier,
+               const ReportTable& reports, const SequenceTable& sequences, Network& network);
 
-  void SetBackup(const EpochRecord& snapshot);
-  // The newer of the monitor's state and its backup.
-  const MonitorState& GetNewestState() const;
   // Handles a node's answer to the MapRequest that PlanRebuild sends.
-  void HandleUpdate(const MapUpdate& update);
+  void HandleUpdate(NodeId node, const MapUpdate& update);
   void HandleBootRequest(const BootRequest& request);
   void HandleKnownNodes(NodeId node, KnownNodes&& known);
 
@@ -48,30 +51,48 @@ class MapRebuilder {
     std::optional<KnownNodes> known;
   };
 
-  // Like GetNewestState, but ignores a backup that does not descend from the monitor's state.
-  const MonitorState& GetBaseState() const;
+  // The monitors' state from which the rebuild starts, and how the nodes relate to it.
+  struct Base {
+    const MonitorState& state;
+    std::map<NodeId, Epoch> lost_epoch_claims;  // The nodes that have seen an epoch which `state` has skipped.
+    Epoch newest_node_epoch = 0;                // The highest that a node reports now.
+    Epoch newest_epoch = 0;                     // The highest that anyone has claimed, but for `abandoned_epochs`.
+    std::map<Epoch, std::string> abandoned_epochs;
+  };
+
+  // Returns the epochs that the latest report of `node` shows it to have seen.
+  std::vector<Epoch> ListSeenEpochs(NodeId node) const;
+  Base ChooseBase(const std::vector<CandidateState>& candidates) const;
+  // Returns the running node with the highest epoch of the run that most running nodes are in, or kNoNode.
+  NodeId ChooseMapSource() const;
+  // Returns the booting nodes whose store is not the one that `state` knows and holds no group, or is an older copy.
+  std::set<NodeId> ListRegressedNodes(const MonitorState& state) const;
   bool IsAnyNodeRunning() const;
   bool IsBooting(NodeId node) const;
   bool IsRunning(NodeId node) const;
-  // Returns the newest map, once no running node has a newer one and each booting node has sent its KnownNodes.
-  Result<const ClusterMap*> CollectMap();
+  // Returns the newest map, once each booting node has sent its KnownNodes.
+  Result<const ClusterMap*> CollectMap(const MonitorState& base_state);
   // Returns `map` without its groups, and with a record for each node that only a newer store knows.
-  ClusterMap AddUnmappedNodes(const ClusterMap& map) const;
+  ClusterMap AddUnmappedNodes(const Base& base, const ClusterMap& map) const;
   Status CheckEveryNodeIsAccountedFor(const MonitorState& state, const ClusterMap& extended_map,
                                       const std::vector<NodeId>& destroyed_nodes) const;
   // Asks the nodes whose latest report is older than `request_time` for another.
   Status ConfirmReports(TimePoint request_time, const std::vector<NodeId>& destroyed_nodes);
-  Status CheckRunningNodesAgree(const ClusterMap& map, const std::vector<NodeId>& destroyed_nodes) const;
-  // Counts the nodes that have reported an epoch, but none above that of GetBaseState.
-  size_t CountNodesOnBaseState(const std::vector<NodeId>& destroyed_nodes) const;
-  MonitorState AddLedgers(const ClusterMap& map) const;
+  Status CheckRunningNodesAgree(const Base& base, const ClusterMap& map,
+                                const std::vector<NodeId>& destroyed_nodes) const;
+  // Counts the nodes that have reported an epoch which is not known to be in the history of `map`, or which shows that
+  // they may have run on without it.
+  size_t CountUnawareNodes(const Base& base, const ClusterMap& map, const std::vector<NodeId>& destroyed_nodes) const;
+  MonitorState AddLedgers(const MonitorState& known, const ClusterMap& map) const;
 
   const Clock& clock_;
   EpochLog& log_;
+  CandidateStates& candidates_;
   MapVerifier& verifier_;
   const ReportTable& reports_;
+  const SequenceTable& sequences_;
   Network& network_;
-  MonitorState backup_;
+  NodeId map_source_ = kNoNode;  // The node that was last asked for its map.
   ClusterMap fetched_map_;
   std::map<NodeId, ReceivedBoot> boots_;  // The latest of each node while a rebuild is needed.
 };

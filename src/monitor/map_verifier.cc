@@ -47,6 +47,15 @@ void MapVerifier::MarkVerified() {
   uncommitted_holds_.clear();
 }
 
+void MapVerifier::Reset() {
+  is_verified_ = false;
+  heard_nodes_.clear();
+  booted_store_ids_.clear();
+  uncommitted_holds_.clear();
+  listed_epoch_ = 0;
+  deadline_ = kNever;
+}
+
 void MapVerifier::ListSilentNodes() {
   const ClusterMap& map = state_.map;
   silent_nodes_ = ListWitnesses(map);

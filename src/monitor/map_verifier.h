@@ -29,9 +29,11 @@ class MapVerifier {
   void HandleBackup() { has_backup_ = true; }
   // A monitor has verified the map and committed its holds, or an operator has rebuilt it.
   void MarkVerified();
+  // The map was replaced, so all witnesses must report again.
+  void Reset();
 
-  // Asks the silent nodes for their status, and updates IsVerified, which never becomes false again. Requires: the map
-  // is loaded.
+  // Asks the silent nodes for their status, and updates IsVerified, which only Reset makes false again. Requires: the
+  // map is loaded.
   void CheckWitnesses();
   bool IsVerified() const { return is_verified_; }
   // Rule E: for each silent node, the groups that the next epoch must hold. Empty once any monitor has committed those.

@@ -9,6 +9,7 @@
 #include "liveness/failure_arbiter.h"
 #include "monitor/admin_service.h"
 #include "monitor/boot_registry.h"
+#include "monitor/candidate_states.h"
 #include "monitor/epoch_log.h"
 #include "monitor/epoch_planner.h"
 #include "monitor/leadership.h"
@@ -44,7 +45,9 @@ class MonitorImpl final : public Monitor {
       : options_(options),
         clock_(clock),
         network_(network),
-        log_(options_, clock, network, store, [this](const EpochRecord& record) { HandleRecord(record); }),
+        log_(
+            options_, clock, network, store, [this](const EpochRecord& record) { HandleRecord(record); },
+            [this] { HandleReplacement(); }),
         probe_(options_, clock, log_, store),
         arbiter_(FailureArbiter::Create(options_.liveness, clock, GetMap(), network)),
         leadership_(options_, clock, network),
@@ -55,13 +58,16 @@ class MonitorImpl final : public Monitor {
         boots_(options_, clock, GetState(), sequences_, network),
         verifier_(options_, clock, GetState(), network),
         planner_(options_, clock, GetState(), reports_, *arbiter_, sequences_, verifier_, boots_),
-        rebuilder_(clock, log_, verifier_, reports_, network),
+        candidates_(options_, clock, log_, leadership_, network),
+        rebuilder_(clock, log_, candidates_, verifier_, reports_, sequences_, network),
         admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_, probe_, sequences_, waiting_groups_},
                rebuilder_, network) {}
 
   void HandleMessage(PeerId sender, Message&& message) override {
     if (!AdmitMessage(sender, message, network_, clock_.now) || arbiter_->HandleMessage(sender, message)) return;
-    if (const auto* request = std::get_if<MapRequest>(&message)) {
+    if (sender.role == Role::kMonitor) {
+      HandleMonitorMessage(sender.id, message);
+    } else if (const auto* request = std::get_if<MapRequest>(&message)) {
       if (log_.IsLoaded()) publisher_.HandleRequest(sender, request->known_epoch);
     } else if (const auto* subscription = std::get_if<MapSubscription>(&message)) {
       if (sender.role == Role::kNode) {
@@ -72,8 +78,6 @@ class MonitorImpl final : public Monitor {
       publisher_.HandleSubscription(sender, subscription->known_epoch);
     } else if (sender.role == Role::kNode) {
       HandleNodeMessage(static_cast<NodeId>(sender.id), std::move(message));
-    } else if (sender.role == Role::kMonitor) {
-      HandleMonitorMessage(sender.id, message);
     } else if (const auto* command = std::get_if<AdminRequest>(&message); command && sender.role == Role::kAdmin) {
       admin_.HandleRequest(sender, *command, is_leader_);
     }
@@ -100,7 +104,9 @@ class MonitorImpl final : public Monitor {
       verifier_.CheckWitnesses();
     const bool is_ready = is_started_ && verifier_.IsVerified() && sequences_.IsLoaded() && planner_.IsWarm();
     // The beacon interval is also the tick of all policy timers.
-    deadline = std::min(deadline, leadership_.SendBeacon(MakeBeacon(is_ready && !verifier_.HasUncommittedHolds())));
+    CheckReports();
+    const MonitorBeacon beacon = MakeBeacon(is_ready && !verifier_.HasUncommittedHolds());
+    deadline = std::min(deadline, leadership_.SendBeacon(beacon, lacks_reports_));
     if (is_ready) planner_.EvaluateBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
     arbiter_->SetEchoing(is_leader_ && sequences_.IsSaving() && probe_.GetStatus().ok());
@@ -121,7 +127,7 @@ class MonitorImpl final : public Monitor {
 
   void SetBackup(const EpochRecord& snapshot) override {
     log_.HandleEpochClaim(snapshot.delta.epoch);
-    rebuilder_.SetBackup(snapshot);
+    candidates_.SetBackup(snapshot);
     if (snapshot.delta.epoch != 0) verifier_.HandleBackup();
   }
 
@@ -137,6 +143,7 @@ class MonitorImpl final : public Monitor {
       for (const Epoch epoch : {status->map_epoch, status->newest_row_version}) log_.HandleNodeClaim(node, epoch);
       verifier_.HandleNodeClaim(node);
       boots_.HandleStatus(node);
+      if (!status->stopping && status->incarnation == GetMap().GetNode(node).incarnation) arbiter_->HandleStatus(node);
       sequences_.HandleStatus(node, *status);
       reports_.HandleStatus(node, std::move(*status));
       planner_.HandleStatus(node);
@@ -152,7 +159,7 @@ class MonitorImpl final : public Monitor {
     } else if (const auto* terms = std::get_if<TermRequestBatch>(&message)) {
       for (const TermRequest& request : terms->requests) planner_.HandleTermRequest(node, request);
     } else if (const auto* update = std::get_if<MapUpdate>(&message)) {
-      rebuilder_.HandleUpdate(*update);
+      rebuilder_.HandleUpdate(node, *update);
     } else if (auto* known = std::get_if<KnownNodes>(&message)) {
       rebuilder_.HandleKnownNodes(node, std::move(*known));
     }
@@ -162,7 +169,12 @@ class MonitorImpl final : public Monitor {
     if (const auto* beacon = std::get_if<MonitorBeacon>(&message)) {
       leadership_.HandleBeacon(index, *beacon);
       log_.HandleEpochClaim(beacon->epoch);
-      if (beacon->can_lead) verifier_.MarkVerified();
+      // A monitor on an older map may not have noticed yet that the store was replaced.
+      if (beacon->can_lead && log_.IsLoaded() && beacon->epoch >= GetMap().epoch) verifier_.MarkVerified();
+    } else if (std::holds_alternative<MapRequest>(message)) {
+      candidates_.HandleRequest(index);
+    } else if (const auto* states = std::get_if<KnownStates>(&message)) {
+      if (rebuilder_.IsRebuildNeeded()) candidates_.HandleStates(index, *states);
     } else if (const auto* notice = std::get_if<EpochNotice>(&message); notice != nullptr && log_.IsLoaded()) {
       log_.HandleNotice(*notice);
     }
@@ -184,6 +196,11 @@ class MonitorImpl final : public Monitor {
     if (log_.IsLoaded()) LogRecord(record);
   }
 
+  void HandleReplacement() {
+    verifier_.Reset();
+    sequences_.Reload();
+  }
+
   void Start() {
     is_started_ = true;
     spdlog::info("loaded the map at epoch {}", GetMap().epoch);
@@ -194,12 +211,23 @@ class MonitorImpl final : public Monitor {
   }
 
   MonitorBeacon MakeBeacon(bool is_ready) const {
-    return {rebuilder_.GetNewestState().map.epoch,
+    return {candidates_.GetHighestOwnEpoch(),
             is_ready && log_.IsStoreAvailable() && !log_.IsStoreBehind() && !arbiter_->MayBeCutOff()};
   }
 
+  // Finds a node that is up, and whose reports do not reach this monitor. Its groups would soon count as unavailable.
+  void CheckReports() {
+    if (clock_.now < next_report_check_time_) return;
+    next_report_check_time_ = clock_.now + options_.policy_interval;
+    lacks_reports_ = false;
+    for (NodeId node = 0; node < GetMap().nodes.size(); ++node) {
+      const Duration silence = std::min(reports_.GetStatusAge(node), reports_.GetTimeSinceChange(node));
+      lacks_reports_ |= GetMap().nodes[node].up && silence > options_.status_expiry / 2;
+    }
+  }
+
   void UpdateLeadership(bool is_ready) {
-    if (!is_ready || log_.IsStoreBehind() || !planner_.HasRequestedWork()) {
+    if (!is_ready || log_.IsStoreBehind() || !(planner_.HasRequestedWork() || arbiter_->HasReturningNode())) {
       stalled_since_.reset();
     } else if (!stalled_since_) {
       stalled_since_ = clock_.now;
@@ -244,11 +272,14 @@ class MonitorImpl final : public Monitor {
   BootRegistry boots_;
   MapVerifier verifier_;
   EpochPlanner planner_;
+  CandidateStates candidates_;
   MapRebuilder rebuilder_;
   AdminService admin_;
 
   bool is_started_ = false;
   bool is_leader_ = false;
+  bool lacks_reports_ = false;
+  TimePoint next_report_check_time_;
   ConnectionFailureLog connection_log_;
   std::optional<TimePoint> stalled_since_;  // Since when requested work has waited without any new epoch.
 };

@@ -5,20 +5,19 @@
 
 #include <set>
 
-#include "monitor/epoch_log.h"
+#include "monitor/map_history.h"
 #include "monitor/test_cluster.h"
 
 namespace kaskade {
 namespace {
-
-constexpr Epoch kFirstEpoch = kFirstBallotEpoch;
-constexpr Epoch kSecondEpoch = GetFollowingEpoch(kFirstEpoch);
 
 class ReplicationTest : public testing::Test {
  protected:
   ReplicationTest() {
     cluster_.options.retained_epoch_count = 4;
     cluster_.StartAll();
+    first_epoch_ = cluster_.store.head;
+    second_epoch_ = GetFollowingEpoch(first_epoch_);
   }
 
   void RestartNode(NodeId node) {
@@ -39,7 +38,7 @@ class ReplicationTest : public testing::Test {
   void FillLogs() {
     for (GroupId group = 0; group < map_.groups.size(); ++group) {
       for (const Member voter : map_.groups[group].voters) {
-        cluster_.nodes[voter.node].boot.logs.push_back({.group = group, .last = {kFirstEpoch, 1}});
+        cluster_.nodes[voter.node].boot.logs.push_back({.group = group, .last = {first_epoch_, 1}});
       }
     }
   }
@@ -59,6 +58,8 @@ class ReplicationTest : public testing::Test {
 
   MonitorTestCluster cluster_{30, 3, 30};
   const ClusterMap& map_ = cluster_.map;
+  Epoch first_epoch_ = 0;
+  Epoch second_epoch_ = 0;
 };
 
 TEST_F(ReplicationTest, AStandbyFailsOverWhenTheLeaderGoesSilentWithTheNode) {
@@ -81,15 +82,65 @@ TEST_F(ReplicationTest, AStandbyTakesOverFromALeaderThatHearsNoNode) {
   EXPECT_EQ(std::ranges::count_if(map_.nodes, &NodeRecord::up), 29);
 }
 
+class CutLinkTest : public ReplicationTest {
+ protected:
+  // Cuts node N off from monitor N, for each N below `link_count`.
+  void CutLinks(uint64_t link_count) {
+    cluster_.is_reachable = [link_count](PeerId from, PeerId to) {
+      return from.role == to.role || from.id != to.id || from.id >= link_count || from.role == Role::kAdmin ||
+             to.role == Role::kAdmin;
+    };
+  }
+  void PauseNodeUntilDown(NodeId node) {
+    cluster_.KillNode(node);
+    cluster_.RunFor(5s);
+    ASSERT_FALSE(map_.nodes[node].up);
+    cluster_.nodes[node].is_running = true;
+  }
+};
+
+TEST_F(CutLinkTest, ALeaderThatLacksTheReportsOfANodeHandsOver) {
+  CutLinks(1);
+  cluster_.RunFor(30s);
+  EXPECT_EQ(nlohmann::json::parse(cluster_.CallMonitor({{"command", "status"}}).json).at("clean_group_count"), 30);
+}
+
+TEST_F(CutLinkTest, OneMonitorLeadsIfEachLacksTheReportsOfANode) {
+  CutLinks(3);
+  cluster_.RunFor(30s);
+  std::set<uint32_t> leaders;
+  for (int step = 0; step < 300; ++step) {
+    cluster_.RunFor(10ms);
+    for (uint32_t index = 0; index < 3; ++index) {
+      if (cluster_.GetMonitor(index).IsLeader()) leaders.insert(index);
+    }
+  }
+  EXPECT_EQ(leaders.size(), 1);
+}
+
+TEST_F(CutLinkTest, AStandbyMarksANodeUpThatTheLeaderCannotHear) {
+  PauseNodeUntilDown(0);
+  CutLinks(1);
+  cluster_.RunFor(10s);
+  EXPECT_TRUE(map_.nodes[0].up);
+}
+
+TEST_F(CutLinkTest, ANodeReturnsAlthoughItsHeartbeatsReachNoMonitor) {
+  PauseNodeUntilDown(0);
+  cluster_.nodes[0].sends_heartbeats = false;
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(map_.nodes[0].up);
+}
+
 // The parameter says whether the monitors still hear each other.
 class SilentRacksTest : public ReplicationTest, public testing::WithParamInterface<bool> {
  protected:
   // Runs for 100 ms, in which node 0 and the nodes 1 and 2 of the other racks report each other.
   void ExchangeReports() {
     for (const NodeId node : {1, 2})
-      cluster_.SendToMonitors(MakeNodePeer(node), FailureReport{{{0, Incarnation(kFirstEpoch)}}});
+      cluster_.SendToMonitors(MakeNodePeer(node), FailureReport{{{0, Incarnation(first_epoch_)}}});
     cluster_.SendToMonitors(MakeNodePeer(0),
-                            FailureReport{{{1, Incarnation(kFirstEpoch)}, {2, Incarnation(kFirstEpoch)}}});
+                            FailureReport{{{1, Incarnation(first_epoch_)}, {2, Incarnation(first_epoch_)}}});
     cluster_.RunFor(100ms);
   }
 };
@@ -125,7 +176,7 @@ TEST_F(ReplicationTest, MonitorsThatAllLeadCommitEachChangeOnce) {
   cluster_.RunFor(1s);
   RestartNode(0);
   cluster_.RunFor(2s);
-  EXPECT_EQ(map_.epoch, GetFollowingEpoch(kSecondEpoch));
+  EXPECT_EQ(map_.epoch, GetFollowingEpoch(second_epoch_));
   for (uint32_t index = 0; index < 3; ++index) {
     EXPECT_TRUE(cluster_.GetMonitor(index).IsLeader());
     EXPECT_EQ(cluster_.GetMonitor(index).GetMap(), map_);
@@ -145,7 +196,7 @@ TEST_F(ReplicationTest, PublishesToAffectedNodesFirst) {
   cluster_.RunFor(480ms);
   for (NodeId node = 0; node < 30; ++node) {
     if (Contains(row.targets, node)) continue;
-    EXPECT_EQ(cluster_.nodes[node].map_epoch, kSecondEpoch);
+    EXPECT_EQ(cluster_.nodes[node].map_epoch, second_epoch_);
     EXPECT_GT(cluster_.update_times[node], cluster_.update_times[row.voters[1].node]);
   }
 }
@@ -182,7 +233,7 @@ TEST_P(StoreLossTest, CommitsNothingUntilItIsRebuiltFromTheNewestMap) {
 
   cluster_.store = old_store;
   if (restarts_monitors) RestartMonitors();
-  cluster_.nodes[1].boot.logs = {{.group = kEpochMarkGroup, .last = {.term = kFirstEpoch}}};
+  cluster_.nodes[1].boot.logs = {{.group = kEpochMarkGroup, .last = {.term = first_epoch_}}};
   cluster_.StartNode(1);
   cluster_.RunFor(10s);
   EXPECT_EQ(cluster_.store.head, old_store.head);
@@ -191,7 +242,7 @@ TEST_P(StoreLossTest, CommitsNothingUntilItIsRebuiltFromTheNewestMap) {
   cluster_.RunFor(3s);
   EXPECT_EQ(map_.groups[29].voters, voters);
   for (const GroupRow& rebuilt : map_.groups)
-    EXPECT_GE(rebuilt.term.value(), newest_epoch + EpochLog::kMinSkip * kEpochStride);
+    EXPECT_GE(rebuilt.term.value(), newest_epoch + kMinEpochSkip * kEpochStride);
   // The store ID of a node that was down is known only to a monitor that kept its state, or to the snapshot.
   EXPECT_TRUE(map_.IsLive({1, restarts_monitors && is_empty ? 2U : 1U}));
   RestartNode(0);
@@ -290,32 +341,32 @@ TEST_F(SoleWitnessTest, AMonitorThatHearsTheWitnessDoesNotConfirmTheMapToTheOthe
 TEST_F(SoleWitnessTest, GetsNoMapFromAStandbyToWhichItSubscribedBeforeTheSkip) {
   // Only monitor 2 hears the witness, which has a lost map.
   cluster_.nodes[7].reports_status = false;
-  cluster_.nodes[7].map_epoch = kSecondEpoch;
+  cluster_.nodes[7].map_epoch = second_epoch_;
   cluster_.is_reachable = [](PeerId from, PeerId to) { return from != MakeNodePeer(7) || to == MakeMonitorPeer(2); };
   ReplaceMonitors(/*keeps_backups=*/true);
   cluster_.StartNode(0);
   cluster_.RunFor(10s);
-  ASSERT_GT(cluster_.GetMonitor(2).GetMap().epoch, kSecondEpoch);
-  EXPECT_EQ(cluster_.nodes[7].map_epoch, kSecondEpoch);
+  ASSERT_GT(cluster_.GetMonitor(2).GetMap().epoch, second_epoch_);
+  EXPECT_EQ(cluster_.nodes[7].map_epoch, second_epoch_);
 }
 
 TEST_F(ReplicationTest, RecognizesALostEpochAfterTheHistoryHasPassedIt) {
   FillLogs();
   RestartCluster(29, /*keeps_backups=*/true);
   cluster_.RunFor(5s);
-  ASSERT_GT(cluster_.store.head, kSecondEpoch);
+  ASSERT_GT(cluster_.store.head, second_epoch_);
   for (NodeId node = 0; node < 5; ++node) RestartNode(node);  // The gap survives a compaction.
   RestartMonitors();
   const Epoch head = cluster_.store.head;
-  cluster_.nodes[29].boot.logs[0].last = {kSecondEpoch, 5};
+  cluster_.nodes[29].boot.logs[0].last = {second_epoch_, 5};
   cluster_.StartNode(29);
   cluster_.RunFor(5s);
-  EXPECT_TRUE(RebuildMap().json.starts_with(fmt::format("node 29 has seen epoch {}, which etcd lacks", kSecondEpoch)));
+  EXPECT_TRUE(RebuildMap().json.starts_with(fmt::format("node 29 has seen epoch {}, which etcd lacks", second_epoch_)));
   EXPECT_EQ(cluster_.store.head, head);
 
   const GroupId group = cluster_.nodes[29].boot.logs[0].group;
   for (NodeId node = 0; node < 29; ++node) {
-    for (StoredLog& log : cluster_.nodes[node].boot.logs) log.last.term = log.group == group ? head : kFirstEpoch;
+    for (StoredLog& log : cluster_.nodes[node].boot.logs) log.last.term = log.group == group ? head : first_epoch_;
     cluster_.StartNode(node);
   }
   cluster_.RunFor(1s);
@@ -333,7 +384,7 @@ TEST_F(ReplicationTest, ReportsADivergedGroupIfTheLostEpochsAreAboveTheStoredOne
   cluster_.RunFor(1s);
   const Epoch head = cluster_.store.head;
   StoredLog& log = cluster_.nodes[29].boot.logs.at(0);
-  log.last = {head + EpochLog::kMinSkip * kEpochStride, 5};
+  log.last = {head + kMinEpochSkip * kEpochStride, 5};
   cluster_.StartNode(29);
   cluster_.RunFor(1s);
   for (NodeId node = 0; node < 29; ++node) cluster_.StartNode(node);
@@ -348,7 +399,7 @@ class DivergedMapTest : public ReplicationTest {
   DivergedMapTest() {
     FillLogs();
     lost_state_ = cluster_.GetMonitor(0).GetState();
-    const Epoch lost_epoch = map_.epoch + 1000 * EpochLog::kMinSkip * kEpochStride;
+    const Epoch lost_epoch = map_.epoch + 1000 * kMinEpochSkip * kEpochStride;
     lost_state_.ApplyRecord({.delta = {.base_epoch = map_.epoch, .epoch = lost_epoch}});
     const GroupRow row = map_.groups[0];
     voters_ = {row.primary, row.voters[1]};
@@ -383,7 +434,11 @@ TEST_F(DivergedMapTest, BackupOfALateMonitorRestoresNoFormerVoters) {
   cluster_.StartMonitor(0);
   cluster_.GetMonitor(0).SetBackup(lost_state_.MakeSnapshot());
   cluster_.RunFor(1s);
-  ExpectRebuildAfterRestartKeepsTheVoters();
+  const Epoch head = cluster_.store.head;
+  const nlohmann::json loss = nlohmann::json::parse(RebuildMap().json).at("loss");
+  EXPECT_EQ(cluster_.store.head, head);
+  EXPECT_TRUE(nlohmann::json::parse(RebuildMap({}, loss).json).contains("epoch"));
+  EXPECT_EQ(cluster_.GetMonitor(0).GetMap().groups[0].voters, voters_);
 }
 
 TEST_F(ReplicationTest, MonitorsThatHaveAllRestartedSkipFarMoreEpochsThanAStandby) {
@@ -404,7 +459,7 @@ TEST_F(ReplicationTest, ALongerLogOfTheSameTermHasNotDiverged) {
   cluster_.RunFor(1s);
   std::vector<StoredLog>& logs = cluster_.nodes[29].boot.logs;
   logs.at(0).last.index = 5;
-  logs.push_back({.group = kEpochMarkGroup, .last = {.term = cluster_.store.head + EpochLog::kMinSkip * kEpochStride}});
+  logs.push_back({.group = kEpochMarkGroup, .last = {.term = cluster_.store.head + kMinEpochSkip * kEpochStride}});
   cluster_.StartNode(29);
   cluster_.RunFor(1s);
   for (NodeId node = 0; node < 29; ++node) cluster_.StartNode(node);

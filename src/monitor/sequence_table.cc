@@ -24,6 +24,12 @@ Sequence SequenceTable::GetSequence(NodeId node) const {
   return std::max(is_known ? entries_[node].sequence : 0, arbiter_.GetDurableSequence(node));
 }
 
+void SequenceTable::Reload() {
+  is_loaded_ = false;
+  entries_.clear();
+  if (next_exchange_time_ != kNever) next_exchange_time_ = clock_.now;
+}
+
 void SequenceTable::HandleStatus(NodeId node, const NodeStatus& status) {
   const NodeRecord& record = map_.GetNode(node);
   if (status.incarnation != record.incarnation) return;
@@ -59,7 +65,8 @@ TimePoint SequenceTable::Poll() {
   if (clock_.now < next_exchange_time_) return next_exchange_time_;
   next_exchange_time_ = kNever;
   for (NodeId node = 0; node < map_.nodes.size(); ++node) MergeEntry(node, {map_.nodes[node].generation});
-  std::string value = is_loaded_ ? Encode(entries_) : std::string();
+  // A table from before the groups are placed must not replace one that a restored snapshot brings.
+  std::string value = is_loaded_ && !map_.groups.empty() ? Encode(entries_) : std::string();
   std::string changed_value = value == saved_value_ ? std::string() : value;
   store_.ExchangeSequences(
       options_.index, std::move(changed_value),

@@ -30,6 +30,8 @@ class SequenceTable {
   bool IsSaving() const { return is_loaded_ && clock_.now < save_time_ + 2 * save_interval_; }
   // Returns the highest sequence seen of the generation that the map names for `node`.
   Sequence GetSequence(NodeId node) const;
+  // Makes IsLoaded false until the saved sequences have been merged under the current map.
+  void Reload();
   void HandleStatus(NodeId node, const NodeStatus& status);
 
   // Requires: the map has been loaded. Returns when to call it again at the latest.

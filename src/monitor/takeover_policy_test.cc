@@ -29,8 +29,8 @@ TEST_F(TakeoverPolicyTest, DownMarkKeepsTheTermAndReachesTheVoters) {
   cluster_.RunFor(2 * options.liveness.short_failure_timeout + options.unaffected_publish_spread);
   EXPECT_FALSE(map_.IsLive(before.primary));
   EXPECT_EQ(GetRow(), before);
-  EXPECT_EQ(cluster_.nodes[GetThirdVoter(before).node].map_epoch, kFirstBallotEpoch + kEpochStride);
-  EXPECT_THAT(cluster_.GetMonitor(0).GetState().gaps, testing::IsEmpty());
+  EXPECT_EQ(cluster_.nodes[GetThirdVoter(before).node].map_epoch, GetFollowingEpoch(before.term.value()));
+  EXPECT_THAT(cluster_.GetMonitor(0).GetState().gaps, testing::ElementsAre(EpochGap{0, before.term.value()}));
 
   cluster_.RunFor(3 * cluster_.options.ratification_delay);
   EXPECT_EQ(GetRow().primary, GetSuccessor(before)) << "no voter has reported a ballot";

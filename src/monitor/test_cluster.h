@@ -29,6 +29,7 @@ struct ScriptedNode {
   NodeStatus status;
   bool is_running = false;
   bool reports_status = true;
+  bool sends_heartbeats = true;
   std::optional<BootReply> last_reply;
   Epoch map_epoch = 0;
   Epoch lost_epoch = 0;  // If not 0, its statuses claim this epoch until it restarts.
@@ -99,6 +100,14 @@ class MonitorTestCluster {
     return admin_reply_;
   }
 
+  // Returns the last reply within `duration`, or kCancelled without one.
+  AdminReply CallMonitorOnce(const nlohmann::json& request, Duration duration) {
+    admin_reply_ = {.tag = admin_reply_.tag + 1, .code = StatusCode::kCancelled};
+    SendToMonitors(kAdmin, AdminRequest{admin_reply_.tag, request.dump()});
+    RunFor(duration);
+    return admin_reply_;
+  }
+
   void RunFor(Duration duration) {
     const TimePoint end = clock.now + duration;
     while (events_.begin()->first <= end) {
@@ -112,6 +121,7 @@ class MonitorTestCluster {
   MonitorOptions options;
   Clock clock = {.now = TimePoint(1h)};
   TestStoreContents store;
+  Duration append_delay = kStoreDelay;
   bool loses_append_replies = false;
   bool is_store_hung = false;  // Reads and probes never finish.
   Status probe_status;
@@ -174,7 +184,7 @@ class MonitorTestCluster {
     }
 
     void Append(Epoch expected_head, StoredEpoch record, DoneCallback done) override {
-      Schedule(kStoreDelay, [this, expected_head, record, done](Monitor&) {
+      Schedule(cluster_.append_delay, [this, expected_head, record, done](Monitor&) {
         if (cluster_.store.head != expected_head) return done({StatusCode::kConditionFailed, "conflict"});
         cluster_.store.head = record.epoch;
         cluster_.store.records[record.epoch] = record.value;
@@ -242,7 +252,7 @@ class MonitorTestCluster {
     const PeerId peer = MakeNodePeer(node);
     if (scripted.status.incarnation == 0) return SendToMonitors(peer, scripted.boot);
     SendToMonitors(peer, MapSubscription{scripted.map_epoch});
-    SendToMonitors(peer, MakeHeartbeat(scripted));
+    if (scripted.sends_heartbeats) SendToMonitors(peer, MakeHeartbeat(scripted));
     if (scripted.reports_status && scripted.map_epoch == map.epoch) SendToMonitors(peer, MakeStatus(node));
   }
 

@@ -147,6 +147,9 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
     std::vector<NodeId> survivors(holders.size());
     std::ranges::transform(holders, survivors.begin(), [](const Holder& holder) { return holder.member.node; });
     // An unfinished copy proves no entry, but may hold the last copies of objects.
+    const size_t damaged_voter_count = std::ranges::count_if(holders, [&](const Holder& holder) {
+      return holder.last == kUnfinishedCopyPosition && Contains(row.voters, holder.member);
+    });
     std::erase_if(holders, [](const Holder& holder) { return holder.last == kUnfinishedCopyPosition; });
     VoterSet absent_voters;
     for (const Member voter : row.voters) {
@@ -160,11 +163,16 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
             ? std::nullopt
             : FindSourceBesideLostTerm(holders, absent_voters.size(), row, state.map, stores);
     std::ranges::stable_partition(survivors, [&](NodeId node) { return node == source; });
-    const bool is_at_risk = holders.size() < 2 || has_diverged || source;
+    // Any two voters may be the only ones with a write.
+    const bool has_lost_pair = !absent_voters.empty() && absent_voters.size() + damaged_voter_count >= 2;
+    // The row is then of another history than the logs, or its source is gone.
+    const bool has_lost_lineage =
+        !holders.empty() && holders[0].lineage < row.lineage && !Contains(survivors, row.lineage_source.node);
+    const bool is_at_risk = holders.size() < 2 || has_diverged || source || has_lost_pair || has_lost_lineage;
     // Beside a destroyed store, the highest log may be the only one with a committed entry.
-    const bool needs_restart = is_at_risk || absent_voters.size() >= 2 ||
-                               (stores.is_any_destroyed && std::tie(holders[0].lineage, holders[0].last) !=
-                                                               std::tie(holders[1].lineage, holders[1].last));
+    const bool needs_restart =
+        is_at_risk || (stores.is_any_destroyed &&
+                       std::tie(holders[0].lineage, holders[0].last) != std::tie(holders[1].lineage, holders[1].last));
     if (!needs_restart) {
       RecoverRow(holders, absent_voters, row);
       // They may hold the only copies of payloads.

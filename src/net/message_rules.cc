@@ -60,7 +60,7 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport>)
     return kNodeToMonitor;
   if (kIsOneOf<T, BootReply, StatusRequest>) return kMonitorToNode;
-  if (kIsOneOf<T, MonitorBeacon, EpochNotice>) return kMonitorToMonitor;
+  if (kIsOneOf<T, MonitorBeacon, EpochNotice, KnownStates>) return kMonitorToMonitor;
   if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;
   if (kIsOneOf<T, FenceRequest>) return kAdminToNode;
   if (kIsOneOf<T, InspectReply>) return kNodeToAdmin | kNodeToMonitor;

@@ -94,6 +94,12 @@ struct MonitorBeacon {
   bool can_lead = false;  // It has loaded the map, and its store answers.
 };
 
+// A monitor's answer to another monitor's MapRequest, for a rebuild. Each is an encoded snapshot.
+struct KnownStates {
+  std::string current;
+  std::string backup;
+};
+
 // Passes a committed epoch to the other monitors.
 struct EpochNotice {
   std::string record;  // As stored.

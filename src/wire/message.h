@@ -51,7 +51,9 @@ using Message = std::variant<
     // monitor_messages.h, only where Network::AcceptsExtensions
     FenceRequest,
     // group_messages.h, only where Network::AcceptsExtensions
-    ReleaseRequest, ReleaseReply>;
+    ReleaseRequest, ReleaseReply,
+    // control_messages.h, only where Network::AcceptsExtensions
+    KnownStates>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

@@ -1,5 +1,6 @@
 #include "client/admin/admin_client.h"
 
+#include <array>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -16,6 +17,18 @@ namespace {
 constexpr Duration kResendInterval = 200ms;
 constexpr Duration kSubscriptionInterval = 5s;
 constexpr Duration kHealthPollInterval = 50ms;
+// The leader starts the commit of an attempt only within this time, and its reply may then take kCommitTimeout.
+constexpr Duration kAttemptLifetime = 3s;
+constexpr Duration kCommitTimeout = 2s;
+constexpr auto kChangeCommands = std::to_array<std::string_view>(
+    {"change-membership", "remove", "maintenance", "throttle", "trust-disks", "declare-lost", "rebuild-map"});
+
+Result<nlohmann::json> ParseReply(const AdminReply& reply) {
+  if (reply.code != StatusCode::kOk) return Status(reply.code, reply.json);
+  nlohmann::json result = nlohmann::json::parse(reply.json, nullptr, /*allow_exceptions=*/false);
+  if (!result.is_object()) return MakeError(StatusCode::kCorrupted, "the monitor's reply is not a JSON object");
+  return result;
+}
 
 class AdminClientImpl final : public AdminClient, private Actor {
  public:
@@ -44,20 +57,8 @@ class AdminClientImpl final : public AdminClient, private Actor {
 
   Result<nlohmann::json> CallMonitor(const nlohmann::json& request, Duration timeout) override {
     const TimePoint deadline = ReadSystemClock().now + timeout;
-    std::unique_lock lock(mutex_);
-    const AdminRequest message{++last_tag_, FormatJson(request)};
-    std::optional<AdminReply>& reply = admin_replies_[message.tag];
-    const auto is_final = [&] { return (reply && reply->code != StatusCode::kUnavailable) || IsDenied(); };
-    do {
-      loop_->Post([this, message] { transport_->Multicast(monitors_, message); });
-    } while (!WaitForResend(lock, deadline, is_final));
-    const std::optional<AdminReply> last_reply = std::move(admin_replies_.extract(message.tag).mapped());
-    if (!last_reply) return MakeTimeoutError("no monitor answers");
-    if (last_reply->code == StatusCode::kUnavailable) return MakeTimeoutError(last_reply->json);
-    if (last_reply->code != StatusCode::kOk) return Status(last_reply->code, last_reply->json);
-    nlohmann::json result = nlohmann::json::parse(last_reply->json, nullptr, /*allow_exceptions=*/false);
-    if (!result.is_object()) return MakeError(StatusCode::kCorrupted, "the monitor's reply is not a JSON object");
-    return result;
+    const bool is_change = Contains(kChangeCommands, request.value("command", "")) && !request.value("dry_run", false);
+    return is_change ? SendChange(request, deadline) : SendQuery(request, deadline);
   }
 
   std::map<NodeId, InspectReply> InspectNodes(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
@@ -77,6 +78,69 @@ class AdminClientImpl final : public AdminClient, private Actor {
   }
 
  private:
+  // Repeats `request` to all monitors until one gives a result, or an error other than kUnavailable.
+  Result<nlohmann::json> SendQuery(const nlohmann::json& request, TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    const AdminRequest message{++last_tag_, FormatJson(request)};
+    std::optional<AdminReply>& reply = admin_replies_[message.tag];
+    const auto is_final = [&] { return (reply && reply->code != StatusCode::kUnavailable) || IsDenied(); };
+    do {
+      loop_->Post([this, message] { transport_->Multicast(monitors_, message); });
+    } while (!WaitForResend(lock, deadline, is_final));
+    const std::optional<AdminReply> last_reply = std::move(admin_replies_.extract(message.tag).mapped());
+    if (!last_reply) return MakeTimeoutError("no monitor answers");
+    return last_reply->code == StatusCode::kUnavailable ? MakeTimeoutError(last_reply->json) : ParseReply(*last_reply);
+  }
+
+  // Sends `request` in attempts (see AdminService), each to a monitor that has just answered as the leader.
+  Result<nlohmann::json> SendChange(nlohmann::json request, TimePoint deadline) {
+    nlohmann::json query = {{"command", "health"}};
+    // With this field the query fails, and names the cause, while the map cannot change.
+    if (request.at("command") != "rebuild-map") query["max_status_age_us"] = UINT32_MAX;
+    const uint64_t tag = TakeTag();
+    Status error;
+    Status unknown_outcome;
+    do {
+      const TimePoint query_time = ReadSystemClock().now;
+      const Result<nlohmann::json> health = SendQuery(query, deadline);
+      if (!health.ok()) {
+        // A query that was cut short says less than the reply to an attempt.
+        if (error.ok() || deadline - query_time > kAttemptLifetime) error = health.status();
+        break;
+      }
+      request["deadline_us"] = health->value("clock_us", uint64_t{0}) + ToMicroseconds(kAttemptLifetime);
+      Result<nlohmann::json> result = SendAttempt(health->value("leader_index", 0U), {tag, FormatJson(request)});
+      if (result.ok()) return result;
+      error = result.status();
+      if (error.code() == StatusCode::kOutcomeUnknown) {
+        unknown_outcome = error;
+      } else if (error.code() != StatusCode::kUnavailable) {
+        break;
+      }
+      std::this_thread::sleep_for(kResendInterval);
+    } while (ReadSystemClock().now < deadline);
+    if (unknown_outcome.ok()) return error;
+    return MakeError(StatusCode::kOutcomeUnknown,
+                     "the outcome is unknown: the change may have taken effect, or may when etcd answers again: {}",
+                     error.message());
+  }
+
+  Result<nlohmann::json> SendAttempt(uint32_t monitor_index, const AdminRequest& message) {
+    const PeerId monitor = MakeMonitorPeer(monitor_index);
+    std::unique_lock lock(mutex_);
+    std::optional<AdminReply>& reply = admin_replies_[message.tag];
+    loop_->Post([this, monitor, message] { transport_->Send(monitor, message); });
+    changed_.wait_for(lock, kAttemptLifetime + kCommitTimeout, [&] { return reply || !connections_[monitor].ok(); });
+    const std::optional<AdminReply> last_reply = std::move(admin_replies_.extract(message.tag).mapped());
+    if (last_reply) return ParseReply(*last_reply);
+    return MakeError(StatusCode::kOutcomeUnknown, "monitor {} has not answered", monitor_index);
+  }
+
+  uint64_t TakeTag() {
+    const std::scoped_lock lock(mutex_);
+    return ++last_tag_;
+  }
+
   std::map<NodeId, InspectReply> CollectInspections(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                     Duration timeout, bool is_fenced) {
     const TimePoint deadline = ReadSystemClock().now + timeout;

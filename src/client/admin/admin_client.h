@@ -31,7 +31,9 @@ class AdminClient {
   // Returns a copy of the map once its epoch is at least `min_epoch`.
   virtual Result<ClusterMap> WaitForMap(Epoch min_epoch, Duration timeout) = 0;
 
-  // Sends an AdminRequest ({"command": NAME, ...}) to the leading monitor and returns its result.
+  // Sends an AdminRequest ({"command": NAME, ...}) to the leading monitor and returns its result. A command that
+  // changes the map fails with kOutcomeUnknown if it may have taken effect, or may still. After any other error it has
+  // not and never will.
   virtual Result<nlohmann::json> CallMonitor(const nlohmann::json& request, Duration timeout) = 0;
 
   // Sends an InspectRequest for the given groups to each node at once. Nodes that do not answer, or are still

@@ -1,12 +1,16 @@
 #include "monitor/process/etcd_log.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/base64.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "map/map_limits.h"
 
 namespace kaskade {
 namespace {
@@ -17,6 +21,7 @@ using enum EtcdClient::Access;
 // etcd accepts requests of 1.5 MiB, and its gateway replies of 4 MiB.
 constexpr size_t kChunkSize = size_t{256} * 1024;
 constexpr size_t kRecordsPerPage = 12;
+constexpr size_t kMaxRepairCount = 3;
 constexpr Duration kRevisionRetention = 60s;
 
 // The value of the key of an epoch or of the snapshot.
@@ -49,16 +54,24 @@ json CompareEpoch(const std::string& key, const char* result, Epoch epoch) {
   return comparison;
 }
 
+// With `result` "EQUAL" the comparison is true if `key` does not exist, and with "GREATER" if it does.
+json CompareCreation(const std::string& key, const char* result) {
+  json comparison = MakeKey(key);
+  comparison.update({{"target", "CREATE"}, {"result", result}, {"create_revision", "0"}});
+  return comparison;
+}
+
 // The gateway leaves out fields that are empty, false or zero.
 json GetKeyValues(const json& range_response) { return range_response.value("kvs", json::array()); }
 const json& GetRangeResponse(const json& transaction, size_t index) {
   return transaction.at("responses").at(index).at("response_range");
 }
-std::string GetValue(const json& key_value) {
-  std::optional<std::string> value = DecodeBase64(key_value.value("value", ""));
+std::string DecodeField(const json& key_value, const char* field) {
+  std::optional<std::string> value = DecodeBase64(key_value.value(field, ""));
   if (!value) throw json::other_error::create(0, "a value is not valid base64", nullptr);
   return *std::move(value);
 }
+std::string GetValue(const json& key_value) { return DecodeField(key_value, "value"); }
 std::string GetFirstValue(const json& range_response) {
   const json key_values = GetKeyValues(range_response);
   return key_values.empty() ? std::string() : GetValue(key_values[0]);
@@ -73,32 +86,59 @@ std::string EtcdLog::MakeEpochKey(const char* directory, Epoch epoch) const {
   return fmt::format("{}{}/{}", prefix_, directory, FormatEpoch(epoch));
 }
 
+Result<json> EtcdLog::PutValues(const KeyValues& key_values, const json& transaction) {
+  json operations = json::array();
+  for (const auto& [key, value] : key_values) operations.push_back(MakePut(key, value));
+  for (const auto& [key, value] : key_values) operations.push_back(MakeGet(MakeKey(key)));
+  json request = transaction;
+  request["success"] = operations;
+  for (const json& operation : transaction.value("success", json::array())) request["success"].push_back(operation);
+  const Result<json> response = client_.Call("txn", request, kWrite);
+  if (!response.ok() || !response->value("succeeded", false)) return response;
+  Result<json> latest = response;
+  for (size_t repair_count = 0; latest.ok() && latest->value("succeeded", false); ++repair_count) {
+    const auto is_stored = [&](size_t index) {
+      return GetFirstValue(GetRangeResponse(*latest, key_values.size() + index)) == key_values[index].second;
+    };
+    if (std::ranges::all_of(std::views::iota(size_t{0}, key_values.size()), is_stored)) return response;
+    if (repair_count == kMaxRepairCount) break;
+    spdlog::warn("{} was damaged on its way to etcd or back, and is written again", key_values.back().first);
+    const json first = GetKeyValues(GetRangeResponse(*latest, key_values.size()));
+    json is_unchanged = MakeKey(key_values[0].first);
+    is_unchanged.update({{"target", "MOD"},
+                         {"result", "EQUAL"},
+                         {"mod_revision", first.empty() ? json("0") : first[0].at("mod_revision")}});
+    latest = client_.Call("txn", {{"compare", json::array({is_unchanged})}, {"success", operations}}, kWrite);
+  }
+  return MakeError(StatusCode::kUnavailable, "etcd may hold a damaged value of {}", key_values.back().first);
+}
+
 Status EtcdLog::Append(Epoch expected_head, const StoredEpoch& record) {
   const Result<std::string> value = PackValue(record);
   KASKADE_RETURN_IF_ERROR(value.status());
   const std::string head_key = prefix_ + "head";
   const std::string key = MakeEpochKey("epochs", record.epoch);
-  json is_absent = MakeKey(head_key);
-  is_absent.update({{"target", "CREATE"}, {"result", "EQUAL"}, {"create_revision", "0"}});
-  const json request = {
-      {"compare", json::array({expected_head == 0 ? is_absent : CompareEpoch(head_key, "EQUAL", expected_head)})},
-      {"success", json::array({MakePut(head_key, FormatEpoch(record.epoch)), MakePut(key, *value)})},
-      {"failure", json::array({MakeGet(MakeKey(key))})}};
-  const Result<json> response = client_.Call("txn", request, kWrite);
+  const Result<json> response =
+      PutValues({{head_key, FormatEpoch(record.epoch)}, {key, *value}},
+                {{"compare", json::array({expected_head == 0 ? CompareCreation(head_key, "EQUAL")
+                                                             : CompareEpoch(head_key, "EQUAL", expected_head)})},
+                 {"failure", json::array({MakeGet(MakeKey(key)), MakeGet(MakeKey(prefix_ + "snapshot_epoch"))})}});
   KASKADE_RETURN_IF_ERROR(response.status());
   // The comparison also fails if an attempt that timed out has succeeded.
   if (response->value("succeeded", false) || GetFirstValue(GetRangeResponse(*response, 0)) == *value) return {};
-  return MakeError(StatusCode::kConditionFailed, "the newest epoch is no longer {}", expected_head);
+  const bool may_be_compacted = GetFirstValue(GetRangeResponse(*response, 1)) >= FormatEpoch(record.epoch);
+  return MakeError(may_be_compacted ? StatusCode::kUnavailable : StatusCode::kConditionFailed,
+                   "the newest epoch is no longer {}", expected_head);
 }
 
 Result<EpochRange> EtcdLog::Read(Epoch known_epoch) {
-  const auto make_page = [&](Epoch after_epoch) {
-    json range = MakeRange(MakeEpochKey("epochs", after_epoch + 1), prefix_ + "epochs0");
+  const auto make_page = [&](const std::string& first_key) {
+    json range = MakeRange(first_key, prefix_ + "epochs0");
     range["limit"] = kRecordsPerPage;
     return range;
   };
   const json get_head = MakeGet(MakeKey(prefix_ + "head"));
-  const json get_page = MakeGet(make_page(known_epoch));
+  const json get_page = MakeGet(make_page(MakeEpochKey("epochs", known_epoch + 1)));
   const json request = {{"compare", json::array({CompareEpoch(prefix_ + "snapshot_epoch", "GREATER", known_epoch)})},
                         {"success", json::array({get_head, get_page, MakeGet(MakeKey(prefix_ + "snapshot"))})},
                         {"failure", json::array({get_head, get_page})}};
@@ -108,8 +148,11 @@ Result<EpochRange> EtcdLog::Read(Epoch known_epoch) {
   const std::string revision = response->at("header").at("revision");
   const std::string head = GetFirstValue(GetRangeResponse(*response, 0));
   EpochRange range{.head = std::strtoull(head.c_str(), nullptr, 10)};
-  if (!GetKeyValues(GetRangeResponse(*response, 0)).empty() && head != FormatEpoch(range.head)) {
-    return MakeError(StatusCode::kCorrupted, "the value of {}head in etcd is not an epoch", prefix_);
+  if (!GetKeyValues(GetRangeResponse(*response, 0)).empty() &&
+      (head != FormatEpoch(range.head) || range.head >= kMaxCounter)) {
+    return MakeError(StatusCode::kCorrupted,
+                     "the value of {}head in etcd is not an epoch; delete that key and run `kaskade rebuild-map`",
+                     prefix_);
   }
   const auto add_records = [&](const json& range_response) {
     for (const json& key_value : GetKeyValues(range_response)) {
@@ -124,7 +167,9 @@ Result<EpochRange> EtcdLog::Read(Epoch known_epoch) {
     KASKADE_RETURN_IF_ERROR(page.status());
     KASKADE_RETURN_IF_ERROR(add_records(*page));
     if (!page->value("more", false)) return range;
-    json next_page = make_page(range.records.back().epoch);
+    const json key_values = GetKeyValues(*page);
+    if (key_values.empty()) return MakeError(StatusCode::kUnavailable, "etcd has returned an empty page of epochs");
+    json next_page = make_page(DecodeField(key_values.back(), "key") + '\0');
     next_page["revision"] = revision;
     page = client_.Call("range", next_page, kRead);
   }
@@ -135,33 +180,33 @@ Status EtcdLog::WriteProbe() { return client_.Call("put", MakeKeyValue(prefix_ +
 Status EtcdLog::Compact(const StoredEpoch& snapshot) {
   const Result<std::string> value = PackValue(snapshot);
   KASKADE_RETURN_IF_ERROR(value.status());
+  // The record is absent if a snapshot is at least as new, or if etcd has been replaced.
   const json request = {
-      {"compare", json::array({CompareEpoch(prefix_ + "snapshot_epoch", "GREATER", snapshot.epoch - 1)})},
-      {"failure",
-       json::array({MakePut(prefix_ + "snapshot_epoch", FormatEpoch(snapshot.epoch)),
-                    MakePut(prefix_ + "snapshot", *value),
-                    MakeDelete(MakeRange(MakeEpochKey("epochs", 0), MakeEpochKey("epochs", snapshot.epoch + 1))),
+      {"compare", json::array({CompareCreation(MakeEpochKey("epochs", snapshot.epoch), "GREATER")})},
+      {"success",
+       json::array({MakeDelete(MakeRange(MakeEpochKey("epochs", 0), MakeEpochKey("epochs", snapshot.epoch + 1))),
                     MakeDelete(MakeRange(MakeEpochKey("chunks", 0), MakeEpochKey("chunks", snapshot.epoch)))})}};
-  return client_.Call("txn", request, kWrite).status();
+  return PutValues({{prefix_ + "snapshot_epoch", FormatEpoch(snapshot.epoch)}, {prefix_ + "snapshot", *value}}, request)
+      .status();
 }
 
 Result<std::vector<std::string>> EtcdLog::ExchangeSequences(uint32_t monitor_index, const std::string& value) {
   const std::string key = fmt::format("{}sequences/{}", prefix_, monitor_index);
-  const json get_all = MakeGet(MakeRange(prefix_ + "sequences/", prefix_ + "sequences0"));
-  json request = {{"success", json::array({get_all})}};
-  if (!value.empty()) {
-    // A put that timed out may arrive after a later one, and must not replace it.
-    json is_unchanged = MakeKey(key);
-    is_unchanged.update({{"target", "MOD"}, {"result", "LESS"}, {"mod_revision", exchange_revision_ + 1}});
-    request = {{"compare", json::array({is_unchanged})},
-               {"success", json::array({MakePut(key, value), get_all})},
-               {"failure", json::array({get_all})}};
-  }
-  const Result<json> response = client_.Call("txn", request, value.empty() ? kRead : kWrite);
+  const json get_all = json::array({MakeGet(MakeRange(prefix_ + "sequences/", prefix_ + "sequences0"))});
+  // A put that timed out may arrive after a later one, and must not replace it.
+  json is_unchanged = MakeKey(key);
+  is_unchanged.update({{"target", "MOD"}, {"result", "LESS"}, {"mod_revision", exchange_revision_ + 1}});
+  const Result<json> response =
+      value.empty() ? client_.Call("txn", {{"success", get_all}}, kRead)
+                    : PutValues({{key, value}},
+                                {{"compare", json::array({is_unchanged})}, {"success", get_all}, {"failure", get_all}});
   KASKADE_RETURN_IF_ERROR(response.status());
   std::vector<std::string> values;
   for (const json& key_value : GetKeyValues(GetRangeResponse(*response, response->at("responses").size() - 1))) {
-    values.push_back(GetValue(key_value));
+    // PutValues has repaired what this response may show damaged.
+    const bool is_written =
+        !value.empty() && response->value("succeeded", false) && DecodeField(key_value, "key") == key;
+    values.push_back(is_written ? value : GetValue(key_value));
   }
   exchange_revision_ = std::strtoull(response->at("header").at("revision").get<std::string>().c_str(), nullptr, 10);
   DiscardOldRevisions(response->at("header").at("revision"));
@@ -187,8 +232,7 @@ Result<std::string> EtcdLog::PackValue(const StoredEpoch& record) {
   }
   for (; record.value.size() - offset > kChunkSize; offset += kChunkSize) {
     const std::string key = packed.chunk_prefix + std::to_string(packed.chunk_count++);
-    KASKADE_RETURN_IF_ERROR(
-        client_.Call("put", MakeKeyValue(key, record.value.substr(offset, kChunkSize)), kWrite).status());
+    KASKADE_RETURN_IF_ERROR(PutValues({{key, record.value.substr(offset, kChunkSize)}}, json::object()).status());
   }
   packed.last_chunk = record.value.substr(offset);
   return Encode(packed);
@@ -196,19 +240,18 @@ Result<std::string> EtcdLog::PackValue(const StoredEpoch& record) {
 
 Result<StoredEpoch> EtcdLog::UnpackValue(const json& key_value, const std::string& revision) {
   const std::optional<PackedValue> packed = Decode<PackedValue>(GetValue(key_value));
-  if (!packed) return MakeError(StatusCode::kCorrupted, "a value under {} in etcd is malformed", prefix_);
+  if (!packed) return StoredEpoch();
   StoredEpoch record{.epoch = packed->epoch};
   for (uint32_t index = 0; index < packed->chunk_count; ++index) {
     json request = MakeKey(packed->chunk_prefix + std::to_string(index));
     request["revision"] = revision;
     const Result<json> response = client_.Call("range", request, kRead);
     KASKADE_RETURN_IF_ERROR(response.status());
+    if (GetKeyValues(*response).empty()) break;
     record.value += GetFirstValue(*response);
   }
   record.value += packed->last_chunk;
-  if (ComputeCrc32c(record.value) != packed->crc32c) {
-    return MakeError(StatusCode::kCorrupted, "epoch {} in etcd fails its checksum", record.epoch);
-  }
+  if (ComputeCrc32c(record.value) != packed->crc32c) record.value.clear();
   return record;
 }
 

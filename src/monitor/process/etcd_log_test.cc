@@ -97,6 +97,12 @@ TEST_F(EtcdLogTest, StoresValuesAndHistoriesPastEtcdsLimits) {
   ExpectRecords(24, records);
 }
 
+TEST_F(EtcdLogTest, CompactsOnlyAHistoryThatHasTheEpochOfTheSnapshot) {
+  AppendRecord(MakeRecord(1, 10));
+  ASSERT_TRUE(log_.Compact(MakeRecord(5, 10)).ok());
+  ExpectRecords(0, {MakeRecord(1, 10)});
+}
+
 TEST_F(EtcdLogTest, ExchangesSequences) {
   EXPECT_TRUE(log_.ExchangeSequences(0, "")->empty());
   ASSERT_TRUE(log_.ExchangeSequences(0, "a").ok());

@@ -1,0 +1,13 @@
+# `rebuild-map` omitted groups that it rolled back
+
+**Found by** an independent model tester of other testers' leads.
+
+**Symptom.** One node was named and another had returned on an older copy of its disk. The command said that 0 groups may lose writes, and all returned old values.
+
+**Cause.** Only named nodes counted as lost holders of a write.
+
+**Fix.** A group is at risk if any two of its voters cannot show their logs: they are named, were replaced, hold a damaged copy beside an absent one, or boot now with an empty store or with a lower boot count or sequence than was seen.
+
+**Limit.** A rollback within one boot shows only in the sequences, which are lost if etcd and all monitor processes are.
+
+**Test.** `RolledBackDiskTest` in `src/monitor/replaced_store_test.cc`, with the rollback noticed before the loss of etcd and after it.

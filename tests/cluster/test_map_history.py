@@ -1,0 +1,167 @@
+"""etcd is replaced beneath running monitors, or the map has two histories."""
+
+import shutil
+import signal
+import time
+
+from cluster.deployment import INITIAL_NODES, MONITORS, NODES, Deployment
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise
+
+OBJECTS = {f"key-{index}": f"value {index}".encode() for index in range(40)}
+
+
+def put_objects(deployment):
+    for key, data in OBJECTS.items():
+        deployment.put_object(key, data)
+
+
+def assert_objects_are_intact(deployment):
+    objects = {key: deployment.run("get", key, "-", check=False).stdout for key in OBJECTS}
+    assert_promise(objects == OBJECTS, objects)
+
+
+def start_nodes(deployment, nodes=INITIAL_NODES):
+    for node in nodes:
+        deployment.start_node(node)
+
+
+def get_store_state(deployment):
+    return deployment.run_json("status")["map_store"]
+
+
+def destroy_monitor_machines(deployment):
+    """Saves a snapshot, cuts the power, and starts monitors without backups on an empty etcd."""
+    deployment.run_etcdctl("snapshot save etcd.snapshot")
+    deployment.stop_processes(*MONITORS, *NODES, signal_number=signal.SIGKILL)
+    deployment.replace_etcd(restores_snapshot=False)
+    for path in deployment.directory.glob("monitor-*.map"):
+        path.unlink()
+    deployment.start_monitors()
+    wait_until(lambda: deployment.run("status", check=False).returncode == 0, "the monitors load the empty etcd")
+
+
+def test_a_snapshot_is_not_merged_with_the_epochs_of_an_empty_etcd(deployment):
+    put_objects(deployment)
+    deployment.run("throttle", "500MB")
+    destroy_monitor_machines(deployment)
+    shutil.rmtree(deployment.directory / "data-5")
+    deployment.start_node(5)
+    wait_until(lambda: deployment.get_nodes(), "node 5 registers in the empty etcd")
+    deployment.wait_for_node(5, up=True)
+    deployment.replace_etcd(restores_snapshot=True)
+    wait_until(lambda: (status := deployment.run_json("status"))["map_store"] == "behind" or status["node_count"] > 1
+               or status["recovery_bytes_per_s"] != 0, "the monitors read the snapshot")
+    assert_promise(get_store_state(deployment) == "behind", "the monitors continue from a merged map")
+    deployment.stop_processes("node-5")
+    start_nodes(deployment)
+    result = deployment.run("rebuild-map", "--timeout-s", 10, check=False)
+    if b"empty or damaged store, among them 5" in result.stderr:  # It had not synced its first epoch.
+        deployment.run("rebuild-map", "node:5", "--yes")
+    deployment.wait_until_clean()
+    assert_objects_are_intact(deployment)
+
+
+def test_monitors_that_started_on_an_empty_etcd_wait_for_every_node_after_a_restore(deployment):
+    put_objects(deployment)
+    destroy_monitor_machines(deployment)
+    result = deployment.run("rebuild-map", "--timeout-s", 1, check=False)
+    deployment.replace_etcd(restores_snapshot=True)
+    wait_until(lambda: deployment.run_json("status")["group_count"] > 0, "the monitors read the snapshot")
+    start_nodes(deployment, range(5))
+    wait_until(lambda: deployment.run_json("status").get("silent_nodes", [5]) == [5], "5 nodes report")
+    wait_until(lambda: get_store_state(deployment) in ("ok", "unverified"), "etcd answers")
+    assert_promise(get_store_state(deployment) == "unverified", "the monitors trust the snapshot")
+    assert_promise(result.returncode != 0, "rebuild-map has succeeded on the empty etcd")
+    deployment.start_node(5)
+    deployment.wait_until_clean()
+    assert_objects_are_intact(deployment)
+
+
+def test_rebuild_map_stores_the_map_at_once_after_etcd_is_emptied(deployment):
+    deployment.replace_etcd(restores_snapshot=False)
+    epoch = deployment.run_json("rebuild-map")["epoch"]
+    keys = deployment.run_etcdctl("get /kaskade/ --prefix --keys-only").stdout.decode()
+    assert_promise(f"/epochs/{epoch:020}" in keys, keys)
+
+
+def test_the_backup_of_an_abandoned_history_is_named_and_not_continued(deployment):
+    """All machines but that of monitor 2 are restored. The abandoned history has the higher epochs."""
+    deployment.stop_processes(*NODES)
+    for node in INITIAL_NODES:
+        shutil.copytree(deployment.directory / f"data-{node}", deployment.directory / f"copy-{node}")
+    deployment.run_etcdctl("snapshot save etcd.snapshot")
+    first_epoch = deployment.run_json("status")["epoch"]
+    start_nodes(deployment)
+    deployment.wait_until_clean()
+    rate = 10**9
+    # No single skip is as long as 2^54.
+    while deployment.run_json("throttle", rate := rate + 1, "--timeout-s", 60)["epoch"] < first_epoch + 2**54 + 2**42:
+        deployment.stop_processes(*MONITORS)
+        deployment.start_monitors()
+    deployment.replace_etcd(restores_snapshot=False)
+    abandoned_epoch = deployment.run_json("rebuild-map")["epoch"]
+    time.sleep(1)
+    deployment.stop_processes(*MONITORS)
+    deployment.stop_processes(*NODES, signal_number=signal.SIGKILL)
+
+    deployment.replace_etcd(restores_snapshot=True)
+    for node in INITIAL_NODES:
+        shutil.rmtree(deployment.directory / f"data-{node}")
+        (deployment.directory / f"copy-{node}").rename(deployment.directory / f"data-{node}")
+    for index in (0, 1):
+        (deployment.directory / f"monitor-{index}.map").unlink()
+        deployment.start_monitor(index)
+    start_nodes(deployment)
+    deployment.wait_until_clean()
+    put_objects(deployment)
+    deployment.start_monitor(2)
+    deployment.wait_until_store_is_behind()
+
+    result = deployment.run("rebuild-map", check=False)
+    assert_promise(result.returncode != 0 and b"not confirmed" in result.stderr, result)
+    loss = deployment.run_json("rebuild-map", "--dry-run")
+    assert [abandoned["source"] for abandoned in loss["abandoned_maps"]] == ["the backup of monitor 2"]
+    assert loss["continued_epoch"] < abandoned_epoch
+    assert f"epoch {loss['abandoned_maps'][0]['epoch']}, from the backup of monitor 2".encode() in result.stderr
+    deployment.run("rebuild-map", "--yes")
+    deployment.wait_until_clean()
+    assert_objects_are_intact(deployment)
+    assert {node["generation"] for node in deployment.get_nodes().values()} == {1}
+
+
+def test_a_damaged_epoch_in_etcd_is_reported_and_rebuilt(deployment):
+    put_objects(deployment)
+    epoch = deployment.run_json("throttle", "50MB")["epoch"]
+    deployment.stop_processes(*MONITORS)
+    cluster_id = deployment.run_etcdctl("get /kaskade/ --prefix --keys-only").stdout.decode().split("/")[2]
+    deployment.run_etcdctl(f"put /kaskade/{cluster_id}/epochs/{epoch:020} damaged")
+    deployment.start_monitors()
+    result = deployment.run("rebuild-map", check=False)
+    assert_promise(result.returncode == 0, result)
+    deployment.stop_processes(*MONITORS)
+    deployment.start_monitors()
+    deployment.wait_until_clean()
+    assert_objects_are_intact(deployment)
+
+
+def test_rebuild_from_a_single_surviving_store():
+    with Deployment() as deployment:
+        deployment.create(group_count=4, node_count=3)
+        deployment.start_etcd()
+        deployment.start_monitors()
+        start_nodes(deployment, range(3))
+        deployment.wait_until_clean()
+        put_objects(deployment)
+        deployment.wait_until_clean()
+        deployment.stop_processes(*NODES[:3])
+        deployment.replace_etcd(restores_snapshot=False)
+        deployment.wait_until_store_is_behind()
+        for node in (1, 2):
+            shutil.rmtree(deployment.directory / f"data-{node}")
+        start_nodes(deployment, range(3))
+        result = deployment.run("rebuild-map", "node:1", "node:2", "--yes", check=False)
+        assert_promise(result.returncode == 0, result)
+        assert b"4 groups may lose acknowledged writes" in result.stderr
+        deployment.wait_until_clean()
+        assert_objects_are_intact(deployment)
