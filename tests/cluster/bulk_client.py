@@ -20,7 +20,7 @@ def run_requests(
     send_request: Callable[[bytes], int], keys: Iterable[bytes], stops_at_error: bool = True, thread_count: int = 16
 ) -> dict[int, list[bytes]]:
     """Returns the keys that were sent, by result code."""
-    keys_by_code = collections.defaultdict(list)
+    keys_by_code: dict[int, list[bytes]] = collections.defaultdict(list)
     iterator, lock = iter(keys), threading.Lock()
 
     def take_key() -> Optional[bytes]:
