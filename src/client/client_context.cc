@@ -183,7 +183,7 @@ void ClientContext::ExpireOrAdvance(ClientOperation& operation) {
 }
 
 Status ClientContext::DescribeExpiry(const ClientOperation& operation) const {
-  if (!map_cache.HasMap()) return map_cache.GetBootstrapStatus();
+  if (!map_cache.HasMap()) return map_cache.GetBootstrapStatus(/*is_expired=*/true);
   const std::string failures = connection_failures_.DescribeSince(clock.now - options.client.timeout);
   if (!operation.IsQueued() || operation.WasAdmitted()) {
     return MakeError(StatusCode::kUnavailable, "timeout after {} ms{}", options.client.timeout.count(), failures);
@@ -277,7 +277,7 @@ TimePoint ClientContext::Poll() {
     return kNever;
   }
   if (map_cache.TakeChanged()) {
-    const Status bootstrap_status = map_cache.GetBootstrapStatus();
+    const Status bootstrap_status = map_cache.GetBootstrapStatus(/*is_expired=*/false);
     VisitOperations([&](ClientOperation& operation) {
       if (bootstrap_status.code() == StatusCode::kPermissionDenied) return operation.Cancel(bootstrap_status);
       AdvanceOperation(operation);

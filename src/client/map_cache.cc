@@ -29,7 +29,7 @@ MapCache::MapCache(const Clock& clock, Network& network, const ClientCoreOptions
   monitors_[random.DrawIndex(monitors_.size())].next_request_time = clock.now;
 }
 
-Status MapCache::GetBootstrapStatus() const {
+Status MapCache::GetBootstrapStatus(bool is_expired) const {
   if (HasMap()) return {};
   const size_t rejection_count = std::ranges::count_if(monitors_, &MonitorState::rejected);
   std::vector<std::string> causes;
@@ -37,7 +37,11 @@ Status MapCache::GetBootstrapStatus() const {
     const std::string& cause = monitors_[index].cause;
     causes.push_back(cause.empty() ? fmt::format("monitor {}: no reply yet", index) : cause);
   }
-  return MakeError(2 * rejection_count > monitors_.size() ? StatusCode::kPermissionDenied : StatusCode::kUnavailable,
+  // A minority may have the wrong key itself, so its rejection counts only if no other monitor answers in time.
+  const bool is_rejected =
+      2 * rejection_count > monitors_.size() ||
+      (is_expired && rejection_count > 0 && std::ranges::none_of(monitors_, &MonitorState::accepted));
+  return MakeError(is_rejected ? StatusCode::kPermissionDenied : StatusCode::kUnavailable,
                    "cannot get the cluster map from the monitors: {}", fmt::join(causes, "; "));
 }
 
@@ -46,6 +50,7 @@ void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
   if (sender == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
   if (!HasMap() && sender.role == Role::kMonitor && sender.id < monitors_.size()) {
     monitors_[sender.id] = {.next_request_time = clock_.now + options_.map_refresh_interval,
+                            .accepted = true,
                             .cause = fmt::format("monitor {}: the groups are not placed yet", sender.id)};
   }
 }

@@ -24,7 +24,7 @@ class MapCache {
 
   // Before the first map: kPermissionDenied once a majority of the monitors has rejected the client, otherwise
   // kUnavailable. The message has each monitor's latest cause.
-  Status GetBootstrapStatus() const;
+  Status GetBootstrapStatus(bool is_expired) const;
 
   // Whether requests to `member` of `row` make sense. Node records older than `row` say nothing against it.
   bool IsReachable(Member member, const GroupRow& row) const {
@@ -51,6 +51,7 @@ class MapCache {
  private:
   struct MonitorState {
     TimePoint next_request_time = TimePoint::min();
+    bool accepted = false;
     bool rejected = false;
     std::string cause;  // Why it has sent no map; empty while it is silent.
   };

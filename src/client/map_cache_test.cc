@@ -37,6 +37,20 @@ TEST_F(MapCacheTest, RejectionByMostMonitorsFailsAtOnce) {
   EXPECT_THAT(status->message(), HasSubstr("wrong key"));
 }
 
+TEST_F(MapCacheTest, RejectionByOneMonitorCountsIfNoOtherAnswers) {
+  for (const bool is_accepted : {false, true}) {
+    CreateClient();
+    std::optional<Status> status;
+    client_->WaitForMap(1s, StoreIn(status));
+    client_->HandleDisconnect(MakeMonitorPeer(0), {StatusCode::kPermissionDenied, "wrong key"});
+    if (is_accepted) client_->HandleMessage(MakeMonitorPeer(1), MapUpdate{});
+    AdvanceTime(900ms);
+    EXPECT_FALSE(status);
+    AdvanceTime(200ms);
+    EXPECT_EQ(status.value().code(), is_accepted ? StatusCode::kUnavailable : StatusCode::kPermissionDenied);
+  }
+}
+
 TEST_F(MapCacheTest, TimeoutNamesTheCause) {
   CreateClient();
   std::optional<Status> status;
