@@ -11,6 +11,7 @@
 #include "client/object_codec.h"
 #include "client/put_request.h"
 #include "client/read_operation.h"
+#include "client/restart_limit.h"
 #include "client/transfer_handles.h"
 #include "client/write_operation.h"
 
@@ -61,13 +62,15 @@ class ClientCoreImpl final : public ClientCore {
     Result<WriteRequest> request = MakePutRequest(std::move(key), options);
     if (!request.ok()) return context_->DeferCallback(std::move(done), request.status());
     if (!context_->map_cache.HasMap() || data.size() > context_->map.settings.inline_limit) {
-      return PutAsUpload(deadline, std::move(request->key), std::move(data), std::move(options), std::move(done));
+      return PutAsUpload(RestartLimit(deadline), std::move(request->key), std::move(data), std::move(options),
+                         std::move(done));
     }
     StartInlinePut(*context_, deadline, *std::move(request), std::move(data), std::move(done));
   }
 
   void Get(std::string key, ByteRange range, Callback<Result<Object>> done) override {
-    if (AcceptKey(key, done)) GetUntil(context_->ComputeDeadline(), std::move(key), range, std::move(done));
+    if (AcceptKey(key, done))
+      StartGet(RestartLimit(context_->ComputeDeadline()), std::move(key), range, std::move(done));
   }
 
   void Head(std::string key, Callback<Result<ObjectInfo>> done) override {
@@ -110,7 +113,8 @@ class ClientCoreImpl final : public ClientCore {
   }
 
   std::shared_ptr<Upload> StartUpload(std::string key) override {
-    return std::make_shared<UploadHandle>(context_, std::move(key), /*is_replayable=*/false);
+    return std::make_shared<UploadHandle>(
+        context_, std::make_shared<UploadOperation>(*context_, std::move(key), /*is_replayable=*/false));
   }
 
   void StartDownload(std::string key, ByteRange range, Callback<Result<std::shared_ptr<Download>>> done) override {
@@ -140,35 +144,32 @@ class ClientCoreImpl final : public ClientCore {
     context_->GetTransferWindow(RequestKind::kRead).RecordDelivery(size, outcome->start_time);
   }
 
-  // A transfer that fails with `status` starts again if the cause was `curable_code` and there is time left.
-  bool ShouldRestart(const Status& status, StatusCode curable_code, TimePoint deadline) const {
-    return status.code() == curable_code && context_->clock.now < deadline;
-  }
-
-  void PutAsUpload(TimePoint deadline, std::string key, Bytes data, PutOptions options,
+  void PutAsUpload(RestartLimit limit, std::string key, Bytes data, PutOptions options,
                    Callback<Result<Version>> done) {
-    UploadHandle upload(context_, key, /*is_replayable=*/true);
+    const auto operation = std::make_shared<UploadOperation>(*context_, key, /*is_replayable=*/true);
+    UploadHandle upload(context_, operation);
     upload.Write(data, [](const Status&) {});  // Finish reports the same error.
     upload.Finish(options, [=, this, done = std::move(done)](Result<Version> version) mutable {
       // All input is at hand, so the put survives even the loss of every holder.
-      if (data.size() <= context_->map.settings.inline_limit ||
-          !ShouldRestart(version.status(), StatusCode::kUnavailable, deadline)) {
+      const TimePoint now = context_->clock.now;
+      if (data.size() <= context_->map.settings.inline_limit || version.code() != StatusCode::kUnavailable ||
+          now >= operation->GetDeadline() || !limit.TryRestart(now)) {
         return done(std::move(version));
       }
-      PutAsUpload(deadline, std::move(key), std::move(data), std::move(options), std::move(done));
+      PutAsUpload(limit, std::move(key), std::move(data), std::move(options), std::move(done));
     });
   }
 
   // After a restart the first chunk comes with the record, since a busy key may be replaced between any two requests.
-  void GetUntil(TimePoint deadline, std::string key, ByteRange range, Callback<Result<Object>> done,
+  void StartGet(RestartLimit limit, std::string key, ByteRange range, Callback<Result<Object>> done,
                 bool is_restart = false) {
     StartRead(
-        *context_, deadline, std::move(key), GetFirstChunk(range),
-        [this, deadline, range, done = std::move(done)](Result<ReadOutcome>&& outcome) mutable {
+        *context_, context_->ComputeDeadline(), std::move(key), GetFirstChunk(range),
+        [this, limit, range, done = std::move(done)](Result<ReadOutcome>&& outcome) mutable {
           RecordReadSize(outcome);
           if (!outcome.ok()) return done(outcome.status());
           if (!outcome->data || outcome->data->size() != ClipRange(range, outcome->record.size).length) {
-            return GetRemainder(deadline, *std::move(outcome), range, std::move(done));
+            return GetRemainder(limit, *std::move(outcome), range, std::move(done));
           }
           if (Status status = context_->memory->CheckHeadroom(outcome->data->size()); !status.ok()) return done(status);
           Result<ObjectInfo> info = MakeObjectInfo(std::move(outcome->key), outcome->record);
@@ -179,21 +180,25 @@ class ClientCoreImpl final : public ClientCore {
   }
 
   // If intact chunks add up to a wrong checksum, each voter in turn is asked for the whole payload.
-  void GetRemainder(TimePoint deadline, ReadOutcome&& outcome, ByteRange range, Callback<Result<Object>> done,
+  void GetRemainder(RestartLimit limit, ReadOutcome&& outcome, ByteRange range, Callback<Result<Object>> done,
                     size_t retry_count = 0) {
     ReadOutcome first_outcome = outcome;
     outcome.data.reset();
-    CollectDownload(context_, std::move(first_outcome), range,
-                    [=, this, outcome = std::move(outcome), done = std::move(done)](Result<Object> object) mutable {
-                      const VoterSet& voters = context_->map.groups[outcome.group].voters;
-                      if (object.code() == StatusCode::kCorrupted && retry_count < voters.size()) {
-                        outcome.source = voters[voters.size() - 1 - retry_count].node;
-                        return GetRemainder(deadline, std::move(outcome), range, std::move(done), retry_count + 1);
-                      }
-                      if (object.code() != StatusCode::kObjectChanged) return done(std::move(object));
-                      KASKADE_COVER("client_restarts_get");
-                      GetUntil(deadline, std::move(outcome.key), range, std::move(done), /*is_restart=*/true);
-                    });
+    CollectDownload(
+        context_, std::move(first_outcome), range,
+        [=, this, outcome = std::move(outcome), done = std::move(done)](Result<Object> object) mutable {
+          const VoterSet& voters = context_->map.groups[outcome.group].voters;
+          if (object.code() == StatusCode::kCorrupted && retry_count < voters.size()) {
+            outcome.source = voters[voters.size() - 1 - retry_count].node;
+            return GetRemainder(limit, std::move(outcome), range, std::move(done), retry_count + 1);
+          }
+          if (object.code() != StatusCode::kObjectChanged) return done(std::move(object));
+          if (!limit.TryRestart(context_->clock.now)) {
+            return done(Status(StatusCode::kUnavailable, "timeout: the object was replaced during each attempt"));
+          }
+          KASKADE_COVER("client_restarts_get");
+          StartGet(limit, std::move(outcome.key), range, std::move(done), /*is_restart=*/true);
+        });
   }
 
   void StartDownloadUntil(TimePoint deadline, std::string key, ByteRange range,
@@ -208,7 +213,8 @@ class ClientCoreImpl final : public ClientCore {
           // Until the first bytes are here, a replaced object only costs a restart.
           (*opened)->WaitForData([=, this, download = *opened, done = std::move(done)](Result<Bytes> data) mutable {
             if (data.ok()) return done(std::shared_ptr<Download>(download));
-            if (!ShouldRestart(data.status(), StatusCode::kObjectChanged, deadline)) return done(data.status());
+            if (data.code() != StatusCode::kObjectChanged || context_->clock.now >= deadline)
+              return done(data.status());
             StartDownloadUntil(deadline, download->GetInfo().key, range, std::move(done), /*is_restart=*/true);
           });
         },

@@ -24,6 +24,7 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
   virtual ~ClientOperation() = default;
 
   bool IsRunning() const { return slot_ != kNoSlot; }
+  TimePoint GetDeadline() const { return deadline_; }
 
   // A reply may belong to an earlier operation in the same slot, so its tag must be compared.
   virtual void HandleReply(ReadReply&& /*reply*/) {}

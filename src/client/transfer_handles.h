@@ -41,8 +41,8 @@ class TransferHandle {
 
 class UploadHandle final : public Upload {
  public:
-  UploadHandle(const std::shared_ptr<ClientContext>& context, std::string key, bool is_replayable)
-      : handle_(context, std::make_shared<UploadOperation>(*context, std::move(key), is_replayable)) {}
+  UploadHandle(const std::shared_ptr<ClientContext>& context, std::shared_ptr<UploadOperation> operation)
+      : handle_(context, std::move(operation)) {}
 
   void Write(Bytes data, Callback<Status> done) override {
     handle_.Update([&](UploadOperation& upload) { upload.Write(std::move(data), std::move(done)); });

@@ -170,6 +170,29 @@ TEST_P(UploadTest, PutRestartsIfEveryHolderLosesItsBytes) {
   EXPECT_EQ(staged_[0], payload_);
 }
 
+TEST_P(UploadTest, PutRestartsAfterProgressForLongerThanItsTimeout) {
+  options_.client.timeout = 50ms;
+  StartClient();
+  payload_ = MakePayload(300 * kChunkSize);
+  StartPut();
+  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+    StageFor(2 * options_.client.timeout);
+    ASSERT_THAT(staged_[0], testing::SizeIs(testing::Gt(kChunkSize)));
+    staged_.clear();
+  }
+  StageUntilWrite();
+  EXPECT_EQ(staged_[0], payload_);
+}
+
+TEST_P(UploadTest, PutWithoutProgressEndsAtItsTimeout) {
+  options_.client.timeout = 1s;
+  StartClient();
+  silent_nodes_ = {0, 1, 2};
+  StartPut();
+  StageFor(options_.client.timeout + 10ms);
+  EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
+}
+
 TEST_P(UploadTest, OneFullDiskIsSkipped) {
   full_nodes_ = {2};
   StartPut();
@@ -463,6 +486,25 @@ TEST_F(DownloadTest, LostReplyAfterManyRefusedRoundsCostsSeconds) {
   while (!result_) ServeChunks();
   ASSERT_TRUE(result_->ok());
   EXPECT_LT(clock_.now - loss_time, 6s);
+}
+
+TEST_F(DownloadTest, GetRestartsAfterProgressForLongerThanItsTimeout) {
+  options_.client.timeout = 50ms;
+  StartClient();
+  payload_ = MakePayload(300 * kChunkSize);
+  record_.size = payload_.size();
+  copies_ = {{0, payload_}};
+  StartGet();
+  for (int step = 0; step < 100; ++step) ServeChunks();
+  while (!result_) {
+    for (const auto& [node, request] : TakeRequests<PayloadRequest>()) {
+      Deliver(node, PayloadReply{MakeHeader(request.header.tag, ReplyCode::kPayloadMissing)});
+    }
+    AdvanceTime(1ms);
+    AnswerReads(MakeRecord(6, "newer"), "newer");
+  }
+  ASSERT_TRUE(result_->ok()) << result_->status().message();
+  EXPECT_EQ((*result_)->data.view(), "newer");
 }
 
 TEST_F(DownloadTest, FindsPayloadOnPastMember) {

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "client/object_codec.h"
+#include "client/restart_limit.h"
 #include "kaskade/blocking.h"
 
 namespace kaskade {
@@ -22,6 +23,7 @@ Result<Version> UploadOnce(Client& client, const std::string& key, PayloadSource
     step_time = std::chrono::steady_clock::now();
     KASKADE_RETURN_IF_ERROR(WaitForCallback<Status>([&](auto done) { upload->Write(*chunk, std::move(done)); }));
   }
+  step_time = std::chrono::steady_clock::now();
   return WaitForCallback<Result<Version>>([&](auto done) { upload->Finish(options, std::move(done)); });
 }
 
@@ -30,12 +32,12 @@ Result<Version> UploadOnce(Client& client, const std::string& key, PayloadSource
 Result<Version> UploadFromSource(Client& client, Duration timeout, const std::string& key, PayloadSource& source,
                                  const PutOptions& options) {
   KASKADE_RETURN_IF_ERROR(EncodeMetadata(options.metadata).status());
-  for (TimePoint deadline = kNever;;) {
-    TimePoint step_time = std::chrono::steady_clock::now();
+  for (RestartLimit limit(std::chrono::steady_clock::now() + timeout);;) {
+    TimePoint step_time;
     Result<Version> version = UploadOnce(client, key, source, options, step_time);
-    deadline = std::min(deadline, step_time + timeout);
-    // Before the deadline, kUnavailable means that every staged copy was lost.
-    if (version.code() != StatusCode::kUnavailable || std::chrono::steady_clock::now() >= deadline ||
+    const TimePoint now = std::chrono::steady_clock::now();
+    // Before the step's timeout, kUnavailable means that every staged copy was lost.
+    if (version.code() != StatusCode::kUnavailable || now >= step_time + timeout || !limit.TryRestart(now) ||
         !source.Rewind()) {
       return version;
     }

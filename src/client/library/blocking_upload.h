@@ -21,7 +21,7 @@ class PayloadSource {
 };
 
 // Puts the bytes of `source` with bounded memory, and blocks until that is done. If every staged copy is lost, it
-// starts again, for as long as `timeout`, which must be that of `client`.
+// starts again within a RestartLimit. `timeout` must be that of `client`.
 Result<Version> UploadFromSource(Client& client, Duration timeout, const std::string& key, PayloadSource& source,
                                  const PutOptions& options);
 
