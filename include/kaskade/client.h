@@ -25,7 +25,7 @@ enum class ReadPolicy : uint8_t {
 };
 
 struct ClientOptions {
-  // Limit for a request, retries included. For a streamed transfer, limit for each step.
+  // Limit for a request, retries included. For a large transfer, limit for the time without progress.
   std::chrono::milliseconds timeout = std::chrono::seconds(60);
   ReadPolicy read_policy = ReadPolicy::kPair;
   // Connect to every node at start instead of on first use. For long-running, busy clients.
@@ -93,7 +93,9 @@ class Client {
   // Reads the TOML file at `config_path`, and blocks until it has the cluster map.
   static Result<std::unique_ptr<Client>> Open(const std::string& config_path, const ClientOptions& options = {});
 
-  // Completes pending requests with kCancelled or kOutcomeUnknown. Must not run on the client's thread.
+  // Completes pending requests with kCancelled or kOutcomeUnknown, and waits for their callbacks. Requests that those
+  // start are cancelled too; if they never stop doing so, callbacks beyond the first 100,000 may be dropped. An Upload
+  // or Download may outlive the client, and then fails with kCancelled. Must not run on the client's thread.
   virtual ~Client() = default;
 
   virtual void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) = 0;

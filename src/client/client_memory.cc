@@ -1,5 +1,7 @@
 #include "client/client_memory.h"
 
+#include <unistd.h>
+
 #include <cstdint>
 #include <new>
 
@@ -16,8 +18,21 @@ Status MakeMemoryError(size_t size) {
 }  // namespace
 
 std::shared_ptr<ClientMemory> ClientMemory::GetForProcess() {
-  static const auto memory = std::make_shared<ClientMemory>(GetMemoryLimit(), GetAddressSpaceLimit() != SIZE_MAX);
-  return memory;
+  struct Instance {
+    pid_t pid;
+    std::shared_ptr<ClientMemory> memory;
+    const Instance* inherited;
+  };
+  // Never destroyed, so that exit handlers may open clients. The child of a fork needs its own, because nothing would
+  // return the reservations that it has inherited.
+  static std::atomic<const Instance*> current = nullptr;
+  const Instance* instance = current;
+  while (instance == nullptr || instance->pid != ::getpid()) {
+    auto memory = std::make_shared<ClientMemory>(GetMemoryLimit(), GetAddressSpaceLimit() != SIZE_MAX);
+    auto created = std::make_unique<const Instance>(::getpid(), std::move(memory), instance);
+    if (current.compare_exchange_strong(instance, created.get())) instance = created.release();
+  }
+  return instance->memory;
 }
 
 Status ClientMemory::CheckHeadroom(size_t size) {

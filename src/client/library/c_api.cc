@@ -1,3 +1,4 @@
+#include <array>
 #include <limits>
 #include <memory>
 #include <new>
@@ -26,7 +27,11 @@ static_assert(KASKADE_NOT_FOUND == static_cast<int>(StatusCode::kNotFound) &&
 static_assert(KASKADE_IF_ABSENT == static_cast<int>(Condition::Kind::kAbsent) &&
               KASKADE_IF_VERSION == static_cast<int>(Condition::Kind::kVersionEquals));
 
-thread_local std::string last_error;
+// It has no destructor, since exit() would run that before the program's exit handlers, which may make calls.
+thread_local std::array<char, 4096> last_error;
+
+// Created before the program can fork, so that no child inherits an unfinished initialization.
+[[maybe_unused]] const ResultRegistry& initial_registry = ResultRegistry::GetInstance();
 
 // A ListPage with its view for C.
 struct PageView {
@@ -74,7 +79,7 @@ int RunCall(Body body) {
   } catch (const std::bad_alloc&) {
     status = {StatusCode::kIoError, "out of memory"};
   }
-  if (!status.ok()) last_error = status.message();
+  if (!status.ok()) last_error[status.message().copy(last_error.data(), last_error.size() - 1)] = '\0';
   return static_cast<int>(status.code());
 }
 
@@ -271,4 +276,4 @@ const char* kaskade_strerror(int code) {
   return is_known ? DescribeStatusCode(static_cast<StatusCode>(code)) : "unknown status code";
 }
 
-const char* kaskade_last_error() { return last_error.c_str(); }
+const char* kaskade_last_error() { return last_error.data(); }

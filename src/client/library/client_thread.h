@@ -1,103 +1,82 @@
 #pragma once
 
-#include <pthread.h>
-
-#include <csignal>
+#include <condition_variable>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <thread>
 #include <utility>
+#include <vector>
 
-#include "base/check.h"
-#include "base/random.h"
 #include "client/client_core.h"
 #include "client/library/batch_pacer.h"
 #include "net/transport.h"
 
 namespace kaskade {
 
-// The client's thread and what runs on it. Transfers share it, since they may outlive the client.
+// The client's thread and what runs on it. The thread lasts until Close has run and no transfer is left, since the
+// callbacks of a transfer that outlives its client need it too. No method but Close waits for a callback.
 class ClientThread {
  public:
-  ClientThread(std::unique_ptr<EventLoop> loop, std::unique_ptr<Transport> transport, const ClientCoreOptions& options)
-      : loop_(std::move(loop)),
-        transport_(std::move(transport)),
-        core_(ClientCore::Create(loop_->GetClock(), *transport_, options, GenerateRandomInteger(),
-                                 ClientMemory::GetForProcess())) {
-    transport_->Attach(*core_);
-    loop_->AddPoller([this] {
-      WaitForNextBatch();
-      return kNever;
-    });
-    // The thread inherits a full signal mask, so that the program's signals go to the program's threads.
-    sigset_t all_signals;
-    sigset_t previous_signals;
-    sigfillset(&all_signals);
-    ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-    thread_ = std::thread([this] {
-      current_thread = this;
-      ::pthread_setname_np(::pthread_self(), "kaskade-client");
-      loop_->Run();
-    });
-    ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  }
+  // Its argument is null once Close has begun.
+  using Task = std::function<void(ClientCore*)>;
 
-  ClientCore& GetCore() { return *core_; }
+  // Fails with kIoError if the process may start no thread.
+  static Result<std::shared_ptr<ClientThread>> Start(std::unique_ptr<EventLoop> loop,
+                                                     std::unique_ptr<Transport> transport,
+                                                     const ClientCoreOptions& options);
+
+  // Requires: Close has not begun, or the caller is a task that has received a core.
   EventLoop& GetLoop() { return *loop_; }
 
-  // Runs `task` on the thread. Requires: Close has not begun, or this is the thread.
-  template <typename Task>
-  void Run(Task&& task) {
-    if (current_thread == this) return task();
-    loop_->Post(std::forward<Task>(task));
+  // Returns the core if this is the thread and Close has not begun, and otherwise null.
+  ClientCore* GetCoreIfCurrent() { return current_thread == this && !is_cancelled_ ? core_.get() : nullptr; }
+
+  // Runs `task` on the thread, after the tasks that were posted before, and destroys it there.
+  void Post(Task task);
+
+  // Like Post, but runs `task` at once if GetCoreIfCurrent allows it.
+  template <typename Function>
+  void Run(Function&& task) {
+    if (ClientCore* core = GetCoreIfCurrent()) return task(core);
+    Post(std::forward<Function>(task));
   }
 
-  // Runs `task(true)` on the thread, or after Close `task(false)` on the caller's.
-  template <typename Task>
-  void RunOrCancel(Task task) {
-    if (current_thread == this) return task(true);
-    std::unique_lock lock(close_mutex_);
-    if (!closed_) return loop_->Post([task = std::move(task)]() mutable { task(true); });
-    lock.unlock();
-    task(false);
-  }
+  // Each transfer calls these once. Post requires a transfer that has not been removed, unless Close is yet to return.
+  void AddTransfer();
+  void RemoveTransfer();
 
-  void Close() {
-    KASKADE_CHECK(current_thread != this);
-    {
-      const std::lock_guard lock(close_mutex_);
-      loop_->Post([this] {
-        core_->CancelAll();
-        loop_->Stop();
-      });
-      thread_.join();
-      core_.reset();
-      closed_ = true;
-    }
-    transport_.reset();
-    loop_.reset();
-  }
+  // Returns when the core is destroyed and all earlier tasks have run. Requires: this is not the thread.
+  void Close();
 
  private:
+  enum class State : uint8_t { kOpen, kClosing, kClosed };
+
+  ClientThread(std::unique_ptr<EventLoop> loop, std::unique_ptr<Transport> transport, const ClientCoreOptions& options);
+
   // Runs after the output of a batch is written.
-  void WaitForNextBatch() {
-    const TimePoint now = loop_->GetClock().now;
-    const Duration interval = pacer_.UpdateInterval(now, core_->GetStartedCount(), core_->GetRunningCount());
-    if (interval == Duration::zero()) return;
-    std::this_thread::sleep_until(batch_start_time_ + interval);
-    batch_start_time_ = std::chrono::steady_clock::now();
-  }
+  void WaitForNextBatch();
+  void RunThread();
+  // Returns their number.
+  size_t RunLateTasks();
 
   static inline thread_local const ClientThread* current_thread = nullptr;
 
+  // Only the thread uses this block.
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<ClientCore> core_;
   BatchPacer pacer_;
   TimePoint batch_start_time_;
+  bool is_cancelled_ = false;
+  bool drops_own_tasks_ = false;
+
   std::thread thread_;
-  std::mutex close_mutex_;
-  bool closed_ = false;
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable changed_;
+  State state_ = State::kOpen;
+  std::vector<Task> late_tasks_;  // Posted since Close began.
+  size_t transfer_count_ = 0;
 };
 
 }  // namespace kaskade

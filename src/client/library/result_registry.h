@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <mutex>
@@ -10,9 +12,13 @@ namespace kaskade {
 // Keeps the owners of the results that callers of the C API hold, so that payloads are returned without a copy.
 class ResultRegistry {
  public:
-  // It is never destroyed, so that kaskade_free works during exit too.
+  // It is never destroyed, so that kaskade_free works during exit too. The child of a fork starts with an empty one:
+  // threads that it lacks may hold this mutex, or those of the owners. The results that it inherits stay allocated.
   static ResultRegistry& GetInstance() {
-    static auto* const registry = new ResultRegistry;
+    static ResultRegistry* const registry = [] {
+      ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&GetInstance()); });
+      return new ResultRegistry;
+    }();
     return *registry;
   }
 

@@ -1,6 +1,7 @@
 // The public Client, which forwards each call to a ClientThread.
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "base/status.h"
@@ -17,42 +18,69 @@ namespace {
 // Monitors answer in milliseconds, so Open does not wait for the whole request timeout.
 constexpr Duration kMaxOpenTime = 10s;
 
-// Forwards the calls and the destruction of a core's Upload or Download to the client's thread.
+Status MakeClosedError() { return {StatusCode::kCancelled, "the client was closed"}; }
+
+// Forwards the creation, the calls and the destruction of a core's Upload or Download to the client's thread, in order.
 template <typename Transfer>
 class TransferProxy {
  public:
-  TransferProxy(std::shared_ptr<ClientThread> thread, std::shared_ptr<Transfer> transfer)
-      : thread_(std::move(thread)), transfer_(std::make_shared<std::shared_ptr<Transfer>>(std::move(transfer))) {}
+  // `create` takes the core, and returns the transfer.
+  template <typename Create>
+  TransferProxy(std::shared_ptr<ClientThread> thread, Create create)
+      : state_(std::make_shared<State>(std::move(thread))) {
+    Run(state_, [create = std::move(create)](ClientCore* core, State& state) mutable {
+      if (core != nullptr) state.transfer = create(*core);
+    });
+  }
   TransferProxy(const TransferProxy&) = delete;
   TransferProxy& operator=(const TransferProxy&) = delete;
   ~TransferProxy() {
-    thread_->RunOrCancel([transfer = transfer_](bool /*is_open*/) { transfer->reset(); });
-  }
-
-  // Creates the transfer with `create()` on the client's thread.
-  template <typename Create>
-  void Initialize(Create create) {
-    thread_->Run([transfer = transfer_, create = std::move(create)]() mutable { *transfer = create(); });
+    Run(std::move(state_), [](ClientCore* /*core*/, State& /*state*/) {});
   }
 
   template <typename Done, typename Call>
   void Forward(Done done, Call call) {
-    thread_->RunOrCancel([transfer = transfer_, done = std::move(done), call = std::move(call)](bool is_open) mutable {
-      if (!is_open) return done(Status(StatusCode::kCancelled, "the client was closed"));
-      call(**transfer, std::move(done));
+    Run(state_, [done = std::move(done), call = std::move(call)](ClientCore* core, State& state) mutable {
+      if (core == nullptr) return done(MakeClosedError());
+      call(*state.transfer, std::move(done));
     });
   }
 
  private:
-  std::shared_ptr<ClientThread> thread_;
-  std::shared_ptr<std::shared_ptr<Transfer>> transfer_;
+  // Only the client's thread releases the last reference.
+  struct State {
+    explicit State(std::shared_ptr<ClientThread> client_thread) : thread(std::move(client_thread)) {
+      thread->AddTransfer();
+    }
+    State(const State&) = delete;
+    State& operator=(const State&) = delete;
+    ~State() { thread->RemoveTransfer(); }
+
+    const std::shared_ptr<ClientThread> thread;
+    std::shared_ptr<Transfer> transfer;
+    std::atomic<size_t> posted_count = 0;  // Of the tasks that have not run. A call on the thread must not pass them.
+  };
+
+  template <typename Task>
+  static void Run(std::shared_ptr<State> state, Task task) {
+    const std::shared_ptr<ClientThread> thread = state->thread;
+    if (ClientCore* core = thread->GetCoreIfCurrent(); core != nullptr && state->posted_count == 0) {
+      return task(core, *state);
+    }
+    ++state->posted_count;
+    thread->Post([state = std::move(state), task = std::move(task)](ClientCore* core) mutable {
+      --state->posted_count;
+      task(core, *state);
+    });
+  }
+
+  std::shared_ptr<State> state_;
 };
 
 class ThreadedUpload final : public Upload {
  public:
-  ThreadedUpload(const std::shared_ptr<ClientThread>& thread, std::string key) : proxy_(thread, nullptr) {
-    proxy_.Initialize([&core = thread->GetCore(), key = std::move(key)] { return core.StartUpload(key); });
-  }
+  ThreadedUpload(std::shared_ptr<ClientThread> thread, std::string key)
+      : proxy_(std::move(thread), [key = std::move(key)](ClientCore& core) { return core.StartUpload(key); }) {}
 
   void Write(Bytes data, Callback<Status> done) override {
     proxy_.Forward(std::move(done), [data = std::move(data)](Upload& upload, Callback<Status> forwarded) mutable {
@@ -73,8 +101,8 @@ class ThreadedUpload final : public Upload {
 
 class ThreadedDownload final : public Download {
  public:
-  ThreadedDownload(std::shared_ptr<ClientThread> thread, std::shared_ptr<Download> download)
-      : info_(download->GetInfo()), proxy_(std::move(thread), std::move(download)) {}
+  ThreadedDownload(std::shared_ptr<ClientThread> thread, const std::shared_ptr<Download>& download)
+      : info_(download->GetInfo()), proxy_(std::move(thread), [download](ClientCore& /*core*/) { return download; }) {}
 
   const ObjectInfo& GetInfo() const override { return info_; }
 
@@ -84,7 +112,7 @@ class ThreadedDownload final : public Download {
   }
 
  private:
-  const ObjectInfo& info_;  // Immutable, and owned by the download in `proxy_`.
+  const ObjectInfo info_;
   TransferProxy<Download> proxy_;
 };
 
@@ -96,26 +124,26 @@ class ThreadedClient final : public Client {
   EventLoop& GetLoop() { return thread_->GetLoop(); }
 
   Status WaitForMap(Duration timeout) {
-    return WaitForCallback<Status>([&](Callback<Status> done) { Call(&ClientCore::WaitForMap, timeout, done); });
+    return WaitForCallback<Status>([&](Callback<Status> done) { Call(&ClientCore::WaitForMap, done, timeout); });
   }
 
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override {
-    Call(&ClientCore::Put, key, data, options, done);
+    Call(&ClientCore::Put, done, key, data, options);
   }
   void Get(std::string key, ByteRange range, Callback<Result<Object>> done) override {
-    Call(&ClientCore::Get, key, range, done);
+    Call(&ClientCore::Get, done, key, range);
   }
-  void Head(std::string key, Callback<Result<ObjectInfo>> done) override { Call(&ClientCore::Head, key, done); }
+  void Head(std::string key, Callback<Result<ObjectInfo>> done) override { Call(&ClientCore::Head, done, key); }
   void Delete(std::string key, Condition condition, Callback<Result<Version>> done) override {
-    Call(&ClientCore::Delete, key, condition, done);
+    Call(&ClientCore::Delete, done, key, condition);
   }
   void List(ListOptions options, Callback<Result<ListPage>> done) override {
     ListDelimited(std::move(options), {}, std::move(done));
   }
   void ListDelimited(ListOptions options, std::string delimiter, Callback<Result<ListPage>> done) override {
-    Call(&ClientCore::ListDelimited, options, delimiter, done);
+    Call(&ClientCore::ListDelimited, done, options, delimiter);
   }
-  void Locate(std::string key, Callback<Result<KeyLocation>> done) override { Call(&ClientCore::Locate, key, done); }
+  void Locate(std::string key, Callback<Result<KeyLocation>> done) override { Call(&ClientCore::Locate, done, key); }
 
   std::shared_ptr<Upload> StartUpload(std::string key) override {
     return std::make_shared<ThreadedUpload>(thread_, std::move(key));
@@ -125,22 +153,24 @@ class ThreadedClient final : public Client {
     Callback<Result<std::shared_ptr<Download>>> wrap =
         [this, done = std::move(done)](Result<std::shared_ptr<Download>> download) {
           if (!download.ok()) return done(download.status());
-          done(std::shared_ptr<Download>(std::make_shared<ThreadedDownload>(thread_, *std::move(download))));
+          done(std::shared_ptr<Download>(std::make_shared<ThreadedDownload>(thread_, *download)));
         };
-    Call(&ClientCore::StartDownload, key, range, wrap);
+    Call(&ClientCore::StartDownload, wrap, key, range);
   }
 
   void Schedule(std::chrono::steady_clock::time_point time, std::function<void()> task) override {
-    thread_->Run(
-        [this, time, task = std::move(task)]() mutable { thread_->GetLoop().Schedule(time, std::move(task)); });
+    thread_->Run([this, time, task = std::move(task)](ClientCore* core) mutable {
+      if (core != nullptr) thread_->GetLoop().Schedule(time, std::move(task));
+    });
   }
 
  private:
-  // Calls `method` of the core on the client's thread, moving from `arguments`.
-  template <typename Method, typename... Arguments>
-  void Call(Method method, Arguments&... arguments) {
-    thread_->Run([&core = thread_->GetCore(), method, ... moved = std::move(arguments)]() mutable {
-      (core.*method)(std::move(moved)...);
+  // Calls `method` of the core on the client's thread, moving from `arguments` and `done`.
+  template <typename Method, typename Done, typename... Arguments>
+  void Call(Method method, Done& done, Arguments&... arguments) {
+    thread_->Run([method, done = std::move(done), ... moved = std::move(arguments)](ClientCore* core) mutable {
+      if (core == nullptr) return done(MakeClosedError());
+      (core->*method)(std::move(moved)..., std::move(done));
     });
   }
 
@@ -165,8 +195,9 @@ Result<std::unique_ptr<Client>> Client::Open(const std::string& config_path, con
   const ClientCoreOptions core_options{.client = options,
                                        .monitor_count = static_cast<uint32_t>(config->monitors.size()),
                                        .forwards_uploads = config->forward_uploads};
-  auto client = std::make_unique<ThreadedClient>(
-      std::make_shared<ClientThread>(*std::move(loop), *std::move(transport), core_options));
+  auto thread = ClientThread::Start(*std::move(loop), *std::move(transport), core_options);
+  if (!thread.ok()) return thread.status();
+  auto client = std::make_unique<ThreadedClient>(*std::move(thread));
   KASKADE_RETURN_IF_ERROR(client->WaitForMap(std::min<Duration>(options.timeout, kMaxOpenTime)));
   return std::unique_ptr<Client>(std::move(client));
 }

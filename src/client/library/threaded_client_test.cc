@@ -4,8 +4,11 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <filesystem>
+#include <future>
+#include <latch>
 #include <thread>
 
 #include "base/checksum.h"
@@ -141,6 +144,77 @@ TEST_F(ThreadedClientTest, TransfersOutliveTheClient) {
   client_.reset();
   EXPECT_EQ(download->GetInfo().key, "key");
   EXPECT_EQ(WaitForCallback<Result<Bytes>>([&](auto done) { download->Read(done); }).code(), StatusCode::kCancelled);
+}
+
+TEST_F(ThreadedClientTest, CallsOnTheClientThreadDoNotPassPostedCalls) {
+  std::promise<std::shared_ptr<Upload>> started_upload;
+  std::shared_ptr<Upload> finished_upload = client_->StartUpload("destroyed");
+  std::array<std::promise<StatusCode>, 3> codes;
+  const auto record_code = [&](size_t index) {
+    return [&, index](const auto& result) { codes[index].set_value(result.code()); };
+  };
+  std::latch is_blocked(1);
+  client_->Schedule({}, [&] {
+    is_blocked.count_down();
+    started_upload.get_future().get()->Finish({}, record_code(0));
+    finished_upload.reset();
+  });
+  is_blocked.wait();
+  finished_upload->Finish({}, record_code(1));
+  std::shared_ptr<Upload> upload = client_->StartUpload("key");
+  upload->Write(Bytes::Copy("data"), record_code(2));
+  started_upload.set_value(std::move(upload));
+  for (std::promise<StatusCode>& code : codes) EXPECT_EQ(code.get_future().get(), StatusCode::kOk);
+}
+
+TEST_F(ThreadedClientTest, QueuedCallbacksMayOwnTransfers) {
+  constexpr int kCount = 6000;  // More than run at once.
+  int completed_count = 0;
+  for (int index = 0; index < kCount; ++index) {
+    client_->Head("silent", [&, upload = client_->StartUpload("key")](const auto& /*info*/) { ++completed_count; });
+  }
+  client_.reset();
+  EXPECT_EQ(completed_count, kCount);
+}
+
+TEST_F(ThreadedClientTest, TransferCallsNeitherWaitForCallbacksNorRunThem) {
+  const std::shared_ptr<Upload> upload = client_->StartUpload("key");
+  std::mutex mutex;
+  const auto write_under_mutex = [&](std::unique_lock<std::mutex> lock) {
+    return WaitForCallback<Status>([&](const Callback<Status>& done) {
+      upload->Write({}, [&, done](const Status& status) {
+        const std::lock_guard callback_lock(mutex);
+        done(status);
+      });
+      lock.unlock();
+    });
+  };
+  std::latch is_closing(1);
+  client_->Head("silent", [&](const auto& /*info*/) {
+    is_closing.count_down();
+    const std::lock_guard callback_lock(mutex);
+  });
+  std::unique_lock lock(mutex);
+  std::thread closer([&] { client_.reset(); });
+  is_closing.wait();
+  EXPECT_EQ(write_under_mutex(std::move(lock)).code(), StatusCode::kCancelled);
+  closer.join();
+  EXPECT_EQ(write_under_mutex(std::unique_lock(mutex)).code(), StatusCode::kCancelled);
+  const std::lock_guard final_lock(mutex);  // The last callback has released it.
+}
+
+TEST_F(ThreadedClientTest, DestructionEndsAlthoughCallbacksKeepStartingRequests) {
+  Client& client = *client_;
+  int cancelled_count = 0;
+  std::function<void()> start_head = [&] {
+    client.Head("silent", [&](const Result<ObjectInfo>& info) {
+      if (info.code() == StatusCode::kCancelled) ++cancelled_count;
+      start_head();
+    });
+  };
+  start_head();
+  client_.reset();
+  EXPECT_GE(cancelled_count, 100'000);
 }
 
 }  // namespace
