@@ -2,12 +2,9 @@
 
 #include <pthread.h>
 
-#include <csignal>
-#include <system_error>
-
+#include "base/background_thread.h"
 #include "base/check.h"
 #include "base/random.h"
-#include "base/status.h"
 
 namespace kaskade {
 namespace {
@@ -35,19 +32,10 @@ Result<std::shared_ptr<ClientThread>> ClientThread::Start(std::unique_ptr<EventL
                                                           std::unique_ptr<Transport> transport,
                                                           const ClientCoreOptions& options) {
   std::shared_ptr<ClientThread> self(new ClientThread(std::move(loop), std::move(transport), options));
-  // The thread inherits a full signal mask, so that the program's signals go to the program's threads.
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  Status status;
-  try {
-    self->thread_ = std::thread([self] { self->RunThread(); });
-  } catch (const std::system_error& error) {
-    status = MakeError(StatusCode::kIoError, "cannot start the client's thread: {}", error.what());
-  }
-  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  KASKADE_RETURN_IF_ERROR(status);
+  std::optional<std::thread> thread = StartBackgroundThread([self] { self->RunThread(); });
+  if (!thread)
+    return Status(StatusCode::kIoError, "cannot start the client's thread: a limit on threads or memory is reached");
+  self->thread_ = *std::move(thread);
   return self;
 }
 
