@@ -125,6 +125,11 @@ void ListOperation::EndPageIfCostly(const Stream& stream) {
 
 void ListOperation::SendRequest(StreamIterator stream) {
   if (context_.map.GetNode(stream->node).address.empty()) return RecordFailure(*stream);
+  // The reply may be arriving, and a repetition would queue another behind it.
+  if (stream->tag != 0 && UpdateReceiveTime(stream->node) > context_.clock.now - context_.options.resend_interval) {
+    stream->next_send_time = context_.ComputeResendTime(0);
+    return;
+  }
   if (!context_.list_limiter.TryAdmit(context_.clock.now, context_.options.list_request_interval)) {
     stream->next_send_time = context_.list_limiter.GetAdmissionTime();
     return;
@@ -153,13 +158,19 @@ void ListOperation::SendRequest(StreamIterator stream) {
   context_.network.Send(peer, std::move(request));
 }
 
+// A large reply delays the answer to a ping, and on a shared link also the replies of other nodes.
+TimePoint ListOperation::UpdateReceiveTime(NodeId node) {
+  return receive_time_ = std::max(receive_time_, context_.network.GetPartialMessageTime(MakeNodePeer(node)));
+}
+
 // A late reply is no failure, since a scan over many tombstones takes long. An unanswered ping is one.
 void ListOperation::CheckPrimary(Stream& stream) {
   const TimePoint now = context_.clock.now;
   NodeHealth& health = context_.health;
   stream.next_check_time = now + std::clamp((now - stream.wait_time) / 4, kMinCheckInterval, kMaxCheckInterval);
   health.StartPingCheck(stream.node);
-  const Duration silence = now - std::max(stream.wait_time, health.GetLastMessageTime(stream.node));
+  const Duration silence =
+      now - std::max({stream.wait_time, health.GetLastMessageTime(stream.node), UpdateReceiveTime(stream.node)});
   const bool is_up = context_.map.GetNode(stream.node).up;
   const bool has_failed = !is_up || (health.GetFailureTime(stream.node) <= now - kPingDelay && silence >= kPingDelay);
   if (has_failed) {

@@ -49,6 +49,7 @@ class ListOperation final : public ClientOperation {
   bool IsNeeded(const Stream& stream) const;
   void SendRequest(StreamIterator stream);
   void EndPageIfCostly(const Stream& stream);
+  TimePoint UpdateReceiveTime(NodeId node);
   void CheckPrimary(Stream& stream);
   void RequestRow(GroupId group, uint32_t attempt_count);
   void RecordFailure(Stream& stream);
@@ -62,6 +63,7 @@ class ListOperation final : public ClientOperation {
   bool started_ = false;
   Epoch map_epoch_ = 0;  // At the latest scan of the streams, or 0 if a row has changed since.
   TimePoint progress_time_;
+  TimePoint receive_time_ = TimePoint::min();    // Of the latest bytes of an incomplete message from an awaited node.
   TimePoint next_scan_time_ = TimePoint::min();  // Before this time no stream needs attention.
   std::list<Stream> streams_;
   std::map<uint64_t, StreamIterator> streams_by_tag_;

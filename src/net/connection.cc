@@ -51,6 +51,17 @@ void Connection::UpdateCharge() {
   scheduler_.budget_.ReplaceCharge(std::exchange(charged_size_, size), size);
 }
 
+// A peer that does not read still acknowledges probes, and one that is gone still gets retransmissions.
+TimePoint Connection::GetDeliveryTime() const {
+  const TcpSample sample = TakeTcpSample(socket_.get());
+  return scheduler_.clock_.now - std::max(sample.acknowledgement_age, sample.sent_data_age - sample.round_trip);
+}
+
+TimePoint Connection::GetPartialFrameTime() const {
+  if (!reader_.IsInsideFrame()) return TimePoint::min();
+  return scheduler_.clock_.now - TakeTcpSample(socket_.get()).received_data_age;
+}
+
 bool Connection::AdmitsPayload(size_t size) const {
   return !policy_.uses_budget || scheduler_.budget_.AdmitsPayload(output_.GetMemorySize(), size);
 }

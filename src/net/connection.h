@@ -46,6 +46,11 @@ class Connection : public std::enable_shared_from_this<Connection>, private Desc
   FrameQueue& PrepareOutput();
   size_t GetOutputSize() const { return output_.size(); }
 
+  // Returns when the peer last acknowledged bytes.
+  TimePoint GetDeliveryTime() const;
+  // Returns when bytes of the incomplete frame last arrived, or TimePoint::min() between frames.
+  TimePoint GetPartialFrameTime() const;
+
   // Charges the current size of the buffers to the budget. Required after appending to the output.
   void UpdateCharge();
   size_t GetChargedSize() const { return charged_size_; }

@@ -114,6 +114,21 @@ bool LinkTable::IsCongested(PeerId id) const {
          (peer->links[0].GetQueuedSize() > kCongestionSizes[0] || peer->links[1].GetQueuedSize() > kCongestionSizes[1]);
 }
 
+const Session* LinkTable::FindEstablishedSession(PeerId id, Channel channel) const {
+  Peer* peer = FindPeer(id);
+  return peer != nullptr && peer->GetLink(channel).IsEstablished() ? peer->GetLink(channel).session : nullptr;
+}
+
+BulkProgress LinkTable::GetBulkProgress(PeerId id) const {
+  const Session* session = FindEstablishedSession(id, Channel::kBulk);
+  return session != nullptr ? BulkProgress{session->GetDeliveryTime(), session->GetPartialFrameTime()} : BulkProgress();
+}
+
+TimePoint LinkTable::GetPartialMessageTime(PeerId id) const {
+  const Session* session = FindEstablishedSession(id, Channel::kControl);
+  return session != nullptr ? session->GetPartialFrameTime() : TimePoint::min();
+}
+
 bool LinkTable::HasFeature(PeerId id, uint64_t feature) const {
   const Peer* peer = FindPeer(id);
   return peer != nullptr &&

@@ -81,6 +81,8 @@ class LinkTable {
   void SetAddress(PeerId id, const std::string& address);
   void Connect(PeerId id);
   bool IsCongested(PeerId id) const;
+  BulkProgress GetBulkProgress(PeerId id) const;
+  TimePoint GetPartialMessageTime(PeerId id) const;
   bool HasFeature(PeerId id, uint64_t feature) const;
 
   // As in Transport.
@@ -124,6 +126,7 @@ class LinkTable {
   };
 
   Peer* FindPeer(PeerId id) const;
+  const Session* FindEstablishedSession(PeerId id, Channel channel) const;
   Peer& GetPeer(PeerId id);
   Link* PrepareLink(PeerId id, Channel channel);
   bool IsBudgeted(Role role) const { return self_.role == Role::kNode && role == Role::kClient; }

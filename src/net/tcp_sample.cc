@@ -21,7 +21,10 @@ TcpSample TakeTcpSample(int socket) {
           .queued_size = static_cast<size_t>(queued_size),
           .unsent_size = information.tcpi_notsent_bytes,
           .is_receiver_limited =
-              information.tcpi_notsent_bytes != 0 && information.tcpi_snd_wnd < static_cast<unsigned>(queued_size)};
+              information.tcpi_notsent_bytes != 0 && information.tcpi_snd_wnd < static_cast<unsigned>(queued_size),
+          .sent_data_age = std::chrono::milliseconds(information.tcpi_last_data_sent),
+          .acknowledgement_age = std::chrono::milliseconds(information.tcpi_last_ack_recv),
+          .received_data_age = std::chrono::milliseconds(information.tcpi_last_data_recv)};
 }
 
 }  // namespace kaskade

@@ -7,7 +7,7 @@
 
 namespace kaskade {
 
-// What the kernel knows of the sending side of a TCP connection.
+// What the kernel knows of a TCP connection.
 struct TcpSample {
   Duration round_trip{};  // Smoothed.
   Duration min_round_trip{};
@@ -16,6 +16,10 @@ struct TcpSample {
   size_t queued_size = 0;          // Written and not acknowledged.
   size_t unsent_size = 0;          // A part of that.
   bool is_receiver_limited = false;
+  // The times since the latest packet of each kind.
+  Duration sent_data_age{};
+  Duration acknowledgement_age{};
+  Duration received_data_age{};
 };
 
 // Fields that the kernel does not report are 0.

@@ -82,6 +82,9 @@ class SocketTransport final : public Transport {
 
   bool IsCongested(PeerId id) const override { return links_.IsCongested(id); }
 
+  BulkProgress GetBulkProgress(PeerId id) const override { return links_.GetBulkProgress(id); }
+  TimePoint GetPartialMessageTime(PeerId id) const override { return links_.GetPartialMessageTime(id); }
+
   bool AcceptsExtensions(PeerId id) const override { return links_.HasFeature(id, kExtensionFeature); }
   bool LacksExtensions(PeerId id) const override {
     return links_.HasFeature(id, kBaseFeatures) && !AcceptsExtensions(id);

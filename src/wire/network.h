@@ -42,6 +42,12 @@ struct ReceivedMessage {
   Message message;
 };
 
+// When bytes last moved on a bulk connection, also within a message.
+struct BulkProgress {
+  TimePoint send_time = TimePoint::min();     // The peer has acknowledged them.
+  TimePoint receive_time = TimePoint::min();  // Set only while a message is incomplete.
+};
+
 inline constexpr size_t kMaxMessageBatchSize = 32;  // Of Actor::PrefetchMessages.
 
 // No call blocks or calls back into the Actor.
@@ -66,6 +72,11 @@ class Network {
 
   // Whether so much is queued for `peer` that senders of payloads should pause.
   virtual bool IsCongested(PeerId peer) const = 0;
+
+  // Tells a slow link from a silent peer. It may cost a system call.
+  virtual BulkProgress GetBulkProgress(PeerId /*peer*/) const { return {}; }
+  // Returns when bytes of an incomplete message last arrived on the other connection, or TimePoint::min().
+  virtual TimePoint GetPartialMessageTime(PeerId /*peer*/) const { return TimePoint::min(); }
 
   // Whether `peer` is known to understand the message types after RefillReply. False while it is not connected.
   virtual bool AcceptsExtensions(PeerId /*peer*/) const { return true; }
