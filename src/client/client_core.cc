@@ -179,25 +179,17 @@ class ClientCoreImpl final : public ClientCore {
         /*may_omit_blob=*/!is_restart);
   }
 
-  // If intact chunks add up to a wrong checksum, each voter in turn is asked for the whole payload.
-  void GetRemainder(RestartLimit limit, ReadOutcome&& outcome, ByteRange range, Callback<Result<Object>> done,
-                    size_t retry_count = 0) {
-    ReadOutcome first_outcome = outcome;
-    outcome.data.reset();
+  void GetRemainder(RestartLimit limit, ReadOutcome&& outcome, ByteRange range, Callback<Result<Object>> done) {
+    std::string key = outcome.key;
     CollectDownload(
-        context_, std::move(first_outcome), range,
-        [=, this, outcome = std::move(outcome), done = std::move(done)](Result<Object> object) mutable {
-          const VoterSet& voters = context_->map.groups[outcome.group].voters;
-          if (object.code() == StatusCode::kCorrupted && retry_count < voters.size()) {
-            outcome.source = voters[voters.size() - 1 - retry_count].node;
-            return GetRemainder(limit, std::move(outcome), range, std::move(done), retry_count + 1);
-          }
+        context_, std::move(outcome), range,
+        [=, this, key = std::move(key), done = std::move(done)](Result<Object> object) mutable {
           if (object.code() != StatusCode::kObjectChanged) return done(std::move(object));
           if (!limit.TryRestart(context_->clock.now)) {
             return done(Status(StatusCode::kUnavailable, "timeout: the object was replaced during each attempt"));
           }
           KASKADE_COVER("client_restarts_get");
-          StartGet(limit, std::move(outcome.key), range, std::move(done), /*is_restart=*/true);
+          StartGet(limit, std::move(key), range, std::move(done), /*is_restart=*/true);
         });
   }
 
@@ -208,7 +200,8 @@ class ClientCoreImpl final : public ClientCore {
         [this, deadline, range, done = std::move(done)](Result<ReadOutcome>&& outcome) mutable {
           RecordReadSize(outcome);
           if (!outcome.ok()) return done(outcome.status());
-          Result<std::shared_ptr<DownloadHandle>> opened = OpenDownload(context_, *std::move(outcome), range);
+          Result<std::shared_ptr<DownloadHandle>> opened =
+              OpenDownload(context_, *std::move(outcome), range, /*is_restartable=*/false);
           if (!opened.ok()) return done(opened.status());
           // Until the first bytes are here, a replaced object only costs a restart.
           (*opened)->WaitForData([=, this, download = *opened, done = std::move(done)](Result<Bytes> data) mutable {

@@ -29,6 +29,7 @@ class RecordingNetwork final : public Network {
   void Connect(PeerId /*peer*/) override {}
   void Send(PeerId peer, Message message) override { messages.emplace_back(peer, std::move(message)); }
   bool IsCongested(PeerId /*peer*/) const override { return false; }
+  BulkProgress GetBulkProgress(PeerId /*peer*/) const override { return bulk_progress; }
   bool AcceptsExtensions(PeerId peer) const override {
     return !Contains(unconnected_peers, peer) && !LacksExtensions(peer);
   }
@@ -39,6 +40,7 @@ class RecordingNetwork final : public Network {
   std::vector<std::pair<PeerId, Message>> messages;
   std::vector<PeerId> unconnected_peers;
   std::vector<PeerId> old_peers;
+  BulkProgress bulk_progress;
 };
 
 // The map has 6 nodes. Its only group has the voters 0 (the primary), 1 and 2.

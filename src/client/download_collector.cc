@@ -17,11 +17,25 @@ struct Collection {
   ByteBudget::Reservation reservation;
   ObjectBufferPool::Buffer buffer;
   size_t filled_size = 0;
+  size_t retry_count = 0;
 };
 
-void ReadNextChunk(const std::shared_ptr<Download>& download, const std::shared_ptr<Collection>& collection) {
+void StartCollection(const std::shared_ptr<Collection>& collection);
+
+// If intact chunks add up to a wrong checksum, each voter in turn is asked for the whole payload.
+bool RetryWithNextVoter(const std::shared_ptr<Collection>& collection) {
+  const VoterSet& voters = collection->context.lock()->map.groups[collection->outcome.group].voters;
+  if (collection->retry_count >= voters.size()) return false;
+  collection->outcome.source = voters[voters.size() - ++collection->retry_count].node;
+  collection->filled_size = 0;
+  StartCollection(collection);
+  return true;
+}
+
+void ReadNextChunk(const std::shared_ptr<DownloadHandle>& download, const std::shared_ptr<Collection>& collection) {
   download->Read([download, collection](Result<Bytes> data) {
     const Callback<Result<Object>>& done = collection->done;
+    if (download->HasWrongChecksum() && RetryWithNextVoter(collection)) return;
     if (!data.ok()) return done(data.status());
     if (data->size() == collection->range.length) return done(Object{download->GetInfo(), *std::move(data)});
     ObjectBufferPool::Buffer& buffer = collection->buffer;
@@ -40,8 +54,10 @@ void ReadNextChunk(const std::shared_ptr<Download>& download, const std::shared_
 }
 
 void StartCollection(const std::shared_ptr<Collection>& collection) {
+  ReadOutcome outcome = collection->outcome;
+  collection->outcome.data.reset();
   const Result<std::shared_ptr<DownloadHandle>> download =
-      OpenDownload(collection->context.lock(), std::move(collection->outcome), collection->range);
+      OpenDownload(collection->context.lock(), std::move(outcome), collection->range, /*is_restartable=*/true);
   download.ok() ? ReadNextChunk(*download, collection) : collection->done(download.status());
 }
 
@@ -83,12 +99,12 @@ class BufferWait final : public ClientOperation {
 }  // namespace
 
 Result<std::shared_ptr<DownloadHandle>> OpenDownload(const std::shared_ptr<ClientContext>& context,
-                                                     ReadOutcome&& outcome, ByteRange range) {
+                                                     ReadOutcome&& outcome, ByteRange range, bool is_restartable) {
   if (!outcome.data) KASKADE_COVER("client_fetches_payload_separately");
   Result<ObjectInfo> info = MakeObjectInfo(outcome.key, outcome.record);
   if (!info.ok()) return info.status();
   const ByteRange clipped = ClipRange(range, info->size);
-  return std::make_shared<DownloadHandle>(context, *std::move(info), std::move(outcome), clipped);
+  return std::make_shared<DownloadHandle>(context, *std::move(info), std::move(outcome), clipped, is_restartable);
 }
 
 void CollectDownload(const std::shared_ptr<ClientContext>& context, ReadOutcome&& outcome, ByteRange range,

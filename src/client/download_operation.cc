@@ -1,6 +1,7 @@
 #include "client/download_operation.h"
 
 #include <algorithm>
+#include <string_view>
 #include <utility>
 
 #include "base/checksum.h"
@@ -15,19 +16,27 @@ namespace {
 constexpr Duration kMaxTimeout = 5s;
 // Without credit for the repetition, a source gets this many timeouts.
 constexpr int kUnbudgetedTimeoutFactor = 8;
+constexpr size_t kMaxLateTagCount = 16;  // Of one piece.
+// How long all holders must lack a current version before it counts as lost. A failed read may pass.
+constexpr Duration kLossDelay = 4s;
+constexpr std::string_view kRestoreHint =
+    "if its write has lost it, `kaskade restore-previous` restores the value before that write";
 
 }  // namespace
 
-DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range)
+DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range,
+                                     bool is_restartable)
     : TransferOperation(context, outcome.group),
       key_(std::move(outcome.key)),
       record_(std::move(outcome.record)),
       next_offset_(range.offset),
       end_offset_(range.offset + range.length),
       is_whole_object_(range.length == record_.size),
+      is_restartable_(is_restartable),
       source_(outcome.source),
       progress_time_(context.clock.now),
       keep_alive_time_(context.clock.now + context.options.blob_keep_alive_interval) {
+  ticket_.group = group_;
   if (!outcome.data || outcome.data->empty()) return;
   const ByteRange first_range{.offset = next_offset_, .length = outcome.data->size()};
   // The read has verified a whole payload against the record.
@@ -63,10 +72,7 @@ void DownloadOperation::Fail(const Status& cause) {
   if (cause.code() == StatusCode::kUnavailable && ticket_.IsQueued() && pieces_.empty()) {
     error_ = error_.AddContext("overload: other transfers fill the client's window");
   } else if (cause.code() == StatusCode::kUnavailable && round_count_ > 0) {
-    error_ = MakeError(cause.code(),
-                       "{}; no holder sent the data, and if its write has lost it, `kaskade restore-previous` restores "
-                       "the value before that write",
-                       error_.message());
+    error_ = MakeError(cause.code(), "{}; no holder sent the data, and {}", error_.message(), kRestoreHint);
   }
   pieces_.clear();
   if (done_) context_.DeferCallback(std::exchange(done_, nullptr), error_);
@@ -118,6 +124,7 @@ void DownloadOperation::DeliverData() {
     delivered_crc32c_ = CombineCrc32c(delivered_crc32c_, pieces_.front().crc32c, data.size());
     pieces_.pop_front();
     if (is_whole_object_ && pieces_.empty() && next_offset_ == end_offset_ && delivered_crc32c_ != record_.crc32c) {
+      has_wrong_checksum_ = true;
       return Fail({StatusCode::kCorrupted, "the object does not match its checksum"});
     }
   }
@@ -167,8 +174,17 @@ bool DownloadOperation::IsSourceOverdue() {
                  KASKADE_PLANTED_BUG("client_download_timeout_unbounded") ? Duration::max() : kMaxTimeout);
     return IsDue(context_.health.ComputeTransferDeadline(source_, source_time_, timeout));
   };
-  return is_due(1) && (!record_.blob || is_due(kUnbudgetedTimeoutFactor) ||
-                       context_.transfer_resend_budget.TrySpend(CountRequestedBytes()));
+  if (!is_due(1)) return false;
+  if (!record_.blob) return true;
+  // The source may be slower than the client's link, so with credit it is left even while it sends.
+  TimePoint receive_time = context_.health.GetLinkProgress(source_, source_time_).receive_time;
+  for (const NodeId node : late_nodes_) {
+    receive_time = std::max(receive_time, context_.health.GetLinkProgress(node, source_time_).receive_time);
+  }
+  const bool is_sending = IsLinkMoving(receive_time, std::min(kUnbudgetedTimeoutFactor * GetLagTimeout(), kMaxTimeout));
+  if (is_sending) ExtendDeadline();
+  return (is_due(kUnbudgetedTimeoutFactor) && !is_sending) ||
+         context_.transfer_resend_budget.TrySpend(CountRequestedBytes());
 }
 
 bool DownloadOperation::HasSourceFailed() {
@@ -191,26 +207,43 @@ bool DownloadOperation::HasSourceFailed() {
 
 // Such a node may be the last holder of a replaced blob.
 bool DownloadOperation::MayLateNodeHoldBlob() const {
-  return record_.blob && context_.clock.now < progress_time_ + 2 * kMaxTimeout &&
-         std::ranges::any_of(late_nodes_, [&](NodeId node) { return context_.map.GetNode(node).up; });
+  if (!record_.blob) return false;
+  if (context_.clock.now < progress_time_ + 2 * kMaxTimeout) {
+    return std::ranges::any_of(late_nodes_, [&](NodeId node) { return context_.map.GetNode(node).up; });
+  }
+  // A streamed download can start again only during WaitForData. Later it waits for every node that it still asks.
+  return !is_restartable_ && consumes_ &&
+         std::ranges::any_of(ListLiveHolders(), [&](Member holder) { return Contains(late_nodes_, holder.node); });
 }
 
-void DownloadOperation::LeaveSource() {
+void DownloadOperation::LeaveSource(bool is_lacking) {
   KASKADE_COVER("client_download_changes_source");
+  std::erase(lacking_nodes_, source_);
+  if (is_lacking) {
+    lacking_nodes_.push_back(source_);
+  } else {
+    loss_time_ = kNever;
+  }
   tried_nodes_.push_back(std::exchange(source_, kNoNode));
   for (Piece& piece : pieces_) {
-    if (piece.first_tag == 0) piece.first_tag = piece.tag;
-    piece.tag = 0;
+    if (piece.tag == 0) continue;
+    if (piece.late_tags.size() == kMaxLateTagCount) piece.late_tags.erase(piece.late_tags.begin());
+    piece.late_tags.push_back(std::exchange(piece.tag, 0));
   }
 }
 
-std::vector<Member> DownloadOperation::ListLiveHolders() const {
+std::vector<Member> DownloadOperation::ListHolders() const {
   const GroupRow& row = GetRow();
   std::vector<Member> holders(row.voters.begin(), row.voters.end());
   holders.insert(holders.end(), row.past_members.begin(), row.past_members.end());
   for (const NodeId target : row.targets) {
     if (!Contains(holders, context_.map.GetMember(target))) holders.push_back(context_.map.GetMember(target));
   }
+  return holders;
+}
+
+std::vector<Member> DownloadOperation::ListLiveHolders() const {
+  std::vector<Member> holders = ListHolders();
   std::erase_if(holders, [&](const Member& holder) { return !context_.map.GetNode(holder.node).up; });
   return holders;
 }
@@ -243,6 +276,10 @@ bool DownloadOperation::ChooseSource() {
     source_ = (healthy != holders.end() ? *healthy : holders.front()).node;
     return true;
   }
+  // A lost payload must not stall the other downloads of its group.
+  for (Piece& piece : pieces_) {
+    if (!lacking_nodes_.empty()) piece.lease.reset();
+  }
   tried_nodes_.clear();
   next_round_time_ = context_.ComputeRetryTime(++round_count_);
   IsDue(next_round_time_);
@@ -256,6 +293,7 @@ void DownloadOperation::CheckVersion() {
               self->is_checking_version_ = false;
               const bool is_replaced = outcome.ok() ? outcome->record.position != self->record_.position
                                                     : outcome.code() == StatusCode::kNotFound;
+              if (outcome.ok() && !is_replaced && self->IsRunning()) return self->CheckForLostPayload();
               if (self->MayLateNodeHoldBlob()) return;
               // Bytes that arrived meanwhile show that some node still has the version.
               if (!is_replaced || !self->IsRunning() || (self->tried_nodes_.empty() && self->round_count_ == 0)) return;
@@ -264,10 +302,20 @@ void DownloadOperation::CheckVersion() {
             });
 }
 
+// Requires: a read has just found the version to be current, and so has updated the row.
+void DownloadOperation::CheckForLostPayload() {
+  const bool is_lost = std::ranges::all_of(ListHolders(), [&](const Member& holder) {
+    return context_.map.GetNode(holder.node).up && Contains(lacking_nodes_, holder.node);
+  });
+  loss_time_ = is_lost ? std::min(loss_time_, context_.clock.now) : kNever;
+  if (!is_lost || context_.clock.now < loss_time_ + kLossDelay) return;
+  Fail(MakeError(StatusCode::kCorrupted, "no node has an intact copy of the data; {}", kRestoreHint));
+}
+
 void DownloadOperation::HandleReply(PayloadReply&& reply) {
   const uint64_t tag = reply.header.tag;
-  const auto piece =
-      std::ranges::find_if(pieces_, [&](const Piece& other) { return other.tag == tag || other.first_tag == tag; });
+  const auto piece = std::ranges::find_if(
+      pieces_, [&](const Piece& other) { return other.tag == tag || Contains(other.late_tags, tag); });
   if (tag == 0 || piece == pieces_.end() || piece->data) return;
   if (reply.header.row) context_.map_cache.LearnRow(group_, *reply.header.row);
   if (reply.header.code != ReplyCode::kOk || !IsChunkValid(reply.chunk, record_, piece->range)) {
@@ -277,9 +325,13 @@ void DownloadOperation::HandleReply(PayloadReply&& reply) {
                             DamageReport{group_, *record_.blob, piece->range.offset, piece->range.length});
     }
     std::erase(late_nodes_, source_);
-    LeaveSource();
-    return;
+    const bool is_overloaded = reply.header.code == ReplyCode::kOverloaded;
+    if (is_overloaded) late_nodes_.push_back(source_);
+    return LeaveSource(/*is_lacking=*/!is_overloaded);
   }
+  lacking_nodes_.clear();
+  loss_time_ = kNever;
+  ExtendDeadline();
   context_.transfer_resend_budget.RecordChunk(piece->range.length);
   piece->data = std::move(reply.chunk.data);
   piece->crc32c = reply.chunk.crc32c;

@@ -14,8 +14,9 @@ namespace kaskade {
 // overdue or lacks the payload, the unanswered chunks go to the next.
 class DownloadOperation final : public TransferOperation, public std::enable_shared_from_this<DownloadOperation> {
  public:
-  // `range` must be clipped. `outcome.data`, if set, is the start of it.
-  DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range);
+  // `range` must be clipped. `outcome.data`, if set, is the start of it. If the download `is_restartable`, its caller
+  // starts again after kObjectChanged, which it then reports without waiting long for silent holders.
+  DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range, bool is_restartable);
 
   // As `Download::Read`. The caller must then advance the operation.
   void Read(Callback<Result<Bytes>> done);
@@ -23,6 +24,8 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   void WaitForData(Callback<Result<Bytes>> done);
   // Stops the download unless a call is pending.
   void Abandon();
+  // Whether it failed because intact chunks add up to another checksum than the object's.
+  bool HasWrongChecksum() const { return has_wrong_checksum_; }
 
   void HandleReply(PayloadReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
@@ -33,8 +36,8 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
  private:
   struct Piece {
     ByteRange range;
-    uint64_t first_tag = 0;  // The request to an earlier source, whose late reply is as good as any.
-    uint64_t tag = 0;        // The request to `source_`, if any.
+    std::vector<uint64_t> late_tags;  // Requests to earlier sources, whose replies are as good as any.
+    uint64_t tag = 0;                 // The request to `source_`, if any.
     std::optional<Bytes> data;
     uint32_t crc32c = 0;                  // Of `data`.
     std::unique_ptr<ChunkLease> lease;    // Until `data` arrives.
@@ -48,11 +51,14 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   bool IsSourceOverdue();
   bool HasSourceFailed();
   bool MayLateNodeHoldBlob() const;
-  void LeaveSource();
+  // `is_lacking` says that the source has answered that it has no intact copy.
+  void LeaveSource(bool is_lacking = false);
   bool ChooseSource();
   void CheckVersion();
+  void CheckForLostPayload();
   void SendRequests();
   void KeepBlobAlive();
+  std::vector<Member> ListHolders() const;
   std::vector<Member> ListLiveHolders() const;
 
   std::string key_;
@@ -60,14 +66,18 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   uint64_t next_offset_;  // Of the first byte after `pieces_`.
   uint64_t end_offset_;
   bool is_whole_object_;
+  bool is_restartable_;
+  bool has_wrong_checksum_ = false;
   uint32_t delivered_crc32c_ = 0;
   std::deque<Piece> pieces_;
   TransferTicket ticket_{this};
 
   NodeId source_;
-  std::vector<NodeId> tried_nodes_;  // In this round.
-  std::vector<NodeId> late_nodes_;   // Left since the last progress, although they have not refused.
-  uint32_t round_count_ = 0;         // Rounds over all holders since the last progress.
+  std::vector<NodeId> tried_nodes_;    // In this round.
+  std::vector<NodeId> late_nodes_;     // Left since the last progress, although they may have the payload.
+  std::vector<NodeId> lacking_nodes_;  // By their latest answer since the last progress.
+  TimePoint loss_time_ = kNever;       // Since when all holders are lacking nodes.
+  uint32_t round_count_ = 0;           // Rounds over all holders since the last progress.
   TimePoint next_round_time_ = TimePoint::min();
   TimePoint progress_time_;
   TimePoint source_time_;  // Since when `source_` owes its next reply.

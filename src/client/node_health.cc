@@ -17,6 +17,8 @@ constexpr int kPingResendFactor = 10;
 constexpr uint32_t kWriteOnlyCount = 16;
 // The settled delay rises by this fraction of the time that passes.
 constexpr int kSettleDivisor = 64;
+// More transfer replies of one node than a slow link has queued.
+constexpr uint32_t kReplySeriesLength = 64;
 
 }  // namespace
 
@@ -137,6 +139,9 @@ void NodeHealth::RecordMessage(NodeId node, const Message& message) {
   const auto* payload = std::get_if<PayloadReply>(&message);
   if ((payload != nullptr && payload->header.tag != 0) || std::holds_alternative<StageReply>(message)) {
     state->last_transfer_time = clock_.now;
+    if (++state->transfer_reply_count % kReplySeriesLength == 0) {
+      reply_series_time_ = std::max(reply_series_time_, std::exchange(state->series_start_time, clock_.now));
+    }
   }
   const bool is_ping_reply =
       std::holds_alternative<MapUpdate>(message) && std::exchange(state->is_ping_outstanding, false);

@@ -74,6 +74,12 @@ class NodeHealth {
   // so replies to the others extend `timeout`, up to a limit.
   TimePoint ComputeTransferDeadline(NodeId node, TimePoint wait_time, Duration timeout) const;
 
+  // Returns when bytes last moved on the connection for which a transfer has waited since `wait_time`. Returns no
+  // progress once some node has delivered many replies meanwhile, since then the client's link is not the cause.
+  BulkProgress GetLinkProgress(NodeId node, TimePoint wait_time) const {
+    return reply_series_time_ > wait_time ? BulkProgress() : network_.GetBulkProgress(MakeNodePeer(node));
+  }
+
   // Returns whether `node` is one of few suspects. Then hedges around it are free, so a rack loss spends no credit,
   // while an overload, which delays all nodes, does.
   bool IsIsolatedSuspect(NodeId node) const { return IsSuspect(node) && AreSuspectsFew(); }
@@ -82,11 +88,13 @@ class NodeHealth {
   struct NodeState {
     TimePoint last_message_time = TimePoint::min();
     TimePoint last_transfer_time = TimePoint::min();
-    TimePoint check_time = kNever;  // The send time of the request or ping that started the check.
+    TimePoint series_start_time = TimePoint::min();  // Of its current series of transfer replies.
+    TimePoint check_time = kNever;                   // The send time of the request or ping that started the check.
     TimePoint ping_time = TimePoint::min();
     TimePoint hint_time = TimePoint::min();
     TimePoint recovering_until = TimePoint::min();
     uint32_t pending_read_count = 0;
+    uint32_t transfer_reply_count = 0;
     uint32_t rack_index = 0;
     bool suspect = false;
     bool is_disconnected = false;  // Since its last message.
@@ -130,6 +138,7 @@ class NodeHealth {
   std::vector<NodeId> checked_nodes_;
   std::vector<TakeoverRequest> takeover_requests_;  // Those of the last `hint_delay`.
   TimePoint last_read_time_ = TimePoint::min();
+  TimePoint reply_series_time_ = TimePoint::min();  // The latest start of a complete series.
   uint32_t writes_since_read_ = 0;
   bool is_congested_ = false;
   Duration settled_delay_ = read_hedge_delay_.GetDelay();  // Follows the read hedge delay, upward slowly.

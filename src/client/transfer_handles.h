@@ -34,6 +34,8 @@ class TransferHandle {
     context->AdvanceOperation(*operation_);
   }
 
+  const Operation& GetOperation() const { return *operation_; }
+
  private:
   std::weak_ptr<ClientContext> context_;
   std::shared_ptr<Operation> operation_;
@@ -57,9 +59,10 @@ class UploadHandle final : public Upload {
 
 class DownloadHandle final : public Download {
  public:
-  DownloadHandle(const std::shared_ptr<ClientContext>& context, ObjectInfo info, ReadOutcome&& outcome, ByteRange range)
+  DownloadHandle(const std::shared_ptr<ClientContext>& context, ObjectInfo info, ReadOutcome&& outcome, ByteRange range,
+                 bool is_restartable)
       : info_(std::move(info)),
-        handle_(context, std::make_shared<DownloadOperation>(*context, std::move(outcome), range)) {}
+        handle_(context, std::make_shared<DownloadOperation>(*context, std::move(outcome), range, is_restartable)) {}
 
   const ObjectInfo& GetInfo() const override { return info_; }
   void Read(Callback<Result<Bytes>> done) override {
@@ -68,6 +71,7 @@ class DownloadHandle final : public Download {
   void WaitForData(Callback<Result<Bytes>> done) {
     handle_.Update([&](DownloadOperation& download) { download.WaitForData(std::move(done)); });
   }
+  bool HasWrongChecksum() const { return handle_.GetOperation().HasWrongChecksum(); }
 
  private:
   ObjectInfo info_;

@@ -23,6 +23,14 @@ class TransferOperation : public ClientOperation {
   // Whether `node` has answered its latest ping in time. A ping that is still on its way does not count.
   bool IsResponsive(NodeId node) const;
 
+  // Returns whether `progress_time`, from NodeHealth::GetLinkProgress, is within `timeout`, and has Advance called when
+  // that ends. A chunk that is still moving must not be repeated over the same link.
+  bool IsLinkMoving(TimePoint progress_time, Duration timeout) { return !IsDue(progress_time + timeout); }
+  // Restarts the client's timeout, if a call is pending.
+  void ExtendDeadline() {
+    if (deadline_ != kNever) deadline_ = context_.ComputeDeadline();
+  }
+
   // Call for each reply that makes progress, with the time since which it was awaited.
   void RecordChunkTime(TimePoint wait_time);
   // Returns how long a node that answers pings may make no progress. It grows with the time that chunks take.

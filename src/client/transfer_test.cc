@@ -1,3 +1,4 @@
+#include <array>
 #include <deque>
 #include <map>
 
@@ -193,6 +194,31 @@ TEST_P(UploadTest, PutWithoutProgressEndsAtItsTimeout) {
   EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
 }
 
+TEST_P(UploadTest, NeitherRepeatsNorTimesOutWhileBytesMove) {
+  silent_nodes_ = {0, 1, 2};
+  StartPut();
+  StageChunks();
+  const size_t first_window_size = client_sent_size_;
+  for (const TimePoint end_time = clock_.now + 2 * options_.client.timeout; clock_.now < end_time;) {
+    network_.bulk_progress.send_time = clock_.now;
+    AdvanceTime(100ms);
+  }
+  StageChunks();
+  EXPECT_EQ(client_sent_size_, first_window_size);
+  ASSERT_FALSE(result_);
+  AdvanceTime(options_.client.timeout + 1s);
+  EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
+}
+
+TEST_F(FanOutTest, CountsRepliesThatArriveAfterARepetition) {
+  payload_ = MakePayload(kChunkSize);
+  StartPut();
+  const auto requests = TakeRequests<StageRequest>();
+  AdvanceTime(10s);
+  for (const auto& [node, request] : requests) Deliver(node, StageReply{MakeHeader(request.header.tag), kChunkSize});
+  EXPECT_THAT(GetNodes(TakeRequests<WriteRequest>()), testing::Contains(0));
+}
+
 TEST_P(UploadTest, OneFullDiskIsSkipped) {
   full_nodes_ = {2};
   StartPut();
@@ -366,6 +392,15 @@ class DownloadTest : public TransferFixture {
     AdvanceTime(1ms);
   }
 
+  // Refuses the pending PayloadRequests with the code of their node, and answers reads with `record`.
+  void RefuseChunks(const std::array<ReplyCode, 3>& codes, const ObjectRecord& record) {
+    for (const auto& [node, request] : TakeRequests<PayloadRequest>()) {
+      Deliver(node, PayloadReply{MakeHeader(request.header.tag, codes.at(node))});
+    }
+    AnswerReads(record);
+    AdvanceTime(1ms);
+  }
+
   void StartGet() {
     client_->Get("key", {}, StoreIn(result_));
     AnswerReads(record_, payload_.substr(0, kChunkSize));
@@ -505,6 +540,65 @@ TEST_F(DownloadTest, GetRestartsAfterProgressForLongerThanItsTimeout) {
   }
   ASSERT_TRUE(result_->ok()) << result_->status().message();
   EXPECT_EQ((*result_)->data.view(), "newer");
+}
+
+TEST_F(DownloadTest, AcceptsTheLateReplyToAnyRequest) {
+  payload_ = MakePayload(2 * kChunkSize);
+  record_.size = payload_.size();
+  record_.crc32c = ComputeCrc32c(payload_);
+  StartGet();
+  AdvanceTime(10s);
+  auto requests = TakeRequests<PayloadRequest>();
+  std::erase_if(requests, [](const auto& sent) { return sent.request.header.tag == 0 || sent.node != 1; });
+  ASSERT_GT(requests.size(), 1);
+  Deliver(1, PayloadReply{MakeHeader(requests[0].request.header.tag), MakeChunk(payload_.substr(kChunkSize))});
+  EXPECT_EQ(result_.value()->data.view(), payload_);
+}
+
+TEST_F(DownloadTest, RepeatsOnlyWithinItsBudgetWhileBytesMove) {
+  StartGet();
+  size_t request_count = 0;
+  for (const TimePoint end_time = clock_.now + 2 * options_.client.timeout; clock_.now < end_time;) {
+    network_.bulk_progress.receive_time = clock_.now;
+    AdvanceTime(100ms);
+    for (const auto& sent : TakeRequests<PayloadRequest>()) request_count += sent.request.header.tag != 0 ? 1 : 0;
+  }
+  EXPECT_LE(request_count, 2 * options_.window_chunks);
+  EXPECT_FALSE(result_);
+}
+
+TEST_F(DownloadTest, ReportsALostPayloadOnlyIfEveryHolderLacksIt) {
+  using enum ReplyCode;
+  for (const ReplyCode code : {kPayloadMissing, kOverloaded}) {
+    result_.reset();
+    StartGet();
+    while (!result_) RefuseChunks({kPayloadMissing, code, kPayloadMissing}, record_);
+    EXPECT_EQ(result_->code(), code == kOverloaded ? StatusCode::kUnavailable : StatusCode::kCorrupted);
+  }
+  map_.nodes[2].up = false;
+  StartClient();
+  result_.reset();
+  StartGet();
+  while (!result_) RefuseChunks({kPayloadMissing, kPayloadMissing, kPayloadMissing}, record_);
+  EXPECT_EQ(result_->code(), StatusCode::kUnavailable);
+}
+
+TEST_F(DownloadTest, ReplacedVersionIsNotGoneWhileAHolderIsOverloaded) {
+  using enum ReplyCode;
+  std::optional<Result<std::shared_ptr<Download>>> download;
+  client_->StartDownload("key", {}, StoreIn(download));
+  AnswerReads(record_, payload_.substr(0, kChunkSize));
+  std::optional<Result<Bytes>> data;
+  for (int index = 0; index < 2; ++index) {
+    data.reset();
+    (*download.value())->Read(StoreIn(data));
+    Poll();
+  }
+  for (const TimePoint end_time = clock_.now + 20s; clock_.now < end_time;) {
+    RefuseChunks({kPayloadMissing, kOverloaded, kPayloadMissing}, MakeRecord(6, "newer"));
+  }
+  while (!data) ServeChunks();
+  EXPECT_TRUE(data->ok());
 }
 
 TEST_F(DownloadTest, FindsPayloadOnPastMember) {

@@ -18,7 +18,7 @@ constexpr double kDeliveryDecay = 0.875;
 void ChunkLease::ReturnBytes() {
   if (!is_linked()) return;
   unlink();
-  window_.leased_size_ -= size_;
+  if (!is_expired_) window_.leased_size_ -= size_;
 }
 
 TransferWindow::TransferWindow(const Clock& clock, const ClientCoreOptions& options, size_t max_size)
@@ -32,15 +32,15 @@ TransferWindow::TransferWindow(const Clock& clock, const ClientCoreOptions& opti
 std::unique_ptr<ChunkLease> TransferWindow::TryAdmit(TransferTicket& ticket, size_t size) {
   if (&ticket == next_ticket_) {
     next_ticket_ = nullptr;
-  } else if (HasQueuedTickets() || !HasRoom()) {
+  } else if (ticket.IsQueued() || HasQueuedTickets() || !HasRoom() || stalled_groups_.contains(ticket.group)) {
     if (ticket.IsQueued()) return nullptr;
     KASKADE_COVER("client_queues_chunk");
     ticket.queue_time = clock_.now;
-    queues_[ticket.has_started].push_back(ticket);
+    if (!SuspendIfStalled(ticket)) queues_[ticket.has_started].push_back(ticket);
     return nullptr;
   }
   ticket.has_started = true;
-  auto lease = std::make_unique<ChunkLease>(*this, size, clock_.now);
+  auto lease = std::make_unique<ChunkLease>(*this, ticket.group, size, clock_.now);
   leases_.push_back(*lease);
   leased_size_ += size;
   return lease;
@@ -48,7 +48,13 @@ std::unique_ptr<ChunkLease> TransferWindow::TryAdmit(TransferTicket& ticket, siz
 
 TransferTicket* TransferWindow::TakeNext() {
   next_ticket_ = nullptr;
+  ResumeGroups();
   if (!HasQueuedTickets() || !HasRoom()) return nullptr;
+  for (AutoUnlinkList<TransferTicket>& queue : queues_) {
+    while (!queue.empty() && SuspendIfStalled(queue.front())) {
+    }
+  }
+  if (!HasQueuedTickets()) return nullptr;
   // In a long overload no more transfers start than can go on well within their timeout.
   const TimePoint urgent_time = clock_.now - Duration(options_.client.timeout) / 4;
   const bool continues =
@@ -58,6 +64,27 @@ TransferTicket* TransferWindow::TakeNext() {
   ticket.unlink();
   next_ticket_ = &ticket;
   return &ticket;
+}
+
+bool TransferWindow::SuspendIfStalled(TransferTicket& ticket) {
+  const auto stalled = stalled_groups_.find(ticket.group);
+  if (stalled == stalled_groups_.end()) return false;
+  ticket.unlink();
+  stalled->second.tickets.push_back(ticket);
+  return true;
+}
+
+// Their tickets are older than most others.
+void TransferWindow::ResumeGroups() {
+  for (auto group = stalled_groups_.begin(); group != stalled_groups_.end();) {
+    auto& [expired_leases, tickets] = group->second;
+    while (expired_leases.empty() && !tickets.empty()) {
+      TransferTicket& ticket = tickets.back();
+      ticket.unlink();
+      queues_[ticket.has_started].push_front(ticket);
+    }
+    group = expired_leases.empty() ? stalled_groups_.erase(group) : std::next(group);
+  }
 }
 
 TimePoint TransferWindow::GetExpiryTime() const {
@@ -74,6 +101,8 @@ bool TransferWindow::HasRoom() {
       backoff_count_ = std::min(backoff_count_ + 1, kMaxBackoffCount);
     }
     lease.ReturnBytes();
+    lease.is_expired_ = true;
+    stalled_groups_[lease.group_].expired_leases.push_back(lease);
   }
   return leased_size_ < GetLimit();
 }
@@ -83,6 +112,9 @@ void TransferWindow::CompleteLease(std::unique_ptr<ChunkLease> lease, Duration r
   // The few chunks that waited for an unavailable group must not prolong all leases.
   smoothed_latency_ += (std::min(latency, (2 * smoothed_latency_) + options_.resend_interval) - smoothed_latency_) / 8;
   RecordDelivery(lease->size_, lease->start_time_);
+  if (const auto stalled = stalled_groups_.find(lease->group_); stalled != stalled_groups_.end()) {
+    stalled->second.expired_leases.clear();
+  }
   // In each round trip the limit changes by the factor that would meet the target, but at most by 2.
   const double factor = ToSeconds(request_delay + options_.max_transfer_queueing_delay) / ToSeconds(latency);
   const double max_gain = HasQueuedTickets() || 2 * leased_size_ >= GetLimit() ? 1 : 0;

@@ -4,8 +4,10 @@
 #include <array>
 #include <boost/intrusive/list.hpp>
 #include <cstddef>
+#include <map>
 #include <memory>
 
+#include "base/types.h"
 #include "client/core_options.h"
 
 namespace kaskade {
@@ -24,6 +26,7 @@ struct TransferTicket : AutoUnlinkHook {
   bool IsQueued() const { return is_linked(); }
 
   ClientOperation* operation;
+  GroupId group = 0;
   bool has_started = false;
   TimePoint queue_time;
 };
@@ -31,7 +34,8 @@ struct TransferTicket : AutoUnlinkHook {
 // The part of a TransferWindow that one chunk uses. Destruction returns it.
 class ChunkLease : public AutoUnlinkHook {
  public:
-  ChunkLease(TransferWindow& window, size_t size, TimePoint now) : window_(window), size_(size), start_time_(now) {}
+  ChunkLease(TransferWindow& window, GroupId group, size_t size, TimePoint now)
+      : window_(window), group_(group), size_(size), start_time_(now) {}
   ChunkLease(const ChunkLease&) = delete;
   ChunkLease& operator=(const ChunkLease&) = delete;
   ~ChunkLease() { ReturnBytes(); }
@@ -42,13 +46,16 @@ class ChunkLease : public AutoUnlinkHook {
   void ReturnBytes();
 
   TransferWindow& window_;  // Alive while this is linked.
+  GroupId group_;
   size_t size_;
   TimePoint start_time_;
+  bool is_expired_ = false;
 };
 
 // Bounds the bytes that all transfers of a client have in flight in one direction, to what takes
 // `max_transfer_queueing_delay` (journal/byte-budgets.md). So no chunk is overdue merely for its position in a queue.
-// Transfers take turns, one chunk each. A lease expires, so that transfers of unavailable groups block no others.
+// Transfers take turns, one chunk each. A lease expires, and its group then gets no other until one of its chunks
+// arrives or its expired leases are destroyed. So transfers of unavailable groups block no others.
 class TransferWindow {
  public:
   TransferWindow(const Clock& clock, const ClientCoreOptions& options, size_t max_size);
@@ -81,9 +88,17 @@ class TransferWindow {
  private:
   friend class ChunkLease;
 
+  struct StalledGroup {
+    AutoUnlinkList<ChunkLease> expired_leases;
+    AutoUnlinkList<TransferTicket> tickets;
+  };
+
   bool HasQueuedTickets() const { return !queues_[0].empty() || !queues_[1].empty(); }
   TimePoint GetExpiryTime() const;
   bool HasRoom();
+  // Returns whether the group of `ticket` is stalled, and if so moves `ticket` to that group's queue.
+  bool SuspendIfStalled(TransferTicket& ticket);
+  void ResumeGroups();
 
   const Clock& clock_;
   const ClientCoreOptions& options_;
@@ -92,6 +107,7 @@ class TransferWindow {
   size_t leased_size_ = 0;
   AutoUnlinkList<ChunkLease> leases_;                     // The unexpired ones, oldest first.
   std::array<AutoUnlinkList<TransferTicket>, 2> queues_;  // By `has_started`.
+  std::map<GroupId, StalledGroup> stalled_groups_;
   const TransferTicket* next_ticket_ = nullptr;
   Duration smoothed_latency_{};
   TimePoint delivery_time_ = TimePoint::min();  // The latest.

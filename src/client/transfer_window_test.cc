@@ -90,6 +90,7 @@ TEST_F(TransferWindowTest, LeasesOfStuckTransfersExpire) {
   delay_ = 1h;
   AddTransfers(1);
   TransferTicket other(nullptr);
+  other.group = 1;
   EXPECT_EQ(window_.TryAdmit(other, kMiB), nullptr);
   tickets_.clear();
   EXPECT_EQ(window_.TakeNext(), nullptr);
@@ -97,6 +98,25 @@ TEST_F(TransferWindowTest, LeasesOfStuckTransfersExpire) {
   clock_.now = window_.GetNextTime();
   EXPECT_EQ(window_.TakeNext(), &other);
   EXPECT_NE(window_.TryAdmit(other, kMiB), nullptr);
+}
+
+TEST_F(TransferWindowTest, StalledGroupGetsNoLeaseUntilAChunkArrivesOrItsTransfersEnd) {
+  for (const bool is_delivered : {true, false}) {
+    delay_ = 1h;
+    AddTransfers(100);
+    TransferTicket other(nullptr);
+    other.group = 1;
+    EXPECT_EQ(window_.TryAdmit(other, kMiB), nullptr);
+    clock_.now = window_.GetNextTime();
+    ASSERT_EQ(window_.TakeNext(), &other);
+    clock_.now += 1min;
+    EXPECT_EQ(window_.TakeNext(), nullptr);
+    is_delivered ? window_.CompleteLease(std::move(chunks_.back().lease), 1ms) : chunks_.clear();
+    EXPECT_EQ(window_.TakeNext(), &tickets_.front());
+    tickets_.clear();
+    chunks_.clear();
+    EXPECT_EQ(window_.TakeNext(), nullptr);
+  }
 }
 
 TEST_F(TransferWindowTest, TransfersTakeTurnsUntilAStartedOneNearsItsTimeout) {

@@ -45,6 +45,9 @@ bool UploadOperation::AdvanceCandidate(Candidate& candidate) {
   }
   if (!IsDue(candidate.next_send_time)) return false;
   if (candidate.tag != 0) {
+    const BulkProgress progress = context_.health.GetLinkProgress(candidate.awaited_node, candidate.send_time);
+    if (IsLinkMoving(std::max(progress.send_time, progress.receive_time), context_.options.resend_interval))
+      return false;
     RecordFailure(candidate);
   } else if (context_.health.CheckSuspect(node, GetRow()) && holders_.size() > 1) {
     candidate.next_send_time = context_.clock.now + context_.options.probe_interval;
@@ -101,6 +104,7 @@ void UploadOperation::LeaveSource(Candidate& candidate) {
 
 void UploadOperation::SendForCandidate(Candidate& candidate, NodeId node, Message request) {
   candidate.awaited_node = node;
+  candidate.send_time = context_.clock.now;
   // The timeout grows, so that a slow link works too.
   const int factor = kTimeoutFactor << std::min(candidate.failure_count, 2U);
   candidate.next_send_time = context_.clock.now + factor * context_.options.resend_interval;

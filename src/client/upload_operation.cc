@@ -82,7 +82,7 @@ void UploadOperation::Fail(const Status& cause) {
 void UploadOperation::Advance() {
   const bool is_blob = chunked_size_ > 0 || digest_.size > context_.map.settings.inline_limit;
   if (is_blob) {
-    if (chunked_size_ == 0) group_ = context_.map.GetGroupOfKey(key_);
+    if (chunked_size_ == 0) ticket_.group = group_ = context_.map.GetGroupOfKey(key_);
     DropHolders();
     if (window_offset_ == 0) AddHolders();
     AdvanceCandidates();
@@ -213,7 +213,8 @@ void UploadOperation::QueryIdleHolders() {
 
 // Each hop of a path takes a chunk's whole time, which is no queueing. The window would shrink below what a path needs.
 void UploadOperation::CompleteLeases() {
-  if (holders_.empty()) return;
+  // Such chunks are not on their way, and the other uploads of a full group must get its refusal too.
+  if (holders_.empty() || has_no_space_reply_) return leases_.clear();
   const TimePoint now = context_.clock.now;
   uint64_t first_hop_size = UINT64_MAX;
   int forward_count = 0;
@@ -281,7 +282,7 @@ void UploadOperation::MoveWindow() {
     }
   }
   const size_t max_count = size_t{context_.options.window_chunks} * context_.options.chunk_size / chunk_size_;
-  while (window_.size() < max_count && GetPendingSize() > (request_ ? 0 : chunk_size_)) {
+  while (!holders_.empty() && window_.size() < max_count && GetPendingSize() > (request_ ? 0 : chunk_size_)) {
     const uint64_t size = std::min<uint64_t>(chunk_size_, GetPendingSize());
     std::unique_ptr<ChunkLease> lease = context_.GetTransferWindow(RequestKind::kWrite).TryAdmit(ticket_, size);
     if (!lease) break;
@@ -327,7 +328,7 @@ void UploadOperation::RecordStagedSize(Holder& holder, uint64_t staged_size) {
 void UploadOperation::RecordProgress() {
   progress_time_ = context_.clock.now;
   has_no_space_reply_ = false;
-  if (deadline_ != kNever) deadline_ = context_.ComputeDeadline();
+  ExtendDeadline();
 }
 
 // A node that has left the group has deleted the staged bytes. One that is booting replies without a row version.

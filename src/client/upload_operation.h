@@ -75,7 +75,8 @@ class UploadOperation final : public TransferOperation {
     std::optional<uint64_t> staged_size;  // Unset until a size query is answered.
     uint64_t tag = 0;
     NodeId awaited_node = kNoNode;
-    uint32_t failure_count = 0;                    // Since its last progress.
+    uint32_t failure_count = 0;  // Since its last progress.
+    TimePoint send_time;
     TimePoint next_send_time = TimePoint::min();   // With a `tag`, the timeout.
     TimePoint direct_end_time = TimePoint::min();  // Until then chunks are copied through the client.
   };
@@ -110,17 +111,21 @@ class UploadOperation final : public TransferOperation {
   bool IsWaitingForForwarder(const Holder& holder) const;
   void SendDirectly(Holder& holder);
   void PingHolders();
+  TimePoint GetSendProgressTime(TimePoint wait_time) const;
   bool ShouldBypass(const Holder& forwarder);
   void OrderHolders();
   void PlanPaths();
   uint64_t GetResumeOffset(const Holder& holder) const;
   bool ConnectToHolders();
+  bool IsOverdue(const Holder& holder);
   void SendChunks();
   // Sends the first chunk that a holder of `route` is due to get, and returns whether there was one.
   bool SendNextChunk(std::span<Holder> route);
   // Returns the tag of the reply.
   uint64_t RecordSentChunk(Holder& holder, const StageRequest& request);
+  // Both send the unacknowledged chunks again. Only after RepeatChunks do late replies to the earlier ones count.
   void Rewind(Holder& holder);
+  void RepeatChunks(Holder& holder);
 
   void AdvanceCandidates();
   // Returns whether `candidate` has become a holder.

@@ -50,6 +50,15 @@ void UploadOperation::PingHolders() {
   for (const Holder& holder : holders_) PingNode(holder.member.node);
 }
 
+// On a slow link one connection can starve the others, also with the chunks of an earlier path.
+TimePoint UploadOperation::GetSendProgressTime(TimePoint wait_time) const {
+  TimePoint time = TimePoint::min();
+  for (const Holder& holder : holders_) {
+    time = std::max(time, context_.health.GetLinkProgress(holder.member.node, wait_time).send_time);
+  }
+  return time;
+}
+
 // Leaving a forwarder costs the chunks that are in flight behind it.
 bool UploadOperation::ShouldBypass(const Holder& forwarder) {
   const NodeId node = forwarder.member.node;
@@ -67,8 +76,9 @@ bool UploadOperation::ShouldBypass(const Holder& forwarder) {
   const bool is_overdue =
       IsDue(context_.health.ComputeTransferDeadline(node, slowest->wait_time, GetLagTimeout())) && !IsResponsive(node);
   if (!has_responsive_receiver) return false;
-  if (!is_overdue &&
-      !(has_failed && context_.transfer_resend_budget.TrySpend(slowest->sent_size - slowest->staged_size))) {
+  const bool is_stalled = is_overdue && !IsLinkMoving(GetSendProgressTime(slowest->wait_time), GetLagTimeout());
+  if (!is_stalled && !((is_overdue || has_failed) &&
+                       context_.transfer_resend_budget.TrySpend(slowest->sent_size - slowest->staged_size))) {
     return false;
   }
   KASKADE_COVER("client_upload_bypasses_forwarder");
@@ -133,15 +143,23 @@ bool UploadOperation::ConnectToHolders() {
   return should_wait && std::ranges::none_of(holders_, &Holder::tag);
 }
 
+bool UploadOperation::IsOverdue(const Holder& holder) {
+  const NodeId node = holder.member.node;
+  const Duration timeout = context_.options.resend_interval * (2 << std::min(holder.failure_count, 2U));
+  if (!HasChunksInFlight(holder) || IsWaitingForForwarder(holder) ||
+      !IsDue(context_.health.ComputeTransferDeadline(node, holder.wait_time, timeout))) {
+    return false;
+  }
+  if (!IsLinkMoving(GetSendProgressTime(holder.wait_time), timeout)) return true;
+  // Repetitions move too, also to a node that never answers.
+  if (holder.failure_count == 0) ExtendDeadline();
+  return false;
+}
+
 void UploadOperation::SendChunks() {
   if (chunked_size_ == 0) return;
-  const auto is_overdue = [&](const Holder& holder) {
-    const Duration timeout = context_.options.resend_interval * (2 << std::min(holder.failure_count, 2U));
-    return HasChunksInFlight(holder) && !IsWaitingForForwarder(holder) &&
-           IsDue(context_.health.ComputeTransferDeadline(holder.member.node, holder.wait_time, timeout));
-  };
   for (Holder& holder : holders_) {
-    if (is_overdue(holder)) Rewind(holder);
+    if (IsOverdue(holder)) RepeatChunks(holder);
     holder.sent_size = std::max(holder.tag == 0 ? 0 : holder.sent_size, GetResumeOffset(holder));
   }
   PingHolders();
@@ -153,7 +171,7 @@ void UploadOperation::SendChunks() {
     }
     first = end;
   }
-  for (const Holder& holder : holders_) is_overdue(holder);  // Sets the timer.
+  for (const Holder& holder : holders_) IsOverdue(holder);  // Sets the timer.
 }
 
 bool UploadOperation::SendNextChunk(std::span<Holder> route) {
@@ -191,8 +209,14 @@ uint64_t UploadOperation::RecordSentChunk(Holder& holder, const StageRequest& re
 }
 
 void UploadOperation::Rewind(Holder& holder) {
-  KASKADE_COVER("client_upload_rewinds");
   holder.tag = holder.final_tag = 0;
+  RepeatChunks(holder);
+}
+
+void UploadOperation::RepeatChunks(Holder& holder) {
+  KASKADE_COVER("client_upload_rewinds");
+  holder.sent_size = GetResumeOffset(holder);
+  holder.wait_time = context_.clock.now;
   holder.rank = ++last_rank_;
   holder.next_send_time = context_.ComputeRetryTime(holder.failure_count++);
 }
