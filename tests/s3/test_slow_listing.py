@@ -2,8 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from cluster.known_issues import assert_promise
 from s3.endpoint import Endpoint
 

@@ -6,8 +6,6 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from cluster.harness import fetch_metrics, wait_until
 from cluster.known_issues import assert_promise
 from s3.endpoint import MIB, Endpoint, find_free_port, format_header, generate_bytes, run_gateway
