@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} groups do not serve. Run kaskade status, then kaskade explain GROUP."
+      - alert: KaskadeGroupsIncomplete
+        expr: max(kaskade_monitor_incomplete_groups and on (instance) kaskade_monitor_leader == 1) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups may have unreadable objects. Run kaskade status, and start the nodes that are down."
       - alert: KaskadeNodeAwaited
         expr: max by (node) (kaskade_monitor_waiting_groups and on (instance) kaskade_monitor_leader == 1) > 0
         for: 30s

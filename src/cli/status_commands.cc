@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <functional>
 #include <memory>
 #include <ranges>
 #include <tuple>
@@ -132,19 +133,20 @@ std::string FormatRecovery(const json& status, const ClusterHealth& health) {
 }
 
 // The monitor counts a group as unavailable until its new primary reports, and nodes postpone their reports during a
-// failover. So such a count is confirmed with new reports, except with --json, which programs poll.
-Result<json> FetchStatus(const AdminSession& session) {
-  const json request = {{"command", "status"}};
-  Result<json> status = session.CallMonitor(request);
-  if (!status.ok() || session.prints_json || status->at("first_unavailable_groups").empty()) return status;
-  if (!status->at("is_map_store_ok")) return status;
-  // The status is shown even if some nodes do not report.
+// failover. So a reply to `request` for which `is_unavailable` holds is confirmed with new reports.
+Result<json> FetchConfirmedReply(const AdminSession& session, const json& request,
+                                 const std::function<bool(const json&)>& is_unavailable) {
+  Result<json> reply = session.CallMonitor(request);
+  if (!reply.ok() || !is_unavailable(*reply) || !reply->value("is_map_store_ok", false)) return reply;
+  // The reply is shown even if some nodes do not report.
   std::ignore = session.client.WaitForHealth([](const ClusterHealth&) { return true; }, kReportTimeout);
   return session.CallMonitor(request);
 }
 
 Status ShowStatus(const AdminSession& session) {
-  const Result<json> status = FetchStatus(session);
+  const Result<json> status = FetchConfirmedReply(session, {{"command", "status"}}, [](const json& reply) {
+    return !reply.at("first_unavailable_groups").empty();
+  });
   KASKADE_RETURN_IF_ERROR(status.status());
   const auto health = status->get<ClusterHealth>();
   constexpr double kGibibyte = 1 << 30;
@@ -213,7 +215,8 @@ Status LocateKey(const AdminSession& session, const std::string& key) {
 }
 
 Status ExplainGroup(const AdminSession& session, GroupId group) {
-  Result<json> result = session.CallMonitor({{"command", "explain"}, {"group", group}});
+  Result<json> result = FetchConfirmedReply(session, {{"command", "explain"}, {"group", group}},
+                                            [](const json& reply) { return reply.at("state") == "unavailable"; });
   KASKADE_RETURN_IF_ERROR(result.status());
   const Result<ClusterMap> map = session.client.WaitForMap(result->at("epoch"), session.timeout);
   KASKADE_RETURN_IF_ERROR(map.status());

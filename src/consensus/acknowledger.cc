@@ -104,7 +104,7 @@ void Acknowledger::StartRound(UnconfirmedWrite& write, bool sends_query) {
   size_t holder_count = 0;
   for (const Member voter : replica_.row().voters) {
     const bool is_self = voter == replica_.context.self;
-    if (!is_self && !replica_.context.map.IsLive(voter)) continue;
+    if (!replicator_.IsLive(voter)) continue;
     const bool is_asked =
         sends_query && (is_self || replica_.context.network.AcceptsExtensions(MakeNodePeer(voter.node)));
     holder_count += !is_asked || write.waiter.check->confirmations.contains(voter) ? 1 : 0;

@@ -1,6 +1,7 @@
 #include "consensus/membership.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/instrumentation.h"
@@ -17,11 +18,13 @@ void Membership::HandleRowChange() {
   added_voters_.clear();
   verification_.reset();
   aborting_ = false;
+  is_row_new_ = true;
   next_request_time_ = {};
 }
 
 TimePoint Membership::Poll() {
   const GroupRow& row = replica_.row();
+  const bool is_row_new = std::exchange(is_row_new_, false);
   if (row.stand_in != kNoNode || stand_in_) TrackStandIn();
   // Rule T: the row of a ballot changes only once the monitors have appointed its primary.
   if (GetBallot(row.term) != 0 && !KASKADE_PLANTED_BUG("change_voters_in_ballot")) return kNever;
@@ -39,6 +42,11 @@ TimePoint Membership::Poll() {
     if (WouldWeakenVoters(voters)) return kNever;
     // Its mark would prevent takeovers until a monitor answers.
     if (AllowsTakeover(row) && !replica_.context.host.IsMonitored()) return kNever;
+    // Until a monitor ends this change, the dropped voter forms no pair with the primary. So one must just have
+    // committed.
+    if (!is_row_new && DropsLiveVoter(voters) && !KASKADE_PLANTED_BUG("change_voters_without_monitors")) {
+      return SendRequest({replica_.group, row.version});
+    }
     StartChange(voters);
   }
   if (!aborting_ && MustAbort()) {
@@ -151,6 +159,12 @@ bool Membership::WouldWeakenVoters(const VoterSet& voters) const {
     keeps_lagging_voter |= is_kept && !replicator_.IsFollowing(progress);
   }
   return drops_following_voter && keeps_lagging_voter;
+}
+
+bool Membership::DropsLiveVoter(const VoterSet& voters) const {
+  return std::ranges::any_of(replicator_.members(), [&](const Progress& progress) {
+    return replicator_.IsLiveVoter(progress) && !Contains(voters, progress.member);
+  });
 }
 
 void Membership::StartChange(const VoterSet& voters) {

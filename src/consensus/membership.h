@@ -37,6 +37,7 @@ class Membership {
   bool ReplacesSlowTarget(const Progress& progress) const;
   bool IsPromotable(const Progress& progress) const;
   bool WouldWeakenVoters(const VoterSet& voters) const;
+  bool DropsLiveVoter(const VoterSet& voters) const;
   void StartChange(const VoterSet& voters);
   size_t CountLiveVoters(const VoterSet& voters) const;
   bool MustAbort() const;
@@ -56,6 +57,7 @@ class Membership {
   std::shared_ptr<Verification> verification_;  // Before the release of past members.
   std::optional<StandIn> stand_in_;             // The latest, as long as the row names it.
   bool aborting_ = false;
+  bool is_row_new_ = false;  // The monitors have changed it since the last Poll.
   TimePoint change_deadline_;
   TimePoint next_request_time_;
 };

@@ -56,6 +56,10 @@ void Replicator::HandleReply(const AppendReply& reply) {
   Progress* found = FindSender(reply.header);
   if (found == nullptr) return;
   Progress& progress = *found;
+  if (!progress.live && MayHaveResumed(progress)) {
+    KASKADE_COVER("replicator: a voter resumes without monitors");
+    progress.live = progress.has_resumed = true;
+  }
   const LogIndex durable_index = std::min(reply.durable_index, replica_.log.last().index);
   if (durable_index > progress.durable_index || reply.confirmation > progress.confirmation) {
     progress.overdue_since = replica_.now();
@@ -82,11 +86,13 @@ void Replicator::HandleReply(const AppendReply& reply) {
       progress.probing = false;
       break;
     case AppendReply::State::kMismatched:
-      // While probing, rejections of the appends that were already in flight carry no information.
-      if (!progress.probing || reply.detail == 0 || reply.detail + 1 == progress.next_index) {
-        progress.durable_index = durable_index;
-        Rewind(progress, reply.last, reply.commit_index);
-      }
+      if (IsOutdatedRejection(progress, reply)) break;
+      progress.durable_index = durable_index;
+      Rewind(progress, reply.last, reply.commit_index);
+      progress.rewind_index = reply.last.index;
+      progress.rewind_deadline = reply.detail == 0 || progress.probing
+                                     ? TimePoint::min()
+                                     : replica_.now() + replica_.options().resend_interval;
       break;
     case AppendReply::State::kCatchingUp:
       progress.durable_index = durable_index;
@@ -142,7 +148,8 @@ void Replicator::UpdateMembers() {
     if (member.node != replica_.context.self.node && FindProgress(member) == nullptr) members_.push_back({member});
   }
   for (Progress& progress : members_) {
-    const bool was_live = std::exchange(progress.live, map.IsLive(progress.member));
+    progress.has_resumed = progress.has_resumed && MayHaveResumed(progress);
+    const bool was_live = std::exchange(progress.live, map.IsLive(progress.member) || progress.has_resumed);
     const Incarnation incarnation = replica_.GetIncarnation(progress.member);
     if (progress.live && (!was_live || incarnation > progress.incarnation)) {
       Restart(progress, std::max(incarnation, progress.incarnation));
@@ -153,6 +160,12 @@ void Replicator::UpdateMembers() {
 }
 
 void Replicator::Sweep() {
+  if (std::ranges::any_of(members_, &Progress::has_resumed)) UpdateMembers();
+  for (Progress& progress : members_) {
+    if (progress.live || !MayHaveResumed(progress)) continue;
+    Restart(progress, std::max(progress.incarnation, replica_.GetIncarnation(progress.member)));
+    SendAppend(progress, /*retention_index=*/0, /*with_entries=*/false, /*reply_now=*/true);
+  }
   GroupLog& log = replica_.log;
   LogIndex durable_commit_index = log.durable_commit_index();
   bool needs_purge = replica_.context.store.NeedsTombstonePurge();
@@ -231,6 +244,11 @@ const Progress* Replicator::FindProgress(Member member) const {
   return found == members_.end() ? nullptr : &*found;
 }
 
+bool Replicator::IsLive(Member member) const {
+  const Progress* progress = FindProgress(member);
+  return member == replica_.context.self || (progress != nullptr && progress->live);
+}
+
 // With 2 voters every pair includes the primary. Older entries may have been on two followers.
 bool Replicator::AreWritesHidden(std::string_view key) const {
   return replica_.row().voters.size() == 2 && replica_.pending_voters().empty() &&
@@ -284,10 +302,26 @@ Progress* Replicator::FindSender(const GroupHeader& header) {
   return nullptr;
 }
 
+bool Replicator::MayHaveResumed(const Progress& progress) const {
+  const NodeContext& context = replica_.context;
+  return !context.map.IsLive(progress.member) && context.map.IsCurrent(progress.member) &&
+         Contains(replica_.row().voters, progress.member) && !context.host.IsMonitored() &&
+         !KASKADE_PLANTED_BUG("trust_down_mark_without_monitors");
+}
+
+// One lost append makes the member reject all later ones. Answering each rejection would send the tail that often.
+bool Replicator::IsOutdatedRejection(const Progress& progress, const AppendReply& reply) const {
+  if (reply.detail == 0) return false;
+  if (progress.probing) return reply.detail + 1 != progress.next_index;
+  return reply.last.index <= progress.rewind_index && replica_.now() < progress.rewind_deadline &&
+         !KASKADE_PLANTED_BUG("resend_for_each_rejection");
+}
+
 void Replicator::Restart(Progress& progress, Incarnation incarnation) const {
   progress = {.member = progress.member,
               .incarnation = incarnation,
               .live = progress.live,
+              .has_resumed = progress.has_resumed,
               .probing = true,
               .send_now = true,
               .next_index = replica_.log.last().index + 1,

@@ -15,7 +15,8 @@ struct Progress {
   Member member;
   Incarnation incarnation = 0;
   bool live = false;
-  bool probing = false;  // `next_index` is a guess, so no entries are sent until the member confirms it.
+  bool has_resumed = false;  // It is a voter that the map has down, but it has answered while no monitor does.
+  bool probing = false;      // `next_index` is a guess, so no entries are sent until the member confirms it.
   bool send_now = false;
   bool is_disconnected = false;  // Since its latest reply.
   LogIndex next_index = 0;
@@ -32,6 +33,10 @@ struct Progress {
   uint64_t missing_count = 0;
   SpaceState space = SpaceState::kNormal;
   TimePoint reply_time = TimePoint::min();  // Of the latest, unless the connection has failed since.
+
+  // Until `rewind_deadline`, a rejection from a log that ends at or before `rewind_index` is of an earlier append.
+  LogIndex rewind_index = 0;
+  TimePoint rewind_deadline = TimePoint::min();
 
   // From the latest append to it.
   LogIndex sent_commit_index = 0;
@@ -83,6 +88,8 @@ class Replicator {
   bool IsFirstEntryCommitted() const { return replica_.log.commit_index() >= first_index_; }
   std::span<const Progress> members() const { return {members_.data(), members_.size()}; }
   const Progress* FindProgress(Member member) const;
+  // Whether `member` is this one, or is sent appends.
+  bool IsLive(Member member) const;
   bool IsLiveVoter(const Progress& progress) const {
     return progress.live && Contains(replica_.row().voters, progress.member);
   }
@@ -102,6 +109,10 @@ class Replicator {
   // `index` is durable on a commit quorum, and is before the no-op.
   void CommitInheritedEntries(LogIndex index);
   Progress* FindSender(const GroupHeader& header);
+  // Whether `progress` is of a voter whose down mark may be outdated, since no monitor could have removed it.
+  bool MayHaveResumed(const Progress& progress) const;
+  // Whether `reply` rejects an append whose entries were already sent again, or will be after the current probe.
+  bool IsOutdatedRejection(const Progress& progress, const AppendReply& reply) const;
   void Restart(Progress& progress, Incarnation incarnation) const;
   void Rewind(Progress& progress, LogPosition last, LogIndex commit_index) const;
   bool AwaitsReply(const Progress& progress) const;

@@ -305,8 +305,10 @@ TEST_F(TakeoverTest, NewerRowOfTheMapKeepsTheBallot) {
 }
 
 TEST_F(TakeoverTest, VoterWithAPendingMarkMakesNoOffer) {
-  cluster_.SetExtraDelay(
-      [](const Message& message) { return std::holds_alternative<RowChangeBatch>(message) ? 1s : 0s; });
+  cluster_.SetExtraDelay([](const Message& message) {
+    const auto* batch = std::get_if<RowChangeBatch>(&message);
+    return batch != nullptr && !batch->requests.at(0).voters.empty() ? 1s : 0s;
+  });
   cluster_.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 2, 3}; });
   cluster_.RunFor(200ms);
   ASSERT_EQ(cluster_.GetCounter(0, "voter_changes"), 1);

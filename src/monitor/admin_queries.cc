@@ -238,10 +238,13 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
     reason += fmt::format("; it gets no new primary or voter until node {} confirms that etcd has lost no epoch",
                           fmt::join(nodes, " and "));
   }
-  if (const MapStoreHealth store = AssessMapStore(view); store.state != MapStoreState::kOk) {
-    reason += fmt::format(" (this may be outdated: {})", store.cause);
-  }
-  return {{"epoch", map.epoch}, {"state", GetStateName(state)}, {"reason", reason}, {"absent_voters", absent_voters}};
+  const MapStoreHealth store = AssessMapStore(view);
+  if (store.state != MapStoreState::kOk) reason += fmt::format(" (this may be outdated: {})", store.cause);
+  return {{"epoch", map.epoch},
+          {"state", GetStateName(state)},
+          {"reason", reason},
+          {"absent_voters", absent_voters},
+          {"is_map_store_ok", store.state == MapStoreState::kOk}};
 }
 
 Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) {

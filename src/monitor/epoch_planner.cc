@@ -213,7 +213,7 @@ void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {
 void EpochPlanner::PlanTargetChanges(EpochBuilder& builder) {
   const bool is_unchanged = !builder.HasChanges();
   if (builder.GetGroupCount() == 0 || (is_unchanged && balanced_epoch_ == state_.map.epoch)) return;
-  if (!RebalanceTargets(builder, options_) && is_unchanged) balanced_epoch_ = state_.map.epoch;
+  if (!RebalanceTargets(builder, reports_, options_) && is_unchanged) balanced_epoch_ = state_.map.epoch;
 }
 
 bool EpochPlanner::IsBalanced() {

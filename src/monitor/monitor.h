@@ -19,6 +19,7 @@ struct GroupCounts {
   size_t serving = 0;  // Includes the clean ones.
   size_t clean = 0;
   uint64_t missing_objects = 0;
+  size_t unreported = 0;  // See ReportTable::IsReportPending.
   size_t incomplete = 0;  // See ReportTable::MayLackObjects.
 };
 

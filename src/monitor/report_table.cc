@@ -10,6 +10,8 @@ namespace kaskade {
 namespace {
 
 constexpr Duration kRecoveryRateWindow = 20s;
+// A node repeats its status every 5 s. A new primary is appointed within 2 s, and postpones its status by under 1 s.
+constexpr Duration kMaxReportDelay = 8s;
 
 }  // namespace
 
@@ -28,6 +30,7 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
         old.reporter == node && health.missing_count < old.health.missing_count) {
       AddRecoveredObjects(old.health.missing_count - health.missing_count, old.time);
     }
+    if (health.state != GroupState::kPeering) serving_times_[health.group] = clock_.now;
     GroupReport& report = groups_[health.group];
     const bool is_new_ballot =
         GetBallot(health.row_version) != 0 && (GetBallot(report.health.row_version) == 0 || report.reporter != node);
@@ -58,6 +61,7 @@ void ReportTable::RecordDisplacement(NodeObservation& observation) const {
 
 void ReportTable::HandleDelta(const MapDelta& delta) {
   groups_.resize(state_.map.groups.size());
+  serving_times_.resize(groups_.size(), TimePoint::min());
   for (const auto& [node, record] : delta.nodes) {
     NodeObservation& observation = EditObservation(node);
     const NodeRecord& old = observation.record;
@@ -167,12 +171,18 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
   return is_clean ? GroupState::kClean : GroupState::kDegraded;
 }
 
+bool ReportTable::IsReportPending(GroupId group) const {
+  return GetGroupState(group) == GroupState::kPeering && clock_.now < serving_times_[group] + kMaxReportDelay &&
+         IsQuorum(state_.map.CountLiveVoters(state_.map.groups[group]));
+}
+
 GroupCounts ReportTable::CountGroups() const {
   GroupCounts counts{.total = state_.map.groups.size()};
   for (GroupId group = 0; group < counts.total; ++group) {
     const GroupState state = GetGroupState(group);
     counts.serving += state != GroupState::kPeering ? 1 : 0;
     counts.clean += state == GroupState::kClean ? 1 : 0;
+    counts.unreported += IsReportPending(group) ? 1 : 0;
     counts.incomplete += MayLackObjects(group) ? 1 : 0;
     if (state == GroupState::kDegraded) counts.missing_objects += groups_[group].health.missing_count;
   }

@@ -62,6 +62,9 @@ class ReportTable {
   bool MayLackObjects(GroupId group) const;
   // Returns kPeering for a group that is not known to serve. A stale report never yields kClean.
   GroupState GetGroupState(GroupId group) const;
+  // Whether `group` is not known to serve, but has a live quorum, and served until so recently that the report
+  // of its failover may not have arrived.
+  bool IsReportPending(GroupId group) const;
   GroupCounts CountGroups() const;
   // Returns how many missing objects were recently recovered in a second.
   double GetRecoveryRate() const;
@@ -89,6 +92,7 @@ class ReportTable {
   const MonitorState& state_;
   std::vector<NodeObservation> nodes_;
   std::vector<GroupReport> groups_;
+  std::vector<TimePoint> serving_times_;         // By group: of the latest report that it serves.
   std::deque<RecoverySample> recovery_samples_;  // Objects recovered since each time, until the next.
 };
 

@@ -10,7 +10,27 @@
 namespace kaskade {
 namespace {
 
-std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const MonitorOptions& options) {
+bool CanTakeGroups(const NodeRecord& record) { return record.up && record.in && !record.full; }
+
+// Whether the nodes that may take the groups of `source` have space for all of them. With 3 racks, only those of its
+// own rack may.
+bool HasSpaceForGroups(const EpochBuilder& builder, const ReportTable& reports, NodeId source) {
+  const bool has_spare_rack = ListReceivingRacks(builder).size() > kReplicaCount;
+  uint64_t rack_bytes = 0;
+  uint64_t other_bytes = 0;
+  bool has_rack_mate = false;
+  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
+    if (!CanTakeGroups(builder.GetNode(node))) continue;
+    const bool is_rack_mate = SharesRack(builder, node, source);
+    has_rack_mate |= is_rack_mate;
+    (is_rack_mate ? rack_bytes : other_bytes) += reports.GetObservation(node).status.available_bytes;
+  }
+  return rack_bytes + (has_spare_rack || !has_rack_mate ? other_bytes : 0) >=
+         reports.GetObservation(source).status.used_bytes;
+}
+
+std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const ReportTable& reports,
+                                         const MonitorOptions& options) {
   const std::vector<NodeRecord>& records = builder.GetNodes();
   // When many disks are full, moving their groups would only fill the others.
   const bool empties_full_nodes = !AreTooManyNodesFull(options, records);
@@ -20,14 +40,13 @@ std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const Moni
     const NodeLedger& ledger = builder.GetLedger(node);
     nodes[node].rack = record.rack;
     nodes[node].is_leaving = !record.in && !ledger.out_while_down;
-    if (!record.in || (record.full && empties_full_nodes)) continue;
+    // Otherwise a full node keeps its reduced share, and only its excess moves.
+    if (!record.in || (record.full && empties_full_nodes && HasSpaceForGroups(builder, reports, node))) continue;
     nodes[node].weight = static_cast<double>(record.weight) * ledger.load_percent;
     nodes[node].may_receive = record.up && !record.full && !record.slow;
   }
   return nodes;
 }
-
-bool CanTakeGroups(const NodeRecord& record) { return record.up && record.in && !record.full; }
 
 // Whether the primary of `row` is its only live voter, and has no learner that it could promote. A stand-in counts only
 // in the rack of the other voter, where it has followed the log for this case.
@@ -67,14 +86,14 @@ void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options) {
   }
 }
 
-bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options) {
+bool RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
   std::vector<PlacementGroup> groups;
   groups.reserve(builder.GetGroupCount());
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
     groups.push_back({row.targets, builder.AreTargetsLiveVoters(row)});
   }
-  const std::vector<GroupId> changed = RebalanceGroups(DescribeNodes(builder, options), groups,
+  const std::vector<GroupId> changed = RebalanceGroups(DescribeNodes(builder, reports, options), groups,
                                                        options.retargets_per_epoch, options.seed + builder.GetEpoch());
   for (const GroupId group : changed) builder.EditRow(group).targets = groups[group].targets;
   return !changed.empty();

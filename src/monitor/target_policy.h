@@ -10,6 +10,7 @@
 #include "map/placement.h"
 #include "monitor/epoch_builder.h"
 #include "monitor/options.h"
+#include "monitor/report_table.h"
 
 namespace kaskade {
 
@@ -17,7 +18,7 @@ namespace kaskade {
 void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options);
 
 // Moves some targets toward the placement that the nodes' weights and flags ask for. Returns whether it moved any.
-bool RebalanceTargets(EpochBuilder& builder, const MonitorOptions& options);
+bool RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
 
 // Returns a node that can take the place of the target `replaced`, or kNoNode. It prefers a rack of no other target,
 // then a node that is not slow, and then a low entry in `loads`, which is empty or has one for each node.

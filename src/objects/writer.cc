@@ -75,6 +75,8 @@ void Writer::HandleBlobExpiry(const BlobExpiry& expiry) {
   if (blob_writes_.contains(expiry.blob) || expiry.blob == RequestId{}) return;
   const std::optional<LogIndex> index = replica_.log.results().FindIndex(expiry.blob);
   if (index && *index > replica_.log.commit_index()) return;
+  // The results keep the index of a blob's first entry, so they do not show a release that follows it.
+  if (replica_.log.FindUncommitted(MakeReleasedBlobKey(expiry.blob)) != nullptr) return;
   if (replica_.log.uncommitted_bytes() >= replica_.options().max_uncommitted_bytes) return;
   KASKADE_COVER("writer: release an unused blob");
   // The tombstone outlives the result, until every voter has applied the release. A write that used the blob before
@@ -320,7 +322,7 @@ void Writer::SendBlobRequests(BlobWrite& write) {
   for (const Member voter : replica_.pending_voters()) {
     if (!Contains(members, voter)) members.push_back(voter);
   }
-  std::erase_if(members, [&](Member member) { return member != replica_.context.self && !map.IsLive(member); });
+  std::erase_if(members, [&](Member member) { return !replicator_.IsLive(member); });
   // A voter that the client has not finished would copy the blob, which is wasted if two others confirm.
   const auto is_unfinished = [&](Member member) { return !Contains(client_holders, member.node); };
   if (!std::exchange(write.has_asked, true) && replica_.pending_voters().empty() &&

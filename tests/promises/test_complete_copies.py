@@ -68,3 +68,12 @@ def test_declare_lost_and_status_name_a_group_whose_payloads_are_on_the_lost_nod
     wait_until(lambda: b"OBJECTS MAY BE UNREADABLE" in cluster.run("status").stdout, "status reports the group")
     apply_faults(cluster, "restart", *old_nodes)
     wait_until(lambda: cluster.run_json("status")["incomplete_group_count"] == 0, "the payloads have a source again")
+
+
+def test_json_status_and_explain_count_a_group_as_serving_after_its_takeover(cluster):
+    cluster.wait_until_clean()
+    group = next(group for group in range(24) if cluster.run_json("explain", group)["primary"] % 3 == 1)
+    cluster.apply_fault("kill", "rack:1")
+    cluster.run("ls")  # Succeeds only after every group has served.
+    assert_promise(cluster.run_json("explain", group)["state"] != "unavailable", "explain")
+    assert_promise(cluster.run_json("status")["unavailable_group_count"] == 0, "status")

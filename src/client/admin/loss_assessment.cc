@@ -62,11 +62,12 @@ std::optional<LostGroup> RankSurvivors(GroupId group, const GroupRow& row, const
     if (survivor.last.index > 0) lost.survivors.push_back(survivor);
   }
   if (IsBlockingSet(reporter_count, row)) return std::nullopt;
-  // A damaged copy may lack any record, so it yields to a whole log of its lineage, but not to a fragment.
+  // A damaged copy may lack any record, so it yields to a whole log of its lineage, but not to a fragment. Terms
+  // order the earlier lineages, and a copy that is being rebuilt no longer knows its own.
   std::ranges::stable_sort(lost.survivors, std::greater(), [&](const GroupInspection& copy) {
-    const bool is_current = copy.last.term + 1 >= row.lineage || copy.last.term == 0;
-    const Epoch lineage = IsDamaged(copy) ? (is_current ? row.lineage : 0) : copy.lineage;
-    return std::tuple(!IsDamaged(copy) || !has_complete_copy, lineage, copy.last, !IsDamaged(copy),
+    const bool is_current =
+        IsDamaged(copy) ? copy.last.term + 1 >= row.lineage || copy.last.term == 0 : copy.lineage >= row.lineage;
+    return std::tuple(!IsDamaged(copy) || !has_complete_copy, is_current, copy.last, !IsDamaged(copy),
                       ~copy.missing_count);
   });
   if (lost.survivors.empty()) return lost;

@@ -33,7 +33,11 @@ void WriteMonitorMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsW
   };
   add_groups("clean", health.clean_group_count);
   add_groups("degraded", health.serving_group_count - health.clean_group_count);
-  add_groups("unavailable", health.group_count - health.serving_group_count);
+  const GroupCounts counts = monitor.CountGroups();
+  add_groups("unreported", counts.unreported);
+  add_groups("unavailable", counts.total - counts.serving - counts.unreported);
+  add_gauge("incomplete_groups", "Serving groups of which no live voter holds every object, while a member is down.",
+            counts.incomplete);
   add_gauge("held_groups", "Groups that cannot fail over until a node confirms that etcd has lost no epoch.",
             monitor.GetState().held_groups.size());
   std::map<NodeId, std::vector<GroupId>> waiting_groups = monitor.ListGroupsByAwaitedNode();

@@ -1,0 +1,53 @@
+// Rule W: retransmissions, and the members that a primary uses while no monitor answers.
+
+#include <gtest/gtest.h>
+
+#include "node/data/scripted_cluster.h"
+
+namespace kaskade {
+namespace {
+
+TEST(RetransmissionTest, OneLostAppendCostsOneRepetitionOfTheTail) {
+  constexpr size_t kPutCount = 50;
+  ScriptedCluster cluster({.max_message_bytes = 1});
+  size_t entry_count = 0;
+  cluster.SetFilter([&](NodeId /*sender*/, NodeId receiver, const Message& message) {
+    const auto* append = std::get_if<Append>(&message);
+    return append != nullptr && receiver == 1 && !append->entries.empty() && ++entry_count == 1;
+  });
+  // The rejections arrive one at a time, so that each causes a poll.
+  Duration delay{};
+  cluster.SetExtraDelay([&](const Message& message) {
+    const auto* reply = std::get_if<AppendReply>(&message);
+    return reply != nullptr && reply->state == AppendReply::State::kMismatched ? delay += 100us : Duration();
+  });
+  for (size_t index = 0; index < kPutCount; ++index) cluster.SendRequest(0, cluster.MakePut("key", "value"));
+  cluster.RunFor(1s);
+  EXPECT_EQ(entry_count, 2 * kPutCount);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+}
+
+TEST(AbsentMonitorTest, VoterThatIsMarkedDownServesIfItAnswers) {
+  ScriptedCluster cluster;
+  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].up = false; });
+  Put(cluster, "old", "value");
+  cluster.SetMonitored(false);
+  cluster.Isolate(1);
+  cluster.RunFor(2s);
+  Put(cluster, "new", "value");
+  EXPECT_EQ(cluster.Read(0, "old"), "value");
+}
+
+TEST(AbsentMonitorTest, MoveDoesNotStartAfterTheMonitorsHaveFailed) {
+  ScriptedCluster cluster;
+  // The primary still takes the monitors for alive.
+  cluster.SetExtraDelay(
+      [](const Message& message) -> Duration { return std::holds_alternative<RowChangeBatch>(message) ? 1h : 0h; });
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  cluster.RunFor(1s);
+  for (const NodeId node : {1, 3}) cluster.Isolate(node);
+  Put(cluster, "key", "value");
+}
+
+}  // namespace
+}  // namespace kaskade
