@@ -17,6 +17,17 @@ Result<ObjectInfo> FindRetainedValue(Client& client, const ObjectInfo& current) 
                    FormatVersion(current.version));
 }
 
+// The primary retains a value until it has the payload itself, so another voter may already serve the key.
+bool IsReadable(Client& client, const std::string& key) {
+  const auto download =
+      WaitForCallback<Result<std::shared_ptr<Download>>>([&](auto done) { client.StartDownload(key, {}, done); });
+  while (download.ok()) {
+    const auto data = WaitForCallback<Result<Bytes>>([&](auto done) { (*download)->Read(done); });
+    if (!data.ok() || data->empty()) return data.ok();
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, bool is_dry_run) {
@@ -27,6 +38,10 @@ Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, 
   KASKADE_RETURN_IF_ERROR(retained.status());
   const std::string retained_key = std::exchange(retained->key, key);
   if (is_dry_run) return retained;
+  if (IsReadable(client, key)) {
+    return MakeError(StatusCode::kConditionFailed, "the current version, {}, is readable",
+                     FormatVersion(current->version));
+  }
 
   const auto download = WaitForCallback<Result<std::shared_ptr<Download>>>(
       [&](auto done) { client.StartDownload(retained_key, {}, done); });
