@@ -5,6 +5,7 @@
 
 #include "base/instrumentation.h"
 #include "base/status.h"
+#include "map/map_limits.h"
 
 namespace kaskade {
 namespace {
@@ -14,6 +15,12 @@ constexpr uint32_t kRefreshesPerMonitorRequest = 4;
 constexpr int kSnapshotTimeoutFactor = 20;
 // One monitor is asked first, and the others after this time or its failure.
 constexpr Duration kSnapshotHedgeDelay = 20ms;
+
+// Returns the epoch of the version or the term that `other` would add to `row`, or 0 if it adds at most a ballot.
+Epoch FindAddedEpoch(const GroupRow& row, const GroupRow& other) {
+  if (RoundDownToEpoch(other.version) > RoundDownToEpoch(row.version)) return RoundDownToEpoch(other.version);
+  return RoundDownToEpoch(other.term) > RoundDownToEpoch(row.term) ? RoundDownToEpoch(other.term) : 0;
+}
 
 }  // namespace
 
@@ -46,7 +53,9 @@ Status MapCache::GetBootstrapStatus(bool is_expired) const {
 }
 
 void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
-  for (MapDelta& delta : DecodeDeltas(update)) ApplyDelta(delta);
+  for (MapDelta& delta : DecodeDeltas(update)) {
+    ApplyDelta(delta, delta.base_epoch == 0 && sender == asked_monitor_);
+  }
   if (sender == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
   if (!HasMap() && sender.role == Role::kMonitor && sender.id < monitors_.size()) {
     monitors_[sender.id] = {.next_request_time = clock_.now + options_.map_refresh_interval,
@@ -55,11 +64,21 @@ void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
   }
 }
 
-void MapCache::ApplyDelta(MapDelta& delta) {
+void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
+  if (is_correction && delta.epoch != 0 && IsValidDelta(map_, delta)) map_.epoch = 0;
+  if (delta.epoch <= map_.epoch || (delta.base_epoch != 0 && delta.base_epoch != map_.epoch)) return;
   for (RowChange& change : delta.rows) {
-    if (change.group < map_.groups.size()) MergeRow(change.row, map_.groups[change.group]);
+    if (change.group >= map_.groups.size()) continue;
+    const Epoch added_epoch = FindAddedEpoch(change.row, map_.groups[change.group]);
+    unconfirmed_epochs_.erase(change.group);
+    if (added_epoch != 0 && is_correction) continue;
+    if (added_epoch != 0) unconfirmed_epochs_[change.group] = added_epoch;
+    MergeRow(change.row, map_.groups[change.group]);
   }
+  const size_t node_count = map_.nodes.size();
   if (!map_.ApplyDelta(delta)) return;
+  // Pending requests may still name the nodes of a lost epoch.
+  map_.nodes.resize(std::max(node_count, map_.nodes.size()));
   changed_ = true;
   for (const NodeChange& change : delta.nodes) {
     if (!change.record.up) health_.RecordDownMark(change.node);
@@ -84,6 +103,7 @@ void MapCache::HandleDisconnect(PeerId peer, const Status& cause) {
 void MapCache::LearnRow(GroupId group, const GroupRow& row) {
   if (group >= map_.groups.size() || !AddsToRow(map_.groups[group], row)) return;
   KASKADE_COVER("client_learns_row_from_reply");
+  if (const Epoch epoch = FindAddedEpoch(map_.groups[group], row); epoch != 0) unconfirmed_epochs_[group] = epoch;
   MergeRow(map_.groups[group], row);
   changed_ = true;
 }
@@ -106,10 +126,16 @@ void MapCache::RequestRefresh() {
     asked_node = map_.nodes[node].up && !health_.IsSuspect(node);
     if (asked_node) network_.Send(MakeNodePeer(node), request);
   }
-  if (!asked_node || ++refresh_count_ % kRefreshesPerMonitorRequest == 0) {
-    KASKADE_COVER("client_refreshes_map_from_monitor");
-    network_.Send(MakeMonitorPeer(random_.DrawIndex(monitors_.size())), request);
-  }
+  if (!asked_node || ++refresh_count_ % kRefreshesPerMonitorRequest == 0) AskMonitor();
+}
+
+void MapCache::AskMonitor() {
+  KASKADE_COVER("client_refreshes_map_from_monitor");
+  asked_monitor_ = MakeMonitorPeer(random_.DrawIndex(monitors_.size()));
+  network_.Send(*asked_monitor_, MapRequest{.known_epoch = map_.epoch});
+  if (unconfirmed_epochs_.empty()) return;
+  // The map confirms the other rows as it advances, until only lost ones remain.
+  network_.Send(*asked_monitor_, MapRequest{.known_epoch = unconfirmed_epochs_.begin()->second});
 }
 
 TimePoint MapCache::Poll() {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -13,7 +15,8 @@
 namespace kaskade {
 
 // Keeps the client's copy of the cluster map current. The first map comes from a monitor, later deltas from nodes. A
-// row that a reply carried may be newer than the map's epoch.
+// row that a reply carried may be newer than the map's epoch. After a restore of etcd, such a row or the whole map may
+// be of a lost epoch; a monitor that is asked about that epoch answers with a snapshot, which replaces it.
 class MapCache {
  public:
   // Writes to `map`, which must start empty.
@@ -56,7 +59,9 @@ class MapCache {
     std::string cause;  // Why it has sent no map; empty while it is silent.
   };
 
-  void ApplyDelta(MapDelta& delta);
+  // With `is_correction`, `delta` is a snapshot that replaces even a newer map and newer rows.
+  void ApplyDelta(MapDelta& delta, bool is_correction);
+  void AskMonitor();
 
   const Clock& clock_;
   Network& network_;
@@ -66,7 +71,9 @@ class MapCache {
   ClientRandom& random_;
 
   std::vector<MonitorState> monitors_;
-  NodeId fetch_node_ = kNoNode;  // The node that was last asked for a delta, until it answers.
+  std::map<GroupId, Epoch> unconfirmed_epochs_;  // Of the rows that have a version or a term which no map has shown.
+  std::optional<PeerId> asked_monitor_;          // The one that RequestRefresh asked last.
+  NodeId fetch_node_ = kNoNode;                  // The node that was last asked for a delta, until it answers.
   TimePoint fetch_expiry_time_ = TimePoint::min();
   TimePoint next_refresh_time_ = TimePoint::min();
   uint32_t refresh_count_ = 0;

@@ -81,5 +81,32 @@ TEST_F(MapCacheTest, StuckRequestAsksNodesAndThenMonitors) {
   EXPECT_THAT(TakeRequests<MapRequest>(Role::kMonitor), Not(IsEmpty()));
 }
 
+// The parameter says whether the map itself is of the lost epoch, or only a row that a reply has carried.
+class LostEpochTest : public ClientFixture, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Maps, LostEpochTest, testing::Bool());
+
+TEST_P(LostEpochTest, SnapshotOfAMonitorThatWasAskedReplacesIt) {
+  constexpr Epoch kLostEpoch = kEpoch + 1000;
+  const GroupRow lost_row = MakeRow(kLostEpoch, 1);
+  std::optional<Result<ObjectInfo>> result;
+  client_->Head("key", StoreIn(result));
+  if (GetParam()) {
+    Deliver(1, MakeMapUpdate({.base_epoch = kEpoch, .epoch = kLostEpoch, .rows = {{0, lost_row}}}));
+  } else {
+    const SentRequest<ReadRequest> sent = TakeRequests<ReadRequest>().at(0);
+    Deliver(sent.node, ReadReply{.header = MakeHeader(sent.request.header.tag, ReplyCode::kNotServing, lost_row)});
+  }
+  AdvanceTime(6 * options_.map_refresh_interval);
+  const SentRequest<MapRequest> question = TakeRequests<MapRequest>(Role::kMonitor).back();
+  EXPECT_EQ(question.request.known_epoch, kLostEpoch);
+  client_->HandleMessage(MakeMonitorPeer(question.node), MakeMapUpdate(map_.MakeSnapshot()));
+  for (int round = 0; round < 20 && !result; ++round) {
+    AnswerReads(MakeRecord(1, "value"));
+    AdvanceTime(100ms);
+  }
+  ASSERT_TRUE(result.has_value());
+  EXPECT_TRUE(result->ok());
+}
+
 }  // namespace
 }  // namespace kaskade

@@ -18,6 +18,7 @@ class CandidateStates {
       : options_(options), clock_(clock), log_(log), leadership_(leadership), network_(network) {}
 
   void SetBackup(const EpochRecord& snapshot) { backup_.ApplyRecord(snapshot); }
+  const MonitorState& GetBackup() const { return backup_; }
   Epoch GetHighestOwnEpoch() const { return std::max(backup_.map.epoch, log_.GetState().map.epoch); }
 
   // Answers the MapRequest that CollectStates sends.

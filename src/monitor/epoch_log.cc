@@ -20,6 +20,7 @@ namespace {
 constexpr Epoch kMaxHandoverSkip = Epoch{1} << 30;
 // SkipLostEpochs takes at most this fraction of the remaining numbers, so it never uses them up.
 constexpr Epoch kLongSkipDivisor = 128;
+constexpr size_t kMaxCheckedEpochCount = 1024;
 
 // Returns the records that lead to the head of `range` from `known_epoch` or from a snapshot, in epoch order. Fails
 // with kNotFound if one of them is missing or damaged, as it is if the store holds another history.
@@ -122,7 +123,13 @@ void EpochLog::Commit(EpochRecord record, EpochStore::DoneCallback done) {
 
 uint64_t EpochLog::RequestRead() {
   next_read_time_ = clock_.now;
-  return finished_read_count_ + (is_reading_ ? 2 : 1);
+  return GetNextRead();
+}
+
+bool EpochLog::CheckEpochIsAbsent(Epoch epoch) {
+  if (epoch <= state_.map.epoch) return false;
+  if (reads_by_checked_epoch_.size() == kMaxCheckedEpochCount) reads_by_checked_epoch_.clear();
+  return HasFinishedRead(reads_by_checked_epoch_.try_emplace(epoch, GetNextRead()).first->second) && IsStoreAvailable();
 }
 
 void EpochLog::HandleNotice(const EpochNotice& notice) {

@@ -65,6 +65,9 @@ class EpochLog {
   uint64_t RequestRead();
   bool HasFinishedRead(uint64_t read) const { return finished_read_count_ >= read; }
 
+  // Whether a read that began after an earlier call with `epoch` has ended below it. A client's epoch is no claim.
+  bool CheckEpochIsAbsent(Epoch epoch);
+
   void HandleNotice(const EpochNotice& notice);
   // Notes that a node or a monitor knows `epoch` as committed.
   void HandleEpochClaim(Epoch epoch) { claimed_epoch_ = std::max(claimed_epoch_, epoch); }
@@ -80,6 +83,7 @@ class EpochLog {
   Status ApplyStoredRecords(Epoch known_epoch, const EpochRange& range);
   void AdoptRecords(const std::vector<EpochRecord>& records);
   void CheckNodeClaim(NodeId node, Epoch epoch);
+  uint64_t GetNextRead() const { return finished_read_count_ + (is_reading_ ? 2 : 1); }
   void CompactStore();
   // Returns an epoch that is at least kMinEpochSkip, and less than `max_skip`, epochs after `epoch`.
   Epoch SkipEpochs(Epoch epoch, Epoch max_skip) const;
@@ -99,6 +103,7 @@ class EpochLog {
   Epoch checked_claim_ = 0;               // The claim for which a read was last scheduled.
   std::map<NodeId, Epoch> early_claims_;  // Those above the state's epoch when they arrived.
   std::map<NodeId, Epoch> lost_epoch_claims_;
+  std::map<Epoch, uint64_t> reads_by_checked_epoch_;
   std::mt19937_64 random_;
   uint64_t skip_draw_ = random_();
   Epoch loaded_epoch_ = 0;     // The head of the store at the first read, or at its replacement.

@@ -32,7 +32,11 @@ void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
 void MapPublisher::HandleRequest(PeerId peer, Epoch known_epoch) {
   if (known_epoch >= map_.epoch) return network_.Send(peer, MapUpdate{});
   Subscriber& subscriber = subscribers_.try_emplace(peer, Subscriber{.is_one_shot = true}).first->second;
-  subscriber.sent_epoch = known_epoch;
+  // The update from the older epoch, or a snapshot, answers both this request and one that is still due.
+  const auto get_base_epoch = [&](Epoch epoch) { return FindFirstDelta(epoch) ? epoch : 0; };
+  if (subscriber.due_time == kNever || get_base_epoch(known_epoch) < get_base_epoch(subscriber.sent_epoch)) {
+    subscriber.sent_epoch = known_epoch;
+  }
   ScheduleUpdate(peer, subscriber, clock_.now);
 }
 

@@ -68,7 +68,7 @@ class MonitorImpl final : public Monitor {
     if (sender.role == Role::kMonitor) {
       HandleMonitorMessage(sender.id, message);
     } else if (const auto* request = std::get_if<MapRequest>(&message)) {
-      if (log_.IsLoaded()) publisher_.HandleRequest(sender, request->known_epoch);
+      HandleMapRequest(sender, request->known_epoch);
     } else if (const auto* subscription = std::get_if<MapSubscription>(&message)) {
       if (sender.role == Role::kNode) {
         log_.HandleNodeClaim(static_cast<NodeId>(sender.id), subscription->known_epoch);
@@ -133,6 +133,19 @@ class MonitorImpl final : public Monitor {
 
  private:
   bool HasNewestEpoch() const { return !log_.IsStoreBehind() && log_.GetNewestEpoch() == GetMap().epoch; }
+
+  void HandleMapRequest(PeerId sender, Epoch known_epoch) {
+    // A client needs a map only to find the nodes, which correct it.
+    const ClusterMap& backup = candidates_.GetBackup().map;
+    if (known_epoch == 0 && GetMap().groups.empty() && !backup.groups.empty() && sender.role != Role::kNode &&
+        (!probe_.GetStatus().ok() || log_.IsStoreBehind())) {
+      if (!backup_update_) backup_update_ = MakeMapUpdate(backup.MakeSnapshot());
+      return network_.Send(sender, *backup_update_);
+    }
+    if (!log_.IsLoaded()) return;
+    const bool is_lost = sender.role != Role::kNode && IsMapVerified() && log_.CheckEpochIsAbsent(known_epoch);
+    publisher_.HandleRequest(sender, is_lost ? 0 : known_epoch);
+  }
 
   void HandleNodeMessage(NodeId node, Message&& message) {
     if (auto* status = std::get_if<NodeStatus>(&message)) {
@@ -280,6 +293,7 @@ class MonitorImpl final : public Monitor {
   bool is_leader_ = false;
   bool lacks_reports_ = false;
   TimePoint next_report_check_time_;
+  std::optional<MapUpdate> backup_update_;
   ConnectionFailureLog connection_log_;
   std::optional<TimePoint> stalled_since_;  // Since when requested work has waited without any new epoch.
 };

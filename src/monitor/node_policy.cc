@@ -26,10 +26,13 @@ NodePolicy::NodePolicy(const MonitorOptions& options, const Clock& clock, const 
                        const FailureArbiter& arbiter, const SequenceTable& sequences)
     : options_(options), clock_(clock), reports_(reports), arbiter_(arbiter), sequences_(sequences) {}
 
+bool NodePolicy::IsStable(NodeId node) const {
+  return clock_.now >= reports_.GetObservation(node).recovered_time + options_.flap_memory &&
+         !reports_.IsOnProbation(node);
+}
+
 void NodePolicy::CountFlap(EpochBuilder& builder, NodeId node) const {
-  const bool was_stable = clock_.now >= reports_.GetObservation(node).recovered_time + options_.flap_memory &&
-                          !reports_.IsOnProbation(node);
-  builder.EditLedger(node).flap_count = was_stable ? 1 : builder.GetBase().GetLedger(node).flap_count + 1;
+  builder.EditLedger(node).flap_count = IsStable(node) ? 1 : builder.GetBase().GetLedger(node).flap_count + 1;
 }
 
 void NodePolicy::ApplyFailures(EpochBuilder& builder) const {
@@ -110,6 +113,10 @@ void NodePolicy::ApplyTimers(EpochBuilder& builder) const {
     if (status == nullptr) continue;
     const NodeObservation& observation = reports_.GetObservation(node);
     NodeRecord& record = builder.EditNode(node);
+    // This is stored, since the monitors' timers restart with them.
+    if (record.up && !record.slow && record == builder.GetBase().map.GetNode(node) && IsStable(node)) {
+      builder.EditLedger(node).flap_count = 0;
+    }
     if (!status->slow && clock_.now >= observation.slow_time + options_.flag_clear_delay) record.slow = false;
     if (status->space == SpaceState::kNormal && clock_.now >= observation.full_time + options_.flag_clear_delay) {
       record.full = false;

@@ -30,6 +30,8 @@ class NodePolicy {
   bool IsStarting() const { return is_mostly_down_ || clock_.now < majority_time_ + options_.eviction_delay; }
 
  private:
+  // Whether the state of `node` has lasted for so long that its flaps are forgotten.
+  bool IsStable(NodeId node) const;
   void CountFlap(EpochBuilder& builder, NodeId node) const;
   void AdmitJoiningNodes(EpochBuilder& builder) const;
   void ApplyDownTimers(EpochBuilder& builder) const;

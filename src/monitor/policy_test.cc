@@ -79,6 +79,22 @@ TEST_F(PolicyTest, AppointsTheFirstVoterThatReturns) {
   EXPECT_EQ(GetRow().primary, before.voters[2]);
 }
 
+TEST_F(PolicyTest, ARestartOfTheMonitorsRevivesNoForgottenFlaps) {
+  const auto restart_node = [&] {
+    cluster_.KillNode(0);
+    cluster_.RunFor(3 * cluster_.options.ratification_delay);
+    cluster_.StartNode(0);
+    cluster_.RunFor(1s);
+  };
+  for (int flap = 0; flap < 4; ++flap) restart_node();
+  cluster_.RunFor(cluster_.options.flap_memory + 5s);
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  cluster_.RunFor(5s);
+  restart_node();
+  cluster_.RunFor(cluster_.options.probation + 15s);
+  EXPECT_EQ(CountLedGroups(0), 10);
+}
+
 TEST_F(PolicyTest, AFlappingNodeCausesOnePeeringAndLaterGetsItsPrimariesBack) {
   cluster_.KillNode(0);
   cluster_.RunFor(3 * cluster_.options.ratification_delay);

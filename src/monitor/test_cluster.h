@@ -131,6 +131,7 @@ class MonitorTestCluster {
   std::function<bool(PeerId from, PeerId to)> is_reachable = [](PeerId, PeerId) { return true; };
   ClusterMap map;  // The newest that any monitor has published.
   std::map<NodeId, TimePoint> update_times;
+  std::vector<MapDelta> client_deltas;  // Of the latest update to any client.
 
  private:
   class MonitorProcess final : public Network, public EpochStore, public std::enable_shared_from_this<MonitorProcess> {
@@ -168,7 +169,9 @@ class MonitorTestCluster {
 
     void Send(PeerId peer, Message message) override {
       if (!cluster_.is_reachable(self_, peer)) return;
-      if (peer.role == Role::kAdmin) {
+      if (peer.role == Role::kClient) {
+        cluster_.client_deltas = DecodeDeltas(std::get<MapUpdate>(message));
+      } else if (peer.role == Role::kAdmin) {
         const auto& reply = std::get<AdminReply>(message);
         if (reply.tag == cluster_.admin_reply_.tag) cluster_.admin_reply_ = reply;
       } else if (peer.role == Role::kMonitor) {

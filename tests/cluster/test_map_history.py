@@ -4,6 +4,8 @@ import shutil
 import signal
 import time
 
+import pytest
+
 from cluster.deployment import INITIAL_NODES, MONITORS, NODES, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
@@ -165,3 +167,16 @@ def test_rebuild_from_a_single_surviving_store():
         assert b"4 groups may lose acknowledged writes" in result.stderr
         deployment.wait_until_clean()
         assert_objects_are_intact(deployment)
+
+
+@pytest.mark.parametrize("is_etcd_empty", [False, True], ids=["no_quorum", "empty_etcd"])
+def test_a_client_opens_through_a_monitor_that_has_only_its_backup(deployment, is_etcd_empty):
+    deployment.put_object("key", b"value")
+    deployment.stop_processes(*MONITORS)
+    if is_etcd_empty:
+        deployment.replace_etcd(restores_snapshot=False)
+    else:
+        deployment.stop_processes("etcd")
+    deployment.start_monitor(0)
+    result = deployment.run("get", "key", "-", check=False)
+    assert_promise(result.stdout == b"value", result)

@@ -11,24 +11,9 @@ EtcdRestore::EtcdRestore(Cluster& cluster, const Invariants& invariants) : clust
     awaits_voter_change_ = environment.random.DrawFlag(0.5);
     if (!awaits_voter_change_) SaveSnapshot(environment.random.DrawDuration(10ms, environment.scenario.fault_time / 2));
   });
-  cluster.fabric.AddObserver([this](PeerId sender, PeerId /*receiver*/, const Message& message) {
+  cluster.fabric.AddObserver([this](PeerId /*sender*/, PeerId /*receiver*/, const Message& message) {
     if (const auto* reply = std::get_if<AdminReply>(&message)) HandleReply(*reply);
     if (const auto* batch = std::get_if<RowChangeBatch>(&message)) HandleVoterChange(batch->requests.at(0));
-    const auto* request = std::get_if<MapRequest>(&message);
-    if (request == nullptr || sender.role != Role::kClient || request->known_epoch <= cluster_.GetMap().epoch) return;
-    const auto has_epoch = [&](const NodeProcess& node) {
-      return node.IsRunning() && node.GetNode()->GetMap().epoch >= request->known_epoch;
-    };
-    const auto is_verified = [](const MonitorProcess& monitor) {
-      return monitor.IsRunning() && monitor.GetMonitor()->IsMapVerified();
-    };
-    if (std::ranges::any_of(cluster_.nodes, has_epoch) || !std::ranges::all_of(cluster_.monitors, is_verified)) return;
-    // The client holds a lost epoch that no node has kept, and no rebuild is due.
-    cluster_.environment.Schedule({}, [this, sender] {
-      for (Process* process : cluster_.fabric.GetProcesses()) {
-        if (process->GetId() == sender) RestartProcess(*process);
-      }
-    });
   });
 }
 
