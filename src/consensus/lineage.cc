@@ -3,10 +3,13 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "recovery/skip_mark.h"
 
 namespace kaskade {
 
-std::optional<LogPosition> FindRecordPastLog(const Replica& replica) {
+namespace {
+
+std::optional<LogPosition> FindNewestRecord(const Replica& replica) {
   std::optional<LogPosition> newest;
   // The step doubles while there are records, and halves when there are none.
   for (LogIndex step = 1; step != 0;) {
@@ -16,6 +19,16 @@ std::optional<LogPosition> FindRecordPastLog(const Replica& replica) {
     step = records.empty() ? step / 2 : step * 2;
   }
   return newest;
+}
+
+}  // namespace
+
+std::optional<LogPosition> FindRecordPastLog(const Replica& replica) {
+  const std::optional<LogPosition> newest = FindNewestRecord(replica);
+  const std::optional<LogPosition> skipped = FindSkipMark(replica);
+  if (!newest || !skipped || skipped->index > newest->index) return newest;
+  const LogPosition reached{skipped->term, skipped->index - 1};
+  return reached.index > replica.log.last().index ? std::optional(reached) : std::nullopt;
 }
 
 bool IsLineageKnownUnstarted(const Replica& replica) {
@@ -41,7 +54,7 @@ bool MustAdoptLineage(const Replica& replica, bool is_known_unstarted) {
 }
 
 LogIndex FindHighestIndex(const Replica& replica) {
-  return FindRecordPastLog(replica).value_or(replica.log.last()).index;
+  return FindNewestRecord(replica).value_or(replica.log.last()).index;
 }
 
 void AdoptLineage(Replica& replica) {

@@ -8,7 +8,7 @@
 
 namespace kaskade {
 
-// Returns the position of the newest record, if an unfinished catch-up has left it past the end of the log.
+// Returns the position through which an unfinished catch-up has copied the records, if that is past the end of the log.
 std::optional<LogPosition> FindRecordPastLog(const Replica& replica);
 
 // Whether the source `replica` has an intact disk, or the only other voter is destroyed.

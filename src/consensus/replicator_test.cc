@@ -27,6 +27,21 @@ TEST(RetransmissionTest, OneLostAppendCostsOneRepetitionOfTheTail) {
   EXPECT_EQ(cluster.GetState(), GroupState::kClean);
 }
 
+TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanAPageInARoundTrip) {
+  ScriptedCluster cluster({.max_retained_bytes = 30'000, .catch_up_page_records = 4, .refill_page_records = 4});
+  size_t key_count = 0;
+  const auto run_load = [&](Duration duration) {
+    for (const TimePoint end = cluster.now() + duration; cluster.now() < end; cluster.RunFor(1ms)) {
+      for (int count = 0; count < 2; ++count) cluster.SendRequest(0, cluster.MakePut(std::to_string(++key_count), ""));
+    }
+  };
+  cluster.Crash(2);
+  run_load(200ms);
+  cluster.Restart(2);
+  run_load(600ms);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+}
+
 TEST(AbsentMonitorTest, VoterThatIsMarkedDownServesIfItAnswers) {
   ScriptedCluster cluster;
   cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].up = false; });

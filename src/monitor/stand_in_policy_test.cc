@@ -127,6 +127,10 @@ TEST_F(LoneVoterTest, GetsATargetInAnotherRackIfTheStandInIsInItsOwn) {
 TEST_F(LoneVoterTest, GetsNoTargetInItsOwnRack) {
   KillRack(other_rack_voter_.node % 3);
   cluster_->RunFor(kAssignmentTime);
+  // A node of the failing rack may become a target before it is marked down itself.
+  std::set<uint32_t> racks;
+  for (const NodeId target : GetRow().targets) racks.insert(target % 3);
+  EXPECT_EQ(racks.size(), 3);
   EXPECT_EQ(ListLiveTargetRacks(), std::multiset<uint32_t>{same_rack_voter_.node % 3});
 }
 

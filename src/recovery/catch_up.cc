@@ -5,18 +5,19 @@
 #include "base/codec.h"
 #include "base/instrumentation.h"
 #include "objects/read.h"
+#include "recovery/skip_mark.h"
 
 namespace kaskade {
 namespace {
 
 constexpr Duration kQueuePollInterval = 5ms;
 constexpr Duration kRefillPollInterval = 1ms;
+constexpr size_t kMaxPageScale = 8;  // Receivers accept 1,024 records in a page.
 
 // Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
 std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
-                                     size_t max_payload_bytes) {
+                                     size_t max_record_bytes, size_t max_payload_bytes) {
   if (!replica.HasHistory()) return std::nullopt;
-  const GroupOptions& options = replica.options();
   // After an unfinished catch-up of its own the source has records past its applied index. If the cursor is among them,
   // entries that were applied since the previous page lie before it.
   const bool has_applied_more = replica.log.commit_index() != request.previous_applied;
@@ -27,7 +28,7 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.records = replica.context.store.ScanByIndex(replica.group, reply.after_index, max_count);
   size_t count = 0;
   size_t payload_bytes = 0;
-  for (size_t size = 0; count < reply.records.size() && size < options.max_message_bytes; ++count) {
+  for (size_t size = 0; count < reply.records.size() && size < max_record_bytes; ++count) {
     const ObjectRecord& record = reply.records[count];
     if (record.HasInlinePayload()) payload_bytes += record.size;
     if (count != 0 && payload_bytes > max_payload_bytes) break;
@@ -37,6 +38,17 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.records.resize(count);
   reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
   return reply;
+}
+
+// Returns by what factor a page must grow to outrun the entries that were applied since the previous one. It assumes
+// large records, of which a page holds a fraction of its limit.
+size_t ComputePageScale(const Replica& replica, const CatchUpRequest& request) {
+  const bool is_first_page = request.cursor == request.previous_applied;
+  if (is_first_page || KASKADE_PLANTED_BUG("fixed_catch_up_page")) return 1;
+  const LogIndex applied_count =
+      std::max(replica.log.commit_index(), request.previous_applied) - request.previous_applied;
+  const size_t records_per_step = std::max<size_t>(replica.options().catch_up_page_records / kMaxPageScale, 1);
+  return std::min<size_t>(1 + applied_count / records_per_step, kMaxPageScale);
 }
 
 // Whether the store needs no more space with `record` than with `stored`, the key's present record.
@@ -230,7 +242,7 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
     if (!is_present && !FreesSpace(record, stored) &&
         std::ranges::count(dropped_tail_, record, &LogEntry::record) == 0) {
       KASKADE_COVER("catch-up: skip a record for lack of space");
-      has_skipped_records_ = true;
+      if (!std::exchange(has_skipped_records_, true)) MarkSkippedRecord(replica_, record.position);
       return true;
     }
   }
@@ -258,6 +270,7 @@ void CatchUp::Finish(GroupSnapshot snapshot) {
     if (!IsRebuilding()) snapshot.purge_horizon = std::max(snapshot.purge_horizon, log.purge_horizon());
     log.InstallSnapshot(snapshot);
   }
+  ClearSkipMark(replica_);
   done_ = true;
   StopRunning();
   replica_.context.host.RecoverPayloads(replica_.group, nullptr);
@@ -268,15 +281,18 @@ void CatchUp::StopRunning() {
 }
 
 void ServeCatchUp(Replica& replica, const CatchUpRequest& request) {
-  if (auto page = MakePage(replica, request, replica.options().catch_up_page_records, SIZE_MAX))
+  const GroupOptions& options = replica.options();
+  const size_t scale = ComputePageScale(replica, request);
+  if (auto page = MakePage(replica, request, scale * options.catch_up_page_records, scale * options.max_message_bytes,
+                           SIZE_MAX))
     replica.Send(request.header.sender, *std::move(page));
 }
 
 // To the receiver, the time that the read takes is network delay.
 void ServeRefill(Replica& replica, const RefillRequest& request) {
   const size_t max_payload_bytes = std::min<size_t>(kMaxChunkSize, 4 * replica.options().max_message_bytes);
-  std::optional<CatchUpReply> page =
-      MakePage(replica, request.page, replica.options().refill_page_records, max_payload_bytes);
+  std::optional<CatchUpReply> page = MakePage(replica, request.page, replica.options().refill_page_records,
+                                              replica.options().max_message_bytes, max_payload_bytes);
   if (!page) return;
   std::vector<ObjectReference> objects;
   objects.reserve(page->records.size());

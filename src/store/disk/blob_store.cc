@@ -131,6 +131,15 @@ void BlobStore::SuspendStagedBlobs() {
   }
 }
 
+void BlobStore::CheckUnusedBlobSizes() {
+  for (const auto& [id, group] : state_.groups) {
+    for (const auto& [blob, size] : group->unused_blobs) {
+      const Result<uint64_t> found_size = FindBlobSize(context_, {group->header.instance, blob});
+      if (!found_size.ok() || *found_size != size) DiscardDamagedBlob(*group, blob, std::nullopt);
+    }
+  }
+}
+
 Status BlobStore::ResumeStagedBlobs() {
   const auto directories = ListDirectory(context_.layout.suspended());
   if (directories.ok() && directories->empty()) return {};

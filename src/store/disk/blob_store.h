@@ -52,6 +52,8 @@ class BlobStore {
   void SuspendStagedBlobs();
   // Stages the blobs that the previous process has suspended. Requires: the state is recovered.
   Status ResumeStagedBlobs();
+  // Call at the start. Makes each unused blob whose file has another size incomplete, before a record can use it.
+  void CheckUnusedBlobSizes();
 
   // Deletes expired blobs. Returns the next deadline.
   TimePoint Poll(TimePoint now);

@@ -58,6 +58,7 @@ class JournaledStore final : public DiskStore {
     recovered_groups_ = std::move(*groups);
     KASKADE_RETURN_IF_ERROR(blobs_.ResumeStagedBlobs());
     restorer_.FindKeptPayloads();
+    blobs_.CheckUnusedBlobSizes();
     auditor_.AuditAtStart();
     scrubber_.LoadCursor();
     CopyIdentity();

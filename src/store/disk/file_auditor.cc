@@ -78,7 +78,7 @@ FileAuditor::Inventory FileAuditor::TakeInventory() const {
     const RecordCounts& counts = group->records.counts();
     if (counts.missing_or_blob_count == counts.missing_count) continue;
     ExpectedBlobs& expected = inventory.blobs[group->header.instance];
-    expected = {counts.missing_or_blob_count - counts.missing_count, counts.blob_bytes};
+    expected = {counts.missing_or_blob_count - counts.missing_count, counts.blob_bytes, !IsAudited(id)};
     for (const auto& [blob, size] : group->unused_blobs) expected.other_blobs.push_back(blob);
   }
   for (const auto& [key, blob] : state_.released_blobs) {
@@ -109,8 +109,8 @@ FileAuditor::Inventory FileAuditor::FindMismatches(Inventory expected, bool read
       ++found.count;
       found.bytes += GetBlobSize(*size);
     });
-    if (found.count < blobs.count || (reads_inodes && found.bytes < blobs.bytes))
-      mismatches.blobs[instance] = std::move(blobs);
+    const bool has_wrong_size = blobs.is_first_check ? found.bytes != blobs.bytes : found.bytes < blobs.bytes;
+    if (found.count < blobs.count || (reads_inodes && has_wrong_size)) mismatches.blobs[instance] = std::move(blobs);
   }
   return mismatches;
 }

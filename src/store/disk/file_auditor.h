@@ -31,6 +31,7 @@ class FileAuditor {
   struct ExpectedBlobs {
     uint64_t count = 0;  // Of those that records use.
     uint64_t bytes = 0;
+    bool is_first_check = false;         // Later ones accept more bytes, since blobs are added during a pass.
     std::vector<RequestId> other_blobs;  // Unused and released ones.
   };
   // The files that must exist, or those of them that failed their check.

@@ -38,6 +38,16 @@ uint64_t ComputeReserveBytes(uint64_t capacity_bytes, uint64_t used_bytes) {
   return std::max(kMebibyte, std::min(capacity_bytes / 100, 64 * kMebibyte + used_bytes / 100));
 }
 
+// Writes to the open files of a deleted store still succeed, but no start would find them.
+void RequireStoreFiles(StoreContext& context) {
+  const auto is_absent = [](const std::filesystem::path& path) {
+    return GetFileSize(path).code() == StatusCode::kNotFound;
+  };
+  if (is_absent(context.layout.identity()) && is_absent(context.layout.identity_backup())) {
+    context.Fail(StoreFailure::kIoError, "the store in " + context.layout.directory.string() + " was deleted or moved");
+  }
+}
+
 }  // namespace
 
 SpaceMonitor::SpaceMonitor(StoreState& state, std::function<Usage()> get_usage)
@@ -120,6 +130,7 @@ void SpaceMonitor::Poll(TimePoint now) {
     return;
   }
 
+  RequireStoreFiles(state_.context);
   written_bytes_ = created_file_count_ = 0;
   measured_segment_bytes_ = state_.segments.written_bytes();
   measured_index_bytes_ = state_.accepted_index_bytes;

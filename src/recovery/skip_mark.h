@@ -1,0 +1,18 @@
+#pragma once
+
+// A catch-up without space skips records and installs later ones. The mark keeps the position of the first that it has
+// skipped, so that rule X does not take the newest record for the copy's progress. It outlives a restart.
+
+#include <optional>
+
+#include "consensus/replica.h"
+
+namespace kaskade {
+
+// Has no effect if the mark has a lower position that the log has not passed.
+void MarkSkippedRecord(Replica& replica, LogPosition position);
+void ClearSkipMark(Replica& replica);
+// Returns nothing once the log has passed the marked position.
+std::optional<LogPosition> FindSkipMark(const Replica& replica);
+
+}  // namespace kaskade
