@@ -151,7 +151,10 @@ void Group::AwaitReadBarrier(std::string_view prefix, ReadBarriers::Callback don
   // Full disks may never commit the writes of other keys.
   const GroupLog& log = replica_.log;
   LogIndex index = log.last().index;
-  while (index > log.commit_index() && !log.GetEntry(index).record.key.starts_with(prefix)) --index;
+  const auto is_listed = [&](const ObjectRecord& record) {
+    return record.ChangesKey() && record.key.starts_with(prefix);
+  };
+  while (index > log.commit_index() && !is_listed(log.GetEntry(index).record)) --index;
   primary_->read_barriers.Add(index, /*confirm_term=*/true, std::move(done));
 }
 

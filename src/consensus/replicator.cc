@@ -68,6 +68,9 @@ void Replicator::HandleReply(const AppendReply& reply) {
   progress.durable_commit_index = std::max(progress.durable_commit_index, reply.durable_commit_index);
   progress.marked_row_version = std::max(progress.marked_row_version, reply.marked_row_version);
   progress.confirmation = std::max(progress.confirmation, reply.confirmation);
+  const bool is_stuck = reply.space == SpaceState::kExhausted && reply.state == AppendReply::State::kCatchingUp &&
+                        reply.commit_index <= progress.commit_index;
+  progress.stuck_since = is_stuck ? std::min(progress.stuck_since, replica_.now()) : kNever;
   progress.space = reply.space;
   progress.reply_time = replica_.now();
   progress.is_disconnected = false;
@@ -173,8 +176,7 @@ void Replicator::Sweep() {
     if (progress.missing_count != 0 || progress.space != SpaceState::kNormal) progress.send_now = true;
     needs_purge |= progress.live && progress.space != SpaceState::kNormal;
     // A learner without space may never catch up, and a rebuild frees more of it than the tombstones would.
-    const bool is_stuck = progress.space == SpaceState::kExhausted && progress.probing;
-    if (Contains(replica_.row().voters, progress.member) || (progress.live && !is_stuck)) {
+    if (Contains(replica_.row().voters, progress.member) || (progress.live && !IsStuck(progress))) {
       durable_commit_index = std::min(durable_commit_index, progress.durable_commit_index);
     }
   }

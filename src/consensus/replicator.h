@@ -45,6 +45,7 @@ struct Progress {
   TimePoint send_time;
 
   TimePoint overdue_since = kNever;  // Since when a reply is expected and none has shown progress.
+  TimePoint stuck_since = kNever;    // Since when it is catching up on an exhausted disk, without advancing.
   TimePoint suspicion_time;          // When the failure detector was last told.
   DurabilityTracker durability;
 };
@@ -90,6 +91,10 @@ class Replicator {
   const Progress* FindProgress(Member member) const;
   // Whether `member` is this one, or is sent appends.
   bool IsLive(Member member) const;
+  // Whether the member may never catch up, unless the tombstones that it lacks are purged.
+  bool IsStuck(const Progress& progress) const {
+    return progress.stuck_since <= replica_.now() - replica_.options().full_voter_timeout;
+  }
   bool IsLiveVoter(const Progress& progress) const {
     return progress.live && Contains(replica_.row().voters, progress.member);
   }

@@ -45,6 +45,30 @@ TEST_F(WriteLimitTest, FollowerPassesPutsToReachDeletesAndGetsThemLater) {
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
 }
 
+TEST_F(WriteLimitTest, FullVoterCatchesUpWhenItsGroupNeedsIt) {
+  ASSERT_EQ(Put("old"), ReplyCode::kOk);
+  SetWriteLimit(2, WriteLimit::kUrgentPuts);
+  ASSERT_EQ(Put("new"), ReplyCode::kOk);
+  cluster_.RunFor(5s);
+  cluster_.Crash(1);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(Delete("old"), ReplyCode::kOk);
+}
+
+TEST_F(WriteLimitTest, StuckVoterDelaysNoPurgeAndReturnsWhenItHasSpace) {
+  SetWriteLimit(2, WriteLimit::kDeletes);
+  for (const char* key : {"deleted", "kept"}) ASSERT_EQ(Put(key), ReplyCode::kOk);
+  const LogIndex index = cluster_.Write(0, cluster_.MakeDelete("deleted")).position.index;
+  cluster_.RunFor(45s);
+  EXPECT_THAT(cluster_.row().voters, testing::SizeIs(2));
+  EXPECT_GE(cluster_.GetStore(0).GetImage().groups.at(0).snapshot.purge_horizon, index);
+
+  SetWriteLimit(2, WriteLimit::kNone);
+  cluster_.RunFor(20s);
+  EXPECT_THAT(ListKeys(2), testing::ElementsAre("kept"));
+  EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
+}
+
 TEST_F(WriteLimitTest, PausedFollowerStoresNothing) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
   cluster_.RunFor(5s);

@@ -108,7 +108,8 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
     next_request_time_ = replica_.now() + replica_.options().sweep_interval;
     StopRunning();
     // Only a new pass finds the records whose tombstones the source has purged.
-    if (needs_rebuild_ || HasSpaceForRecords()) return RepeatPass();
+    const bool is_repeat_due = replica_.now() >= pass_time_ + replica_.options().full_voter_timeout;
+    if ((needs_rebuild_ && is_repeat_due) || HasSpaceForRecords()) return RepeatPass();
   }
   KASKADE_COVER("catch-up: several pages");
   if (!reply.records.empty()) cursor_ = reply.records.back().position.index;
@@ -196,10 +197,12 @@ void CatchUp::StartRebuild() {
 }
 
 bool CatchUp::HasSpaceForRecords() const {
-  return replica_.context.store.GetWriteLimit() <= (urgent_ ? WriteLimit::kUrgentPuts : WriteLimit::kNone);
+  const bool is_needed = urgent_ || !IsQuorum(replica_.ListOtherLiveNodes(replica_.row().voters).size());
+  return replica_.context.store.GetWriteLimit() <= (is_needed ? WriteLimit::kUrgentPuts : WriteLimit::kNone);
 }
 
 void CatchUp::RepeatPass() {
+  pass_time_ = replica_.now();
   if (IsRebuilding()) return StartRebuild();
   cursor_ = previous_applied_ = replica_.log.commit_index();
   has_skipped_records_ = false;

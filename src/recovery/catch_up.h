@@ -52,8 +52,9 @@ class CatchUp {
   bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
   // Records did not fit. The pass goes on with those that free space, and is repeated once there is some.
   bool has_skipped_records_ = false;
-  TimePoint next_request_time_;  // Set when such a pass has reached the source's newest record.
-  uint64_t tag_ = 0;             // Of the request in flight, or 0.
+  TimePoint next_request_time_;           // Set when such a pass has reached the source's newest record.
+  TimePoint pass_time_ = replica_.now();  // When the pass was started or last repeated.
+  uint64_t tag_ = 0;                      // Of the request in flight, or 0.
   TimePoint request_deadline_;
   std::unique_ptr<PullLease> lease_;  // If that request is a RefillRequest.
   uint64_t expected_payload_bytes_ = replica_.options().min_recovery_request_bytes;  // Of the next page.

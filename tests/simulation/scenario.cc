@@ -28,6 +28,7 @@ void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   group.min_result_retention = random.Fork("min_result_retention").DrawFlag(0.2) ? 100ms : 0ms;
   ShrinkLimit(random, group.tombstone_retention, 1, 20);
   if (random.DrawFlag(0.3)) group.result_retention = random.DrawDuration(100ms, 5s);
+  group.full_voter_timeout = random.Fork("full voter").DrawDuration(1ms, 300ms);
   group.blob_expiry = random.DrawDuration(200ms, 2s);
   group.abandoned_blob_timeout = random.Fork("abandoned blobs").DrawDuration(10ms, 1s);
   group.sweep_interval = random.DrawDuration(20ms, 500ms);

@@ -44,8 +44,7 @@ Status ReadCandidates(StoreContext& context, const File& victim, Location& posit
     position += batch->header.GetBatchSize();
     for (const JournalOperation& operation : batch->operations) {
       if (operation.payload_size == 0) continue;
-      RecordView record{.position = {.index = operation.index}, .key = operation.data};
-      if (operation.kind != OperationKind::kSurvivor) record = RecordView::ParseTrusted(operation.data);
+      const RecordView record = operation.GetPayloadRecord();
       candidates.push_back({operation.group, record.position.index, std::string(record.key), operation.payload_size,
                             operation.location});
     }
@@ -228,11 +227,19 @@ void GarbageCollector::LoadSegment(SegmentId segment) {
 std::optional<SegmentId> GarbageCollector::ChooseVictim(TimePoint now) const {
   std::optional<SegmentId> victim;
   double best_score = 0;
+  // Relocations add up to half of a payload's entries to the index. While deletes wait for the merges, a victim must
+  // free more than that, and their garbage will make the others cheaper.
+  const double index_bytes_per_live_byte = space_.AreDeletesWaiting(now)
+                                               ? static_cast<double>(state_.index.directory().file_bytes()) /
+                                                     static_cast<double>(2 * state_.segments.live_bytes() + 1)
+                                               : 0;
   for (const auto& [id, segment] : state_.segments.segments()) {
     const uint64_t garbage_bytes = segment.GetGarbageBytes();
     const bool frees_space = has_excess_garbage_ && garbage_bytes * kMinGarbageDivisor >= segment.size;
     if (segment.collected || !(frees_space || segment.has_damaged_batch)) continue;
     if (IsInUse(id) || IsPostponed(now, id, segment)) continue;
+    if (static_cast<double>(garbage_bytes) < index_bytes_per_live_byte * static_cast<double>(segment.live_bytes))
+      continue;
     // Each relocation also adds an entry to the index.
     if (segment.live_bytes != 0 && (compactor_.IsBacklogged() || !HasSpaceForSurvivors(segment.live_bytes))) continue;
     // Space gained for each byte copied, weighted by age: a young segment will soon hold more garbage by itself.

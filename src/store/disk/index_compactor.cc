@@ -113,8 +113,9 @@ double IndexCompactor::GetLag() const {
 // The commit of a step costs four syncs, and a small store has small files.
 size_t IndexCompactor::CountStepFiles() const {
   if (directory_.context().options.index_file_bytes != 0) return 1;
-  const uint64_t bytes = std::min(SubtractOrZero(space_.available_bytes(), space_.reserve_bytes()) / 8, kMaxStepBytes);
-  return std::max<size_t>(bytes / space_.index_file_bytes(), 1);
+  const uint64_t bytes = std::max(SubtractOrZero(space_.available_bytes(), space_.reserve_bytes()) / 8,
+                                  std::min(space_.reserve_bytes(), space_.GetDiskAvailableBytes()) / 4);
+  return std::max<size_t>(std::min(bytes, kMaxStepBytes) / space_.index_file_bytes(), 1);
 }
 
 void IndexCompactor::PlanMerge(const IndexVersion& version) {

@@ -52,6 +52,10 @@ struct JournalOperation {
   bool HasRecord() const {
     return kind == OperationKind::kAppend || kind == OperationKind::kSetRecord || kind == OperationKind::kSetTailRecord;
   }
+  // The record of its payload; of a survivor only the key and the index. Requires: it has a payload.
+  RecordView GetPayloadRecord() const {
+    return HasRecord() ? RecordView::ParseTrusted(data) : RecordView{.position = {.index = index}, .key = data};
+  }
 };
 
 struct BatchHeader {

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "store/disk/blob_recovery.h"
 #include "store/disk/checkpointer.h"
+#include "store/disk/dead_payloads.h"
 #include "store/disk/pack_store.h"
 #include "store/disk/record_salvage.h"
 #include "store/disk/sync_mark.h"
@@ -64,6 +65,7 @@ class Recovery {
       context_.reserve_file_bytes = (*reserve)->GetSize();
     }
     state_.journal->SyncAndWait();
+    if (!needs_salvage) KASKADE_RETURN_IF_ERROR(DeallocateDeadPayloads(state_, GetSegment(start)));
     return groups;
   }
 

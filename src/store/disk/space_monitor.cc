@@ -29,6 +29,7 @@ constexpr uint64_t kMaxInodeSavingFileBytes = 32 * kMebibyte;
 constexpr double kHeadroomCheckpointCount = 10;
 constexpr Duration kHeadroomHalfLife = 20s;
 constexpr Duration kNoSpaceHoldTime = 1s;
+constexpr Duration kPauseHoldTime = 1s;
 constexpr uint64_t kMinMaintenanceBytes = 2 * kMebibyte;  // Unless the store is tiny.
 constexpr uint64_t kMinDeleteRoundBytes = 16 * kKibibyte;
 constexpr Duration kMinIdleTime = 150ms;  // Garbage collection looks for a victim in this time.
@@ -68,7 +69,11 @@ WriteLimit SpaceMonitor::GetWriteLimit() const {
   // Another program may have taken the space, and background work would then only spend the reserve file.
   const bool has_own_writes = state_.accepted_index_bytes >= round_start_index_bytes_ + kMinDeleteRoundBytes;
   if (free_bytes < pause_level_ && has_own_writes) return WriteLimit::kPaused;
-  return IsMaintenanceReserveLow() ? WriteLimit::kDeletes : WriteLimit::kUrgentPuts;
+  if (free_bytes >= -static_cast<int64_t>(maintenance_bytes_ / 2)) return WriteLimit::kUrgentPuts;
+  // Of what another program has left, urgent puts get half.
+  const uint64_t own_bytes = state_.accepted_index_bytes - floor_index_bytes_;
+  return own_bytes < std::min(GetDiskAvailableBytes(), maintenance_bytes_ / 2) ? WriteLimit::kUrgentPuts
+                                                                               : WriteLimit::kDeletes;
 }
 
 int64_t SpaceMonitor::ComputePauseLevel() const {
@@ -80,6 +85,7 @@ int64_t SpaceMonitor::ComputePauseLevel() const {
 // deletes continue when their space is back, or when only more of them can give that work something to free.
 TimePoint SpaceMonitor::ReportBackgroundWork(TimePoint now, bool is_idle) {
   const bool is_paused = GetWriteLimit() == WriteLimit::kPaused;
+  if (is_paused) pause_time_ = now;
   if (!is_paused || !is_idle) {
     idle_time_.reset();
     return is_paused ? now + kPollIntervalWhenShort : kNever;
@@ -91,6 +97,8 @@ TimePoint SpaceMonitor::ReportBackgroundWork(TimePoint now, bool is_idle) {
   round_start_index_bytes_ = state_.accepted_index_bytes;
   return kNever;
 }
+
+bool SpaceMonitor::AreDeletesWaiting(TimePoint now) const { return pause_time_ && now < *pause_time_ + kPauseHoldTime; }
 
 bool SpaceMonitor::NeedsTombstonePurge() const {
   return space_state_ != SpaceState::kNormal ||
@@ -178,7 +186,7 @@ void SpaceMonitor::MeasureSpace() {
   reserve_bytes_ = ComputeReserveBytes(capacity_bytes, used_bytes_);
   // Unlike the capacity, the end of the file system cannot be passed for the moment of a merge or a collection.
   maintenance_bytes_ = std::min(std::max(reserve_bytes_, kMinMaintenanceBytes), used_bytes_ / 8);
-  if (free_bytes_ >= GetFloorBytes()) round_start_index_bytes_ = state_.accepted_index_bytes;
+  if (free_bytes_ >= GetFloorBytes()) floor_index_bytes_ = round_start_index_bytes_ = state_.accepted_index_bytes;
   free_bytes_ = static_cast<int64_t>(disk_available_bytes_ - maintenance_bytes_);
   if (capacity_bytes < disk.total_bytes) {
     free_bytes_ = std::min(free_bytes_, static_cast<int64_t>(capacity_bytes - used_bytes_));

@@ -33,6 +33,8 @@ class SpaceMonitor {
   WriteLimit GetWriteLimit() const;
   // Whether so little is free that puts are limited, and deletes run only as fast as their space comes back.
   bool IsBelowFloor() const { return GetFreeBytes() < GetFloorBytes(); }
+  // Whether the store is paused for lack of space, or has just been.
+  bool AreDeletesWaiting(TimePoint now) const;
   bool NeedsTombstonePurge() const;
   bool IsReserveExhausted() const { return available_bytes_ < reserve_bytes_ / 2; }
   // Whether space should be freed even at a high cost.
@@ -70,7 +72,6 @@ class SpaceMonitor {
   // `available_bytes` at this moment. Negative if the maintenance reserve is in use or the capacity is exceeded.
   int64_t GetFreeBytes() const;
   int64_t GetFloorBytes() const { return static_cast<int64_t>(reserve_bytes_ / 4); }
-  bool IsMaintenanceReserveLow() const { return GetFreeBytes() < -static_cast<int64_t>(maintenance_bytes_ / 2); }
   // Returns the free bytes at which the writes that start now must wait for the background work.
   int64_t ComputePauseLevel() const;
   void MeasureWriteRate(TimePoint now);
@@ -108,7 +109,9 @@ class SpaceMonitor {
   int64_t free_bytes_ = 0;
   int64_t pause_level_ = std::numeric_limits<int64_t>::min();  // With fewer free bytes the store is paused.
   std::optional<TimePoint> idle_time_;    // Since when the store is paused without background work.
-  uint64_t round_start_index_bytes_ = 0;  // StoreState::accepted_index_bytes at the floor, or when a pause ended.
+  uint64_t round_start_index_bytes_ = 0;  // StoreState::accepted_index_bytes at the floor or when a pause ended.
+  uint64_t floor_index_bytes_ = 0;        // StoreState::accepted_index_bytes at the floor.
+  std::optional<TimePoint> pause_time_;   // When the store was last seen paused.
   uint64_t reserve_bytes_ = 0;
   uint64_t maintenance_bytes_ = 0;
   uint64_t headroom_bytes_ = 0;

@@ -295,6 +295,33 @@ TEST_F(SmallDiskTest, SurvivesRealEnospc) {
   EXPECT_EXIT(RunOnSmallDisk([&] { run_test(true); }), testing::ExitedWithCode(0), "");
 }
 
+// Release 0244dab could use its last block for the journal, and wrote no parity.
+TEST_F(SmallDiskTest, StartWithoutFreeBlockMakesRoomForItsCheckpoint) {
+  const auto run_test = [&](bool has_parity) {
+    options_.capacity_bytes = has_parity ? 0 : 1;
+    Reopen();
+    for (uint64_t key = 0; key < 2400; ++key) {
+      Put(key);
+      if (!has_parity) store_.Sync();  // No hole then fits between the header and the operations of a batch.
+    }
+    ASSERT_TRUE(store_.WaitUntil([&] { return !ListFiles(GetLayout().index()).empty(); }));
+    // No checkpoint starts without a poll.
+    for (uint64_t key = 0; key < 2400; ++key) {
+      if (key % 3 != 0) Delete(key);
+    }
+    store_.Close();
+    std::filesystem::remove(GetLayout().reserve());
+    FillDisk();
+    options_.capacity_bytes = 0;
+    Reopen();
+    EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetSpaceState() == SpaceState::kNormal; }));
+    Reopen();
+    ExpectKeys(0, 2400, 3);
+  };
+  EXPECT_EXIT(RunOnSmallDisk([&] { run_test(false); }), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(RunOnSmallDisk([&] { run_test(true); }), testing::ExitedWithCode(0), "");
+}
+
 // Counts the failures of the store's own writes.
 class ObservedFileSystem : public FileSystem {
  public:

@@ -1,0 +1,66 @@
+"""A group with one full voter still serves reads and deletes after the failure of one other voter."""
+
+import os
+import time
+
+import pytest
+
+from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory
+from cluster.status_codes import OK
+from promises.faults import apply_faults
+
+PAYLOAD = os.urandom(4096)
+FULL_NODE = 2
+
+
+def put_objects(cluster, keys):
+    with BulkClient(cluster) as client:
+        results = run_requests(lambda key: client.put_object(key, PAYLOAD), keys)
+    assert set(results) == {OK}, count_codes(results)
+
+
+def kill_voter(cluster, role):
+    """Kills a voter other than FULL_NODE, and waits for its eviction."""
+    primary = cluster.run_json("locate", "key")["primary"]
+    assert primary != FULL_NODE
+    node = primary if role == "primary" else 1 - primary
+    apply_faults(cluster, "kill", node)
+    cluster.wait_for_node(node, up=False)
+    time.sleep(3)  # The eviction delay, and the voter change that follows it.
+
+
+def assert_group_serves(cluster, key):
+    commands = {"get": ("get", key, "-"), "ls": ("ls", key), "rm": ("rm", key)}
+    codes = {name: cluster.run(*words, "--timeout-s", 8, check=False).returncode for name, words in commands.items()}
+    assert_promise(set(codes.values()) == {OK}, f"{codes}\n{cluster.run('explain', 0).stdout.decode()}")
+
+
+@pytest.mark.parametrize("role", ["primary", "follower"])
+def test_one_failure_beside_a_file_system_that_another_program_filled(role):
+    keys = make_keys(3010, 20)
+    with create_cluster_on_ext4({FULL_NODE: 200}) as cluster:
+        cluster.start(nodes=3, groups=1, eviction_delay_ms=1000)
+        for action in ("stop", "restart"):  # Another node then leads.
+            apply_faults(cluster, action, FULL_NODE)
+        put_objects(cluster, keys[:3000])
+        cluster.wait_until_clean()
+        fill_file_system(get_data_directory(cluster, FULL_NODE))
+        cluster.wait_for_node(FULL_NODE, full=True)
+        put_objects(cluster, keys[3000:])
+        kill_voter(cluster, role)
+        assert_group_serves(cluster, keys[0].decode())
+
+
+@mark_known_issue("a voter without space for its group's records cannot form a pair", is_certain=False)
+@pytest.mark.parametrize("role", ["primary", "follower"])
+def test_one_failure_beside_a_smaller_disk(start_cluster, role):
+    keys = make_keys(6000, 1000)
+    cluster = start_cluster(nodes=3, groups=1, eviction_delay_ms=1000)
+    apply_faults(cluster, "stop", FULL_NODE)
+    cluster.start(capacity_bytes=10_000_000)  # Applies only to the stopped node.
+    cluster.wait_until_clean()
+    put_objects(cluster, keys)
+    kill_voter(cluster, role)
+    assert_group_serves(cluster, keys[0].decode())
