@@ -33,6 +33,8 @@ using Metadata = std::map<std::string, std::string>;
 // A full disk admits a conditional put whose first metadata entry has this name and an empty value, within the limits
 // of docs/client.md. It is for records that must change before space can be freed.
 inline constexpr const char* kReclaimMetadataName = ".reclaim";
+// A put whose metadata has this name with an empty value gets no earlier modification time than the key had before.
+inline constexpr const char* kMonotonicTimeMetadataName = ".time";
 
 struct ObjectInfo {
   std::string key;

@@ -17,7 +17,8 @@ constexpr Duration kHedgeDelay = 10ms;
 
 std::optional<Bucket> BucketRecords::DecodeBucket(std::string name, const ObjectInfo& info) {
   if (info.metadata.empty() || info.metadata.contains(kDeletedBucketName)) return std::nullopt;
-  const auto record = DecodeRecord<BucketRecord>(info);
+  const bool is_creating = info.metadata.contains(kCreatingBucketName);
+  const auto record = DecodeRecord<BucketRecord>(info, is_creating ? kCreatingBucketName : kRecordName);
   Bucket bucket{{std::move(name), record.id}, record};
   if (info.key.starts_with(kBucketPrefix)) bucket.version = info.version;
   bucket.state = FindRecord<BucketState>(info, kExtensionName).value_or(BucketState::kAdopted);
@@ -175,7 +176,8 @@ Task<> BucketRecords::ReadCopyAndLineage(std::string name, size_t copy, std::sha
 }
 
 Task<std::optional<Version>> BucketRecords::WritePrimary(const Bucket& bucket) {
-  Metadata metadata = EncodeRecord(bucket.record);
+  Metadata metadata =
+      EncodeRecord(bucket.record, bucket.state == BucketState::kCreating ? kCreatingBucketName : kRecordName);
   if (bucket.state != BucketState::kAdopted) metadata[kExtensionName] = Encode(bucket.state);
   const bool is_creation = !bucket.version && bucket.state == BucketState::kCreating;
   if (!is_creation) metadata = AddReclaimEntry(std::move(metadata));

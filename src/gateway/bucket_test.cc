@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "gateway/handlers.h"
 #include "gateway/test_cluster.h"
 
 namespace kaskade::gateway {
@@ -53,6 +54,7 @@ TEST(BucketTest, InterruptedCreationIsInvisibleUntilTheIndexHasIt) {
   client.Run(cluster.first.Sweep(1));  // Marks the index as complete.
   cluster.RunUntilCrash(TestGateway::GetOutcome(cluster.first.buckets.Create("other", "")),
                         [&] { return client.objects.contains(GetBucketKey("other")); });
+  EXPECT_FALSE(client.objects.at(GetBucketKey("other")).info.metadata.contains(kRecordName)) << "for layout s3.v1";
   client.is_full = true;
   EXPECT_EQ(client.Run(TestGateway::GetOutcome(cluster.second.buckets.GetCurrent("other"))), "NoSuchBucket");
   EXPECT_EQ(client.Run(ListBuckets(cluster.third.buckets)), "bucket,");
@@ -72,6 +74,21 @@ TEST(BucketTest, LatePublicationWritesNoCopyOfTheNextBucket) {
                         [&] { return client.objects.contains(GetBucketKey("bucket")); });
   client.Run(cluster.third.buckets.GetRecords().Publish(deleted));
   EXPECT_THAT(cluster.GetKeys(kBucketCopyPrefix), IsEmpty());
+}
+
+TEST(BucketTest, EmptyListingLeavesADeletionAlone) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  cluster.RunUntilCrash(TestGateway::GetOutcome(cluster.first.buckets.Delete("bucket")),
+                        [&] { return cluster.GetKeys(kBucketCopyPrefix).empty(); });
+  client.after_write = [] { ADD_FAILURE(); };
+  const HttpRequest http{"GET", "/bucket"};
+  const S3Request request = ParseS3Request(http, {});
+  StringSource no_bytes("");
+  RequestBody body(request, {.payload_hash = "UNSIGNED-PAYLOAD"}, no_bytes);
+  TestGateway& gateway = cluster.second;
+  Context context{request, {"bucket"}, body, gateway.storage, gateway.buckets, gateway.uploads};
+  EXPECT_EQ(client.Run(HandleListObjects(context)).status, 200);
 }
 
 TEST(BucketTest, RefusedDeletionKeepsTheCopies) {

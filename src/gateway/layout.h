@@ -180,6 +180,8 @@ inline constexpr const char* kRecordName = "s3.v1";
 inline constexpr const char* kExtensionName = "s3.v2";
 // Replaces all other entries of a deleted bucket's primary record, and holds the bucket's ID.
 inline constexpr const char* kDeletedBucketName = "s3.deleted";
+// Replaces kRecordName in state kCreating, so that a gateway of layout s3.v1 does not take the record for a bucket.
+inline constexpr const char* kCreatingBucketName = "s3.creating";
 // Marks an object whose completion may not have taken effect, and holds that attempt's `replaced_version`.
 inline constexpr const char* kTentativeName = "s3.tentative";
 // Marks an object whose write did not depend on the previous contents of its key.
@@ -190,6 +192,13 @@ inline constexpr const char* kReplacingName = "s3.replacing";
 template <typename Record>
 Metadata EncodeRecord(const Record& record, const char* name = kRecordName) {
   return {{name, Encode(record)}};
+}
+
+// Conditions compare the times of an object's versions, so those must not decrease.
+inline Metadata EncodeObjectRecord(const ObjectRecord& record) {
+  Metadata metadata = EncodeRecord(record);
+  metadata.try_emplace(kMonotonicTimeMetadataName);
+  return metadata;
 }
 
 template <typename Record>

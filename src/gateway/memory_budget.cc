@@ -1,5 +1,7 @@
 #include "gateway/memory_budget.h"
 
+#include <algorithm>
+
 #include "gateway/request_scope.h"
 
 namespace kaskade::gateway {
@@ -113,17 +115,27 @@ void MemoryReservation::Release() {
   MemoryBudget::Pool& pool = budget_->GetPool(class_);
   pool.reserved_size -= std::exchange(size_, 0);
   if (has_succeeded_) {
-    TimePoint& latest_start = pool.latest_success_starts[queue_];
+    TimePoint& latest_start = pool.queues[queue_].success_start;
     latest_start = std::max(latest_start, start_time_);
   }
   budget_->GrantWaiters(class_);
 }
 
-bool MemoryReservation::IsScarceAndOvertaken(TimePoint time) const {
+void MemoryReservation::RecordProgress(TimePoint now) {
+  if (size_ == 0) return;
+  const std::lock_guard lock(budget_->mutex_);
+  budget_->GetPool(class_).queues[queue_].progress = now;
+}
+
+bool MemoryReservation::IsScarceAndOvertaken(TimePoint time, TimePoint idle_time) const {
   if (size_ == 0) return false;
   const std::lock_guard lock(budget_->mutex_);
   MemoryBudget::Pool& pool = budget_->GetPool(class_);
-  return pool.reserved_size > budget_->GetShare(class_) / 2 && pool.latest_success_starts[queue_] > time;
+  if (pool.reserved_size <= budget_->GetShare(class_) / 2) return false;
+  const MemoryBudget::QueueTimes& own_times = pool.queues[queue_];
+  if (own_times.success_start > time) return true;
+  return !pool.waiters.empty() && own_times.progress <= idle_time &&
+         std::ranges::any_of(pool.queues, [time](const auto& item) { return item.second.success_start > time; });
 }
 
 bool MemoryReservation::HasWaiters(MemoryClass memory_class) const {

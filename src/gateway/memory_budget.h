@@ -50,11 +50,15 @@ class MemoryBudget {
     std::coroutine_handle<> coroutine;  // Null once the memory is granted.
   };
 
+  struct QueueTimes {
+    TimePoint success_start;  // The latest time at which a request that has succeeded got its memory.
+    TimePoint progress;       // The latest time at which a request moved a chunk.
+  };
+
   struct Pool {
     size_t reserved_size = 0;
     std::list<Waiter*> waiters;
-    // By queue, the latest time at which a request that has succeeded got its memory.
-    std::map<RequestQueue, TimePoint> latest_success_starts;
+    std::map<RequestQueue, QueueTimes> queues;
   };
 
   // These require that `mutex_` is locked.
@@ -84,10 +88,12 @@ class MemoryReservation {
   void Release();
 
   void SetQueue(RequestQueue queue) { queue_ = queue; }
+  void RecordProgress(TimePoint now);
   // Call when the request has succeeded.
   void RecordSuccess() { has_succeeded_ = true; }
-  // Whether its class is nearly exhausted, and a request of its queue that got its memory after `time` has succeeded.
-  bool IsScarceAndOvertaken(TimePoint time) const;
+  // Whether its class is nearly exhausted, and a request of its queue that got its memory after `time` has succeeded. A
+  // request of another queue counts too if others wait for memory and this queue has not moved since `idle_time`.
+  bool IsScarceAndOvertaken(TimePoint time, TimePoint idle_time) const;
   bool HasWaiters(MemoryClass memory_class) const;
 
  private:

@@ -157,11 +157,12 @@ Task<bool> MultipartStore::ReplacePart(std::string upload_id, const PartRecord& 
     version = co_await storage_.Put(stored->key, Bytes(), stored->metadata, RequireVersion(version));
     if (!version) co_return false;
   }
-  for (int attempt = 0;; ++attempt) {
-    co_await storage_.WaitBeforeAttempt(attempt);
+  // A conflict is another request's new version, which serves as well unless it is that of a completion.
+  for (bool needs_new_version = true;; needs_new_version = false) {
     std::optional<StoredUpload> upload = co_await ReadUpload(storage_, upload_id);
     upload = co_await SettleUpload(storage_, buckets_, std::move(upload));
     if (!upload || !upload->record.IsActive()) ThrowNoSuchUpload();
+    if (!needs_new_version) break;
     const bool changed = co_await WriteUpload(storage_, *upload);
     if (changed) break;
   }
@@ -243,7 +244,7 @@ Task<std::optional<Version>> MultipartStore::PrepareTarget(const UploadRecord& u
   // "Absent" can become true again, so a delayed write conditional on it could apply after the parts were deleted.
   ObjectRecord placeholder;
   placeholder.placeholder = true;
-  co_return co_await storage_.Put(native_key, Bytes(), EncodeRecord(placeholder), RequireVersion(std::nullopt));
+  co_return co_await storage_.Put(native_key, Bytes(), EncodeObjectRecord(placeholder), RequireVersion(std::nullopt));
 }
 
 Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const CompletionRequest& request,

@@ -109,7 +109,7 @@ Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const Object
   ObjectRecord record;
   record.content = co_await writer.Receive(source);
   record.headers = std::move(headers);
-  Metadata metadata = EncodeRecord(record);
+  Metadata metadata = EncodeObjectRecord(record);
   if (condition.IsEmpty() || KASKADE_PLANTED_BUG("s3_conditional_put_supersedes"))
     metadata.try_emplace(kUnconditionalName);
   for (int attempt = 0;; ++attempt) {

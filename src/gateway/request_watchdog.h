@@ -44,6 +44,7 @@ class RequestWatchdog {
   void CheckRequest(TimePoint now, bool has_peer_closed) {
     if (scope_->TakeProgress()) {
       progress_time_ = now;
+      scope_->GetMemory().RecordProgress(now);
       EndWait();
     }
     if (has_peer_closed && now >= transfer_time_ + kWaitThreshold) return scope_->CancelForDisconnect();
@@ -51,7 +52,7 @@ class RequestWatchdog {
       return scope_->Cancel(fmt::format("no progress for {} s", options_.request_timeout.count()));
     }
     if (now >= progress_time_ + kOvertakeMargin &&
-        scope_->GetMemory().IsScarceAndOvertaken(progress_time_ + kOvertakeMargin)) {
+        scope_->GetMemory().IsScarceAndOvertaken(progress_time_ + kOvertakeMargin, now - kOvertakeMargin)) {
       return scope_->Cancel("requests for available groups need its memory");
     }
     if (now < progress_time_ + kWaitThreshold || is_waiting_) return;

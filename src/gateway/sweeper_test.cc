@@ -174,8 +174,8 @@ TEST(SweeperTest, KeepsThePartsOfALostUploadUntilItsBucketIsDeleted) {
   EXPECT_THAT(cluster.GetDataKeys(), IsEmpty());
 }
 
-TEST(SweeperTest, ExpiresAnInterruptedCompletionWhoseObjectFullDisksRefuse) {
-  TestCluster cluster;
+// Leaves an upload of a new key in phase kCompleting, after one pass of the sweeper.
+void InterruptCompletion(TestCluster& cluster) {
   FakeClient& client = cluster.client;
   const std::string upload_id = client.Run(cluster.first.PrepareUpload());
   client.Run(cluster.second.Sweep(1, 1h));
@@ -183,15 +183,21 @@ TEST(SweeperTest, ExpiresAnInterruptedCompletionWhoseObjectFullDisksRefuse) {
     return DecodeRecord<UploadRecord>(client.objects.at(GetUploadKey(upload_id)).info).phase ==
            UploadPhase::kCompleting;
   });
-  // The search for placeholders does not get past these objects in 6 passes.
-  client.max_page_size = 1;
-  const std::string prefix = client.Run(cluster.first.buckets.GetCurrent("bucket")).GetObjectKey("a");
-  for (int index = 0; index < 6; ++index) {
-    client.Run(cluster.first.storage.Put(prefix + std::to_string(index), Bytes(), EncodeRecord(ObjectRecord())));
-  }
+}
+
+TEST(SweeperTest, FinishesAnInterruptedCompletionOfANewKey) {
+  TestCluster cluster;
+  InterruptCompletion(cluster);
+  cluster.client.Run(cluster.second.Sweep(1, 1h));
+  EXPECT_EQ(cluster.client.Run(cluster.third.Get()), "first,second");
+}
+
+TEST(SweeperTest, ExpiresAnInterruptedCompletionWhoseObjectFullDisksRefuse) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  InterruptCompletion(cluster);
   client.is_full = true;
   client.Run(cluster.second.Sweep(6));
-  for (const std::string& key : cluster.GetKeys(prefix)) client.objects.erase(key);
   EXPECT_THAT(cluster.GetDataKeys(), IsEmpty());
 }
 

@@ -30,7 +30,7 @@ Task<bool> CommitCompletion(Storage& storage, BucketCatalog& buckets, StoredUplo
 Task<bool> FinalizeObject(Storage& storage, std::string native_key, Version version, ObjectRecord record,
                           Bytes manifest) {
   try {
-    co_await storage.Put(native_key, manifest, AddReclaimEntry(EncodeRecord(record)), RequireVersion(version));
+    co_await storage.Put(native_key, manifest, AddReclaimEntry(EncodeObjectRecord(record)), RequireVersion(version));
     co_return true;
   } catch (const S3Error&) {
     co_return false;
@@ -58,7 +58,7 @@ Task<bool> AdvanceCompletion(Storage& storage, BucketCatalog& buckets, StoredUpl
   const Bytes manifest = upload.payload;
   std::optional<Version> version = object->version;
   if (needs_write) {
-    Metadata metadata = AddReclaimEntry(EncodeRecord(record.object));
+    Metadata metadata = AddReclaimEntry(EncodeObjectRecord(record.object));
     metadata[kTentativeName] = Encode(record.replaced_version);
     version = co_await storage.Put(native_key, manifest, metadata, RequireVersion(record.replaced_version));
     if (!version) co_return false;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "objects/modification_clock.h"
 
 namespace kaskade {
 namespace {
@@ -22,7 +23,8 @@ ReplyCode CheckRequest(const WriteRequest& request, const NodeContext& context) 
 
 bool NeedsLookup(const ReadRequest& request) { return request.path != ReadPath::kConfirm; }
 bool NeedsLookup(const WriteRequest& request) {
-  return request.kind == EntryKind::kDelete || request.condition.kind != Condition::Kind::kNone;
+  return request.kind == EntryKind::kDelete || request.condition.kind != Condition::Kind::kNone ||
+         RequiresMonotonicTime(request.metadata);
 }
 
 }  // namespace

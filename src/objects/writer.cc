@@ -201,13 +201,25 @@ bool Writer::AdmitToReserve(const WriteRequest& request) {
   return true;
 }
 
+std::optional<ObjectRecord> Writer::FindRecord(std::string_view key) const {
+  if (const LogEntry* entry = replica_.log.FindUncommitted(key)) return entry->record;
+  std::optional<StoredObject> stored = replica_.context.store.Lookup(replica_.group, key);
+  return stored ? std::optional(std::move(stored->record)) : std::nullopt;
+}
+
 std::optional<ObjectRecord> Writer::FindObject(std::string_view key) const {
-  if (const LogEntry* entry = replica_.log.FindUncommitted(key)) {
-    if (entry->record.kind == EntryKind::kPut) return entry->record;
-  } else if (auto stored = replica_.context.store.Lookup(replica_.group, key)) {
-    if (stored->record.kind == EntryKind::kPut) return std::move(stored->record);
-  }
-  return std::nullopt;
+  std::optional<ObjectRecord> record = FindRecord(key);
+  if (record && record->kind != EntryKind::kPut) record.reset();
+  return record;
+}
+
+// A tombstone has a time only to pass it on to the key's next put.
+uint64_t Writer::ComputeModificationTime(const WriteRequest& request) {
+  const bool is_put = request.kind == EntryKind::kPut;
+  if (is_put && !RequiresMonotonicTime(request.metadata)) return replica_.context.clock.unix_us;
+  const std::optional<ObjectRecord> previous = FindRecord(request.key);
+  if (!is_put && !(previous && RequiresMonotonicTime(previous->metadata))) return 0;
+  return modification_clock_.ComputeTime(replica_.context.clock, replica_.log.last().index + 1, previous);
 }
 
 bool Writer::IsBlobReleased(RequestId blob) const {
@@ -241,11 +253,11 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Co
     check = std::make_unique<Acknowledger::PayloadCheck>(MakeCopyQuery(request, {}), std::move(blob_holders));
   }
   if (result == StatusCode::kOk) {
-    entry.record = {.kind = request.kind, .key = std::move(request.key)};
+    const uint64_t modified_unix_us = ComputeModificationTime(request);
+    entry.record = {.kind = request.kind, .key = std::move(request.key), .modified_unix_us = modified_unix_us};
     if (request.kind == EntryKind::kPut) {
       entry.record.size = request.digest.size;
       entry.record.crc32c = request.digest.crc32c;
-      entry.record.modified_unix_us = replica_.context.clock.unix_us;
       entry.record.metadata = std::move(request.metadata);
       if (!request.payload) entry.record.blob = request.request;
       entry.payload = std::move(request.payload);

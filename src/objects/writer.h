@@ -6,6 +6,7 @@
 #include "consensus/acknowledger.h"
 #include "consensus/replica.h"
 #include "consensus/replicator.h"
+#include "objects/modification_clock.h"
 
 namespace kaskade {
 
@@ -46,10 +47,13 @@ class Writer {
   bool HasSpace(SpaceState worst_state) const;
   // Returns whether full disks take `request`, an inline put, and counts its growth if so.
   bool AdmitToReserve(const WriteRequest& request);
-  // Returns the key's newest record, committed or not, if that is a put.
+  // Returns the key's newest put or tombstone, committed or not.
+  std::optional<ObjectRecord> FindRecord(std::string_view key) const;
+  // Like FindRecord, but only a put.
   std::optional<ObjectRecord> FindObject(std::string_view key) const;
   bool IsBlobReleased(RequestId blob) const;
   StatusCode EvaluateCondition(const WriteRequest& request) const;
+  uint64_t ComputeModificationTime(const WriteRequest& request);
   void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
   LogPosition AppendRequest(LogEntry entry);
   void Refuse(PeerId client, const RequestHeader& header, ReplyCode code) const;
@@ -62,6 +66,7 @@ class Writer {
   Replica& replica_;
   Replicator& replicator_;
   Acknowledger acknowledger_{replica_, replicator_};
+  ModificationClock modification_clock_;
   std::map<RequestId, BlobWrite> blob_writes_;
   uint64_t reserve_growth_bytes_ = 0;  // Since the disks last had space.
 };
