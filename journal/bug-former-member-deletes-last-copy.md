@@ -6,7 +6,7 @@ and `declare-lost` restarted them empty.
 **Cause.** A row that omits a node was taken as proof that other copies exist. It only says that they once did. `declare-lost` asked only the nodes in the row.
 
 **Fix.** The node keeps the group until the primary confirms complete voters, after a round trip to one of them (`src/consensus/copy_release.h`). `declare-lost` asks every running node, and restarts no group
-empty while an unnamed node is down. `safe-to-destroy` fails while any group is unavailable, since the monitors do not know who keeps a former copy.
+without a voter's copy while an unnamed node is down. `safe-to-destroy` and `remove` fail while any group is unavailable, since the monitors do not know who keeps a former copy.
 
 Judging by the map alone was rejected: destroyed voters stay up in it until they are marked down.
 

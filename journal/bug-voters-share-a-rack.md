@@ -9,6 +9,9 @@ target in its own rack, and rule X took any second node. The balancer also ignor
 
 Two exceptions remain, both by an operator's command. `declare-lost` takes two nodes of one rack if all others are given up. `rebuild-map` must take the two highest logs, and the primary then corrects the set.
 
+Testers of the fix found two outages that it caused. After `declare-lost` of all racks but one, the given-up targets kept the limit at 1; they now move to the last rack.
+And a primary of release 0244dab keeps a failed voter beside its replacement, which the monitor refused; for such a term it counts only live voters. `test_last_rack.py` and `test_mixed_lone_voter.py` cover them.
+
 **Cost.** With 2 of 3 racks down, a group no longer serves from two nodes of the third. With one rack down, the failure of the voter that is not in the stand-in's rack costs a copy of the metadata.
 `SpareStandInTest.VotesBesideItsRackMateIfThePrimaryDies` required the bug, and now requires the opposite.
 

@@ -186,7 +186,10 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
     };
   }
   if (command == "remove") {
-    return [nodes = GetNodeList(request, "nodes")](EpochBuilder& builder) { return RemoveNodes(builder, nodes); };
+    return [this, nodes = GetNodeList(request, "nodes")](EpochBuilder& builder) {
+      const Status status = CheckSafeToDestroy(view_, nodes);
+      return status.ok() ? RemoveNodes(builder, nodes) : Status(StatusCode::kConditionFailed, status.message());
+    };
   }
   if (command == "maintenance") {
     return [enabled = request.at("enabled").get<bool>()](EpochBuilder& builder) {

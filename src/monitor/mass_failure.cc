@@ -29,6 +29,11 @@ bool AreTooManyNodesDownBesideOneRack(const MonitorOptions& options, const std::
   });
 }
 
+bool HasOneRackLeft(const std::vector<NodeRecord>& nodes) {
+  const auto first = std::ranges::find_if(nodes, &NodeRecord::in);
+  return std::ranges::all_of(nodes, [&](const NodeRecord& node) { return !node.in || node.rack == first->rack; });
+}
+
 std::set<std::string_view> FindFailedRacks(const std::vector<NodeRecord>& nodes) {
   std::set<std::string_view> racks_with_down_node;
   std::set<std::string_view> failed_racks;

@@ -21,4 +21,7 @@ bool AreTooManyNodesDownBesideOneRack(const MonitorOptions& options, const std::
 // Returns the racks with several nodes of which none is up. The result refers to the strings in `nodes`.
 std::set<std::string_view> FindFailedRacks(const std::vector<NodeRecord>& nodes);
 
+// Whether the nodes of all racks but one are out.
+bool HasOneRackLeft(const std::vector<NodeRecord>& nodes);
+
 }  // namespace kaskade

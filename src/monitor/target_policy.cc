@@ -34,12 +34,14 @@ std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const Repo
   const std::vector<NodeRecord>& records = builder.GetNodes();
   // When many disks are full, moving their groups would only fill the others.
   const bool empties_full_nodes = !AreTooManyNodesFull(options, records);
+  const bool has_one_rack = HasOneRackLeft(records);
   std::vector<PlacementNode> nodes(records.size());
   for (NodeId node = 0; node < records.size(); ++node) {
     const NodeRecord& record = records[node];
     const NodeLedger& ledger = builder.GetLedger(node);
     nodes[node].rack = record.rack;
-    nodes[node].is_leaving = !record.in && !ledger.out_while_down;
+    // After `declare-lost` of all other racks, the groups need their copies in the last one.
+    nodes[node].is_leaving = !record.in && (!ledger.out_while_down || (has_one_rack && ledger.store_id == 0));
     // Otherwise a full node keeps its reduced share, and only its excess moves.
     if (!record.in || (record.full && empties_full_nodes && HasSpaceForGroups(builder, reports, node))) continue;
     nodes[node].weight = static_cast<double>(record.weight) * ledger.load_percent;

@@ -7,24 +7,23 @@
 #include "map/quorum.h"
 #include "map/rack_rule.h"
 #include "monitor/held_groups.h"
+#include "monitor/mass_failure.h"
 
 namespace kaskade {
 namespace {
 
 bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const VoterSet& voters) {
   if (IsSettled(builder, row)) return false;
+  // A primary of release 0244dab keeps a failed voter beside the new one of its rack, until that voter is evicted.
+  VoterSet counted_voters;
+  std::ranges::copy_if(voters, std::back_inserter(counted_voters),
+                       [&](Member voter) { return AllowsBallots(row.term) || builder.IsLive(voter); });
   return voters.size() >= 2 && Contains(voters, row.primary) && std::ranges::all_of(voters, [&](Member voter) {
            const bool may_be_added =
                builder.IsLive(voter) && (Contains(row.targets, voter.node) || voter.node == row.stand_in);
            return std::ranges::count(voters, voter) == 1 && (Contains(row.voters, voter) || may_be_added) &&
-                  FitsRackLimit(builder, row, voters, voter.node);
+                  (!Contains(counted_voters, voter) || FitsRackLimit(builder, row, counted_voters, voter.node));
          });
-}
-
-// Whether all nodes of other racks are drained or given up. The targets may still name those.
-bool IsOnlyRack(const EpochBuilder& builder, const std::string& rack) {
-  return std::ranges::all_of(builder.GetNodes(),
-                             [&](const NodeRecord& record) { return !record.in || record.rack == rack; });
 }
 
 // Keeps one past member for each node, so that the list is bounded however often a node is wiped.
@@ -109,7 +108,7 @@ Status RestartLineage(EpochBuilder& builder, GroupId group, const std::vector<No
   for (const NodeId node : candidates) {
     const Member member = builder.GetMember(node);
     if (voters.size() == kQuorumSize || !builder.IsLive(member) || Contains(voters, member)) continue;
-    if (FitsRackLimit(builder, old_row, voters, node) || IsOnlyRack(builder, builder.GetNode(node).rack)) {
+    if (FitsRackLimit(builder, old_row, voters, node) || HasOneRackLeft(builder.GetNodes())) {
       voters.push_back(member);
     }
   }

@@ -43,6 +43,8 @@ def test_a_returning_node_keeps_the_last_copy(moved_group):
     command = ("declare-lost", *(f"node:{node}" for node in voters), "--yes")
     result = cluster.run(*command, check=False)
     assert_promise(f"node {former_voter} is down".encode() in result.stderr, "the group restarted empty beside a copy")
+    result = cluster.run("remove", f"node:{former_voter}", check=False)
+    assert_promise(result.returncode != 0, "the node with the last copy was removed")
     apply_faults(cluster, "restart", former_voter)
     cluster.wait_for_node(former_voter, up=True)
     result = cluster.run("safe-to-destroy", f"node:{former_voter}", "--timeout-s=2", check=False)

@@ -139,7 +139,8 @@ Status AssessRestarts(AdminClient& client, const ClusterMap& map, const std::vec
   for (const auto& [group, lacks_history] : groups) {
     std::optional<LostGroup> lost = RankSurvivors(group, map.groups[group], copies_by_group[group], replies);
     if (!lost) continue;
-    if (lost->survivors.empty()) KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, nodes, lost_nodes, group));
+    // A former member may have a better copy than any but a voter's.
+    if (!lost->has_surviving_voter) KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, nodes, lost_nodes, group));
     lost->lacks_history = lacks_history;
     assessment.groups.push_back(*std::move(lost));
   }
