@@ -4,6 +4,9 @@
 
 **Cause.** The primary keeps the retained value until its own copy is intact, and the command took that value's existence for proof of a loss.
 
-**Fix.** The command first reads the current version to its end, and exits with 2 if it can. That costs the time until the read fails.
+**Fix.** The command first reads the current version to its end, and goes on only if the nodes deny having an intact copy. The first attempt went on after any failure, and an
+independent model tester of that fix had it replace the value by pausing the holder during the read.
 
-**Test.** `tests/promises/test_restore_readable_key.py`.
+**Cost.** The command fails while a possible holder is silent.
+
+**Test.** `tests/promises/test_restore_during_outage.py`. The first test passed without the fix whenever the holder became the primary, so this one repeats its setup until it does not.

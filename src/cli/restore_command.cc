@@ -18,14 +18,14 @@ Result<ObjectInfo> FindRetainedValue(Client& client, const ObjectInfo& current) 
 }
 
 // The primary retains a value until it has the payload itself, so another voter may already serve the key.
-bool IsReadable(Client& client, const std::string& key) {
+Status ReadWholeObject(Client& client, const std::string& key) {
   const auto download =
       WaitForCallback<Result<std::shared_ptr<Download>>>([&](auto done) { client.StartDownload(key, {}, done); });
   while (download.ok()) {
     const auto data = WaitForCallback<Result<Bytes>>([&](auto done) { (*download)->Read(done); });
-    if (!data.ok() || data->empty()) return data.ok();
+    if (!data.ok() || data->empty()) return data.status();
   }
-  return false;
+  return download.status();
 }
 
 }  // namespace
@@ -37,11 +37,15 @@ Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, 
   Result<ObjectInfo> retained = FindRetainedValue(client, *current);
   KASKADE_RETURN_IF_ERROR(retained.status());
   const std::string retained_key = std::exchange(retained->key, key);
-  if (is_dry_run) return retained;
-  if (IsReadable(client, key)) {
+  const Status read_status = ReadWholeObject(client, key);
+  if (read_status.ok()) {
     return MakeError(StatusCode::kConditionFailed, "the current version, {}, is readable",
                      FormatVersion(current->version));
   }
+  if (read_status.code() != StatusCode::kCorrupted) {
+    return read_status.AddContext("nothing is restored, since the current version is not known to be lost");
+  }
+  if (is_dry_run) return retained;
 
   const auto download = WaitForCallback<Result<std::shared_ptr<Download>>>(
       [&](auto done) { client.StartDownload(retained_key, {}, done); });
