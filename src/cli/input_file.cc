@@ -1,6 +1,7 @@
 #include "cli/input_file.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -35,6 +36,11 @@ Result<Bytes> InputFile::ReadChunk() {
   size_t size = 0;
   while (size < kChunkSize) {
     const ssize_t count = ::read(descriptor_.get(), memory + size, kChunkSize - size);
+    if (count < 0 && errno == EAGAIN) {  // An inherited descriptor may be non-blocking.
+      pollfd request{.fd = descriptor_.get(), .events = POLLIN};
+      ::poll(&request, 1, -1);
+      continue;
+    }
     if (count < 0) return MakeErrnoError("cannot read {}", EscapeText(path_));
     if (count == 0) break;
     size += count;
@@ -49,16 +55,18 @@ Result<Bytes> InputFile::ReadChunk() {
   return chunk.Slice(0, size);
 }
 
-// The sizes of files in /proc and /sys are not those of their contents, so only a modified file is compared. One that
-// was only appended to passes.
+// Reads the file again, since a store through a shared mapping changes no timestamp. A file that was only appended to
+// passes.
 Status InputFile::CheckUnchanged() const {
   struct stat status{};
   if (::fstat(descriptor_.get(), &status) != 0) return MakeErrnoError("cannot read {}", EscapeText(path_));
-  if (status.st_size == initial_status_.st_size && status.st_ctim.tv_sec == initial_status_.st_ctim.tv_sec &&
+  // A file in /proc or /sys has a nominal size, and may give other contents each time.
+  if (read_size_ != size_ && status.st_size == initial_status_.st_size &&
+      status.st_ctim.tv_sec == initial_status_.st_ctim.tv_sec &&
       status.st_ctim.tv_nsec == initial_status_.st_ctim.tv_nsec) {
     return {};
   }
-  std::string buffer(kChunkSize, '\0');
+  std::string buffer(std::min(kChunkSize, read_size_), '\0');
   uint32_t crc32c = 0;
   uint64_t offset = 0;
   while (offset < read_size_) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/limits.h>
 #include <linux/magic.h>
+#include <poll.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -131,6 +132,11 @@ OutputFile::~OutputFile() {
 Status OutputFile::Write(std::string_view data) {
   while (!data.empty()) {
     const ssize_t size = ::write(descriptor_.get(), data.data(), data.size());
+    if (size < 0 && errno == EAGAIN) {  // An inherited descriptor may be non-blocking.
+      pollfd request{.fd = descriptor_.get(), .events = POLLOUT};
+      ::poll(&request, 1, -1);
+      continue;
+    }
     if (size < 0) return MakeErrnoError("cannot write to {}", EscapeText(path_.string()));
     data.remove_prefix(size);
   }
@@ -148,11 +154,11 @@ Status OutputFile::Commit() {
   const bool keeps_inode = exists && (existing.st_nlink > 1 || !CopyAttributes(path_, existing, descriptor_.get()));
   if (!SyncDescriptor(descriptor_)) return MakeErrnoError("cannot write to {}", EscapeText(path_.string()));
   if (temporary_path_.empty()) return {};
-  BlockSignals();
   return keeps_inode ? OverwriteInPlace() : RenameTemporaryFile();
 }
 
 Status OutputFile::RenameTemporaryFile() {
+  BlockSignals();
   if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
     return MakeErrnoError("cannot create {}", EscapeText(path_.string()));
   }
@@ -167,11 +173,13 @@ Status OutputFile::RenameTemporaryFile() {
 Status OutputFile::OverwriteInPlace() {
   const FileDescriptor target(::open(path_.c_str(), O_WRONLY | O_CLOEXEC));
   const off_t size = ::lseek(descriptor_.get(), 0, SEEK_END);
-  // A lack of space shows before the first byte changes.
-  if (!target.is_open() || size < 0 ||
+  const struct flock whole_file{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  // The lock keeps two downloads from mixing. A lack of space shows before the first byte changes.
+  if (!target.is_open() || size < 0 || ::fcntl(target.get(), F_OFD_SETLKW, &whole_file) != 0 ||
       (size > 0 && ::fallocate(target.get(), FALLOC_FL_KEEP_SIZE, 0, size) != 0 && errno != EOPNOTSUPP)) {
     return MakeErrnoError("cannot write to {}", EscapeText(path_.string()));
   }
+  BlockSignals();
   off_t offset = 0;
   while (offset < size && ::sendfile(target.get(), descriptor_.get(), &offset, size - offset) > 0) {
   }

@@ -1,11 +1,14 @@
 """How the object commands treat their files, their standard streams and unusual arguments."""
 
+import contextlib
+import fcntl
 import json
+import mmap
 import os
 import resource
 import shutil
-import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -13,7 +16,6 @@ import pytest
 from cluster.harness import BINARY, wait_until
 from cluster.known_issues import assert_promise
 from cluster.mounts import fill_file_system, mount_ext4, mount_file_system, mount_tmpfs
-from cluster.processes import read_stat_fields
 from cluster.status_codes import INVALID_ARGUMENT, IO_ERROR, NOT_FOUND
 
 MIB = 1 << 20
@@ -92,6 +94,32 @@ def test_get_changes_only_the_contents(shared, tmp_path, has_hard_link):
         assert not list(volume.glob(".kaskade*"))
 
 
+def test_get_waits_for_another_writer_of_a_hard_linked_file(shared, tmp_path):
+    shared.put_object("locked", b"new")
+    path = tmp_path / "file"
+    path.write_bytes(b"old")
+    os.link(path, tmp_path / "link")
+    with path.open("r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        get = shared.start_command("get", "locked", path)
+        wait_until(lambda: get.poll() is not None or list(tmp_path.glob(".kaskade*")), "the download starts")
+        time.sleep(0.5)
+        contents = file.read()
+    assert_promise((contents, get.wait(), path.read_bytes()) == (b"old", 0, b"new"), contents)
+
+
+def test_non_blocking_pipes_carry_whole_objects(shared):
+    payload = os.urandom(3 * MIB)
+    shared.put_object("pipe/source", payload)
+    reader, writer = os.pipe2(os.O_NONBLOCK)
+    get = shared.start_command("get", "pipe/source", "/dev/stdout", stdout=writer)
+    put = shared.start_command("put", "pipe/copy", "-", stdin=reader)
+    os.close(reader)
+    os.close(writer)
+    assert_promise((get.wait(), put.wait()) == (0, 0), "EAGAIN ended a transfer")
+    assert shared.get_object("pipe/copy") == payload
+
+
 def test_get_without_space_for_the_copy_keeps_a_hard_linked_file(shared, tmp_path):
     shared.put_object("large", os.urandom(3 * MIB))
     with mount_tmpfs(tmp_path / "volume", 8) as volume:
@@ -136,24 +164,26 @@ def test_the_exit_code_of_a_write_does_not_depend_on_its_output(shared):
             assert_promise(codes == [0, 0, NOT_FOUND], codes)
 
 
-@pytest.mark.parametrize("change, expected_code", [("truncate", IO_ERROR), ("rewrite", IO_ERROR), ("append", 0)])
-def test_put_of_a_file_that_changes(shared, tmp_path, change, expected_code):
+@pytest.mark.parametrize("change", ["truncate", "rewrite", "store", "append"])
+def test_put_of_a_file_that_changes(shared, tmp_path, change):
     payload, path = os.urandom(32 * MIB), tmp_path / "input"
+    expected_code = 0 if change == "append" else IO_ERROR
     path.write_bytes(payload)
     shared.put_object("changing", b"old")
-    shared.apply_fault("pause", "rack:0")
-    shared.apply_fault("pause", "rack:1")
-    shared.apply_fault("pause", "rack:2")
-    with open(path, "rb") as source, shared.start_command("put", "changing", "-", stdin=source) as put:
-        try:
-            wait_until(lambda: os.lseek(source.fileno(), 0, os.SEEK_CUR) > 0, "put reads the file")
-            put.send_signal(signal.SIGSTOP)
-            wait_until(lambda: read_stat_fields(put.pid)[0] == "T", "put is paused")
+    with contextlib.ExitStack() as stack:
+        source = stack.enter_context(open(path, "r+b", buffering=0))
+        mapping = stack.enter_context(mmap.mmap(source.fileno(), 0))
+        mapping[0] = payload[0]  # A later store to this page changes no timestamp.
+        for rack in range(3):
+            shared.apply_fault("pause", f"rack:{rack}")
+        put = stack.enter_context(shared.start_command("put", "changing", "-", stdin=source))
+        stack.callback(shared.apply_fault, "resume", "all")
+        wait_until(lambda: source.tell() > 0, "put reads the file")
+        if change == "store":
+            mapping[0] ^= 1
+        else:
             with open(path, "ab" if change == "append" else "wb") as file:
                 file.write({"truncate": b"", "rewrite": payload[::-1], "append": b"more"}[change])
-        finally:
-            put.send_signal(signal.SIGCONT)
-            shared.apply_fault("resume", "all")
     assert_promise(put.returncode == expected_code, put.returncode)
     assert shared.get_object("changing") == (b"old" if expected_code else payload + b"more")
 
