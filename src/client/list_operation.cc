@@ -151,6 +151,13 @@ void ListOperation::SendRequest(StreamIterator stream) {
   }
   const PeerId peer = MakeNodePeer(stream->node);
   ListRequest request{stream->tag, stream->groups, options_.prefix, stream->cursor, stream->limit};
+  const GroupRow& row = context_.map.groups[stream->groups.front()];
+  if (const NodeId receiver = context_.health.ChooseRouteToPrimary(row, stream->failure_count);
+      receiver != row.primary.node) {
+    return context_.network.Send(
+        MakeNodePeer(receiver),
+        RelayRequest{.primary = stream->node, .list = DelimitedListRequest{std::move(request), delimiter_}});
+  }
   if (!delimiter_.empty() && context_.network.AcceptsExtensions(peer)) {
     return context_.network.Send(peer, DelimitedListRequest{std::move(request), delimiter_});
   }

@@ -90,6 +90,20 @@ void NodeHealth::RequestTakeover(const GroupRow& row) {
   network_.Send(MakeNodePeer(request.voter), SuspicionHint{.node = request.primary});
 }
 
+NodeId NodeHealth::ChooseRouteToPrimary(const GroupRow& row, uint32_t attempt_count) {
+  const NodeId primary = row.primary.node;
+  const TimePoint silence_time = std::max(GetFailureTime(primary), GetLastMessageTime(primary));
+  if (silence_time > clock_.now - options_.resend_interval || !map_.GetNode(primary).up) return primary;
+  for (size_t step = 0; step < row.voters.size(); ++step) {
+    const Member voter = row.voters[(attempt_count + step) % row.voters.size()];
+    if (voter == row.primary || !map_.IsLive(voter) || CheckSuspect(voter.node, row)) continue;
+    const PeerId peer = MakeNodePeer(voter.node);
+    if (network_.AcceptsExtensions(peer)) return voter.node;
+    if (!network_.LacksExtensions(peer)) network_.Connect(peer);
+  }
+  return primary;
+}
+
 void NodeHealth::StartCheck(NodeId node, TimePoint time) {
   nodes_[node].check_time = time;
   checked_nodes_.push_back(node);

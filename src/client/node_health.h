@@ -42,6 +42,9 @@ class NodeHealth {
   void StartPingCheck(NodeId node);
   // Rule T. Asks the third voter of `row` to replace its failed primary.
   void RequestTakeover(const GroupRow& row);
+  // Returns another voter of `row` that can pass a request on to the primary, if that has long been silent for this
+  // client although the map has it up. Otherwise returns the primary. The voters take turns by `attempt_count`.
+  NodeId ChooseRouteToPrimary(const GroupRow& row, uint32_t attempt_count);
   // Returns the nodes whose check has started since the last call.
   std::vector<NodeId> TakeCheckedNodes() { return std::exchange(checked_nodes_, {}); }
 

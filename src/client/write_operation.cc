@@ -117,7 +117,8 @@ WriteOperation::Target& WriteOperation::GetTarget(NodeId node) {
 void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
   Target& target = GetTarget(node);
   if (!IsDue(target.next_send_time) || !TrySend(target.next_send_time)) return;
-  if (target.attempt_count > 0 && context_.network.IsCongested(MakeNodePeer(node))) {
+  const NodeId receiver = hold ? node : context_.health.ChooseRouteToPrimary(GetRow(), target.attempt_count);
+  if (target.attempt_count > 0 && context_.network.IsCongested(MakeNodePeer(receiver))) {
     target.next_send_time = context_.ComputeRetryTime(target.attempt_count++);
     IsDue(target.next_send_time);
     return;
@@ -140,6 +141,7 @@ void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
   request_.header.row_version = GetRow().version;
   request_.hold = hold;
   request_.timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX));
+  if (receiver != node) return context_.network.Send(MakeNodePeer(receiver), RelayRequest{node, request_});
   context_.network.Send(MakeNodePeer(node), request_);
   if (!hold) context_.health.RecordWriteRequest(node, context_.write_hedge_delay.GetDelay());
 }

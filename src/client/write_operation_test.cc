@@ -53,6 +53,24 @@ class WriteTest : public ClientFixture {
   std::optional<Result<Version>> result_;
 };
 
+TEST_F(WriteTest, GoesThroughAnotherVoterWhileOnlyThePrimaryIsSilent) {
+  network_.old_peers = {MakeNodePeer(1)};
+  const auto first = StartPut();
+  std::vector<SentRequest<RelayRequest>> relayed;
+  while (relayed.empty() && !result_) {
+    AdvanceTime(1ms);
+    for (const auto& ping : TakeRequests<MapRequest>()) {
+      if (ping.node != 0) Deliver(ping.node, MapUpdate());
+    }
+    relayed = TakeRequests<RelayRequest>();
+  }
+  ASSERT_THAT(GetNodes(relayed), ElementsAre(2));
+  EXPECT_EQ(relayed[0].request.primary, 0);
+  EXPECT_EQ(relayed[0].request.write->request, first.request.request);
+  Reply({2, *relayed[0].request.write}, ReplyCode::kOk);
+  EXPECT_TRUE(result_.value().ok());
+}
+
 TEST_F(WriteTest, CongestionBoundsResends) {
   constexpr size_t kWriteCount = 1000;
   Reply(StartPut(), ReplyCode::kOk);

@@ -41,8 +41,11 @@ constexpr bool kIsOneOf = mp_contains<mp_list<Types...>, T>::value;
 
 template <typename T>
 constexpr Routes GetRoutes() {
-  if (kIsOneOf<T, ReadRequest, StageRequest, WriteRequest, ListRequest, DelimitedListRequest>) return kClientToNode;
-  if (kIsOneOf<T, ReadReply, StageReply, WriteReply, ListReply>) return kNodeToClient;
+  if (kIsOneOf<T, ReadRequest, StageRequest, ListRequest, RelayRequest>) return kClientToNode;
+  if (kIsOneOf<T, ReadReply, StageReply>) return kNodeToClient;
+  // Between nodes only for a RelayRequest.
+  if (kIsOneOf<T, WriteRequest, DelimitedListRequest>) return kClientToNode | kNodeToNode;
+  if (kIsOneOf<T, WriteReply, ListReply>) return kNodeToClient | kNodeToNode;
   if (kIsOneOf<T, PayloadRequest, DamageReport>) return kClientToNode | kNodeToNode;
   if (kIsOneOf<T, ForwardedStageRequest>) return MakeRoute(Role::kClient, Role::kNode) | kNodeToNode;
   if (kIsOneOf<T, PayloadReply>) return kNodeToClient | kNodeToNode;

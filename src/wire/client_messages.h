@@ -199,6 +199,13 @@ struct ListReply {
   bool truncated = false;
 };
 
+// Asks a node to send `write` or else `list` to `primary`, which the client cannot reach, and to return the reply.
+struct RelayRequest {
+  NodeId primary = 0;
+  HeapOptional<WriteRequest> write;
+  HeapOptional<DelimitedListRequest> list;
+};
+
 // Tells a node that requests to `node` are overdue, so that it probes `node`. There is no reply.
 struct SuspicionHint {
   NodeId node = 0;

@@ -53,7 +53,9 @@ using Message = std::variant<
     // group_messages.h, only where Network::AcceptsExtensions
     ReleaseRequest, ReleaseReply,
     // control_messages.h, only where Network::AcceptsExtensions
-    KnownStates>;
+    KnownStates,
+    // client_messages.h, only where Network::AcceptsExtensions
+    RelayRequest>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

@@ -144,6 +144,12 @@ class Validator {
 
   void CheckRules(const DelimitedListRequest& request) { RequireKeySize(request.delimiter); }
 
+  void CheckRules(const RelayRequest& request) {
+    Require(request.primary < kMaxNodeCount, "the primary's node ID is not below 65536");
+    Require(request.write.has_value() != request.list.has_value(),
+            "a relay request must hold one write or one listing");
+  }
+
   // Messages between nodes.
 
   void CheckRules(const PayloadReply& reply) { RequireChunkSize(reply.chunk.size()); }
@@ -275,6 +281,10 @@ std::optional<Message> MakeRefusal(const Message& request, ReplyCode code) {
           [&](const WriteRequest& write) -> Refusal { return WriteReply{make_header(write.header.tag)}; },
           [&](const ListRequest& list) -> Refusal { return ListReply{make_header(list.tag)}; },
           [&](const DelimitedListRequest& delimited) -> Refusal { return ListReply{make_header(delimited.list.tag)}; },
+          [&](const RelayRequest& relay) -> Refusal {
+            if (relay.write) return WriteReply{make_header(relay.write->header.tag)};
+            return relay.list ? ListReply{make_header(relay.list->list.tag)} : Refusal();
+          },
           [](const InspectRequest& inspect) -> Refusal { return InspectReply{.tag = inspect.tag}; },
           [](const auto&) -> Refusal { return std::nullopt; },
       },

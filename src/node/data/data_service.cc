@@ -13,6 +13,7 @@
 #include "node/data/message_prefetch.h"
 #include "node/data/peer_index.h"
 #include "objects/listing.h"
+#include "objects/request_relay.h"
 #include "objects/request_router.h"
 #include "objects/stage_server.h"
 #include "recovery/blob_fetcher.h"
@@ -94,6 +95,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
         Overloaded{
             [&](ReadRequest& request) { request_router_.HandleRead(sender, request); },
             [&](WriteRequest& request) { request_router_.HandleWrite(sender, request); },
+            [&](RelayRequest& request) { request_relay_.HandleRequest(sender, std::move(request)); },
+            [&](WriteReply& reply) { request_relay_.HandleReply(sender, std::move(reply)); },
+            [&](ListReply& reply) { request_relay_.HandleReply(sender, std::move(reply)); },
             [&](StageRequest& request) { stage_server_.HandleRequest(sender, std::move(request)); },
             [&](ForwardedStageRequest& request) { stage_server_.HandleRequest(sender, std::move(request)); },
             [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
@@ -441,6 +445,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   RecoveryPacer recovery_pacer_{context_};  // Outlives the leases that the groups hold.
   GroupTable groups_{context_};
   RequestRouter request_router_{context_, groups_};
+  RequestRelay request_relay_{context_};
   StageServer stage_server_{context_, groups_};
   BlobFetcher blob_fetcher_{context_, recovery_pacer_};
   ListingServer listing_server_{context_, groups_, recovery_pacer_};

@@ -1,0 +1,14 @@
+# A client that was cut off from one primary could neither write to its groups nor list
+
+**Found by** an independent model tester of the others' untried leads.
+
+**Symptom.** Puts ended with code 5 and listings with code 4, in a clean cluster.
+
+**Cause.** Only the primary runs those requests, and the voters rightly refuse to replace a primary that answers them.
+
+**Fix.** After 0.4 s of silence the client sends a `RelayRequest` to another voter, which asks the primary under a tag of its own and returns the reply. To the protocol that is one more delayed attempt.
+A takeover on the client's word was the alternative, but two clients with different cuts would move a group back and forth.
+
+**Cost.** A new message, which needs this release on the client and both nodes.
+
+**Tests.** `tests/cluster/test_client_cut_from_primary.py`, `WriteTest.GoesThroughAnotherVoterWhileOnlyThePrimaryIsSilent`; the simulator's partitions reach the relay.
