@@ -59,6 +59,8 @@ void Invariants::HandleMessage(PeerId sender, PeerId receiver, const Message& me
   if (const auto* request = std::get_if<WriteRequest>(&message)) {
     requests_.insert_or_assign(request->request, *request);
     requests_by_tag_[{sender, request->header.tag}] = request->request;
+  } else if (const auto* relay = std::get_if<RelayRequest>(&message); relay != nullptr && relay->write) {
+    relayed_requests_[{sender, relay->write->header.tag}] = relay->write->request;
   } else if (const auto* reply = std::get_if<WriteReply>(&message)) {
     HandleWriteReply(cluster_.nodes.at(sender.id), receiver, *reply);
   }
@@ -66,7 +68,12 @@ void Invariants::HandleMessage(PeerId sender, PeerId receiver, const Message& me
 
 void Invariants::HandleWriteReply(const NodeProcess& primary, PeerId client, const WriteReply& reply) {
   if (reply.header.code != ReplyCode::kOk || reply.result != StatusCode::kOk) return;
+  if (const auto relayed = relayed_requests_.find({client, reply.header.tag}); relayed != relayed_requests_.end()) {
+    if (relay_acknowledgements_.contains({relayed->second, reply.position})) return;
+    throw Failure("relay: no primary has acknowledged this write at {}", Describe(reply.position));
+  }
   const WriteRequest& request = requests_.at(requests_by_tag_.at({client, reply.header.tag}));
+  if (client.role == Role::kNode) relay_acknowledgements_.emplace(request.request, reply.position);
   const GroupId group = request.header.group;
   const Epoch lineage = cluster_.GetMap().groups[group].lineage;
   if (reply.header.row_version.value() >= lineage && reply.position.term < lineage) {

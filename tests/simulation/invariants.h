@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -56,6 +57,8 @@ class Invariants final : public StoreObserver {
   std::map<std::tuple<GroupId, Epoch, LogIndex>, ObjectRecord> restarted_histories_;  // By group, lineage and index.
   std::map<RequestId, WriteRequest> requests_;
   std::map<std::pair<PeerId, uint64_t>, RequestId> requests_by_tag_;
+  std::map<std::pair<PeerId, uint64_t>, RequestId> relayed_requests_;   // By client and tag.
+  std::set<std::pair<RequestId, LogPosition>> relay_acknowledgements_;  // Sent by primaries to relaying nodes.
   std::vector<Claim> claims_;
   bool has_lacked_racks_ = false;
 };
