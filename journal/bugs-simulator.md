@@ -52,7 +52,7 @@ scenarios now combine a slow source, a short hold time and many moves, and about
 - A timed-out write to the former etcd cluster landed in the restored one (1 in 100,000).
 - After a restore of etcd, three kinds of run needed the operator, whom the simulator now plays: a node that was marked out while down
   stays out; a node that registered just before the loss, and never got its map, reports nothing until it restarts; and a client that
-  alone saw a lost epoch times out until it restarts. None gave a wrong answer. They are documented, not fixed.
+  alone saw a lost epoch times out until it restarts. None gave a wrong answer. `bug-stuck-after-etcd-restore.md` has their fixes.
 
 ## Planted bugs that were hard to catch
 
@@ -135,5 +135,5 @@ Four more of those failed, and still do. None loses data or gives a wrong answer
 
 | Seeds | Failure |
 |---|---|
-| 20813014, and with the same symptom 20835080 and 20950594 | After a restore of etcd, a client learns a lost row from the only node that has it. The rebuilt map does not replace that row, so the client's reads of that group time out until it restarts. |
+| 20813014, and with the same symptom 20835080 and 20950594 | After a restore of etcd, a client learns a lost row from the only node that has it. The rebuilt map does not replace that row, so the client's reads of that group time out until it restarts. Since fixed: `bug-stuck-after-etcd-restore.md`. |
 | 20641040 | Over 5 million events in one simulated second. The trace shows the releases of two blobs being appended again and again. The cause was not found. |

@@ -63,6 +63,7 @@ struct NodeState {
   uint32_t generation = 0;
   Sequence durable_sequence = 0;
   TimePoint next_echo_time;
+  TimePoint heard_time = TimePoint::min();  // Unlike `evidence.heartbeat_time`, no change of the map resets it.
 };
 
 // Witnesses in distinct domains. One more than a verdict needs is asked, in case one is slow.
@@ -136,6 +137,8 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   bool HasReturningNode() const override { return has_returning_node_; }
 
+  std::strong_ordering CompareHeardNodes() const override { return 2 * heard_count_ <=> used_count_; }
+
   void SetDeferring(bool is_deferring) override { is_deferring_ = is_deferring; }
   bool MayBeCutOff() const override { return has_deferred_verdict_; }
 
@@ -192,7 +195,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     if (heartbeat.incarnation != state.evidence.incarnation) return false;
     if (heartbeat.map_epoch >= heartbeat.incarnation.value()) state.loaded_incarnation = heartbeat.incarnation;
     state.durable_sequence = std::max(state.durable_sequence, heartbeat.durable_sequence);
-    state.evidence.heartbeat_time = GetTime();
+    state.heard_time = state.evidence.heartbeat_time = GetTime();
     RecordDelay(state, std::chrono::microseconds(heartbeat.lag_us));
     return true;
   }
@@ -282,6 +285,8 @@ class FailureArbiterImpl final : public FailureArbiter {
     }
     are_all_refusing_ = refusing_count == up_count_;
     const TimePoint overdue_time = check_time_ - GetRepetitionTimeout(options_.GetIdleHeartbeatInterval());
+    heard_count_ =
+        std::ranges::count_if(nodes_, [&](const NodeState& state) { return state.heard_time >= overdue_time; });
     for (NodeId node = 0; node < nodes_.size(); ++node) {
       Evidence& evidence = nodes_[node].evidence;
       const bool is_suspect = evidence.up && (!evidence.reports.empty() || evidence.probe.IsOutstanding() ||
@@ -416,6 +421,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   TimePoint check_time_;
   Duration check_interval_ = kMaxCheckInterval;  // Until the next one; shortened by new evidence.
   std::vector<NodeId> failed_nodes_;
+  size_t heard_count_ = 0;
   bool has_deferred_verdict_ = false;
   bool has_returning_node_ = false;
   bool are_all_refusing_ = false;  // No witness is left then.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <memory>
 #include <vector>
 
@@ -44,6 +45,9 @@ class FailureArbiter {
 
   // Whether MayMarkUp holds for a node that has sent a status since it was marked down.
   virtual bool HasReturningNode() const = 0;
+
+  // Compares the number of nodes whose heartbeats reach this monitor, up or not, with the number of the others.
+  virtual std::strong_ordering CompareHeardNodes() const = 0;
 
   // While `is_deferring`, another monitor may reach more nodes, so a verdict with too few witnesses waits.
   virtual void SetDeferring(bool is_deferring) = 0;

@@ -1,5 +1,9 @@
 #include "monitor/leadership.h"
 
+#include <algorithm>
+
+#include "base/log.h"
+
 namespace kaskade {
 
 Leadership::Leadership(const MonitorOptions& options, const Clock& clock, Network& network)
@@ -20,11 +24,29 @@ void Leadership::HandleDisconnect(uint64_t index) {
   if (index < peers_.size() && index != options_.index) peers_[index].expiry = clock_.now;
 }
 
+void Leadership::HandleRivalCommit(uint32_t index, std::strong_ordering heard_nodes) {
+  if (IsAlive(index) || std::is_gt(heard_nodes) || (std::is_eq(heard_nodes) && index > options_.index)) return;
+  const LivenessOptions& liveness = options_.liveness;
+  if (clock_.now > yield_deadline_ + liveness.max_rejoin_delay) yield_timeout_ = {};
+  yield_timeout_ = std::min(std::max(2 * yield_timeout_, liveness.cut_off_timeout), liveness.max_rejoin_delay);
+  yield_deadline_ = clock_.now + yield_timeout_;
+  rival_ = index;
+  spdlog::warn("monitor {} also leads, beyond a partition; this monitor hears at most half of the nodes, and yields",
+               index);
+}
+
+void Leadership::UpdateYielding(std::strong_ordering heard_nodes) {
+  if (!rival_) return;
+  if (IsAlive(*rival_) || std::is_gt(heard_nodes) || (clock_.now >= yield_deadline_ && !CanOtherMonitorLead())) {
+    rival_.reset();
+  }
+}
+
 TimePoint Leadership::SendBeacon(MonitorBeacon own, bool lacks_reports) {
   if (CanOtherMonitorLead()) other_offer_time_ = clock_.now;
   // The delay grows with the index, so that only one of several such monitors offers to lead.
   const Duration offer_delay = options_.leader_timeout * static_cast<int>(options_.index + 1);
-  if (lacks_reports && clock_.now < other_offer_time_ + offer_delay) own.can_lead = false;
+  if (IsYielding() || (lacks_reports && clock_.now < other_offer_time_ + offer_delay)) own.can_lead = false;
   peers_[options_.index] = {kNever, own.can_lead, own.epoch};
   if (clock_.now < next_beacon_time_) return next_beacon_time_;
   next_beacon_time_ = clock_.now + options_.beacon_interval;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <compare>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "monitor/options.h"
@@ -9,13 +11,22 @@
 namespace kaskade {
 
 // Decides from beacons which monitor should lead: the one that committed the newest epoch while it can, and otherwise
-// the first that can. It only avoids duplicate work, since two leaders are safe.
+// the first that can. Two leaders are safe, but on two sides of a partition they would undo each other's verdicts. So
+// the one with the smaller side yields.
 class Leadership {
  public:
   Leadership(const MonitorOptions& options, const Clock& clock, Network& network);
 
   void HandleBeacon(uint64_t index, const MonitorBeacon& beacon);
   void HandleDisconnect(uint64_t index);
+
+  // Call when monitor `index` has committed the successor of an epoch of this one. `heard_nodes` is the result of
+  // FailureArbiter::CompareHeardNodes.
+  void HandleRivalCommit(uint32_t index, std::strong_ordering heard_nodes);
+  // Ends the yielding once the rival or most nodes are heard again, or after a timeout if no other monitor can lead.
+  void UpdateYielding(std::strong_ordering heard_nodes);
+  // Whether this monitor leaves all commits to a rival that it does not hear.
+  bool IsYielding() const { return rival_.has_value(); }
 
   // Sends `own` if it is due. Returns when to call it again. A monitor that `lacks_reports` of a running node offers to
   // lead only while no other does.
@@ -46,6 +57,9 @@ class Leadership {
   Network& network_;
   std::vector<Peer> peers_;  // Has this monitor too.
   TimePoint next_beacon_time_;
+  std::optional<uint32_t> rival_;
+  Duration yield_timeout_{};
+  TimePoint yield_deadline_;
   TimePoint other_offer_time_;  // When another monitor last could lead.
 };
 

@@ -105,12 +105,14 @@ class MonitorImpl final : public Monitor {
     const bool is_ready = is_started_ && verifier_.IsVerified() && sequences_.IsLoaded() && planner_.IsWarm();
     // The beacon interval is also the tick of all policy timers.
     CheckReports();
+    leadership_.UpdateYielding(arbiter_->CompareHeardNodes());
     const MonitorBeacon beacon = MakeBeacon(is_ready && !verifier_.HasUncommittedHolds());
     deadline = std::min(deadline, leadership_.SendBeacon(beacon, lacks_reports_));
     if (is_ready) planner_.EvaluateBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
-    arbiter_->SetEchoing(is_leader_ && sequences_.IsSaving() && probe_.GetStatus().ok());
-    if (is_leader_ && is_ready && log_.CanCommit()) CommitNextEpoch();
+    const bool is_acting = is_leader_ && is_ready && !log_.IsStoreBehind() && !leadership_.IsYielding();
+    arbiter_->SetEchoing(is_acting && sequences_.IsSaving() && probe_.GetStatus().ok());
+    if (is_acting && log_.CanCommit()) CommitNextEpoch();
     return std::min(deadline, publisher_.Poll());
   }
 
@@ -206,6 +208,10 @@ class MonitorImpl final : public Monitor {
     }
     publisher_.HandleDelta(record.delta);
     stalled_since_.reset();
+    const bool was_own = std::exchange(has_committed_last_, record.leader_index == options_.index);
+    if (was_own && !has_committed_last_ && is_leader_) {
+      leadership_.HandleRivalCommit(record.leader_index, arbiter_->CompareHeardNodes());
+    }
     if (log_.IsLoaded()) LogRecord(record);
   }
 
@@ -240,7 +246,8 @@ class MonitorImpl final : public Monitor {
   }
 
   void UpdateLeadership(bool is_ready) {
-    if (!is_ready || log_.IsStoreBehind() || !(planner_.HasRequestedWork() || arbiter_->HasReturningNode())) {
+    if (!is_ready || log_.IsStoreBehind() || leadership_.IsYielding() ||
+        !(planner_.HasRequestedWork() || arbiter_->HasReturningNode())) {
       stalled_since_.reset();
     } else if (!stalled_since_) {
       stalled_since_ = clock_.now;
@@ -291,6 +298,7 @@ class MonitorImpl final : public Monitor {
 
   bool is_started_ = false;
   bool is_leader_ = false;
+  bool has_committed_last_ = false;
   bool lacks_reports_ = false;
   TimePoint next_report_check_time_;
   std::optional<MapUpdate> backup_update_;

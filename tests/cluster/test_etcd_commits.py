@@ -6,6 +6,7 @@ import http.server
 import json
 import re
 import threading
+import time
 
 import pytest
 
@@ -18,11 +19,13 @@ PROXY_PORT = 18010
 
 
 class EtcdProxy(http.server.ThreadingHTTPServer):
-    """Passes requests to one member of etcd. `edit_commit` gets the puts of each commit first, and may block."""
+    """Passes requests to one member of etcd. `edit_commit` gets the puts of each commit first, and may block. If
+    it returns true, the reply is dropped."""
 
     def __init__(self, host):
         super().__init__((host, PROXY_PORT), ForwardingHandler)
         self.edit_commit = lambda puts: None
+        self.reply_delay_s = 0.0
 
     def handle_error(self, request, client_address):
         """A monitor closes the connection of a request that has timed out."""
@@ -35,13 +38,17 @@ class ForwardingHandler(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         puts = [operation["request_put"] for operation in request.get("success", []) if "request_put" in operation]
-        if puts and base64.b64decode(puts[0]["key"]).endswith(b"/head"):
-            self.server.edit_commit(puts)
+        is_commit = puts and base64.b64decode(puts[0]["key"]).endswith(b"/head")
+        drops_reply = is_commit and self.server.edit_commit(puts)
         connection = http.client.HTTPConnection(self.server.server_address[0], ETCD_PORT)
         connection.request("POST", self.path, json.dumps(request))
         response = connection.getresponse()
         body = response.read()
         connection.close()
+        if drops_reply:
+            self.close_connection = True
+            return
+        time.sleep(self.server.reply_delay_s)
         self.send_response(response.status)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
@@ -76,11 +83,7 @@ def proxy(cluster):
 
 def test_a_command_whose_commit_is_delayed_reports_an_unknown_outcome(cluster, proxy):
     is_released = threading.Event()
-
-    def delay_drain(puts):
-        is_released.wait()
-
-    proxy.edit_commit = delay_drain
+    proxy.edit_commit = lambda puts: not is_released.wait()
     result = cluster.run("drain", "node:3", "--timeout-s", 3, check=False)
     is_released.set()
     cluster.run("maintenance", "on", "--timeout-s", 60)
@@ -89,9 +92,16 @@ def test_a_command_whose_commit_is_delayed_reports_an_unknown_outcome(cluster, p
     assert_promise(result.returncode == OUTCOME_UNKNOWN or not is_drained, result)
 
 
+def test_a_change_succeeds_while_etcd_answers_slowly(cluster, proxy):
+    proxy.reply_delay_s = 0.8
+    result = cluster.run("drain", "node:3", "--timeout-s", 100, check=False)
+    assert_promise(result.returncode == 0, result)
+
+
 @pytest.mark.parametrize("put_index", [0, 1], ids=["head", "record"])
 @pytest.mark.parametrize("field", ["key", "value"])
-def test_a_bit_that_flips_in_a_commit_is_repaired(cluster, proxy, put_index, field):
+@pytest.mark.parametrize("drops_reply", [False, True], ids=["answered", "unanswered"])
+def test_a_bit_that_flips_in_a_commit_is_repaired(cluster, proxy, put_index, field, drops_reply):
     flipped_puts = []
 
     def flip_bit(puts):
@@ -100,6 +110,8 @@ def test_a_bit_that_flips_in_a_commit_is_repaired(cluster, proxy, put_index, fie
             data[-1] ^= 1
             puts[put_index][field] = base64.b64encode(data).decode()
             flipped_puts.append(puts)
+            return drops_reply
+        return False
 
     proxy.edit_commit = flip_bit
     cluster.run("throttle", "50MB", "--timeout-s", 60)

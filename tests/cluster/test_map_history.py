@@ -2,7 +2,6 @@
 
 import shutil
 import signal
-import time
 
 import pytest
 
@@ -28,10 +27,6 @@ def start_nodes(deployment, nodes=INITIAL_NODES):
         deployment.start_node(node)
 
 
-def get_store_state(deployment):
-    return deployment.run_json("status")["map_store"]
-
-
 def destroy_monitor_machines(deployment):
     """Saves a snapshot, cuts the power, and starts monitors without backups on an empty etcd."""
     deployment.run_etcdctl("snapshot save etcd.snapshot")
@@ -50,30 +45,38 @@ def test_a_snapshot_is_not_merged_with_the_epochs_of_an_empty_etcd(deployment):
     shutil.rmtree(deployment.directory / "data-5")
     deployment.start_node(5)
     wait_until(lambda: deployment.get_nodes(), "node 5 registers in the empty etcd")
-    deployment.wait_for_node(5, up=True)
+    wait_until(lambda: deployment.read_log("node-5").count("marked up") == 2, "node 5 has that map")
     deployment.replace_etcd(restores_snapshot=True)
-    wait_until(lambda: (status := deployment.run_json("status"))["map_store"] == "behind" or status["node_count"] > 1
-               or status["recovery_bytes_per_s"] != 0, "the monitors read the snapshot")
-    assert_promise(get_store_state(deployment) == "behind", "the monitors continue from a merged map")
+
+    def is_store_behind():
+        status = deployment.run_json("status")
+        assert_promise(status["recovery_bytes_per_s"] == 0, "the monitors continue from a merged map")
+        return status["map_store"] == "behind"
+
+    wait_until(is_store_behind, "the monitors read the snapshot")
     deployment.stop_processes("node-5")
     start_nodes(deployment)
-    result = deployment.run("rebuild-map", "--timeout-s", 10, check=False)
-    if b"empty or damaged store, among them 5" in result.stderr:  # It had not synced its first epoch.
-        deployment.run("rebuild-map", "node:5", "--yes")
+    deployment.run("rebuild-map", "--timeout-s", 60)
     deployment.wait_until_clean()
     assert_objects_are_intact(deployment)
 
 
 def test_monitors_that_started_on_an_empty_etcd_wait_for_every_node_after_a_restore(deployment):
     put_objects(deployment)
+    incarnations = {node["incarnation"] for node in deployment.get_nodes().values()}
     destroy_monitor_machines(deployment)
     result = deployment.run("rebuild-map", "--timeout-s", 1, check=False)
     deployment.replace_etcd(restores_snapshot=True)
     wait_until(lambda: deployment.run_json("status")["group_count"] > 0, "the monitors read the snapshot")
     start_nodes(deployment, range(5))
-    wait_until(lambda: deployment.run_json("status").get("silent_nodes", [5]) == [5], "5 nodes report")
-    wait_until(lambda: get_store_state(deployment) in ("ok", "unverified"), "etcd answers")
-    assert_promise(get_store_state(deployment) == "unverified", "the monitors trust the snapshot")
+
+    def is_only_last_node_awaited():
+        status = deployment.run_json("status")
+        is_node_registered = {node["incarnation"] for node in status["nodes"]} != incarnations
+        assert_promise(not is_node_registered, "the monitors trust the snapshot")
+        return status.get("silent_nodes") == [5]
+
+    wait_until(is_only_last_node_awaited, "5 nodes report")
     assert_promise(result.returncode != 0, "rebuild-map has succeeded on the empty etcd")
     deployment.start_node(5)
     deployment.wait_until_clean()
@@ -103,7 +106,9 @@ def test_the_backup_of_an_abandoned_history_is_named_and_not_continued(deploymen
         deployment.start_monitors()
     deployment.replace_etcd(restores_snapshot=False)
     abandoned_epoch = deployment.run_json("rebuild-map")["epoch"]
-    time.sleep(1)
+    backup_path = deployment.directory / "monitor-2.map"
+    encoded_epoch = bytes(abandoned_epoch >> shift & 0x7F | 0x80 for shift in range(0, 49, 7))  # Most of its varint.
+    wait_until(lambda: encoded_epoch in backup_path.read_bytes(), "monitor 2 saves the rebuilt map")
     deployment.stop_processes(*MONITORS)
     deployment.stop_processes(*NODES, signal_number=signal.SIGKILL)
 
@@ -180,3 +185,18 @@ def test_a_client_opens_through_a_monitor_that_has_only_its_backup(deployment, i
     deployment.start_monitor(0)
     result = deployment.run("get", "key", "-", check=False)
     assert_promise(result.stdout == b"value", result)
+
+
+def test_a_primary_uses_a_resumed_voter_while_etcd_is_empty(deployment):
+    deployment.put_object("key", b"first")
+    row = deployment.run_json("locate", "key")
+    paused_node = next(node for node in row["voters"] if node != row["primary"])
+    deployment.processes[f"node-{paused_node}"].send_signal(signal.SIGSTOP)
+    deployment.wait_for_node(paused_node, up=False)
+    deployment.replace_etcd(restores_snapshot=False)
+    deployment.wait_until_store_is_behind()
+    deployment.processes[f"node-{paused_node}"].send_signal(signal.SIGCONT)
+    follower = min(set(row["voters"]) - {paused_node, deployment.run_json("locate", "key")["primary"]})
+    deployment.stop_processes(f"node-{follower}", signal_number=signal.SIGKILL)
+    result = deployment.run("put", "key", "-", stdin=b"second", check=False)
+    assert_promise(result.returncode == 0, result)

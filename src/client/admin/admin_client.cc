@@ -17,8 +17,9 @@ namespace {
 constexpr Duration kResendInterval = 200ms;
 constexpr Duration kSubscriptionInterval = 5s;
 constexpr Duration kHealthPollInterval = 50ms;
-// The leader starts the commit of an attempt only within this time, and its reply may then take kCommitTimeout.
-constexpr Duration kAttemptLifetime = 3s;
+// The leader starts the commit of an attempt only before the call's deadline, or within this time if that is later. Its
+// reply may then take kCommitTimeout.
+constexpr Duration kMinAttemptLifetime = 3s;
 constexpr Duration kCommitTimeout = 2s;
 constexpr auto kChangeCommands = std::to_array<std::string_view>(
     {"change-membership", "remove", "maintenance", "throttle", "trust-disks", "declare-lost", "rebuild-map"});
@@ -105,11 +106,13 @@ class AdminClientImpl final : public AdminClient, private Actor {
       const Result<nlohmann::json> health = SendQuery(query, deadline);
       if (!health.ok()) {
         // A query that was cut short says less than the reply to an attempt.
-        if (error.ok() || deadline - query_time > kAttemptLifetime) error = health.status();
+        if (error.ok() || deadline - query_time > kMinAttemptLifetime) error = health.status();
         break;
       }
-      request["deadline_us"] = health->value("clock_us", uint64_t{0}) + ToMicroseconds(kAttemptLifetime);
-      Result<nlohmann::json> result = SendAttempt(health->value("leader_index", 0U), {tag, FormatJson(request)});
+      const Duration lifetime = std::max(deadline - ReadSystemClock().now, kMinAttemptLifetime);
+      request["deadline_us"] = health->value("clock_us", uint64_t{0}) + ToMicroseconds(lifetime);
+      Result<nlohmann::json> result =
+          SendAttempt(health->value("leader_index", 0U), {tag, FormatJson(request)}, lifetime + kCommitTimeout);
       if (result.ok()) return result;
       error = result.status();
       if (error.code() == StatusCode::kOutcomeUnknown) {
@@ -125,12 +128,12 @@ class AdminClientImpl final : public AdminClient, private Actor {
                      error.message());
   }
 
-  Result<nlohmann::json> SendAttempt(uint32_t monitor_index, const AdminRequest& message) {
+  Result<nlohmann::json> SendAttempt(uint32_t monitor_index, const AdminRequest& message, Duration timeout) {
     const PeerId monitor = MakeMonitorPeer(monitor_index);
     std::unique_lock lock(mutex_);
     std::optional<AdminReply>& reply = admin_replies_[message.tag];
     loop_->Post([this, monitor, message] { transport_->Send(monitor, message); });
-    changed_.wait_for(lock, kAttemptLifetime + kCommitTimeout, [&] { return reply || !connections_[monitor].ok(); });
+    changed_.wait_for(lock, timeout, [&] { return reply || !connections_[monitor].ok(); });
     const std::optional<AdminReply> last_reply = std::move(admin_replies_.extract(message.tag).mapped());
     if (last_reply) return ParseReply(*last_reply);
     return MakeError(StatusCode::kOutcomeUnknown, "monitor {} has not answered", monitor_index);

@@ -76,6 +76,17 @@ std::string GetFirstValue(const json& range_response) {
   const json key_values = GetKeyValues(range_response);
   return key_values.empty() ? std::string() : GetValue(key_values[0]);
 }
+json GetModRevision(const json& range_response) {
+  const json key_values = GetKeyValues(range_response);
+  return key_values.empty() ? json("0") : key_values[0].at("mod_revision");
+}
+
+// The comparison is true if `key` is still as `range_response` shows it.
+json CompareUnchanged(const std::string& key, const json& range_response) {
+  json comparison = MakeKey(key);
+  comparison.update({{"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", GetModRevision(range_response)}});
+  return comparison;
+}
 
 }  // namespace
 
@@ -103,11 +114,7 @@ Result<json> EtcdLog::PutValues(const KeyValues& key_values, const json& transac
     if (std::ranges::all_of(std::views::iota(size_t{0}, key_values.size()), is_stored)) return response;
     if (repair_count == kMaxRepairCount) break;
     spdlog::warn("{} was damaged on its way to etcd or back, and is written again", key_values.back().first);
-    const json first = GetKeyValues(GetRangeResponse(*latest, key_values.size()));
-    json is_unchanged = MakeKey(key_values[0].first);
-    is_unchanged.update({{"target", "MOD"},
-                         {"result", "EQUAL"},
-                         {"mod_revision", first.empty() ? json("0") : first[0].at("mod_revision")}});
+    const json is_unchanged = CompareUnchanged(key_values[0].first, GetRangeResponse(*latest, key_values.size()));
     latest = client_.Call("txn", {{"compare", json::array({is_unchanged})}, {"success", operations}}, kWrite);
   }
   return MakeError(StatusCode::kUnavailable, "etcd may hold a damaged value of {}", key_values.back().first);
@@ -118,17 +125,35 @@ Status EtcdLog::Append(Epoch expected_head, const StoredEpoch& record) {
   KASKADE_RETURN_IF_ERROR(value.status());
   const std::string head_key = prefix_ + "head";
   const std::string key = MakeEpochKey("epochs", record.epoch);
-  const Result<json> response =
-      PutValues({{head_key, FormatEpoch(record.epoch)}, {key, *value}},
-                {{"compare", json::array({expected_head == 0 ? CompareCreation(head_key, "EQUAL")
-                                                             : CompareEpoch(head_key, "EQUAL", expected_head)})},
-                 {"failure", json::array({MakeGet(MakeKey(key)), MakeGet(MakeKey(prefix_ + "snapshot_epoch"))})}});
-  KASKADE_RETURN_IF_ERROR(response.status());
-  // The comparison also fails if an attempt that timed out has succeeded.
-  if (response->value("succeeded", false) || GetFirstValue(GetRangeResponse(*response, 0)) == *value) return {};
-  const bool may_be_compacted = GetFirstValue(GetRangeResponse(*response, 1)) >= FormatEpoch(record.epoch);
-  return MakeError(may_be_compacted ? StatusCode::kUnavailable : StatusCode::kConditionFailed,
-                   "the newest epoch is no longer {}", expected_head);
+  const KeyValues key_values = {{head_key, FormatEpoch(record.epoch)}, {key, *value}};
+  const json comparison =
+      expected_head == 0 ? CompareCreation(head_key, "EQUAL") : CompareEpoch(head_key, "EQUAL", expected_head);
+  const json gets =
+      json::array({MakeGet(MakeKey(head_key)), MakeGet(MakeKey(key)), MakeGet(MakeKey(prefix_ + "snapshot_epoch"))});
+  const Result<json> response = PutValues(key_values, {{"compare", json::array({comparison})}, {"failure", gets}});
+  if (!response.ok() || response->value("succeeded", false)) return response.status();
+
+  // The comparison also fails if an attempt that timed out has succeeded, perhaps with a damaged value.
+  const json& head = GetRangeResponse(*response, 0);
+  const json& stored = GetRangeResponse(*response, 1);
+  const bool is_head_stored = GetFirstValue(head) == key_values[0].second;
+  bool is_damaged = false;
+  if (GetFirstValue(stored) == *value) {
+    is_damaged = !is_head_stored && GetModRevision(head) == GetModRevision(stored);
+    if (!is_damaged) return {};
+  } else if (GetFirstValue(GetRangeResponse(*response, 2)) >= key_values[0].second) {
+    return MakeError(StatusCode::kUnavailable, "a snapshot has replaced epoch {}, if it was stored", record.epoch);
+  } else if (is_head_stored) {
+    Result<StoredEpoch> other = StoredEpoch();
+    if (!GetKeyValues(stored).empty())
+      other = UnpackValue(GetKeyValues(stored)[0], response->at("header").at("revision"));
+    KASKADE_RETURN_IF_ERROR(other.status());
+    is_damaged = other->value.empty() || other->epoch != record.epoch;
+  }
+  if (!is_damaged) return MakeError(StatusCode::kConditionFailed, "the newest epoch is no longer {}", expected_head);
+  const Result<json> repair = PutValues(key_values, {{"compare", json::array({CompareUnchanged(head_key, head)})}});
+  if (!repair.ok() || repair->value("succeeded", false)) return repair.status();
+  return MakeError(StatusCode::kUnavailable, "etcd may hold a damaged value of {}", key);
 }
 
 Result<EpochRange> EtcdLog::Read(Epoch known_epoch) {

@@ -1,0 +1,17 @@
+# Two monitors marked each other's nodes down without end
+
+**Found by** an independent model tester of scenarios from public bug reports.
+
+**Symptom.** Two sites lost their link, while both reached etcd. Each site's monitor marked the other's nodes down and its own up, several times a second, and at times no node was up.
+A partition between equal sets of racks alone stopped writes.
+
+**Cause.** A monitor that hears no beacon of the last committer leads, and nothing broke the tie. Takeovers (`takeover.md`) ended the long stalls of both cases, so the tester's scripts passed. The logs showed that the fight went on.
+
+**Fix.** A leader that sees its epoch followed by one of a monitor that it does not hear has a rival. It yields if it hears fewer than half of the nodes, or half and has the higher index. It commits again once it hears the rival or most nodes.
+If no other monitor can lead, it also tries after 10 s, doubled for each repetition up to 5 minutes, since the rival may have died. The split now settles within 3 to 9 epochs.
+
+A fixed order by index would let the smaller site win. A lease in etcd would replace the timeout, but cost a write for every renewal.
+
+**Limit.** If both monitors hear most nodes, neither yields. An equal partition among the nodes alone may get no verdict, or marks that make `status` call serving groups unavailable.
+
+**Test.** `tests/cluster/test_site_partitions.py`.
