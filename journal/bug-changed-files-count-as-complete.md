@@ -4,7 +4,7 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| The directory of a running node is deleted | Writes to its open files still succeed | Once a second the store checks that an identity file exists, and otherwise ends the process |
+| The directory of a running node is deleted | Writes to its open files still succeed | Once a second the store checks that its identity file or its directory of segments exists, and otherwise ends the process |
 | A blob file is truncated before its entry is applied | The start checked only the files of applied records | It also compares the size of each unused blob |
 | A blob file has grown | The audit looked only for missing bytes | Its first pass needs the exact total |
 

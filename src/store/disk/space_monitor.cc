@@ -44,7 +44,7 @@ void RequireStoreFiles(StoreContext& context) {
   const auto is_absent = [](const std::filesystem::path& path) {
     return GetFileSize(path).code() == StatusCode::kNotFound;
   };
-  if (is_absent(context.layout.identity()) && is_absent(context.layout.identity_backup())) {
+  if (is_absent(context.layout.identity()) && is_absent(context.layout.segments())) {
     context.Fail(StoreFailure::kIoError, "the store in " + context.layout.directory.string() + " was deleted or moved");
   }
 }
