@@ -33,7 +33,11 @@ void TermRequestQueue::ApplyRequests(EpochBuilder& builder, const ReportTable& r
     const GroupHealth* health = reports.FindHealth(group);
     const bool is_current = health == nullptr || GetBallot(health->row_version) <= GetBallot(request.term);
     const Member primary = builder.GetMember(request.primary);
-    const bool may_stay = is_current && Contains(row.voters, primary) && builder.IsLive(primary);
+    // A full voter that is behind may be unable to catch up, and so to finish its peering.
+    const bool may_be_stuck = reports.GetGroupState(group) != GroupState::kPeering && Contains(row.voters, primary) &&
+                              builder.GetNode(primary.node).full &&
+                              !reports.IsListed(group, &GroupHealth::current_voters, primary.node);
+    const bool may_stay = is_current && !may_be_stuck && Contains(row.voters, primary) && builder.IsLive(primary);
     builder.StartTerm(group, may_stay ? primary : FindBestVoter(builder, reports, group));
   }
 }

@@ -69,6 +69,18 @@ TEST_F(WriteLimitTest, StuckVoterDelaysNoPurgeAndReturnsWhenItHasSpace) {
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
 }
 
+TEST_F(WriteLimitTest, PrimaryThatCannotCatchUpAsksForAnother) {
+  SetWriteLimit(2, WriteLimit::kDeletes);
+  for (int count = 0; count < 40; ++count) {
+    ASSERT_EQ(cluster_.Write(0, cluster_.MakePut("key", std::string(100'000, 'x'))).header.code, ReplyCode::kOk);
+  }
+  cluster_.RunFor(5s);
+  cluster_.Appoint(2);
+  cluster_.RunFor(2s);
+  ASSERT_THAT(cluster_.GetTermRequests(), testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(cluster_.GetTermRequests().back().primary, testing::AnyOf(0, 1));
+}
+
 TEST_F(WriteLimitTest, PausedFollowerStoresNothing) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
   cluster_.RunFor(5s);

@@ -102,6 +102,9 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
     counters.recovered_payload_bytes += received[index].size();
     if (!InstallRecord(reply.records[index], received[index])) return;
   }
+  // The group waits for this primary, and the source already holds what does not fit here.
+  if (urgent_ && has_skipped_records_)
+    replica_.context.host.RequestTerm({replica_.group, replica_.row().term, source_.node});
   if (restarts_rebuild && is_past_tail) return StartRebuild();
   if (reply.is_last && !has_skipped_records_) return Finish(reply.snapshot);
   if (reply.is_last) {
