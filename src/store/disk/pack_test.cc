@@ -330,6 +330,21 @@ TEST_F(PackTest, BlobThatIsStoredAgainDuringItsRemovalStays) {
   EXPECT_TRUE(store_->HasCompleteBlob(0, {1, 2}) && IsBlobIntact(entry.record));
 }
 
+TEST_F(PackTest, LateExpiryDoesNotReleaseAKeptBlob) {
+  Put(2);
+  FlipBit(pack_, kTableBytes);
+  ASSERT_THAT(ListLostKeys(), testing::ElementsAre(1));
+  ASSERT_TRUE(WaitForMissingCount(1));
+  store_.AppendAndApply(0,
+                        {.record = {.position = {1, ++last_index_}, .kind = EntryKind::kRefusal}, .request = {1, 1}});
+  Delete(2);
+  ASSERT_TRUE(store_.WaitUntil([&] { return CountStoredBlobs() < 2; }));
+  ForgetReleasedBlobs();
+  FlipBit(pack_, kTableBytes);
+  Reopen();
+  EXPECT_TRUE(WaitForMissingCount(0));
+}
+
 TEST_F(PackTest, ScrubFindsOnlyTheDamagedBlobAndItsPagesAreKept) {
   options_.scrub_interval = 1s;
   Reopen();

@@ -182,6 +182,10 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missin
   RemoveLiveBytes(*entry.record);
   const std::optional<RequestId> blob = record.kind == EntryKind::kRefusal ? entry.request : record.blob;
   if (!blob) return;
+  // A lagging voter may expire a blob that a write has used, and that refusal names no key. Only SetRecord releases a
+  // kept blob.
+  const auto released = released_blobs.find({group.header.instance, *blob});
+  if (released != released_blobs.end() && released->second.is_kept) return;
   // A blob that a record uses is unused or incomplete only while that record is missing.
   if (group.records.counts().missing_count != 0) {
     const CachedRecord* current = group.records.Find(record.key);
