@@ -36,6 +36,9 @@ class NodeProcess final : private Actor {
     KASKADE_RETURN_IF_ERROR(MoveValue(EventLoop::Create(EventLoop::Mode::kWithBlockingTasks), loop_));
     for (const int signal : {SIGTERM, SIGINT}) loop_->WatchSignal(signal, [this] { RequestStop(); });
     KASKADE_RETURN_IF_ERROR(MoveValue(MapFaultFile(config_, options_.fault_file), fault_switches_));
+    // The test bed, which injects the reboots and rollbacks, keeps the file in the node's directory on any file system.
+    if (!options_.proof_file.empty() && !fault_switches_)
+      KASKADE_RETURN_IF_ERROR(CheckProofFilePath(options_.proof_file, options_.data_directory));
     KASKADE_RETURN_IF_ERROR(OpenStore());
     const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
                                                 .listen_address = options_.node.address,

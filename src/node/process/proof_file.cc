@@ -1,8 +1,10 @@
 #include "node/process/proof_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -30,6 +32,23 @@ struct Contents {
 Result<std::string> ReadKernelBootId() { return ReadFile("/proc/sys/kernel/random/boot_id", 64); }
 
 }  // namespace
+
+Status CheckProofFilePath(const std::filesystem::path& path, const std::filesystem::path& data_directory) {
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::absolute(path, error).parent_path();
+  struct statfs file_system{};
+  if (::statfs(directory.c_str(), &file_system) != 0) return MakeErrnoError("--proof-file {}", path.string());
+  bool is_volatile = file_system.f_type == TMPFS_MAGIC;
+  for (auto parent = std::filesystem::canonical(directory, error); parent.has_relative_path();
+       parent = parent.parent_path()) {
+    if (std::filesystem::equivalent(parent, data_directory, error)) is_volatile = false;
+  }
+  if (is_volatile) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "--proof-file {} must be in tmpfs and outside the data directory, or a rollback of the disk could "
+                   "restore it too",
+                   path.string());
+}
 
 std::optional<DiskProof> ProofFile::LoadProof() {
   struct stat attributes{};

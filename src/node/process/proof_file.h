@@ -9,7 +9,10 @@
 
 namespace kaskade {
 
-// Keeps a DiskProof in a mapped file, normally in tmpfs. It counts only under the kernel boot that wrote it, and only
+// Fails unless `path` is in tmpfs and outside `data_directory`. A proof that rolls back with the store would match it.
+Status CheckProofFilePath(const std::filesystem::path& path, const std::filesystem::path& data_directory);
+
+// Keeps a DiskProof in a mapped file in tmpfs. It counts only under the kernel boot that wrote it, and only
 // if this user owns the file. Without a usable file the node loses its proof, which costs availability only.
 class ProofFile final : public ProofMemory {
  public:

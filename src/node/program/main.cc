@@ -56,8 +56,9 @@ void AddNodeCommand(CommandLine& command_line) {
       ->capture_default_str()
       ->check(CLI::Range(1, 24 * 365));
   command.add_option("--metrics-address", options->metrics_address, "HOST:PORT on which to serve Prometheus metrics");
-  command.add_option("--proof-file", options->proof_file,
-                     "A file in tmpfs that proves the disk intact after a crash (default: in /dev/shm)");
+  command.add_option(
+      "--proof-file", options->proof_file,
+      "A file in tmpfs, outside --data, that proves the disk intact after a crash (default: in /dev/shm)");
   command.add_option("--fault-file", options->fault_file, "For tests: the file through which faults are injected");
 }
 
