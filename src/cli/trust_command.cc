@@ -22,6 +22,8 @@ constexpr Duration kRetryInterval = 100ms;
 // A group reports that it waits only once its primary has the reports of the other voters.
 constexpr Duration kPeeringTimeout = 1s;
 constexpr const char* kConfirmation = "trust disks";
+constexpr const char* kNoWaitsMessage =
+    "no group waits for a proof of an intact disk, or after a restart of all monitors";
 
 struct TrustOptions {
   bool is_dry_run = false;
@@ -41,10 +43,10 @@ struct Waits {
   std::vector<GroupId> groups;
   std::vector<NodeId> unreported_nodes;  // Rule E
   size_t held_group_count = 0;
+  size_t unavailable_group_count = 0;  // For any cause.
 };
 
-Result<Waits> FetchWaits(const AdminSession& session) {
-  // Waits for fresh reports. If they do not come, the groups of those that did are still released.
+Result<Waits> FetchReportedWaits(const AdminSession& session) {
   std::ignore = session.client.WaitForHealth(&ClusterHealth::IsServing, kPeeringTimeout);
   const Result<json> status = session.CallMonitor({{"command", "status"}});
   KASKADE_RETURN_IF_ERROR(status.status());
@@ -55,7 +57,9 @@ Result<Waits> FetchWaits(const AdminSession& session) {
     return MakeError(StatusCode::kUnavailable, "the map cannot change now, and may be outdated: {}",
                      status->value("map_store_error", "see `kaskade status`"));
   }
-  Waits waits{.unreported_nodes = status->at("unreported_nodes"), .held_group_count = status->at("held_group_count")};
+  Waits waits{.unreported_nodes = status->at("unreported_nodes"),
+              .held_group_count = status->at("held_group_count"),
+              .unavailable_group_count = status->at("unavailable_group_count")};
   for (const json& awaited : status->at("awaited_nodes")) {
     waits.awaited_nodes.insert(awaited.at("node").get<NodeId>());
     for (const GroupId group : awaited.at("groups")) waits.groups.push_back(group);
@@ -63,8 +67,21 @@ Result<Waits> FetchWaits(const AdminSession& session) {
   return waits;
 }
 
+// A group names an absent node only once that is marked down. Until then, the node counts as up and does not report.
+Result<Waits> FetchWaits(const AdminSession& session) {
+  const TimePoint deadline = ReadSystemClock().now + session.timeout;
+  while (true) {
+    const Status reported =
+        session.client.WaitForHealth([](const ClusterHealth& /*health*/) { return true; }, kPeeringTimeout).status();
+    Result<Waits> waits = FetchReportedWaits(session);
+    if (!waits.ok() || reported.ok()) return waits;
+    // The groups of the nodes that did report are still released.
+    if (ReadSystemClock().now >= deadline) return waits->IsEmpty() ? Result<Waits>(reported) : waits;
+  }
+}
+
 std::string FormatAssumptions(const Waits& waits) {
-  if (waits.IsEmpty()) return "no group waits for a proof of an intact disk, or after a restart of all monitors";
+  if (waits.IsEmpty()) return kNoWaitsMessage;
   std::string text;
   if (!waits.groups.empty()) {
     text += fmt::format(
@@ -146,6 +163,10 @@ Status TrustDisks(const AdminSession& session, const TrustOptions& options) {
                  {"groups", waits->groups},
                  {"unreported_nodes", waits->unreported_nodes},
                  {"held_group_count", waits->held_group_count}};
+  if (!options.is_dry_run && waits->IsEmpty() && waits->unavailable_group_count != 0) {
+    return MakeError(StatusCode::kUnavailable, "{} groups are unavailable, but {}; see `kaskade status`",
+                     waits->unavailable_group_count, kNoWaitsMessage);
+  }
   if (options.is_dry_run || waits->IsEmpty()) {
     session.PrintResult(result, FormatAssumptions(*waits));
     return {};
