@@ -179,7 +179,7 @@ void Follower::HandleReportRequest(const ReportRequest& request) {
 }
 
 void Follower::HandleCatchUpReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
-  if (!catch_up_) return;
+  if (!catch_up_ || IsBoundByPromise()) return;
   catch_up_->HandleReply(reply, payloads);
   if (!catch_up_->IsDone()) return;
   catch_up_.reset();
@@ -206,7 +206,9 @@ void Follower::Sweep() {
 
 TimePoint Follower::Poll() {
   const TimePoint deadline = takeover_.Poll(primary_incarnation_, IsCatchingUp());
-  return IsBoundByPromise() ? deadline : std::min(deadline, PollTerm());
+  if (!IsBoundByPromise()) return std::min(deadline, PollTerm());
+  catch_up_.reset();  // An offer ends this member's part in the term, as a new term does.
+  return deadline;
 }
 
 TimePoint Follower::PollTerm() {

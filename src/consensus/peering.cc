@@ -9,6 +9,12 @@
 #include "base/instrumentation.h"
 
 namespace kaskade {
+namespace {
+
+// A catch-up starts again with another source, so a few lost messages must not replace the source.
+constexpr uint32_t kMaxUnansweredRounds = 5;
+
+}  // namespace
 
 Peering::Peering(Replica& replica) : replica_(replica), start_time_(replica.now()), next_request_time_(start_time_) {
   KASKADE_CHECK(replica.row().primary == replica.context.self);
@@ -20,6 +26,8 @@ Peering::Peering(Replica& replica) : replica_(replica), start_time_(replica.now(
 void Peering::HandleReport(Report&& report) {
   const Member sender = report.header.sender;
   if (!Contains(replica_.row().voters, sender) || !AreConsecutive(report.tail_previous, report.tail)) return;
+  // A voter that only repeats its unrequested report may receive nothing.
+  if (sender == source_ && report.round != 0) unanswered_round_count_ = 0;
   if (report.is_untrusted && !Contains(untrusted_voters_, sender)) untrusted_voters_.push_back(sender);
   std::erase_if(damaged_reports_, [&](const Report& other) { return other.header.sender == sender; });
   // Its earlier report could never be completed, since the sender has lost that log.
@@ -42,14 +50,18 @@ void Peering::HandleReport(Report&& report) {
       return;
     }
     // The answer to the request in flight allows the next one.
-    if (report.round == round_ && report.round > previous->round) next_request_time_ = replica_.now();
+    if (!catch_up_ && report.round == round_ && report.round > previous->round) next_request_time_ = replica_.now();
     std::erase_if(reports_, [&](const Report& other) { return other.header.sender == sender; });
   }
   reports_.push_back(std::move(report));
 }
 
 void Peering::HandleCatchUpReply(const CatchUpReply& reply) {
-  if (catch_up_) catch_up_->HandleReply(reply);
+  if (!catch_up_) return;
+  catch_up_->HandleReply(reply);
+  if (reply.header.sender != source_) return;
+  unanswered_round_count_ = 0;
+  next_request_time_ = replica_.now() + replica_.options().resend_interval;
 }
 
 TimePoint Peering::Poll() {
@@ -75,7 +87,7 @@ TimePoint Peering::Poll() {
     counters.peering_adopt_us += ToMicroseconds(replica_.now() - blocking_set_time_.value_or(start_time_));
     return kNever;
   }
-  return catch_up_ ? catch_up_->Poll() : next_request_time_;
+  return std::min(catch_up_ ? catch_up_->Poll() : kNever, next_request_time_);
 }
 
 std::string Peering::Describe() const {
@@ -102,8 +114,12 @@ std::string Peering::Describe() const {
 
 bool Peering::AdoptLog() {
   GroupLog& log = replica_.log;
+  DropSilentSource();
   if (catch_up_) {
-    if (!catch_up_->IsDone() && replica_.IsRunning(catch_up_->source(), catch_up_->source_incarnation())) return false;
+    if (!catch_up_->IsDone() && replica_.IsRunning(catch_up_->source(), catch_up_->source_incarnation())) {
+      if (StartRound()) RequestFromSource(catch_up_->source_incarnation(), std::nullopt, /*with_row=*/true);
+      return false;
+    }
     catch_up_.reset();
     next_request_time_ = replica_.now();
   }
@@ -133,6 +149,12 @@ bool Peering::AdoptLog() {
 
   const bool is_first_request = !has_sent_;
   if (!StartRound()) return false;
+  RequestMissingReports(is_first_request);
+  if (is_first_request) next_request_time_ = replica_.now() + replica_.options().suspicion_delay;
+  return false;
+}
+
+void Peering::RequestMissingReports(bool is_first_request) {
   for (const Member voter : replica_.row().voters) {
     if (voter == replica_.context.self || FindReport(voter) != nullptr) continue;
     if (!replica_.context.map.IsLive(voter)) continue;
@@ -148,8 +170,24 @@ bool Peering::AdoptLog() {
     replica_.Send(voter, ReportRequest{.header = replica_.MakeHeader(replica_.GetIncarnation(voter), /*with_row=*/true),
                                        .round = round});
   }
-  if (is_first_request) next_request_time_ = replica_.now() + replica_.options().suspicion_delay;
-  return false;
+}
+
+void Peering::RequestFromSource(Incarnation incarnation, std::optional<LogIndex> tail_after, bool with_row) {
+  replica_.Send(source_, ReportRequest{replica_.MakeHeader(incarnation, with_row), tail_after, round_});
+  if (++unanswered_round_count_ > 1) RequestMissingReports(/*is_first_request=*/false);
+}
+
+// Any blocking set holds every committed entry. Without monitors, no down mark ends the wait for the source.
+void Peering::DropSilentSource() {
+  if (unanswered_round_count_ <= kMaxUnansweredRounds) return;
+  const auto found = std::ranges::find(reports_, source_, [](const Report& report) { return report.header.sender; });
+  if (found == reports_.end()) return;
+  Report report = std::move(*found);
+  reports_.erase(found);
+  if (!HasBlockingSet()) return reports_.push_back(std::move(report));
+  catch_up_.reset();
+  unanswered_round_count_ = 0;
+  next_request_time_ = replica_.now();
 }
 
 // A damaged entry is judged before it is copied, so that a later peering does not take this log for a second holder.
@@ -299,19 +337,20 @@ TargetSet Peering::ListAwaitedNodes() const {
 
 void Peering::FetchTail(Report& best) {
   const GroupLog& log = replica_.log;
+  if (std::exchange(source_, best.header.sender) != best.header.sender) unanswered_round_count_ = 0;
   const bool tail_matches = replica_.HasHistory() && log.Matches(best.tail_previous);
   // Rule T: the sender of an offer ignores this term until it has the row, which a catch-up request does not carry.
   const bool lacks_row = best.header.term != replica_.row().term && !KASKADE_PLANTED_BUG("fetch_tail_without_row");
   if (!lacks_row && (!replica_.HasHistory() || (!tail_matches && best.tail_starts_at_base))) {
     KASKADE_COVER("peering: catch up from a voter");
     catch_up_.emplace(replica_, best.header.sender, best.header.sender_incarnation, /*urgent=*/true);
+    next_request_time_ = replica_.now() + replica_.options().resend_interval;
     return;
   }
   if (!StartRound()) return;
   KASKADE_COVER("peering: fetch a longer tail");
   const LogIndex tail_after = std::max(log.commit_index(), tail_matches ? best.tail_previous.index : 0);
-  replica_.Send(best.header.sender,
-                ReportRequest{replica_.MakeHeader(best.header.sender_incarnation, lacks_row), tail_after, round_});
+  RequestFromSource(best.header.sender_incarnation, tail_after, lacks_row);
 }
 
 // Entries that two voters acknowledged in the entries' own term are committed, whether or not the old primary knew.

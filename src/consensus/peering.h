@@ -64,6 +64,11 @@ class Peering {
   BlobRisk AssessBlobRisk() const;
   void AppendRetainedValue(LogEntry copy);
   void FetchTail(Report& best);
+  void RequestMissingReports(bool is_first_request);
+  // Asks `source_` for its report in this round. If it has not answered the previous one, asks the other voters too.
+  void RequestFromSource(Incarnation incarnation, std::optional<LogIndex> tail_after, bool with_row);
+  // Drops the report of `source_` if it has stopped answering, and the other reports are a blocking set.
+  void DropSilentSource();
   void CommitProvenEntries();
   const Report* FindReport(Member member) const;
   // Returns whether requests are due, and if so starts a new round.
@@ -86,8 +91,10 @@ class Peering {
   TimePoint next_request_time_;
   TimePoint lease_expiry_time_;
   RowVersion recorded_row_version_ = 0;
-  LogIndex repaired_index_ = 0;  // RepairTail has dealt with the entries through this index.
-  VoterSet awaited_holders_;     // The voters that may hold the payload of a damaged entry.
+  LogIndex repaired_index_ = 0;          // RepairTail has dealt with the entries through this index.
+  VoterSet awaited_holders_;             // The voters that may hold the payload of a damaged entry.
+  Member source_;                        // The voter from which FetchTail last fetched.
+  uint32_t unanswered_round_count_ = 0;  // Requests to `source_` since its latest answer.
   std::optional<CatchUp> catch_up_;
   ValueRetainer retainer_{replica_, [this](LogEntry copy) { AppendRetainedValue(std::move(copy)); }};
 };

@@ -33,16 +33,19 @@ std::optional<Member> Takeover::FindSuccessor() const {
   const GroupRow& row = replica_.row();
   const NodeContext& context = replica_.context;
   if (!context.options.starts_takeovers || context.map.settings.serial_steps != 0 || !AllowsTakeover(row) ||
-      GetThirdVoter(row) != context.self || replica_.HasOpenPromise()) {
+      GetThirdVoter(row) != context.self) {
     return std::nullopt;
   }
+  // The old primary may fail before it wins the ballot that HandleRefusedAppend has offered it.
+  if (replica_.HasOpenPromise() && !(is_offer_overdue_ && GetBallotOwner(row, replica_.promised_term()) == row.primary))
+    return std::nullopt;
   const Member successor = GetSuccessor(row);
   const bool may_request = requested_primary_ == kNoNode && context.map.IsLive(successor);
-  return may_request || IsEligibleWith(successor) ? std::optional(successor) : std::nullopt;
+  return may_request || IsEligibleForBallot(replica_, successor) ? std::optional(successor) : std::nullopt;
 }
 
 void Takeover::ReplacePrimary(Member successor) {
-  if (!IsEligibleWith(successor) || !OfferBallot(successor)) RequestPrimary(successor.node);
+  if (!OfferBallot(successor)) RequestPrimary(successor.node);
 }
 
 void Takeover::HandleLostOffer(const Offer& offer) {
@@ -86,7 +89,7 @@ TimePoint Takeover::Poll(Incarnation primary_incarnation, bool is_catching_up) {
   is_catching_up_ = is_catching_up;
   const bool has_lost_primary = HasLostPrimary(primary_incarnation);
   if (!has_lost_primary && !replica_.HasOpenPromise() && requested_primary_ == kNoNode) return request_time_ = kNever;
-  if (has_lost_primary && !is_catching_up) {
+  if (has_lost_primary) {
     if (const std::optional<Member> successor = FindSuccessor()) OfferBallot(*successor);
   }
   const GroupRow& row = replica_.row();
@@ -103,7 +106,10 @@ TimePoint Takeover::Poll(Incarnation primary_incarnation, bool is_catching_up) {
   KASKADE_COVER("takeover: ask the monitors for a term");
   const bool keeps_primary = !has_lost_primary && requested_primary_ == kNoNode;
   replica_.context.host.RequestTerm({replica_.group, row.term, keeps_primary ? row.primary.node : requested_primary_});
-  if (replica_.HasOpenPromise()) SendOffer();
+  if (replica_.HasOpenPromise()) {
+    SendOffer();
+    RequestNewerRow();
+  }
   is_offer_overdue_ = true;
   return request_time_ = replica_.now() + options.resend_interval;
 }
@@ -117,6 +123,16 @@ bool Takeover::HasLostPrimary(Incarnation primary_incarnation) const {
   // An older map may show a primary as down that has returned since.
   if (context.map.epoch < RoundDownToEpoch(row.term) || !replica_.IsVoter()) return false;
   return !replica_.IsRunning(row.primary, primary_incarnation != 0 ? primary_incarnation : Incarnation(UINT64_MAX));
+}
+
+// The owner of the promised ballot may have won it, and failed after only the other voter had learned its row.
+void Takeover::RequestNewerRow() {
+  for (const Member voter : replica_.row().voters) {
+    if (voter == replica_.context.self || !replica_.context.map.IsLive(voter)) continue;
+    // Round 0 only delivers the row. Unlike a RowNotice, it is answered if its term is old.
+    replica_.Send(voter,
+                  ReportRequest{.header = replica_.MakeHeader(replica_.GetIncarnation(voter), /*with_row=*/true)});
+  }
 }
 
 void Takeover::SendOffer() {

@@ -31,11 +31,12 @@ class Takeover {
 
  private:
   bool HasLostPrimary(Incarnation primary_incarnation) const;
-  bool IsEligibleWith(Member peer) const { return !is_catching_up_ && IsEligibleForBallot(replica_, peer); }
   // Promises the next ballot of `owner`, and sends it the offer. Returns false if either is not eligible, or no ballot
   // is left.
   bool OfferBallot(Member owner);
   void SendOffer();
+  // Sends its row to the other voters. One that knows a higher term answers with its own.
+  void RequestNewerRow();
   // Asks the monitors to appoint `node`, from the next Poll until the term ends.
   void RequestPrimary(NodeId node);
 

@@ -236,6 +236,76 @@ TEST_P(LaggingWinnerTest, FetchesWhatTheOfferLacksAtOnce) {
 
 INSTANTIATE_TEST_SUITE_P(, LaggingWinnerTest, testing::Values(1, GroupOptions().max_retained_bytes));
 
+TEST_P(LaggingWinnerTest, AdoptsTheLogOfTheOldPrimaryIfTheSenderOfTheOfferFails) {
+  ScriptedCluster cluster({.max_retained_bytes = GetParam()});
+  cluster.Isolate(1);
+  for (int index = 0; index < 4; ++index) Put(cluster, "key", std::string(100'000, 'v'));
+  Put(cluster, "last", "acknowledged");
+  cluster.RunFor(50ms);
+  cluster.Heal();
+  cluster.Isolate(0);
+  cluster.StartTakeover(2, 0, 1);
+  cluster.RunFor(3ms);  // The offer, the winner's row and the report under that row.
+  cluster.Heal();
+  cluster.Isolate(2);
+  cluster.RunFor(2s);
+  EXPECT_EQ(cluster.Write(1, cluster.MakePut("key", "value")).header.code, ReplyCode::kOk);
+  cluster.RunFor(3s);  // A catch-up brings no payloads.
+  EXPECT_EQ(cluster.Read(1, "last"), "acknowledged");
+}
+
+TEST(CatchingUpVoterTest, OffersABallotAndIgnoresALatePage) {
+  ScriptedCluster cluster({.max_retained_bytes = 1});
+  cluster.Isolate(2);
+  for (int index = 0; index < 4; ++index) Put(cluster, "old", "acknowledged");
+  std::optional<Message> page;
+  cluster.SetFilter([&](NodeId /*sender*/, NodeId /*receiver*/, const Message& message) {
+    const bool is_page = std::holds_alternative<CatchUpReply>(message) || std::holds_alternative<RefillReply>(message);
+    if (is_page) page = message;
+    return is_page;
+  });
+  cluster.Heal();
+  cluster.RunFor(900ms);
+  ASSERT_TRUE(page);
+  cluster.SetFilter([](NodeId sender, NodeId /*receiver*/, const Message& message) {
+    return sender == 0 && std::holds_alternative<Append>(message);
+  });
+  cluster.StartTakeover(2, 0, 1);
+  cluster.SendRequest(2, page.value(), MakeNodePeer(0));
+  cluster.RunFor(1ms);
+  cluster.Isolate(0);
+  EXPECT_EQ(cluster.Write(1, cluster.MakePut("key", "value")).header.code, ReplyCode::kOk);
+  EXPECT_EQ(cluster.Read(1, "old"), "acknowledged");
+}
+
+TEST_F(TakeoverTest, WinnerThatReachedOnlyTheOldPrimaryIsReplaced) {
+  cluster_.SetFilter(
+      [](NodeId sender, NodeId receiver, const Message& /*message*/) { return sender == 1 && receiver == 2; });
+  MakeOffer();
+  cluster_.RunFor(20ms);
+  ASSERT_EQ(cluster_.GetCounter(0, "depositions"), 1);
+  cluster_.Isolate(1);
+  cluster_.RunFor(100ms);
+  cluster_.StartTakeover(2, 1, 0);
+  cluster_.RunFor(20ms);
+  EXPECT_TRUE(Commits(0, "value"));
+}
+
+TEST_F(TakeoverTest, OldPrimaryThatFailsBeforeItWinsIsReplaced) {
+  cluster_.SetFilter([](NodeId /*sender*/, NodeId /*receiver*/, const Message& message) {
+    return std::holds_alternative<Offer>(message);
+  });
+  MakeOffer();
+  cluster_.RunFor(100ms);
+  cluster_.Write(0, cluster_.MakePut("key", "value"));
+  cluster_.Isolate(0);
+  cluster_.SetFilter({});
+  cluster_.RunFor(100ms);
+  MakeOffer();
+  cluster_.RunFor(20ms);
+  EXPECT_TRUE(Commits(1, "value"));
+}
+
 // Node 1 has peered in a ballot between the entry's term and the next one of node 0, so its log would win against
 // that of node 2 unless node 2 has the no-op.
 TEST_F(TakeoverTest, InheritedEntryWaitsForTheNoOpIfAnotherBallotMayHavePeered) {
