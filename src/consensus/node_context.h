@@ -24,6 +24,7 @@ struct BlobSource {
   BlobDigest digest;
   std::vector<NodeId> nodes;
   LogPosition recovered_position;  // Of the record, if no client waits for the copy. The source then paces it.
+  bool is_urgent = false;          // The group waits for this recovery, so neither node paces it.
 };
 
 // A read of the payloads of those records of `group` whose index is after `after_index`, through `through_index`.

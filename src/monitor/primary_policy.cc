@@ -54,14 +54,16 @@ bool IsLeftToVoters(const EpochBuilder& builder, const ReportTable& reports, con
 std::optional<Member> FindHealthierVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
   const GroupRow& row = builder.GetRow(group);
   const NodeRecord& primary = builder.GetNode(row.primary.node);
+  // A peering primary lists no voter, and a full one may wait for space to retain a value (rule O).
+  const GroupHealth* health = reports.FindHealth(group);
+  const bool knows_followers = health != nullptr && !(primary.full && health->state == GroupState::kPeering);
   Member best = row.primary;
   for (const Member voter : row.voters) {
     const NodeRecord& record = builder.GetNode(voter.node);
     if (!builder.IsLive(voter) || record.incarnation == Incarnation(builder.GetEpoch())) continue;
     // A voter that is to leave the group cannot do so as its primary.
     if (!primary.slow && !Contains(row.targets, voter.node)) continue;
-    if (reports.FindHealth(group) != nullptr && !reports.IsListed(group, &GroupHealth::current_voters, voter.node))
-      continue;
+    if (knows_followers && !reports.IsListed(group, &GroupHealth::current_voters, voter.node)) continue;
     if (GetImpairment(record) < GetImpairment(builder.GetNode(best.node))) best = voter;
   }
   return best == row.primary ? std::nullopt : std::optional(best);
@@ -103,6 +105,20 @@ std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTab
   const bool is_ready = complete && complete->node == preferred && !builder.GetNode(preferred).full &&
                         !reports.IsOnProbation(preferred) && !reports.IsDisplaced(preferred);
   return is_ready ? complete : std::nullopt;
+}
+
+// Voters know of no probation, so a node may win a ballot during its own. Any appointment starts a term, so one of
+// another voter costs no more peering. The primary that has lost this ballot would probably lose the next one too.
+Member ChooseRatifiedPrimary(const EpochBuilder& builder, const ReportTable& reports, GroupId group, Member winner) {
+  if (!reports.GetBallotAge(group) || !reports.IsOnProbation(winner.node)) return winner;
+  const GroupRow& row = builder.GetRow(group);
+  const auto replacement = std::ranges::find_if(row.voters, [&](Member voter) {
+    return voter != row.primary && builder.IsLive(voter) && GetImpairment(builder.GetNode(voter.node)) == 0 &&
+           builder.GetNode(voter.node).incarnation != Incarnation(builder.GetEpoch()) &&
+           Contains(row.targets, voter.node) && reports.IsListed(group, &GroupHealth::current_voters, voter.node) &&
+           !reports.IsOnProbation(voter.node);
+  });
+  return replacement != row.voters.end() ? *replacement : winner;
 }
 
 }  // namespace
@@ -147,7 +163,7 @@ void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const Moni
     const Member primary = reports.GetActingPrimary(group);
     if (!builder.IsLive(primary)) continue;
     KASKADE_COVER("monitor: acting primary appointed");
-    builder.StartTerm(group, primary);
+    builder.StartTerm(group, ChooseRatifiedPrimary(builder, reports, group, primary));
     ++count;
   }
 }

@@ -12,7 +12,8 @@ namespace {
 constexpr size_t kMaxWaitingCount = 8;
 constexpr uint64_t kMaxUnwrittenBytes = uint64_t{16} << 20;
 
-bool IsPaced(const BlobSource& source) { return source.recovered_position != LogPosition{}; }
+bool IsRecovery(const BlobSource& source) { return source.recovered_position != LogPosition{}; }
+bool IsPaced(const BlobSource& source) { return IsRecovery(source) && !source.is_urgent; }
 
 }  // namespace
 
@@ -20,7 +21,8 @@ void BlobFetcher::Fetch(BlobSource source, Callback done) {
   if (context_.store.HasCompleteBlob(source.group, source.blob)) return done({.held = true});
   for (auto& [id, transfer] : transfers_) {
     if (transfer.source.group == source.group && transfer.source.blob == source.blob) {
-      if (!IsPaced(source)) transfer.source.recovered_position = {};
+      if (!IsRecovery(source)) transfer.source.recovered_position = {};
+      transfer.source.is_urgent |= source.is_urgent;
       return transfer.callbacks.push_back(std::move(done));
     }
   }
@@ -145,7 +147,7 @@ void BlobFetcher::Advance(TransferId id) {
     return Finish(id, false);
   transfer.request_offset = staged_size;
   if (source.nodes.empty()) {
-    if (!IsPaced(source)) return Finish(id, false);
+    if (!IsRecovery(source)) return Finish(id, false);
     if (staged_size >= transfer.block_mode_end) {
       transfer.block_mode_end = staged_size + GetRequestLength(transfer);
       source.nodes = std::exchange(transfer.refusing_nodes, {});
@@ -174,7 +176,7 @@ void BlobFetcher::SendRequest(Transfer& transfer) {
   transfer.deadline = context_.clock.now + 2 * context_.options.request_hold_time;
   context_.network.Send(MakeNodePeer(source.nodes.front()),
                         PayloadRequest{.header = {transfer.request_tag, source.group},
-                                       .position = source.recovered_position,
+                                       .position = IsPaced(source) ? source.recovered_position : LogPosition{},
                                        .blob = source.blob,
                                        .offset = transfer.request_offset,
                                        .length = length});

@@ -236,6 +236,7 @@ void PayloadRecovery::SendBatch(Batch batch) {
 
   const uint64_t tag = ++context_.last_tag;
   BlobSource source{batch.group, *record.blob, {record.size, record.crc32c}, batch.sources, record.position};
+  source.is_urgent = batch.done != nullptr;
   batches_[tag] = std::move(batch);
   blob_fetcher_.Fetch(std::move(source), [this, tag](const BlobOutcome& outcome) {
     const Batch finished = std::move(batches_.extract(tag).mapped());

@@ -5,11 +5,13 @@ import random
 import pytest
 
 from cluster.harness import wait_until
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import CONDITION_FAILED, UNAVAILABLE
 from promises.faults import apply_faults
 from promises.stores import list_segments
 
 LOST_VALUE = random.Random(1).randbytes(4096)
+PREVIOUS_VALUE = random.Random(2).randbytes(3_000_000)
 
 
 def find_segments(cluster, node):
@@ -22,7 +24,7 @@ def get_voters(cluster):
     return sorted(row["voters"], key=lambda node: node != row["primary"])
 
 
-def lose_write(cluster, damaged_node, wiped_node):
+def lose_write(cluster, damaged_node, wiped_node, restarted_nodes=(0, 1, 2)):
     """Sends a put of "key" that cannot commit, damages it on `damaged_node`, and wipes `wiped_node`."""
     assert cluster.run("put", "key", "-", "--timeout-s", 1.5, stdin=LOST_VALUE, check=False).returncode != 0
     segments = wait_until(lambda: find_segments(cluster, damaged_node), f"node {damaged_node} has written the put")
@@ -30,7 +32,7 @@ def lose_write(cluster, damaged_node, wiped_node):
     for path in segments:
         path.write_bytes(path.read_bytes().replace(LOST_VALUE, bytes(len(LOST_VALUE))))
     apply_faults(cluster, "wipe", wiped_node)
-    apply_faults(cluster, "restart", 0, 1, 2)
+    apply_faults(cluster, "restart", *restarted_nodes)
 
 
 def test_older_value_is_served_if_the_primary_recorded_that_the_write_stalled(start_cluster):
@@ -64,3 +66,47 @@ def test_operator_restores_the_value_before_a_write_of_unknown_outcome(start_clu
     assert cluster.get_object("key") == value
     assert cluster.run_json("head", "key")["metadata"] == {"type": "clip"}
     cluster.wait_until_clean()
+
+
+def damage_uncommitted_put(cluster):
+    """Leaves a damaged put of "key" on one voter, and wipes the primary, which stays down. Returns that primary."""
+    primary, holder, intact_node = get_voters(cluster)
+    apply_faults(cluster, "pause", intact_node)
+    cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60000)
+    lose_write(cluster, damaged_node=holder, wiped_node=primary, restarted_nodes=(holder, intact_node))
+    wait_until(lambda: b"payload of a damaged entry" in cluster.run("explain", 0).stdout, "the group waits")
+    return primary
+
+
+ALL_FULL_MARK = mark_known_issue("a group that must retain a value serves no reads while all its voters are full")
+
+
+@pytest.mark.parametrize(("full_count", "timeout_s"), [(1, 40), pytest.param(2, 5, marks=ALL_FULL_MARK)])
+def test_other_keys_are_readable_with_full_disks(start_cluster, full_count, timeout_s):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("other", b"other value")
+    cluster.put_object("key", PREVIOUS_VALUE)
+    cluster.wait_until_clean()
+    wiped_node = damage_uncommitted_put(cluster)
+    primary = get_voters(cluster)[0]
+    for node in [primary, *({0, 1, 2} - {primary, wiped_node})][:full_count]:
+        apply_faults(cluster, "fill-disk", node)
+        cluster.wait_for_node(node, full=True)
+    apply_faults(cluster, "restart", wiped_node)
+    result = cluster.run("get", "other", "-", "--timeout-s", timeout_s, check=False)
+    assert_promise(result.stdout == b"other value", cluster.run("explain", 0).stdout)
+
+
+def test_throttle_does_not_delay_the_pull_of_the_previous_value(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("other", b"other value")
+    cluster.wait_until_clean()
+    cluster.run("throttle", 1000)
+    successor = get_voters(cluster)[1]
+    apply_faults(cluster, "kill", successor)
+    cluster.put_object("key", PREVIOUS_VALUE)
+    apply_faults(cluster, "restart", successor)
+    wait_until(lambda: cluster.run_json("status")["missing_count"] == 1, f"node {successor} lacks only the payload")
+    apply_faults(cluster, "restart", damage_uncommitted_put(cluster))
+    result = cluster.run("get", "other", "-", "--timeout-s", 30, check=False)
+    assert_promise(result.stdout == b"other value", cluster.run("explain", 0).stdout)
