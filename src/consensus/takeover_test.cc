@@ -401,6 +401,9 @@ TEST_F(TakeoverTest, WinnerChangesNoVoters) {
   cluster_.RunFor(30ms);
   cluster_.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
   cluster_.RunFor(200ms);
+  // A change that drops a live voter starts only with a new row version.
+  cluster_.CommitEpoch([](ClusterMap& map) { map.groups[0].version = RowVersion(map.epoch); });
+  cluster_.RunFor(200ms);
   EXPECT_EQ(cluster_.GetCounter(1, "voter_changes"), 0);
   cluster_.Appoint(1);
   cluster_.RunFor(200ms);
