@@ -24,8 +24,8 @@ def delete_objects(client, keys):
     assert_promise(set(results) == {OK}, count_codes(results))
 
 
-def wait_for_promise(holds, description):
-    deadline = time.monotonic() + TIMEOUT_S / 2
+def wait_for_promise(holds, description, timeout_s=TIMEOUT_S / 2):
+    deadline = time.monotonic() + timeout_s
     while not holds():
         assert_promise(time.monotonic() < deadline, description)
         time.sleep(0.2)

@@ -7,8 +7,9 @@ import pytest
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.full_stores import PAYLOAD, count_stored_bytes, delete_objects, fill_cluster, wait_for_promise
 from cluster.harness import TIMEOUT_S
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, get_data_directory
+from cluster.processes import kill_child
 from cluster.status_codes import OK
 
 
@@ -93,14 +94,27 @@ def test_deleted_metadata_leaves_space_for_objects(start_cluster):
     assert_no_node_was_full(cluster)
 
 
-def test_full_node_starts_with_a_damaged_index_file():
+@pytest.mark.parametrize(
+    "loses_manifests",
+    [False, pytest.param(True, marks=mark_known_issue("a salvage needs space for its index", is_certain=False))],
+)
+def test_full_node_starts_with_a_damaged_index(loses_manifests):
     with create_cluster_on_ext4({node: 48 for node in range(3)}) as cluster:
         cluster.start(nodes=3, groups=6)
         with BulkClient(cluster) as client:
-            fill_cluster(client, key_size=100)
+            fill_cluster(client, key_size=300)
         cluster.apply_fault("stop", "node:0")
-        paths = sorted(get_data_directory(cluster, 0).glob("index/*.run"))
-        path = paths[len(paths) // 4]
-        path.write_bytes(bytes(path.stat().st_size))
-        cluster.run("cluster", "fault", cluster.directory, "restart", "node:0", check=False)
-        wait_for_promise(lambda: cluster.get_node_status(0)["up"], "node 0 does not start")
+        index_directory = get_data_directory(cluster, 0) / "index"
+        run_paths = sorted(index_directory.glob("*.run"))
+        other_paths = set(index_directory.iterdir()) - set(run_paths)
+        for path in other_paths if loses_manifests else [run_paths[len(run_paths) // 4]]:
+            path.write_bytes(bytes(path.stat().st_size))
+        restart = cluster.start_command("cluster", "fault", cluster.directory, "restart", "node:0")
+        try:
+            wait_for_promise(
+                lambda: cluster.get_node_status(0)["up"],
+                "node 0 does not start",
+                timeout_s=20 if loses_manifests else TIMEOUT_S / 2,
+            )
+        finally:
+            kill_child(restart)

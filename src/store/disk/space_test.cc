@@ -138,21 +138,24 @@ class SmallFileSystem : public FileSystem {
   Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
     uint64_t end = offset;
     for (const std::string_view part : parts) end += part.size();
-    if (end <= file.GetSize() + GetSpace({}).available_bytes) return FileSystem::Write(file, offset, parts);
+    if (end <= file.GetSize() + ComputeSpace(total_bytes).available_bytes)
+      return FileSystem::Write(file, offset, parts);
     KASKADE_RETURN_IF_ERROR(FileSystem::Write(file, offset, parts.first(parts.size() / 2)));
     ++failure_count;
     return MakeError(StatusCode::kNoSpace, "injected ENOSPC");
   }
 
   DiskSpace GetSpace(const std::filesystem::path& /*path*/) override {
-    const uint64_t total = total_bytes;
-    return {total, total - std::min(total, CountFileBytes(directory_))};
+    return ComputeSpace(hides_failures ? uint64_t{1} << 40 : total_bytes.load());
   }
 
   std::atomic<uint64_t> total_bytes = 64 << 20;
   std::atomic<uint64_t> failure_count = 0;
+  bool hides_failures = false;  // GetSpace reports a large, empty disk.
 
  private:
+  DiskSpace ComputeSpace(uint64_t total) const { return {total, total - std::min(total, CountFileBytes(directory_))}; }
+
   const std::filesystem::path directory_;
 };
 
@@ -380,6 +383,33 @@ TEST_F(SpaceTest, NothingBecomesDurableWhileWritesFail) {
   store_.Sync();
   Reopen();
   ExpectKeys(0, 1);
+}
+
+TEST_F(SpaceTest, StoreIsPausedWhileItsDiskTakesNothing) {
+  const auto file_system = std::make_shared<SmallFileSystem>(options_.directory);
+  file_system->hides_failures = true;
+  options_.file_system = file_system;
+  Reopen();
+  file_system->total_bytes = 0;
+  for (uint64_t key = 0; store_->GetWriteLimit() != WriteLimit::kPaused; ++key) {
+    ASSERT_LT(key, 10 * options_.checkpoint_records);
+    Delete(key);
+    store_.Poll();
+  }
+  file_system->total_bytes = 64 << 20;
+  EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetWriteLimit() == WriteLimit::kNone; }));
+}
+
+TEST_F(SpaceTest, StartJournalsNothingForUnpublishedBlobs) {
+  options_.packs_blobs = false;
+  Reopen();
+  ASSERT_TRUE(store_.StoreBlob(0, {1, 1}, MakePayload(1, 100)).ok());
+  const Sequence sequence = store_->RequestSync();
+  store_.Close();
+  std::filesystem::remove(ListFiles(GetLayout().blobs()).at(0));
+  Reopen();
+  EXPECT_TRUE(store_->ListUnusedBlobs(0).empty());
+  EXPECT_EQ(store_->RequestSync(), sequence);
 }
 
 TEST_F(SpaceTest, OverwritesOfNearlyFullStoreStayWithinCapacity) {
