@@ -6,6 +6,9 @@
 
 **Cause.** The ledger came from the snapshot, although the fetched map showed a later boot of that node.
 
-**Fix.** That boot is counted. A process that registered in a lost epoch and never got a map looks the same, and becomes a new member too.
+**Failed attempt.** I counted that boot. But a process that registered in a lost epoch and never got the reply sends exactly the same request, and it then lost its intact store (simulator seed 66792).
+Boots share an epoch, so this can hit two voters of a group at once. The map holds no boot nonce that could tell the two apart, so I undid the change.
 
-**Test.** `ReplacedStoreTest.DiskThatLacksABootOfALostEpochIsRecognized`.
+**Open.** The rolled-back disk loses writes only if their other holder fails before the groups have peered after the rebuild. A monitor or a backup that saw the boot prevents it.
+
+**Test.** `test_a_disk_that_goes_back_with_etcd_and_the_backups_is_recognized`, which is expected to fail.

@@ -113,6 +113,10 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     return SendReply(
         caller, MakeError(StatusCode::kUnavailable, "the map cannot change now, and may be outdated: {}", store.cause));
   }
+  if (const Status status = view_.probe.GetStatus();
+      !status.ok() && (command == "rebuild-map" || request.contains("needs_store"))) {
+    return SendReply(caller, MakeError(StatusCode::kUnavailable, "waiting for etcd: {}", status.message()));
+  }
   if (const Status status = ValidateNodes(request); !status.ok()) return SendReply(caller, status);
   if (command == "health") {
     if (needs_fresh_reports) {
@@ -146,9 +150,6 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
 }
 
 void AdminService::RebuildMap(Caller caller, const json& request) {
-  if (const Status status = view_.probe.GetStatus(); !status.ok()) {
-    return SendReply(caller, MakeError(StatusCode::kUnavailable, "waiting for etcd: {}", status.message()));
-  }
   if (!rebuilder_.IsRebuildNeeded()) {
     if (!view_.GetMap().groups.empty()) return SendReply(caller, CheckNoGroupIsHeld(view_.log.GetState()));
     return SendReply(caller,

@@ -404,8 +404,6 @@ MonitorState MapRebuilder::AddLedgers(const MonitorState& known, const ClusterMa
       ledger = {.store_id = kUnknownStoreId};
     } else if (!is_same_store) {
       ledger = {.store_id = boot->request.store_id};
-    } else {
-      ++ledger.boot_count;  // `map` shows a boot that `known` lacks.
     }
   }
   // A node's map does not say who made a node out. One that was also evicted is taken for out because it was down.

@@ -246,20 +246,6 @@ TEST_F(ReplacedStoreTest, ClientWithAnEpochThatTheStoreLacksGetsASnapshot) {
   ExpectStoreState(MapStoreState::kOk);
 }
 
-TEST_F(ReplacedStoreTest, DiskThatLacksABootOfALostEpochIsRecognized) {
-  const TestStoreContents snapshot = cluster_.store;
-  cluster_.StartNode(5);
-  cluster_.RunFor(3s);
-  cluster_.store = snapshot;
-  StartMonitors();
-  --cluster_.nodes[5].boot.boot_count;
-  cluster_.StartNode(5);
-  cluster_.RunFor(3s);
-  ASSERT_TRUE(RebuildMap().contains("epoch"));
-  cluster_.RunFor(5s);
-  EXPECT_TRUE(map_.IsLive({5, 2}));
-}
-
 // One node is destroyed, and another returns on an older copy of its disk. The parameter says whether the monitors have
 // noticed that before the store is lost.
 class RolledBackDiskTest : public ReplacedStoreTest, public testing::WithParamInterface<bool> {};

@@ -1,4 +1,4 @@
-"""Two sites with two racks each lose their link. etcd, monitor 2 and the test's own commands reach both."""
+"""Two sites lose their link. The processes of neither site, and the test's own commands, reach both."""
 
 import os
 import re
@@ -8,6 +8,7 @@ import time
 import pytest
 
 from cluster.deployment import Deployment
+from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 
 NODE_COUNT = 8
@@ -18,11 +19,11 @@ SITE_GROUP_IDS = (61001, 61002)
 class SplitDeployment(Deployment):
     """Runs the processes of a site under its group ID, by which the firewall marks their connections."""
 
-    def __init__(self, splits_monitors):
+    def __init__(self, sites):
+        if os.geteuid() != 0 or subprocess.run(["setpriv", "--keep-groups", "--regid=61001", "true"]).returncode != 0:
+            pytest.skip("needs the privilege to change the group ID")
         super().__init__()
-        self.sites = {f"node-{node}": node % RACK_COUNT // 2 for node in range(NODE_COUNT)}
-        if splits_monitors:
-            self.sites |= {"monitor-0": 0, "monitor-1": 1}
+        self.sites = sites
 
     def start_process(self, name, *command):
         if name in self.sites:
@@ -49,9 +50,10 @@ def count_node_changes(deployment):
 
 @pytest.mark.parametrize("splits_monitors", [False, True], ids=["nodes", "nodes_and_monitors"])
 def test_the_marks_settle_and_one_site_serves(network, splits_monitors):
-    if os.geteuid() != 0 or subprocess.run(["setpriv", "--keep-groups", "--regid=61001", "true"]).returncode != 0:
-        pytest.skip("needs the privilege to change the group ID")
-    with SplitDeployment(splits_monitors) as deployment:
+    sites_by_name = {f"node-{node}": node % RACK_COUNT // 2 for node in range(NODE_COUNT)}
+    if splits_monitors:
+        sites_by_name |= {"monitor-0": 0, "monitor-1": 1}
+    with SplitDeployment(sites_by_name) as deployment:
         deployment.mark_connections(network)
         deployment.create(group_count=32, node_count=NODE_COUNT)
         deployment.start_etcd()
@@ -76,3 +78,19 @@ def test_the_marks_settle_and_one_site_serves(network, splits_monitors):
         for key in keys_by_site[site]:
             result = deployment.run("put", key, "-", stdin=b"value", check=False)
             assert_promise(result.returncode == 0, result)
+
+
+def test_rebuild_map_reaches_the_leader_that_has_etcd(network):
+    with SplitDeployment({"monitor-0": 0, "monitor-1": 0, "monitor-2": 1}) as deployment:
+        deployment.mark_connections(network)
+        deployment.start_new_cluster(group_count=4)
+        deployment.put_object("key", b"value")
+        network.load_firewall_rules(
+            "add rule inet fault input ct mark 3 drop\n"
+            f"add rule inet fault output meta skgid {SITE_GROUP_IDS[1]} tcp dport 9379 drop\n"
+        )
+        deployment.replace_etcd(restores_snapshot=False)
+        wait_until(lambda: "the map cannot change" in deployment.read_log("monitor-2"), "monitor 2 misses etcd")
+        result = deployment.run("rebuild-map", "--timeout-s", 60, check=False)
+        assert_promise(result.returncode == 0, result)
+        assert deployment.get_object("key") == b"value"

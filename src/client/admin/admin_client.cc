@@ -59,7 +59,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   Result<nlohmann::json> CallMonitor(const nlohmann::json& request, Duration timeout) override {
     const TimePoint deadline = ReadSystemClock().now + timeout;
     const bool is_change = Contains(kChangeCommands, request.value("command", "")) && !request.value("dry_run", false);
-    return is_change ? SendChange(request, deadline) : SendQuery(request, deadline);
+    return is_change ? SendChange(request, deadline) : SendQuery(request, monitors_, deadline);
   }
 
   std::map<NodeId, InspectReply> InspectNodes(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
@@ -79,14 +79,15 @@ class AdminClientImpl final : public AdminClient, private Actor {
   }
 
  private:
-  // Repeats `request` to all monitors until one gives a result, or an error other than kUnavailable.
-  Result<nlohmann::json> SendQuery(const nlohmann::json& request, TimePoint deadline) {
+  // Repeats `request` to `monitors` until one gives a result, or an error other than kUnavailable.
+  Result<nlohmann::json> SendQuery(const nlohmann::json& request, const std::vector<PeerId>& monitors,
+                                   TimePoint deadline) {
     std::unique_lock lock(mutex_);
     const AdminRequest message{++last_tag_, FormatJson(request)};
     std::optional<AdminReply>& reply = admin_replies_[message.tag];
     const auto is_final = [&] { return (reply && reply->code != StatusCode::kUnavailable) || IsDenied(); };
     do {
-      loop_->Post([this, message] { transport_->Multicast(monitors_, message); });
+      loop_->Post([this, monitors, message] { transport_->Multicast(monitors, message); });
     } while (!WaitForResend(lock, deadline, is_final));
     const std::optional<AdminReply> last_reply = std::move(admin_replies_.extract(message.tag).mapped());
     if (!last_reply) return MakeTimeoutError("no monitor answers");
@@ -96,14 +97,22 @@ class AdminClientImpl final : public AdminClient, private Actor {
   // Sends `request` in attempts (see AdminService), each to a monitor that has just answered as the leader.
   Result<nlohmann::json> SendChange(nlohmann::json request, TimePoint deadline) {
     nlohmann::json query = {{"command", "health"}};
-    // With this field the query fails, and names the cause, while the map cannot change.
-    if (request.at("command") != "rebuild-map") query["max_status_age_us"] = UINT32_MAX;
+    // With either field a monitor refuses the query, and names the cause, while it cannot run the command.
+    if (request.at("command") == "rebuild-map") {
+      query["needs_store"] = true;
+    } else {
+      query["max_status_age_us"] = UINT32_MAX;
+    }
+    std::vector<PeerId> other_monitors;  // All but the one that has refused the last attempt.
     const uint64_t tag = TakeTag();
     Status error;
     Status unknown_outcome;
     do {
       const TimePoint query_time = ReadSystemClock().now;
-      const Result<nlohmann::json> health = SendQuery(query, deadline);
+      // A partition may have two leaders, of which only one can run the command.
+      Result<nlohmann::json> health = Status(StatusCode::kUnavailable, "");
+      if (!error.ok()) health = SendQuery(query, other_monitors, query_time + kResendInterval);
+      if (!health.ok()) health = SendQuery(query, monitors_, deadline);
       if (!health.ok()) {
         // A query that was cut short says less than the reply to an attempt.
         if (error.ok() || deadline - query_time > kMinAttemptLifetime) error = health.status();
@@ -120,7 +129,9 @@ class AdminClientImpl final : public AdminClient, private Actor {
       } else if (error.code() != StatusCode::kUnavailable) {
         break;
       }
-      std::this_thread::sleep_for(kResendInterval);
+      other_monitors = monitors_;
+      std::erase(other_monitors, MakeMonitorPeer(health->value("leader_index", 0U)));
+      std::this_thread::sleep_for(kHealthPollInterval);
     } while (ReadSystemClock().now < deadline);
     if (unknown_outcome.ok()) return error;
     return MakeError(StatusCode::kOutcomeUnknown,
