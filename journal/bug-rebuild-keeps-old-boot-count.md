@@ -7,7 +7,7 @@
 **Cause.** The ledger came from the snapshot, although the fetched map showed a later boot of that node.
 
 **Failed attempt.** I counted that boot. But a process that registered in a lost epoch and never got the reply sends exactly the same request, and it then lost its intact store (simulator seed 66792).
-Boots share an epoch, so this can hit two voters of a group at once. The map holds no boot nonce that could tell the two apart, so I undid the change.
+Boots share an epoch, and a tester of the fix showed two such voters, whose groups then needed `declare-lost`. The map holds no boot nonce that could tell the two apart, so I undid the change.
 
 **Open.** The rolled-back disk loses writes only if their other holder fails before the groups have peered after the rebuild. A monitor or a backup that saw the boot prevents it.
 
