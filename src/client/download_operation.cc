@@ -37,6 +37,7 @@ DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outco
       progress_time_(context.clock.now),
       keep_alive_time_(context.clock.now + context.options.blob_keep_alive_interval) {
   ticket_.group = group_;
+  if (record_.blob) initial_holders_ = ListLiveHolders();
   if (!outcome.data || outcome.data->empty()) return;
   const ByteRange first_range{.offset = next_offset_, .length = outcome.data->size()};
   // The read has verified a whole payload against the record.
@@ -244,6 +245,9 @@ std::vector<Member> DownloadOperation::ListHolders() const {
 
 std::vector<Member> DownloadOperation::ListLiveHolders() const {
   std::vector<Member> holders = ListHolders();
+  for (const Member holder : initial_holders_) {
+    if (!Contains(holders, holder) && context_.map.IsLive(holder)) holders.push_back(holder);
+  }
   std::erase_if(holders, [&](const Member& holder) { return !context_.map.GetNode(holder.node).up; });
   return holders;
 }

@@ -72,6 +72,8 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   std::deque<Piece> pieces_;
   TransferTicket ticket_{this};
 
+  // Only these may have a version that is replaced before its group moves. They keep it while they are read.
+  std::vector<Member> initial_holders_;
   NodeId source_;
   std::vector<NodeId> tried_nodes_;    // In this round.
   std::vector<NodeId> late_nodes_;     // Left since the last progress, although they may have the payload.

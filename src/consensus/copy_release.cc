@@ -1,10 +1,21 @@
 #include "consensus/copy_release.h"
 
 namespace kaskade {
+namespace {
+
+// Well above the interval of a download's keep-alive reads.
+constexpr Duration kDownloadTimeout = 10s;
+
+}  // namespace
 
 void RequestCopyRelease(const Replica& replica) {
   const Member primary = replica.row().primary;
   if (NamesNode(replica.row(), replica.context.self.node) || !replica.context.map.IsLive(primary)) return;
+  // An open download may be reading a replaced version, which no new member has.
+  if (replica.context.clock.now < replica.download_time + kDownloadTimeout &&
+      replica.context.store.GetSpaceState() == SpaceState::kNormal) {
+    return;
+  }
   if (!replica.context.network.AcceptsExtensions(MakeNodePeer(primary.node))) return;
   replica.Send(primary, ReleaseRequest{replica.MakeHeader(replica.GetIncarnation(primary), /*with_row=*/true)});
 }

@@ -7,7 +7,7 @@
 
 namespace kaskade {
 
-// Asks the primary for that confirmation, if the row of `replica` omits its node.
+// Asks the primary for that confirmation, if the row of `replica` omits its node and no client is downloading from it.
 void RequestCopyRelease(const Replica& replica);
 
 // Confirms once a pair of voters has answered after `request`, if the row omits its sender and all voters are complete.

@@ -116,6 +116,7 @@ class Replica {
   NodeContext& context;
   const GroupId group;
   GroupLog log;
+  TimePoint download_time = TimePoint::min();  // Of the latest request of a client for a blob.
 
  private:
   void SetRow(GroupRow row);

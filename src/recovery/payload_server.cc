@@ -83,8 +83,10 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
     context_.network.Send(sender, std::move(reply));
   };
   const GroupId group_id = request.header.group;
-  if (groups_.Find(group_id) == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
+  Group* const stored_group = groups_.Find(group_id);
+  if (stored_group == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
   if (request.blob) {
+    if (sender.role != Role::kNode) stored_group->replica().download_time = context_.clock.now;
     return context_.store.ReadBlobUnverified(group_id, *request.blob, nullptr, request.offset, request.length,
                                              send_reply);
   }
