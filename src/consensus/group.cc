@@ -155,7 +155,7 @@ void Group::AwaitReadBarrier(std::string_view prefix, ReadBarriers::Callback don
     return record.ChangesKey() && record.key.starts_with(prefix);
   };
   while (index > log.commit_index() && !is_listed(log.GetEntry(index).record)) --index;
-  primary_->read_barriers.Add(index, /*confirm_term=*/true, std::move(done));
+  primary_->read_barriers.AddForListing(index, std::move(done));
 }
 
 void Group::Sweep() {

@@ -71,6 +71,7 @@ void Replicator::HandleReply(const AppendReply& reply) {
   const bool is_stuck = reply.space == SpaceState::kExhausted && reply.state == AppendReply::State::kCatchingUp &&
                         reply.commit_index <= progress.commit_index;
   progress.stuck_since = is_stuck ? std::min(progress.stuck_since, replica_.now()) : kNever;
+  progress.received_index = reply.state == AppendReply::State::kMatched ? reply.last.index : 0;
   progress.space = reply.space;
   progress.reply_time = replica_.now();
   progress.is_disconnected = false;
@@ -239,6 +240,10 @@ TimePoint Replicator::Poll() {
 }
 
 uint64_t Replicator::GetConfirmation() const { return GetQuorumValue(confirmation_, &Progress::confirmation); }
+
+LogIndex Replicator::GetReceivedIndex() const {
+  return GetQuorumValue(replica_.log.last().index, &Progress::received_index);
+}
 
 const Progress* Replicator::FindProgress(Member member) const {
   const auto found = std::find_if(members_.begin(), members_.end(),

@@ -24,6 +24,7 @@ struct Progress {
 
   // From its replies.
   LogIndex durable_index = 0;
+  LogIndex received_index = 0;  // The end of its log, durable or not, if that matches.
   LogIndex commit_index = 0;
   LogIndex durable_commit_index = 0;
   RowVersion row_version = 0;
@@ -83,6 +84,8 @@ class Replicator {
   TimePoint Poll();
 
   uint64_t GetConfirmation() const;
+  // Returns the index through which a commit waits only for syncs. It is an estimate, on which no safety depends.
+  LogIndex GetReceivedIndex() const;
   LogIndex first_index() const { return first_index_; }
   // Rule R: whether no client can have seen an uncommitted entry of `key`. Requires: there is one.
   bool AreWritesHidden(std::string_view key) const;

@@ -19,6 +19,9 @@ class ReadBarriers {
   // Waits until `index` is committed. With `confirm_term`, also for the term's first entry and for a commit quorum to
   // confirm the term after this call.
   void Add(LogIndex index, bool confirm_term, Callback done);
+  // The same, with a confirmation. Once a quorum has received the entries, it also waits for slow syncs: each
+  // retry would need a newer index, so none could succeed.
+  void AddForListing(LogIndex index, Callback done);
   TimePoint Poll();
   void Interrupt();
 
@@ -28,11 +31,12 @@ class ReadBarriers {
     uint64_t confirmation = 0;
     TimePoint deadline;
     Callback done;
+    TimePoint sync_deadline = deadline;  // Applies instead while only syncs are outstanding.
   };
 
   Replica& replica_;
   Replicator& replicator_;
-  std::vector<Barrier> barriers_;  // In deadline order.
+  std::vector<Barrier> barriers_;
 };
 
 }  // namespace kaskade
