@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from s3.endpoint import format_header, get_outcome, run_gateway, start_upload
 
 ROUND_COUNT = 30
@@ -105,6 +105,17 @@ def test_completion_can_be_repeated_after_its_parts_were_reclaimed(s3_cluster, s
         time.sleep(3)  # Further passes.
     assert_promise(get_outcome(s3.complete_multipart_upload, **completion) == "OK", "the repetition was refused")
     assert s3.get_object(Bucket=bucket, Key="clip")["Body"].read() == b"newer"
+
+
+@mark_known_issue("the result of a completion is dropped one upload lifetime after its object", is_certain=False)
+def test_completion_can_be_repeated_after_the_upload_lifetime(s3_cluster, s3, bucket):
+    upload, completion = start_upload(s3, bucket, "clip", [b"part"])
+    s3.complete_multipart_upload(**completion)
+    s3.delete_object(Bucket=bucket, Key="clip")
+    with run_gateway(s3_cluster, "--sweep-interval-s=1", "--reader-grace-period-s=1", "--upload-lifetime-s=1"):
+        wait_until(lambda: not s3_cluster.run("ls", f".s3/m/{upload['UploadId']}/d").stdout, "the reclamation")
+        time.sleep(4)  # Further passes.
+    assert_promise(get_outcome(s3.complete_multipart_upload, **completion) == "OK", "the repetition was refused")
 
 
 def test_abort_deletes_more_than_one_page_of_parts(s3_cluster, s3, bucket):

@@ -167,6 +167,7 @@ class StepBuilder {
         break;
       case Action::kListParts:
         if (model_.history.IsUploadDamaged(request_.upload)) break;
+        if (HasUploadEnded(model_.history, request_.upload, operation_)) break;  // CheckUploads reports this.
         AddRead(GetBit(upload_), [this](State& state) { return state[upload_] == kOpen; });
         break;
       case Action::kHeadBucket:
