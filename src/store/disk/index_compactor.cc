@@ -76,8 +76,8 @@ TimePoint IndexCompactor::PollMerges(TimePoint now) {
   StoreContext& context = directory_.context();
   context.RunInBackground(
       context.compactor,
-      [this, max_file_bytes = space_.index_file_bytes(), file_count = CountStepFiles()] {
-        return RunStep(merges_.back(), max_file_bytes, file_count);
+      [this, max_file_bytes = space_.index_file_bytes(), file_count = CountStepFiles(), is_short = space_.IsShort()] {
+        return RunStep(merges_.back(), max_file_bytes, file_count, is_short);
       },
       [this, &context](const Result<bool>& is_complete) {
         running_ = false;
@@ -158,7 +158,15 @@ void IndexCompactor::PlanMerge(const IndexVersion& version) {
   }
   Merge& merge = merges_.emplace_back(
       Merge{.output_run_id = directory_.AllocateId(), .includes_oldest_run = due_count == runs.size()});
-  for (const SortedRun& run : std::span(runs).first(due_count)) merge.input_run_ids.push_back(run.id);
+  uint64_t input_bytes = 0;
+  uint64_t bytes_without_parity = 0;
+  for (const SortedRun& run : std::span(runs).first(due_count)) {
+    merge.input_run_ids.push_back(run.id);
+    input_bytes += run.bytes;
+    for (const auto& file : run.files)
+      bytes_without_parity += file->lacks_parity() ? file->info().GetContentBytes() : 0;
+  }
+  merge.lacks_parity = 2 * bytes_without_parity > input_bytes;
   for (const DroppedInstance& dropped : version.dropped_instances) merge.dropped_instances.push_back(dropped.instance);
   std::ranges::sort(merge.dropped_instances);
 }
@@ -171,9 +179,10 @@ uint64_t IndexCompactor::GetMaxNewerBytes(uint64_t oldest_run_bytes) const {
   return std::max(directory_.context().options.tolerated_garbage_bytes, 2 * oldest_run_bytes);
 }
 
-Result<bool> IndexCompactor::RunStep(Merge& merge, uint64_t max_file_bytes, size_t file_count) {
+Result<bool> IndexCompactor::RunStep(Merge& merge, uint64_t max_file_bytes, size_t file_count, bool is_short) {
   const auto is_input = [&](const SortedRun& run) { return merge.HasInput(run); };
   RunWriter writer(directory_, max_file_bytes);
+  writer.set_omits_parity(merge.lacks_parity && is_short);  // It would come out of the reserve.
   std::optional<std::string> next_key;
   {
     const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();

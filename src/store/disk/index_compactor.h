@@ -34,6 +34,7 @@ class IndexCompactor {
     uint64_t output_run_id = 0;
     std::vector<uint64_t> input_run_ids;
     bool includes_oldest_run = false;
+    bool lacks_parity = false;  // Most of its input does.
     std::vector<GroupInstance> dropped_instances;
     std::string next_key;
 
@@ -54,7 +55,7 @@ class IndexCompactor {
   // Returns the bytes of newer runs from which on the oldest run is merged too.
   uint64_t GetMaxNewerBytes(uint64_t oldest_run_bytes) const;
   // Runs on the compaction thread, and advances `merge`. Returns whether that is complete.
-  Result<bool> RunStep(Merge& merge, uint64_t max_file_bytes, size_t file_count);
+  Result<bool> RunStep(Merge& merge, uint64_t max_file_bytes, size_t file_count, bool is_short);
 
   StoreState& state_;
   IndexDirectory& directory_;

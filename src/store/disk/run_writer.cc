@@ -36,7 +36,7 @@ Status RunWriter::StartFile() {
 
 Status RunWriter::FinishFile() {
   if (!writer_) return {};
-  const auto file = writer_->Finish(directory_.adds_parity());
+  const auto file = writer_->Finish(directory_.adds_parity() && !omits_parity_);
   writer_.reset();
   if (file.ok()) files_.push_back(*file);
   return file.status();

@@ -21,6 +21,7 @@ class RunWriter {
   void Add(std::string_view key, IndexValue value);
   // Makes the contents of all files durable.
   Status Finish();
+  void set_omits_parity(bool omits_parity) { omits_parity_ = omits_parity; }
   void KeepFiles() { created_ids_.clear(); }
 
   // The finished files.
@@ -33,6 +34,7 @@ class RunWriter {
 
   IndexDirectory& directory_;
   const uint64_t max_file_bytes_;
+  bool omits_parity_ = false;
   std::optional<IndexFileWriter> writer_;
   std::vector<uint64_t> created_ids_;
   std::vector<std::shared_ptr<const IndexFile>> files_;
