@@ -1,5 +1,5 @@
 /* The C API of Kaskade. Every call blocks, is thread-safe, and retries through failovers until the client's timeout.
- * A key is 1 to 2,048 arbitrary bytes. A client does not survive fork(); open another in the child. */
+ * A key is 1 to 2,048 arbitrary bytes. The child of a fork() may close an inherited client, but must open its own. */
 
 #ifndef KASKADE_KASKADE_H_
 #define KASKADE_KASKADE_H_

@@ -54,12 +54,13 @@ int main(int, char** argv) {
       alarm(20);
       void* data = nullptr;
       size_t size = 0;
+      kaskade_close(client);
       _exit(kaskade_open(argv[1], &client) || kaskade_get(client, "fork", 4, &data, &size));
     }
     int status = 0;
     if (wait(&status) < 0 || status != 0) _exit(3);
   }
-  _exit(0);
+  _exit(kaskade_delete(client, "fork", 4));
 }
 """
 

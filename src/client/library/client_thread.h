@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <condition_variable>
 #include <functional>
 #include <memory>
@@ -42,6 +44,9 @@ class ClientThread {
     Post(std::forward<Function>(task));
   }
 
+  // Whether this process is the child of a fork, which lacks the thread and must call no other method.
+  bool IsInherited() const { return ::getpid() != pid_; }
+
   // Each transfer calls these once. Post requires a transfer that has not been removed, unless Close is yet to return.
   void AddTransfer();
   void RemoveTransfer();
@@ -71,6 +76,7 @@ class ClientThread {
   bool is_cancelled_ = false;
   bool drops_own_tasks_ = false;
 
+  const pid_t pid_ = ::getpid();
   std::thread thread_;
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable changed_;

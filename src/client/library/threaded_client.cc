@@ -35,6 +35,10 @@ class TransferProxy {
   TransferProxy(const TransferProxy&) = delete;
   TransferProxy& operator=(const TransferProxy&) = delete;
   ~TransferProxy() {
+    if (state_->thread->IsInherited()) {
+      state_->self = state_;
+      return;
+    }
     Run(std::move(state_), [](ClientCore* /*core*/, State& /*state*/) {});
   }
 
@@ -58,6 +62,7 @@ class TransferProxy {
 
     const std::shared_ptr<ClientThread> thread;
     std::shared_ptr<Transfer> transfer;
+    std::shared_ptr<State> self;           // Keeps the child of a fork from destroying what the thread was using.
     std::atomic<size_t> posted_count = 0;  // Of the tasks that have not run. A call on the thread must not pass them.
   };
 
@@ -119,7 +124,9 @@ class ThreadedDownload final : public Download {
 class ThreadedClient final : public Client {
  public:
   explicit ThreadedClient(std::shared_ptr<ClientThread> thread) : thread_(std::move(thread)) {}
-  ~ThreadedClient() override { thread_->Close(); }
+  ~ThreadedClient() override {
+    if (!thread_->IsInherited()) thread_->Close();
+  }
 
   EventLoop& GetLoop() { return thread_->GetLoop(); }
 
