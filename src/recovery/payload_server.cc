@@ -12,6 +12,13 @@ constexpr size_t kMaxQueuedRecoveryRequests = 4096;
 constexpr size_t kMaxVerificationCount = 4;
 constexpr size_t kMaxRunningBatchCount = 64;  // Of inline payloads, which the store reads into one buffer each.
 
+// A client concludes from kPayloadMissing that the data is lost, so a read that has merely failed gets another code.
+ReplyCode ToReplyCode(StatusCode code, PeerId receiver) {
+  if (code == StatusCode::kOk) return ReplyCode::kOk;
+  const bool may_be_intact = code == StatusCode::kUnavailable || code == StatusCode::kIoError;
+  return may_be_intact && receiver.role != Role::kNode ? ReplyCode::kOverloaded : ReplyCode::kPayloadMissing;
+}
+
 // Runs `task` once the record of `key` can be looked up without waiting for the disk.
 template <typename Task>
 void RunWhenCached(Store& store, GroupId group, std::string_view key, Task task) {
@@ -75,7 +82,7 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   ++context_.pending_reads;
   const auto send_reply = [this, sender, header = request.header](Result<Chunk> chunk) {
     --context_.pending_reads;
-    PayloadReply reply{groups_.MakeReplyHeader(header, chunk.ok() ? ReplyCode::kOk : ReplyCode::kPayloadMissing)};
+    PayloadReply reply{groups_.MakeReplyHeader(header, ToReplyCode(chunk.code(), sender))};
     if (chunk.ok()) {
       ++context_.counters.payload_reads;
       reply.chunk = *std::move(chunk);
