@@ -8,6 +8,7 @@
 
 **Fix.** After 0.4 s of silence the client sends a `RelayRequest` to another voter, which asks the primary under a tag of its own and returns the reply. To the protocol that is one more delayed attempt.
 A takeover on the client's word was the alternative, but two clients with different cuts would move a group back and forth.
+A model tester of this fix found that each refused connection to the primary made a listing discard its relayed request; only a disconnect of the relay does now.
 
 **Cost.** A new message, which needs this release on the client and both nodes.
 

@@ -56,7 +56,9 @@ void ListOperation::Advance() {
         (is_map_newer || is_check_due || stream->tag == 0) && std::ranges::any_of(stream->groups, [&](GroupId group) {
           return context_.map.groups[group].primary.node != stream->node;
         });
-    const bool is_failing = stream->failure_duration >= (stream->groups.size() == 1 ? kFailureDelay : kSplitDelay);
+    // A split would discard the reply to a relayed request, during which the primary is always silent.
+    const bool may_split_early = stream->groups.size() > 1 && stream->relay == kNoNode;
+    const bool is_failing = stream->failure_duration >= (may_split_early ? kSplitDelay : kFailureDelay);
     if (is_needed && !has_moved && is_failing && stream->groups.size() == 1) {
       Stop();
       return done_(MakeError(StatusCode::kUnavailable, "listing: group {} is unavailable; its primary is node {}",
@@ -92,6 +94,7 @@ void ListOperation::SplitByPrimary(const Stream& stream) {
     Stream& part = streams_.emplace_back(Stream{
         .node = node, .groups = std::move(groups), .cursor = stream.cursor, .limit = std::min(options_.limit, limit)});
     if (node != stream.node) continue;
+    part.relay = stream.relay;
     part.wait_time = stream.wait_time;
     part.next_check_time = stream.next_check_time;
   }
@@ -100,6 +103,7 @@ void ListOperation::SplitByPrimary(const Stream& stream) {
 void ListOperation::SplitByGroup(const Stream& stream) {
   for (const GroupId group : stream.groups) {
     streams_.push_back({.node = stream.node,
+                        .relay = stream.relay,
                         .groups = {group},
                         .cursor = stream.cursor,
                         .limit = stream.limit,
@@ -126,7 +130,7 @@ void ListOperation::EndPageIfCostly(const Stream& stream) {
 void ListOperation::SendRequest(StreamIterator stream) {
   if (context_.map.GetNode(stream->node).address.empty()) return RecordFailure(*stream);
   // The reply may be arriving, and a repetition would queue another behind it.
-  if (stream->tag != 0 && UpdateReceiveTime(stream->node) > context_.clock.now - context_.options.resend_interval) {
+  if (stream->tag != 0 && UpdateReceiveTime(*stream) > context_.clock.now - context_.options.resend_interval) {
     stream->next_send_time = context_.ComputeResendTime(0);
     return;
   }
@@ -154,6 +158,11 @@ void ListOperation::SendRequest(StreamIterator stream) {
   const GroupRow& row = context_.map.groups[stream->groups.front()];
   if (const NodeId receiver = context_.health.ChooseRouteToPrimary(row, stream->failure_count);
       receiver != row.primary.node) {
+    // The silence so far says nothing about this route.
+    if (std::exchange(stream->relay, receiver) == kNoNode) {
+      stream->wait_time = context_.clock.now;
+      stream->failure_duration = {};
+    }
     return context_.network.Send(
         MakeNodePeer(receiver),
         RelayRequest{.primary = stream->node, .list = DelimitedListRequest{std::move(request), delimiter_}});
@@ -166,8 +175,9 @@ void ListOperation::SendRequest(StreamIterator stream) {
 }
 
 // A large reply delays the answer to a ping, and on a shared link also the replies of other nodes.
-TimePoint ListOperation::UpdateReceiveTime(NodeId node) {
-  return receive_time_ = std::max(receive_time_, context_.network.GetPartialMessageTime(MakeNodePeer(node)));
+TimePoint ListOperation::UpdateReceiveTime(const Stream& stream) {
+  return receive_time_ =
+             std::max(receive_time_, context_.network.GetPartialMessageTime(MakeNodePeer(stream.GetPeerNode())));
 }
 
 // A late reply is no failure, since a scan over many tombstones takes long. An unanswered ping is one.
@@ -177,12 +187,17 @@ void ListOperation::CheckPrimary(Stream& stream) {
   stream.next_check_time = now + std::clamp((now - stream.wait_time) / 4, kMinCheckInterval, kMaxCheckInterval);
   health.StartPingCheck(stream.node);
   const Duration silence =
-      now - std::max({stream.wait_time, health.GetLastMessageTime(stream.node), UpdateReceiveTime(stream.node)});
+      now - std::max({stream.wait_time, health.GetLastMessageTime(stream.node), UpdateReceiveTime(stream)});
   const bool is_up = context_.map.GetNode(stream.node).up;
   const bool has_failed = !is_up || (health.GetFailureTime(stream.node) <= now - kPingDelay && silence >= kPingDelay);
   if (has_failed) {
     health.CheckSuspect(stream.node, context_.map.groups[stream.groups.front()]);
     stream.failure_duration = std::max(stream.failure_duration, silence);
+    // The next repetition may be due only after the stream has failed.
+    const GroupRow& row = context_.map.groups[stream.groups.front()];
+    if (stream.relay == kNoNode && health.ChooseRouteToPrimary(row, stream.failure_count) != row.primary.node) {
+      stream.next_send_time = now;
+    }
   }
   // In an overload all nodes are late, and a request for each group would add to it.
   const bool is_certain =
@@ -271,7 +286,7 @@ void ListOperation::HandleReply(ListReply&& reply) {
 bool ListOperation::HandleDisconnect(NodeId node) {
   bool was_waiting = false;
   for (Stream& stream : streams_) {
-    if (stream.node != node || stream.tag == 0) continue;
+    if (stream.GetPeerNode() != node || stream.tag == 0) continue;
     RecordFailure(stream);
     was_waiting = true;
   }

@@ -29,7 +29,10 @@ class ListOperation final : public ClientOperation {
 
  private:
   struct Stream {
+    NodeId GetPeerNode() const { return relay != kNoNode ? relay : node; }
+
     NodeId node = kNoNode;
+    NodeId relay = kNoNode;  // The latest voter that has relayed a request since its latest progress.
     std::vector<GroupId> groups;
     std::string cursor;  // All its entries through that of this key are merged.
     uint32_t limit = 0;
@@ -49,7 +52,7 @@ class ListOperation final : public ClientOperation {
   bool IsNeeded(const Stream& stream) const;
   void SendRequest(StreamIterator stream);
   void EndPageIfCostly(const Stream& stream);
-  TimePoint UpdateReceiveTime(NodeId node);
+  TimePoint UpdateReceiveTime(const Stream& stream);
   void CheckPrimary(Stream& stream);
   void RequestRow(GroupId group, uint32_t attempt_count);
   void RecordFailure(Stream& stream);

@@ -195,5 +195,20 @@ TEST_F(ListTest, RefusesLimitOutOfRange) {
   EXPECT_EQ(ListOnePage({.limit = 10001}).code(), StatusCode::kInvalidArgument);
 }
 
+TEST_F(ClientFixture, RelayedListingSurvivesRefusedConnectionsToThePrimary) {
+  std::optional<Result<ListPage>> page;
+  client_->ListDelimited({}, "", StoreIn(page));
+  std::vector<SentRequest<RelayRequest>> relayed;
+  while (relayed.empty() && !page) {
+    Disconnect(0);
+    AdvanceTime(10ms);
+    relayed = TakeRequests<RelayRequest>();
+  }
+  ASSERT_EQ(relayed.size(), 1);
+  Disconnect(0);
+  Deliver(relayed[0].node, ListReply{MakeHeader(relayed[0].request.list->list.tag)});
+  EXPECT_TRUE(page.value().ok());
+}
+
 }  // namespace
 }  // namespace kaskade
