@@ -11,6 +11,10 @@ repeats its request nor counts silence. Late replies count. Once one node has se
 
 My first version asked only about the overdue node's connection. On 1.5 Mbit/s the chunks of an earlier path starved it, and the repetitions cascaded. A transfer now asks about all of its connections.
 
+A model tester of this fix then found that one node with a slow link held up puts for up to a minute once the budget was spent. The client now remembers whether each node took its latest chunk
+within the lag timeout. A slow node goes last in a path, and is left without credit if a fast one is behind it.
+The write that ends an upload could still time out behind repeated chunks, so its timeout also waits while those move.
+
 **Cost.** The budget is still spent on a slow link, since the node may be the slow part: up to one more window at the start.
 
-**Tests.** `tests/cluster/test_slow_client_link.py`, `tests/s3/test_slow_listing.py`; `*WhileBytesMove`, `CountsRepliesThatArriveAfterARepetition` and `AcceptsTheLateReplyToAnyRequest` in `transfer_test.cc`.
+**Tests.** `tests/cluster/test_slow_client_link.py`, `tests/s3/test_slow_listing.py`; `*WhileBytesMove`, `GoesAroundASlowForwarderWithoutCredit`, `CountsRepliesThatArriveAfterARepetition` and `AcceptsTheLateReplyToAnyRequest` in `transfer_test.cc`.

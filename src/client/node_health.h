@@ -83,6 +83,16 @@ class NodeHealth {
     return reply_series_time_ > wait_time ? BulkProgress() : network_.GetBulkProgress(MakeNodePeer(node));
   }
 
+  // Whether the latest chunk that this client sent to a node itself arrived within the lag timeout. A slow node beside
+  // a fast one shows that the client's own link is not the cause.
+  enum class UploadSpeed : uint8_t { kUnknown, kFast, kSlow };
+  UploadSpeed GetUploadSpeed(NodeId node) const {
+    return node < nodes_.size() ? nodes_[node].upload_speed : UploadSpeed::kUnknown;
+  }
+  void RecordUploadSpeed(NodeId node, UploadSpeed speed) {
+    if (NodeState* state = FindState(node)) state->upload_speed = speed;
+  }
+
   // Returns whether `node` is one of few suspects. Then hedges around it are free, so a rack loss spends no credit,
   // while an overload, which delays all nodes, does.
   bool IsIsolatedSuspect(NodeId node) const { return IsSuspect(node) && AreSuspectsFew(); }
@@ -99,6 +109,7 @@ class NodeHealth {
     uint32_t pending_read_count = 0;
     uint32_t transfer_reply_count = 0;
     uint32_t rack_index = 0;
+    UploadSpeed upload_speed = UploadSpeed::kUnknown;
     bool suspect = false;
     bool is_disconnected = false;  // Since its last message.
     bool is_rack_silent = false;   // In this check.

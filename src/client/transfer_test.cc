@@ -210,6 +210,29 @@ TEST_P(UploadTest, NeitherRepeatsNorTimesOutWhileBytesMove) {
   EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
 }
 
+TEST_F(UploadFixture, GoesAroundASlowForwarderWithoutCredit) {
+  options_.hedge_percent = 0;
+  StartClient();
+  const auto put_while_slow = [&](NodeId slow_node) {
+    staged_.clear();
+    result_.reset();
+    silent_nodes_ = {slow_node};
+    StartPut();
+    std::vector<SentRequest<WriteRequest>> writes;
+    for (int step = 0; step < 1000 && writes.empty(); ++step) {
+      network_.bulk_progress.send_time = clock_.now;
+      StageChunks();
+      writes = TakeRequests<WriteRequest>();
+    }
+    ASSERT_FALSE(writes.empty());
+    Deliver(0, WriteReply{.header = MakeHeader(writes[0].request.header.tag)});
+    silent_nodes_.clear();
+    StageFor(2s);
+  };
+  // The first put spends all credit.
+  for (int count = 0; count < 3; ++count) put_while_slow(0);
+}
+
 TEST_F(FanOutTest, CountsRepliesThatArriveAfterARepetition) {
   payload_ = MakePayload(kChunkSize);
   StartPut();

@@ -302,6 +302,10 @@ void UploadOperation::MoveWindow() {
 void UploadOperation::SampleChunkDelay(const Holder& holder, uint64_t size) {
   if (4 * size < context_.options.chunk_size) return;
   Duration time = context_.clock.now - holder.wait_time;
+  using enum NodeHealth::UploadSpeed;
+  if (!holder.has_repeated_chunks) {
+    context_.health.RecordUploadSpeed(holder.member.node, time <= context_.options.lag_timeout ? kFast : kSlow);
+  }
   if (holder.complete) {
     // The reply has waited for a sync, as a write does. That estimate is used only where there is no other chunk.
     if (holder.staged_size != 0 || !context_.write_hedge_delay.HasSamples()) return;

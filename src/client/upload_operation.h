@@ -54,9 +54,10 @@ class UploadOperation final : public TransferOperation {
     uint64_t sent_size = 0;
     uint64_t staged_size = 0;
     bool complete = false;
-    bool is_full = false;        // Its latest reply was kNoSpace.
-    uint32_t failure_count = 0;  // Since its last progress.
-    TimePoint progress_time;     // Of its last progress, or since when it has had chunks to acknowledge.
+    bool has_repeated_chunks = false;  // Then a quick reply may belong to a chunk that was sent long ago.
+    bool is_full = false;              // Its latest reply was kNoSpace.
+    uint32_t failure_count = 0;        // Since its last progress.
+    TimePoint progress_time;           // Of its last progress, or since when it has had chunks to acknowledge.
     TimePoint next_send_time = TimePoint::min();
     TimePoint wait_time;  // Since when it owes its next reply.
     TimePoint query_time = TimePoint::min();

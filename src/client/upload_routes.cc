@@ -13,6 +13,8 @@ namespace {
 // A holder that another node does not reach is served by the client for this many lag timeouts.
 constexpr int kDirectFactor = 8;
 
+using enum NodeHealth::UploadSpeed;
+
 }  // namespace
 
 bool UploadOperation::AcceptsForwarding(NodeId node) const {
@@ -64,12 +66,20 @@ bool UploadOperation::ShouldBypass(const Holder& forwarder) {
   const NodeId node = forwarder.member.node;
   const Holder* slowest = nullptr;
   bool has_responsive_receiver = false;
+  bool has_fast_receiver = false;
   for (const Holder& holder : holders_) {
     if (!Contains(holder.path, node) || !HasChunksInFlight(holder)) continue;
     if (slowest == nullptr || holder.staged_size < slowest->staged_size) slowest = &holder;
     has_responsive_receiver |= IsResponsive(holder.member.node);
+    has_fast_receiver |=
+        IsResponsive(holder.member.node) && context_.health.GetUploadSpeed(holder.member.node) == kFast;
   }
   if (slowest == nullptr || KASKADE_PLANTED_BUG("client_keeps_silent_forwarder")) return false;
+  if (HasChunksInFlight(forwarder) && !IsWaitingForForwarder(forwarder) &&
+      IsDue(context_.health.ComputeTransferDeadline(node, forwarder.wait_time, GetLagTimeout()))) {
+    context_.health.RecordUploadSpeed(node, kSlow);
+    if (has_fast_receiver) return true;
+  }
   // A ping is also late while its node's link carries a chunk.
   const Duration chunk_delay = context_.chunk_delay.GetDelay() * chunk_size_ / context_.options.chunk_size;
   const bool has_failed = HasNodeFailed(node) && IsDue(slowest->wait_time + chunk_delay);
@@ -82,6 +92,7 @@ bool UploadOperation::ShouldBypass(const Holder& forwarder) {
     return false;
   }
   KASKADE_COVER("client_upload_bypasses_forwarder");
+  context_.health.RecordUploadSpeed(node, kSlow);
   return true;
 }
 
@@ -89,7 +100,8 @@ void UploadOperation::OrderHolders() {
   const bool is_free = std::ranges::none_of(holders_, HasChunksInFlight);
   for (Holder& holder : holders_) {
     const NodeId node = holder.member.node;
-    if (is_free ? context_.health.CheckSuspect(node, GetRow()) || context_.map.GetNode(node).full
+    if (is_free ? context_.health.CheckSuspect(node, GetRow()) || context_.map.GetNode(node).full ||
+                      context_.health.GetUploadSpeed(node) == kSlow
                 : ShouldBypass(holder)) {
       holder.rank = ++last_rank_;
     }
@@ -115,6 +127,7 @@ void UploadOperation::PlanPaths() {
     if (!AcceptsForwarding(node) || context_.clock.now < holder.direct_end_time) path.clear();
     if (holder.path != path) {
       // The tags stay, because the chunks on the old path may still arrive.
+      holder.has_repeated_chunks |= HasChunksInFlight(holder);
       holder.path = path;
       if (!KASKADE_PLANTED_BUG("client_keeps_offset_on_new_path")) holder.sent_size = GetResumeOffset(holder);
     }
@@ -216,6 +229,7 @@ void UploadOperation::Rewind(Holder& holder) {
 void UploadOperation::RepeatChunks(Holder& holder) {
   KASKADE_COVER("client_upload_rewinds");
   holder.sent_size = GetResumeOffset(holder);
+  holder.has_repeated_chunks = true;
   holder.wait_time = context_.clock.now;
   holder.rank = ++last_rank_;
   holder.next_send_time = context_.ComputeRetryTime(holder.failure_count++);

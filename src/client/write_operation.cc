@@ -26,6 +26,7 @@ void WriteOperation::Advance() {
     request_.issued_unix_us = context_.GetNodeUnixMicroseconds();
     start_time_ = context_.clock.now;
   }
+  if (!request_.blob_holders.empty()) ExtendDeadlineBehindChunks();
   if (stale_deadline_ != kNever && !ResolveStaleTimestamp()) return;
   if (IsDue(refusal_deadline_)) {
     // An attempt in flight is awaited, since its reply decides between "not applied" and an unknown outcome.
@@ -54,6 +55,18 @@ void WriteOperation::Advance() {
     if (!context_.health.IsSuspect(voter.node)) --remaining_count;
   }
   RefreshMapIfStuck(start_time_);
+}
+
+// On a slow link the last step of an upload may wait behind repeated chunks that are still on their way.
+void WriteOperation::ExtendDeadlineBehindChunks() {
+  const Duration interval = context_.options.resend_interval;
+  if (has_link_drained_ || !IsDue(start_time_ + interval)) return;
+  TimePoint send_time = TimePoint::min();
+  for (const Member& voter : GetRow().voters) {
+    send_time = std::max(send_time, context_.health.GetLinkProgress(voter.node, start_time_).send_time);
+  }
+  has_link_drained_ = send_time < context_.clock.now - (kHoldTimeoutFactor * interval);
+  if (!has_link_drained_) deadline_ = std::max(deadline_, send_time + context_.options.client.timeout);
 }
 
 void WriteOperation::StartTerm() {

@@ -49,6 +49,7 @@ class WriteOperation final : public ClientOperation {
   const GroupRow& GetRow() const { return context_.map.groups[request_.header.group]; }
   bool MayHaveEffect() const { return interrupted_ || !unanswered_attempts_.empty(); }
   Target& GetTarget(NodeId node);
+  void ExtendDeadlineBehindChunks();
   void StartTerm();
   bool ResolveStaleTimestamp();
   void UpdateHedgeCount();
@@ -66,6 +67,7 @@ class WriteOperation final : public ClientOperation {
   boost::container::small_vector<Attempt, kReplicaCount> unanswered_attempts_;
   bool was_holder_down_ = false;  // Since the refusals began. If not, the blob is gone for good.
   bool interrupted_ = false;
+  bool has_link_drained_ = false;
   TimePoint refusal_deadline_ = kNever;  // Set by the first refusal that retries may not cure.
   std::optional<Status> refusal_;
   TimePoint stale_deadline_ = kNever;  // Set while a kStaleRequest waits for the replies to other attempts.
