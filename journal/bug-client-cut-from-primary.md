@@ -10,6 +10,9 @@
 A takeover on the client's word was the alternative, but two clients with different cuts would move a group back and forth.
 A model tester of this fix found that each refused connection to the primary made a listing discard its relayed request; only a disconnect of the relay does now.
 
+**Still open.** With 100 ms of delay and large pages, 1 of 10 runs still failed, where 3 of 3 did before. By reading, the client cannot tell a relayed reply that takes over 2.5 s from a hung primary.
+The test is `tests/cluster/test_relayed_listing_with_delay.py`.
+
 **Cost.** A new message, which needs this release on the client and both nodes.
 
 **Tests.** `tests/cluster/test_client_cut_from_primary.py`, `WriteTest.GoesThroughAnotherVoterWhileOnlyThePrimaryIsSilent`; the simulator's partitions reach the relay.
