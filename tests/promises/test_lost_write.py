@@ -78,10 +78,10 @@ def damage_uncommitted_put(cluster):
     return primary
 
 
-ALL_FULL_MARK = mark_known_issue("a group that must retain a value serves no reads while all its voters are full")
-
-
-@pytest.mark.parametrize(("full_count", "timeout_s"), [(1, 40), pytest.param(2, 5, marks=ALL_FULL_MARK)])
+@pytest.mark.parametrize(
+    ("full_count", "timeout_s"),
+    [(1, 40), pytest.param(2, 5, marks=mark_known_issue("a group that must retain a value needs a voter with space"))],
+)
 def test_other_keys_are_readable_with_full_disks(start_cluster, full_count, timeout_s):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.put_object("other", b"other value")
