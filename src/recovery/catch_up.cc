@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kQueuePollInterval = 5ms;
 constexpr Duration kRefillPollInterval = 1ms;
+constexpr int kMaxTimeoutFactor = 8;
 constexpr size_t kMaxPageScale = 8;  // Receivers accept 1,024 records in a page.
 
 // Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
@@ -74,6 +75,8 @@ CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation
 void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
   if (tag_ == 0 || reply.tag != tag_ || reply.snapshot.lineage != replica_.row().lineage) return;
   tag_ = 0;
+  if (request_deadline_ - replica_.now() > 3 * GetRequestTimeout() / 4)
+    timeout_factor_ = std::max(timeout_factor_ / 2, 1);
   if (const std::unique_ptr<PullLease> lease = std::move(lease_)) {
     expected_payload_bytes_ = payloads.chunk.size();
     lease->HandleReply(expected_payload_bytes_);
@@ -133,6 +136,7 @@ TimePoint CatchUp::Poll() {
     tag_ = 0;
     lease_.reset();
     has_timed_out_ = true;
+    timeout_factor_ = std::min(2 * timeout_factor_, kMaxTimeoutFactor);
     StopRunning();
     return replica_.now() + 2 * kQueuePollInterval;
   }
@@ -158,7 +162,7 @@ TimePoint CatchUp::Poll() {
   }
   if (refills) lease_ = pacer.StartRefill(source_.node, expected_payload_bytes_);
   tag_ = ++context.last_tag;
-  request_deadline_ = replica_.now() + 5 * context.options.resend_interval;
+  request_deadline_ = replica_.now() + GetRequestTimeout();
   const CatchUpRequest request{replica_.MakeHeader(source_incarnation_), tag_, cursor_, previous_applied_};
   replica_.Send(source_, refills ? Message(RefillRequest{request}) : Message(request));
   return request_deadline_;

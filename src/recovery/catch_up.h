@@ -27,6 +27,7 @@ class CatchUp {
   Incarnation source_incarnation() const { return source_incarnation_; }
 
  private:
+  Duration GetRequestTimeout() const { return timeout_factor_ * 5 * replica_.options().resend_interval; }
   bool IsPaced() const;
   bool ShouldRefill() const;
   void StartRebuild();
@@ -56,6 +57,7 @@ class CatchUp {
   TimePoint pass_time_ = replica_.now();  // When the pass was started or last repeated.
   uint64_t tag_ = 0;                      // Of the request in flight, or 0.
   TimePoint request_deadline_;
+  int timeout_factor_ = 1;            // Doubles with each timeout, since a late page is dropped and asked for again.
   std::unique_ptr<PullLease> lease_;  // If that request is a RefillRequest.
   uint64_t expected_payload_bytes_ = replica_.options().min_recovery_request_bytes;  // Of the next page.
   LogIndex cursor_;

@@ -44,7 +44,11 @@ void RequireStoreFiles(StoreContext& context) {
   const auto is_absent = [](const std::filesystem::path& path) {
     return GetFileSize(path).code() == StatusCode::kNotFound;
   };
-  if (is_absent(context.layout.identity()) && is_absent(context.layout.segments())) {
+  const Layout& layout = context.layout;
+  // The scrub writes the identity and the sync mark again if only they are gone.
+  const bool lacks_all_files =
+      is_absent(layout.identity()) && is_absent(layout.sync_mark()) && is_absent(layout.reserve());
+  if (lacks_all_files || is_absent(layout.segments())) {
     context.Fail(StoreFailure::kIoError, "the store in " + context.layout.directory.string() + " was deleted or moved");
   }
 }

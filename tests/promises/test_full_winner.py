@@ -1,0 +1,40 @@
+"""A full voter that wins a ballot and cannot catch up does not stop a group whose other two voters are healthy."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.status_codes import OK
+from promises.clients import NativeClient
+from promises.faults import apply_faults, apply_monitor_faults
+from promises.history import Outcome
+
+
+@mark_known_issue("only a monitor replaces a winner that has no space to catch up", is_certain=False)
+def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.wait_until_clean()
+    # The successor is the first voter other than the primary.
+    full_node = cluster.run_json("locate", "key")["voters"][0]
+    apply_faults(cluster, "stop", full_node)
+    cluster.start(capacity_bytes=10_000_000)  # Applies only to the stopped node.
+    cluster.wait_until_clean()
+    with contextlib.closing(NativeClient(cluster.config_path, 15_000)) as client:
+        with BulkClient(cluster) as bulk_client:
+            results = run_requests(lambda key: bulk_client.put_object(key, bytes(4096)), make_keys(6000, 1000))
+        assert set(results) == {OK}, count_codes(results)
+        primary = cluster.run_json("locate", "key")["primary"]
+        assert primary != full_node
+        apply_monitor_faults(cluster, "kill")
+        assert client.put("key", "first:100", None).outcome is Outcome.OK
+        apply_faults(cluster, "pause", primary)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(client.put, "key", "second:100", None)  # Starts the takeover.
+            time.sleep(1)
+            apply_faults(cluster, "resume", primary)
+            time.sleep(1)
+            replies = [client.put("key", "third:100", None), client.get("key")]
+    apply_monitor_faults(cluster, "restart")
+    assert_promise(all(reply.outcome is Outcome.OK for reply in replies), replies)
