@@ -1,0 +1,52 @@
+"""Another program takes all free space of the nodes' file systems, again whenever a node frees some."""
+
+import contextlib
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from subprocess import DEVNULL
+
+from cluster.bulk_client import BulkClient, make_keys, run_requests
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.mounts import fill_file_system, get_data_directory, mount_tmpfs
+from cluster.status_codes import NOT_FOUND, OK, OUTCOME_UNKNOWN
+
+NODES = range(3)
+
+
+@contextlib.contextmanager
+def keep_file_systems_full(directories):
+    stopped = threading.Event()
+
+    def repeat_fill():
+        while not stopped.wait(0.005):
+            for directory in directories:
+                fill_file_system(directory)
+
+    for directory in directories:
+        fill_file_system(directory)
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(repeat_fill)
+        try:
+            yield
+        finally:
+            stopped.set()
+            result.result()
+
+
+@mark_known_issue("a read waits for an uncommitted write of its key, which full disks never commit", is_certain=False)
+def test_keys_with_uncommitted_deletes_are_readable(unstarted_cluster):
+    cluster = unstarted_cluster
+    with contextlib.ExitStack() as stack:
+        directories = [stack.enter_context(mount_tmpfs(get_data_directory(cluster, node), 64)) for node in NODES]
+        cluster.start(nodes=len(NODES), groups=1)
+        keys = make_keys(1000, 1024)
+        with BulkClient(cluster) as client:
+            assert set(run_requests(lambda key: client.put_object(key, b"value"), keys)) == {OK}
+        cluster.wait_until_clean()
+        with BulkClient(cluster, timeout_s=5) as client, keep_file_systems_full(directories):
+            uncommitted_keys = run_requests(client.delete_object, keys).get(OUTCOME_UNKNOWN, [])
+            requests = [("get", key.decode(), os.devnull) for key in uncommitted_keys] + [("ls",)]
+            commands = [cluster.start_command(*request, "--timeout-s", 5, stdout=DEVNULL) for request in requests]
+            codes = [command.wait() for command in commands]
+        assert_promise(set(codes) <= {OK, NOT_FOUND}, f"the gets, and lastly the listing, exit with {codes}")

@@ -1,0 +1,39 @@
+"""A completion whose key other clients write in a loop."""
+
+import functools
+import hashlib
+
+import pytest
+
+from cluster.known_issues import assert_promise, mark_known_issue
+from s3.endpoint import get_outcome, run_gateway, start_upload
+from s3.test_overlapping_requests import repeat_in_background
+
+REQUEST_TIMEOUT_S = 5
+WRITER_COUNT = 6
+COMPLETION_COUNT = 3
+
+
+@pytest.fixture(scope="module")
+def s3_cluster(start_module_cluster):
+    """The delays widen the window between the completion's read of the key and its write."""
+    return start_module_cluster(nodes=3, groups=4, s3=True, sync_delay_ms=30, network_delay_ms=1)
+
+
+@mark_known_issue("conditional puts and deletes of a key starve its completion", is_certain=False)
+@pytest.mark.parametrize("rival", ["conditional_put", "delete"])
+def test_continuous_writes_do_not_starve_a_completion(s3_cluster, endpoint, s3, bucket, rival):
+    target = {"Bucket": bucket, "Key": "clip"}
+    completions = [start_upload(s3, bucket, "clip", [b"part"])[1] for _ in range(COMPLETION_COUNT)]
+    condition = {"If-Match": f'"{hashlib.md5(b"put").hexdigest()}"'}
+    write_key = {
+        "conditional_put": functools.partial(endpoint.send_signed, "PUT", f"/{bucket}/clip", condition, b"put"),
+        "delete": functools.partial(s3.delete_object, **target),
+    }[rival]
+    with run_gateway(s3_cluster, f"--request-timeout-s={REQUEST_TIMEOUT_S}") as (other_endpoint, _):
+        client = other_endpoint.create_client()
+        with repeat_in_background(write_key, WRITER_COUNT):
+            for completion in completions:
+                s3.put_object(**target, Body=b"put")  # Satisfies `condition` again.
+                outcome = get_outcome(client.complete_multipart_upload, **completion)
+                assert_promise(outcome == "OK", outcome)
