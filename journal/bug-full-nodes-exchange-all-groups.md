@@ -7,3 +7,7 @@
 **Fix.** It is emptied only if the receiving nodes report enough free space. Otherwise it keeps its reduced weight, and only the excess moves.
 
 **Test.** `BackgroundPolicyTest.FullNodeLosesOnlyItsExcessIfItsRackLacksSpace`.
+
+**Still open.** The copying no longer repeats, but in 2 of 8 later runs of the finder's script both nodes of the rack ended at 80% of their share, and at most 2 of 32 groups were clean after 90 s. The cause is not known.
+Both
+were on a loaded machine, and before [the drop of stuck voters](bug-stuck-voter-causes-epoch-loop.md) was undone. `tests/cluster/test_undone_drain.py` has the scenario and may fail, but did not in 11 runs.

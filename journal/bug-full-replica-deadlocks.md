@@ -12,7 +12,7 @@ The first version caused three further bugs:
 | Bug | Found by | Fix |
 |---|---|---|
 | A voter that had skipped 10 puts stopped its group when one other voter failed | An independent model tester of the fixes | Without two other live voters, a catch-up may use half of the maintenance reserve, or half of what another program has left |
-| A stuck voter held the purge horizon, so tombstones as large as their objects never went | A test with empty objects | It becomes a learner after 30 s, delays no purge, and is rebuilt |
+| A stuck voter held the purge horizon, so tombstones as large as their objects never went | A test with empty objects | Open. Making it a learner [was undone](bug-stuck-voter-causes-epoch-loop.md) |
 | An overdue write made a stuck voter the primary, and its peering never ended | A test that failed in one of six runs | Monitors do not grant such a request, and a primary that has to skip records asks for its source instead |
 
 **Open.** A voter that cannot hold even the records of its group is no replica. If one of the two others fails, the group commits nothing, deletes included, until that node returns or the

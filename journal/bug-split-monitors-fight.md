@@ -15,3 +15,5 @@ A fixed order by index would let the smaller site win. A lease in etcd would rep
 **Limit.** If both monitors hear most nodes, neither yields. An equal partition among the nodes alone may get no verdict, or marks that make `status` call serving groups unavailable.
 
 **Test.** `tests/cluster/test_site_partitions.py`.
+
+The finder's script failed 1 of 3 later runs, beside a full test run: one of 442 puts on the serving site took 2.8 s, where it allows 2 s.

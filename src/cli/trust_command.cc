@@ -21,6 +21,7 @@ constexpr Duration kReportTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
 // A group reports that it waits only once its primary has the reports of the other voters.
 constexpr Duration kPeeringTimeout = 1s;
+constexpr Duration kFreshReportTimeout = 5s;  // They take several round trips.
 constexpr const char* kConfirmation = "trust disks";
 constexpr const char* kNoWaitsMessage =
     "no group waits for a proof of an intact disk, or after a restart of all monitors";
@@ -72,7 +73,8 @@ Result<Waits> FetchWaits(const AdminSession& session) {
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   while (true) {
     const Status reported =
-        session.client.WaitForHealth([](const ClusterHealth& /*health*/) { return true; }, kPeeringTimeout).status();
+        session.client.WaitForHealth([](const ClusterHealth& /*health*/) { return true; }, kFreshReportTimeout)
+            .status();
     Result<Waits> waits = FetchReportedWaits(session);
     if (!waits.ok() || reported.ok()) return waits;
     // The groups of the nodes that did report are still released.

@@ -87,19 +87,13 @@ VoterSet Membership::ChooseVoters() const {
   const ClusterMap& map = replica_.context.map;
   const auto is_live_voter = [&](const Progress& progress) { return replicator_.IsLiveVoter(progress); };
   const std::span<const Progress> members = replicator_.members();
-  // A stuck voter acknowledges nothing, and keeps all members from purging tombstones.
-  const auto is_dropped = [&](const Progress& progress) {
-    return replicator_.IsStuck(progress) && std::ranges::any_of(members, [&](const Progress& other) {
-             return is_live_voter(other) && replicator_.IsFollowing(other);
-           });
-  };
-  if (std::ranges::all_of(members, is_live_voter) && std::ranges::none_of(members, is_dropped)) return row.voters;
+  if (std::ranges::all_of(members, is_live_voter)) return row.voters;
 
   VoterSet chosen = {replica_.context.self};
   const auto choose = [&](const auto& is_candidate) {
     for (const Progress& progress : members) {
       if (chosen.size() < kReplicaCount && !Contains(chosen, progress.member) && is_candidate(progress) &&
-          !is_dropped(progress) && FitsRackLimit(map, row, chosen, progress.member.node)) {
+          FitsRackLimit(map, row, chosen, progress.member.node)) {
         chosen.push_back(progress.member);
       }
     }

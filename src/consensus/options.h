@@ -36,7 +36,7 @@ struct GroupOptions {
   Duration result_retention = 120s;
   LogIndex tombstone_retention =
       65536;  // Entries for which a tombstone is kept, so that past holders catch up cheaply.
-  // A voter that cannot catch up for lack of space becomes a learner after this time, and then delays no purge.
+  // A member that cannot catch up for lack of space tries again after this time. A learner then delays no purge.
   Duration full_voter_timeout = 30s;
   Duration blob_expiry = 300s;  // After this time a complete blob that no write used is released.
   // An incomplete blob is deleted this long after its client has closed a connection, unless that client sends again.

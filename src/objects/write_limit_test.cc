@@ -55,13 +55,13 @@ TEST_F(WriteLimitTest, FullVoterCatchesUpWhenItsGroupNeedsIt) {
   EXPECT_EQ(Delete("old"), ReplyCode::kOk);
 }
 
-TEST_F(WriteLimitTest, StuckVoterDelaysNoPurgeAndReturnsWhenItHasSpace) {
+TEST_F(WriteLimitTest, StuckVoterAsksForNoChangeOfItsRowAndReturnsWhenItHasSpace) {
   SetWriteLimit(2, WriteLimit::kDeletes);
   for (const char* key : {"deleted", "kept"}) ASSERT_EQ(Put(key), ReplyCode::kOk);
-  const LogIndex index = cluster_.Write(0, cluster_.MakeDelete("deleted")).position.index;
+  ASSERT_EQ(Delete("deleted"), ReplyCode::kOk);
+  const RowVersion version = cluster_.row().version;
   cluster_.RunFor(45s);
-  EXPECT_THAT(cluster_.row().voters, testing::SizeIs(2));
-  EXPECT_GE(cluster_.GetStore(0).GetImage().groups.at(0).snapshot.purge_horizon, index);
+  EXPECT_EQ(cluster_.row().version, version);
 
   SetWriteLimit(2, WriteLimit::kNone);
   cluster_.RunFor(20s);

@@ -1,0 +1,22 @@
+"""A cluster becomes clean again after `add` has undone a drain that filled a disk."""
+
+import os
+
+from cluster.bulk_client import BulkClient, count_codes, run_requests
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.status_codes import OK
+
+
+@mark_known_issue("both nodes of the rack can end up full with unfinished moves", is_certain=False)
+def test_cluster_is_clean_after_an_undone_drain(start_cluster):
+    cluster = start_cluster(nodes=6, racks=3, groups=32, capacity_bytes=100_000_000)
+    keys = [b"key-%d" % index for index in range(2300)]
+    with BulkClient(cluster) as client:
+        results = run_requests(lambda key: client.put_object(key, os.urandom(50_000)), keys)
+    assert set(results) == {OK}, count_codes(results)
+    cluster.wait_until_clean()
+    cluster.run("drain", "node:0")
+    cluster.run("wait-clean", "--timeout-s=10", check=False)  # Node 3 fills up.
+    cluster.run("add", "node:0")
+    result = cluster.run("wait-clean", "--timeout-s=30", check=False)
+    assert_promise(result.returncode == 0, result.stderr)
