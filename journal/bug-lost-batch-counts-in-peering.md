@@ -16,3 +16,6 @@ index alone, and a single flipped bit in the journal, keep the membership, since
 **Cost.** If a second voter is also lost, all groups of that pair wait for `declare-lost`, also those that had nothing in the batch. Nothing on the disk tells them apart.
 
 **Tests.** `tests/promises/test_salvaged_rollback.py` and `test_mixed_salvage.py`. Two unit tests had asserted that the ID stays; they now assert that it changes exactly when batches are lost.
+
+The loss of the whole index also renews the ID if garbage collection has removed a segment, since the replay then has gaps and a group's position may be outdated. The test of that case first expected the old ID, and failed
+only under the thread sanitizer, where collection had time to run.

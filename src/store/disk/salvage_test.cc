@@ -270,6 +270,7 @@ TEST_P(RandomStoreSalvageTest, LostOrTruncatedRunFileLeavesEachGroupRightOrMarke
       ASSERT_NO_FATAL_FAILURE(ExpectSalvage([&] { fs::resize_file(path, workload_.Draw(2500)); }, is_unchanged));
     }
   }
+  damages_journal_ = true;  // The replay then needs every segment, and garbage collection may have removed some.
   ExpectSalvage([&] { fs::remove_all(GetLayout().index()); }, is_unchanged);
 }
 
