@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <ranges>
+#include <thread>
 #include <tuple>
 
 #include "base/status.h"
@@ -101,6 +102,19 @@ Status MakeSilentNodeError(NodeId node) {
   return MakeError(StatusCode::kUnavailable, "node {} does not answer, or is still starting; try again", node);
 }
 
+// A node that is still starting refuses at once, so this asks again until all have answered or `timeout` has passed.
+Replies InspectAllNodes(AdminClient& client, const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
+                        Duration timeout) {
+  constexpr Duration kRetryInterval = 100ms;
+  const TimePoint deadline = ReadSystemClock().now + timeout;
+  Replies replies = client.InspectNodes(groups_by_node, timeout);
+  while (replies.size() < groups_by_node.size() && ReadSystemClock().now + 2 * kRetryInterval < deadline) {
+    std::this_thread::sleep_for(kRetryInterval);
+    replies = client.InspectNodes(groups_by_node, deadline - ReadSystemClock().now);
+  }
+  return replies;
+}
+
 // Fails if one of `nodes`, which may hold the best copy of `group`, is down and not among `lost_nodes`.
 Status CheckNodesAreUp(const ClusterMap& map, const std::vector<NodeId>& nodes, const std::vector<NodeId>& lost_nodes,
                        GroupId group) {
@@ -131,7 +145,7 @@ Status AssessRestarts(AdminClient& client, const ClusterMap& map, const std::vec
     if (!map.nodes[node].address.empty()) nodes.push_back(node);
     if (map.nodes[node].up) std::ranges::copy(std::views::keys(groups), std::back_inserter(groups_by_node[node]));
   }
-  const Replies replies = client.InspectNodes(groups_by_node, timeout);
+  const Replies replies = InspectAllNodes(client, groups_by_node, timeout);
   for (const NodeId node : std::views::keys(groups_by_node)) {
     if (!replies.contains(node)) return MakeSilentNodeError(node);
   }
@@ -165,7 +179,7 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
       if (map.GetNode(node).up) groups_by_node[node].push_back(group);
     }
   }
-  const Replies replies = client.InspectNodes(groups_by_node, timeout);
+  const Replies replies = InspectAllNodes(client, groups_by_node, timeout);
   std::map<GroupId, Copies> copies_by_group = CollectCopies(replies);
   std::map<GroupId, bool> stopped_groups;
   for (GroupId group = 0; group < map.groups.size(); ++group) {
