@@ -63,7 +63,12 @@ inline size_t VerifyPayloads(StoreDriver& store) {
       if (store->Lookup(group, record.key).value().missing) continue;
       const Result<Chunk> chunk = store.Read(group, record.key);
       if (chunk.ok()) {
-        EXPECT_TRUE(chunk->data == MakeRecordPayload(record) && chunk->crc32c == record.crc32c) << record.key;
+        // A salvaged survivor whose record is lost lacks the time that seeds its payload, so only its checksum is
+        // known.
+        const bool is_seed_lost = record.position.term == 0 && record.modified_unix_us == 0;
+        const bool is_right = is_seed_lost ? ComputeCrc32c(chunk->data.view()) == record.crc32c
+                                           : chunk->data == MakeRecordPayload(record);
+        EXPECT_TRUE(is_right && chunk->crc32c == record.crc32c) << DescribeRecord(record);
         continue;
       }
       ++damaged_count;
