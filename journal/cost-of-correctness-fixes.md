@@ -8,4 +8,21 @@
 | Node CPU for each operation, µs | 27.5, 17.9, 16.5 | 19.5, 18.0, 18.3 | +3% |
 
 Both medians lie within the release's range. The comparison includes takeover and the other changes of commit 2e7c44d, which had measured −7% and +7% by themselves. So the later fixes cost nothing that these runs can show.
-S3 and the stalls at 1,000 nodes were not measured again.
+S3 was not measured again.
+
+## Failures at 1,000 nodes
+
+`kaskade bench workloads/node-rack-and-flapping.json` ran on 0244dab and on fda548c in the same way: 20,000 groups, 1 ms messages, 8 ms syncs. No run had a violation, a failed request or a false down mark.
+Cells list the p99 over the affected groups in each run, in ms.
+
+| Event | Write stall, 0244dab | Write stall, fda548c | Map change to first write, 0244dab | The same, fda548c |
+|---|---|---|---|---|
+| A node is killed | 48, 44, 61 | 29, 29, 30 | 28, 23, 42 | 29, 30, 33 |
+| It returns | 25, 24, 23 | 22, 26, 26 | | |
+| A rack loses power | 233, 205, 195 | 36, 35, 36 | 56, 39, 43 | 42, 39, 53 |
+| It returns | 40, 33, 32 | 41, 42, 40 | | |
+| A flapping node loses power, the worst of 3 | 188, 155, 163 | 35, 36, 33 | 29, 29, 37 | 23, 24, 24 |
+| It returns, the worst of 3 | 29, 24, 29 | 27, 35, 53 | | |
+
+The promise of 1 s after the map change holds with a margin of 18 times. The processes used 5% more CPU time, within the release's range. A silent node is in the map after 1.1 to 1.2 s instead of 0.1 to 0.2 s,
+because takeovers let the monitors wait for more evidence.
