@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/intrusive/list.hpp>
 #include <memory>
 #include <utility>
@@ -15,6 +16,8 @@ class Cancellable {
  public:
   // Runs at most once. The work has already left its scope.
   virtual void Cancel(const Status& cause) = 0;
+  // Whether the work is known to wait only for its turn or for a slow link, and not for the end of an outage.
+  virtual bool IsBeingServed() const { return false; }
 
   void LeaveScope() { hook_.unlink(); }
 
@@ -53,6 +56,12 @@ class CancellationScope : public std::enable_shared_from_this<CancellationScope>
 
   bool IsCancelled() const { return !cause_.ok(); }
   const Status& GetCause() const { return cause_; }
+
+  // Whether the scope has work, and all of it is being served.
+  bool IsBeingServed() const {
+    return !members_.empty() &&
+           std::all_of(members_.begin(), members_.end(), [](const Cancellable& work) { return work.IsBeingServed(); });
+  }
 
   // Requires: `!IsCancelled()`, and `work` is in no scope.
   void Add(Cancellable& work) { members_.push_back(work); }

@@ -39,6 +39,8 @@ void ClientOperation::RefreshMapIfStuck(TimePoint progress_time) {
 
 void ClientOperation::Stop() { context_.StopOperation(*this); }
 
+bool ClientOperation::IsBeingServed() const { return IsSubmitted() && !context_.admission_.IsStalled(*this); }
+
 void ClientOperation::Cancel(const Status& cause) {
   const CancellationScope::Activation activation(scope_.get());
   Fail(cause);

@@ -79,6 +79,7 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
 
   // Calls Fail with the operation's scope active.
   void Cancel(const Status& cause) override;
+  bool IsBeingServed() const override;
 
   using WatcherHook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 

@@ -4,6 +4,17 @@
 
 namespace kaskade {
 
+bool TransferOperation::IsBeingServed() const {
+  constexpr Duration kMaxSilence = 2s;  // A saturated link makes its node suspect for shorter times.
+  if (!context_.map_cache.HasMap()) return false;
+  const auto is_serving = [&](Member voter) {
+    return context_.map_cache.IsReachable(voter, GetRow()) &&
+           (!context_.health.IsSuspect(voter.node) ||
+            context_.clock.now < context_.health.GetLastMessageTime(voter.node) + kMaxSilence);
+  };
+  return std::ranges::count_if(GetRow().voters, is_serving) >= 2;
+}
+
 bool TransferOperation::IsPingDue(TimePoint wait_time) {
   const Duration delay = context_.read_hedge_delay.GetDelay();
   if (!IsDue(std::max(wait_time + delay, next_ping_time_))) return false;

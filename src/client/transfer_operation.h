@@ -43,6 +43,8 @@ class TransferOperation : public ClientOperation {
   GroupId group_;
 
  private:
+  bool IsBeingServed() const override;
+
   TimePoint next_ping_time_ = TimePoint::min();
   Duration chunk_time_{};
 };

@@ -17,6 +17,11 @@ std::string_view FindCommonPrefix(const KeyQuery& query, std::string_view key) {
   return CommonPrefixRule{query.prefix, query.delimiter}.FindCommonPrefix(key);
 }
 
+// Returns the start of the native keys of `key`, and of all keys that start with it.
+std::string MakeNativePrefix(const KeyQuery& query, std::string_view key) {
+  return query.native_prefix + (query.suffix_size == 0 ? std::string(key) : EncodeIndexedKey(key));
+}
+
 // Returns the entry of the native object `info`, or nothing if the query omits it.
 Task<std::optional<KeyEntry>> MakeEntry(Storage& storage, const KeyQuery& query, ObjectInfo info) {
   if (IsTentative(info)) {
@@ -26,6 +31,7 @@ Task<std::optional<KeyEntry>> MakeEntry(Storage& storage, const KeyQuery& query,
   }
   std::string key = info.key.substr(query.native_prefix.size());
   key.resize(key.size() - std::min(key.size(), query.suffix_size));
+  if (query.suffix_size != 0) key = DecodeIndexedKey(std::move(key));
   if (!key.starts_with(query.prefix) || (query.is_hidden && query.is_hidden(info))) co_return std::nullopt;
   const std::string_view common_prefix = FindCommonPrefix(query, key);
   if (!common_prefix.empty()) co_return KeyEntry{std::string(common_prefix), std::nullopt};
@@ -37,8 +43,8 @@ std::string GetInitialCursor(const KeyQuery& query) {
   // Cutting a longer marker does not change how it compares with any key.
   const std::string_view marker = std::string_view(query.marker).substr(0, kMaxS3KeySize + 1);
   const std::string_view common_prefix = FindCommonPrefix(query, marker);
-  if (!common_prefix.empty()) return fmt::format("{}{}{}", query.native_prefix, common_prefix, kAfterAllKeys);
-  return fmt::format("{}{}{}", query.native_prefix, marker, query.marker_suffix.substr(0, query.suffix_size + 1));
+  if (!common_prefix.empty()) return MakeNativePrefix(query, common_prefix).append(kAfterAllKeys);
+  return MakeNativePrefix(query, marker) + query.marker_suffix.substr(0, query.suffix_size + 1);
 }
 
 }  // namespace
@@ -47,7 +53,7 @@ Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query) {
   KeyPage page;
   if (query.max_count == 0 || query.prefix.size() > kMaxS3KeySize) co_return page;
   std::string cursor = GetInitialCursor(query);
-  const std::string native_prefix = query.native_prefix + query.prefix;
+  const std::string native_prefix = MakeNativePrefix(query, query.prefix);
   // The nodes would also find the delimiter in a suffix.
   std::string native_delimiter =
       query.suffix_size == 0 && query.delimiter.size() <= kMaxS3KeySize ? query.delimiter : std::string();
@@ -73,7 +79,7 @@ Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query) {
         page.truncated = true;
         co_return page;
       }
-      if (!entry->info) cursor = fmt::format("{}{}{}", query.native_prefix, entry->key, kAfterAllKeys);
+      if (!entry->info) cursor = MakeNativePrefix(query, entry->key).append(kAfterAllKeys);
       page.entries.push_back(*std::move(entry));
     }
     // The client ends a page early if its common prefixes are costly to pass.

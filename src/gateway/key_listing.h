@@ -9,7 +9,8 @@
 
 namespace kaskade::gateway {
 
-// Lists the native keys of the form `native_prefix` + KEY + a suffix of `suffix_size` bytes.
+// Lists the native keys of the form `native_prefix` + KEY + a suffix of `suffix_size` bytes. Before a suffix, KEY
+// is encoded with EncodeIndexedKey.
 struct KeyQuery {
   std::string native_prefix;
   size_t suffix_size = 0;

@@ -21,15 +21,23 @@ inline constexpr std::string_view kBucketCopyPrefix = ".s3/c/";       // NAME/NU
 inline constexpr std::string_view kBucketTombstonePrefix = ".s3/d/";  // NAME/BUCKET_ID
 inline constexpr std::string_view kBucketIndexPrefix = ".s3/i/";      // NUMBER
 inline constexpr std::string_view kObjectPrefix = ".s3/o/";           // NAME/BUCKET_ID/KEY
+inline constexpr std::string_view kResultPrefix = ".s3/r/";           // NAME/BUCKET_ID/UPLOAD_ID
 inline constexpr std::string_view kUploadIndexPrefix = ".s3/u/";      // NAME/BUCKET_ID/KEY, a zero byte, UPLOAD_ID
 inline constexpr std::string_view kUploadPrefix = ".s3/m/";  // UPLOAD_ID/, UPLOAD_ID/dDATA_ID, UPLOAD_ID/pNUMBER
 inline constexpr std::string_view kSweepKey = ".s3/sweep";
+// Exists while a gateway of layout s3.v1 may be running. The sweeper writes it, and an operator deletes it.
+inline constexpr std::string_view kUpgradeKey = ".s3/upgrade";
 inline constexpr size_t kUploadIdSize = 32;
 inline constexpr size_t kBucketCopyCount = 8;
 inline constexpr size_t kSweepClockIdSize = 8;
 
 // No UTF-8 text has this byte, so PREFIX + kAfterAllKeys sorts after every key that starts with PREFIX.
 inline constexpr std::string_view kAfterAllKeys = "\xFF";
+
+// Encodes a key for the index of uploads, where a zero byte and an ID follow it. The encoding keeps the order and the
+// prefixes of keys, and changes only a key that has a zero byte itself.
+std::string EncodeIndexedKey(std::string_view key);
+std::string DecodeIndexedKey(std::string key);
 
 // One lifetime of a bucket. A bucket that is created again has another `id`, and so none of the old keys.
 struct BucketIdentity {
@@ -38,7 +46,10 @@ struct BucketIdentity {
   }
   std::string GetUploadIndexPrefix() const { return fmt::format("{}{}/{}/", kUploadIndexPrefix, name, id); }
   std::string GetUploadIndexKey(std::string_view key, std::string_view upload_id) const {
-    return fmt::format("{}{}{}{}", GetUploadIndexPrefix(), key, '\0', upload_id);
+    return fmt::format("{}{}{}{}", GetUploadIndexPrefix(), EncodeIndexedKey(key), '\0', upload_id);
+  }
+  std::string GetResultKey(std::string_view upload_id) const {
+    return fmt::format("{}{}/{}/{}", kResultPrefix, name, id, upload_id);
   }
   std::string GetTombstoneKey() const { return fmt::format("{}{}/{}", kBucketTombstonePrefix, name, id); }
   auto operator<=>(const BucketIdentity&) const = default;
@@ -47,7 +58,7 @@ struct BucketIdentity {
   std::string id;
 };
 
-// The inverse of BucketIdentity::GetObjectKey.
+// The inverse of BucketIdentity::GetObjectKey and BucketIdentity::GetResultKey.
 std::pair<BucketIdentity, std::string> ParseObjectKey(std::string_view native_key);
 
 inline std::string GetBucketKey(std::string_view name) { return fmt::format("{}{}", kBucketPrefix, name); }

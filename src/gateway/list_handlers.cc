@@ -7,6 +7,8 @@
 namespace kaskade::gateway {
 namespace {
 
+constexpr std::string_view kAfterAllUploadIds = "g";  // They are hexadecimal.
+
 // What the four listings of a bucket have in common.
 class Listing {
  public:
@@ -143,7 +145,8 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
   query.native_prefix = bucket.GetUploadIndexPrefix();
   query.suffix_size = 1 + kUploadIdSize;
   query.marker = context.request.FindParameter("key-marker").value_or("");
-  query.marker_suffix = fmt::format("{}{}", '\0', id_marker.empty() ? kAfterAllKeys : id_marker);
+  query.marker_suffix =
+      fmt::format("{}{}", '\0', id_marker.empty() ? kAfterAllUploadIds : std::min(id_marker, kAfterAllUploadIds));
   listing.page = co_await ListKeys(context.storage, query);
 
   // An index entry can outlive its upload.

@@ -102,7 +102,9 @@ Task<std::optional<StoredUpload>> MultipartStore::SettleUnlessFull(std::optional
 
 Task<StoredUpload> MultipartStore::Get(const ObjectName& name, std::string upload_id) {
   const Bucket bucket = co_await buckets_.GetCurrent(name.bucket);
-  std::optional<StoredUpload> upload = co_await ReadUpload(storage_, std::move(upload_id));
+  std::optional<StoredUpload> upload = co_await ReadUpload(storage_, upload_id);
+  // The sweeper writes the result before it deletes the record.
+  if (!upload) upload = co_await ReadCompletionResult(storage_, bucket, upload_id);
   if (!upload || upload->record.bucket.id != bucket.id || upload->record.key != name.key) ThrowNoSuchUpload();
   co_return std::move(*upload);
 }

@@ -16,7 +16,7 @@ class RequestWatchdog {
  public:
   // Longer than a takeover. Also how long a client that has closed only its sending side can still get an answer.
   static constexpr Duration kWaitThreshold = 500ms;
-  // If a request succeeds that started this long after another's last progress, the other is not merely in a queue.
+  // If a request succeeds that started this long after another's last progress, the other may be stuck.
   static constexpr Duration kOvertakeMargin = 2s;
 
   RequestWatchdog(const HttpServerOptions& options, ConnectionCounts& counts, MemoryBudget& budget, TimePoint now)
@@ -51,7 +51,7 @@ class RequestWatchdog {
     if (now >= progress_time_ + options_.request_timeout) {
       return scope_->Cancel(fmt::format("no progress for {} s", options_.request_timeout.count()));
     }
-    if (now >= progress_time_ + kOvertakeMargin &&
+    if (now >= progress_time_ + kOvertakeMargin && !scope_->IsBeingServed() &&
         scope_->GetMemory().IsScarceAndOvertaken(progress_time_ + kOvertakeMargin, now - kOvertakeMargin)) {
       return scope_->Cancel("requests for available groups need its memory");
     }

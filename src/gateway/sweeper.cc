@@ -52,9 +52,10 @@ Task<> Sweeper::RunPass() {
     co_await LogFailure(SweepPlaceholders());
   }
   using Step = Task<std::optional<std::string>> (Sweeper::*)(std::string);
-  static constexpr std::array<std::pair<std::string_view, Step>, 3> kSteps = {
+  static constexpr std::array<std::pair<std::string_view, Step>, 4> kSteps = {
       {{kUploadPrefix, &Sweeper::SweepUploads},
        {kObjectPrefix, &Sweeper::SweepObjects},
+       {kResultPrefix, &Sweeper::SweepResults},
        {kUploadIndexPrefix, &Sweeper::SweepUploadIndex}}};
   for (const auto& step : kSteps) {
     const std::string end = fmt::format("{}{}", step.first, kAfterAllKeys);
@@ -149,17 +150,19 @@ Task<> Sweeper::SweepReleasedUpload(StoredUpload upload, std::span<const ObjectI
   std::vector<std::string> keys = SelectKeys(entries, {GetUploadKey(upload.id)});
   Duration retention = options_.reader_grace_period;
   if (!keys.empty() && upload.state.is_aborted) retention = Duration::zero();
+  bool needs_result = false;  // To answer a repetition of the completion.
   if (keys.empty() && upload.WasCompleted()) {
-    // The record answers a repetition of the completion.
     const bool is_bucket_deleted = co_await buckets_.GetRecords().IsDeleted(upload.record.bucket);
-    if (!is_bucket_deleted) retention = std::max<Duration>(retention, options_.upload_lifetime);
+    needs_result = !is_bucket_deleted;
   }
+  if (needs_result) retention = std::max<Duration>(retention, options_.upload_lifetime);
   const bool expired = co_await CheckTimer(upload, retention);
   if (!expired) co_return;
   const std::optional<ObjectInfo> object = co_await storage_.Head(upload.record.GetObjectKey());
   if (RefersToUpload(object, upload.id)) co_return co_await uploads_.RestoreRecord(std::move(upload), *object);
   if (!keys.empty()) co_return co_await DeleteKeys(std::move(keys));
   co_await uploads_.DeletePlaceholder(upload.record);
+  if (needs_result) co_await WriteCompletionResult(storage_, upload);
   co_await storage_.Delete(GetUploadKey(upload.id), RequireVersion(upload.version));
 }
 
@@ -205,12 +208,21 @@ Task<bool> Sweeper::IsDeletionProven(std::string key, uint64_t term, const Bucke
 }
 
 Task<std::optional<std::string>> Sweeper::SweepObjects(std::string cursor) {
-  const ListPage page = co_await storage_.List(std::string(kObjectPrefix), cursor, 64);
+  return SweepDeletedBuckets(kObjectPrefix, std::move(cursor));
+}
+
+Task<std::optional<std::string>> Sweeper::SweepResults(std::string cursor) {
+  return SweepDeletedBuckets(kResultPrefix, std::move(cursor));
+}
+
+Task<std::optional<std::string>> Sweeper::SweepDeletedBuckets(std::string_view prefix, std::string cursor) {
+  const ListPage page = co_await storage_.List(std::string(prefix), cursor, 64);
   for (const ObjectInfo& info : page.objects) {
     if (info.key <= cursor) continue;
     const BucketIdentity bucket = ParseObjectKey(info.key).first;
     const bool deleted = co_await buckets_.GetRecords().IsDeleted(bucket);
-    cursor = deleted ? info.key : std::max(info.key, bucket.GetObjectKey(kAfterAllKeys));
+    cursor = deleted ? info.key
+                     : std::max(info.key, fmt::format("{}{}/{}/{}", prefix, bucket.name, bucket.id, kAfterAllKeys));
     if (deleted) co_await DeleteKey(info.key);
   }
   if (!page.truncated) co_return std::nullopt;
@@ -235,7 +247,13 @@ Task<std::optional<std::string>> Sweeper::SweepUploadIndex(std::string cursor) {
   const auto check_entry = [&](size_t index) -> Task<> {
     const std::string& key = page.objects[index].key;
     const auto upload = co_await ReadUpload(storage_, ExtractUploadId(key));
-    if (!upload || !upload->record.IsActive()) keys.push_back(key);
+    if (upload && upload->record.IsActive()) {
+      // Layout s3.v1 does not encode the zero bytes of a key.
+      const std::string encoded_key = upload->record.bucket.GetUploadIndexKey(upload->record.key, upload->id);
+      if (key == encoded_key) co_return;
+      co_await storage_.Put(encoded_key, Bytes(), Metadata());
+    }
+    keys.push_back(key);
   };
   const auto check_and_log = [&](size_t index) { return LogFailure(check_entry(index)); };
   co_await RunConcurrently(storage_.GetExecutor(), page.objects.size(), check_and_log);

@@ -14,8 +14,8 @@ namespace kaskade::gateway {
 struct SweepOptions {
   // The time between the end of one pass over the cluster and the start of the next.
   std::chrono::seconds interval = std::chrono::minutes(1);
-  // An upload that is unfinished this long after the first pass that saw it is aborted. The result of a completion
-  // stays this long after its object is gone.
+  // An upload that is unfinished this long after the first pass that saw it is aborted. The record of a completed one
+  // moves to kResultPrefix this long after its object is gone.
   std::chrono::seconds upload_lifetime = std::chrono::hours(7 * 24);
   // The parts of a replaced or deleted object stay this long, for downloads in progress.
   std::chrono::seconds reader_grace_period = std::chrono::hours(1);
@@ -47,7 +47,10 @@ class Sweeper {
   // Each handles some native keys after `cursor`, and returns the last of them, or nothing at the end of its prefix.
   Task<std::optional<std::string>> SweepUploads(std::string cursor);
   Task<std::optional<std::string>> SweepObjects(std::string cursor);
+  Task<std::optional<std::string>> SweepResults(std::string cursor);
   Task<std::optional<std::string>> SweepUploadIndex(std::string cursor);
+  // Deletes the keys of deleted buckets under `prefix`, and skips those of other buckets.
+  Task<std::optional<std::string>> SweepDeletedBuckets(std::string_view prefix, std::string cursor);
   // Examines one page of objects, after `placeholder_cursor_`.
   Task<> SweepPlaceholders();
 

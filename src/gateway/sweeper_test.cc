@@ -72,7 +72,7 @@ TEST(SweeperTest, AbortedPartsNeedNoGracePeriod) {
   }
 }
 
-TEST(SweeperTest, KeepsTheResultOfACompletionForTheUploadLifetime) {
+TEST(SweeperTest, KeepsTheResultOfACompletionUntilItsBucketIsDeleted) {
   TestCluster cluster;
   FakeClient& client = cluster.client;
   const std::string upload_id = client.Run(cluster.first.PrepareUpload());
@@ -84,6 +84,28 @@ TEST(SweeperTest, KeepsTheResultOfACompletionForTheUploadLifetime) {
   EXPECT_EQ(client.Run(cluster.first.Get()), "newer");
   client.Run(cluster.second.Sweep(1));
   EXPECT_THAT(cluster.GetKeys(kUploadPrefix), IsEmpty());
+  client.read_counts.clear();
+  client.Run(cluster.second.Sweep(2));
+  EXPECT_EQ(client.read_counts[cluster.GetKeys(kResultPrefix).at(0)], 0);
+  EXPECT_EQ(client.Run(cluster.first.Complete(upload_id)), kOk);
+  EXPECT_EQ(client.Run(cluster.first.Get()), "newer");
+  client.Run(cluster.first.Delete());
+  client.Run(cluster.first.buckets.Delete("bucket"));
+  client.Run(cluster.second.Sweep(1));
+  EXPECT_THAT(cluster.GetKeys(kResultPrefix), IsEmpty());
+}
+
+TEST(SweeperTest, EncodesTheZeroBytesOfOldIndexEntries) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  const ObjectName name{"bucket", std::string("clip\0a", 6)};
+  const Bucket bucket = client.Run(cluster.first.buckets.GetCurrent("bucket"));
+  const std::string upload_id = client.Run(cluster.first.uploads.Create(name, ObjectRecord()));
+  const std::string encoded_key = bucket.GetUploadIndexKey(name.key, upload_id);
+  client.Run(cluster.first.storage.Delete(encoded_key));
+  client.Run(cluster.first.storage.Put(bucket.GetUploadIndexPrefix() + name.key + '\0' + upload_id, {}, {}));
+  client.Run(cluster.second.Sweep(1, 1h));
+  EXPECT_THAT(cluster.GetKeys(kUploadIndexPrefix), testing::ElementsAre(encoded_key));
 }
 
 TEST(SweeperTest, KeepsAnUploadUntilItsLifetimeEnds) {

@@ -6,6 +6,8 @@
 namespace kaskade::gateway {
 namespace {
 
+bool IsValidUploadId(std::string_view upload_id) { return upload_id.size() == kUploadIdSize && DecodeHex(upload_id); }
+
 // Ends phase kCompleting, after the upload's object was seen with `version`, or was superseded. Returns false after a
 // conflict.
 Task<bool> CommitCompletion(Storage& storage, BucketCatalog& buckets, StoredUpload& upload, Version version) {
@@ -73,7 +75,7 @@ Task<bool> AdvanceCompletion(Storage& storage, BucketCatalog& buckets, StoredUpl
 }  // namespace
 
 Task<std::optional<StoredUpload>> ReadUpload(Storage& storage, std::string upload_id) {
-  if (upload_id.size() != kUploadIdSize || !DecodeHex(upload_id)) co_return std::nullopt;
+  if (!IsValidUploadId(upload_id)) co_return std::nullopt;
   const std::optional<Object> object = co_await storage.Get(GetUploadKey(upload_id));
   if (!object) co_return std::nullopt;
   const ObjectInfo& info = object->info;
@@ -103,6 +105,20 @@ Task<bool> ReleaseUpload(Storage& storage, StoredUpload& upload) {
   upload.record.object.headers.clear();
   upload.payload = Bytes();
   return WriteUpload(storage, upload);
+}
+
+Task<> WriteCompletionResult(Storage& storage, const StoredUpload& upload) {
+  co_await storage.Put(upload.record.bucket.GetResultKey(upload.id), Bytes(), EncodeRecord(upload.record));
+}
+
+Task<std::optional<StoredUpload>> ReadCompletionResult(Storage& storage, const BucketIdentity& bucket,
+                                                       std::string upload_id) {
+  if (!IsValidUploadId(upload_id)) co_return std::nullopt;
+  const std::optional<ObjectInfo> info = co_await storage.Head(bucket.GetResultKey(upload_id));
+  if (!info) co_return std::nullopt;
+  StoredUpload upload{upload_id, DecodeRecord<UploadRecord>(*info)};
+  upload.state.released_after_completion = true;
+  co_return upload;
 }
 
 Task<std::optional<StoredUpload>> SettleUpload(Storage& storage, BucketCatalog& buckets,

@@ -36,6 +36,13 @@ Task<bool> WriteUpload(Storage& storage, StoredUpload& upload);
 // WriteUpload, in phase kReleased.
 Task<bool> ReleaseUpload(Storage& storage, StoredUpload& upload);
 
+// Copies the record of `upload` to a key that stays until its bucket is deleted, and that no sweep reads. Requires:
+// phase kReleased.
+Task<> WriteCompletionResult(Storage& storage, const StoredUpload& upload);
+// Returns that copy, without a version.
+Task<std::optional<StoredUpload>> ReadCompletionResult(Storage& storage, const BucketIdentity& bucket,
+                                                       std::string upload_id);
+
 // Finishes or cancels a running completion, and returns the record in a phase other than kCompleting.
 Task<std::optional<StoredUpload>> SettleUpload(Storage& storage, BucketCatalog& buckets,
                                                std::optional<StoredUpload> upload);

@@ -3,7 +3,7 @@
 from botocore.exceptions import ClientError
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 from promises.faults import apply_faults
 from s3.endpoint import Endpoint, run_gateway
@@ -11,7 +11,6 @@ from s3.endpoint import Endpoint, run_gateway
 pytestmark = requires_release
 
 
-@mark_known_issue("a gateway of the previous release does not add its buckets to the index", is_certain=False)
 def test_list_buckets_omits_no_bucket_while_a_group_is_unavailable(select_release, start_cluster):
     cluster = start_cluster(nodes=9, groups=48, s3=True)
     old = Endpoint.from_cluster(cluster).create_client()
@@ -30,3 +29,21 @@ def test_list_buckets_omits_no_bucket_while_a_group_is_unavailable(select_releas
             names = None
         apply_faults(cluster, "restart", *stopped_nodes)
     assert_promise(names in (None, ["first", "second"]), f"ListBuckets succeeded with {names}")
+
+
+def test_list_buckets_tolerates_an_unavailable_group_after_the_upgrade(select_release, start_cluster):
+    cluster = start_cluster(nodes=9, groups=48, s3=True)
+    Endpoint.from_cluster(cluster).create_client().create_bucket(Bucket="first")
+    select_release("new")
+    with run_gateway(cluster, "--sweep-interval-s=1") as (endpoint, _):
+        wait_until(lambda: len(cluster.run("ls", ".s3/c/first/").stdout.split()) == 8, "the first sweep")
+        cluster.run("rm", ".s3/upgrade")
+
+        def is_index_complete():  # The flag is the first byte of a replica.
+            return all(cluster.run("get", f".s3/i/{index}", "-", check=False).stdout[:1] == b"\1" for index in range(9))
+
+        wait_until(is_index_complete, "a complete index")
+        stopped_nodes = cluster.run_json("locate", "unrelated")["voters"][:2]
+        apply_faults(cluster, "kill", *stopped_nodes)
+        assert [bucket["Name"] for bucket in endpoint.create_client().list_buckets()["Buckets"]] == ["first"]
+        apply_faults(cluster, "restart", *stopped_nodes)

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from s3.endpoint import format_header, get_outcome, run_gateway, start_upload
 
 ROUND_COUNT = 30
@@ -107,7 +107,6 @@ def test_completion_can_be_repeated_after_its_parts_were_reclaimed(s3_cluster, s
     assert s3.get_object(Bucket=bucket, Key="clip")["Body"].read() == b"newer"
 
 
-@mark_known_issue("the result of a completion is dropped one upload lifetime after its object", is_certain=False)
 def test_completion_can_be_repeated_after_the_upload_lifetime(s3_cluster, s3, bucket):
     upload, completion = start_upload(s3, bucket, "clip", [b"part"])
     s3.complete_multipart_upload(**completion)

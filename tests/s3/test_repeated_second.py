@@ -2,7 +2,7 @@
 
 import time
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.preload import compile_library
 from s3.endpoint import Endpoint, get_outcome
 from s3.test_clock_step import CLOCK_SOURCE
@@ -10,7 +10,6 @@ from s3.test_clock_step import CLOCK_SOURCE
 STEP_S = 5
 
 
-@mark_known_issue("a replacement in a second that the clock repeats gets the same time", is_certain=False)
 def test_replacement_in_the_repeated_second_is_modified(start_cluster, tmp_path, monkeypatch):
     source = CLOCK_SOURCE.replace("-= 600", f"-= {STEP_S}")
     with monkeypatch.context() as environment:
