@@ -8,7 +8,7 @@ in the order of their starts.
 **Attempt.** It asks the client first. A request keeps its memory while each of its transfers has two voters that are up and not silent, and
 none of its other operations is in a stalled lane.
 
-**Still open.** The change is kept, since the test now passes in most runs. But some runs still get 503. The likely cause, not confirmed:
+**Still open.** The change is kept, since the test passed in 4 of 5 runs. In the other, 1 of 48 uploads got 500. The likely cause, not confirmed:
 a saturated link also stalls the lane of a commit.
 
 **Cost.** A slow transfer holds its memory until the request timeout, while others wait in turn.
