@@ -8,6 +8,4 @@
 
 **Test.** `BackgroundPolicyTest.FullNodeLosesOnlyItsExcessIfItsRackLacksSpace`.
 
-**Still open.** The copying no longer repeats, but in 2 of 8 later runs of the finder's script both nodes of the rack ended at 80% of their share, and at most 2 of 32 groups were clean after 90 s. The cause is not known.
-Both
-were on a loaded machine, and before [the drop of stuck voters](bug-stuck-voter-causes-epoch-loop.md) was undone. `tests/cluster/test_undone_drain.py` has the scenario and may fail, but did not in 11 runs.
+Both nodes of the rack could still end up full, for [another cause](bug-undone-drain-stays-degraded.md).

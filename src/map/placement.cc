@@ -207,16 +207,21 @@ class Balancer {
   bool MoveAnyReplica(const std::vector<GroupId>& candidates, NodeId source, NodeId destination,
                       bool allow_repeated_moves) {
     const size_t start = random_() % (candidates.size() + 1);
-    for (size_t step = 0; step < candidates.size(); ++step) {
-      const GroupId group = candidates[(start + step) % candidates.size()];
-      const TargetSet& targets = groups_[group].targets;
-      const size_t slot = std::ranges::find(targets, source) - targets.begin();
-      if (slot == targets.size() || !FitsRackRule(targets, slot, destination)) continue;
-      if (!allow_repeated_moves && !groups_[group].may_move) continue;
-      MoveReplica(group, slot, destination);
-      return true;
-    }
-    return false;
+    const auto move_first = [&](const auto& is_eligible) {
+      for (size_t step = 0; step < candidates.size(); ++step) {
+        const GroupId group = candidates[(start + step) % candidates.size()];
+        if (!is_eligible(groups_[group])) continue;
+        const TargetSet& targets = groups_[group].targets;
+        const size_t slot = std::ranges::find(targets, source) - targets.begin();
+        if (slot == targets.size() || !FitsRackRule(targets, slot, destination)) continue;
+        MoveReplica(group, slot, destination);
+        return true;
+      }
+      return false;
+    };
+    // `destination` keeps its old copies until their targets are complete, so it may lack the space for other groups.
+    return move_first([&](const PlacementGroup& group) { return Contains(group.holders, destination); }) ||
+           move_first([&](const PlacementGroup& group) { return allow_repeated_moves || group.may_move; });
   }
 
   void PromoteTarget(GroupId group, NodeId node, std::vector<double>& excess) {

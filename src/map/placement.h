@@ -19,7 +19,8 @@ struct PlacementNode {
 
 struct PlacementGroup {
   TargetSet targets;
-  bool may_move = true;  // A replica may move only to even out the load.
+  bool may_move = true;         // A replica may move only to even out the load.
+  std::vector<NodeId> holders;  // Former targets that still hold a copy. A replica may always move back to them.
 };
 
 // Returns the targets of `group_count` new groups: in distinct racks if there are at least 3, and in proportion to the

@@ -50,6 +50,18 @@ std::vector<PlacementNode> DescribeNodes(const EpochBuilder& builder, const Repo
   return nodes;
 }
 
+// Returns the nodes outside the targets and the stand-in of `row` whose present store holds a copy of its group.
+std::vector<NodeId> ListFormerHolders(const EpochBuilder& builder, const GroupRow& row) {
+  std::vector<NodeId> holders;
+  const auto add_holder = [&](Member member) {
+    if (Contains(row.targets, member.node) || member.node == row.stand_in) return;
+    if (builder.GetMember(member.node) == member) holders.push_back(member.node);
+  };
+  std::ranges::for_each(row.voters, add_holder);
+  std::ranges::for_each(row.past_members, add_holder);
+  return holders;
+}
+
 // Whether the primary of `row` is its only live voter, and has no learner that it could promote. A stand-in counts only
 // in the rack of the other voter, where it has followed the log for this case.
 bool HasLoneVoter(const EpochBuilder& builder, const GroupRow& row) {
@@ -93,7 +105,7 @@ bool RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const M
   groups.reserve(builder.GetGroupCount());
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     const GroupRow& row = builder.GetRow(group);
-    groups.push_back({row.targets, builder.AreTargetsLiveVoters(row)});
+    groups.push_back({row.targets, builder.AreTargetsLiveVoters(row), ListFormerHolders(builder, row)});
   }
   const std::vector<GroupId> changed = RebalanceGroups(DescribeNodes(builder, reports, options), groups,
                                                        options.retargets_per_epoch, options.seed + builder.GetEpoch());

@@ -2,15 +2,18 @@
 
 import os
 
+import pytest
+
 from cluster.bulk_client import BulkClient, count_codes, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 
 
-@mark_known_issue("both nodes of the rack can end up full with unfinished moves", is_certain=False)
-def test_cluster_is_clean_after_an_undone_drain(start_cluster):
+@pytest.mark.parametrize("key_count", [2300, 2900])
+def test_cluster_is_clean_after_an_undone_drain(start_cluster, key_count):
+    """With 2,900 keys, node 0 has space for only about 5 groups beside the 16 that it still holds."""
     cluster = start_cluster(nodes=6, racks=3, groups=32, capacity_bytes=100_000_000)
-    keys = [b"key-%d" % index for index in range(2300)]
+    keys = [b"key-%d" % index for index in range(key_count)]
     with BulkClient(cluster) as client:
         results = run_requests(lambda key: client.put_object(key, os.urandom(50_000)), keys)
     assert set(results) == {OK}, count_codes(results)
