@@ -3,25 +3,13 @@
 import time
 
 from cluster.bulk_client import BulkClient
-from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.mounts import create_cluster_on_ext4, get_data_directory
+from cluster.mounts import create_cluster_on_ext4
 from cluster.releases import requires_release
 from cluster.status_codes import OK
 from cluster.full_stores import PAYLOAD, count_stored_bytes, delete_objects, fill_cluster, wait_for_promise
 
 pytestmark = requires_release
-
-
-def wait_until_index_is_idle(cluster, node):
-    directory = get_data_directory(cluster, node) / "index"
-
-    def is_idle():
-        paths = set(directory.iterdir())
-        time.sleep(2)
-        return set(directory.iterdir()) == paths
-
-    wait_until(is_idle, "the merges end")
 
 
 def test_full_file_systems_serve_deletes_after_the_upgrade(select_release):
@@ -47,7 +35,6 @@ def test_full_stores_stay_within_their_capacity_after_the_upgrade(select_release
     select_release("new")
     cluster.start()
     time.sleep(5)  # Long enough to add parity to the whole index.
-    wait_until_index_is_idle(cluster, 0)  # A merge may pass the capacity until it has deleted its input.
     cluster.stop()
     new_bytes = count_stored_bytes(cluster, 0)
     assert_promise(new_bytes <= max(old_bytes, capacity_bytes), (old_bytes, new_bytes))
