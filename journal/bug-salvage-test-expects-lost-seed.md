@@ -4,6 +4,6 @@
 
 **Cause.** The test's oracle generates each payload from its record's time. A survivor whose record is lost gets one with term 0 and no time, so the oracle expected other bytes. Whether garbage collection has made a survivor depends on timing.
 
-**Fix.** For exactly those records the test compares the checksum. With that, 28 further seeds pass, so no other record had differed.
+**Failed attempt.** For those records the test compared only the checksum. The salvage computed that from the bytes that it found, so the check could not fail, and hid [a wrong answer](bug-salvage-serves-damaged-survivor.md).
 
-**Limit.** The salvage computes that checksum from the bytes that it finds, so neither it nor the test shows that they are the writer's. The test could record the payloads of each key instead.
+**Fix.** The workload records its puts by group, key and index, and the test compares every byte.

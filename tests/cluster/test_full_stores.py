@@ -95,10 +95,14 @@ def test_deleted_metadata_leaves_space_for_objects(start_cluster):
 
 
 @pytest.mark.parametrize(
-    "loses_manifests",
-    [False, pytest.param(True, marks=mark_known_issue("a salvage needs space for its index", is_certain=False))],
+    "lost_files",
+    [
+        "one_run",
+        "manifests",
+        pytest.param("half_of_the_runs", marks=mark_known_issue("a salvage rewrites whole groups", is_certain=False)),
+    ],
 )
-def test_full_node_starts_with_a_damaged_index(loses_manifests):
+def test_full_node_starts_with_a_damaged_index(lost_files):
     with create_cluster_on_ext4({node: 48 for node in range(3)}) as cluster:
         cluster.start(nodes=3, groups=6)
         with BulkClient(cluster) as client:
@@ -106,15 +110,19 @@ def test_full_node_starts_with_a_damaged_index(loses_manifests):
         cluster.apply_fault("stop", "node:0")
         index_directory = get_data_directory(cluster, 0) / "index"
         run_paths = sorted(index_directory.glob("*.run"))
-        other_paths = set(index_directory.iterdir()) - set(run_paths)
-        for path in other_paths if loses_manifests else [run_paths[len(run_paths) // 4]]:
+        lost_paths = {
+            "one_run": [run_paths[len(run_paths) // 4]],
+            "manifests": set(index_directory.iterdir()) - set(run_paths),
+            "half_of_the_runs": run_paths[::2],
+        }
+        for path in lost_paths[lost_files]:
             path.write_bytes(bytes(path.stat().st_size))
         restart = cluster.start_command("cluster", "fault", cluster.directory, "restart", "node:0")
         try:
             wait_for_promise(
                 lambda: cluster.get_node_status(0)["up"],
                 "node 0 does not start",
-                timeout_s=20 if loses_manifests else TIMEOUT_S / 2,
+                timeout_s=TIMEOUT_S / 2 if lost_files == "one_run" else 20,
             )
         finally:
             kill_child(restart)

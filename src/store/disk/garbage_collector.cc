@@ -30,6 +30,7 @@ struct Candidate {
   GroupInstance instance = 0;
   bool is_cached = false;  // Otherwise the index says whether it is live.
   RecordPointer indexed_record;
+  uint32_t crc32c = 0;        // From its record, once it is known to be live.
   Location new_location = 0;  // 0 if it was not copied.
   bool is_unreadable = false;
 };
@@ -52,8 +53,8 @@ Status ReadCandidates(StoreContext& context, const File& victim, Location& posit
   return {};
 }
 
-// Writes the live candidates as one batch at `end`, and advances it. A payload is copied without being verified: its
-// checksum is in its record, so damage stays detectable.
+// Writes the live candidates as one batch at `end`, and advances it. A payload is copied without being verified: the
+// writer's checksum is in its record and in its survivor, so damage stays detectable.
 Status CopySurvivors(StoreContext& context, const RecordIndex& index, const Result<std::shared_ptr<File>>& victim,
                      std::vector<Candidate>& candidates, Location& end, std::shared_ptr<File>& written_file) {
   BatchBuilder batch(end, 0);
@@ -62,14 +63,18 @@ Status CopySurvivors(StoreContext& context, const RecordIndex& index, const Resu
     if (!candidate.is_cached) {
       candidate.indexed_record = ReadIndexedRecord(index, candidate.instance, candidate.key);
       if (candidate.indexed_record->location != candidate.location) continue;
+      candidate.crc32c = candidate.indexed_record->Parse().crc32c;
     }
     const Result<Bytes> payload =
         victim.ok() ? (*victim)->ReadBytes(GetOffset(candidate.location), candidate.size) : victim.status();
     candidate.is_unreadable = IsDamage(payload.status());
     if (candidate.is_unreadable) continue;
     if (!payload.ok()) return payload.status();
-    JournalOperation operation{
-        .kind = OperationKind::kSurvivor, .group = candidate.group, .data = candidate.key, .index = candidate.index};
+    JournalOperation operation{.kind = OperationKind::kSurvivor,
+                               .group = candidate.group,
+                               .data = candidate.key,
+                               .index = candidate.index,
+                               .payload_crc32c = candidate.crc32c};
     batch.Add(operation, *payload);
     candidate.new_location = operation.location;
     is_empty = false;
@@ -378,11 +383,14 @@ void GarbageCollector::FilterCandidates(Step& step) const {
     if (group == nullptr) return true;
     candidate.instance = group->header.instance;
     const CachedRecord* record = group->FindTailRecord(candidate.index);
-    candidate.is_cached = record != nullptr && record->location == candidate.location;
-    if (candidate.is_cached || !group->records.IsCached(candidate.key)) return false;
+    if (record == nullptr || record->location != candidate.location) {
+      if (!group->records.IsCached(candidate.key)) return false;
+      record = group->records.Find(candidate.key);
+      if (record == nullptr || record->location != candidate.location) return true;
+    }
     candidate.is_cached = true;
-    record = group->records.Find(candidate.key);
-    return record == nullptr || record->location != candidate.location;
+    candidate.crc32c = record->Parse().crc32c;
+    return false;
   });
 }
 

@@ -41,8 +41,10 @@ bool VisitStoredFields(JournalOperation& operation, const Visitor& visit) {
     case OperationKind::kRegisterBlob:
     case OperationKind::kReleaseBlob:
       return visit_all(operation.request, operation.blob_size);
-    case OperationKind::kSurvivor:
+    case OperationKind::kSurvivorWithoutChecksum:
       return visit_all(operation.index, operation.data, operation.payload_size);
+    case OperationKind::kSurvivor:
+      return visit_all(operation.index, operation.data, operation.payload_size, operation.payload_crc32c);
   }
   return false;
 }

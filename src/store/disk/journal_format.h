@@ -29,8 +29,9 @@ enum class OperationKind : uint8_t {
   kTruncateTail = 8,  // Never written. The conversion of disk format 1 kept segments that hold it.
   kRegisterBlob = 9,
   kReleaseBlob = 10,
-  kSurvivor = 11,  // Only in survivor segments.
+  kSurvivorWithoutChecksum = 11,  // Never written. Survivor segments of commit 0244dab hold it.
   kSetTailRecord = 12,
+  kSurvivor = 13,  // Only in survivor segments.
 };
 
 // The union of the fields of all kinds. journal_format.cc lists those that each kind stores.
@@ -46,11 +47,15 @@ struct JournalOperation {
   bool missing = false;   // An entry without its inline payload, or a missing record.
   bool replaces = false;  // Whether an applied entry becomes its key's record.
   uint32_t payload_size = 0;
+  uint32_t payload_crc32c = 0;  // Of a survivor: the checksum in its record, not one of the copied bytes.
   Location location = 0;  // Of the payload, if `payload_size` is not 0. Not stored: payloads are in operation order.
 
   // Whether `data` is an encoded record.
   bool HasRecord() const {
     return kind == OperationKind::kAppend || kind == OperationKind::kSetRecord || kind == OperationKind::kSetTailRecord;
+  }
+  bool IsSurvivor() const {
+    return kind == OperationKind::kSurvivor || kind == OperationKind::kSurvivorWithoutChecksum;
   }
   // The record of its payload; of a survivor only the key and the index. Requires: it has a payload.
   RecordView GetPayloadRecord() const {

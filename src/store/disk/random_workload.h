@@ -4,8 +4,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <map>
 #include <random>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "memory_store/memory_store.h"
@@ -55,20 +58,27 @@ inline std::string DescribeStore(Store& store, bool with_missing_flags = true) {
   return text;
 }
 
+// The puts that a workload has written, by group, key and index. A truncated tail or a deleted group reuses indexes.
+using WrittenPuts = std::multimap<std::tuple<GroupId, std::string, LogIndex>, ObjectRecord>;
+
+// A salvaged survivor whose record is lost has term 0, and lacks the time that seeds its payload.
+inline bool IsWrittenPayload(const WrittenPuts& written_puts, GroupId group, const ObjectRecord& record,
+                             const Bytes& payload) {
+  if (record.position.term != 0) return payload == MakeRecordPayload(record);
+  const auto [begin, end] = written_puts.equal_range({group, record.key, record.position.index});
+  return std::any_of(begin, end, [&](const auto& put) { return payload == MakeRecordPayload(put.second); });
+}
+
 // Reads every payload that is not missing, and returns how many reads reported damage. Wrong bytes fail the test.
-inline size_t VerifyPayloads(StoreDriver& store) {
+inline size_t VerifyPayloads(StoreDriver& store, const WrittenPuts& written_puts = {}) {
   size_t damaged_count = 0;
   for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
     for (const ObjectRecord& record : store->ScanByKey(group, "", "", SIZE_MAX)) {
       if (store->Lookup(group, record.key).value().missing) continue;
       const Result<Chunk> chunk = store.Read(group, record.key);
       if (chunk.ok()) {
-        // A salvaged survivor whose record is lost lacks the time that seeds its payload, so only its checksum is
-        // known.
-        const bool is_seed_lost = record.position.term == 0 && record.modified_unix_us == 0;
-        const bool is_right = is_seed_lost ? ComputeCrc32c(chunk->data.view()) == record.crc32c
-                                           : chunk->data == MakeRecordPayload(record);
-        EXPECT_TRUE(is_right && chunk->crc32c == record.crc32c) << DescribeRecord(record);
+        EXPECT_TRUE(IsWrittenPayload(written_puts, group, record, chunk->data) && chunk->crc32c == record.crc32c)
+            << DescribeRecord(record);
         continue;
       }
       ++damaged_count;
@@ -134,6 +144,7 @@ class RandomWorkload {
 
   uint64_t Draw(uint64_t limit) { return random_() % limit; }
   uint64_t purge_count() const { return purge_count_; }
+  const WrittenPuts& written_puts() const { return written_puts_; }
 
  private:
   template <typename Method, typename... Arguments>
@@ -179,6 +190,7 @@ class RandomWorkload {
       record.size = GetBlobSize(*record.blob);
     }
     record.crc32c = ComputeCrc32c(MakeRecordPayload(record).view());
+    written_puts_.emplace(std::tuple(group, record.key, index), record);
     return record;
   }
 
@@ -306,6 +318,7 @@ class RandomWorkload {
   std::mt19937_64 random_;
   uint64_t next_number_ = 0;
   uint64_t purge_count_ = 0;
+  WrittenPuts written_puts_;
   std::map<GroupId, std::vector<RequestId>> staged_blobs_;
   std::vector<Epoch> terms_ = std::vector<Epoch>(kWorkloadGroupCount, 1);
   std::map<GroupId, std::set<LogIndex>> installed_indexes_;

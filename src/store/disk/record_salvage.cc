@@ -133,10 +133,12 @@ Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index
     if (has_lost_index || last != journal.broken_logs.end()) damaged_instances_.insert(group->header.instance);
     if (last != journal.broken_logs.end()) ReplaceLog(*group, last->second);
   }
-  if (journal.has_lost_batches || has_unlocated_payloads_) {
-    std::set<SegmentId> segments;  // Journal segments come first, since only they hold whole records.
-    for (const auto& [id, segment] : state_.segments.segments()) segments.insert(id);
-    for (const SegmentId id : segments) KASKADE_RETURN_IF_ERROR(ScanSegment(id, journal, has_lost_index));
+  // A truncated entry hides the earlier versions of its key, which only another scan finds.
+  for (bool needs_scan = journal.has_lost_batches || has_unlocated_payloads_; std::exchange(needs_scan, false);) {
+    KASKADE_RETURN_IF_ERROR(ScanSegments(journal, has_lost_index));
+    for (const auto& [id, group] : state_.groups) {
+      if (damaged_instances_.contains(group->header.instance)) needs_scan |= EraseTruncatedRecords(*group);
+    }
   }
   for (const auto& [id, group] : state_.groups) {
     if (!damaged_instances_.contains(group->header.instance)) continue;
@@ -144,6 +146,41 @@ Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index
     group->header.snapshot.lineage = kDamagedLineage;
   }
   return {};
+}
+
+Status RecordSalvage::ScanSegments(const ReplayedJournal& journal, bool has_lost_index) {
+  std::set<SegmentId> segments;  // Journal segments come first, since only they hold whole records.
+  for (const auto& [id, segment] : state_.segments.segments()) segments.insert(id);
+  for (const SegmentId id : segments) KASKADE_RETURN_IF_ERROR(ScanSegment(id, journal, has_lost_index));
+  return {};
+}
+
+bool RecordSalvage::EraseTruncatedRecords(GroupStorage& group) {
+  const GroupId id = group.header.id;
+  std::vector<ObjectReference> truncated_records;
+  ObjectReference newest;  // Of the records with the latest index.
+  group.records.Scan({.kind = ScanQuery::Kind::kByIndex, .limit = SIZE_MAX}, [&](const RecordView& view) {
+    ObjectReference record{std::string(view.key), view.position};
+    const bool is_duplicate = record.position.index == newest.position.index;
+    if (!is_duplicate || record.position.term > newest.position.term) std::swap(record, newest);
+    if (is_duplicate) truncated_records.push_back(std::move(record));
+    return true;
+  });
+  for (const auto& [key, position] : truncated_records) {
+    truncated_indexes_[{id, position.term}].insert(position.index);
+    SetRecord(id, CachedRecord::CreateAbsent(key)->encoded(), /*missing=*/false, 0);
+    if (const auto replaced = replaced_records_.find({id, key}); replaced != replaced_records_.end()) {
+      SalvageRecord(group, replaced->second->Parse(), replaced->second->location, /*may_be_newest=*/true);
+    }
+  }
+  return !truncated_records.empty();
+}
+
+// A truncation drops all later entries of the term. Survivors with term 0 come from any term.
+bool RecordSalvage::IsTruncated(GroupId group, LogPosition position) const {
+  const auto indexes = truncated_indexes_.find({group, position.term});
+  if (indexes == truncated_indexes_.end()) return false;
+  return position.term == 0 ? indexes->second.contains(position.index) : position.index >= *indexes->second.begin();
 }
 
 void RecordSalvage::ReplaceLog(GroupStorage& group, LogPosition last) {
@@ -194,7 +231,7 @@ Status RecordSalvage::ScanSegment(SegmentId segment, const ReplayedJournal& jour
     Sequence next_sequence = batch->header.first_sequence;
     for (const JournalOperation& operation : batch->operations) {
       const Sequence sequence = next_sequence++;
-      const bool is_survivor = operation.kind == OperationKind::kSurvivor;
+      const bool is_survivor = operation.IsSurvivor();
       if (is_survivor && has_lost_index && state_.FindGroup(operation.group) == nullptr) {
         state_.Execute({.kind = OperationKind::kPurgeTombstones, .group = operation.group});  // Only creates it.
         damaged_instances_.insert(state_.sequence);
@@ -221,23 +258,22 @@ bool RecordSalvage::IsRecordLost(const GroupStorage& group, std::string_view key
          lost_keys_.Contains(MakeIndexKey(instance, IndexKeySpace::kByKey, key));
 }
 
-// A survivor has only the key and index of its record. If that is lost, one without a term or metadata stands in.
+// A survivor has only the key, index and checksum of its record. If that is lost, one without a term or metadata stands
+// in.
 void RecordSalvage::SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest) {
   const CachedRecord* current = group.records.Find(operation.data);
-  if (current != nullptr && current->index >= operation.index) {
-    if (current->index == operation.index)
-      SalvageRecord(group, current->Parse(), operation.location, /*may_be_newest=*/false);
-    return;
+  if (current != nullptr && current->index > operation.index) return;
+  const bool has_record = current != nullptr && current->index == operation.index;
+  const bool has_checksum = operation.kind == OperationKind::kSurvivor;
+  // A record with term 0 may come from an older copy of this survivor, which lacked the checksum.
+  if (has_record && (current->Parse().position.term != 0 || !has_checksum)) {
+    return SalvageRecord(group, current->Parse(), operation.location, /*may_be_newest=*/false);
   }
-  const auto file = state_.segments.GetFile(GetSegment(operation.location));
-  if (!file.ok() || !may_be_newest) return;
-  const Result<Bytes> payload = (*file)->ReadBytes(GetOffset(operation.location), operation.payload_size);
-  if (!payload.ok()) return;
   const std::string record = Encode(ObjectRecord{.position = {0, operation.index},
                                                  .kind = EntryKind::kPut,
                                                  .key = std::string(operation.data),
-                                                 .size = payload->size(),
-                                                 .crc32c = ComputeCrc32c(payload->view())});
+                                                 .size = operation.payload_size,
+                                                 .crc32c = operation.payload_crc32c});
   SalvageRecord(group, RecordView::ParseTrusted(record), operation.location, may_be_newest);
 }
 
@@ -252,10 +288,15 @@ void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record,
   if (is_current ? current == nullptr || !current->missing : !is_newer || is_in_tail || !may_be_newest) {
     return;
   }
+  if (!is_current && IsTruncated(group.header.id, record.position)) return;
+  if (!is_current && current != nullptr) {
+    replaced_records_.try_emplace({group.header.id, std::string(record.key)},
+                                  CachedRecord::Create(current->Parse(), current->missing, current->location));
+  }
   const bool has_payload = record.blob ? FindBlob(group, *record.blob)
                                        : location != 0 && ReadInlinePayload(context_.layout, location, record).ok();
   if (is_current && !has_payload) return;
-  SetRecord(group.header.id, record.encoded, HasPayload(record) && !has_payload, has_payload ? location : 0);
+  SetRecord(group.header.id, record.encoded, HasPayload(record) && !has_payload, location);
 }
 
 bool RecordSalvage::FindBlob(const GroupStorage& group, RequestId blob) {
@@ -274,6 +315,8 @@ bool RecordSalvage::FindBlob(const GroupStorage& group, RequestId blob) {
 }
 
 void RecordSalvage::SetRecord(GroupId group, std::string_view encoded, bool missing, Location location) {
+  // A missing record inherits its location from the same record, and so keeps bytes that may be the last copy.
+  if (missing && location != 0) SetRecord(group, encoded, /*missing=*/false, location);
   Execute(
       {.kind = OperationKind::kSetRecord, .group = group, .data = encoded, .missing = missing, .location = location});
 }

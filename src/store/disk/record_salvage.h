@@ -1,7 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <set>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "store/disk/index_loader.h"
@@ -32,6 +35,11 @@ class RecordSalvage {
   // Moves the records of the tail into the applied state, and gives the group the position `last`.
   void ReplaceLog(GroupStorage& group, LogPosition last);
   Status MoveUnknownBlobs();
+  Status ScanSegments(const ReplayedJournal& journal, bool has_lost_index);
+  // Leaves one record for each index: the others come from entries that a later term truncated, so their keys return
+  // to the versions from before the salvage. Returns whether it erased any.
+  bool EraseTruncatedRecords(GroupStorage& group);
+  bool IsTruncated(GroupId group, LogPosition position) const;
   Status ScanSegment(SegmentId segment, const ReplayedJournal& journal, bool has_lost_index);
   void SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest);
   // Uses the inline payload at `location` or the blob of `record` if the group lacks it. If `may_be_newest`, also uses
@@ -49,6 +57,8 @@ class RecordSalvage {
   StoreContext& context_;
   std::set<GroupInstance> damaged_instances_;
   LostKeys lost_keys_;
+  std::map<std::pair<GroupId, std::string>, RecordPointer> replaced_records_;  // The first that each key lost.
+  std::map<std::pair<GroupId, Epoch>, std::set<LogIndex>> truncated_indexes_;  // By group and term.
   bool has_unlocated_payloads_ = false;
   std::vector<std::filesystem::path> unknown_blob_directories_;
 };

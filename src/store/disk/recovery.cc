@@ -136,6 +136,7 @@ class Recovery {
   Status CommitSalvage() {
     if (has_lost_state_) state_.Commit({.kind = OperationKind::kPurgeTombstones, .group = kLossMarkGroup});
     state_.index_file_bytes = UINT64_MAX;
+    KASKADE_RETURN_IF_ERROR(TruncateUnusableRuns());
     Checkpointer(state_).RunNow();
     if (!has_lost_state_) return RemoveUnusedIndexFiles();
     // What the device could not read may become readable again.
@@ -144,6 +145,25 @@ class Recovery {
     for (const std::filesystem::path& path : *paths) {
       KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(layout_.damaged()));
       KASKADE_RETURN_IF_ERROR(file_system_.Rename(path, layout_.damaged() / path.filename()));
+    }
+    return {};
+  }
+
+  // Frees the space of an index that could not be loaded at all, if the new one needs it. No salvage reads those runs,
+  // and they hold no payload. The empty files show a repeated salvage that an index was lost.
+  Status TruncateUnusableRuns() {
+    const IndexDirectory& directory = state_.index.directory();
+    // The estimate lacks the parity, and the first merge needs space too.
+    const bool has_space =
+        file_system_.GetSpace(layout_.directory).available_bytes >= 2 * state_.CountPendingIndexBytes();
+    if (directory.version_id() != 0 || has_space) return {};
+    const auto paths = directory.ListUnusedFiles();
+    if (!paths.ok()) return paths.status();
+    spdlog::warn("store: truncating the unusable runs in {} to make room for the new index", layout_.index().string());
+    for (const std::filesystem::path& path : *paths) {
+      if (path.extension() != ".run") continue;
+      if (const auto file = file_system_.CreateFile(path); file.ok())
+        KASKADE_RETURN_IF_ERROR(file_system_.Resize(**file, 0));
     }
     return {};
   }

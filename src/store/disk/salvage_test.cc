@@ -190,6 +190,8 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
       ASSERT_TRUE(IsDamagedGroup(state, group) ? has_reported_loss_ : is_right(state, group)) << state << expected_;
       std::vector<ObjectRecord> puts = store_->ScanByIndex(group, 0, SIZE_MAX);
+      const auto get_index = [](const ObjectRecord& record) { return record.position.index; };
+      ASSERT_TRUE(std::ranges::adjacent_find(puts, {}, get_index) == puts.end()) << state;
       std::erase_if(puts, [](const ObjectRecord& record) { return record.kind != EntryKind::kPut; });
       std::ranges::sort(puts, {}, &ObjectRecord::key);
       ASSERT_EQ(puts, store_->ScanByKey(group, "", "", SIZE_MAX));
@@ -201,7 +203,7 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
       ASSERT_EQ(SelectGroup(next_state, group), SelectGroup(state, group));
     }
-    VerifyPayloads(store_);
+    VerifyPayloads(store_, workload_.written_puts());
   }
 
   bool IsUnchanged(const std::string& state, GroupId group) const {
@@ -447,20 +449,41 @@ TEST_F(LargeIndexSalvageTest, BlobsOutliveTheLossOfTheIndexAndOfTheirGroupsFirst
   }
 }
 
-TEST_F(SalvageTest, PayloadsThatGarbageCollectionMovedOutliveTheLossOfTheIndex) {
-  Reopen();
-  for (LogIndex index = 1; index < 200; index += 2) {
-    store_.AppendAndApply(0, MakePut(index, std::to_string(index), MakePayload(index, 50)));
-    store_.AppendAndApply(0, MakePut(index + 1, "overwritten", MakePayload(0, 6000)));
+// Garbage collection has moved the payloads of the first keys, and removed the segment with their records.
+class SurvivorSalvageTest : public SalvageTest {
+ protected:
+  SurvivorSalvageTest() {
+    Reopen();
+    for (LogIndex index = 1; index < 200; index += 2) {
+      store_.AppendAndApply(0, MakePut(index, std::to_string(index), MakePayload(index, 50)));
+      store_.AppendAndApply(0, MakePut(index + 1, "overwritten", MakePayload(0, 6000)));
+    }
+    store_.Sync();
+    EXPECT_TRUE(store_.WaitUntil([&] { return !fs::exists(GetLayout().GetSegmentPath(1)); }));
+    SaveOriginal();
+    fs::remove_all(GetLayout().index());
   }
-  store_.Sync();
-  ASSERT_TRUE(store_.WaitUntil([&] { return !fs::exists(GetLayout().GetSegmentPath(1)); }));
-  SaveOriginal();
-  fs::remove_all(GetLayout().index());
+
+  void ExpectPayloadsFrom(LogIndex first_index) {
+    for (LogIndex index = first_index; index < 200; index += 2) {
+      EXPECT_EQ(store_.Read(0, std::to_string(index))->data, MakePayload(index, 50));
+    }
+  }
+};
+
+TEST_F(SurvivorSalvageTest, PayloadsThatGarbageCollectionMovedOutliveTheLossOfTheIndex) {
   EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
-  for (LogIndex index = 1; index < 200; index += 2) {
-    EXPECT_EQ(store_.Read(0, std::to_string(index))->data, MakePayload(index, 50));
+  ExpectPayloadsFrom(1);
+}
+
+TEST_F(SurvivorSalvageTest, DamagedPayloadWithoutItsRecordIsMissing) {
+  for (const fs::path& path : ListFiles(GetLayout().segments())) {
+    const size_t offset = ReadContent(path).find(MakePayload(1, 50).view());
+    if (offset != std::string::npos) FlipBit(path, offset);
   }
+  Reopen();
+  EXPECT_TRUE(store_->Lookup(0, "1").value().missing);
+  ExpectPayloadsFrom(3);
 }
 
 TEST_F(SalvageTest, ScrubRewritesTheIdentityAndTheSyncMark) {
@@ -481,6 +504,29 @@ TEST_F(SalvageTest, ScrubRewritesTheIdentityAndTheSyncMark) {
              ReadSyncMark(**mark).sequence != 0;
     }));
   }
+}
+
+TEST_F(SalvageTest, TruncatedEntryReplacesNoCommittedVersion) {
+  options_.checkpoint_records = 1000;
+  Reopen();
+  store_.AppendAndApply(0, MakePut(1, "key", MakePayload(1, 100)));
+  store_->AppendEntry(0, MakePut(2, "key", MakePayload(2, 100)));
+  store_->AppendEntry(0, MakePut(3, "key", MakePayload(3, 100)));
+  store_.Sync();
+  for (LogIndex index = 2; index <= 5; ++index) {
+    LogEntry entry = MakePut(index, fmt::format("later-{}", index), MakePayload(index, 100));
+    entry.record.position.term = 2;
+    store_.AppendAndApply(0, entry);
+    store_.Sync();
+  }
+  SaveOriginal();
+  const fs::path segment = GetLayout().GetSegmentPath(1);
+  OverwriteBytes(segment, ReadContent(segment).find("later-4"), 7);
+  fs::create_directories(GetLayout().index());
+  std::ofstream(GetLayout().index() / "00000000000000ff.manifest") << "damaged";
+  EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
+  EXPECT_EQ(store_.Read(0, "key")->data, MakePayload(1, 100));
+  EXPECT_EQ(store_.Read(0, "later-3")->data, MakePayload(3, 100));
 }
 
 // The lost batch holds an entry of group 1 only.

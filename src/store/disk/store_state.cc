@@ -120,6 +120,7 @@ void StoreState::Execute(const JournalOperation& operation) {
       return;
     case OperationKind::kReleaseBlob:
       return ReleaseBlob(group, operation.request, operation.blob_size);
+    case OperationKind::kSurvivorWithoutChecksum:
     case OperationKind::kSurvivor:
       break;
   }
