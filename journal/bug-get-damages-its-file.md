@@ -14,3 +14,5 @@ non-blocking `/dev/stdout` failed; a lock and `poll` fixed those.
 **Cost.** Two syncs for each `get`. The copy is not atomic: if the disk fails in it, the code is 5 and the download is kept.
 
 **Tests.** `test_get_*` and `test_non_blocking_pipes_carry_whole_objects` in `tests/cluster/test_command_files.py`.
+
+The copy has since been removed: [bug-get-overwrites-in-place.md](bug-get-overwrites-in-place.md).

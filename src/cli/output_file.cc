@@ -4,7 +4,6 @@
 #include <linux/limits.h>
 #include <linux/magic.h>
 #include <poll.h>
-#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/xattr.h>
@@ -74,6 +73,14 @@ int OpenDirectly(const fs::path& path) {
 // Pipes, terminals and the directories of some file systems have nothing to sync.
 bool SyncDescriptor(const FileDescriptor& descriptor) { return ::fsync(descriptor.get()) == 0 || errno == EINVAL; }
 
+bool SetExtendedAttribute(int descriptor, const std::string& name, std::string_view value) {
+  std::string current(value.size() + 1, '\0');
+  const ssize_t size = ::fgetxattr(descriptor, name.c_str(), current.data(), current.size());
+  // A security module may refuse to set even the label that it has assigned.
+  return (size >= 0 && std::string_view(current.data(), size) == value) ||
+         ::fsetxattr(descriptor, name.c_str(), value.data(), value.size(), 0) == 0;
+}
+
 bool CopyExtendedAttributes(const fs::path& source, int destination) {
   ::fremovexattr(destination, "system.posix_acl_access");  // Inherited from the directory.
   std::string buffer(XATTR_LIST_MAX, '\0');
@@ -84,14 +91,20 @@ bool CopyExtendedAttributes(const fs::path& source, int destination) {
     const std::string name(TakeToken(names, '\0'));
     if (name == "security.capability") continue;  // Any write removes it.
     const ssize_t size = ::getxattr(source.c_str(), name.c_str(), value.data(), value.size());
-    if (size < 0 || ::fsetxattr(destination, name.c_str(), value.data(), size, 0) != 0) return false;
+    if (size < 0 || !SetExtendedAttribute(destination, name, std::string_view(value.data(), size))) return false;
   }
   return true;
 }
 
+// Sets only what differs, since file systems without owners or permissions refuse the calls.
 bool CopyAttributes(const fs::path& source, const struct stat& status, int destination) {
-  return ::fchown(destination, status.st_uid, status.st_gid) == 0 && CopyExtendedAttributes(source, destination) &&
-         ::fchmod(destination, status.st_mode & ACCESSPERMS) == 0;
+  struct stat current{};
+  if (::fstat(destination, &current) != 0) return false;
+  const bool has_owner = current.st_uid == status.st_uid && current.st_gid == status.st_gid;
+  if (!has_owner && ::fchown(destination, status.st_uid, status.st_gid) != 0) return false;
+  if (!CopyExtendedAttributes(source, destination)) return false;
+  const mode_t mode = status.st_mode & ACCESSPERMS;
+  return (current.st_mode & ACCESSPERMS) == mode || ::fchmod(destination, mode) == 0;
 }
 
 }  // namespace
@@ -110,6 +123,7 @@ Result<std::unique_ptr<OutputFile>> OutputFile::Open(const std::string& path) {
     file->CreateTemporaryFile(/*is_private=*/exists);
   }
   if (!file->descriptor_.is_open()) return MakeErrnoError("cannot write to {}", EscapeText(path));
+  if (Status status = file->PrepareReplacement(); !status.ok()) return status;
   return file;
 }
 
@@ -148,13 +162,29 @@ bool OutputFile::Rewind() {
          ::lseek(descriptor_.get(), 0, SEEK_SET) == 0;
 }
 
-Status OutputFile::Commit() {
+// Only a rename replaces contents atomically, so a file that a rename would change in other ways is refused.
+Status OutputFile::PrepareReplacement() {
   struct stat existing{};
-  const bool exists = !temporary_path_.empty() && ::stat(path_.c_str(), &existing) == 0;
-  const bool keeps_inode = exists && (existing.st_nlink > 1 || !CopyAttributes(path_, existing, descriptor_.get()));
+  if (temporary_path_.empty() || ::stat(path_.c_str(), &existing) != 0) return {};
+  const auto refuse = [&](std::string_view cause) {
+    return MakeError(StatusCode::kIoError,
+                     "cannot replace {} atomically: {}; remove it first, or overwrite it with `get KEY - > FILE`",
+                     EscapeText(path_.string()), cause);
+  };
+  if (existing.st_nlink > 1) return refuse(fmt::format("it has {} hard links", existing.st_nlink));
+  if (CopyAttributes(path_, existing, descriptor_.get())) return {};
+  // Another process may have removed the file meanwhile.
+  if (errno == ENOENT) return {};
+  return refuse(MakeErrnoError("a new file cannot get its owner {}:{}, permissions or extended attributes",
+                               existing.st_uid, existing.st_gid)
+                    .message());
+}
+
+Status OutputFile::Commit() {
+  // `path_` may have changed during the download.
+  if (Status status = PrepareReplacement(); !status.ok()) return status;
   if (!SyncDescriptor(descriptor_)) return MakeErrnoError("cannot write to {}", EscapeText(path_.string()));
-  if (temporary_path_.empty()) return {};
-  return keeps_inode ? OverwriteInPlace() : RenameTemporaryFile();
+  return temporary_path_.empty() ? Status() : RenameTemporaryFile();
 }
 
 Status OutputFile::RenameTemporaryFile() {
@@ -168,25 +198,6 @@ Status OutputFile::RenameTemporaryFile() {
   if (directory.is_open() ? SyncDescriptor(directory) : ::syncfs(descriptor_.get()) == 0) return {};
   return {StatusCode::kOutcomeUnknown,
           MakeErrnoError("{} is replaced, but its directory cannot be synced", EscapeText(path_.string())).message()};
-}
-
-Status OutputFile::OverwriteInPlace() {
-  const FileDescriptor target(::open(path_.c_str(), O_WRONLY | O_CLOEXEC));
-  const off_t size = ::lseek(descriptor_.get(), 0, SEEK_END);
-  const struct flock whole_file{.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  // The lock keeps two downloads from mixing. A lack of space shows before the first byte changes.
-  if (!target.is_open() || size < 0 || ::fcntl(target.get(), F_OFD_SETLKW, &whole_file) != 0 ||
-      (size > 0 && ::fallocate(target.get(), FALLOC_FL_KEEP_SIZE, 0, size) != 0 && errno != EOPNOTSUPP)) {
-    return MakeErrnoError("cannot write to {}", EscapeText(path_.string()));
-  }
-  BlockSignals();
-  off_t offset = 0;
-  while (offset < size && ::sendfile(target.get(), descriptor_.get(), &offset, size - offset) > 0) {
-  }
-  if (offset == size && ::ftruncate(target.get(), size) == 0 && SyncDescriptor(target)) return {};
-  const Status error = MakeErrnoError("{} may be partly overwritten", EscapeText(path_.string()));
-  return MakeError(StatusCode::kOutcomeUnknown, "{}; the complete download is in {}", error.message(),
-                   EscapeText(ReleaseTemporaryFile()));
 }
 
 std::string OutputFile::ReleaseTemporaryFile() {

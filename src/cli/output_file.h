@@ -15,6 +15,7 @@ namespace kaskade {
 // devices and pipes are written directly. At most one may exist at a time.
 class OutputFile {
  public:
+  // Fails for a regular file that has hard links, or attributes that this process cannot give to a new file.
   static Result<std::unique_ptr<OutputFile>> Open(const std::string& path);
   ~OutputFile();
 
@@ -29,8 +30,9 @@ class OutputFile {
   OutputFile() = default;
 
   void CreateTemporaryFile(bool is_private);
+  // Gives the temporary file the attributes of `path_`, if both exist.
+  Status PrepareReplacement();
   Status RenameTemporaryFile();
-  Status OverwriteInPlace();
   // Returns the name of the temporary file, which is then no longer removed.
   std::string ReleaseTemporaryFile();
 

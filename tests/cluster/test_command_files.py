@@ -1,6 +1,7 @@
 """How the object commands treat their files, their standard streams and unusual arguments."""
 
 import contextlib
+import ctypes
 import fcntl
 import json
 import mmap
@@ -8,7 +9,6 @@ import os
 import resource
 import shutil
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -26,6 +26,11 @@ def run_in_shell(cluster, script):
     """Runs `script`, in which `kaskade` is a command for `cluster`, and returns its exit code."""
     environment = {"PATH": f"{BINARY.parent}:{os.environ['PATH']}", "KASKADE_CONFIG": str(cluster.config_path)}
     return subprocess.run(["bash", "-c", script], env=os.environ | environment, timeout=60).returncode
+
+
+def drop_chown_capability():
+    pr_capbset_drop, cap_chown = 24, 0
+    assert ctypes.CDLL(None).prctl(pr_capbset_drop, cap_chown, 0, 0, 0) == 0
 
 
 def create_ext4_image(path):
@@ -73,39 +78,57 @@ def test_get_writes_to_a_named_descriptor(shared, tmp_path, name):
     assert_promise((tmp_path / "log").read_text() == "1\n2\n3\n", "the log was replaced")
 
 
-@pytest.mark.parametrize("has_hard_link", [False, True])
-def test_get_changes_only_the_contents(shared, tmp_path, has_hard_link):
+def test_get_changes_only_the_contents(shared, tmp_path):
     shared.put_object("contents", b"new")
     with mount_ext4(tmp_path / "volume", 16) as volume:
-        paths = [volume / "file", volume / "link"][:1 + has_hard_link]
-        paths[0].write_bytes(b"old and longer")
-        os.chown(paths[0], NOBODY, NOBODY)
-        paths[0].chmod(0o604)
-        os.setxattr(paths[0], "user.origin", b"camera")
-        if has_hard_link:
-            os.link(*paths)
-        assert shared.run("get", "absent", paths[0], check=False).returncode == NOT_FOUND
-        assert paths[0].read_bytes() == b"old and longer"
-        shared.run("get", "contents", paths[0])
-        for path in paths:
-            status = path.stat()
-            actual = (path.read_bytes(), status.st_uid, status.st_gid, status.st_mode & 0o777, os.listxattr(path))
-            assert_promise(actual == (b"new", NOBODY, NOBODY, 0o604, ["user.origin"]), actual)
+        path = volume / "file"
+        path.write_bytes(b"old and longer")
+        os.chown(path, NOBODY, NOBODY)
+        path.chmod(0o604)
+        os.setxattr(path, "user.origin", b"camera")
+        assert shared.run("get", "absent", path, check=False).returncode == NOT_FOUND
+        assert path.read_bytes() == b"old and longer"
+        shared.run("get", "contents", path)
+        status = path.stat()
+        actual = (path.read_bytes(), status.st_uid, status.st_gid, status.st_mode & 0o777, os.listxattr(path))
+        assert_promise(actual == (b"new", NOBODY, NOBODY, 0o604, ["user.origin"]), actual)
         assert not list(volume.glob(".kaskade*"))
 
 
-def test_get_waits_for_another_writer_of_a_hard_linked_file(shared, tmp_path):
-    shared.put_object("locked", b"new")
+@pytest.mark.parametrize("cause", ["hard links", "owner"])
+def test_get_never_overwrites_a_file_in_place(shared, tmp_path, cause):
+    shared.put_object("atomic", b"n" * 32 * MIB)
     path = tmp_path / "file"
     path.write_bytes(b"old")
-    os.link(path, tmp_path / "link")
-    with path.open("r+b") as file:
-        fcntl.lockf(file, fcntl.LOCK_EX)
-        get = shared.start_command("get", "locked", path)
-        wait_until(lambda: get.poll() is not None or list(tmp_path.glob(".kaskade*")), "the download starts")
-        time.sleep(0.5)
-        contents = file.read()
-    assert_promise((contents, get.wait(), path.read_bytes()) == (b"old", 0, b"new"), contents)
+    if cause == "owner":
+        os.chown(path, NOBODY, NOBODY)
+    else:
+        os.link(path, tmp_path / "link")
+    with path.open("rb") as file:
+        get = shared.start_command("get", "atomic", path, preexec_fn=drop_chown_capability, stderr=subprocess.PIPE)
+        while get.poll() is None and os.pread(file.fileno(), 3, 0) == b"old":
+            pass
+        get.kill()
+    errors = get.communicate()[1].decode()
+    assert_promise(path.read_bytes() == b"old", f"exit code {get.returncode} left {path.stat().st_size} bytes")
+    assert get.returncode == IO_ERROR and cause in errors
+    assert not list(tmp_path.glob(".kaskade*"))
+
+
+def test_get_keeps_a_hard_link_that_is_created_during_the_download(shared, tmp_path):
+    shared.put_object("late-link", b"new")
+    path = tmp_path / "file"
+    path.write_bytes(b"old")
+    path.chmod(0o604)
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))  # Blocks the JSON line, which precedes the rename.
+    get = shared.start_command("get", "late-link", path, "--json", stdout=writer)
+    os.close(writer)
+    with open(reader, "rb") as output:
+        wait_until(lambda: [file for file in tmp_path.glob(".kaskade*") if file.stat().st_mode & 0o4], "the download")
+        os.link(path, tmp_path / "link")
+        output.read()
+    assert_promise((get.wait(), path.read_bytes(), path.stat().st_nlink) == (IO_ERROR, b"old", 2), "FILE has changed")
 
 
 def test_non_blocking_pipes_carry_whole_objects(shared):
