@@ -1,6 +1,7 @@
 #include "client/transfer_window.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/instrumentation.h"
 
@@ -49,11 +50,13 @@ std::unique_ptr<ChunkLease> TransferWindow::TryAdmit(TransferTicket& ticket, siz
 TransferTicket* TransferWindow::TakeNext() {
   next_ticket_ = nullptr;
   ResumeGroups();
+  QueueProbe();
   if (!HasQueuedTickets() || !HasRoom()) return nullptr;
   for (AutoUnlinkList<TransferTicket>& queue : queues_) {
     while (!queue.empty() && SuspendIfStalled(queue.front())) {
     }
   }
+  QueueProbe();
   if (!HasQueuedTickets()) return nullptr;
   // In a long overload no more transfers start than can go on well within their timeout.
   const TimePoint urgent_time = clock_.now - Duration(options_.client.timeout) / 4;
@@ -62,13 +65,14 @@ TransferTicket* TransferWindow::TakeNext() {
       (!queues_[1].empty() && queues_[1].front().queue_time <= std::max(queues_[0].front().queue_time, urgent_time));
   TransferTicket& ticket = queues_[continues].front();
   ticket.unlink();
+  ticket.is_probe = false;
   next_ticket_ = &ticket;
   return &ticket;
 }
 
 bool TransferWindow::SuspendIfStalled(TransferTicket& ticket) {
   const auto stalled = stalled_groups_.find(ticket.group);
-  if (stalled == stalled_groups_.end()) return false;
+  if (stalled == stalled_groups_.end() || ticket.is_probe) return false;
   ticket.unlink();
   stalled->second.tickets.push_back(ticket);
   return true;
@@ -87,8 +91,30 @@ void TransferWindow::ResumeGroups() {
   }
 }
 
-TimePoint TransferWindow::GetExpiryTime() const {
-  return leases_.front().start_time_ + (options_.resend_interval * (1 << backoff_count_)) + (2 * smoothed_latency_);
+TimePoint TransferWindow::GetProbeTime() const {
+  const auto has_tickets = [](const auto& entry) { return !entry.second.tickets.empty(); };
+  return std::ranges::any_of(stalled_groups_, has_tickets) ? std::max(next_probe_time_, clock_.now) : kNever;
+}
+
+// A transfer that has not started comes first, since a started one may be the stuck one.
+void TransferWindow::QueueProbe() {
+  if (clock_.now < next_probe_time_) return;
+  const auto get_rank = [](const TransferTicket& ticket) { return std::pair(ticket.has_started, ticket.queue_time); };
+  TransferTicket* probe = nullptr;
+  for (auto& [group, stalled] : stalled_groups_) {
+    for (TransferTicket& ticket : stalled.tickets) {
+      if (probe == nullptr || get_rank(ticket) < get_rank(*probe)) probe = &ticket;
+    }
+  }
+  if (probe == nullptr) return;
+  probe->unlink();
+  probe->is_probe = true;
+  queues_[probe->has_started].push_back(*probe);
+  next_probe_time_ = clock_.now + GetLeaseTimeout();
+}
+
+Duration TransferWindow::GetLeaseTimeout() const {
+  return (options_.resend_interval * (1 << backoff_count_)) + (2 * smoothed_latency_);
 }
 
 bool TransferWindow::HasRoom() {

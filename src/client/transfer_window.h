@@ -28,6 +28,7 @@ struct TransferTicket : AutoUnlinkHook {
   ClientOperation* operation;
   GroupId group = 0;
   bool has_started = false;
+  bool is_probe = false;  // It gets its next lease although its group is stalled.
   TimePoint queue_time;
 };
 
@@ -54,8 +55,9 @@ class ChunkLease : public AutoUnlinkHook {
 
 // Bounds the bytes that all transfers of a client have in flight in one direction, to what takes
 // `max_transfer_queueing_delay` (journal/byte-budgets.md). So no chunk is overdue merely for its position in a queue.
-// Transfers take turns, one chunk each. A lease expires, and its group then gets no other until one of its chunks
-// arrives or its expired leases are destroyed. So transfers of unavailable groups block no others.
+// Transfers take turns, one chunk each. A lease expires, and its group is then stalled until one of its chunks arrives
+// or its expired leases are destroyed. All stalled groups together get one lease in each lease timeout, as a probe. So
+// transfers of unavailable groups block no others, and a stuck transfer does not block its group.
 class TransferWindow {
  public:
   TransferWindow(const Clock& clock, const ClientCoreOptions& options, size_t max_size);
@@ -81,7 +83,7 @@ class TransferWindow {
   size_t GetLimit() const { return static_cast<size_t>(limit_); }
   // Returns when TakeNext may succeed at the latest, unless a lease is returned.
   TimePoint GetNextTime() const {
-    if (!HasQueuedTickets()) return kNever;
+    if (!HasQueuedTickets()) return GetProbeTime();
     return leased_size_ < GetLimit() ? clock_.now : GetExpiryTime();
   }
 
@@ -94,7 +96,11 @@ class TransferWindow {
   };
 
   bool HasQueuedTickets() const { return !queues_[0].empty() || !queues_[1].empty(); }
-  TimePoint GetExpiryTime() const;
+  Duration GetLeaseTimeout() const;
+  TimePoint GetExpiryTime() const { return leases_.front().start_time_ + GetLeaseTimeout(); }
+  // Returns kNever if no ticket is suspended.
+  TimePoint GetProbeTime() const;
+  void QueueProbe();
   bool HasRoom();
   // Returns whether the group of `ticket` is stalled, and if so moves `ticket` to that group's queue.
   bool SuspendIfStalled(TransferTicket& ticket);
@@ -111,6 +117,7 @@ class TransferWindow {
   const TransferTicket* next_ticket_ = nullptr;
   Duration smoothed_latency_{};
   TimePoint delivery_time_ = TimePoint::min();  // The latest.
+  TimePoint next_probe_time_ = TimePoint::min();
   TimePoint backoff_time_ = TimePoint::min();
   int backoff_count_ = 0;  // Leases in a row that expired without any delivery.
 

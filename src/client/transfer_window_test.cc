@@ -90,7 +90,6 @@ TEST_F(TransferWindowTest, LeasesOfStuckTransfersExpire) {
   delay_ = 1h;
   AddTransfers(1);
   TransferTicket other(nullptr);
-  other.group = 1;
   EXPECT_EQ(window_.TryAdmit(other, kMiB), nullptr);
   tickets_.clear();
   EXPECT_EQ(window_.TakeNext(), nullptr);
@@ -100,7 +99,7 @@ TEST_F(TransferWindowTest, LeasesOfStuckTransfersExpire) {
   EXPECT_NE(window_.TryAdmit(other, kMiB), nullptr);
 }
 
-TEST_F(TransferWindowTest, StalledGroupGetsNoLeaseUntilAChunkArrivesOrItsTransfersEnd) {
+TEST_F(TransferWindowTest, StalledGroupGetsOnlyProbesUntilAChunkArrivesOrItsTransfersEnd) {
   for (const bool is_delivered : {true, false}) {
     delay_ = 1h;
     AddTransfers(100);
@@ -109,7 +108,14 @@ TEST_F(TransferWindowTest, StalledGroupGetsNoLeaseUntilAChunkArrivesOrItsTransfe
     EXPECT_EQ(window_.TryAdmit(other, kMiB), nullptr);
     clock_.now = window_.GetNextTime();
     ASSERT_EQ(window_.TakeNext(), &other);
+    for (const size_t index : {1, 2}) {
+      clock_.now = window_.GetNextTime();
+      EXPECT_EQ(window_.TakeNext(), &tickets_[index]);
+      EXPECT_EQ(window_.TakeNext(), nullptr);
+      EXPECT_GE(window_.GetNextTime(), clock_.now + options_.resend_interval);
+    }
     clock_.now += 1min;
+    EXPECT_EQ(window_.TakeNext(), &tickets_[3]);
     EXPECT_EQ(window_.TakeNext(), nullptr);
     is_delivered ? window_.CompleteLease(std::move(chunks_.back().lease), 1ms) : chunks_.clear();
     EXPECT_EQ(window_.TakeNext(), &tickets_.front());
