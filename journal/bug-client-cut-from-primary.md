@@ -16,3 +16,9 @@ The test is `tests/cluster/test_relayed_listing_with_delay.py`.
 **Cost.** A new message, which needs this release on the client and both nodes.
 
 **Tests.** `tests/cluster/test_client_cut_from_primary.py`, `WriteTest.GoesThroughAnotherVoterWhileOnlyThePrimaryIsSilent`; the simulator's partitions reach the relay.
+
+## A failed attempt at the slow relayed listing
+
+A trace showed that a relayed request takes ten times the injected delay. With 300 ms the listing fails in every run.
+The attempt added 8 times the listing's fastest reply to the limit of 2.5 s, and waited for a first reply of another node. It passed a scripted test with relayed replies of 4 s, but failed 5 of 5 real runs at 300 ms, and was not kept.
+An untested guess: with such a delay the other voters are suspects too, so `ChooseRouteToPrimary` finds no relay.

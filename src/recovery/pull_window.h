@@ -55,6 +55,7 @@ class PullWindow {
   void RemoveRequest(uint64_t size) { in_flight_bytes_ -= size; }
   // Call before RemoveRequest.
   void HandleReply(TimePoint now, uint64_t size, Duration delay, Headroom headroom);
+  void ShrinkToOneRequest() { size_ = std::min(size_, unit_bytes_); }
 
  private:
   double unit_bytes_;

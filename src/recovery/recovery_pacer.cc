@@ -119,6 +119,14 @@ void RecoveryPacer::HandleReply(const PullLease& lease, uint64_t received_size) 
   if (received_size == 0) {
     // A late reply without payloads is a refusal or a timeout, which must not slow the pulls from other sources.
     if (delay >= context_.options.request_hold_time / 2) source_window.HandleReply(now, lease.size_, delay, {-1});
+    // The link is too slow for the requests in flight. Late replies are discarded, so no delay would ever show that.
+    const TimePoint receive_time = delay >= context_.options.request_hold_time
+                                       ? context_.network.GetBulkProgress(MakeNodePeer(lease.source_)).receive_time
+                                       : TimePoint::min();
+    if (receive_time > lease.start_time_) {
+      source_window.ShrinkToOneRequest();
+      congestion_.window.ShrinkToOneRequest();
+    }
     return;
   }
   const int size_class = std::bit_width(std::max(received_size, kObjectCostBytes));

@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pytest
+
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import OK
@@ -9,14 +11,14 @@ from cluster.status_codes import OK
 CLIENT_GROUP_ID = 54321
 NODE_0_PORT = 20000
 NODE_COUNT = 6
-KEY_COUNT = 25_000
 
 
 @mark_known_issue("a relayed listing that is slow reports its group as unavailable", is_certain=False)
-def test_relayed_listing_succeeds_on_a_network_with_delay(network, start_cluster):
+@pytest.mark.parametrize("delay_ms, key_count", [(100, 25_000), (300, 100)])
+def test_relayed_listing_succeeds_on_a_network_with_delay(network, start_cluster, delay_ms, key_count):
     cluster = start_cluster(nodes=NODE_COUNT, groups=24)
     with BulkClient(cluster) as client:
-        results = run_requests(lambda key: client.put_object(key, b"x", bytes(1000)), make_keys(KEY_COUNT, 40))
+        results = run_requests(lambda key: client.put_object(key, b"x", bytes(1000)), make_keys(key_count, 40))
         assert set(results) == {OK}
     network.load_firewall_rules(
         "add table inet fault\n"
@@ -24,8 +26,8 @@ def test_relayed_listing_succeeds_on_a_network_with_delay(network, start_cluster
         f"add rule inet fault output meta skgid {CLIENT_GROUP_ID} tcp dport {NODE_0_PORT} reject with tcp reset\n"
     )
     for node in range(NODE_COUNT):
-        cluster.apply_fault("slow-network", f"node:{node}", network_delay_ms=100)
+        cluster.apply_fault("slow-network", f"node:{node}", network_delay_ms=delay_ms)
     for _ in range(2):
         process = cluster.start_command("ls", group=CLIENT_GROUP_ID, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         output, errors = process.communicate()
-        assert_promise(process.returncode == 0 and output.count(b"\n") == KEY_COUNT, errors)
+        assert_promise(process.returncode == 0 and output.count(b"\n") == key_count, errors)
