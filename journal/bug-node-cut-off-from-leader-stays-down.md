@@ -10,8 +10,7 @@
 each monitor applies it to any node that is marked down while that monitor still reaches it and peers report it.
 A monitor that has lacked the reports of an up node for 7.5 s offers to lead only while no other does.
 
-Relaying reports between monitors was rejected: each kind of report would need a second path.
+That handover fails if every monitor is cut off from some node: 32 groups took puts, and `status` had 28. So a monitor also asks the others twice a second for the status of each up node whose heartbeats or reports it misses (`StatusRelay`).
+They request a new status and forward it, so it is as fresh as a direct one and takes the same path. A cached status would need an age, and could predate a restore of etcd. Forwarding every status would triple that traffic in a healthy cluster.
 
-**Limit.** If every monitor is cut off from some node, the groups of the leader's node still count as unavailable.
-
-**Tests.** `CutLinkTest` in `src/monitor/replication_test.cc`.
+**Tests.** `CutLinkTest` in `src/monitor/replication_test.cc`, and `test_status_is_correct_if_each_monitor_is_cut_off_from_one_node`.

@@ -9,6 +9,12 @@
 **Failed attempt.** I counted that boot. But a process that registered in a lost epoch and never got the reply sends exactly the same request, and it then lost its intact store (simulator seed 66792).
 Boots share an epoch, and a tester of the fix showed two such voters, whose groups then needed `declare-lost`. The map holds no boot nonce that could tell the two apart, so I undid the change.
 
-**Open.** The rolled-back disk loses writes only if their other holder fails before the groups have peered after the rebuild. A monitor or a backup that saw the boot prevents it.
+**Fix.** The two need not be told apart. The harm was the old disk's stop record, which made it a trusted voter (rule O): it peered with a stale voter, and the write on the third was lost. A stop record relies on the boot count, which a
+rebuild cannot know. So a `BootRequest` now states its proof. Unless every booting store has a proof file for all its groups, the rebuild marks their ledgers, and a monitor registers such a node only after it has discarded its proof.
+The store keeps its ID and its votes, as after a power cut, a case that the model and the simulator already have.
 
-**Test.** `test_a_disk_that_goes_back_with_etcd_and_the_backups_is_recognized`, which is expected to fail.
+Comparing the store's epoch mark with its incarnation in the map would be narrower. But it misses the rebuild from a snapshot after all nodes have restarted, which lost the same write.
+
+**Cost.** After such a rebuild, a group with a restarted voter waits for all its voters once, and a boot takes one more round trip.
+
+**Test.** `test_a_disk_that_goes_back_with_etcd_and_the_backups_does_not_replace_a_write`, with both kinds of map. It replaces a test that asked for a new generation, which only the failed attempt can give.

@@ -8,6 +8,9 @@
 
 **Fix.** A group is at risk if any two of its voters cannot show their logs: they are named, were replaced, hold a damaged copy beside an absent one, or boot now with an empty store or with a lower boot count or sequence than was seen.
 
-**Limit.** A rollback within one boot shows only in the sequences, which are lost if etcd and all monitor processes are.
+**A second case.** A rollback within one boot shows only in the sequences, which are lost if etcd and all monitor processes are. A rollback to a graceful stop shows only in the boot count, which an old map lacks.
+Sequences in the backups would cost a sync each second, lag by as much, and be lost with them. The command now also lists a group if one holder is lost and another has restarted without a proof file for all its groups.
 
-**Test.** `RolledBackDiskTest` in `src/monitor/replaced_store_test.cc`, with the rollback noticed before the loss of etcd and after it.
+**Cost.** If all nodes were stopped or rebooted, all groups of a destroyed node are listed, although none loses a write if the other disks are intact. Nothing more is given up.
+
+**Tests.** `RolledBackDiskTest` in `src/monitor/replaced_store_test.cc`, with the rollback noticed before the loss of etcd and after it, and `tests/cluster/test_rebuild_after_rollback.py`.

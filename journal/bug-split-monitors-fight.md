@@ -12,8 +12,11 @@ If no other monitor can lead, it also tries after 10 s, doubled for each repetit
 
 A fixed order by index would let the smaller site win. A lease in etcd would replace the timeout, but cost a write for every renewal.
 
-**Limit.** If both monitors hear most nodes, neither yields. An equal partition among the nodes alone may get no verdict, or marks that make `status` call serving groups unavailable.
+**Both hear most nodes.** Neither yielded then. A yield by index would need a timeout, after which both lead again. But two such monitors share a node, so they now send their beacons through one, and the usual rule chooses the leader.
+A relayed beacon counts only for that choice: a monitor on the smaller side sends none, and yields as before. While a monitor is down, each other one sends 33 small messages a second to the nodes in turn.
 
-**Test.** `tests/cluster/test_site_partitions.py`.
+**Limit.** An equal partition among the nodes alone may get no verdict, or marks that make `status` call serving groups unavailable.
+
+**Test.** `tests/cluster/test_site_partitions.py` and `test_partial_partitions.py`.
 
 The finder's script failed 1 of 3 later runs, beside a full test run: one of 442 puts on the serving site took 2.8 s, where it allows 2 s.

@@ -32,14 +32,24 @@ DiskTrust::DiskTrust(Store& store, ProofMemory& memory) : store_(store), memory_
   // A new store has acknowledged nothing.
   if (const StoreIdentity identity = store.GetIdentity(); identity.boot_count == 1)
     previous_proof_ = {identity.store_id};
-  for (const std::optional<DiskProof>& proof : {memory.LoadProof(), ReadStopRecord(store)}) {
-    if (proof && ProvesIntact(*proof, store)) previous_proof_ = proof;
-  }
+  const auto adopt_proof = [&](const std::optional<DiskProof>& proof) {
+    const bool is_valid = proof && ProvesIntact(*proof, store);
+    if (is_valid) previous_proof_ = proof;
+    return is_valid;
+  };
+  has_proof_in_memory_ = adopt_proof(memory.LoadProof());
+  adopt_proof(ReadStopRecord(store));
+}
+
+DiskProofScope DiskTrust::GetProofScope() const {
+  using enum DiskProofScope;
+  // The monitors may have had the store ID renewed since the constructor.
+  if (!previous_proof_ || previous_proof_->store_id != store_.GetIdentity().store_id) return kNone;
+  return has_proof_in_memory_ && previous_proof_->untrusted_groups.empty() ? kComplete : kPartial;
 }
 
 void DiskTrust::Start(std::span<const GroupId> groups) {
-  // The monitors may have had the store ID renewed since the constructor.
-  const bool has_proof = previous_proof_ && previous_proof_->store_id == store_.GetIdentity().store_id;
+  const bool has_proof = GetProofScope() != DiskProofScope::kNone;
   if (has_proof) KASKADE_COVER("disk trust: boot with a proof");
   for (const GroupId group : groups) {
     if (!has_proof || (Contains(previous_proof_->untrusted_groups, group) && !KASKADE_PLANTED_BUG("forget_distrust"))) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "store/store.h"
+#include "wire/control_messages.h"
 
 namespace kaskade {
 
@@ -39,6 +40,10 @@ class DiskTrust {
   // Requires: `store` has had no mutation since it was opened.
   DiskTrust(Store& store, ProofMemory& memory);
 
+  // Both concern the proof that the previous boot left, and require that Start has not been called.
+  DiskProofScope GetProofScope() const;
+  void DiscardProof() { previous_proof_.reset(); }
+
   // Call once the boot is committed, before any acknowledgement. `groups` are those that the node stores or that its
   // map assigns to it. In a group that it joins later, no earlier boot has acknowledged anything that still counts.
   void Start(std::span<const GroupId> groups);
@@ -60,6 +65,7 @@ class DiskTrust {
   Store& store_;
   ProofMemory& memory_;
   std::optional<DiskProof> previous_proof_;
+  bool has_proof_in_memory_ = false;
   std::set<GroupId> untrusted_groups_;
   bool has_unsaved_changes_ = false;
 };

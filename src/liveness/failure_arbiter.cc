@@ -137,6 +137,9 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   bool HasReturningNode() const override { return has_returning_node_; }
 
+  bool IsHeard(NodeId node) const override {
+    return node < nodes_.size() && nodes_[node].heard_time >= GetOverdueTime();
+  }
   std::strong_ordering CompareHeardNodes() const override { return 2 * heard_count_ <=> used_count_; }
 
   void SetDeferring(bool is_deferring) override { is_deferring_ = is_deferring; }
@@ -149,6 +152,8 @@ class FailureArbiterImpl final : public FailureArbiter {
 
  private:
   TimePoint GetTime() const { return lag_meter_.GetRunningTime(); }
+  // The next heartbeat is overdue if the latest one arrived before this time.
+  TimePoint GetOverdueTime() const { return check_time_ - GetRepetitionTimeout(options_.GetIdleHeartbeatInterval()); }
 
   void AssignDomains() {
     std::map<std::string_view, uint32_t> rack_indexes;
@@ -284,7 +289,7 @@ class FailureArbiterImpl final : public FailureArbiter {
       refusing_count += state.evidence.up && state.evidence.IsRefusing() ? 1 : 0;
     }
     are_all_refusing_ = refusing_count == up_count_;
-    const TimePoint overdue_time = check_time_ - GetRepetitionTimeout(options_.GetIdleHeartbeatInterval());
+    const TimePoint overdue_time = GetOverdueTime();
     heard_count_ =
         std::ranges::count_if(nodes_, [&](const NodeState& state) { return state.heard_time >= overdue_time; });
     for (NodeId node = 0; node < nodes_.size(); ++node) {

@@ -46,6 +46,8 @@ class FailureArbiter {
   // Whether MayMarkUp holds for a node that has sent a status since it was marked down.
   virtual bool HasReturningNode() const = 0;
 
+  // Whether the heartbeats of `node`, up or not, reach this monitor.
+  virtual bool IsHeard(NodeId node) const = 0;
   // Compares the number of nodes whose heartbeats reach this monitor, up or not, with the number of the others.
   virtual std::strong_ordering CompareHeardNodes() const = 0;
 

@@ -53,7 +53,7 @@ std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
     const auto& [node, boot] = *entry;
     std::optional<BootReply> reply = EvaluateRequest(boot);
     const bool is_finished = reply || clock_.now > boot.last_time + options_.boot_request_expiry;
-    // Only the leader sends kRolledBack or kRefused. The other replies are harmless from any monitor.
+    // kRegistered and kConfirm are harmless from any monitor. Only the leader sends the other replies.
     if (reply && (is_leader || reply->outcome == BootReply::Outcome::kRegistered ||
                   reply->outcome == BootReply::Outcome::kConfirm)) {
       if (!reply->reason.empty()) spdlog::warn("boot of node {}: {}", node, reply->reason);
@@ -85,6 +85,9 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
     }
     return BootReply{.outcome = kRefused,
                      .reason = fmt::format("node {} is running at {}", request.node, EscapeText(record.address))};
+  }
+  if (ledger.boot_nonce == kLostBootNonce && GetDiskProofScope(request) != DiskProofScope::kNone) {
+    return BootReply{.outcome = kDiscardProof};
   }
   // A later generation may be a restored disk, whose store ID is also in delayed requests from before the restore.
   const bool may_be_delayed =

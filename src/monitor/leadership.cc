@@ -6,11 +6,15 @@
 
 namespace kaskade {
 
-Leadership::Leadership(const MonitorOptions& options, const Clock& clock, Network& network)
+Leadership::Leadership(const MonitorOptions& options, const Clock& clock, const ClusterMap& map,
+                       const FailureArbiter& arbiter, Network& network)
     : options_(options),
       clock_(clock),
+      map_(map),
+      arbiter_(arbiter),
       network_(network),
       peers_(options.monitor_count, Peer{clock.now + options.leader_timeout}),
+      relays_(options.monitor_count),
       next_beacon_time_(clock.now) {
   peers_[options.index] = {kNever, false};
 }
@@ -18,6 +22,11 @@ Leadership::Leadership(const MonitorOptions& options, const Clock& clock, Networ
 void Leadership::HandleBeacon(uint64_t index, const MonitorBeacon& beacon) {
   if (index >= peers_.size() || index == options_.index) return;
   peers_[index] = {clock_.now + options_.leader_timeout, beacon.can_lead, beacon.epoch};
+}
+
+void Leadership::HandleRelayedBeacon(NodeId relay_node, const RelayedBeacon& beacon) {
+  if (beacon.monitor_index >= relays_.size()) return;
+  relays_[beacon.monitor_index] = {relay_node, clock_.now + options_.leader_timeout, beacon.can_lead};
 }
 
 void Leadership::HandleDisconnect(uint64_t index) {
@@ -53,14 +62,33 @@ TimePoint Leadership::SendBeacon(MonitorBeacon own, bool lacks_reports) {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     const PeerId peer = MakeMonitorPeer(index);
     if (index != options_.index && !network_.IsCongested(peer)) network_.Send(peer, own);
+    if (!IsAlive(index) && std::is_gt(arbiter_.CompareHeardNodes())) SendRelayedBeacon(index, own.can_lead);
   }
   return next_beacon_time_;
 }
 
+void Leadership::SendRelayedBeacon(uint32_t index, bool can_lead) {
+  Relay& relay = relays_[index];
+  const auto is_usable = [&] {
+    const PeerId peer = MakeNodePeer(relay.node);
+    return arbiter_.IsHeard(relay.node) && network_.AcceptsExtensions(peer) && !network_.IsCongested(peer);
+  };
+  for (size_t attempt = 0; attempt < map_.nodes.size() && clock_.now >= relay.expiry; ++attempt) {
+    relay.node = (relay.node + 1) % map_.nodes.size();
+    if (is_usable()) break;
+  }
+  if (is_usable()) network_.Send(MakeNodePeer(relay.node), RelayedBeacon{index, can_lead});
+}
+
+bool Leadership::IsCandidate(uint32_t index) const {
+  if (IsAlive(index)) return CanLead(index);
+  return index < relays_.size() && clock_.now < relays_[index].expiry && relays_[index].can_lead;
+}
+
 bool Leadership::ShouldLead(uint32_t last_committer) const {
-  if (CanLead(last_committer)) return last_committer == options_.index;
+  if (IsCandidate(last_committer)) return last_committer == options_.index;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
-    if (CanLead(index)) return index == options_.index;
+    if (IsCandidate(index)) return index == options_.index;
   }
   // No monitor can commit. The first one with the newest map still publishes, answers operators and rebuilds the map.
   const Epoch own_epoch = peers_[options_.index].epoch;

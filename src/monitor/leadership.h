@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "liveness/failure_arbiter.h"
 #include "monitor/options.h"
 #include "wire/network.h"
 
@@ -12,12 +13,14 @@ namespace kaskade {
 
 // Decides from beacons which monitor should lead: the one that committed the newest epoch while it can, and otherwise
 // the first that can. Two leaders are safe, but on two sides of a partition they would undo each other's verdicts. So
-// the one with the smaller side yields.
+// the one with the smaller side yields. Two that both hear most nodes exchange their beacons through one of those.
 class Leadership {
  public:
-  Leadership(const MonitorOptions& options, const Clock& clock, Network& network);
+  Leadership(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, const FailureArbiter& arbiter,
+             Network& network);
 
   void HandleBeacon(uint64_t index, const MonitorBeacon& beacon);
+  void HandleRelayedBeacon(NodeId relay_node, const RelayedBeacon& beacon);
   void HandleDisconnect(uint64_t index);
 
   // Call when monitor `index` has committed the successor of an epoch of this one. `heard_nodes` is the result of
@@ -48,14 +51,27 @@ class Leadership {
     Epoch epoch = 0;
   };
 
+  // The latest RelayedBeacon of a monitor. After `expiry`, `node` is the relay that was last tried.
+  struct Relay {
+    NodeId node = 0;
+    TimePoint expiry = TimePoint::min();
+    bool can_lead = false;
+  };
+
   bool CanLead(uint32_t index) const { return IsAlive(index) && peers_[index].can_lead; }
+  // Like CanLead, but a relayed beacon counts too.
+  bool IsCandidate(uint32_t index) const;
+  void SendRelayedBeacon(uint32_t index, bool can_lead);
 
   bool CanOtherMonitorLead() const;
 
   const MonitorOptions& options_;
   const Clock& clock_;
+  const ClusterMap& map_;
+  const FailureArbiter& arbiter_;
   Network& network_;
-  std::vector<Peer> peers_;  // Has this monitor too.
+  std::vector<Peer> peers_;    // Has this monitor too.
+  std::vector<Relay> relays_;  // By monitor.
   TimePoint next_beacon_time_;
   std::optional<uint32_t> rival_;
   Duration yield_timeout_{};

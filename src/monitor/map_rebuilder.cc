@@ -30,13 +30,19 @@ Epoch GetEpochMark(const BootRequest& request) {
   return mark == request.logs.end() ? 0 : mark->last.term;
 }
 
-// A write is on 2 stores. An outdated map does not say which.
-void AddGroupsOfLostPairs(std::set<NodeId> lost_nodes, bool is_map_outdated, RebuildPlan& plan) {
+// A write is on 2 stores, and is at risk if one is lost and the other is lost or unproven. An outdated map does not say
+// which stores those are.
+void AddGroupsOfLostPairs(std::set<NodeId> lost_nodes, std::set<NodeId> unproven_nodes, bool is_map_outdated,
+                          RebuildPlan& plan) {
   lost_nodes.insert(plan.destroyed_nodes.begin(), plan.destroyed_nodes.end());
-  if (lost_nodes.size() < 2) return;
+  unproven_nodes.insert(lost_nodes.begin(), lost_nodes.end());
+  if (lost_nodes.empty() || unproven_nodes.size() < 2) return;
+  const auto is_unproven = [&](NodeId node) { return unproven_nodes.contains(node); };
   const auto is_lost = [&](NodeId node) { return lost_nodes.contains(node); };
   for (GroupId group = 0; group < plan.state.map.groups.size(); ++group) {
-    if (is_map_outdated || std::ranges::count_if(ListMemberNodes(plan.state.map.groups[group]), is_lost) >= 2) {
+    const std::vector<NodeId> members = ListMemberNodes(plan.state.map.groups[group]);
+    if (is_map_outdated ||
+        (std::ranges::any_of(members, is_lost) && std::ranges::count_if(members, is_unproven) >= 2)) {
       plan.at_risk_groups.insert(group);
     }
   }
@@ -178,6 +184,21 @@ std::set<NodeId> MapRebuilder::ListRegressedNodes(const MonitorState& state) con
   return nodes;
 }
 
+std::set<NodeId> MapRebuilder::ListUnprovenNodes() const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, boot] : boots_) {
+    if (IsBooting(node) && GetDiskProofScope(boot.request) != DiskProofScope::kComplete) nodes.insert(node);
+  }
+  return nodes;
+}
+
+void MapRebuilder::RevokeDiskProofs(MonitorState& state) const {
+  for (NodeId node = 0; node < state.ledgers.size(); ++node) {
+    uint64_t& boot_nonce = state.ledgers[node].boot_nonce;
+    if (IsBooting(node) && boots_.at(node).request.boot_nonce != boot_nonce) boot_nonce = kLostBootNonce;
+  }
+}
+
 Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& destroyed_selectors,
                                               TimePoint request_time) {
   if (log_.IsCommitting() || !log_.IsStoreAvailable()) return MakeError(StatusCode::kUnavailable, "waiting for etcd");
@@ -207,7 +228,9 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   }
   KASKADE_RETURN_IF_ERROR(ConfirmReports(request_time, plan.destroyed_nodes));
   const std::set<NodeId> regressed_nodes = ListRegressedNodes(plan.state);
-  AddGroupsOfLostPairs(regressed_nodes, map.epoch < base.newest_epoch || !base.lost_epoch_claims.empty(), plan);
+  const std::set<NodeId> unproven_nodes = ListUnprovenNodes();
+  AddGroupsOfLostPairs(regressed_nodes, unproven_nodes,
+                       map.epoch < base.newest_epoch || !base.lost_epoch_claims.empty(), plan);
 
   RecoveredVoters recovered;
   std::vector<NodeId> refilled_nodes;
@@ -244,6 +267,8 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   plan.state.ledgers.resize(plan.state.map.nodes.size());
   const Epoch epoch = log_.SkipLostEpochs(std::ranges::max(merged_epochs));
   KASKADE_RETURN_IF_ERROR(AdvanceState(epoch, recovered.restarted_groups, refilled_nodes, plan));
+  // Complete proofs too: beside an older copy, the second highest log becomes a voter although it may lack a write.
+  if (!unproven_nodes.empty()) RevokeDiskProofs(plan.state);
   plan.state.gaps = MakeRebuiltGaps(base.state.gaps, std::max(map.epoch, base.newest_node_epoch), merged_epochs, epoch);
   // They counted as up only so that rule X could choose them.
   for (NodeRecord& record : plan.state.map.nodes) record.up &= is_running;

@@ -67,6 +67,10 @@ class MapRebuilder {
   NodeId ChooseMapSource() const;
   // Returns the booting nodes whose store is not the one that `state` knows and holds no group, or is an older copy.
   std::set<NodeId> ListRegressedNodes(const MonitorState& state) const;
+  // Returns the booting nodes whose store may be an older copy, for all that the monitors still know.
+  std::set<NodeId> ListUnprovenNodes() const;
+  // Makes each booting store that `state` has not registered untrusted (rule O), so that its groups hear all voters.
+  void RevokeDiskProofs(MonitorState& state) const;
   bool IsAnyNodeRunning() const;
   bool IsBooting(NodeId node) const;
   bool IsRunning(NodeId node) const;

@@ -18,6 +18,7 @@
 #include "monitor/release_gate.h"
 #include "monitor/report_table.h"
 #include "monitor/sequence_table.h"
+#include "monitor/status_relay.h"
 #include "monitor/store_probe.h"
 #include "monitor/voter_recovery.h"
 #include "wire/connection_failures.h"
@@ -50,9 +51,10 @@ class MonitorImpl final : public Monitor {
             [this] { HandleReplacement(); }),
         probe_(options_, clock, log_, store),
         arbiter_(FailureArbiter::Create(options_.liveness, clock, GetMap(), network)),
-        leadership_(options_, clock, network),
+        leadership_(options_, clock, GetMap(), *arbiter_, network),
         publisher_(options_, clock, GetMap(), network),
         reports_(options_, clock, GetState()),
+        status_relay_(options_, clock, GetMap(), reports_, *arbiter_, network),
         waiting_groups_(GetMap(), reports_),
         sequences_(options_, clock, GetMap(), *arbiter_, store),
         boots_(options_, clock, GetState(), sequences_, network),
@@ -77,6 +79,7 @@ class MonitorImpl final : public Monitor {
       }
       publisher_.HandleSubscription(sender, subscription->known_epoch);
     } else if (sender.role == Role::kNode) {
+      status_relay_.HandleNodeMessage(static_cast<NodeId>(sender.id), message);
       HandleNodeMessage(static_cast<NodeId>(sender.id), std::move(message));
     } else if (const auto* command = std::get_if<AdminRequest>(&message); command && sender.role == Role::kAdmin) {
       admin_.HandleRequest(sender, *command, is_leader_);
@@ -104,10 +107,10 @@ class MonitorImpl final : public Monitor {
       verifier_.CheckWitnesses();
     const bool is_ready = is_started_ && verifier_.IsVerified() && sequences_.IsLoaded() && planner_.IsWarm();
     // The beacon interval is also the tick of all policy timers.
-    CheckReports();
+    status_relay_.Poll();
     leadership_.UpdateYielding(arbiter_->CompareHeardNodes());
     const MonitorBeacon beacon = MakeBeacon(is_ready && !verifier_.HasUncommittedHolds());
-    deadline = std::min(deadline, leadership_.SendBeacon(beacon, lacks_reports_));
+    deadline = std::min(deadline, leadership_.SendBeacon(beacon, status_relay_.LacksDirectReports()));
     if (is_ready) planner_.EvaluateBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
     const bool is_acting = is_leader_ && is_ready && !log_.IsStoreBehind() && !leadership_.IsYielding();
@@ -177,6 +180,8 @@ class MonitorImpl final : public Monitor {
       rebuilder_.HandleUpdate(node, *update);
     } else if (auto* known = std::get_if<KnownNodes>(&message)) {
       rebuilder_.HandleKnownNodes(node, std::move(*known));
+    } else if (const auto* beacon = std::get_if<RelayedBeacon>(&message)) {
+      leadership_.HandleRelayedBeacon(node, *beacon);
     }
   }
 
@@ -192,6 +197,12 @@ class MonitorImpl final : public Monitor {
       if (rebuilder_.IsRebuildNeeded()) candidates_.HandleStates(index, *states);
     } else if (const auto* notice = std::get_if<EpochNotice>(&message); notice != nullptr && log_.IsLoaded()) {
       log_.HandleNotice(*notice);
+    } else if (const auto* request = std::get_if<StatusRelayRequest>(&message)) {
+      status_relay_.HandleRequest(index, *request);
+    } else if (const auto* relayed = std::get_if<RelayedStatus>(&message);
+               relayed && GetMap().GetNode(relayed->node).up) {
+      if (relayed->waits) HandleNodeMessage(relayed->node, *relayed->waits);
+      HandleNodeMessage(relayed->node, relayed->status);
     }
   }
 
@@ -232,17 +243,6 @@ class MonitorImpl final : public Monitor {
   MonitorBeacon MakeBeacon(bool is_ready) const {
     return {candidates_.GetHighestOwnEpoch(),
             is_ready && log_.IsStoreAvailable() && !log_.IsStoreBehind() && !arbiter_->MayBeCutOff()};
-  }
-
-  // Finds a node that is up, and whose reports do not reach this monitor. Its groups would soon count as unavailable.
-  void CheckReports() {
-    if (clock_.now < next_report_check_time_) return;
-    next_report_check_time_ = clock_.now + options_.policy_interval;
-    lacks_reports_ = false;
-    for (NodeId node = 0; node < GetMap().nodes.size(); ++node) {
-      const Duration silence = std::min(reports_.GetStatusAge(node), reports_.GetTimeSinceChange(node));
-      lacks_reports_ |= GetMap().nodes[node].up && silence > options_.status_expiry / 2;
-    }
   }
 
   void UpdateLeadership(bool is_ready) {
@@ -287,6 +287,7 @@ class MonitorImpl final : public Monitor {
   Leadership leadership_;
   MapPublisher publisher_;
   ReportTable reports_;
+  StatusRelay status_relay_;
   WaitingGroupTable waiting_groups_;
   SequenceTable sequences_;
   BootRegistry boots_;
@@ -299,8 +300,6 @@ class MonitorImpl final : public Monitor {
   bool is_started_ = false;
   bool is_leader_ = false;
   bool has_committed_last_ = false;
-  bool lacks_reports_ = false;
-  TimePoint next_report_check_time_;
   std::optional<MapUpdate> backup_update_;
   ConnectionFailureLog connection_log_;
   std::optional<TimePoint> stalled_since_;  // Since when requested work has waited without any new epoch.

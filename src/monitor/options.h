@@ -25,9 +25,10 @@ struct MonitorOptions {
   // A standby also takes over if the leader ignores a boot or a failure for this time.
   Duration stalled_leader_timeout = 1500ms;
   Duration store_retry_interval = 50ms;
-  Duration store_read_interval = 1s;     // Finds epochs whose notice was lost, and a store that was replaced.
-  Duration store_probe_timeout = 500ms;  // A store that takes longer to confirm a write is reported as unavailable.
-  Duration admin_request_expiry = 1s;    // An AdminRequest that awaits the store is dropped unless it is repeated.
+  Duration store_read_interval = 1s;        // Finds epochs whose notice was lost, and a store that was replaced.
+  Duration store_probe_timeout = 500ms;     // A store that takes longer to confirm a write is reported as unavailable.
+  Duration max_store_probe_extension = 3s;  // That timeout grows with the store's latency, by this time at most.
+  Duration admin_request_expiry = 1s;       // An AdminRequest that awaits the store is dropped unless it is repeated.
 
   // Epochs. A failover starts its commit at once; other changes wait for these intervals since the last epoch.
   Duration boot_epoch_interval = 50ms;

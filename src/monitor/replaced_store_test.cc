@@ -23,6 +23,12 @@ class ReplacedStoreTest : public testing::Test {
     }
   }
 
+  // Gives each node a proof file for its next boots.
+  void ProveDisks() {
+    for (ScriptedNode& node : cluster_.nodes) {
+      node.boot.logs.push_back({kEpochMarkGroup, 0, {.index = static_cast<LogIndex>(DiskProofScope::kComplete)}});
+    }
+  }
   void StartMonitors() {
     cluster_.options.seed += 3;
     for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
@@ -74,6 +80,7 @@ class RestoredSnapshotTest : public ReplacedStoreTest, public testing::WithParam
 INSTANTIATE_TEST_SUITE_P(Seeds, RestoredSnapshotTest, testing::Range(0, 8));
 
 TEST_P(RestoredSnapshotTest, IsNotMergedWithEpochsThatWereCommittedToAnEmptyStore) {
+  ProveDisks();
   SetThrottle(5);
   const ClusterMap map = std::exchange(cluster_.map, {});
   const TestStoreContents snapshot = std::exchange(cluster_.store, {});
@@ -252,6 +259,7 @@ class RolledBackDiskTest : public ReplacedStoreTest, public testing::WithParamIn
 INSTANTIATE_TEST_SUITE_P(Detection, RolledBackDiskTest, testing::Bool());
 
 TEST_P(RolledBackDiskTest, RebuildListsTheGroupsThatItSharesWithADestroyedNode) {
+  ProveDisks();
   const NodeId rolled_back_node = map_.groups[0].voters[0].node;
   const NodeId destroyed_node = map_.groups[0].voters[1].node;
   cluster_.KillNode(destroyed_node);

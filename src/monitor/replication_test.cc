@@ -332,6 +332,7 @@ TEST_F(SoleWitnessTest, MonitorsWithOldBackupsWaitForANodeThatAnswersAfterTheMaj
 
 TEST_F(SoleWitnessTest, AMonitorThatHearsTheWitnessDoesNotConfirmTheMapToTheOthers) {
   cluster_.options.beacon_interval = 1ms;  // A beacon is due while the monitor reads the store to check the claim.
+  cluster_.options.policy_interval = 1h;   // No relayed status reveals the claim to the others.
   RestartMonitorsWithoutWitness(/*keeps_backups=*/false);
   cluster_.RunFor(3s);
   cluster_.is_reachable = [](PeerId from, PeerId to) { return from != MakeNodePeer(7) || to == MakeMonitorPeer(0); };

@@ -15,6 +15,8 @@ namespace kaskade {
 
 inline constexpr uint32_t kEpochFormat = 3;
 inline constexpr uint32_t kNoMonitor = UINT32_MAX;
+// As NodeLedger::boot_nonce: the map was rebuilt, and may lack boots after `boot_count`.
+inline constexpr uint64_t kLostBootNonce = UINT64_MAX;
 
 // A store that a node used before its current generation.
 struct FormerStore {

@@ -1,5 +1,7 @@
 #include "monitor/store_probe.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/status.h"
 
@@ -11,10 +13,11 @@ uint64_t StoreProbe::RequestRound() {
 }
 
 Status StoreProbe::GetStatus() const {
-  const bool is_overdue = !HasFinished(started_round_) && clock_.now >= start_time_ + options_.store_probe_timeout;
+  const Duration timeout = options_.store_probe_timeout + timeout_extension_;
+  const bool is_overdue = !HasFinished(started_round_) && clock_.now >= start_time_ + timeout;
   if (!status_.ok() || !is_overdue) return status_;
   return MakeError(StatusCode::kUnavailable, "etcd has not confirmed a write and a read within {} ms",
-                   ToMicroseconds(options_.store_probe_timeout) / 1000);
+                   ToMicroseconds(timeout) / 1000);
 }
 
 TimePoint StoreProbe::Poll() {
@@ -35,6 +38,8 @@ void StoreProbe::FinishRound(const Status& status) {
   if (status.ok() && !status_.ok()) spdlog::info("the map store accepts writes");
   if (!status.ok() && status.code() != status_.code()) spdlog::error("the map cannot change: {}", status.message());
   status_ = status;
+  // A round takes up to twice as long if its read must wait for another read or a commit.
+  if (status.ok()) timeout_extension_ = std::min(2 * (clock_.now - start_time_), options_.max_store_probe_extension);
   finished_round_ = started_round_;
   awaited_read_.reset();
 }

@@ -16,7 +16,7 @@ class StoreProbe {
   // Returns the number of a round that starts after this call, as soon as possible.
   uint64_t RequestRound();
   bool HasFinished(uint64_t round) const { return finished_round_ >= round; }
-  // Returns the outcome of the latest round, or an error if the current one has exceeded `store_probe_timeout`.
+  // Returns the outcome of the latest round, or an error if the current one has exceeded its timeout.
   Status GetStatus() const;
 
   // Call before EpochLog::Poll. Returns when to call it again at the latest.
@@ -34,6 +34,7 @@ class StoreProbe {
   std::optional<uint64_t> awaited_read_;
   TimePoint start_time_;
   TimePoint next_round_time_;
+  Duration timeout_extension_{};  // From the duration of the latest successful round.
   Status status_;
 };
 

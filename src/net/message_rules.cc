@@ -63,7 +63,8 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport>)
     return kNodeToMonitor;
   if (kIsOneOf<T, BootReply, StatusRequest>) return kMonitorToNode;
-  if (kIsOneOf<T, MonitorBeacon, EpochNotice, KnownStates>) return kMonitorToMonitor;
+  if (kIsOneOf<T, MonitorBeacon, EpochNotice, KnownStates, StatusRelayRequest, RelayedStatus>) return kMonitorToMonitor;
+  if (kIsOneOf<T, RelayedBeacon>) return kMonitorToNode | kNodeToMonitor;
   if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;
   if (kIsOneOf<T, FenceRequest>) return kAdminToNode;
   if (kIsOneOf<T, InspectReply>) return kNodeToAdmin | kNodeToMonitor;

@@ -20,10 +20,13 @@
 namespace kaskade {
 namespace {
 
-std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, const EpochMark& mark) {
+std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, const EpochMark& mark,
+                                      DiskProofScope proof_scope) {
   std::vector<StoredLog> logs;
-  if (mark.GetEpoch() != 0 || mark.IsDamaged())
-    logs.push_back({kEpochMarkGroup, mark.IsDamaged() ? kDamagedLineage : 0, {.term = mark.GetEpoch()}});
+  if (mark.GetEpoch() != 0 || mark.IsDamaged()) {
+    const LogPosition position = {mark.GetEpoch(), static_cast<LogIndex>(proof_scope)};
+    logs.push_back({kEpochMarkGroup, mark.IsDamaged() ? kDamagedLineage : 0, position});
+  }
   for (const auto& [group, snapshot, tail] : groups) {
     if (group == kLossMarkGroup) continue;
     if (snapshot.lineage == kNoLineage || snapshot.lineage == kDamagedLineage) {
@@ -154,12 +157,21 @@ class NodeImpl final : public Node, private ControlPlane {
       if (data_service_) reporter_->AnswerStatusRequest(sender);
       // Only a monitor that rebuilds the map sends epoch 0.
       if (!detector_ && status->map_epoch == 0) network_.Send(sender, epoch_mark_.MakeKnownNodes(boot_nonce_));
+    } else if (const auto* beacon = std::get_if<RelayedBeacon>(&message)) {
+      if (from_monitor) ForwardBeacon(sender, *beacon);
     } else if (const auto* inspect = std::get_if<InspectRequest>(&message); inspect != nullptr && data_service_) {
       network_.Send(sender, data_service_->Inspect(*inspect));
     } else {
       return false;
     }
     return true;
+  }
+
+  void ForwardBeacon(PeerId sender, const RelayedBeacon& beacon) {
+    const PeerId receiver = MakeMonitorPeer(beacon.monitor_index);
+    if (receiver.id >= monitors_.size() || !network_.AcceptsExtensions(receiver) || network_.IsCongested(receiver))
+      return;
+    network_.Send(receiver, RelayedBeacon{static_cast<uint32_t>(sender.id), beacon.can_lead});
   }
 
   void HandleMonitorDisconnect(PeerId monitor, const Status& cause) {
@@ -184,7 +196,7 @@ class NodeImpl final : public Node, private ControlPlane {
                                .boot_nonce = boot_nonce_,
                                .durable_sequence = store_.GetDurableSequence(),
                                .confirmed_incarnation = confirmed_incarnation_,
-                               .logs = ListStoredLogs(recovered_groups_, epoch_mark_)});
+                               .logs = ListStoredLogs(recovered_groups_, epoch_mark_, disk_trust_.GetProofScope())});
     next_boot_request_time_ = clock_.now + options_.monitor_retry_interval;
     return next_boot_request_time_;
   }
@@ -221,6 +233,10 @@ class NodeImpl final : public Node, private ControlPlane {
         return;
       case BootReply::Outcome::kConfirm:
         if (std::exchange(confirmed_incarnation_, reply.incarnation) != reply.incarnation) next_boot_request_time_ = {};
+        return;
+      case BootReply::Outcome::kDiscardProof:
+        if (disk_trust_.GetProofScope() != DiskProofScope::kNone) next_boot_request_time_ = {};
+        disk_trust_.DiscardProof();
         return;
       case BootReply::Outcome::kRefused:
         exit_status_ =

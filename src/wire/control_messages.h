@@ -2,6 +2,8 @@
 
 // Messages about nodes: boot, status and graceful stop (rules B and O).
 
+#include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +24,14 @@ struct StoredLog {
   LogPosition last;
 };
 
+// Rule O: what shows that a booting store has all that it acknowledged. It is the index in the StoredLog of
+// kEpochMarkGroup.
+enum class DiskProofScope : uint8_t {
+  kNone,
+  kPartial,   // A proof that excludes some groups, or a stop record, which says nothing about later boots.
+  kComplete,  // A proof file that covers all groups.
+};
+
 // Sent to every monitor, and repeated until the node has a BootReply.
 struct BootRequest {
   NodeId node = 0;
@@ -36,6 +46,11 @@ struct BootRequest {
   std::vector<StoredLog> logs;            // For monitors that have lost epochs.
 };
 
+inline DiskProofScope GetDiskProofScope(const BootRequest& request) {
+  const auto mark = std::ranges::find(request.logs, kEpochMarkGroup, &StoredLog::group);
+  return mark == request.logs.end() ? DiskProofScope::kNone : static_cast<DiskProofScope>(mark->last.index);
+}
+
 // A node ignores a reply with another `boot_nonce`, and every reply after the first with kRegistered.
 struct BootReply {
   enum class Outcome : uint8_t {
@@ -45,6 +60,8 @@ struct BootReply {
     // The boot would raise the generation, or an earlier one has. The node asks again with `confirmed_incarnation` set
     // to `incarnation`, which proves that the request is not a delayed one of an earlier process.
     kConfirm,
+    // The monitors may have lost later boots of the store. The node asks again with DiskProofScope::kNone.
+    kDiscardProof,
   };
 
   Outcome outcome = Outcome::kRegistered;
@@ -92,6 +109,23 @@ struct KnownNodes {
 struct MonitorBeacon {
   Epoch epoch = 0;        // Of its map, or of its backup if that is newer.
   bool can_lead = false;  // It has loaded the map, and its store answers.
+};
+
+// Replaces the MonitorBeacon between two monitors that do not hear each other. A node forwards it.
+struct RelayedBeacon {
+  uint32_t monitor_index = 0;  // To the node, that of the receiver; from the node, that of the sender.
+  bool can_lead = false;
+};
+
+// Asks another monitor for the next NodeStatus of each of `nodes`, which the sender does not hear.
+struct StatusRelayRequest {
+  std::vector<NodeId> nodes;
+};
+
+struct RelayedStatus {
+  NodeId node = 0;
+  std::optional<WaitReport> waits;  // If one preceded `status`.
+  NodeStatus status;
 };
 
 // A monitor's answer to another monitor's MapRequest, for a rebuild. Each is an encoded snapshot.

@@ -55,7 +55,9 @@ using Message = std::variant<
     // control_messages.h, only where Network::AcceptsExtensions
     KnownStates,
     // client_messages.h, only where Network::AcceptsExtensions
-    RelayRequest>;
+    RelayRequest,
+    // control_messages.h, only where Network::AcceptsExtensions
+    RelayedBeacon, StatusRelayRequest, RelayedStatus>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

@@ -7,7 +7,7 @@ import pytest
 
 from cluster.deployment import INITIAL_NODES, MONITORS, NODES, Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 
 OBJECTS = {f"key-{index}": f"value {index}".encode() for index in range(40)}
 
@@ -200,25 +200,3 @@ def test_a_primary_uses_a_resumed_voter_while_etcd_is_empty(deployment):
     deployment.stop_processes(f"node-{follower}", signal_number=signal.SIGKILL)
     result = deployment.run("put", "key", "-", stdin=b"second", check=False)
     assert_promise(result.returncode == 0, result)
-
-
-@mark_known_issue("a rebuild from a node's map does not know the boot counts of the lost epochs")
-def test_a_disk_that_goes_back_with_etcd_and_the_backups_is_recognized(deployment):
-    deployment.stop_processes("node-5")
-    shutil.copytree(deployment.directory / "data-5", deployment.directory / "copy-5")
-    deployment.run_etcdctl("snapshot save etcd.snapshot")
-    deployment.start_node(5)
-    deployment.wait_until_clean()
-    put_objects(deployment)
-    deployment.stop_processes("node-5")
-    shutil.rmtree(deployment.directory / "data-5")
-    (deployment.directory / "copy-5").rename(deployment.directory / "data-5")
-    deployment.stop_processes(*MONITORS)
-    for path in deployment.directory.glob("monitor-*.map"):
-        path.unlink()
-    deployment.replace_etcd(restores_snapshot=True)
-    deployment.start_monitors()
-    deployment.start_node(5)
-    deployment.run("rebuild-map", "--timeout-s", 60)
-    deployment.wait_until_clean()
-    assert_promise(deployment.get_node_status(5)["generation"] == 2, "the older disk counts as intact")

@@ -32,7 +32,7 @@ class PartitionedDeployment(SplitDeployment):
             command = ("setpriv", "--keep-groups", f"--regid={self.group_ids[name]}", *command)
         super().start_process(name, *command)
 
-    def start_with_marked_links(self, network, links):
+    def start_with_marked_links(self, network, links, group_count=GROUP_COUNT, node_count=NODE_COUNT):
         """Starts a cluster in which each connection between a pair of servers in `links` has the mark 1."""
         rules = "add table inet fault\n"
         for hook in ("input", "output"):
@@ -42,10 +42,10 @@ class PartitionedDeployment(SplitDeployment):
                 match = f"meta skgid {self.group_ids[source]} th dport {self.ports[destination]}"
                 rules += f"add rule inet fault output {match} ct mark set 1\n"
         network.load_firewall_rules(rules)
-        self.create(group_count=GROUP_COUNT, node_count=NODE_COUNT)
+        self.create(group_count, node_count)
         self.start_etcd()
         self.start_monitors()
-        for node in range(NODE_COUNT):
+        for node in range(node_count):
             self.start_node(node, rack=f"r{node % RACK_COUNT}")
         self.wait_until_clean()
 
@@ -97,7 +97,6 @@ def test_equal_partition_of_the_nodes_gets_a_verdict_and_a_correct_status(networ
         assert_promise(not all(node["up"] for node in get_status(deployment)["nodes"]), "no node is marked down")
 
 
-@mark_known_issue("monitors do not share the reports of nodes", is_certain=False)
 def test_status_is_correct_if_each_monitor_is_cut_off_from_one_node(network):
     with PartitionedDeployment() as deployment:
         deployment.start_with_marked_links(network, zip(MONITORS, NODE_NAMES))
@@ -107,7 +106,6 @@ def test_status_is_correct_if_each_monitor_is_cut_off_from_one_node(network):
         assert_status_counts_serving_groups(deployment, keys_by_group)
 
 
-@mark_known_issue("a leading monitor that hears most nodes never yields to its rival", is_certain=False)
 def test_one_of_two_split_monitors_yields_if_both_hear_all_nodes(network):
     with PartitionedDeployment() as deployment:
         deployment.start_with_marked_links(network, [MONITORS[:2]])

@@ -1,12 +1,32 @@
-"""A disk goes back within one boot, while etcd and the monitor processes, which hold its durable sequence, are lost."""
+"""A disk goes back, while etcd and the monitors, which hold its boot count and durable sequence, are lost."""
 
 import os
 import shutil
 import signal
 
+import pytest
+
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
+from cluster.test_partial_partitions import PartitionedDeployment, cut_links
+
+
+def start_one_group(deployment):
+    deployment.create(group_count=1, node_count=3)
+    deployment.start_etcd()
+    deployment.start_monitors()
+    for node in range(3):
+        deployment.start_node(node)
+    deployment.wait_until_clean()
+
+
+def assert_loss_of_node_1_lists_the_group(deployment):
+    deployment.start_monitors()
+    for node in (0, 2):
+        deployment.start_node(node)
+    loss = deployment.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
+    assert_promise(loss["groups"] == [0], loss)
 
 
 def copy_running_store(deployment, node, output_directory):
@@ -17,16 +37,10 @@ def copy_running_store(deployment, node, output_directory):
     process.send_signal(signal.SIGCONT)
 
 
-@mark_known_issue("the backups of the map hold no durable sequences", is_certain=False)
 def test_rebuild_lists_a_group_that_a_rollback_within_one_boot_endangers():
     """Nodes 0 and 1 hold the only copies of a write. Node 0 is rolled back, and node 1 is destroyed."""
     with Deployment() as deployment:
-        deployment.create(group_count=1, node_count=3)
-        deployment.start_etcd()
-        deployment.start_monitors()
-        for node in range(3):
-            deployment.start_node(node)
-        deployment.wait_until_clean()
+        start_one_group(deployment)
         deployment.put_object("key", b"old")
         copy_running_store(deployment, 0, deployment.directory / "copy-0")
         deployment.wait_until_clean()
@@ -45,9 +59,73 @@ def test_rebuild_lists_a_group_that_a_rollback_within_one_boot_endangers():
             shutil.rmtree(deployment.directory / f"data-{node}")
         (deployment.directory / "copy-0").rename(deployment.directory / "data-0")
         deployment.replace_etcd(restores_snapshot=False)
+        assert_loss_of_node_1_lists_the_group(deployment)
+
+
+def write_and_roll_back_node_0(deployment):
+    """Leaves "new" only on node 1, which still runs. etcd and node 0 return to a graceful stop before that write."""
+    deployment.put_object("key", b"old")
+    deployment.wait_until_clean()
+    deployment.stop_processes("node-0")
+    shutil.copytree(deployment.directory / "data-0", deployment.directory / "copy-0")
+    deployment.run_etcdctl("snapshot save etcd.snapshot")
+    deployment.start_node(0)
+    deployment.wait_until_clean()
+    deployment.stop_processes("node-2", signal_number=signal.SIGKILL)  # It keeps its proof file.
+    deployment.put_object("key", b"new")
+    deployment.stop_processes(*MONITORS)
+    deployment.stop_processes("node-0")
+    shutil.rmtree(deployment.directory / "data-0")
+    (deployment.directory / "copy-0").rename(deployment.directory / "data-0")
+    for path in deployment.directory.glob("monitor-*.map"):
+        path.unlink()
+    deployment.replace_etcd(restores_snapshot=True)
+
+
+@pytest.mark.parametrize("restarts_holder", [False, True], ids=["map_of_a_node", "map_of_the_snapshot"])
+def test_a_disk_that_goes_back_with_etcd_and_the_backups_does_not_replace_a_write(network, restarts_holder):
+    """The only holder of the write reports to the monitors, but fails before it reaches another node."""
+    with PartitionedDeployment() as deployment:
+        links = [("node-1", "node-0"), ("node-1", "node-2")]
+        deployment.start_with_marked_links(network, links, group_count=1, node_count=3)
+        write_and_roll_back_node_0(deployment)
+        cut_links(network)
+        if restarts_holder:
+            deployment.stop_processes("node-1")
+            deployment.start_node(1)
         deployment.start_monitors()
         for node in (0, 2):
             deployment.start_node(node)
+        deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
+        deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
+        for node in range(3):
+            deployment.wait_for_node(node, up=node != 1)
+        result = deployment.run("get", "key", "-", "--timeout-s", 5, check=False)
+        assert_promise(result.stdout != b"old", "the group has peered without the holder of the write")
+
+        network.load_firewall_rules("flush chain inet fault input\n")
+        deployment.start_node(1)
+        deployment.wait_until_clean()
+        assert_promise(deployment.get_object("key") == b"new", "the write is lost")
+        assert deployment.get_node_status(2)["generation"] == 1
+
+
+def test_rebuild_lists_a_group_that_a_rollback_to_a_graceful_stop_endangers():
+    with Deployment() as deployment:
+        start_one_group(deployment)
+        write_and_roll_back_node_0(deployment)
+        deployment.stop_processes("node-1")
+        assert_loss_of_node_1_lists_the_group(deployment)
+
+
+def test_rebuild_lists_no_group_whose_other_disks_are_proven_intact():
+    with Deployment() as deployment:
+        start_one_group(deployment)
+        deployment.put_object("key", b"value")
+        deployment.wait_until_clean()
+        deployment.replace_etcd(restores_snapshot=False)
         deployment.wait_until_store_is_behind()
-        loss = deployment.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
-        assert_promise(loss["groups"] == [0], loss)
+        deployment.stop_processes("node-0", "node-1", "node-2", signal_number=signal.SIGKILL)
+        for node in (0, 2):
+            deployment.start_node(node)
+        assert deployment.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)["groups"] == []

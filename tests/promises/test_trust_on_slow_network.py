@@ -4,14 +4,11 @@ import time
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.faults import apply_faults, apply_monitor_faults
 
 
-@pytest.mark.parametrize(
-    "network_delay_ms",
-    [60, pytest.param(100, marks=mark_known_issue("the probe of etcd has a fixed timeout", is_certain=False))],
-)
+@pytest.mark.parametrize("network_delay_ms", [60, 100])
 def test_trust_disks_succeeds_while_the_monitors_commit(start_cluster, network_delay_ms):
     cluster = start_cluster(nodes=3, groups=3, network_delay_ms=network_delay_ms)
     cluster.put_object("key", b"value")

@@ -19,7 +19,8 @@ Message EncodeAndDecode(const Message& message) {
 }
 
 bool IsTraced(const Message& message) {
-  return !std::holds_alternative<MonitorBeacon>(message) && !std::holds_alternative<EpochNotice>(message);
+  return !std::holds_alternative<MonitorBeacon>(message) && !std::holds_alternative<RelayedBeacon>(message) &&
+         !std::holds_alternative<EpochNotice>(message);
 }
 
 }  // namespace

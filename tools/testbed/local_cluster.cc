@@ -163,7 +163,7 @@ Status PrepareCluster(const fs::path& directory, const ClusterOptions& options, 
 }
 
 Status CheckServing(const ClusterLayout& layout, AdminClient& admin) {
-  const Result<ClusterHealth> health = admin.GetHealth(1s);
+  const Result<ClusterHealth> health = admin.GetHealth(3s);  // The reply takes up to 6 round trips.
   if (!health.ok()) return health.status().AddContext("no monitor leads");
   if (health->up_node_count >= layout.node_count && health->IsServing()) return admin.WaitUntilServing(5s);
   return MakeError(StatusCode::kUnavailable, "{} of {} nodes are up, and {} of {} groups serve", health->up_node_count,
