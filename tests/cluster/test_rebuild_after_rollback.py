@@ -71,6 +71,7 @@ def write_and_roll_back_node_0(deployment):
     deployment.run_etcdctl("snapshot save etcd.snapshot")
     deployment.start_node(0)
     deployment.wait_until_clean()
+    deployment.restart_node(2)  # Its boot stores a lost epoch at once. A running node takes up to a second.
     deployment.stop_processes("node-2", signal_number=signal.SIGKILL)  # It keeps its proof file.
     deployment.put_object("key", b"new")
     deployment.stop_processes(*MONITORS)
