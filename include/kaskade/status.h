@@ -14,7 +14,7 @@ enum class StatusCode : uint8_t {
   kNotFound = 1,
   kConditionFailed = 2,   // The condition of a conditional write did not hold.
   kInvalidArgument = 3,   // Malformed input, or input past a limit.
-  kUnavailable = 4,       // The deadline passed.
+  kUnavailable = 4,       // The deadline passed, the queue was full, or an upload was lost.
   kOutcomeUnknown = 5,    // The write may have been applied, or may still be.
   kNoSpace = 6,           // The disks of the object's group are full.
   kPermissionDenied = 7,  // Wrong authentication key, or another cluster.

@@ -13,9 +13,7 @@
 namespace kaskade {
 namespace {
 
-// A node holds a request for a second before it refuses it, so the listing fails within 5 s.
 constexpr Duration kSplitDelay = 500ms;
-constexpr Duration kFailureDelay = 2500ms;
 // A listing waits for every node, so it would raise the most false alarms. It therefore pings a node only after this
 // time, and gives the ping this time more than other requests do.
 constexpr Duration kPingDelay = 50ms;
@@ -33,6 +31,11 @@ ListOperation::ListOperation(ClientContext& context, ListOptions options, std::s
       options_(std::move(options)),
       delimiter_(std::move(delimiter)),
       done_(std::move(done)) {}
+
+// The primary is always silent during a relayed request, whose reply a split would discard.
+bool ListOperation::Stream::IsFailing() const {
+  return failure_duration >= kSplitDelay && (relay == kNoNode || first_failure_time != kNever);
+}
 
 void ListOperation::Advance() {
   if (!std::exchange(started_, true)) {
@@ -56,14 +59,7 @@ void ListOperation::Advance() {
         (is_map_newer || is_check_due || stream->tag == 0) && std::ranges::any_of(stream->groups, [&](GroupId group) {
           return context_.map.groups[group].primary.node != stream->node;
         });
-    // A split would discard the reply to a relayed request, during which the primary is always silent.
-    const bool may_split_early = stream->groups.size() > 1 && stream->relay == kNoNode;
-    const bool is_failing = stream->failure_duration >= (may_split_early ? kSplitDelay : kFailureDelay);
-    if (is_needed && !has_moved && is_failing && stream->groups.size() == 1) {
-      Stop();
-      return done_(MakeError(StatusCode::kUnavailable, "listing: group {} is unavailable; its primary is node {}",
-                             stream->groups.front(), stream->node));
-    }
+    const bool is_failing = stream->groups.size() > 1 && stream->IsFailing();
     if (!is_needed || has_moved || is_failing) {
       if (is_needed && has_moved) KASKADE_COVER("client_listing_follows_primary");
       if (is_needed) has_moved ? SplitByPrimary(*stream) : SplitByGroup(*stream);
@@ -308,7 +304,12 @@ void ListOperation::Finish() {
 void ListOperation::Fail(const Status& cause) {
   Stop();
   if (streams_.empty()) return done_(cause.AddContext("listing"));
-  done_(cause.AddContext(fmt::format("listing of the groups that node {} leads", streams_.front().node)));
+  const Stream& stream = *std::ranges::max_element(streams_, {}, &Stream::failure_duration);
+  if (cause.code() == StatusCode::kUnavailable && stream.groups.size() == 1 && stream.IsFailing()) {
+    return done_(cause.AddContext(
+        fmt::format("listing: group {} is unavailable; its primary is node {}", stream.groups.front(), stream.node)));
+  }
+  done_(cause.AddContext(fmt::format("listing of the groups that node {} leads", stream.node)));
 }
 
 }  // namespace kaskade

@@ -14,7 +14,7 @@ namespace kaskade {
 //
 // Keys spread evenly over the groups, so a stream is asked for little more than its expected share of the page, and is
 // continued only if the page may still need its next keys. The groups of a stream that fails are assigned again.
-// If it keeps failing, each of its groups gets a stream of its own, so that the error can name an unavailable one.
+// If it keeps failing, each of its groups gets a stream of its own, so that a timeout can name an unavailable one.
 // Rule T: the map may lag behind a takeover, so the operation asks the other voters of such groups for their rows.
 class ListOperation final : public ClientOperation {
  public:
@@ -30,6 +30,7 @@ class ListOperation final : public ClientOperation {
  private:
   struct Stream {
     NodeId GetPeerNode() const { return relay != kNoNode ? relay : node; }
+    bool IsFailing() const;
 
     NodeId node = kNoNode;
     NodeId relay = kNoNode;  // The latest voter that has relayed a request since its latest progress.

@@ -128,8 +128,11 @@ TEST_F(ListTest, FetchesLittleMoreThanOnePage) {
 TEST_F(ListTest, FailsRatherThanOmitAGroup) {
   dead_node_ = 3;
   const TimePoint start_time = clock_.now;
-  EXPECT_THAT(ListOnePage({}).status().message(), testing::HasSubstr("is unavailable; its primary is node 3"));
-  EXPECT_LT(clock_.now - start_time, 5s);
+  const Status status = ListOnePage({}).status();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(status.message(), testing::HasSubstr("node 3"));
+  EXPECT_GE(clock_.now - start_time, options_.client.timeout);
+  EXPECT_LT(clock_.now - start_time, options_.client.timeout + 100ms);
 }
 
 TEST_F(ListTest, WaitsForASlowScanOfANodeThatAnswersPings) {
@@ -170,12 +173,20 @@ TEST_F(ListTest, RequestsATakeoverAndLearnsItsResultFromAVoter) {
   EXPECT_EQ(page.value()->objects.size(), 1000);
 }
 
-TEST_F(ListTest, NamesAnUnavailableGroupWithin5Seconds) {
+TEST_F(ListTest, NamesAnUnavailableGroupAtItsTimeout) {
+  unavailable_group_ = 27;
+  EXPECT_THAT(ListOnePage({}).status().message(), testing::HasSubstr("group 27 is unavailable"));
+}
+
+TEST_F(ListTest, OutlastsAnOutageThatEndsBeforeItsTimeout) {
   unavailable_group_ = 27;
   std::optional<Result<ListPage>> page;
   client_->ListDelimited({}, "", StoreIn(page));
-  for (int step = 0; step < 400; ++step) ServeRequests();
-  EXPECT_THAT(page.value().status().message(), testing::HasSubstr("group 27 is unavailable"));
+  for (const TimePoint end_time = clock_.now + options_.client.timeout - 1s; clock_.now < end_time;) ServeRequests();
+  ASSERT_FALSE(page);
+  unavailable_group_ = UINT32_MAX;
+  while (!page) ServeRequests();
+  EXPECT_EQ(page.value()->objects.size(), 1000);
 }
 
 TEST_F(ListTest, FollowsMovedPrimaries) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "consensus/replica.h"
@@ -29,14 +30,24 @@ class ReadBarriers {
   struct Barrier {
     LogIndex index = 0;
     uint64_t confirmation = 0;
-    TimePoint deadline;
+    TimePoint start_time;
     Callback done;
-    TimePoint sync_deadline = deadline;  // Applies instead while only syncs are outstanding.
+    bool waits_for_slow_syncs = false;
   };
+
+  // A confirmation whose latency is being measured. It outlives a barrier that times out.
+  struct LatencyProbe {
+    uint64_t confirmation = 0;
+    TimePoint start_time;
+  };
+
+  Duration GetTimeout() const;
 
   Replica& replica_;
   Replicator& replicator_;
   std::vector<Barrier> barriers_;
+  std::optional<LatencyProbe> probe_;
+  Duration confirmation_latency_{};  // Of the latest probe.
 };
 
 }  // namespace kaskade

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 
 CLIENT_GROUP_ID = 54321
@@ -13,7 +13,6 @@ NODE_0_PORT = 20000
 NODE_COUNT = 6
 
 
-@mark_known_issue("a relayed listing that is slow reports its group as unavailable", is_certain=False)
 @pytest.mark.parametrize("delay_ms, key_count", [(100, 25_000), (300, 100)])
 def test_relayed_listing_succeeds_on_a_network_with_delay(network, start_cluster, delay_ms, key_count):
     cluster = start_cluster(nodes=NODE_COUNT, groups=24)
