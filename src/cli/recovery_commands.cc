@@ -106,11 +106,8 @@ std::string FormatLoss(const LossAssessment& assessment) {
 // asked again, and must give the same `assessment`.
 Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
                           const LossAssessment& assessment) {
-  std::map<NodeId, std::vector<GroupId>> requests;
-  for (const NodeId node : lost_nodes) requests[node] = {};
-  if (const auto replies = session.client.InspectNodes(requests, kLostNodeTimeout); !replies.empty()) {
-    return MakeError(StatusCode::kConditionFailed, "node {} is marked down but answers, so it is not lost",
-                     replies.begin()->first);
+  if (const std::optional<NodeId> node = session.client.FindRunningNode(lost_nodes, kLostNodeTimeout)) {
+    return MakeError(StatusCode::kConditionFailed, "node {} is marked down but answers, so it is not lost", *node);
   }
   const Result<LossAssessment> current = AssessLoss(session.client, map, lost_nodes, session.timeout);
   KASKADE_RETURN_IF_ERROR(current.status());

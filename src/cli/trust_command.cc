@@ -34,10 +34,10 @@ struct TrustOptions {
 // What the leading monitor knows of the groups that wait.
 struct Waits {
   bool IsEmpty() const { return groups.empty() && unreported_nodes.empty(); }
-  std::set<NodeId> ListAbsentNodes() const {
+  std::vector<NodeId> ListAbsentNodes() const {
     std::set<NodeId> nodes = awaited_nodes;
     nodes.insert(unreported_nodes.begin(), unreported_nodes.end());
-    return nodes;
+    return {nodes.begin(), nodes.end()};
   }
 
   std::set<NodeId> awaited_nodes;  // Rule O
@@ -114,11 +114,9 @@ Status ConfirmAssumptions() {
 Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
-  std::map<NodeId, std::vector<GroupId>> absent_nodes;
-  for (const NodeId node : waits.ListAbsentNodes()) absent_nodes[node] = {};
-  if (const auto replies = session.client.InspectNodes(absent_nodes, kAbsentNodeTimeout); !replies.empty()) {
-    return MakeError(StatusCode::kConditionFailed, "node {} is awaited but answers; check its network",
-                     replies.begin()->first);
+  if (const auto node = session.client.FindRunningNode(waits.ListAbsentNodes(), kAbsentNodeTimeout)) {
+    return MakeError(StatusCode::kConditionFailed, "node {} is awaited but answers; check its log and its network",
+                     *node);
   }
   Result<ReleasePlan> plan = PlanFencedRelease(*map, waits.groups, [&](const auto& groups_by_node, bool is_fenced) {
     return is_fenced ? session.client.FenceGroups(groups_by_node, kReportTimeout)
@@ -136,7 +134,7 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
 
 // Repeats until nothing waits, since rows change meanwhile, and a held group can only wait once it has a primary.
 Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits waits) {
-  const std::set<NodeId> confirmed_nodes = waits.ListAbsentNodes();
+  const std::vector<NodeId> confirmed_nodes = waits.ListAbsentNodes();
   const bool has_confirmed_holds = !waits.unreported_nodes.empty();
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   std::set<GroupId> released_groups;

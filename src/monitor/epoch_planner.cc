@@ -161,7 +161,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
   ReinstateReturnedStores(*builder);
   AppointPrimaries(*builder, reports_, options_);
   term_requests_.ApplyRequests(*builder, reports_);
-  if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder);
+  if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder, reports_);
   if (runs_policy) PlanBackgroundChanges(*builder);
   ApplyHoldRules(*builder);
   for (const auto& [group, primary] : idle_primaries) builder->StartTerm(group, primary);

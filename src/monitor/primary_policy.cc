@@ -5,6 +5,8 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
+#include "map/quorum.h"
+#include "map/rack_rule.h"
 #include "monitor/held_groups.h"
 
 namespace kaskade {
@@ -179,6 +181,25 @@ void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const M
     KASKADE_COVER("monitor: primary handed off");
     builder.StartTerm(group, *successor);
   }
+}
+
+void ReplaceRefusedPrimary(EpochBuilder& builder, const ReportTable& reports, GroupId group,
+                           const VoterSet& refused_voters) {
+  const GroupRow& row = builder.GetRow(group);
+  if (Contains(row.targets, row.primary.node) || FitsRackLimit(builder, row, refused_voters, row.primary.node)) return;
+  if (const std::optional<Member> target = ChooseHandoff(builder, reports, group)) {
+    return builder.StartTerm(group, *target);
+  }
+  // Any primary requests the same two targets. While fewer have caught up, its request may yet change.
+  VoterSet targets;
+  std::ranges::copy_if(refused_voters, std::back_inserter(targets),
+                       [&](Member voter) { return Contains(row.targets, voter.node); });
+  if (!IsQuorum(targets.size())) return;
+  const auto successor = std::ranges::find_if(row.voters, [&](Member voter) {
+    return builder.IsLive(voter) && FitsRackLimit(builder, row, targets, voter.node) &&
+           reports.IsListed(group, &GroupHealth::current_voters, voter.node);
+  });
+  if (successor != row.voters.end()) builder.StartTerm(group, *successor);
 }
 
 }  // namespace kaskade

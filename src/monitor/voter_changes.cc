@@ -8,6 +8,7 @@
 #include "map/rack_rule.h"
 #include "monitor/held_groups.h"
 #include "monitor/mass_failure.h"
+#include "monitor/primary_policy.h"
 
 namespace kaskade {
 namespace {
@@ -78,12 +79,16 @@ void RowChangeQueue::HandleDelta(const MapDelta& delta) {
   }
 }
 
-void RowChangeQueue::ApplyRequests(EpochBuilder& builder) const {
+void RowChangeQueue::ApplyRequests(EpochBuilder& builder, const ReportTable& reports) const {
   for (const auto& [group, request] : requests_) {
     if (builder.IsRowEdited(group)) continue;
     GroupRow& row = builder.EditRow(group);
     if (!request.voters.empty() && request.voters != row.voters) {
-      if (IsValidVoterSet(builder, row, request.voters)) SetVoters(row, request.voters);
+      if (IsValidVoterSet(builder, row, request.voters)) {
+        SetVoters(row, request.voters);
+      } else if (!AllowsBallots(row.term)) {
+        ReplaceRefusedPrimary(builder, reports, group, request.voters);
+      }
     } else if (request.clear_past_members &&
                std::ranges::all_of(row.targets, [&](NodeId target) { return builder.IsVoter(row, target); })) {
       row.past_members.clear();

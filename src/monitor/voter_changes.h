@@ -8,6 +8,7 @@
 
 #include "kaskade/status.h"
 #include "monitor/epoch_builder.h"
+#include "monitor/report_table.h"
 #include "wire/monitor_messages.h"
 
 namespace kaskade {
@@ -35,7 +36,7 @@ class RowChangeQueue {
 
   // Raises the version of each requested row, and makes the change if it is valid. Skips rows that `builder` has
   // edited.
-  void ApplyRequests(EpochBuilder& builder) const;
+  void ApplyRequests(EpochBuilder& builder, const ReportTable& reports) const;
 
  private:
   const ClusterMap& map_;

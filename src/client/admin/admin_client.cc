@@ -64,12 +64,19 @@ class AdminClientImpl final : public AdminClient, private Actor {
 
   std::map<NodeId, InspectReply> InspectNodes(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                               Duration timeout) override {
-    return CollectInspections(groups_by_node, timeout, /*is_fenced=*/false);
+    return RemoveRefusals(CollectInspections(groups_by_node, timeout, /*is_fenced=*/false));
   }
 
   std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                              Duration timeout) override {
-    return CollectInspections(groups_by_node, timeout, /*is_fenced=*/true);
+    return RemoveRefusals(CollectInspections(groups_by_node, timeout, /*is_fenced=*/true));
+  }
+
+  std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes, Duration timeout) override {
+    std::map<NodeId, std::vector<GroupId>> requests;
+    for (const NodeId node : nodes) requests[node] = {};
+    const std::map<NodeId, InspectReply> replies = CollectInspections(requests, timeout, /*is_fenced=*/false);
+    return replies.empty() ? std::nullopt : std::optional(replies.begin()->first);
   }
 
   Status GetConnectionStatus(PeerId peer) override {
@@ -173,8 +180,12 @@ class AdminClientImpl final : public AdminClient, private Actor {
         });
       }
     } while (!WaitForResend(lock, deadline, [&] { return replies.size() == groups_by_node.size(); }));
-    std::erase_if(replies, [](const auto& entry) { return entry.second.IsRefusal(); });
     return std::move(inspect_replies_.extract(tag).mapped());
+  }
+
+  static std::map<NodeId, InspectReply> RemoveRefusals(std::map<NodeId, InspectReply> replies) {
+    std::erase_if(replies, [](const auto& entry) { return entry.second.IsRefusal(); });
+    return replies;
   }
 
   // Returns true if `is_done` holds or `deadline` has passed, and false when it is time to send again.

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <vector>
 
 #include "base/clock.h"
@@ -44,6 +45,9 @@ class AdminClient {
   // Like InspectNodes, with a FenceRequest. Nodes of release 0244dab are left out too.
   virtual std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                      Duration timeout) = 0;
+
+  // Returns one of `nodes` whose process answers within `timeout`, even if it is still starting.
+  virtual std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes, Duration timeout) = 0;
 
   // Returns the error of the last connection to `peer`, unless it has sent a message since.
   virtual Status GetConnectionStatus(PeerId peer) = 0;

@@ -27,6 +27,9 @@ class ScriptedAdminClient final : public AdminClient {
                                              Duration /*timeout*/) override {
     return {};
   }
+  std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& /*nodes*/, Duration /*timeout*/) override {
+    return std::nullopt;
+  }
   Status GetConnectionStatus(PeerId /*peer*/) override { return {}; }
 
  private:

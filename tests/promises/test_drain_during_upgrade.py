@@ -1,0 +1,25 @@
+"""Upgraded monitors finish a drain of nodes that still run 0244dab, whose primaries ignore racks."""
+
+import pytest
+
+from cluster.deployment import Deployment
+from cluster.known_issues import assert_promise
+from cluster.releases import requires_release
+
+
+@requires_release
+@pytest.mark.parametrize("drained_nodes", [(0, 1), (0, 1, 2)], ids=["two", "three"])
+@pytest.mark.parametrize("monitor_release", ["old", "new"], ids=["control", "upgraded_monitors"])
+def test_drain_of_old_nodes_ends(select_release, monitor_release, drained_nodes):
+    with Deployment() as deployment:
+        deployment.start_new_cluster(group_count=48)
+        select_release(monitor_release)
+        for index in range(3):
+            deployment.stop_processes(f"monitor-{index}")
+            deployment.start_monitor(index)
+            deployment.wait_until_monitors_are_up()
+        deployment.wait_until_clean()
+        first_epoch = deployment.run_json("drain", *(f"node:{node}" for node in drained_nodes))["epoch"]
+        result = deployment.run("wait-clean", "--timeout-s", 20, check=False)
+        epoch_count = deployment.run_json("status")["epoch"] - first_epoch
+        assert_promise(result.returncode == 0, (result.stderr, f"{epoch_count} epochs"))
