@@ -7,7 +7,8 @@ but not the payload, that holder was stopped gracefully during its rebuild. The 
 
 **Fix.** Giving up the position is still one mutation, but the store now keeps the tail until the rebuild's last page. The log holds it apart, also after a boot, so reports and inspections are unchanged.
 
-The planted bug `rebuild_before_own_tail` is gone, since an early rebuild now loses nothing: 67,000 seeds passed with it.
+An early rebuild alone now loses nothing: 67,000 seeds passed with the planted bug `rebuild_before_own_tail`. Its replacement `rebuild_drops_own_tail` also ignores the kept tail, and so restores the
+same loss. The same scenario, 1655, catches it.
 
 **Rejected.** Applying the tail first would replace committed records by entries that may never have committed. Appending the tail again after the snapshot is not atomic.
 

@@ -96,7 +96,7 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
       reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
   // A rebuild that has skipped records is repeated anyway, and must go on to erase the others.
   const bool restarts_rebuild = needs_rebuild_ && !(IsRebuilding() && has_skipped_records_);
-  if (restarts_rebuild && IsRebuilding()) return StartRebuild();
+  if (restarts_rebuild && (IsRebuilding() || KASKADE_PLANTED_BUG("rebuild_drops_own_tail"))) return StartRebuild();
   if (IsRebuilding() && !EraseUnlistedRecords(reply)) return;
   std::vector<Bytes> received = payloads.SplitChunk();
   received.resize(reply.records.size());
@@ -194,7 +194,7 @@ bool CatchUp::ShouldRefill() const {
 // records, and stays until the last page, since peering needs its position and its tail.
 void CatchUp::StartRebuild() {
   GroupLog& log = replica_.log;
-  dropped_tail_ = log.CopyUnappliedEntries();
+  if (!KASKADE_PLANTED_BUG("rebuild_drops_own_tail")) dropped_tail_ = log.CopyUnappliedEntries();
   if (!IsRebuilding() || (log.last().index != 0 && KASKADE_PLANTED_BUG("rebuild_drops_damaged_log"))) {
     log.GiveUpPosition();
     replica_.ClearAcknowledgement();
