@@ -6,7 +6,8 @@
 
 All three voters lose their disks, and `declare-lost` restarts the group from a past member. `AdoptLineage` applies that member's tail, which holds an entry that the old voters had replaced, and then
 installs the snapshot that names the new lineage. `ObservedStore` reads the lineage from the stored snapshot, so it counts the entry for the old lineage and finds two entries at one index.
-The entry belongs to the new lineage, whose losses the operator has confirmed. The checker is unchanged: it should attribute to a new lineage what the same event applies before that snapshot.
+The entry belongs to the new lineage, whose losses the operator has confirmed. The checker now attributes to a new lineage what its source applies in the same event before that snapshot.
+It still compares every applied entry with those of its lineage, at the end of the event.
 
 ## 72011287, "no leading monitor counts every group as clean": a bug of `rebuild-map`
 

@@ -14,13 +14,7 @@ Invariants::Invariants(Cluster& cluster) : cluster_(cluster), logs_(cluster.envi
 }
 
 void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) {
-  if (IsLost(group)) {
-    const ObjectRecord& record =
-        restarted_histories_.try_emplace({group, lineage, entry.index()}, entry.record).first->second;
-    if (record == entry.record) return;
-    throw Failure("divergence: n{} applies {} to G{} of lineage {}, but {} is committed", node, Describe(entry), group,
-                  lineage, Describe(record));
-  }
+  if (IsLost(group)) return unchecked_entries_.push_back({node, group, lineage, entry.record});
   CommittedLog& log = logs_[group];
   if (entry.index() <= log.GetLastPosition().index) {
     const LogEntry& committed = log.GetEntries()[entry.index() - 1];
@@ -46,9 +40,24 @@ void Invariants::HandleInstallRecord(NodeId node, GroupId group, const ObjectRec
 
 void Invariants::HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) {
   KASKADE_TRACE(cluster_.environment, "n{} installs G{} snapshot {}", node, group, Describe(snapshot.applied));
+  // Rule X: the source of a lineage applies its tail directly before the snapshot that starts that lineage.
+  for (AppliedEntry& applied : unchecked_entries_) {
+    if (applied.node == node && applied.group == group && snapshot.applied.term + 1 == snapshot.lineage)
+      applied.lineage = snapshot.lineage;
+  }
   if (IsLost(group) || snapshot.applied.index == 0 || logs_[group].FindEntry(snapshot.applied) != nullptr) return;
   throw Failure("divergence: n{} installs snapshot {} in G{}, which is not committed", node, Describe(snapshot.applied),
                 group);
+}
+
+void Invariants::HandleEventEnd() {
+  for (const auto& [node, group, lineage, record] : std::exchange(unchecked_entries_, {})) {
+    const ObjectRecord& committed =
+        restarted_histories_.try_emplace({group, lineage, record.position.index}, record).first->second;
+    if (committed == record) continue;
+    throw Failure("divergence: n{} applies {} to G{} of lineage {}, but {} is committed", node, Describe(record), group,
+                  lineage, Describe(committed));
+  }
 }
 
 void Invariants::HandleDurableChange(NodeId /*node*/) {

@@ -28,6 +28,7 @@ class Invariants final : public StoreObserver {
   void HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) override;
   void HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) override;
   void HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) override;
+  void HandleEventEnd() override;
   void HandleDurableChange(NodeId node) override;
 
  private:
@@ -35,6 +36,13 @@ class Invariants final : public StoreObserver {
     GroupId group = 0;
     LogPosition position;
     const char* claimant = nullptr;
+  };
+
+  struct AppliedEntry {
+    NodeId node = kNoNode;
+    GroupId group = 0;
+    Epoch lineage = 0;
+    ObjectRecord record;
   };
 
   void HandleMessage(PeerId sender, PeerId receiver, const Message& message);
@@ -55,6 +63,7 @@ class Invariants final : public StoreObserver {
   Cluster& cluster_;
   std::vector<CommittedLog> logs_;
   std::map<std::tuple<GroupId, Epoch, LogIndex>, ObjectRecord> restarted_histories_;  // By group, lineage and index.
+  std::vector<AppliedEntry> unchecked_entries_;  // Applied to lost groups in the current event.
   std::map<RequestId, WriteRequest> requests_;
   std::map<std::pair<PeerId, uint64_t>, RequestId> requests_by_tag_;
   std::map<std::pair<PeerId, uint64_t>, RequestId> relayed_requests_;   // By client and tag.

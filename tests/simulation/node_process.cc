@@ -88,6 +88,7 @@ Duration NodeProcess::DrawDiskDelay() {
 }
 
 void NodeProcess::Flush() {
+  observer_.HandleEventEnd();
   if (const std::optional<Status>& status = node_->GetExitStatus()) {
     KASKADE_TRACE(environment_, "n{} exits: {}", id_, status->message());
     Kill(false);
