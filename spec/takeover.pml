@@ -268,7 +268,8 @@ inline adopt_log(node, absent) {
 #ifdef DROP_LIVE_VOTERS
 #define SEES_AS_UP(node, peer) true
 #else
-#define SEES_AS_UP(node, peer) !HAS(map_down[epoch[node]], peer)
+/* A down mark binds only followers. */
+#define SEES_AS_UP(node, peer) (!HAS(map_down[epoch[node]], peer) || HAS(leading, node) || IS_APPOINTED(node))
 #endif
 #define IS_ELIGIBLE(node, peer)                                                            \
   (COUNT(VOTERS(node)) == 3 && HAS_PAIR(BIT(node) | BIT(peer), VOTERS(node)) &&            \

@@ -53,6 +53,20 @@ TEST(AbsentMonitorTest, VoterThatIsMarkedDownServesIfItAnswers) {
   EXPECT_EQ(cluster.Read(0, "old"), "value");
 }
 
+TEST(AbsentMonitorTest, VoterThatIsMarkedDownServesAfterItsOfferIsRefused) {
+  ScriptedCluster cluster;
+  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].up = false; });
+  Put(cluster, "old", "value");
+  cluster.SetMonitored(false);
+  cluster.StartTakeover(2, 0, 1);
+  cluster.RunFor(20ms);
+  ASSERT_EQ(cluster.GetCounter(1, "takeovers"), 0);
+  cluster.Isolate(1);
+  cluster.RunFor(3s);
+  Put(cluster, "new", "value");
+  EXPECT_EQ(cluster.Read(0, "old"), "value");
+}
+
 TEST(AbsentMonitorTest, MoveDoesNotStartAfterTheMonitorsHaveFailed) {
   ScriptedCluster cluster;
   // The primary still takes the monitors for alive.

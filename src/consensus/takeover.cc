@@ -10,11 +10,14 @@ namespace kaskade {
 bool IsEligibleForBallot(const Replica& replica, Member peer) {
   const NodeContext& context = replica.context;
   const GroupRow& row = replica.row();
+  // A down mark binds only followers, whose confirmation of it can admit them to their term after a restart.
+  const bool ignores_down_marks = row.primary == context.self && !KASKADE_PLANTED_BUG("primary_refuses_down_voter");
   return AllowsTakeover(row) && replica.IsVoter() && peer != context.self && Contains(row.voters, peer) &&
          replica.HasHistory() && replica.IsRequiredSyncComplete() &&
          (replica.HasCaughtUp() || KASKADE_PLANTED_BUG("ballot_while_restarted")) &&
          (replica.pending_voters().empty() || KASKADE_PLANTED_BUG("ballot_while_marked")) &&
-         (context.map.IsLive(peer) || KASKADE_PLANTED_BUG("ballot_with_down_voter"));
+         (context.map.IsLive(peer) || (ignores_down_marks && context.map.IsCurrent(peer)) ||
+          KASKADE_PLANTED_BUG("ballot_with_down_voter"));
 }
 
 bool WinsBallot(const Replica& replica, const Offer& offer) {

@@ -1,6 +1,7 @@
 """Without monitors, a group serves through the loss of one voter, also while another voter catches up from it."""
 
 import contextlib
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,7 +9,7 @@ import pytest
 
 from cluster.known_issues import assert_promise
 from promises.clients import NativeClient
-from promises.faults import apply_faults, apply_monitor_faults
+from promises.faults import apply_faults, apply_monitor_faults, send_signal
 from promises.history import Outcome
 
 
@@ -78,3 +79,25 @@ def test_third_voter_fails_while_the_winner_catches_up(cluster, client, is_catch
         apply_faults(cluster, "resume", primary)
         apply_faults(cluster, "heal", successor)
         assert_group_serves(cluster, client)
+
+
+def test_voter_that_is_marked_down_resumes_and_offers_a_ballot(cluster, client):
+    """The successor refuses that ballot, so only the primary can end the promise."""
+    primary, _, third_voter = get_roles(cluster)
+    send_signal(cluster, signal.SIGSTOP, third_voter, primary)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(client.put, "key", "second:100", None)  # Its request for a takeover waits in a socket.
+        time.sleep(0.3)
+        send_signal(cluster, signal.SIGCONT, primary)
+    cluster.wait_for_node(third_voter, up=False)
+    cluster.wait_for_node(primary, up=True)
+    assert client.put("key", "third:100", None).outcome is Outcome.OK
+    primary, successor = [node for node in get_roles(cluster) if node != third_voter]
+    apply_monitor_faults(cluster, "kill")
+    send_signal(cluster, signal.SIGSTOP, primary)
+    send_signal(cluster, signal.SIGCONT, third_voter)
+    time.sleep(0.5)
+    send_signal(cluster, signal.SIGCONT, primary)
+    apply_faults(cluster, "kill", successor)
+    reply = client.put("key", "last:100", None)
+    assert_promise(reply.outcome is Outcome.OK, reply.detail)
