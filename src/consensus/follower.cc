@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/instrumentation.h"
 #include "consensus/report.h"
+#include "map/retained_key.h"
 #include "wire/message_validation.h"
 
 namespace kaskade {
@@ -261,7 +262,7 @@ bool Follower::FitEntryToDisk(LogEntry& entry, LogIndex commit_index) const {
     return true;
   const Store& store = replica_.context.store;
   const WriteLimit limit = store.GetWriteLimit();
-  if (entry.record.kind != EntryKind::kPut) return limit != WriteLimit::kPaused;
+  if (entry.record.kind != EntryKind::kPut || IsTombstoneTimeKey(entry.record.key)) return limit != WriteLimit::kPaused;
   const bool is_committed = entry.index() <= commit_index;
   // No other voter takes it either, and the deletes behind it wait.
   const bool is_urgent = !is_committed && commit_index < refused_index_ && replica_.IsVoter() &&

@@ -9,6 +9,8 @@
 namespace kaskade {
 namespace {
 
+constexpr std::string_view kTombstoneTimeInfix = "time/";
+
 std::string MakeKeyInGroup(const ClusterMap& map, GroupId group, const std::string& prefix) {
   for (uint64_t suffix = 0;; ++suffix) {
     std::string candidate = prefix + std::to_string(suffix);
@@ -27,7 +29,11 @@ std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosi
 }
 
 std::string MakeTombstoneTimeKey(const ClusterMap& map, GroupId group, size_t slot) {
-  return MakeKeyInGroup(map, group, fmt::format("{}time/{}/", kRetainedKeyPrefix, slot));
+  return MakeKeyInGroup(map, group, fmt::format("{}{}{}/", kRetainedKeyPrefix, kTombstoneTimeInfix, slot));
+}
+
+bool IsTombstoneTimeKey(std::string_view key) {
+  return IsRetainedKey(key) && key.substr(kRetainedKeyPrefix.size()).starts_with(kTombstoneTimeInfix);
 }
 
 std::string MakeReleasedBlobKey(RequestId blob) {

@@ -14,6 +14,9 @@ namespace kaskade {
 inline constexpr std::string_view kRetainedKeyPrefix = "\xff\xffkaskade-retained/";
 
 inline bool IsRetainedKey(std::string_view key) { return key.starts_with(kRetainedKeyPrefix); }
+// Whether MakeTombstoneTimeKey returns `key`. Its record is part of a delete, so a store takes it whenever it takes
+// those.
+bool IsTombstoneTimeKey(std::string_view key);
 
 // Returns the start of the key that retains what version `position` of `key` has replaced.
 std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position);

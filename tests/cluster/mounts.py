@@ -11,6 +11,8 @@ import functools
 import os
 import subprocess
 import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Iterator
 
@@ -82,6 +84,27 @@ def fill_file_system(directory: Path) -> Path:
             if error.errno != errno.ENOSPC:
                 raise
     return path
+
+
+@contextlib.contextmanager
+def keep_file_systems_full(directories: list[Path], interval_s: float = 0.005) -> Iterator[None]:
+    """Fills each of `directories`, and again every `interval_s`."""
+    stopped = threading.Event()
+
+    def repeat_fill() -> None:
+        while not stopped.wait(interval_s):
+            for directory in directories:
+                fill_file_system(directory)
+
+    for directory in directories:
+        fill_file_system(directory)
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(repeat_fill)
+        try:
+            yield
+        finally:
+            stopped.set()
+            result.result()
 
 
 def get_data_directory(cluster: Cluster, node: int) -> Path:

@@ -2,36 +2,14 @@
 
 import contextlib
 import os
-import threading
-from concurrent.futures import ThreadPoolExecutor
 from subprocess import DEVNULL
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.known_issues import assert_promise, mark_known_issue
-from cluster.mounts import fill_file_system, get_data_directory, mount_tmpfs
+from cluster.mounts import get_data_directory, keep_file_systems_full, mount_tmpfs
 from cluster.status_codes import NOT_FOUND, OK, OUTCOME_UNKNOWN
 
 NODES = range(3)
-
-
-@contextlib.contextmanager
-def keep_file_systems_full(directories):
-    stopped = threading.Event()
-
-    def repeat_fill():
-        while not stopped.wait(0.005):
-            for directory in directories:
-                fill_file_system(directory)
-
-    for directory in directories:
-        fill_file_system(directory)
-    with ThreadPoolExecutor(1) as pool:
-        result = pool.submit(repeat_fill)
-        try:
-            yield
-        finally:
-            stopped.set()
-            result.result()
 
 
 @mark_known_issue("a read waits for an uncommitted write of its key, which full disks never commit", is_certain=False)
