@@ -5,6 +5,8 @@ namespace {
 
 // Well above the interval of a download's keep-alive reads.
 constexpr Duration kDownloadTimeout = 10s;
+// A former member repeats its request in each sweep.
+constexpr int kFormerHolderSweepCount = 5;
 
 }  // namespace
 
@@ -24,7 +26,12 @@ void AnswerCopyRelease(Primary& primary, const ReleaseRequest& request) {
   const auto may_release = [&primary, node = request.header.sender.node] {
     return !NamesNode(primary.replica.row(), node) && primary.membership.AreTargetsComplete();
   };
-  if (!may_release()) return;
+  if (!may_release()) {
+    Replica& replica = primary.replica;
+    replica.former_holders[request.header.sender.node] =
+        replica.now() + kFormerHolderSweepCount * replica.options().sweep_interval;
+    return;
+  }
   primary.read_barriers.Add(0, /*confirm_term=*/true,
                             [&replica = primary.replica, may_release, sender = request.header.sender,
                              incarnation = request.header.sender_incarnation](bool is_confirmed) {

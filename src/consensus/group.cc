@@ -162,6 +162,7 @@ void Group::Sweep() {
   replica_.log.ExpireResults();
   fence_.Sweep(replica_);
   RequestCopyRelease(replica_);
+  std::erase_if(replica_.former_holders, [&](const auto& holder) { return replica_.now() >= holder.second; });
   if (follower_) follower_->Sweep();
   if (primary_) primary_->Sweep();
   // A catch-up skips releases, and each one adds a tombstone to its work.

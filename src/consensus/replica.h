@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <utility>
 
 #include "consensus/log.h"
@@ -117,6 +118,8 @@ class Replica {
   const GroupId group;
   GroupLog log;
   TimePoint download_time = TimePoint::min();  // Of the latest request of a client for a blob.
+  // Rule C: the nodes that the row omits and that still hold a copy, with the time at which that knowledge expires.
+  std::map<NodeId, TimePoint> former_holders;
 
  private:
   void SetRow(GroupRow row);

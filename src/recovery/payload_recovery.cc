@@ -40,7 +40,7 @@ void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) 
 void PayloadRecovery::Pull(GroupId group, const ObjectRecord& record, std::function<void(bool)> done) {
   if (groups_.Find(group) == nullptr) return done(false);
   const Replica& replica = groups_.Find(group)->replica();
-  Batch batch{group, {record}, ListSources(replica.row())};
+  Batch batch{group, {record}, ListSources(replica)};
   std::vector<NodeId> possible_holders = batch.sources;
   for (const Member voter : replica.row().voters) {
     if (voter != context_.self && replica.MayReturn(voter)) possible_holders.push_back(voter.node);
@@ -200,9 +200,13 @@ size_t PayloadRecovery::CountTurnRecords(const std::vector<ObjectRecord>& record
   return count;
 }
 
-std::vector<NodeId> PayloadRecovery::ListSources(const GroupRow& row) const {
+std::vector<NodeId> PayloadRecovery::ListSources(const Replica& replica) const {
+  const GroupRow& row = replica.row();
   const auto is_unusable = [&](NodeId node) { return node == context_.self.node || !context_.map.GetNode(node).up; };
   std::vector<NodeId> sources = ListMemberNodes(row);
+  for (const auto& [node, expiry_time] : replica.former_holders) {
+    if (!Contains(sources, node) && !KASKADE_PLANTED_BUG("release_past_members_early")) sources.push_back(node);
+  }
   std::erase_if(sources, is_unusable);
   // ListMemberNodes puts the voters first. A stand-in has few payloads, so it is never the first choice.
   const auto voter_count = std::ranges::count_if(row.voters, [&](Member voter) { return !is_unusable(voter.node); });
@@ -217,7 +221,7 @@ std::vector<NodeId> PayloadRecovery::ListSources(const GroupRow& row) const {
 std::vector<NodeId> PayloadRecovery::ListSourcesOfPass(GroupId group_id) const {
   const Group* group = groups_.Find(group_id);
   // A past member's records are outdated, and the group is about to be deleted here.
-  return group != nullptr && group->replica().IsVoterOrTarget() ? ListSources(group->row()) : std::vector<NodeId>();
+  return group != nullptr && group->replica().IsVoterOrTarget() ? ListSources(group->replica()) : std::vector<NodeId>();
 }
 
 void PayloadRecovery::StartBatches(GroupId group, std::vector<ObjectRecord> records,

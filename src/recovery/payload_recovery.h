@@ -58,7 +58,7 @@ class PayloadRecovery {
   // Returns how many of the first `records` make one turn: at least one, and about the size of one request.
   size_t CountTurnRecords(const std::vector<ObjectRecord>& records) const;
   // Returns the nodes to ask, in order: first the voter whose window has the most room.
-  std::vector<NodeId> ListSources(const GroupRow& row) const;
+  std::vector<NodeId> ListSources(const Replica& replica) const;
   // Returns no node if this node must not pull the payloads of `group`.
   std::vector<NodeId> ListSourcesOfPass(GroupId group) const;
   // Each starts batches if the pacer admits them, and returns when to call it again.

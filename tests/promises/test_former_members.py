@@ -69,3 +69,18 @@ def test_restored_nodes_keep_the_groups_that_moved_after_their_backup(start_clus
     wait_until(lambda: cluster.run("declare-lost", "--yes", check=False).returncode == 0, "declare-lost succeeds")
     cluster.wait_until_clean()
     assert_readable(cluster, objects)
+
+
+def test_a_serving_group_pulls_its_last_payloads_from_a_returning_node(moved_group):
+    cluster, objects, former_voter = moved_group
+    cluster.run("throttle", 1000)  # The disks fail faster than their payloads are copied.
+    for node in cluster.run_json("locate", "key")["voters"]:
+        cluster.replace_disk(node)
+        cluster.wait_for_node(node, up=True, generation=2)
+        wait_until(lambda: b"learner" not in cluster.run("locate", "key").stdout, "the promotion")
+        wait_until(lambda: cluster.run("explain", 0).stdout.count(b", following node") == 2, "3 voters")
+    cluster.run("throttle", 0)
+    assert cluster.run("wait-clean", "--timeout-s=1", check=False).returncode != 0, "the voters have every payload"
+    apply_faults(cluster, "restart", former_voter)
+    assert_promise(cluster.run("wait-clean", "--timeout-s=20", check=False).returncode == 0, "payloads are missing")
+    assert_readable(cluster, objects)

@@ -1,0 +1,17 @@
+# A serving group ignored the former member that held its last payloads
+
+**Found by** an independent model tester of the operator's tools. A node was drained while it was down, and so kept its copy. The three voters' disks were then replaced faster than their payloads were
+copied. The drained node returned with the only payloads, but `get` kept exiting with 8 (P1, P25).
+
+**Cause.** A member pulls payloads only from the nodes that the row names.
+
+**Fix.** A former member asks the primary in each sweep whether it may delete its copy. While the primary must refuse, it uses that node as its last source, and the other voters pull from the primary. Each payload is checked
+against its record, so an outdated copy does no harm.
+
+This also repairs what the planted bug `release_past_members_early` did, so that one now disables this source too.
+
+**What remains.** A client does not know that node, so a `get` exits with 8 until the primary has pulled the object, which the read makes it do first.
+
+**Cost.** None.
+
+**Test.** `test_a_serving_group_pulls_its_last_payloads_from_a_returning_node` in `tests/promises/test_former_members.py`.
