@@ -7,6 +7,7 @@
 #include "map/retained_key.h"
 #include "objects/read.h"
 #include "recovery/skip_mark.h"
+#include "store/salvaged_position.h"
 
 namespace kaskade {
 namespace {
@@ -60,6 +61,11 @@ bool FreesSpace(const ObjectRecord& record, const std::optional<StoredObject>& s
   if (!stored || stored->record.kind != EntryKind::kPut) return false;
   // The index holds the record of a missing payload once more.
   return record.kind == EntryKind::kDelete || (!stored->missing && stored->record.size >= 3 * EstimateSize(record));
+}
+
+// Whether `stored` stands in for the lost `record`. Installing `record` keeps its payload, which may be the last copy.
+bool IsSalvagedCopy(const ObjectRecord& stored, const ObjectRecord& record) {
+  return IsSalvagedPosition(stored.position, record.position) && stored.key == record.key;
 }
 
 }  // namespace
@@ -230,7 +236,8 @@ bool CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
       const auto listed =
           std::partition_point(page.records.begin(), page.records.end(),
                                [&](const ObjectRecord& other) { return other.position.index < cursor; });
-      if (listed != page.records.end() && listed->position == record.position) continue;
+      if (listed != page.records.end() && (listed->position == record.position || IsSalvagedCopy(record, *listed)))
+        continue;
       if (store.GetWriteLimit() == WriteLimit::kPaused) return false;
       KASKADE_COVER("catch-up: erase a record that the source does not list");
       store.EraseRecord(replica_.group, record.key);
@@ -252,7 +259,7 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
     const std::optional<StoredObject> stored = store.Lookup(replica_.group, record.key);
     const bool is_present = stored && stored->record.position == record.position;
     if (!is_present && store.GetWriteLimit() == WriteLimit::kPaused) return false;
-    if (!is_present && !FreesSpace(record, stored) &&
+    if (!is_present && !FreesSpace(record, stored) && !(stored && IsSalvagedCopy(stored->record, record)) &&
         std::ranges::count(dropped_tail_, record, &LogEntry::record) == 0) {
       KASKADE_COVER("catch-up: skip a record for lack of space");
       if (!std::exchange(has_skipped_records_, true)) MarkSkippedRecord(replica_, record.position);

@@ -8,7 +8,9 @@ import tempfile
 import threading
 from pathlib import Path
 
+from cluster.bulk_client import BulkClient
 from cluster.harness import wait_until
+from cluster.status_codes import OK
 
 CAPACITY_BYTES = 2**30  # Limits segments to 1 MiB, so that collection starts after 16 MiB of garbage.
 
@@ -19,6 +21,33 @@ def list_segments(cluster, node):
 
 def read_segments(cluster, node):
     return b"".join(path.read_bytes() for path in list_segments(cluster, node))
+
+
+def collect_segments(cluster, node, *payloads):
+    """Writes garbage until `node` has moved `payloads`, and removed the segments with their records."""
+    paths = [path for path in list_segments(cluster, node) if any(map(path.read_bytes().__contains__, payloads))]
+
+    def are_payloads_moved():
+        assert all(client.put_object(b"garbage", bytes(120_000)) == OK for _ in range(10))
+        # Garbage collection would always prefer a segment without live bytes.
+        assert all(client.put_object(os.urandom(8).hex().encode(), bytes(10_000)) == OK for _ in range(2))
+        with contextlib.suppress(FileNotFoundError):
+            survivors = b"".join(path.read_bytes() for path in list_segments(cluster, node) if path.name >= "8")
+            return all(payload in survivors for payload in payloads)
+
+    def list_manifests():
+        return set(cluster.directory.glob(f"node-{node}/data/index/*.manifest"))
+
+    def are_segments_removed():
+        manifests = list_manifests()
+        wait_until(lambda: are_payloads_moved() and list_manifests() - manifests, "a checkpoint follows the move")
+        for action in ("stop", "restart"):  # A collected segment stays as a spare until a start.
+            cluster.apply_fault(action, f"node:{node}")
+        return not any(path.exists() for path in paths)
+
+    with BulkClient(cluster) as client:
+        wait_until(are_segments_removed, "garbage collection removes the segments")
+    cluster.wait_until_clean()
 
 
 def read_format_version(cluster, node):

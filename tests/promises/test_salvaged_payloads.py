@@ -3,11 +3,10 @@
 import os
 import shutil
 
-from cluster.bulk_client import BulkClient
 from cluster.harness import wait_until
 from cluster.status_codes import OK
 from promises.faults import apply_faults
-from promises.stores import CAPACITY_BYTES, list_segments
+from promises.stores import CAPACITY_BYTES, collect_segments, list_segments
 
 
 def test_declare_lost_serves_no_damaged_survivor(start_cluster):
@@ -16,16 +15,7 @@ def test_declare_lost_serves_no_damaged_survivor(start_cluster):
     for key, value in values.items():
         cluster.put_object(key, value)
     cluster.wait_until_clean()
-    first_segment = list_segments(cluster, 0)[0]
-    with BulkClient(cluster) as client:
-
-        def is_first_segment_collected():
-            assert all(client.put_object(b"garbage", bytes(120_000)) == OK for _ in range(5))
-            # Garbage collection would always prefer a segment without live bytes.
-            assert client.put_object(os.urandom(8).hex().encode(), bytes(10_000)) == OK
-            return not first_segment.exists()
-
-        wait_until(is_first_segment_collected, "garbage collection moves both payloads")
+    collect_segments(cluster, 0, values["damaged"])
     cluster.wait_until_clean()
     apply_faults(cluster, "kill", 0, 1, 2)
     for path in list_segments(cluster, 0):

@@ -98,7 +98,8 @@ Status RecoverBlobs(StoreState& state, bool has_lost_state, std::span<const Blob
   KASKADE_RETURN_IF_ERROR(RemoveBlobsOfDeletedGroups(state, rebuilt_by_instance));
   for (const auto& [id, group] : state.groups) {
     const GroupInstance instance = group->header.instance;
-    if (has_lost_state || rebuilt_by_instance.contains(instance) || HasSurplusPackedBlobs(state, *group)) {
+    if (has_lost_state || group->IsDamaged() || rebuilt_by_instance.contains(instance) ||
+        HasSurplusPackedBlobs(state, *group)) {
       KASKADE_RETURN_IF_ERROR(RegisterUnknownBlobs(state, *group, rebuilt_by_instance[instance]));
     }
     // A crash may have come between a blob's registration and its publication. Each start finds that again, so it is

@@ -545,6 +545,28 @@ void BlobStore::RestoreBlob(const DamagedBlob& blob) {
   if (!staged_blobs_.contains(key)) RegisterBlob(key, blob.size);
 }
 
+// As in a completion, the registration is durable first. The blob counts as damaged until the PayloadRestorer has
+// verified it.
+void BlobStore::AdoptUnknownBlob(GroupId group_id, RequestId blob, uint64_t size) {
+  if (!state_.unknown_blobs.Contains(blob)) return;
+  const GroupStorage& group = *state_.FindGroup(group_id);
+  const BlobKey key{group.header.instance, blob};
+  if (group.unused_blobs.contains(blob) || state_.released_blobs.contains(key)) return;
+  RegisterBlob({group_id, blob}, size);
+  damaged_unused_blobs_.insert({group_id, blob});
+  remover_.StartUse(key);
+  state_.journal->RunAfterSync([this, key] {
+    context_.blob_writers.Submit(key.id, [this, key] {
+      const std::lock_guard lock(directory_mutex_);
+      state_.unknown_blobs.MoveToInstance(key);
+      context_.Post([this, key] {
+        remover_.FinishUse(key);
+        state_.has_kept_payloads = true;
+      });
+    });
+  });
+}
+
 TimePoint BlobStore::Poll(TimePoint now) { return std::min(ExpireStagedBlobs(now), remover_.Poll(now)); }
 
 TimePoint BlobStore::ExpireStagedBlobs(TimePoint now) {

@@ -47,6 +47,8 @@ class BlobStore {
   std::vector<DamagedBlob> ListDamagedBlobs() const;
   // Makes `blob`, whose whole file was verified, complete and unused, if it is still needed.
   void RestoreBlob(const DamagedBlob& blob);
+  // Gives `blob` to `group`, in the background, if it is one of the UnknownBlobs. Requires: a missing record names it.
+  void AdoptUnknownBlob(GroupId group, RequestId blob, uint64_t size);
   void DropStagedBlobs(GroupId group);
   // Keeps the incomplete blobs for the next start, as far as possible. Requires: `blob_writers` has stopped.
   void SuspendStagedBlobs();

@@ -102,7 +102,9 @@ void Checkpointer::CaptureSegments(CheckpointJob& job) {
     if (segment.collected) {
       job.removed_segments[id] = nullptr;
     } else {
-      job.checkpoint.segments.push_back({id, segment.size, segment.live_bytes});
+      const auto unclaimed = state_.unclaimed_bytes.find(id);
+      const uint64_t unclaimed_bytes = unclaimed != state_.unclaimed_bytes.end() ? unclaimed->second : 0;
+      job.checkpoint.segments.push_back({id, segment.size, SubtractOrZero(segment.live_bytes, unclaimed_bytes)});
     }
   }
   state_.removing_segment_bytes = state_.segments.collected_bytes();

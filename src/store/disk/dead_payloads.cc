@@ -15,16 +15,6 @@ constexpr uint64_t kBlockBytes = 4096;
 constexpr uint64_t kExtraBytes = uint64_t{4} << 20;
 constexpr Duration kMaxPassDuration = 10s;
 
-bool IsLive(const StoreState& state, const JournalOperation& operation) {
-  GroupStorage* group = state.FindGroup(operation.group);
-  if (group == nullptr) return false;
-  const RecordView view = operation.GetPayloadRecord();
-  const CachedRecord* entry = group->FindTailRecord(view.position.index);
-  if (entry != nullptr && entry->location == operation.location) return true;
-  const CachedRecord* record = group->records.Find(view.key);
-  return record != nullptr && record->location == operation.location;
-}
-
 // Deallocates the whole blocks between `start` and `end`.
 Status DeallocateRange(FileSystem& file_system, const File& file, Location start, Location end) {
   const uint64_t first_block = (GetOffset(start) + kBlockBytes - 1) / kBlockBytes;
@@ -49,7 +39,7 @@ Status DeallocateInSegment(StoreState& state, SegmentId id, bool keeps_batches) 
     if (!batch.ok()) return batch.status();
     if (keeps_batches) KASKADE_RETURN_IF_ERROR(keep_range(position, sizeof(BatchHeader)));
     for (const JournalOperation& operation : batch->operations) {
-      if (operation.payload_size == 0 || !IsLive(state, operation)) continue;
+      if (operation.payload_size == 0 || !state.IsPayloadLive(operation)) continue;
       KASKADE_RETURN_IF_ERROR(keep_range(operation.location, operation.payload_size));
     }
     position += batch->header.GetBatchSize();

@@ -23,6 +23,7 @@
 #include "store/disk/space_monitor.h"
 #include "store/disk/spare_reclaimer.h"
 #include "store/disk/sync_tracker.h"
+#include "store/disk/unclaimed_payloads.h"
 
 namespace kaskade {
 namespace {
@@ -133,11 +134,11 @@ class JournaledStore final : public DiskStore {
         return;
       }
     }
-    Commit({.kind = OperationKind::kSetRecord,
-            .group = group_id,
-            .data = EncodeRecord(record),
-            .missing = payload.empty() && IsMissingWithoutPayload(group_id, record)},
-           payload);
+    const Bytes stored = payload.empty() && group != nullptr ? ReadUnclaimedPayload(context_, *group, record) : payload;
+    const bool missing = stored.empty() && IsMissingWithoutPayload(group_id, record);
+    Commit({.kind = OperationKind::kSetRecord, .group = group_id, .data = EncodeRecord(record), .missing = missing},
+           stored);
+    if (missing && record.blob) blobs_.AdoptUnknownBlob(group_id, *record.blob, record.size);
   }
 
   void EraseRecord(GroupId group, std::string_view key) override {

@@ -80,6 +80,7 @@ Status CopySurvivors(StoreContext& context, const RecordIndex& index, const Resu
     is_empty = false;
   }
   if (is_empty) return {};
+  KASKADE_RETURN_IF_ERROR(context.identity->RaiseFormatVersion(kSurvivorChecksumFormatVersion));
   batch.Seal(context.journal_salt, 0);
   std::vector<std::string_view> parts;
   batch.AppendParts(parts);
@@ -291,6 +292,10 @@ void GarbageCollector::StartVictim(Worker& worker) {
       if (GetSegment(record.location) != victim) continue;
       step->next.push_back({id, record.index, std::string(record.key()), record.inline_size, record.location});
     }
+    for (const auto& [index, payload] : group->unclaimed_payloads) {
+      if (GetSegment(payload.location) == victim)
+        step->next.push_back({id, index, payload.key, payload.size, payload.location});
+    }
   }
   ContinueVictim(step);
 }
@@ -382,6 +387,11 @@ void GarbageCollector::FilterCandidates(Step& step) const {
     GroupStorage* group = state_.FindGroup(candidate.group);
     if (group == nullptr) return true;
     candidate.instance = group->header.instance;
+    if (const UnclaimedPayload* payload = group->FindUnclaimedPayload(candidate.index, candidate.location)) {
+      candidate.is_cached = true;
+      candidate.crc32c = payload->crc32c;
+      return false;
+    }
     const CachedRecord* record = group->FindTailRecord(candidate.index);
     if (record == nullptr || record->location != candidate.location) {
       if (!group->records.IsCached(candidate.key)) return false;

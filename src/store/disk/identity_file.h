@@ -13,6 +13,7 @@ namespace kaskade {
 inline constexpr uint32_t kBaseFormatVersion = 2;
 inline constexpr uint32_t kCompressedIndexFormatVersion = 3;
 inline constexpr uint32_t kPackFormatVersion = 4;
+inline constexpr uint32_t kSurvivorChecksumFormatVersion = 4;
 inline constexpr uint32_t kStoreFormatVersion = kPackFormatVersion;  // The newest.
 
 struct IdentityRecord {

@@ -50,6 +50,7 @@ struct Layout {
   std::filesystem::path suspended() const { return directory / "suspended"; }
   std::filesystem::path unsynced() const { return directory / "unsynced"; }
   std::filesystem::path damaged() const { return directory / "damaged"; }
+  std::filesystem::path unknown_blobs() const { return damaged() / "blobs"; }
   std::filesystem::path blobs() const { return directory / "blobs"; }
   std::filesystem::path packs() const { return blobs() / "packs"; }
   // While this empty file exists, the packed blobs of kUnknownInstance are kept.

@@ -345,6 +345,19 @@ TEST_F(PackTest, LateExpiryDoesNotReleaseAKeptBlob) {
   EXPECT_TRUE(WaitForMissingCount(0));
 }
 
+TEST_F(PackTest, ExpiryReleasesOnlyTheBlobThatNoMissingRecordUses) {
+  const LogEntry put = MakeNextPut();
+  store_.AppendAndApply(0, put);
+  const LogEntry abandoned = MakeBlobPut(100, "abandoned", kBlobSize);
+  ASSERT_TRUE(StoreBlobs({put, abandoned}).ok());
+  for (const RequestId blob : {*put.record.blob, *abandoned.record.blob}) {
+    store_.AppendAndApply(0,
+                          {.record = {.position = {1, ++last_index_}, .kind = EntryKind::kRefusal}, .request = blob});
+  }
+  EXPECT_TRUE(store_->HasCompleteBlob(0, *put.record.blob));
+  EXPECT_FALSE(store_->HasCompleteBlob(0, *abandoned.record.blob));
+}
+
 TEST_F(PackTest, ScrubFindsOnlyTheDamagedBlobAndItsPagesAreKept) {
   options_.scrub_interval = 1s;
   Reopen();

@@ -1,6 +1,7 @@
 #include "store/disk/payload_batch.h"
 
 #include "base/checksum.h"
+#include "store/salvaged_position.h"
 
 namespace kaskade {
 namespace {
@@ -35,7 +36,10 @@ class PayloadBatch : public std::enable_shared_from_this<PayloadBatch> {
     const CachedRecord* cached = state_.FindRecord(group_, object.key);
     if (cached == nullptr || cached->IsMissingOrBlob() || cached->kind != EntryKind::kPut) return;
     const RecordView record = cached->Parse();
-    if (record.position != object.position || record.size == 0 || total_size_ >= kMaxPackedBytes) return;
+    // The receiver verifies the payload.
+    const bool is_requested =
+        record.position == object.position || IsSalvagedPosition(record.position, object.position);
+    if (!is_requested || record.size == 0 || total_size_ >= kMaxPackedBytes) return;
     source.location = cached->location;
     if (const Bytes* payload = state_.journal->FindUnwrittenPayload(source.location)) {
       source.unwritten_payload = *payload;

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/status.h"
 #include "store/disk/pack_store.h"
+#include "store/disk/unclaimed_payloads.h"
 
 namespace kaskade {
 namespace {
@@ -128,6 +130,7 @@ Status RecordSalvage::CountLiveBytes() {
 
 Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index) {
   if (journal.has_lost_batches) KASKADE_RETURN_IF_ERROR(MoveUnknownBlobs());
+  if (journal.has_lost_batches || has_damaged_groups()) KASKADE_RETURN_IF_ERROR(CollectTruncations());
   for (const auto& [id, group] : state_.groups) {
     const auto last = journal.broken_logs.find(id);
     if (has_lost_index || last != journal.broken_logs.end()) damaged_instances_.insert(group->header.instance);
@@ -148,39 +151,55 @@ Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index
   return {};
 }
 
-Status RecordSalvage::ScanSegments(const ReplayedJournal& journal, bool has_lost_index) {
-  std::set<SegmentId> segments;  // Journal segments come first, since only they hold whole records.
+std::set<SegmentId> RecordSalvage::ListSegments() const {
+  std::set<SegmentId> segments;
   for (const auto& [id, segment] : state_.segments.segments()) segments.insert(id);
-  for (const SegmentId id : segments) KASKADE_RETURN_IF_ERROR(ScanSegment(id, journal, has_lost_index));
+  return segments;
+}
+
+Status RecordSalvage::CollectTruncations() {
+  for (const SegmentId id : ListSegments()) {
+    if (id >= kFirstSurvivorSegment) break;
+    KASKADE_RETURN_IF_ERROR(
+        VisitOperations(state_, id, std::bind_front(&TruncationEvidence::AddOperation, &truncations_)));
+  }
+  return {};
+}
+
+Status RecordSalvage::ScanSegments(const ReplayedJournal& journal, bool has_lost_index) {
+  const auto salvage_operation = [&](const JournalOperation& operation, Sequence sequence) {
+    SalvageOperation(operation, sequence, journal, has_lost_index);
+  };
+  for (const SegmentId id : ListSegments()) KASKADE_RETURN_IF_ERROR(VisitOperations(state_, id, salvage_operation));
   return {};
 }
 
 bool RecordSalvage::EraseTruncatedRecords(GroupStorage& group) {
   const GroupId id = group.header.id;
+  // A survivor was live when it was moved, so it is more likely committed than an entry whose term has an unknown end.
+  const auto is_preferred = [&](LogPosition left, LogPosition right) {
+    if (left.term == 0) return truncations_.IsEndUnknown(id, right.term);
+    return right.term == 0 ? !truncations_.IsEndUnknown(id, left.term) : left.term > right.term;
+  };
   std::vector<ObjectReference> truncated_records;
-  ObjectReference newest;  // Of the records with the latest index.
+  ObjectReference preferred;  // Of the records with the latest index.
   group.records.Scan({.kind = ScanQuery::Kind::kByIndex, .limit = SIZE_MAX}, [&](const RecordView& view) {
     ObjectReference record{std::string(view.key), view.position};
-    const bool is_duplicate = record.position.index == newest.position.index;
-    if (!is_duplicate || record.position.term > newest.position.term) std::swap(record, newest);
-    if (is_duplicate) truncated_records.push_back(std::move(record));
+    const bool is_duplicate = record.position.index == preferred.position.index;
+    if (!is_duplicate || is_preferred(record.position, preferred.position)) std::swap(record, preferred);
+    if (!is_duplicate) return true;
+    truncations_.MarkTruncated(id, record.position,
+                               /*is_proven=*/record.position.term != 0 && preferred.position.term != 0);
+    truncated_records.push_back(std::move(record));
     return true;
   });
   for (const auto& [key, position] : truncated_records) {
-    truncated_indexes_[{id, position.term}].insert(position.index);
     SetRecord(id, CachedRecord::CreateAbsent(key)->encoded(), /*missing=*/false, 0);
     if (const auto replaced = replaced_records_.find({id, key}); replaced != replaced_records_.end()) {
       SalvageRecord(group, replaced->second->Parse(), replaced->second->location, /*may_be_newest=*/true);
     }
   }
   return !truncated_records.empty();
-}
-
-// A truncation drops all later entries of the term. Survivors with term 0 come from any term.
-bool RecordSalvage::IsTruncated(GroupId group, LogPosition position) const {
-  const auto indexes = truncated_indexes_.find({group, position.term});
-  if (indexes == truncated_indexes_.end()) return false;
-  return position.term == 0 ? indexes->second.contains(position.index) : position.index >= *indexes->second.begin();
 }
 
 void RecordSalvage::ReplaceLog(GroupStorage& group, LogPosition last) {
@@ -195,7 +214,7 @@ void RecordSalvage::ReplaceLog(GroupStorage& group, LogPosition last) {
 // The operation that created their group may be lost, and with it the instance.
 Status RecordSalvage::MoveUnknownBlobs() {
   const Layout& layout = context_.layout;
-  const std::filesystem::path parent = layout.damaged() / "blobs";
+  const std::filesystem::path parent = layout.unknown_blobs();
   auto directories = ListDirectory(layout.blobs());
   if (!directories.ok()) return directories.status();
   const auto is_known = [this](GroupInstance instance) {
@@ -214,41 +233,26 @@ Status RecordSalvage::MoveUnknownBlobs() {
     KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(
         directory, parent / fmt::format("{}-{}", *instance, context_.identity->GetRecord().boot_count)));
   }
-  directories = ListDirectory(parent);
-  if (directories.ok()) unknown_blob_directories_ = std::move(*directories);
-  return directories.status();
+  return state_.unknown_blobs.Load();
 }
 
-Status RecordSalvage::ScanSegment(SegmentId segment, const ReplayedJournal& journal, bool has_lost_index) {
-  const auto file = File::Open(context_.layout.GetSegmentPath(segment));
-  if (!file.ok()) return file.code() == StatusCode::kNotFound ? Status() : file.status();
-  for (Location position = MakeLocation(segment, 0);; state_.TrimCache()) {
-    const Result<ParsedBatch> batch = ReadNextIntactBatch(**file, context_.journal_salt, position);
-    if (!batch.ok()) return batch.code() == StatusCode::kNotFound ? Status() : batch.status();
-    position += batch->header.GetBatchSize();
-    // Bytes past the size are from batches that were not synced, and are about to be cut off.
-    if (GetOffset(position) > state_.segments.segments().at(segment).size) return {};
-    Sequence next_sequence = batch->header.first_sequence;
-    for (const JournalOperation& operation : batch->operations) {
-      const Sequence sequence = next_sequence++;
-      const bool is_survivor = operation.IsSurvivor();
-      if (is_survivor && has_lost_index && state_.FindGroup(operation.group) == nullptr) {
-        state_.Execute({.kind = OperationKind::kPurgeTombstones, .group = operation.group});  // Only creates it.
-        damaged_instances_.insert(state_.sequence);
-      }
-      GroupStorage* group = state_.FindGroup(operation.group);
-      if (group == nullptr) continue;
-      if (group->records.counts().missing_count == 0 && !damaged_instances_.contains(group->header.instance)) continue;
-      if (is_survivor) {
-        SalvageSurvivor(*group, operation, has_lost_index || IsRecordLost(*group, operation.data));
-      } else if (operation.HasRecord() && sequence >= group->header.instance) {
-        const RecordView record = RecordView::ParseTrusted(operation.data);
-        const bool was_skipped =
-            sequence >= journal.first_lost_sequence && journal.broken_logs.contains(operation.group);
-        SalvageRecord(*group, record, operation.location,
-                      has_lost_index || was_skipped || IsRecordLost(*group, record.key));
-      }
-    }
+void RecordSalvage::SalvageOperation(const JournalOperation& operation, Sequence sequence,
+                                     const ReplayedJournal& journal, bool has_lost_index) {
+  const bool is_survivor = operation.IsSurvivor();
+  if (is_survivor && has_lost_index && state_.FindGroup(operation.group) == nullptr) {
+    state_.Execute({.kind = OperationKind::kPurgeTombstones, .group = operation.group});  // Only creates it.
+    damaged_instances_.insert(state_.sequence);
+  }
+  GroupStorage* group = state_.FindGroup(operation.group);
+  if (group == nullptr) return;
+  if (group->records.counts().missing_count == 0 && !damaged_instances_.contains(group->header.instance)) return;
+  if (is_survivor) {
+    SalvageSurvivor(*group, operation, has_lost_index || IsRecordLost(*group, operation.data));
+  } else if (operation.HasRecord() && sequence >= group->header.instance) {
+    const RecordView record = RecordView::ParseTrusted(operation.data);
+    const bool was_skipped = sequence >= journal.first_lost_sequence && journal.broken_logs.contains(operation.group);
+    SalvageRecord(*group, record, operation.location,
+                  has_lost_index || was_skipped || IsRecordLost(*group, record.key));
   }
 }
 
@@ -288,7 +292,7 @@ void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record,
   if (is_current ? current == nullptr || !current->missing : !is_newer || is_in_tail || !may_be_newest) {
     return;
   }
-  if (!is_current && IsTruncated(group.header.id, record.position)) return;
+  if (!is_current && truncations_.IsTruncated(group.header.id, record.position)) return;
   if (!is_current && current != nullptr) {
     replaced_records_.try_emplace({group.header.id, std::string(record.key)},
                                   CachedRecord::Create(current->Parse(), current->missing, current->location));
@@ -300,18 +304,8 @@ void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record,
 }
 
 bool RecordSalvage::FindBlob(const GroupStorage& group, RequestId blob) {
-  if (state_.released_blobs.contains({group.header.instance, blob})) return false;
-  PackStore& packs = *context_.packs;
-  context_.RequireOk(packs.Move(std::array{BlobKey{kUnknownInstance, blob}}, group.header.instance));
-  if (packs.FindSize({group.header.instance, blob})) return true;
-  const std::filesystem::path path = context_.layout.GetBlobPath(group.header.instance, blob);
-  FileSystem& file_system = context_.file_system;
-  return GetFileSize(path).ok() || std::ranges::any_of(unknown_blob_directories_, [&](const auto& directory) {
-           return GetFileSize(directory / path.filename()).ok() &&
-                  file_system.CreateDirectory(path.parent_path()).ok() &&
-                  file_system.Rename(directory / path.filename(), path).ok() &&
-                  file_system.SyncDirectory(path.parent_path()).ok();
-         });
+  const BlobKey key{group.header.instance, blob};
+  return !state_.released_blobs.contains(key) && state_.unknown_blobs.MoveToInstance(key);
 }
 
 void RecordSalvage::SetRecord(GroupId group, std::string_view encoded, bool missing, Location location) {
@@ -322,8 +316,13 @@ void RecordSalvage::SetRecord(GroupId group, std::string_view encoded, bool miss
 }
 
 void RecordSalvage::Execute(const JournalOperation& operation) {
+  const size_t released_count = state_.newly_released_blobs.size();
   --state_.sequence;
   state_.Execute(operation);
+  // The version that was replaced may be the committed one. RecoverBlobs registers its blob as unused.
+  for (auto& released = state_.newly_released_blobs; released.size() > released_count; released.pop_back()) {
+    state_.released_blobs.erase(released.back());
+  }
 }
 
 }  // namespace kaskade

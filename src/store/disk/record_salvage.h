@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <set>
 #include <string>
@@ -9,6 +8,7 @@
 
 #include "store/disk/index_loader.h"
 #include "store/disk/journal_replay.h"
+#include "store/disk/truncation_evidence.h"
 
 namespace kaskade {
 
@@ -35,12 +35,15 @@ class RecordSalvage {
   // Moves the records of the tail into the applied state, and gives the group the position `last`.
   void ReplaceLog(GroupStorage& group, LogPosition last);
   Status MoveUnknownBlobs();
+  // Journal segments come first, since only they hold whole records.
+  std::set<SegmentId> ListSegments() const;
+  Status CollectTruncations();
   Status ScanSegments(const ReplayedJournal& journal, bool has_lost_index);
   // Leaves one record for each index: the others come from entries that a later term truncated, so their keys return
   // to the versions from before the salvage. Returns whether it erased any.
   bool EraseTruncatedRecords(GroupStorage& group);
-  bool IsTruncated(GroupId group, LogPosition position) const;
-  Status ScanSegment(SegmentId segment, const ReplayedJournal& journal, bool has_lost_index);
+  void SalvageOperation(const JournalOperation& operation, Sequence sequence, const ReplayedJournal& journal,
+                        bool has_lost_index);
   void SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest);
   // Uses the inline payload at `location` or the blob of `record` if the group lacks it. If `may_be_newest`, also uses
   // `record` unless the group has a newer version of its key.
@@ -50,7 +53,7 @@ class RecordSalvage {
   // Whether the group has the blob, or could take it from those of unknown groups.
   bool FindBlob(const GroupStorage& group, RequestId blob);
   void SetRecord(GroupId group, std::string_view encoded, bool missing, Location location);
-  // Runs `operation` without giving it a sequence.
+  // Runs `operation` without giving it a sequence, and without releasing a blob.
   void Execute(const JournalOperation& operation);
 
   StoreState& state_;
@@ -58,9 +61,8 @@ class RecordSalvage {
   std::set<GroupInstance> damaged_instances_;
   LostKeys lost_keys_;
   std::map<std::pair<GroupId, std::string>, RecordPointer> replaced_records_;  // The first that each key lost.
-  std::map<std::pair<GroupId, Epoch>, std::set<LogIndex>> truncated_indexes_;  // By group and term.
+  TruncationEvidence truncations_;
   bool has_unlocated_payloads_ = false;
-  std::vector<std::filesystem::path> unknown_blob_directories_;
 };
 
 }  // namespace kaskade

@@ -11,6 +11,7 @@
 #include "store/disk/pack_store.h"
 #include "store/disk/record_salvage.h"
 #include "store/disk/sync_mark.h"
+#include "store/disk/unclaimed_payloads.h"
 #include "store/loss_mark.h"
 
 namespace kaskade {
@@ -41,6 +42,7 @@ class Recovery {
     const Result<ReplayedJournal> journal = ReplayJournal(state_, start, mark, segment_ids_);
     if (!journal.ok()) return journal.status();
     end_ = journal->end;
+    KASKADE_RETURN_IF_ERROR(state_.unknown_blobs.Load());
     const bool needs_salvage = index_.is_salvaged || journal->has_lost_batches;
     KASKADE_RETURN_IF_ERROR(needs_salvage ? SalvageRecords(*journal, mark) : RemoveUnusedIndexFiles());
     KASKADE_RETURN_IF_ERROR(TrimSegments());
@@ -65,6 +67,7 @@ class Recovery {
       context_.reserve_file_bytes = (*reserve)->GetSize();
     }
     state_.journal->SyncAndWait();
+    KASKADE_RETURN_IF_ERROR(FindUnclaimedPayloads(state_));
     if (!needs_salvage) KASKADE_RETURN_IF_ERROR(DeallocateDeadPayloads(state_, GetSegment(start)));
     return groups;
   }

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/status.h"
+#include "store/disk/identity_file.h"
 #include "store/disk/index_keys.h"
 #include "store/disk/index_manifest.h"
 #include "store/disk/injected_file_error.h"
@@ -476,6 +477,10 @@ TEST_F(SurvivorSalvageTest, PayloadsThatGarbageCollectionMovedOutliveTheLossOfTh
   ExpectPayloadsFrom(1);
 }
 
+TEST_F(SurvivorSalvageTest, SurvivorsRaiseTheFormatVersion) {
+  EXPECT_EQ(ReadIdentity(**File::Open(GetLayout().identity()))->format_version, kSurvivorChecksumFormatVersion);
+}
+
 TEST_F(SurvivorSalvageTest, DamagedPayloadWithoutItsRecordIsMissing) {
   for (const fs::path& path : ListFiles(GetLayout().segments())) {
     const size_t offset = ReadContent(path).find(MakePayload(1, 50).view());
@@ -484,6 +489,43 @@ TEST_F(SurvivorSalvageTest, DamagedPayloadWithoutItsRecordIsMissing) {
   Reopen();
   EXPECT_TRUE(store_->Lookup(0, "1").value().missing);
   ExpectPayloadsFrom(3);
+}
+
+TEST_F(SurvivorSalvageTest, InstalledRecordKeepsThePayloadOfItsSurvivor) {
+  Reopen();
+  const ObjectRecord record = MakePut(1, "1", MakePayload(1, 50)).record;
+  ASSERT_EQ(store_->Lookup(0, "1").value().record.position.term, 0);
+  store_->InstallRecord(0, record, /*replace_newer=*/true);
+  store_->InstallRecord(0, MakePut(3, "3", MakePayload(4, 50)).record, /*replace_newer=*/true);
+  store_.Sync();
+  Reopen();
+  EXPECT_EQ(store_->Lookup(0, "1").value().record, record);
+  EXPECT_EQ(store_.Read(0, "1")->data, MakePayload(1, 50));
+  EXPECT_TRUE(store_->Lookup(0, "3").value().missing);
+}
+
+TEST_F(SalvageTest, UnclaimedPayloadOutlivesGarbageCollectionAndRestarts) {
+  Reopen();
+  const LogEntry committed = MakePut(1, "key", MakePayload(1, 100));
+  store_.AppendAndApply(0, committed);
+  store_->InstallObject(0, MakePut(2, "key", MakePayload(2, 100)).record, /*replace_newer=*/false, MakePayload(2, 100));
+  store_->InstallSnapshot(0, {.applied = {1, 2}, .lineage = kDamagedLineage});
+  store_.Sync();
+  Reopen();
+  LogIndex index = 0;
+  ASSERT_TRUE(store_.WaitUntil([&] {
+    store_.AppendAndApply(1, MakePut(++index, "overwritten", MakePayload(0, 6000)));
+    ++index;
+    store_.AppendAndApply(1, MakePut(index, std::to_string(index), MakePayload(0, 600)));
+    store_.Sync();
+    return !fs::exists(GetLayout().GetSegmentPath(1));
+  }));
+  Reopen();
+  store_->InstallRecord(0, committed.record, /*replace_newer=*/true);
+  store_->InstallSnapshot(0, {.applied = {2, 2}});
+  store_.Sync();
+  Reopen();
+  EXPECT_EQ(store_.Read(0, "key")->data, MakePayload(1, 100));
 }
 
 TEST_F(SalvageTest, ScrubRewritesTheIdentityAndTheSyncMark) {

@@ -3,14 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "store/salvaged_position.h"
 
 namespace kaskade {
 namespace {
 
-constexpr uint64_t kMaxLoggedMissingCount = 100;  // A lost directory may hold millions of payloads.
+constexpr uint64_t kMaxLoggedMissingCount = 100;     // A lost directory may hold millions of payloads.
+constexpr uint64_t kMaxSearchedMissingCount = 1024;  // Bounds one step of the node's thread.
 
 void TrimResults(GroupStorage& group, LogIndex through_index) {
   std::erase_if(group.header.result_chunks, [&](ResultChunk& chunk) {
@@ -23,12 +26,39 @@ void TrimResults(GroupStorage& group, LogIndex through_index) {
   while (!results.empty() && results.front().position.index <= through_index) results.pop_front();
 }
 
+// A blob that a record uses is unused or incomplete only while that record is missing. A voter that has not adopted it
+// yet may expire it, and that refusal has an empty `key`. A blob that stays for lack of a full search expires again.
+bool MayMissingRecordUseBlob(GroupStorage& group, std::string_view key, RequestId blob) {
+  const uint64_t missing_count = group.records.counts().missing_count;
+  if (missing_count == 0) return false;
+  if (!key.empty()) {
+    const CachedRecord* current = group.records.Find(key);
+    return current != nullptr && current->Parse().blob == blob;
+  }
+  if (!group.unused_blobs.contains(blob)) return false;
+  if (missing_count > kMaxSearchedMissingCount) return true;
+  bool is_used = false;
+  group.records.Scan({.kind = ScanQuery::Kind::kMissing, .limit = SIZE_MAX}, [&](const RecordView& record) {
+    is_used = record.blob == blob;
+    return !is_used;
+  });
+  return is_used;
+}
+
 }  // namespace
 
 CachedRecord* GroupStorage::FindTailRecord(LogIndex index) const {
   const LogIndex applied_index = header.snapshot.applied.index;
   return index > applied_index && index - applied_index <= tail.size() ? tail[index - applied_index - 1].record.get()
                                                                        : nullptr;
+}
+
+UnclaimedPayload* GroupStorage::FindUnclaimedPayload(LogIndex index, Location location) {
+  const auto [first, end] = unclaimed_payloads.equal_range(index);
+  for (auto& [payload_index, payload] : std::ranges::subrange(first, end)) {
+    if (payload.location == location) return &payload;
+  }
+  return nullptr;
 }
 
 StoreState::StoreState(StoreContext& store_context)
@@ -70,9 +100,7 @@ void StoreState::Execute(const JournalOperation& operation) {
   GroupStorage& group = GetOrCreateGroup(operation.group);
   GroupSnapshot& snapshot = group.header.snapshot;
   const auto create_record = [&] {
-    const RecordView view = RecordView::ParseTrusted(operation.data);
-    const Location location = operation.missing ? FindKeptLocation(group, operation, view) : operation.location;
-    auto record = CachedRecord::Create(view, operation.missing, location);
+    RecordPointer record = CreateRecord(group, operation);
     AddLiveBytes(*record);
     accepted_index_bytes += record->GetIndexBytes();
     return record;
@@ -149,6 +177,17 @@ const CachedRecord* StoreState::FindRecord(GroupId id, std::string_view key) con
   return group != nullptr ? group->records.Find(key) : nullptr;
 }
 
+bool StoreState::IsPayloadLive(const JournalOperation& operation) const {
+  GroupStorage* group = FindGroup(operation.group);
+  if (group == nullptr) return false;
+  const RecordView view = operation.GetPayloadRecord();
+  const CachedRecord* entry = group->FindTailRecord(view.position.index);
+  if (entry != nullptr && entry->location == operation.location) return true;
+  if (group->FindUnclaimedPayload(view.position.index, operation.location) != nullptr) return true;
+  const CachedRecord* record = group->records.Find(view.key);
+  return record != nullptr && record->location == operation.location;
+}
+
 GroupStorage& StoreState::GetOrCreateGroup(GroupId id) {
   std::unique_ptr<GroupStorage>& group = groups[id];
   if (!group)
@@ -156,15 +195,22 @@ GroupStorage& StoreState::GetOrCreateGroup(GroupId id) {
   return *group;
 }
 
-Location StoreState::FindKeptLocation(GroupStorage& group, const JournalOperation& operation,
-                                      const RecordView& record) {
+RecordPointer StoreState::CreateRecord(GroupStorage& group, const JournalOperation& operation) {
+  const RecordView record = RecordView::ParseTrusted(operation.data);
+  if (!operation.missing) return CachedRecord::Create(record, /*missing=*/false, operation.location);
   const CachedRecord* previous = nullptr;
   if (operation.kind == OperationKind::kSetTailRecord) {
     previous = group.FindTailRecord(record.position.index);
   } else if (operation.kind == OperationKind::kSetRecord && record.position.index <= group.records.counts().max_index) {
     previous = group.records.Find(record.key);
   }
-  return previous != nullptr && previous->encoded() == record.encoded ? previous->location : 0;
+  if (previous == nullptr || previous->location == 0) return CachedRecord::Create(record, /*missing=*/true, 0);
+  if (previous->encoded() == record.encoded) return CachedRecord::Create(record, /*missing=*/true, previous->location);
+  // The PayloadRestorer verifies a survivor that has no checksum of its own.
+  const RecordView old = previous->Parse();
+  const bool is_survivor = IsSalvagedPosition(old.position, record.position) && !record.blob && old.size == record.size;
+  const bool is_intact = is_survivor && !previous->missing && old.crc32c == record.crc32c;
+  return CachedRecord::Create(record, !is_intact, is_survivor ? previous->location : 0);
 }
 
 void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing) {
@@ -183,16 +229,10 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missin
   RemoveLiveBytes(*entry.record);
   const std::optional<RequestId> blob = record.kind == EntryKind::kRefusal ? entry.request : record.blob;
   if (!blob) return;
-  // A lagging voter may expire a blob that a write has used, and that refusal names no key. Only SetRecord releases a
-  // kept blob.
+  // Only SetRecord releases a kept blob.
   const auto released = released_blobs.find({group.header.instance, *blob});
   if (released != released_blobs.end() && released->second.is_kept) return;
-  // A blob that a record uses is unused or incomplete only while that record is missing.
-  if (group.records.counts().missing_count != 0) {
-    const CachedRecord* current = group.records.Find(record.key);
-    if (current != nullptr && current->Parse().blob == blob) return;
-  }
-  ReleaseBlob(group, *blob, std::nullopt);
+  if (!MayMissingRecordUseBlob(group, record.key, *blob)) ReleaseBlob(group, *blob, std::nullopt);
 }
 
 void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
@@ -230,12 +270,14 @@ void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
   const std::vector<RequestResult> results = std::exchange(snapshot.results, {});
   group.new_results.assign(results.begin(), results.end());
   group.header.snapshot = std::move(snapshot);
+  if (!group.IsDamaged()) DropUnclaimedPayloads(group);
 }
 
 void StoreState::DeleteGroup(GroupStorage& group) {
   const GroupInstance instance = group.header.instance;
   context.has_background_event = true;
   TruncateTail(group, 0);
+  DropUnclaimedPayloads(group);
   deleted_groups.push_back({instance, group.records.FreezeChanges()});
   std::erase_if(released_blobs, [&](const auto& item) { return item.first.instance == instance; });
   // Freeing touches every record, which takes milliseconds.
@@ -264,6 +306,28 @@ void StoreState::RemoveLiveBytes(const CachedRecord& record) {
   segments.RemoveLiveBytes(GetSegment(record.location), GetChargedBytes(record.key().size(), record.inline_size));
 }
 
+void StoreState::AddLiveBytes(const UnclaimedPayload& payload) {
+  const uint64_t bytes = GetChargedBytes(payload.key.size(), payload.size);
+  segments.AddLiveBytes(GetSegment(payload.location), bytes);
+  unclaimed_bytes[GetSegment(payload.location)] += bytes;
+}
+
+void StoreState::RemoveLiveBytes(const UnclaimedPayload& payload) {
+  const SegmentId segment = GetSegment(payload.location);
+  const uint64_t bytes = GetChargedBytes(payload.key.size(), payload.size);
+  segments.RemoveLiveBytes(segment, bytes);
+  unclaimed_bytes.at(segment) -= bytes;
+  if (unclaimed_bytes.at(segment) == 0) unclaimed_bytes.erase(segment);
+}
+
+void StoreState::AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload) {
+  AddLiveBytes(group.unclaimed_payloads.emplace(log_index, std::move(payload))->second);
+}
+
+void StoreState::DropUnclaimedPayloads(GroupStorage& group) {
+  for (const auto& [log_index, payload] : std::exchange(group.unclaimed_payloads, {})) RemoveLiveBytes(payload);
+}
+
 void StoreState::EraseRecord(GroupId id, std::string_view key) {
   Commit({.kind = OperationKind::kSetRecord, .group = id, .data = CachedRecord::CreateAbsent(key)->encoded()});
 }
@@ -286,6 +350,10 @@ void StoreState::RelocatePayload(GroupStorage& group, std::string_view key, LogI
     RemoveLiveBytes(*entry);
     entry->location = to;
     AddLiveBytes(*entry);
+  } else if (UnclaimedPayload* payload = group.FindUnclaimedPayload(log_index, from)) {
+    RemoveLiveBytes(*payload);
+    payload->location = to;
+    AddLiveBytes(*payload);
   } else if (const CachedRecord* record = group.records.Find(key); record != nullptr && record->location == from) {
     RecordPointer relocated = CachedRecord::Create(record->Parse(), record->missing, to);
     AddLiveBytes(*relocated);

@@ -12,6 +12,7 @@
 #include "store/disk/journal_writer.h"
 #include "store/disk/record_table.h"
 #include "store/disk/segment_table.h"
+#include "store/disk/unknown_blobs.h"
 
 namespace kaskade {
 
@@ -22,6 +23,14 @@ struct TailEntry {
   StatusCode result = StatusCode::kOk;
 };
 
+// See unclaimed_payloads.h.
+struct UnclaimedPayload {
+  std::string key;
+  Location location = 0;
+  uint32_t size = 0;
+  uint32_t crc32c = 0;
+};
+
 struct GroupStorage {
   GroupStorage(const RecordIndex& index, CacheTotals& totals, CheckpointedGroup group_header, RecordCounts counts,
                bool is_new)
@@ -30,11 +39,14 @@ struct GroupStorage {
   LogIndex last_index() const { return header.snapshot.applied.index + tail.size(); }
   // Returns the tail's record at `index`, or null.
   CachedRecord* FindTailRecord(LogIndex index) const;
+  bool IsDamaged() const { return header.snapshot.lineage == kDamagedLineage; }
+  UnclaimedPayload* FindUnclaimedPayload(LogIndex index, Location location);
 
   CheckpointedGroup header;
   RecordTable records;
   std::deque<TailEntry> tail;
-  std::map<RequestId, uint64_t> unused_blobs;  // Their sizes.
+  std::map<RequestId, uint64_t> unused_blobs;                    // Their sizes.
+  std::multimap<LogIndex, UnclaimedPayload> unclaimed_payloads;  // Empty unless the group is damaged.
 
   // Since the last checkpoint started.
   std::deque<RequestResult> new_results;
@@ -76,12 +88,17 @@ class StoreState {
   // Returns the key's put or tombstone, or null. May read the index.
   const CachedRecord* FindRecord(GroupId id, std::string_view key) const;
 
+  // Whether the payload of `operation` is that of a record or a tail entry, or is unclaimed. May read the index.
+  bool IsPayloadLive(const JournalOperation& operation) const;
+
+  void AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload);
   // Commits the removal of the key's record.
   void EraseRecord(GroupId id, std::string_view key);
   // Marks the key's payload as missing if its record is still at `position` and `location`. The record keeps its
   // location or its blob file, which may be the last copy.
   void MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location);
-  // Points the key's record, or the tail entry at `index`, from the payload at `from` to its copy at `to`.
+  // Points the key's record, or the tail entry or unclaimed payload at `index`, from the payload at `from` to its copy
+  // at `to`.
   void RelocatePayload(GroupStorage& group, std::string_view key, LogIndex index, Location from, Location to);
   // Evicts some records if the cache is over its limit.
   void TrimCache();
@@ -96,7 +113,10 @@ class StoreState {
   CacheTotals totals;
   boost::unordered_flat_map<GroupId, std::unique_ptr<GroupStorage>> groups;
   Sequence sequence = 0;
+  // The unclaimed part of each segment's live bytes. A checkpoint omits it, since each start counts it again.
+  std::map<SegmentId, uint64_t> unclaimed_bytes;
 
+  UnknownBlobs unknown_blobs{context};
   std::map<BlobKey, ReleasedBlob> released_blobs;
   std::deque<BlobKey> newly_released_blobs;  // The BlobRemover takes them.
   // Called when a blob, complete or not, is no longer needed. Empty during replay.
@@ -132,8 +152,8 @@ class StoreState {
 
  private:
   GroupStorage& GetOrCreateGroup(GroupId id);
-  // Returns the location of the bytes that `record` has now, if `operation` only marks it as missing.
-  static Location FindKeptLocation(GroupStorage& group, const JournalOperation& operation, const RecordView& record);
+  // Returns the record that `operation` stores. A missing one keeps the bytes that the same version has now.
+  static RecordPointer CreateRecord(GroupStorage& group, const JournalOperation& operation);
   void ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing);
   void SetRecord(GroupStorage& group, RecordPointer record);
   void TruncateTail(GroupStorage& group, LogIndex first_dropped_index);
@@ -143,6 +163,9 @@ class StoreState {
   void ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<uint64_t> used_size);
   void AddLiveBytes(const CachedRecord& record);
   void RemoveLiveBytes(const CachedRecord& record);
+  void AddLiveBytes(const UnclaimedPayload& payload);
+  void RemoveLiveBytes(const UnclaimedPayload& payload);
+  void DropUnclaimedPayloads(GroupStorage& group);
 
   GroupId eviction_group_ = 0;
 };

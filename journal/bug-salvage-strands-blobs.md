@@ -1,0 +1,11 @@
+# After a lost index, the last copies of blobs stayed in `damaged/`
+
+**Found by** an independent model tester of the core. The other two voters were still pulling, and 6 of 6 large objects stayed unreadable with their bytes intact.
+
+**Cause.** Once garbage collection has removed the segments with a group's first operation and a blob's record, nothing names the blob's group. Only the salvage looked among such blobs, and the rebuild did not.
+
+**Fix.** A missing record that names one of them registers it, moves it back in the background, and uses it once it is verified. A pass over the missing records repeats that after a restart.
+
+**Cost.** The node holds the ID of each file in `damaged/blobs` in memory.
+
+**Test.** `test_rebuild_keeps_the_last_payloads` in `tests/promises/test_salvaged_last_copy.py`.
