@@ -7,10 +7,12 @@
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "map/node_selection.h"
+#include "map/quorum.h"
 #include "monitor/admin_changes.h"
 #include "monitor/boot_registry.h"
 #include "monitor/held_groups.h"
 #include "monitor/id_list.h"
+#include "monitor/mass_failure.h"
 #include "monitor/voter_changes.h"
 #include "monitor/voter_recovery.h"
 
@@ -46,6 +48,18 @@ void AddGroupsOfLostPairs(std::set<NodeId> lost_nodes, std::set<NodeId> unproven
       plan.at_risk_groups.insert(group);
     }
   }
+}
+
+// Returns whether rule X finds 2 voters among `stores`: nodes that are in, in different racks unless only one is left.
+bool CanRestartGroups(const ClusterMap& map, const SurvivingStores& stores) {
+  std::set<std::string_view> racks;
+  size_t node_count = 0;
+  for (const auto& [node, boot] : stores.boots) {
+    if (!map.GetNode(node).in) continue;
+    racks.insert(map.GetNode(node).rack);
+    ++node_count;
+  }
+  return IsQuorum(HasOneRackLeft(map.nodes) ? node_count : racks.size());
 }
 
 // Advances `plan.state` to `epoch`: gives up the destroyed stores, restarts `restarted_groups` by rule X, and starts a
@@ -242,7 +256,7 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
     for (const auto& [node, boot] : boots_) {
       if (IsBooting(node) && !Contains(plan.destroyed_nodes, node)) stores.boots.emplace(node, boot.request);
     }
-    if (stores.boots.size() == 1) {
+    if (!stores.boots.empty() && !CanRestartGroups(plan.state.map, stores)) {
       std::ranges::copy_if(plan.destroyed_nodes, std::back_inserter(refilled_nodes),
                            [&](NodeId node) { return IsBooting(node) && !map.GetNode(node).address.empty(); });
     }
