@@ -10,4 +10,4 @@ zero byte could exceed the native key limit, and filtering after the listing wou
 **Cost.** Only entries of keys with a zero byte change. The next sweep rewrites old ones; a listing at that moment may show one twice. A
 gateway of 0244dab cannot page or filter by the part of such a key after its zero byte.
 
-**Test.** `tests/s3/test_upload_listing_markers.py`, `SweeperTest.EncodesTheZeroBytesOfOldIndexEntries`.
+**Test.** `tests/s3/test_upload_listing_markers.py`. The encoding was later [replaced](bug-s3-mixed-upload-index.md).

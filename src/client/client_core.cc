@@ -14,6 +14,7 @@
 #include "client/restart_limit.h"
 #include "client/transfer_handles.h"
 #include "client/write_operation.h"
+#include "map/ballot.h"
 
 namespace kaskade {
 namespace {
@@ -108,7 +109,11 @@ class ClientCoreImpl final : public ClientCore {
     WaitForMap(context_->options.client.timeout, [this, key = std::move(key), done = std::move(done)](Status status) {
       if (!status.ok()) return done(status);
       const GroupId group = context_->map.GetGroupOfKey(key);
-      done(KeyLocation{group, context_->map.groups[group].lineage});
+      const GroupRow& row = context_->map.groups[group];
+      const auto has_old_boot = [&](Member voter) {
+        return !AllowsBallots(context_->map.GetNode(voter.node).incarnation.value());
+      };
+      done(KeyLocation{group, row.lineage, std::ranges::any_of(row.voters, has_old_boot)});
     });
   }
 

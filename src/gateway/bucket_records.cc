@@ -13,6 +13,8 @@ constexpr size_t kCopyMajority = kBucketCopyCount / 2 + 1;
 // A lookup asks a further copy after this time without an answer.
 constexpr Duration kHedgeDelay = 10ms;
 
+bool IsUnfinished(BucketState state) { return state == BucketState::kCreating || state == BucketState::kUnindexed; }
+
 }  // namespace
 
 std::optional<Bucket> BucketRecords::DecodeBucket(std::string name, const ObjectInfo& info) {
@@ -26,6 +28,16 @@ std::optional<Bucket> BucketRecords::DecodeBucket(std::string name, const Object
 }
 
 Task<std::optional<Bucket>> BucketRecords::Lookup(std::string name, std::shared_ptr<LookupState> state) {
+  Task<std::optional<Bucket>> read = upgrade_detector_.WasUpgrading() ? ReadPrimary(name) : ReadAnyRecord(name, state);
+  const std::optional<Bucket> bucket = co_await read;
+  if (bucket && bucket->state == BucketState::kCreating && !KASKADE_PLANTED_BUG("s3_unindexed_bucket_is_visible")) {
+    co_return std::nullopt;
+  }
+  if (bucket && bucket->state == BucketState::kUnindexed) co_await FinishCreation(*bucket);
+  co_return bucket;
+}
+
+Task<std::optional<Bucket>> BucketRecords::ReadAnyRecord(std::string name, std::shared_ptr<LookupState> state) {
   const auto result = std::make_shared<LookupResult>();
   TaskGroup reads(storage_);
   std::bitset<kBucketCopyCount> asked_copies;
@@ -47,9 +59,7 @@ Task<std::optional<Bucket>> BucketRecords::Lookup(std::string name, std::shared_
     co_await reads.WaitForEvent();
   }
   const std::optional<Bucket> bucket = result->bucket;
-  if (bucket && bucket->state == BucketState::kCreating && !KASKADE_PLANTED_BUG("s3_unindexed_bucket_is_visible")) {
-    co_return std::nullopt;
-  }
+  if (bucket && bucket->state == BucketState::kCreating) co_return bucket;
   if (bucket && !bucket->record.deleting && result->lacks_copy && !std::exchange(state->publishing, true)) {
     reads.Start(Republish(*bucket, state));
   }
@@ -179,7 +189,7 @@ Task<std::optional<Version>> BucketRecords::WritePrimary(const Bucket& bucket) {
   Metadata metadata =
       EncodeRecord(bucket.record, bucket.state == BucketState::kCreating ? kCreatingBucketName : kRecordName);
   if (bucket.state != BucketState::kAdopted) metadata[kExtensionName] = Encode(bucket.state);
-  const bool is_creation = !bucket.version && bucket.state == BucketState::kCreating;
+  const bool is_creation = !bucket.version && IsUnfinished(bucket.state);
   if (!is_creation) metadata = AddReclaimEntry(std::move(metadata));
   return storage_.Put(GetBucketKey(bucket.name), Bytes(), std::move(metadata), RequireVersion(bucket.version));
 }
@@ -191,8 +201,11 @@ Task<> BucketRecords::AddToIndex(const BucketIdentity& bucket) {
 }
 
 Task<> BucketRecords::FinishCreation(Bucket bucket) {
-  while (std::exchange(bucket.state, BucketState::kAdopted) == BucketState::kCreating) {
-    co_await AddToIndex(bucket);
+  while (IsUnfinished(bucket.state)) {
+    // If the upgrade is still running, the sweep that completes the index will list the record.
+    bool is_upgrading = std::exchange(bucket.state, BucketState::kAdopted) == BucketState::kUnindexed;
+    if (is_upgrading) is_upgrading = co_await upgrade_detector_.IsUpgrading();
+    if (!is_upgrading) co_await AddToIndex(bucket);
     const std::optional<Version> version = co_await WritePrimary(bucket);
     if (version) co_return;
     const std::optional<Bucket> current = co_await ReadPrimary(bucket.name);
@@ -202,6 +215,8 @@ Task<> BucketRecords::FinishCreation(Bucket bucket) {
 }
 
 Task<> BucketRecords::Publish(BucketIdentity bucket) {
+  const bool is_upgrading = co_await upgrade_detector_.IsUpgrading();
+  if (is_upgrading) co_return;
   co_await AddToIndex(bucket);
   TaskGroup writes(storage_);
   for (size_t copy = 0; copy < kBucketCopyCount; ++copy) writes.Start(WriteCopy(bucket, copy));
@@ -254,7 +269,8 @@ Task<> BucketRecords::RevokeCopies(std::string name) {
   co_await RunConcurrently(storage_.GetExecutor(), kBucketCopyCount, delete_copy);
 }
 
-Task<bool> BucketRecords::CommitDeletion(const Bucket& bucket) {
+Task<bool> BucketRecords::CommitDeletion(const Bucket& bucket, bool is_upgrading) {
+  if (is_upgrading) co_return co_await storage_.Delete(GetBucketKey(bucket.name), RequireVersion(bucket.version));
   const Metadata metadata = AddReclaimEntry(EncodeRecord(bucket.id, kDeletedBucketName));
   const std::optional<Version> version =
       co_await storage_.Put(GetBucketKey(bucket.name), Bytes(), metadata, RequireVersion(bucket.version));
@@ -266,8 +282,12 @@ Task<> BucketRecords::FinishDeletion(std::string name) {
   const std::optional<std::string> id = info ? FindRecord<std::string>(*info, kDeletedBucketName) : std::nullopt;
   if (!id) co_return;
   const BucketIdentity bucket{name, *id};
-  co_await storage_.Put(bucket.GetTombstoneKey(), Bytes(), AddReclaimEntry(Metadata()), RequireVersion(std::nullopt));
+  co_await WriteTombstone(bucket);
   co_await storage_.Delete(info->key, RequireVersion(info->version));
+}
+
+Task<> BucketRecords::WriteTombstone(BucketIdentity bucket) {
+  co_await storage_.Put(bucket.GetTombstoneKey(), Bytes(), AddReclaimEntry(Metadata()), RequireVersion(std::nullopt));
 }
 
 Task<bool> BucketRecords::IsDeleted(const BucketIdentity& bucket) {

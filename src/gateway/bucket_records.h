@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "gateway/bucket_index.h"
+#include "gateway/upgrade_detector.h"
 
 namespace kaskade::gateway {
 
@@ -33,9 +34,10 @@ class BucketRecords {
     bool publishing = false;
   };
 
-  explicit BucketRecords(Storage& storage) : storage_(storage), index_(storage) {}
+  explicit BucketRecords(Storage& storage) : storage_(storage), index_(storage), upgrade_detector_(storage, index_) {}
 
   BucketIndex& GetIndex() { return index_; }
+  UpgradeDetector& GetUpgradeDetector() { return upgrade_detector_; }
 
   // Reads a copy, or the primary record if no copy answers with the bucket. Linearizable.
   Task<std::optional<Bucket>> Lookup(std::string name, std::shared_ptr<LookupState> state);
@@ -43,16 +45,19 @@ class BucketRecords {
   Task<std::optional<Bucket>> ReadPrimary(std::string name);
   // Writes `bucket` if its primary record still has `bucket.version`, or is absent if that is unset.
   Task<std::optional<Version>> WritePrimary(const Bucket& bucket);
-  // If `bucket` is in state kCreating, adds it to the index, and then makes it exist.
+  // If `bucket` is in state kCreating, adds it to the index, and then makes it exist. Also ends state kUnindexed.
   Task<> FinishCreation(Bucket bucket);
-  // Adds `bucket` to the index, and writes its missing copies. Waits for most of them.
+  // Adds `bucket` to the index, and writes its missing copies. Waits for most of them. Does nothing during an
+  // upgrade.
   Task<> Publish(BucketIdentity bucket);
 
   // The steps of a deletion, after `record.deleting` is set. CommitDeletion returns false if the record has changed.
   Task<> RevokeCopies(std::string name);
-  Task<bool> CommitDeletion(const Bucket& bucket);
+  // With `is_upgrading` it deletes the record, and the caller writes the tombstone.
+  Task<bool> CommitDeletion(const Bucket& bucket, bool is_upgrading);
   // If the primary record says "deleted", moves that proof to the bucket's tombstone, which frees the name.
   Task<> FinishDeletion(std::string name);
+  Task<> WriteTombstone(BucketIdentity bucket);
   // Whether the tombstone or the primary record of `bucket` says that it is deleted. A missing record may have been
   // lost.
   Task<bool> IsDeleted(const BucketIdentity& bucket);
@@ -70,6 +75,7 @@ class BucketRecords {
     std::exception_ptr failure;     // Of the read of the primary record.
   };
 
+  Task<std::optional<Bucket>> ReadAnyRecord(std::string name, std::shared_ptr<LookupState> state);
   Task<> ReadCopy(std::string name, size_t copy, std::shared_ptr<LookupResult> result);
   Task<> ReadCopyAndLineage(std::string name, size_t copy, std::shared_ptr<LookupResult> result);
   Task<> LookupCopy(std::string name, size_t copy, std::shared_ptr<LookupState> state,
@@ -86,6 +92,7 @@ class BucketRecords {
 
   Storage& storage_;
   BucketIndex index_;
+  UpgradeDetector upgrade_detector_;
 };
 
 }  // namespace kaskade::gateway

@@ -1,9 +1,5 @@
 #include "gateway/bucket_repair.h"
 
-#include <spdlog/spdlog.h>
-
-#include "gateway/sweep_turn.h"
-
 namespace kaskade::gateway {
 namespace {
 
@@ -51,15 +47,8 @@ Task<> RepairBucket(Storage& storage, BucketRecords& records, const ListedBucket
   co_await records.Publish(*bucket);
 }
 
-Task<> RepairIndex(Storage& storage, BucketRecords& records, BucketIndex::Contents listed,
-                   std::vector<BucketIdentity> uncopied_buckets) {
+Task<> RepairIndex(Storage& storage, BucketRecords& records, BucketIndex::Contents listed) {
   const BucketIndex::Contents contents = co_await records.GetIndex().Read(BucketIndex::kReplicaCount);
-  // A bucket that exists without a copy and without an entry in the index is of layout s3.v1.
-  for (const BucketIdentity& bucket : uncopied_buckets) {
-    if (contents.complete || !listed.complete || contents.buckets.contains(bucket)) continue;
-    listed.complete = co_await records.IsDeleted(bucket);
-    if (!listed.complete) co_await WriteUpgradeKey(storage);
-  }
   std::vector<BucketIdentity> unlisted;
   std::ranges::set_difference(contents.buckets, listed.buckets, std::back_inserter(unlisted));
   BucketIndex::Change change{std::move(listed)};
@@ -75,15 +64,10 @@ Task<> RepairIndex(Storage& storage, BucketRecords& records, BucketIndex::Conten
 }  // namespace
 
 Task<> RepairBuckets(Storage& storage, BucketRecords& records) {
-  // A gateway of layout s3.v1 creates buckets without the index, so only a listing after its end has all of them.
-  const std::optional<ObjectInfo> upgrade = co_await storage.Head(std::string(kUpgradeKey));
-  if (upgrade) {
-    spdlog::info("ListBuckets needs every group; run `kaskade rm {}` once all gateways are upgraded", kUpgradeKey);
-  }
   const std::vector<ObjectInfo> primaries = co_await storage.ListAll(std::string(kBucketPrefix));
   const std::vector<ObjectInfo> copies = co_await storage.ListAll(std::string(kBucketCopyPrefix));
   std::map<std::string, ListedBucket> by_name;
-  BucketIndex::Contents contents{.complete = !upgrade};
+  BucketIndex::Contents contents{.complete = true};
   for (const ObjectInfo& info : primaries) {
     const std::string name = ExtractBucketName(info.key);
     const ListedBucket& listed = by_name[name] = {name, BucketRecords::DecodeBucket(name, info)};
@@ -94,15 +78,10 @@ Task<> RepairBuckets(Storage& storage, BucketRecords& records) {
     by_name.try_emplace(name, ListedBucket{name}).first->second.copies.push_back(info);
   }
   std::vector<ListedBucket> damaged;
-  std::vector<BucketIdentity> uncopied_buckets;
   for (auto& item : by_name) {
-    const std::optional<Bucket>& primary = item.second.primary;
-    if (primary && primary->state == BucketState::kAdopted && item.second.copies.empty()) {
-      uncopied_buckets.push_back(*primary);
-    }
     if (!item.second.IsIntact()) damaged.push_back(std::move(item.second));
   }
-  co_await RepairIndex(storage, records, std::move(contents), std::move(uncopied_buckets));
+  co_await RepairIndex(storage, records, std::move(contents));
   const auto repair_bucket = [&](size_t index) { return RepairBucket(storage, records, damaged[index]); };
   co_await RunConcurrently(storage.GetExecutor(), damaged.size(), repair_bucket);
 }

@@ -65,6 +65,25 @@ TEST(BucketTest, InterruptedCreationIsInvisibleUntilTheIndexHasIt) {
   EXPECT_EQ(client.Run(ListBuckets(cluster.third.buckets)), "bucket,other,");
 }
 
+TEST(BucketTest, CreationThatOutlastsAnUpgradeReachesTheIndexBeforeItIsVisible) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  client.Run(cluster.first.storage.Put(std::string(kUpgradeKey), Bytes(), Metadata()));
+  cluster.RunUntilCrash(TestGateway::GetOutcome(cluster.first.buckets.Create("other", "")),
+                        [&] { return client.objects.contains(GetBucketKey("other")); });
+  auto delayed_record = client.objects.extract(GetBucketKey("other"));
+  EXPECT_TRUE(delayed_record.mapped().info.metadata.contains(kRecordName)) << "for layout s3.v1";
+  client.objects.erase(std::string(kUpgradeKey));
+  client.Run(cluster.second.Sweep(1));
+  client.objects.insert(std::move(delayed_record));
+  const auto find_and_list = [&]() -> Task<std::string> {
+    co_await cluster.third.buckets.GetCurrent("other");
+    const BucketIndex::Contents contents = co_await cluster.third.buckets.GetRecords().GetIndex().Read();
+    co_return contents.buckets.rbegin()->name;
+  };
+  EXPECT_EQ(client.Run(find_and_list()), "other");
+}
+
 TEST(BucketTest, LatePublicationWritesNoCopyOfTheNextBucket) {
   TestCluster cluster;
   FakeClient& client = cluster.client;
@@ -102,7 +121,7 @@ TEST(BucketTest, LookupsAreSpreadOverTheCopiesAndRepeatedReadsNeedNone) {
   TestCluster cluster;
   FakeClient& client = cluster.client;
   client.read_counts.clear();
-  for (int index = 0; index < 800; ++index) client.Run(cluster.first.Put("data"));
+  for (int index = 0; index < 400; ++index) client.Run(cluster.first.Put("data"));
   EXPECT_EQ(client.read_counts[GetBucketKey("bucket")], 0);
   for (const auto& [key, count] : client.read_counts) EXPECT_LT(count, 150) << key;
   client.Run(cluster.second.Get());

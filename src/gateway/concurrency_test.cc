@@ -291,10 +291,12 @@ TEST(ConcurrencyTest, NoAnswerRevealsAnObjectOfADeletedBucket) {
   const Bucket bucket = client.Run(cluster.first.buckets.GetCurrent("bucket"));
   client.Run(cluster.third.Put("seen"));
   EXPECT_EQ(client.Run(cluster.third.Get()), "seen");
+  const Metadata metadata = client.objects.at(bucket.GetObjectKey("clip")).info.metadata;
   client.Run(cluster.second.Delete());
   client.Run(cluster.second.buckets.Delete("bucket"));
   client.Run(cluster.second.buckets.Create("bucket", ""));
-  cluster.RunUntilCrash(cluster.first.Put("unacknowledged"), [] { return true; });
+  // The delayed write of a put whose gateway has died.
+  client.Run(cluster.first.storage.Put(bucket.GetObjectKey("clip"), Bytes::Copy("late"), metadata));
   ASSERT_TRUE(client.objects.contains(bucket.GetObjectKey("clip")));
   client.Run(cluster.second.Put("acknowledged"));
   client.start_unix_us += ToMicroseconds(24h);
@@ -341,6 +343,7 @@ TEST(ConcurrencyTest, ExactlyOneOfSeveralConditionalWritesSucceeds) {
 TEST(RequestCostTest, WritesAndCompletionsListNothingAndShareBucketReads) {
   TestCluster cluster;
   FakeClient& client = cluster.client;
+  client.list_count = 0;  // A creation before the first sweep lists the buckets.
   EXPECT_EQ(client.Run(cluster.first.Complete(client.Run(cluster.first.PrepareUpload()))), kOk);
   EXPECT_EQ(client.Run(cluster.first.Get({5, 3})), ",se");
   client.read_counts.clear();
@@ -365,7 +368,7 @@ TEST(KeyListingTest, PagesMatchAReferenceModel) {
     FakeClient client(seed);
     client.max_page_size = 1 + random() % 20;
     Storage storage(client, client);
-    KeyQuery query{"p/", 0, draw_text(1), draw_text(2), draw_text(3), "", 1 + random() % 6};
+    KeyQuery query{"p/", draw_text(1), draw_text(2), draw_text(3), 1 + random() % 6};
     query.is_hidden = [&](const ObjectInfo& info) { return seed % 2 == 0 && info.key.ends_with('a'); };
     std::set<std::string> expected;
     for (int count = 0; count < 60; ++count) {
@@ -382,6 +385,42 @@ TEST(KeyListingTest, PagesMatchAReferenceModel) {
       ASSERT_LE(page.entries.size(), query.max_count);
       for (const KeyEntry& entry : page.entries) listed.push_back(query.marker = entry.key);
       truncated = page.truncated;
+    }
+    ASSERT_THAT(listed, testing::ElementsAreArray(expected)) << "seed " << seed;
+  }
+}
+
+TEST(KeyListingTest, UploadsAreInTheOrderOfKeysAndThenIds) {
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw_text = [&](size_t min_size, size_t max_size) {
+      std::string text;
+      for (size_t size = min_size + random() % (max_size - min_size + 1); size > 0; --size)
+        text += "5z/\0"[random() % 4];
+      return text;
+    };
+    FakeClient client(seed);
+    client.max_page_size = seed % 2 == 0 ? 1 : 1 + random() % 20;
+    Storage storage(client, client);
+    KeyQuery query{"u/", draw_text(0, 2), draw_text(0, 2), draw_text(0, 3), 1 + random() % (seed % 3 == 0 ? 200 : 6)};
+    std::set<std::pair<std::string, std::string>> expected;
+    for (int count = 0; count < 150; ++count) {
+      const std::string key = draw_text(1, 4);
+      const std::string id = client.GenerateRandomHex(kUploadIdSize / 2);
+      const std::string native_key = fmt::format("u/{}{}{}", key, '\0', id);
+      client.objects[native_key].info.key = native_key;
+      const CommonPrefixRule rule{query.prefix, query.delimiter};
+      if (!key.starts_with(query.prefix) || rule.GetEntryName(key) <= query.marker) continue;
+      expected.emplace(rule.GetEntryName(key), rule.FindCommonPrefix(key).empty() ? id : "");
+    }
+    std::vector<std::pair<std::string, std::string>> listed;
+    for (KeyPage page{.truncated = true}; page.truncated;) {
+      page = client.Run(ListUploadKeys(storage, query, listed.empty() ? "" : listed.back().second));
+      ASSERT_LE(page.entries.size(), query.max_count);
+      ASSERT_FALSE(page.truncated && page.entries.empty());
+      for (const KeyEntry& entry : page.entries) {
+        listed.emplace_back(query.marker = entry.key, entry.info ? ExtractUploadId(entry.info->key) : "");
+      }
     }
     ASSERT_THAT(listed, testing::ElementsAreArray(expected)) << "seed " << seed;
   }

@@ -1,5 +1,7 @@
 #include "gateway/key_listing.h"
 
+#include <map>
+
 #include "gateway/layout.h"
 #include "gateway/s3_request.h"
 #include "gateway/upload_records.h"
@@ -17,11 +19,6 @@ std::string_view FindCommonPrefix(const KeyQuery& query, std::string_view key) {
   return CommonPrefixRule{query.prefix, query.delimiter}.FindCommonPrefix(key);
 }
 
-// Returns the start of the native keys of `key`, and of all keys that start with it.
-std::string MakeNativePrefix(const KeyQuery& query, std::string_view key) {
-  return query.native_prefix + (query.suffix_size == 0 ? std::string(key) : EncodeIndexedKey(key));
-}
-
 // Returns the entry of the native object `info`, or nothing if the query omits it.
 Task<std::optional<KeyEntry>> MakeEntry(Storage& storage, const KeyQuery& query, ObjectInfo info) {
   if (IsTentative(info)) {
@@ -30,21 +27,26 @@ Task<std::optional<KeyEntry>> MakeEntry(Storage& storage, const KeyQuery& query,
     info = std::move(*confirmed);
   }
   std::string key = info.key.substr(query.native_prefix.size());
-  key.resize(key.size() - std::min(key.size(), query.suffix_size));
-  if (query.suffix_size != 0) key = DecodeIndexedKey(std::move(key));
-  if (!key.starts_with(query.prefix) || (query.is_hidden && query.is_hidden(info))) co_return std::nullopt;
+  if (query.is_hidden && query.is_hidden(info)) co_return std::nullopt;
   const std::string_view common_prefix = FindCommonPrefix(query, key);
   if (!common_prefix.empty()) co_return KeyEntry{std::string(common_prefix), std::nullopt};
   co_return KeyEntry{std::move(key), std::move(info)};
 }
 
-std::string GetInitialCursor(const KeyQuery& query) {
-  if (query.marker.empty()) return {};
+std::string GetInitialCursor(const KeyQuery& query, std::string_view marker) {
+  if (marker.empty()) return {};
   // Cutting a longer marker does not change how it compares with any key.
-  const std::string_view marker = std::string_view(query.marker).substr(0, kMaxS3KeySize + 1);
+  marker = marker.substr(0, kMaxS3KeySize + 1);
   const std::string_view common_prefix = FindCommonPrefix(query, marker);
-  if (!common_prefix.empty()) return MakeNativePrefix(query, common_prefix).append(kAfterAllKeys);
-  return MakeNativePrefix(query, marker) + query.marker_suffix.substr(0, query.suffix_size + 1);
+  if (!common_prefix.empty()) return fmt::format("{}{}{}", query.native_prefix, common_prefix, kAfterAllKeys);
+  return fmt::format("{}{}", query.native_prefix, marker);
+}
+
+std::string_view TruncateAtZeroByte(std::string_view key) { return key.substr(0, key.find('\0')); }
+
+// Where common prefixes are large, most of a native page is skipped, so the next listing asks for less.
+size_t ComputeNativeLimit(size_t useful_count) {
+  return std::clamp(4 * useful_count, kMinNativeLimit, kMaxNativeLimit);
 }
 
 }  // namespace
@@ -52,11 +54,9 @@ std::string GetInitialCursor(const KeyQuery& query) {
 Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query) {
   KeyPage page;
   if (query.max_count == 0 || query.prefix.size() > kMaxS3KeySize) co_return page;
-  std::string cursor = GetInitialCursor(query);
-  const std::string native_prefix = MakeNativePrefix(query, query.prefix);
-  // The nodes would also find the delimiter in a suffix.
-  std::string native_delimiter =
-      query.suffix_size == 0 && query.delimiter.size() <= kMaxS3KeySize ? query.delimiter : std::string();
+  std::string cursor = GetInitialCursor(query, query.marker);
+  const std::string native_prefix = query.native_prefix + query.prefix;
+  std::string native_delimiter = query.delimiter.size() <= kMaxS3KeySize ? query.delimiter : std::string();
   size_t limit = native_delimiter == query.delimiter ? std::min(query.max_count + 1, kMaxNativeLimit) : kMaxNativeLimit;
   for (int listing_count = 1;; ++listing_count) {
     ListPage native_page = co_await storage.List(native_prefix, cursor, limit, native_delimiter);
@@ -79,16 +79,56 @@ Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query) {
         page.truncated = true;
         co_return page;
       }
-      if (!entry->info) cursor = MakeNativePrefix(query, entry->key).append(kAfterAllKeys);
+      if (!entry->info) cursor = fmt::format("{}{}{}", query.native_prefix, entry->key, kAfterAllKeys);
       page.entries.push_back(*std::move(entry));
     }
     // The client ends a page early if its common prefixes are costly to pass.
     const bool is_costly = !native_delimiter.empty() && native_page.objects.size() < limit;
     if (!page.truncated || ((is_costly || listing_count >= kMaxNativeListings) && !page.entries.empty()))
       co_return page;
-    // Where common prefixes are large, most of a native page is skipped, so ask for less.
-    limit = std::clamp(4 * useful_count, kMinNativeLimit, kMaxNativeLimit);
+    limit = ComputeNativeLimit(useful_count);
   }
+}
+
+// A zero byte separates key and ID, but may also be in a key. So the native order is right only between keys that
+// differ before their first zero byte. Each run of other keys is read to its end, and its lowest entries are kept.
+Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::string id_marker) {
+  KeyPage page;
+  if (query.max_count == 0 || query.prefix.size() > kMaxS3KeySize) co_return page;
+  using Position = std::pair<std::string, std::string>;  // A key and an ID, or a common prefix alone.
+  const Position marker(query.marker, id_marker.empty() ? kAfterAllKeys : id_marker);
+  std::map<Position, std::optional<ObjectInfo>> entries;
+  std::string cursor = GetInitialCursor(query, TruncateAtZeroByte(query.marker));
+  std::string run_name;
+  size_t limit = std::min(query.max_count + 2, kMaxNativeLimit);
+  for (int listing_count = 1; !page.truncated; ++listing_count) {
+    const ListPage native_page = co_await storage.List(query.native_prefix + query.prefix, cursor, limit);
+    size_t useful_count = 0;
+    for (size_t index = 0; index < native_page.objects.size(); ++index) {
+      const ObjectInfo& info = native_page.objects[index];
+      if (info.key <= cursor) continue;
+      useful_count = index + 1;
+      std::string key = info.key.substr(query.native_prefix.size());
+      key.resize(key.size() - std::min(key.size(), 1 + kUploadIdSize));
+      const bool starts_run = std::exchange(run_name, std::string(TruncateAtZeroByte(key))) != TruncateAtZeroByte(key);
+      page.truncated = starts_run && entries.size() > (listing_count > kMaxNativeListings ? 0 : query.max_count);
+      if (page.truncated) break;
+      cursor = FindCommonPrefix(query, run_name).empty() ? info.key : GetInitialCursor(query, run_name);
+      const std::string_view common_prefix = FindCommonPrefix(query, key);
+      Position position =
+          common_prefix.empty() ? Position(key, ExtractUploadId(info.key)) : Position(common_prefix, "");
+      if (!key.starts_with(query.prefix) || position <= marker) continue;
+      entries.try_emplace(std::move(position), common_prefix.empty() ? std::optional(info) : std::nullopt);
+      if (entries.size() > query.max_count + 1) entries.erase(std::prev(entries.end()));
+    }
+    if (!native_page.truncated) break;
+    limit = ComputeNativeLimit(useful_count);
+  }
+  page.truncated = page.truncated || entries.size() > query.max_count;
+  for (auto& [position, info] : entries) {
+    if (page.entries.size() < query.max_count) page.entries.push_back({position.first, std::move(info)});
+  }
+  co_return page;
 }
 
 }  // namespace kaskade::gateway

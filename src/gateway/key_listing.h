@@ -9,15 +9,12 @@
 
 namespace kaskade::gateway {
 
-// Lists the native keys of the form `native_prefix` + KEY + a suffix of `suffix_size` bytes. Before a suffix, KEY
-// is encoded with EncodeIndexedKey.
+// Lists the native keys of the form `native_prefix` + KEY.
 struct KeyQuery {
   std::string native_prefix;
-  size_t suffix_size = 0;
   std::string prefix;
   std::string delimiter;
-  std::string marker;         // Keys and common prefixes up to this one are omitted.
-  std::string marker_suffix;  // Of the marker's key, only entries with a greater suffix are listed.
+  std::string marker;  // Keys and common prefixes up to this one are omitted.
   size_t max_count = 0;
   std::function<bool(const ObjectInfo&)> is_hidden;  // May be empty.
   BucketCatalog* buckets = nullptr;                  // Required if the native keys are those of objects.
@@ -35,5 +32,8 @@ struct KeyPage {
 
 // Skips the keys under a common prefix instead of reading them. Throws S3Error.
 Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query);
+// The same for the index of uploads, in the order of keys and then IDs. Of the marker's key, it lists the uploads after
+// `id_marker` unless that is empty.
+Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::string id_marker);
 
 }  // namespace kaskade::gateway

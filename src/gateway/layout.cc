@@ -4,33 +4,8 @@
 #include "gateway/text.h"
 
 namespace kaskade::gateway {
-namespace {
-
-// Replaces the first zero byte of a key, and sorts after a zero byte with an upload ID. Each later byte is incremented,
-// which removes further zero bytes without growing the key beyond kMaxKeySize. UTF-8 has no byte above 0xF4.
-constexpr std::string_view kEncodedZeroByte("\0\xFE", 2);
-
-}  // namespace
-
-std::string EncodeIndexedKey(std::string_view key) {
-  const size_t zero_index = key.find('\0');
-  std::string encoded(key.substr(0, zero_index));
-  if (zero_index == std::string_view::npos) return encoded;
-  encoded += kEncodedZeroByte;
-  for (const char byte : key.substr(zero_index + 1)) encoded += byte == '\xFF' ? byte : static_cast<char>(byte + 1);
-  return encoded;
-}
-
-std::string DecodeIndexedKey(std::string key) {
-  const size_t zero_index = key.find(kEncodedZeroByte);
-  if (zero_index == std::string::npos) return key;
-  key.erase(zero_index + 1, 1);
-  for (size_t index = zero_index + 1; index < key.size(); ++index) --key[index];
-  return key;
-}
 
 std::pair<BucketIdentity, std::string> ParseObjectKey(std::string_view native_key) {
-  static_assert(kObjectPrefix.size() == kResultPrefix.size());
   std::string_view rest = native_key.substr(kObjectPrefix.size());
   BucketIdentity bucket;
   bucket.name = TakeToken(rest, '/');

@@ -25,7 +25,7 @@ inline constexpr std::string_view kResultPrefix = ".s3/r/";           // NAME/BU
 inline constexpr std::string_view kUploadIndexPrefix = ".s3/u/";      // NAME/BUCKET_ID/KEY, a zero byte, UPLOAD_ID
 inline constexpr std::string_view kUploadPrefix = ".s3/m/";  // UPLOAD_ID/, UPLOAD_ID/dDATA_ID, UPLOAD_ID/pNUMBER
 inline constexpr std::string_view kSweepKey = ".s3/sweep";
-// Exists while a gateway of layout s3.v1 may be running. The sweeper writes it, and an operator deletes it.
+// Exists while a gateway of layout s3.v1 may be running. UpgradeDetector writes it, and an operator deletes it.
 inline constexpr std::string_view kUpgradeKey = ".s3/upgrade";
 inline constexpr size_t kUploadIdSize = 32;
 inline constexpr size_t kBucketCopyCount = 8;
@@ -34,11 +34,6 @@ inline constexpr size_t kSweepClockIdSize = 8;
 // No UTF-8 text has this byte, so PREFIX + kAfterAllKeys sorts after every key that starts with PREFIX.
 inline constexpr std::string_view kAfterAllKeys = "\xFF";
 
-// Encodes a key for the index of uploads, where a zero byte and an ID follow it. The encoding keeps the order and the
-// prefixes of keys, and changes only a key that has a zero byte itself.
-std::string EncodeIndexedKey(std::string_view key);
-std::string DecodeIndexedKey(std::string key);
-
 // One lifetime of a bucket. A bucket that is created again has another `id`, and so none of the old keys.
 struct BucketIdentity {
   std::string GetObjectKey(std::string_view key) const {
@@ -46,7 +41,7 @@ struct BucketIdentity {
   }
   std::string GetUploadIndexPrefix() const { return fmt::format("{}{}/{}/", kUploadIndexPrefix, name, id); }
   std::string GetUploadIndexKey(std::string_view key, std::string_view upload_id) const {
-    return fmt::format("{}{}{}{}", GetUploadIndexPrefix(), EncodeIndexedKey(key), '\0', upload_id);
+    return fmt::format("{}{}{}{}", GetUploadIndexPrefix(), key, '\0', upload_id);
   }
   std::string GetResultKey(std::string_view upload_id) const {
     return fmt::format("{}{}/{}/{}", kResultPrefix, name, id, upload_id);
@@ -100,6 +95,7 @@ enum class BucketState : uint8_t {
   kAdopted,    // Never stored: the record has no extension.
   kCreating,   // The bucket may not be in the index yet, and does not exist for any request.
   kRestoring,  // Written from a copy. It is valid unless the bucket has a tombstone.
+  kUnindexed,  // Created during an upgrade. It exists, but if the upgrade has ended, the index must have it first.
 };
 
 // The payload of a replica of the index of buckets.

@@ -7,8 +7,6 @@
 namespace kaskade::gateway {
 namespace {
 
-constexpr std::string_view kAfterAllUploadIds = "g";  // They are hexadecimal.
-
 // What the four listings of a bucket have in common.
 class Listing {
  public:
@@ -143,11 +141,8 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
   const std::string_view id_marker = context.request.FindParameter("upload-id-marker").value_or("");
   KeyQuery& query = listing.query;
   query.native_prefix = bucket.GetUploadIndexPrefix();
-  query.suffix_size = 1 + kUploadIdSize;
   query.marker = context.request.FindParameter("key-marker").value_or("");
-  query.marker_suffix =
-      fmt::format("{}{}", '\0', id_marker.empty() ? kAfterAllUploadIds : std::min(id_marker, kAfterAllUploadIds));
-  listing.page = co_await ListKeys(context.storage, query);
+  listing.page = co_await ListUploadKeys(context.storage, query, std::string(id_marker));
 
   // An index entry can outlive its upload.
   const std::vector<KeyEntry>& entries = listing.page.entries;

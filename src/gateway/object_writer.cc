@@ -99,10 +99,8 @@ Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Condition 
 
 Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name, const ContentSource& source,
                           std::vector<Field> headers, const WriteCondition& condition) {
-  // Only a write that can be repeated in a re-created bucket may start from the cache.
-  const bool use_cache = condition.IsEmpty() && source.size && *source.size <= ContentWriter::kBufferSize;
-  Task<Bucket> lookup = use_cache ? buckets.GetCached(name.bucket) : buckets.GetCurrent(name.bucket);
-  Bucket bucket = co_await lookup;
+  // Not the cache: the outcome of a write to a deleted bucket is unknown if another write replaces it there.
+  const Bucket bucket = co_await buckets.GetCurrent(name.bucket);
   co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);  // Fails before the body is sent.
 
   ContentWriter writer(storage, bucket.GetObjectKey(name.key));
@@ -119,10 +117,8 @@ Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const Object
     const std::optional<Version> version = co_await writer.Commit(metadata, native_condition);
     if (!version) continue;
     const bool retained = co_await buckets.RetainAfterWrite(bucket, name.key, *version);
-    if (retained) co_return std::move(record.content);
-    if (!use_cache) ThrowNoSuchBucket(name.bucket);
-    bucket = co_await buckets.GetCurrent(name.bucket);
-    writer.SetNativeKey(bucket.GetObjectKey(name.key));
+    if (!retained) ThrowNoSuchBucket(name.bucket);
+    co_return std::move(record.content);
   }
 }
 

@@ -55,8 +55,6 @@ class ContentWriter {
   Task<std::optional<Version>> Commit(Metadata metadata, Condition condition);
 
   bool IsBuffered() const { return upload_ == nullptr; }
-  // Requires: `IsBuffered()`.
-  void SetNativeKey(std::string native_key) { native_key_ = std::move(native_key); }
 
  private:
   Task<> WriteChunk(Bytes chunk);

@@ -14,9 +14,10 @@ std::optional<ByteRange> PredictRange(const S3Request& request, const std::optio
   return range ? range->Resolve(ByteRange().length) : ByteRange();
 }
 
+// A date never matches: two versions can share a second, so it is no strong validator (RFC 9110, 13.1.5).
 bool IsRangeCurrent(const S3Request& request, const StoredObject& object) {
   const auto validator = request.FindHeader("if-range");
-  return !validator || *validator == object.GetEtag() || ParseDate(*validator) == object.GetModifiedUnixSeconds();
+  return !validator || *validator == object.GetEtag();
 }
 
 void AddObjectHeaders(const S3Request& request, const StoredObject& object, HttpResponse& response) {

@@ -8,16 +8,11 @@ constexpr size_t kRecordSize = 1500;
 
 }  // namespace
 
-Task<> WriteUpgradeKey(Storage& storage) {
-  co_await storage.Put(std::string(kUpgradeKey), Bytes(), AddReclaimEntry(Metadata()), RequireVersion(std::nullopt));
-}
-
 Task<bool> SweepTurn::IsDue() {
   const std::optional<ObjectInfo> info = co_await storage_.Head(std::string(kSweepKey));
   const std::optional<Version> version = info ? std::optional(info->version) : std::nullopt;
   const std::optional<SweepRecord> record = info ? FindRecord<SweepRecord>(*info, kExtensionName) : std::nullopt;
   if (std::exchange(version_, version) != version || !record) version_seen_time_ = GetMonotonicTime();
-  if (info && !record) co_await WriteUpgradeKey(storage_);
   if (!record) {
     record_ = {.time = {.clock_id = storage_.GetExecutor().GenerateRandomHex(kSweepClockIdSize / 2)}};
     co_return true;

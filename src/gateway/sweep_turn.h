@@ -8,9 +8,6 @@
 
 namespace kaskade::gateway {
 
-// Records that a gateway of layout s3.v1 may be running. Throws S3Error.
-Task<> WriteUpgradeKey(Storage& storage);
-
 // One gateway's view of the record through which sweepers take turns. The record also holds the sweep clock, which only
 // advances by intervals that one gateway has measured on its monotonic clock while the record was unchanged. So it may
 // run slower than real time but never faster, whatever any wall clock says. Not thread-safe. Throws S3Error.
@@ -19,7 +16,6 @@ class SweepTurn {
   SweepTurn(Storage& storage, Duration interval) : storage_(storage), interval_(interval) {}
 
   // Returns whether this gateway has seen the record unchanged for the interval. The other methods require that.
-  // Writes kUpgradeKey if the record is of layout s3.v1.
   Task<bool> IsDue();
   // Advances the clock and stores `cursor`. Returns false if another gateway has taken the turn.
   Task<bool> Save(std::string cursor);

@@ -44,11 +44,17 @@ Task<> Sweeper::RunPassIfDue() { return LogFailure(RunPass()); }
 Task<> Sweeper::RunPass() {
   const bool is_due = co_await turn_.IsDue();
   if (!is_due) co_return;
+  // Must precede the first Save, which replaces the sweep record of layout s3.v1.
+  const bool is_upgrading = co_await buckets_.GetRecords().GetUpgradeDetector().IsUpgrading();
+  if (is_upgrading) {
+    spdlog::info("Buckets have no copies and no index; run `kaskade rm {}` once all gateways are upgraded",
+                 kUpgradeKey);
+  }
   std::string cursor = turn_.GetCursor();
   if (cursor.empty()) {
     const bool has_turn = co_await turn_.Save(cursor);
     if (!has_turn) co_return;
-    co_await LogFailure(RepairBuckets(storage_, buckets_.GetRecords()));
+    if (!is_upgrading) co_await LogFailure(RepairBuckets(storage_, buckets_.GetRecords()));
     co_await LogFailure(SweepPlaceholders());
   }
   using Step = Task<std::optional<std::string>> (Sweeper::*)(std::string);
@@ -247,13 +253,7 @@ Task<std::optional<std::string>> Sweeper::SweepUploadIndex(std::string cursor) {
   const auto check_entry = [&](size_t index) -> Task<> {
     const std::string& key = page.objects[index].key;
     const auto upload = co_await ReadUpload(storage_, ExtractUploadId(key));
-    if (upload && upload->record.IsActive()) {
-      // Layout s3.v1 does not encode the zero bytes of a key.
-      const std::string encoded_key = upload->record.bucket.GetUploadIndexKey(upload->record.key, upload->id);
-      if (key == encoded_key) co_return;
-      co_await storage_.Put(encoded_key, Bytes(), Metadata());
-    }
-    keys.push_back(key);
+    if (!upload || !upload->record.IsActive()) keys.push_back(key);
   };
   const auto check_and_log = [&](size_t index) { return LogFailure(check_entry(index)); };
   co_await RunConcurrently(storage_.GetExecutor(), page.objects.size(), check_and_log);

@@ -95,19 +95,6 @@ TEST(SweeperTest, KeepsTheResultOfACompletionUntilItsBucketIsDeleted) {
   EXPECT_THAT(cluster.GetKeys(kResultPrefix), IsEmpty());
 }
 
-TEST(SweeperTest, EncodesTheZeroBytesOfOldIndexEntries) {
-  TestCluster cluster;
-  FakeClient& client = cluster.client;
-  const ObjectName name{"bucket", std::string("clip\0a", 6)};
-  const Bucket bucket = client.Run(cluster.first.buckets.GetCurrent("bucket"));
-  const std::string upload_id = client.Run(cluster.first.uploads.Create(name, ObjectRecord()));
-  const std::string encoded_key = bucket.GetUploadIndexKey(name.key, upload_id);
-  client.Run(cluster.first.storage.Delete(encoded_key));
-  client.Run(cluster.first.storage.Put(bucket.GetUploadIndexPrefix() + name.key + '\0' + upload_id, {}, {}));
-  client.Run(cluster.second.Sweep(1, 1h));
-  EXPECT_THAT(cluster.GetKeys(kUploadIndexPrefix), testing::ElementsAre(encoded_key));
-}
-
 TEST(SweeperTest, KeepsAnUploadUntilItsLifetimeEnds) {
   TestCluster cluster;
   cluster.client.Run(cluster.first.PrepareUpload());

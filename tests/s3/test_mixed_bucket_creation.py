@@ -3,14 +3,13 @@
 import collections
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 from s3.endpoint import Endpoint, run_gateway
 
 pytestmark = requires_release
 
 
-@mark_known_issue("the previous release cannot decode the record of an unfinished creation", is_certain=False)
 def test_list_buckets_succeeds_during_creations(select_release, start_cluster):
     cluster = start_cluster(nodes=3, s3=True, sync_delay_ms=20)
     old = Endpoint.from_cluster(cluster)

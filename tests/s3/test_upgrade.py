@@ -34,7 +34,6 @@ def test_buckets_objects_and_uploads_of_the_release(select_release, start_cluste
         assert new.list_buckets()["Buckets"] == buckets
         prefix = f".s3/m/{deleted['UploadId']}/"
         wait_until(lambda: cluster.run("ls", prefix).stdout.split() == [prefix.encode()], "the deleted object's sweep")
-        assert len(cluster.run("ls", ".s3/c/idle/").stdout.split()) == 8
         assert new.get_bucket_location(Bucket="idle")["LocationConstraint"] == "eu-west-1"
         assert [upload["Key"] for upload in new.list_multipart_uploads(Bucket="clips")["Uploads"]] == ["open"]
         for completion in (completed, deleted, unfinished):
@@ -50,3 +49,6 @@ def test_buckets_objects_and_uploads_of_the_release(select_release, start_cluste
         for s3 in (old, new):
             with expect_error("NoSuchBucket"):
                 s3.put_object(Bucket="idle", Key="key", Body=b"")
+        cluster.run("rm", ".s3/upgrade")
+        wait_until(lambda: len(cluster.run("ls", ".s3/c/").stdout.split()) == 3 * 8, "the copies of all buckets")
+        assert read_bucket(new) == expected
