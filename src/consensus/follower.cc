@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "base/instrumentation.h"
 #include "consensus/report.h"
-#include "map/retained_key.h"
 #include "wire/message_validation.h"
 
 namespace kaskade {
@@ -262,12 +261,14 @@ bool Follower::FitEntryToDisk(LogEntry& entry, LogIndex commit_index) const {
     return true;
   const Store& store = replica_.context.store;
   const WriteLimit limit = store.GetWriteLimit();
-  if (entry.record.kind != EntryKind::kPut || IsTombstoneTimeKey(entry.record.key)) return limit != WriteLimit::kPaused;
+  if (entry.record.kind != EntryKind::kPut) return limit != WriteLimit::kPaused;
   const bool is_committed = entry.index() <= commit_index;
   // No other voter takes it either, and the deletes behind it wait.
   const bool is_urgent = !is_committed && commit_index < refused_index_ && replica_.IsVoter() &&
                          replica_.now() >= refusal_time_ + replica_.options().request_hold_time;
-  if (is_urgent && !store.IsBacklogged()) return limit <= WriteLimit::kUrgentPuts;
+  // A primary admits an empty put to the reserve of exhausted voters, and it needs about the space of a delete.
+  if (is_urgent && !store.IsBacklogged())
+    return limit <= (entry.record.size == 0 ? WriteLimit::kDeletes : WriteLimit::kUrgentPuts);
   if (limit != WriteLimit::kNone) return false;
   if (!entry.payload || entry.payload->empty()) return true;
   if (!is_committed && !KASKADE_PLANTED_BUG("acknowledge_without_payload")) return false;

@@ -122,7 +122,8 @@ Task<StoredUpload> MultipartStore::GetActive(const ObjectName& name, std::string
   co_return std::move(*upload);
 }
 
-Task<Content> MultipartStore::WritePart(const StoredUpload& upload, uint32_t number, const ContentSource& source) {
+Task<WrittenContent> MultipartStore::WritePart(const StoredUpload& upload, uint32_t number,
+                                               const ContentSource& source) {
   PartRecord part{number, storage_.GetExecutor().GenerateRandomHex(8)};
   ContentWriter writer(storage_, GetPartDataKey(upload.id, part.data_id));
   part.content = co_await writer.Receive(source);
@@ -131,13 +132,14 @@ Task<Content> MultipartStore::WritePart(const StoredUpload& upload, uint32_t num
   // If the upload ends meanwhile, the sweeper deletes both keys.
   const PartDataRecord data_record{upload.record.GetObjectKey()};
   co_await writer.Commit(EncodeRecord(data_record), Condition());
+  const std::string part_key = GetPartKey(upload.id, number);
+  std::optional<Version> version;
   for (int attempt = 0;; ++attempt) {
     co_await storage_.WaitBeforeAttempt(attempt);
-    const std::optional<Version> first_version =
-        co_await storage_.Put(GetPartKey(upload.id, number), Bytes(), EncodeRecord(part), RequireVersion(std::nullopt));
-    if (first_version) break;
-    const bool replaced = co_await ReplacePart(upload.id, part);
-    if (replaced) co_return std::move(part.content);
+    version = co_await storage_.Put(part_key, Bytes(), EncodeRecord(part), RequireVersion(std::nullopt));
+    if (version) break;
+    version = co_await ReplacePart(upload.id, part);
+    if (version) co_return WrittenContent{std::move(part.content), part_key, *version};
   }
   bool confirmed = false;
   try {
@@ -146,18 +148,18 @@ Task<Content> MultipartStore::WritePart(const StoredUpload& upload, uint32_t num
     throw S3Error(kInternalError, "The part was written, but its upload could not be checked: {}", error.what());
   }
   if (!confirmed) ThrowNoSuchUpload();
-  co_return std::move(part.content);
+  co_return WrittenContent{std::move(part.content), part_key, *version};
 }
 
 // The new part becomes visible only once no completion can succeed with the old one: a completion that read the old
 // record before it was marked fails on the new version of the upload's record, and a later one removes the mark.
-Task<bool> MultipartStore::ReplacePart(std::string upload_id, const PartRecord& part) {
+Task<std::optional<Version>> MultipartStore::ReplacePart(std::string upload_id, const PartRecord& part) {
   std::optional<ObjectInfo> stored = co_await storage_.Head(GetPartKey(upload_id, part.number));
-  if (!stored) co_return false;
+  if (!stored) co_return std::nullopt;
   std::optional<Version> version = stored->version;
   if (stored->metadata.try_emplace(kReplacingName).second) {
     version = co_await storage_.Put(stored->key, Bytes(), stored->metadata, RequireVersion(version));
-    if (!version) co_return false;
+    if (!version) co_return std::nullopt;
   }
   // A conflict is another request's new version, which serves as well unless it is that of a completion.
   for (bool needs_new_version = true;; needs_new_version = false) {
@@ -168,8 +170,7 @@ Task<bool> MultipartStore::ReplacePart(std::string upload_id, const PartRecord& 
     const bool changed = co_await WriteUpload(storage_, *upload);
     if (changed) break;
   }
-  version = co_await storage_.Put(stored->key, Bytes(), EncodeRecord(part), RequireVersion(version));
-  co_return version.has_value();
+  co_return co_await storage_.Put(stored->key, Bytes(), EncodeRecord(part), RequireVersion(version));
 }
 
 Task<std::optional<PartRecord>> MultipartStore::ReadStablePart(std::string upload_id, uint64_t number) {

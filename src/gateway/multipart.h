@@ -40,7 +40,7 @@ class MultipartStore {
   Task<std::string> Create(const ObjectName& name, ObjectRecord object);
   // Throws NoSuchUpload unless `upload_id` is an unfinished upload of `name`.
   Task<StoredUpload> GetActive(const ObjectName& name, std::string upload_id);
-  Task<Content> WritePart(const StoredUpload& upload, uint32_t number, const ContentSource& source);
+  Task<WrittenContent> WritePart(const StoredUpload& upload, uint32_t number, const ContentSource& source);
   // Repeating a successful completion succeeds, and writes nothing.
   Task<ObjectRecord> Complete(const ObjectName& name, std::string upload_id, const CompletionRequest& request);
   Task<> Abort(const ObjectName& name, std::string upload_id);
@@ -65,8 +65,8 @@ class MultipartStore {
   // Returns whether `part`, whose record was written where there was none, counts as uploaded before the upload ended.
   // Throws if that is unknown.
   Task<bool> ConfirmPart(std::string upload_id, const PartRecord& part);
-  // Replaces the stored record of `part.number`. Returns false after a conflict, or if there is none.
-  Task<bool> ReplacePart(std::string upload_id, const PartRecord& part);
+  // Replaces the stored record of `part.number`. Returns nothing after a conflict, or if there is none.
+  Task<std::optional<Version>> ReplacePart(std::string upload_id, const PartRecord& part);
   // Reads a part for a completion, and cancels a running replacement of it.
   Task<std::optional<PartRecord>> ReadStablePart(std::string upload_id, uint64_t number);
   // Validates `request`, and sets the object and the manifest of `upload`.

@@ -97,8 +97,8 @@ Task<HttpResponse> HandleUploadPart(Context& context) {
     }
     source.checksum_algorithm = algorithm;
   }
-  const Content content = co_await context.uploads.WritePart(upload, number, source);
-  co_return MakeUploadResponse(content);
+  const WrittenContent written = co_await context.uploads.WritePart(upload, number, source);
+  co_return MakeUploadResponse(written.content);
 }
 
 Task<HttpResponse> HandleUploadPartCopy(Context& context) {
@@ -106,8 +106,9 @@ Task<HttpResponse> HandleUploadPartCopy(Context& context) {
   const StoredUpload upload = co_await context.uploads.GetActive(context.name, GetUploadId(context.request));
   const CopySource copy_source = co_await OpenCopySource(context);
   const ContentSource source{*copy_source.reader, copy_source.size, upload.record.object.content.checksum.algorithm};
-  const Content content = co_await context.uploads.WritePart(upload, number, source);
-  co_return MakeCopyResponse("CopyPartResult", content);
+  const WrittenContent written = co_await context.uploads.WritePart(upload, number, source);
+  const std::optional<uint64_t> modified_unix_us = co_await FindModificationTime(context.storage, written);
+  co_return MakeCopyResponse("CopyPartResult", written.content, modified_unix_us);
 }
 
 Task<HttpResponse> HandleCompleteMultipartUpload(Context& context) {

@@ -1,6 +1,9 @@
 #include "gateway/object_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/instrumentation.h"
+#include "base/log.h"
 #include "gateway/content_hasher.h"
 #include "gateway/memory_budget.h"
 #include "gateway/text.h"
@@ -50,6 +53,16 @@ void WriteCondition::Check(const std::optional<StoredObject>& current) const {
   }
 }
 
+Task<std::optional<uint64_t>> FindModificationTime(Storage& storage, const WrittenContent& written) {
+  try {
+    const std::optional<ObjectInfo> info = co_await storage.Head(written.native_key);
+    if (info && info->version == written.version) co_return info->modified_unix_us;
+  } catch (const S3Error& error) {  // An error would deny the write.
+    spdlog::debug("cannot read the time of a written object: {}", EscapeText(error.what()));
+  }
+  co_return std::nullopt;
+}
+
 size_t ContentWriter::GetMemorySize(std::optional<uint64_t> size) {
   const uint64_t max_size = kMaxHeldChunkCount * kBufferSize;
   return std::min(size.value_or(max_size), max_size) + GetBodyBufferSize(size);
@@ -97,8 +110,9 @@ Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Condition 
   return storage_.Put(native_key_, buffered_data_, std::move(metadata), condition);
 }
 
-Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name, const ContentSource& source,
-                          std::vector<Field> headers, const WriteCondition& condition) {
+Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                 const ContentSource& source, std::vector<Field> headers,
+                                 const WriteCondition& condition) {
   // Not the cache: the outcome of a write to a deleted bucket is unknown if another write replaces it there.
   const Bucket bucket = co_await buckets.GetCurrent(name.bucket);
   co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);  // Fails before the body is sent.
@@ -118,7 +132,7 @@ Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const Object
     if (!version) continue;
     const bool retained = co_await buckets.RetainAfterWrite(bucket, name.key, *version);
     if (!retained) ThrowNoSuchBucket(name.bucket);
-    co_return std::move(record.content);
+    co_return WrittenContent{std::move(record.content), bucket.GetObjectKey(name.key), *version};
   }
 }
 

@@ -38,6 +38,16 @@ struct ContentSource {
   std::function<void(const Content&, std::string_view)> verify;
 };
 
+// An object or a part that has been written.
+struct WrittenContent {
+  Content content;
+  std::string native_key;  // Of its record.
+  Version version;
+};
+
+// Returns nothing if the record has been replaced since, or cannot be read.
+Task<std::optional<uint64_t>> FindModificationTime(Storage& storage, const WrittenContent& written);
+
 // Writes one native object with bounded memory. Nothing is visible before Commit.
 class ContentWriter {
  public:
@@ -65,8 +75,9 @@ class ContentWriter {
   Bytes buffered_data_;
 };
 
-Task<Content> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name, const ContentSource& source,
-                          std::vector<Field> headers, const WriteCondition& condition);
+Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                 const ContentSource& source, std::vector<Field> headers,
+                                 const WriteCondition& condition);
 
 // Succeeds if the key is absent, unless `condition.if_match` is set. `bucket` must have been read during this request.
 Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,

@@ -1,6 +1,5 @@
 #include "gateway/responses.h"
 
-#include "base/clock.h"
 #include "gateway/date.h"
 
 namespace kaskade::gateway {
@@ -12,9 +11,11 @@ HttpResponse MakeUploadResponse(const Content& content) {
   return response;
 }
 
-HttpResponse MakeCopyResponse(std::string_view root_name, const Content& content) {
+HttpResponse MakeCopyResponse(std::string_view root_name, const Content& content,
+                              std::optional<uint64_t> modified_unix_us) {
   XmlWriter xml(root_name);
-  xml.Add("LastModified", FormatIsoDate(ReadSystemClock().unix_us)).Add("ETag", FormatEtag(content));
+  if (modified_unix_us) xml.Add("LastModified", FormatIsoDate(*modified_unix_us));
+  xml.Add("ETag", FormatEtag(content));
   AddChecksumElement(xml, content.checksum);
   return xml.Finish();
 }

@@ -50,6 +50,7 @@ Task<> Sweeper::RunPass() {
     spdlog::info("Buckets have no copies and no index; run `kaskade rm {}` once all gateways are upgraded",
                  kUpgradeKey);
   }
+  are_results_refused_ = false;
   std::string cursor = turn_.GetCursor();
   if (cursor.empty()) {
     const bool has_turn = co_await turn_.Save(cursor);
@@ -168,7 +169,19 @@ Task<> Sweeper::SweepReleasedUpload(StoredUpload upload, std::span<const ObjectI
   if (RefersToUpload(object, upload.id)) co_return co_await uploads_.RestoreRecord(std::move(upload), *object);
   if (!keys.empty()) co_return co_await DeleteKeys(std::move(keys));
   co_await uploads_.DeletePlaceholder(upload.record);
-  if (needs_result) co_await WriteCompletionResult(storage_, upload);
+  if (needs_result) co_return co_await MoveResult(upload);
+  co_await storage_.Delete(GetUploadKey(upload.id), RequireVersion(upload.version));
+}
+
+// The move frees no space, so it must not use the allowance of kReclaimMetadataName.
+Task<> Sweeper::MoveResult(const StoredUpload& upload) {
+  if (are_results_refused_) co_return;
+  try {
+    co_await WriteCompletionResult(storage_, upload);
+  } catch (const S3Error& error) {
+    if (error.code() == kInsufficientStorage) are_results_refused_ = true;
+    throw;
+  }
   co_await storage_.Delete(GetUploadKey(upload.id), RequireVersion(upload.version));
 }
 

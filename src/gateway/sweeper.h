@@ -59,6 +59,8 @@ class Sweeper {
   Task<> SweepActiveUpload(StoredUpload upload);
   Task<> SweepCompletedUpload(StoredUpload upload, std::span<const ObjectInfo> entries);
   Task<> SweepReleasedUpload(StoredUpload upload, std::span<const ObjectInfo> entries);
+  // Replaces the record of `upload` with its result, unless the disks are full.
+  Task<> MoveResult(const StoredUpload& upload);
   Task<> SweepOrphanedParts(std::string upload_id, std::span<const ObjectInfo> entries);
   // Starts the timer of `upload` if it is not running, and returns whether it has run for `duration`.
   Task<bool> CheckTimer(StoredUpload& upload, Duration duration);
@@ -75,6 +77,7 @@ class Sweeper {
   // By ID, when this sweeper first saw the deletion of a bucket that had lost a record.
   std::map<std::string, TimePoint> deletion_seen_times_;
   std::string placeholder_cursor_;
+  bool are_results_refused_ = false;  // In this pass. Full disks refuse each put only after seconds.
   std::atomic<uint64_t> deleted_key_count_ = 0;
 };
 

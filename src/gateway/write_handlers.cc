@@ -43,7 +43,7 @@ void ValidateListedObject(const XmlElement& element) {
 }
 
 // Reads the source once, and writes it. Throws ConditionalRequestConflict if a write of the target interferes.
-Task<Content> CopyObject(Context& context, Algorithm algorithm, bool copies_headers, bool is_self_copy) {
+Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copies_headers, bool is_self_copy) {
   const S3Request& request = context.request;
   const CopySource copy_source = co_await OpenCopySource(context);
   const ObjectRecord& record = copy_source.reader->GetObject().record;
@@ -62,9 +62,9 @@ Task<Content> CopyObject(Context& context, Algorithm algorithm, bool copies_head
 Task<HttpResponse> HandlePutObject(Context& context) {
   const ContentSource source = GetBodySource(context);
   const WriteCondition condition = GetWriteCondition(context.request);
-  const Content content = co_await WriteObject(context.storage, context.buckets, context.name, source,
-                                               GetStoredHeaders(context.request), condition);
-  co_return MakeUploadResponse(content);
+  const WrittenContent written = co_await WriteObject(context.storage, context.buckets, context.name, source,
+                                                      GetStoredHeaders(context.request), condition);
+  co_return MakeUploadResponse(written.content);
 }
 
 Task<HttpResponse> HandleCopyObject(Context& context) {
@@ -81,8 +81,9 @@ Task<HttpResponse> HandleCopyObject(Context& context) {
   }
   for (int attempt = 1;; ++attempt) {
     try {
-      const Content content = co_await CopyObject(context, algorithm, directive == "COPY", is_self_copy);
-      co_return MakeCopyResponse("CopyObjectResult", content);
+      const WrittenContent written = co_await CopyObject(context, algorithm, directive == "COPY", is_self_copy);
+      const std::optional<uint64_t> modified_unix_us = co_await FindModificationTime(context.storage, written);
+      co_return MakeCopyResponse("CopyObjectResult", written.content, modified_unix_us);
     } catch (const S3Error& error) {
       if (error.code() != kConditionalRequestConflict || attempt == kMaxAttempts) throw;
     }

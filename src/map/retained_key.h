@@ -14,9 +14,6 @@ namespace kaskade {
 inline constexpr std::string_view kRetainedKeyPrefix = "\xff\xffkaskade-retained/";
 
 inline bool IsRetainedKey(std::string_view key) { return key.starts_with(kRetainedKeyPrefix); }
-// Whether MakeTombstoneTimeKey returns `key`. Its record is part of a delete, so a store takes it whenever it takes
-// those.
-bool IsTombstoneTimeKey(std::string_view key);
 
 // Returns the start of the key that retains what version `position` of `key` has replaced.
 std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position);
@@ -24,8 +21,6 @@ std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position);
 std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position);
 // Rule L. Returns the key whose tombstone shows that the unused `blob` was released. No client reads it.
 std::string MakeReleasedBlobKey(RequestId blob);
-// Returns the key of the record `slot` of TombstoneTimes, which is in `group`.
-std::string MakeTombstoneTimeKey(const ClusterMap& map, GroupId group, size_t slot);
 // Returns the index of the `position` that `retained_key` was made from, or nothing if it is malformed.
 std::optional<LogIndex> ParseRetainedKeyIndex(std::string_view retained_key);
 

@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/codec.h"
-#include "kaskade/object.h"
 #include "node/data/scripted_cluster.h"
 
 namespace kaskade {
@@ -81,23 +79,6 @@ TEST_F(WriteLimitTest, PrimaryThatCannotCatchUpAsksForAnother) {
   cluster_.RunFor(2s);
   ASSERT_THAT(cluster_.GetTermRequests(), testing::Not(testing::IsEmpty()));
   EXPECT_THAT(cluster_.GetTermRequests().back().primary, testing::AnyOf(0, 1));
-}
-
-TEST_F(WriteLimitTest, TombstoneTimeCountsAsPartOfItsDelete) {
-  WriteRequest request = cluster_.MakePut("old", "value");
-  request.metadata = Encode(std::string(kMonotonicTimeMetadataName)) + Encode(std::string());
-  ASSERT_EQ(cluster_.Write(0, request).header.code, ReplyCode::kOk);
-  ASSERT_EQ(Put("other"), ReplyCode::kOk);
-  cluster_.RunFor(5s);
-  for (const NodeId node : {0, 1, 2}) SetWriteLimit(node, WriteLimit::kDeletes);
-  cluster_.Crash(2);
-  ASSERT_EQ(Delete("old"), ReplyCode::kOk);
-  cluster_.RunFor(5s);
-  cluster_.Restart(2);
-  SetWriteLimit(2, WriteLimit::kDeletes);
-  cluster_.RunFor(10s);
-  cluster_.Crash(1);
-  EXPECT_EQ(Delete("other"), ReplyCode::kOk);
 }
 
 TEST_F(WriteLimitTest, PausedFollowerStoresNothing) {

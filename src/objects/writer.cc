@@ -187,6 +187,8 @@ bool Writer::HasSpace(SpaceState worst_state) const {
 
 bool Writer::AdmitToReserve(const WriteRequest& request) {
   if (request.condition.kind == Condition::Kind::kNone || !HasReclaimEntry(request.metadata)) return false;
+  // The other voters' disks are probably as full, and a put that they refuse would block the deletes behind it.
+  if (replica_.context.store.GetWriteLimit() == WriteLimit::kDeletes) return false;
   if (EvaluateCondition(request) != StatusCode::kOk) return true;  // The refusal is no larger than a delete.
   const std::optional<ObjectRecord> replaced = FindObject(request.key);
   const uint64_t replaced_bytes = replaced ? CountRecordBytes(request.key, replaced->metadata, replaced->size) : 0;
@@ -213,29 +215,12 @@ std::optional<ObjectRecord> Writer::FindObject(std::string_view key) const {
   return record;
 }
 
-TombstoneTimes& Writer::GetTombstoneTimes() {
-  if (!tombstone_times_) {
-    tombstone_times_ =
-        std::make_unique<TombstoneTimes>(replica_, [&](std::string_view key) { return FindRecord(key); });
-  }
-  return *tombstone_times_;
-}
-
 // A tombstone has a time only to pass it on to the key's next put.
 uint64_t Writer::ComputeModificationTime(const WriteRequest& request) {
-  const bool is_put = request.kind == EntryKind::kPut;
-  if (is_put && !RequiresMonotonicTime(request.metadata)) return replica_.context.clock.unix_us;
+  if (request.kind == EntryKind::kPut && !RequiresMonotonicTime(request.metadata))
+    return replica_.context.clock.unix_us;
   const std::optional<ObjectRecord> previous = FindRecord(request.key);
-  if (!is_put && !(previous && RequiresMonotonicTime(previous->metadata))) return 0;
-  const auto compute_time = [&](const std::optional<ObjectRecord>& record) {
-    return modification_clock_.ComputeTime(replica_.context.clock, replica_.log.last().index + 1, record);
-  };
-  uint64_t unix_us = compute_time(previous);
-  if (previous) return unix_us;
-  for (const ObjectRecord& bound : GetTombstoneTimes().GetPurgedBounds()) {
-    unix_us = std::max(unix_us, compute_time(bound));
-  }
-  return unix_us;
+  return modification_clock_.ComputeTime(replica_.context.clock, replica_.log.last().index + 1, previous);
 }
 
 bool Writer::IsBlobReleased(RequestId blob) const {
@@ -270,10 +255,6 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Co
   }
   if (result == StatusCode::kOk) {
     const uint64_t modified_unix_us = ComputeModificationTime(request);
-    if (request.kind == EntryKind::kDelete && modified_unix_us != 0) {
-      std::optional<LogEntry> bound = GetTombstoneTimes().AddTombstone(modified_unix_us);
-      if (bound) replicator_.Append(*std::move(bound));
-    }
     entry.record = {.kind = request.kind, .key = std::move(request.key), .modified_unix_us = modified_unix_us};
     if (request.kind == EntryKind::kPut) {
       entry.record.size = request.digest.size;

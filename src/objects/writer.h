@@ -7,7 +7,6 @@
 #include "consensus/replica.h"
 #include "consensus/replicator.h"
 #include "objects/modification_clock.h"
-#include "objects/tombstone_times.h"
 
 namespace kaskade {
 
@@ -54,7 +53,6 @@ class Writer {
   std::optional<ObjectRecord> FindObject(std::string_view key) const;
   bool IsBlobReleased(RequestId blob) const;
   StatusCode EvaluateCondition(const WriteRequest& request) const;
-  TombstoneTimes& GetTombstoneTimes();
   uint64_t ComputeModificationTime(const WriteRequest& request);
   void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
   LogPosition AppendRequest(LogEntry entry);
@@ -69,7 +67,6 @@ class Writer {
   Replicator& replicator_;
   Acknowledger acknowledger_{replica_, replicator_};
   ModificationClock modification_clock_;
-  std::unique_ptr<TombstoneTimes> tombstone_times_;  // Null until a write needs a monotonic time.
   std::map<RequestId, BlobWrite> blob_writes_;
   uint64_t reserve_growth_bytes_ = 0;  // Since the disks last had space.
 };

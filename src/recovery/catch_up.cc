@@ -4,7 +4,6 @@
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
-#include "map/retained_key.h"
 #include "objects/read.h"
 #include "recovery/skip_mark.h"
 #include "store/salvaged_position.h"
@@ -54,10 +53,8 @@ size_t ComputePageScale(const Replica& replica, const CatchUpRequest& request) {
   return std::min<size_t>(1 + applied_count / records_per_step, kMaxPageScale);
 }
 
-// Whether the store needs no more space with `record` than with `stored`, the key's present record. The two
-// tombstone times of a group count as part of its deletes.
+// Whether the store needs no more space with `record` than with `stored`, the key's present record.
 bool FreesSpace(const ObjectRecord& record, const std::optional<StoredObject>& stored) {
-  if (IsTombstoneTimeKey(record.key)) return true;
   if (!stored || stored->record.kind != EntryKind::kPut) return false;
   // The index holds the record of a missing payload once more.
   return record.kind == EntryKind::kDelete || (!stored->missing && stored->record.size >= 3 * EstimateSize(record));

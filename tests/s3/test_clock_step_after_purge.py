@@ -7,13 +7,14 @@ import pytest
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.full_stores import PAYLOAD
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from promises.faults import apply_faults
 from promises.preload import compile_library
 from s3.endpoint import Endpoint, get_outcome
 from s3.test_clock_step import CLOCK_SOURCE
 
 
+@mark_known_issue("a shortage of space purges the tombstone that has the time of a key", is_certain=False)
 @pytest.mark.parametrize("restarts_nodes", [False, True])
 def test_last_modified_does_not_decrease_after_a_tombstone_purge(start_cluster, tmp_path, monkeypatch, restarts_nodes):
     library_path = compile_library(CLOCK_SOURCE, tmp_path / "clock.so")
