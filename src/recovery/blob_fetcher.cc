@@ -121,7 +121,10 @@ bool BlobFetcher::IsDiskBehind() const { return unwritten_bytes_ >= kMaxUnwritte
 
 TimePoint BlobFetcher::Poll() {
   std::vector<TransferId> overdue;
-  for (const auto& [id, transfer] : transfers_) {
+  for (auto& [id, transfer] : transfers_) {
+    if (context_.clock.now >= transfer.deadline && transfer.lease && transfer.lease->TryExtend()) {
+      transfer.deadline = context_.clock.now + context_.options.request_hold_time;
+    }
     const bool is_down = transfer.request_tag != 0 && !context_.map.GetNode(transfer.source.nodes.front()).up;
     if (is_down || context_.clock.now >= transfer.deadline) overdue.push_back(id);
   }

@@ -86,9 +86,10 @@ TimePoint PayloadRecovery::Poll() {
   if (batches_.empty() && passes_.empty() && urgent_records_.empty()) return kNever;
   const TimePoint now = context_.clock.now;
   std::vector<uint64_t> overdue_tags;
-  for (const auto& [tag, batch] : batches_) {
-    if (batch.lease && (now >= batch.deadline || !context_.map.GetNode(batch.sources.front()).up))
-      overdue_tags.push_back(tag);
+  for (auto& [tag, batch] : batches_) {
+    if (!batch.lease) continue;
+    if (now >= batch.deadline && batch.lease->TryExtend()) batch.deadline = now + context_.options.request_hold_time;
+    if (now >= batch.deadline || !context_.map.GetNode(batch.sources.front()).up) overdue_tags.push_back(tag);
   }
   for (const uint64_t tag : overdue_tags) HandleReply({.tag = tag});
 

@@ -17,6 +17,10 @@ constexpr uint64_t kMinRefillBytesPerSecond = 100'000'000;
 constexpr uint64_t kMaxUnwrittenBytes = uint64_t{12} << 20;
 // For this time in each BaseDelay::kInterval, a node has only one request in flight.
 constexpr Duration kBaseMeasurementTime = 100ms;
+// In hold times. The largest window drains in this time at about 2 Mbit/s.
+constexpr int kMaxLeaseFactor = 64;
+// In hold times. The connections that share a saturated link may starve each other for seconds.
+constexpr int kMaxSilenceFactor = 5;
 
 }  // namespace
 
@@ -41,6 +45,21 @@ PullLease::~PullLease() {
 }
 
 void PullLease::HandleReply(uint64_t received_size) { pacer_.HandleReply(*this, received_size); }
+
+bool PullLease::TryExtend() {
+  const NodeContext& context = pacer_.context_;
+  const Duration hold_time = context.options.request_hold_time;
+  RecoveryPacer::Congestion& congestion = pacer_.congestion_;
+  TimePoint progress_time = context.network.GetBulkProgress(MakeNodePeer(source_)).receive_time;
+  if (const auto found = congestion.late_reply_times.find(source_); found != congestion.late_reply_times.end()) {
+    progress_time = std::max(progress_time, found->second);
+  }
+  if (progress_time <= context.clock.now - kMaxSilenceFactor * hold_time) return false;
+  // After a sudden drop of the rate, the delays of the replies would show it only when the queue has drained.
+  congestion.source_windows.at(source_).ShrinkToOneRequest();
+  if (progress_time > context.clock.now - hold_time) congestion.window.ShrinkToOneRequest();
+  return context.clock.now < start_time_ + kMaxLeaseFactor * hold_time;
+}
 
 void RecoveryPacer::UpdateClientTraffic() {
   // Every node with client traffic is a primary or a witness of reads, or appends their writes.
@@ -119,16 +138,9 @@ void RecoveryPacer::HandleReply(const PullLease& lease, uint64_t received_size) 
   if (received_size == 0) {
     // A late reply without payloads is a refusal or a timeout, which must not slow the pulls from other sources.
     if (delay >= context_.options.request_hold_time / 2) source_window.HandleReply(now, lease.size_, delay, {-1});
-    // The link is too slow for the requests in flight. Late replies are discarded, so no delay would ever show that.
-    const TimePoint receive_time = delay >= context_.options.request_hold_time
-                                       ? context_.network.GetBulkProgress(MakeNodePeer(lease.source_)).receive_time
-                                       : TimePoint::min();
-    if (receive_time > lease.start_time_) {
-      source_window.ShrinkToOneRequest();
-      congestion_.window.ShrinkToOneRequest();
-    }
     return;
   }
+  if (delay >= context_.options.request_hold_time) congestion_.late_reply_times[lease.source_] = now;
   const int size_class = std::bit_width(std::max(received_size, kObjectCostBytes));
   const Duration base_delay =
       congestion_.base_delays[{context_.map.GetNode(lease.source_).rack, size_class}].Update(now, delay);

@@ -25,6 +25,9 @@ class PullLease {
 
   // Call once, when a reply with `received_size` payload bytes arrives or the request times out.
   void HandleReply(uint64_t received_size);
+  // Call when the request is overdue. Returns whether to wait for another GroupOptions::request_hold_time, since bytes
+  // arrive from the source. The reply is then queued on a slow link, and a repetition would only queue behind it.
+  bool TryExtend();
 
  private:
   friend class RecoveryPacer;
@@ -100,6 +103,7 @@ class RecoveryPacer {
 
     PullWindow window;
     std::map<NodeId, PullWindow> source_windows;
+    std::map<NodeId, TimePoint> late_reply_times;  // Of each source's latest payloads for an overdue request.
     // By the source's rack and the bit width of the size, since a larger reply takes longer on an idle link too.
     std::map<std::pair<std::string, int>, BaseDelay> base_delays;
     Jitter reply_jitter;
