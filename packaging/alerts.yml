@@ -74,7 +74,7 @@ groups:
         annotations:
           summary: "{{ $value }} nodes have slow disks."
       - alert: KaskadeDiskNearlyFull
-        expr: kaskade_store_used_bytes / (kaskade_store_used_bytes + kaskade_store_available_bytes) > 0.8
+        expr: 1 - kaskade_store_available_bytes / kaskade_store_capacity_bytes > 0.8
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -71,6 +71,7 @@ struct StoreStatistics {
   Duration last_sync_time{};     // How long the latest completed sync took.
   uint64_t unwritten_bytes = 0;  // Of mutations that wait in memory for the disk.
   Duration pending_read_time{};  // How long the oldest read of a record or a small payload has been running.
+  uint64_t capacity_bytes = 0;   // The size of the file system, or a lower limit of the store.
 };
 
 // Which new records a store takes, so that the work that frees space can always finish. Each value refuses what the one

@@ -11,7 +11,8 @@ import subprocess
 
 import pytest
 
-from cluster.harness import wait_until
+from cluster.harness import REPOSITORY, wait_until
+from cluster.mounts import mount_tmpfs
 
 MONITOR_PORTS, NODE_PORT, GATEWAY_PORT, S3_PORT = (10000, 10001, 10002), 10003, 10004, 10005
 METRICS_PORTS = (*MONITOR_PORTS, NODE_PORT, GATEWAY_PORT)
@@ -75,10 +76,10 @@ def unit_cluster(package_prefix, start_cluster):
         yield cluster
 
 
-def list_alerts(cluster, rules_path):
+def evaluate_rules(cluster, rules_path, ports):
     """Returns the names of the alerts that fire if the current samples stay constant for 90 minutes."""
     series = []
-    for port in METRICS_PORTS:
+    for port in ports:
         for name, labels, value in re.findall(r"^(\w+)(?:{(.*)})? (\S+)$", fetch_text(cluster, port), re.MULTILINE):
             series.append({"series": f'{name}{{instance="{port}",{labels}}}', "values": f"{value}+0x90"})
     query = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "90m", "exp_samples": []}
@@ -89,8 +90,12 @@ def list_alerts(cluster, rules_path):
     result = subprocess.run(["promtool", "test", "rules", test_path], capture_output=True, text=True)
     alerts = set(re.findall(r'alertname="(\w+)"', result.stdout + result.stderr))
     assert (result.returncode == 0) == (not alerts), result.stdout + result.stderr
+    return alerts
+
+
+def list_alerts(cluster, rules_path):
     # These depend on how full and how fast the test machine's disks are.
-    return alerts - {"KaskadeDiskNearlyFull", "KaskadeNodesSlow"}
+    return evaluate_rules(cluster, rules_path, METRICS_PORTS) - {"KaskadeDiskNearlyFull", "KaskadeNodesSlow"}
 
 
 def test_alert_rules_follow_the_exported_metrics(unit_cluster, package_prefix):
@@ -115,3 +120,22 @@ def test_alert_rules_follow_the_exported_metrics(unit_cluster, package_prefix):
     unit_cluster.apply_fault("restart", "node:1")
     wait_until(lambda: "KaskadeNodeAwaited" in list_alerts(unit_cluster, rules_path), "node 2 is awaited")
     assert re.search(r'waiting_groups\{node="2"\} [1-9]', "".join(fetch_text(unit_cluster, p) for p in METRICS_PORTS))
+
+
+def test_disk_alert_counts_the_data_of_other_programs(start_cluster, tmp_path):
+    with mount_tmpfs(tmp_path / "disk", 256) as disk:
+        cluster = start_cluster(nodes=3)
+        host = cluster.get_host()
+        options = ("--id=3", f"--address={host}:10010", "--rack=0", f"--metrics-address={host}:{NODE_PORT}")
+
+        def is_firing():
+            return "KaskadeDiskNearlyFull" in evaluate_rules(cluster, REPOSITORY / "packaging/alerts.yml", [NODE_PORT])
+
+        with cluster.start_command("node", *options, f"--data={disk}/data") as node:
+            try:
+                wait_until(lambda: "kaskade_node_up 1" in fetch_text(cluster, NODE_PORT), "node 3 is up")
+                assert not is_firing()
+                (disk / "foreign").write_bytes(bytes(215 << 20))
+                wait_until(is_firing, "the alert fires", timeout_s=30)
+            finally:
+                node.kill()

@@ -11,6 +11,8 @@ void WriteStoreMetrics(const Store& store, MetricsWriter& writer) {
   const StoreStatistics statistics = store.GetStatistics();
   writer.AddGauge("kaskade_store_used_bytes", "Disk space in use.", static_cast<double>(statistics.used_bytes));
   writer.AddGauge("kaskade_store_available_bytes", "Disk space left.", static_cast<double>(statistics.available_bytes));
+  writer.AddGauge("kaskade_store_capacity_bytes", "Size of the file system, or the lower --capacity-bytes.",
+                  static_cast<double>(statistics.capacity_bytes));
   writer.AddGauge("kaskade_store_full", "1 if the store admits no new payloads.",
                   store.GetSpaceState() == SpaceState::kNormal ? 0 : 1);
   writer.AddGauge("kaskade_store_last_sync_seconds", "Duration of the latest sync.",

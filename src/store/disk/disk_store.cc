@@ -211,7 +211,8 @@ class JournaledStore final : public DiskStore {
             state_.journal->GetPendingSyncTime(),
             state_.journal->last_sync_time(),
             state_.journal->unwritten_bytes(),
-            context_.readers.GetLongestTaskTime()};
+            context_.readers.GetLongestTaskTime(),
+            space_.capacity_bytes()};
   }
 
   bool IsCached(GroupId group_id, std::string_view key) const override {

@@ -187,6 +187,7 @@ void SpaceMonitor::MeasureSpace() {
   if (const auto used = used_bytes_at_disk_full_) {
     capacity_bytes = std::min(capacity_bytes, *used + ComputeReserveBytes(*used, *used) * 7 / 8);
   }
+  capacity_bytes_ = capacity_bytes;
   reserve_bytes_ = ComputeReserveBytes(capacity_bytes, used_bytes_);
   // Unlike the capacity, the end of the file system cannot be passed for the moment of a merge or a collection.
   maintenance_bytes_ = std::min(std::max(reserve_bytes_, kMinMaintenanceBytes), used_bytes_ / 8);

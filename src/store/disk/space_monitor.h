@@ -48,6 +48,7 @@ class SpaceMonitor {
   bool IsBacklogged() const { return backlogged_; }
   // At most 0 while garbage collection and its checkpoints keep up, and at least 1 before a backlog.
   double GetCollectionLag() const;
+  uint64_t capacity_bytes() const { return capacity_bytes_; }
   uint64_t used_bytes() const { return used_bytes_; }
   // Without the maintenance reserve, and without what the accepted records will add to the index.
   uint64_t available_bytes() const { return available_bytes_; }
@@ -103,6 +104,7 @@ class SpaceMonitor {
 
   SpaceState space_state_ = SpaceState::kNormal;
   bool backlogged_ = false;
+  uint64_t capacity_bytes_ = 0;
   uint64_t used_bytes_ = 0;
   uint64_t available_bytes_ = 0;
   uint64_t disk_available_bytes_ = 0;
