@@ -309,7 +309,9 @@ void DownloadOperation::CheckVersion() {
 // Requires: a read has just found the version to be current, and so has updated the row.
 void DownloadOperation::CheckForLostPayload() {
   const bool is_lost = std::ranges::all_of(ListHolders(), [&](const Member& holder) {
-    return context_.map.GetNode(holder.node).up && Contains(lacking_nodes_, holder.node);
+    // The store of an ended generation never returns, and its member stays in the row while the group is incomplete.
+    const NodeRecord& node = context_.map.GetNode(holder.node);
+    return node.up ? Contains(lacking_nodes_, holder.node) : node.generation > holder.generation;
   });
   loss_time_ = is_lost ? std::min(loss_time_, context_.clock.now) : kNever;
   if (!is_lost || context_.clock.now < loss_time_ + kLossDelay) return;

@@ -1,0 +1,13 @@
+# `restore-previous` never succeeded after `declare-lost`
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** After a node was declared lost and drained, `get` of an object without an intact copy timed out instead of exiting with 8, and `restore-previous` refused to restore it.
+
+**Cause.** The client takes a payload for lost only if every member of the row is up and lacks it. The destroyed node stayed a past member, since the group never became complete.
+
+**Fix.** A member that is down does not count if its generation has ended, as in the nodes' own `Replica::MayReturn`. A target that is down still counts until it is drained, since a new store may have received the payload.
+
+**Cost.** None.
+
+**Test.** `tests/promises/test_restore_after_declare_lost.py`.
