@@ -9,6 +9,7 @@
 #include "base/rate_limiter.h"
 #include "client/adaptive_delay.h"
 #include "client/core_options.h"
+#include "client/group_clocks.h"
 #include "client/hot_group_tracker.h"
 #include "client/map_cache.h"
 #include "client/node_health.h"
@@ -61,7 +62,6 @@ class ClientContext {
   // Returns `length`, or a shorter one for which IsPayloadOmitted holds if a blob exceeds it.
   uint64_t LimitReadLength(uint64_t length);
 
-  uint64_t GetNodeUnixMicroseconds() const { return clock.unix_us + clock_offset_us; }
   TimePoint ComputeDeadline() const { return clock.now + options.client.timeout; }
   RequestId CreateRequestId() { return {.client = client_id_, .sequence = ++last_request_sequence_}; }
   // Returns when to repeat an attempt after `failure_count` refusals in a row.
@@ -85,7 +85,7 @@ class ClientContext {
   AutoUnlinkList<TransferTicket> buffer_queue;  // Of the gets that wait for memory. Each Poll advances the first.
   const std::shared_ptr<ObjectBufferPool> buffer_pool = memory->CreateBufferPool();
   TransferResendBudget transfer_resend_budget{options};
-  uint64_t clock_offset_us = 0;  // Added to the wall clock, modulo 2^64, to get the time of the nodes (rule D).
+  GroupClocks group_clocks{clock};
 
  private:
   friend class ClientOperation;

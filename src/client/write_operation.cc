@@ -23,7 +23,7 @@ WriteOperation::WriteOperation(ClientContext& context, TimePoint deadline, Write
 void WriteOperation::Advance() {
   if (term_ == 0) {
     request_.header.group = context_.map.GetGroupOfKey(request_.key);
-    request_.issued_unix_us = context_.GetNodeUnixMicroseconds();
+    request_.issued_unix_us = context_.group_clocks.GetUnixMicroseconds(request_.header.group);
     start_time_ = context_.clock.now;
   }
   if (!request_.blob_holders.empty()) ExtendDeadlineBehindChunks();
@@ -87,7 +87,7 @@ void WriteOperation::StartTerm() {
 bool WriteOperation::ResolveStaleTimestamp() {
   if (!MayHaveEffect()) {
     KASKADE_COVER("client_refreshes_stale_timestamp");
-    request_.issued_unix_us = context_.GetNodeUnixMicroseconds();
+    request_.issued_unix_us = context_.group_clocks.GetUnixMicroseconds(request_.header.group);
     stale_deadline_ = kNever;
     return true;
   }
@@ -186,7 +186,7 @@ void WriteOperation::HandleRefusal(const WriteReply& reply, NodeId node) {
     case ReplyCode::kOverloaded:
       return;
     case ReplyCode::kStaleRequest:
-      context_.clock_offset_us = reply.suggested_unix_us - context_.clock.unix_us;
+      context_.group_clocks.SetUnixMicroseconds(request_.header.group, reply.suggested_unix_us);
       stale_deadline_ = std::min(stale_deadline_, now + kHoldTimeoutFactor * context_.options.resend_interval);
       return;
     case ReplyCode::kNoSpace:
