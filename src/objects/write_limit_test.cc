@@ -45,6 +45,24 @@ TEST_F(WriteLimitTest, FollowerPassesPutsToReachDeletesAndGetsThemLater) {
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
 }
 
+TEST_F(WriteLimitTest, FollowerPurgesTombstonesWhileItSkipsPuts) {
+  ASSERT_EQ(Put("deleted"), ReplyCode::kOk);
+  ASSERT_EQ(Delete("deleted"), ReplyCode::kOk);
+  for (const char* key : {"first", "second"}) {  // The commit index of the delete becomes durable everywhere.
+    ASSERT_EQ(Put(key), ReplyCode::kOk);
+    cluster_.RunFor(2s);
+  }
+  cluster_.GetStore(2).SetWriteLimit(WriteLimit::kDeletes);
+  ASSERT_EQ(Put("skipped"), ReplyCode::kOk);
+  cluster_.RunFor(5s);
+  SetWriteLimit(2, WriteLimit::kDeletes);
+  ASSERT_TRUE(cluster_.GetStore(2).Lookup(0, "deleted"));
+  ASSERT_EQ(Put("later"), ReplyCode::kOk);
+  cluster_.RunFor(5s);
+  for (int count = 0; count < 100; ++count) cluster_.GetStore(2).RunBackgroundWork();
+  EXPECT_FALSE(cluster_.GetStore(2).Lookup(0, "deleted"));
+}
+
 TEST_F(WriteLimitTest, FullVoterCatchesUpWhenItsGroupNeedsIt) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
   SetWriteLimit(2, WriteLimit::kUrgentPuts);

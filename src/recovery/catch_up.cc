@@ -97,6 +97,9 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
     KASKADE_COVER("catch-up: behind the purge horizon");
     needs_rebuild_ = true;
   }
+  // No append raises the horizon meanwhile, and the records that do not fit may need the space of those tombstones.
+  if (!IsRebuilding())
+    replica_.log.RaisePurgeHorizon(std::min(reply.snapshot.purge_horizon, replica_.log.commit_index()));
   // The tail may hold one of the two copies of a committed payload, so the pages that cover it come before the rebuild.
   const bool is_past_tail =
       reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
