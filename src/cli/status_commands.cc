@@ -38,8 +38,8 @@ std::string FormatNodeConditions(const json& nodes) {
   std::map<std::string, size_t> up_counts_by_rack;
   for (const json& node : nodes) {
     const NodeId id = node.at("id");
-    for (const char* flag : {"slow", "full", "flapping", "joining"}) {
-      if (node.at(flag)) nodes_by_condition[flag].push_back(id);
+    for (const char* flag : {"slow", "full", "flapping", "joining", "silent"}) {
+      if (node.value(flag, false)) nodes_by_condition[flag].push_back(id);
     }
     if (!node.at("up")) nodes_by_condition["down"].push_back(id);
     if (!node.at("in") && !node.at("joining")) nodes_by_condition["out"].push_back(id);

@@ -67,6 +67,7 @@ json DescribeNodes(const ClusterView& view) {
                      {"generation", record.generation},
                      {"incarnation", record.incarnation.value()},
                      {"up", record.up},
+                     {"silent", record.up && observation.is_silent},
                      {"in", record.in},
                      {"joining", ledger.is_joining},
                      {"evicted", record.evicted},
@@ -113,6 +114,9 @@ std::string ExplainUnavailability(const ClusterView& view, GroupId group, const 
     return fmt::format("it has one live voter, and waits for node {} or for a learner", absent);
   if (view.reports.FindHealth(group) == nullptr) {
     return fmt::format("its primary, node {}, has not reported on term {}", row.primary.node, row.term);
+  }
+  if (const NodeId node = view.reports.GetActingPrimary(group).node; view.reports.GetObservation(node).is_silent) {
+    return fmt::format("no monitor hears its primary, node {}, and no other node confirms a failure", node);
   }
   return fmt::format("its primary, node {}, is peering", row.primary.node);
 }

@@ -34,9 +34,8 @@ Epoch GetEpochMark(const BootRequest& request) {
 
 // A write is on 2 stores, and is at risk if one is lost and the other is lost or unproven. An outdated map does not say
 // which stores those are.
-void AddGroupsOfLostPairs(std::set<NodeId> lost_nodes, std::set<NodeId> unproven_nodes, bool is_map_outdated,
+void AddGroupsOfLostPairs(const std::set<NodeId>& lost_nodes, std::set<NodeId> unproven_nodes, bool is_map_outdated,
                           RebuildPlan& plan) {
-  lost_nodes.insert(plan.destroyed_nodes.begin(), plan.destroyed_nodes.end());
   unproven_nodes.insert(lost_nodes.begin(), lost_nodes.end());
   if (lost_nodes.empty() || unproven_nodes.size() < 2) return;
   const auto is_unproven = [&](NodeId node) { return unproven_nodes.contains(node); };
@@ -93,7 +92,8 @@ MapRebuilder::MapRebuilder(const Clock& clock, EpochLog& log, CandidateStates& c
       verifier_(verifier),
       reports_(reports),
       sequences_(sequences),
-      network_(network) {}
+      network_(network),
+      survey_(network) {}
 
 void MapRebuilder::HandleUpdate(NodeId node, const MapUpdate& update) {
   if (!log_.IsStoreBehind() || node != map_source_) return;
@@ -213,6 +213,29 @@ void MapRebuilder::RevokeDiskProofs(MonitorState& state) const {
   }
 }
 
+PayloadSurvey::GroupsByNode MapRebuilder::ListSurvivingCopies(const ClusterMap& map, const std::set<NodeId>& lost_nodes,
+                                                              bool is_map_outdated) const {
+  PayloadSurvey::GroupsByNode groups_by_node;
+  if (lost_nodes.empty()) return groups_by_node;
+  const auto is_lost = [&](NodeId node) { return lost_nodes.contains(node); };
+  std::set<GroupId> affected_groups;
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    const std::vector<NodeId> members = ListMemberNodes(map.groups[group]);
+    if (!is_map_outdated && std::ranges::none_of(members, is_lost)) continue;
+    affected_groups.insert(group);
+    for (const NodeId node : members) {
+      if (IsRunning(node)) groups_by_node[node].push_back(group);
+    }
+  }
+  for (const auto& [node, boot] : boots_) {
+    if (!IsBooting(node) || is_lost(node)) continue;
+    for (const StoredLog& log : boot.request.logs) {
+      if (affected_groups.contains(log.group)) groups_by_node[node].push_back(log.group);
+    }
+  }
+  return groups_by_node;
+}
+
 Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& destroyed_selectors,
                                               TimePoint request_time) {
   if (log_.IsCommitting() || !log_.IsStoreAvailable()) return MakeError(StatusCode::kUnavailable, "waiting for etcd");
@@ -241,18 +264,22 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
     return MakeError(StatusCode::kUnavailable, "waiting for more nodes to report");
   }
   KASKADE_RETURN_IF_ERROR(ConfirmReports(request_time, plan.destroyed_nodes));
-  const std::set<NodeId> regressed_nodes = ListRegressedNodes(plan.state);
+  std::set<NodeId> lost_nodes = ListRegressedNodes(plan.state);
+  lost_nodes.insert(plan.destroyed_nodes.begin(), plan.destroyed_nodes.end());
+  const bool is_map_outdated = map.epoch < base.newest_epoch || !base.lost_epoch_claims.empty();
+  Result<std::set<GroupId>> incomplete_groups =
+      survey_.ListIncompleteGroups(ListSurvivingCopies(map, lost_nodes, is_map_outdated), request_time);
+  KASKADE_RETURN_IF_ERROR(incomplete_groups.status());
+  plan.at_risk_groups = *std::move(incomplete_groups);
   const std::set<NodeId> unproven_nodes = ListUnprovenNodes();
-  AddGroupsOfLostPairs(regressed_nodes, unproven_nodes,
-                       map.epoch < base.newest_epoch || !base.lost_epoch_claims.empty(), plan);
+  AddGroupsOfLostPairs(lost_nodes, unproven_nodes, is_map_outdated, plan);
 
   RecoveredVoters recovered;
   std::vector<NodeId> refilled_nodes;
   if (!is_running) {
     KASKADE_COVER("monitor: map rebuilt from the stores");
-    SurvivingStores stores{.is_any_destroyed = !plan.destroyed_nodes.empty() || !regressed_nodes.empty(),
-                           .lost_epoch_claims = base.lost_epoch_claims,
-                           .gaps = base.state.gaps};
+    SurvivingStores stores{
+        .is_any_destroyed = !lost_nodes.empty(), .lost_epoch_claims = base.lost_epoch_claims, .gaps = base.state.gaps};
     for (const auto& [node, boot] : boots_) {
       if (IsBooting(node) && !Contains(plan.destroyed_nodes, node)) stores.boots.emplace(node, boot.request);
     }

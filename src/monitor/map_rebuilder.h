@@ -9,6 +9,7 @@
 #include "monitor/candidate_states.h"
 #include "monitor/epoch_log.h"
 #include "monitor/map_verifier.h"
+#include "monitor/payload_survey.h"
 #include "monitor/report_table.h"
 #include "monitor/sequence_table.h"
 
@@ -34,6 +35,7 @@ class MapRebuilder {
   void HandleUpdate(NodeId node, const MapUpdate& update);
   void HandleBootRequest(const BootRequest& request);
   void HandleKnownNodes(NodeId node, KnownNodes&& known);
+  void HandleInspection(NodeId node, const InspectReply& reply) { survey_.HandleReply(node, reply); }
 
   // Whether the store has lost epochs, or may have.
   bool IsRebuildNeeded() const { return log_.IsStoreBehind() || !verifier_.IsVerified(); }
@@ -71,6 +73,9 @@ class MapRebuilder {
   std::set<NodeId> ListUnprovenNodes() const;
   // Makes each booting store that `state` has not registered untrusted (rule O), so that its groups hear all voters.
   void RevokeDiskProofs(MonitorState& state) const;
+  // Returns the groups that each surviving node may hold, among those that one of `lost_nodes` may have held.
+  PayloadSurvey::GroupsByNode ListSurvivingCopies(const ClusterMap& map, const std::set<NodeId>& lost_nodes,
+                                                  bool is_map_outdated) const;
   bool IsAnyNodeRunning() const;
   bool IsBooting(NodeId node) const;
   bool IsRunning(NodeId node) const;
@@ -96,6 +101,7 @@ class MapRebuilder {
   const ReportTable& reports_;
   const SequenceTable& sequences_;
   Network& network_;
+  PayloadSurvey survey_;
   NodeId map_source_ = kNoNode;  // The node that was last asked for its map.
   ClusterMap fetched_map_;
   std::map<NodeId, ReceivedBoot> boots_;  // The latest of each node while a rebuild is needed.

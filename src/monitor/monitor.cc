@@ -180,6 +180,8 @@ class MonitorImpl final : public Monitor {
       rebuilder_.HandleUpdate(node, *update);
     } else if (auto* known = std::get_if<KnownNodes>(&message)) {
       rebuilder_.HandleKnownNodes(node, std::move(*known));
+    } else if (const auto* inspection = std::get_if<InspectReply>(&message)) {
+      rebuilder_.HandleInspection(node, *inspection);
     } else if (const auto* beacon = std::get_if<RelayedBeacon>(&message)) {
       leadership_.HandleRelayedBeacon(node, *beacon);
     }

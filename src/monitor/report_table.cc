@@ -21,11 +21,11 @@ ReportTable::ReportTable(const MonitorOptions& options, const Clock& clock, cons
 void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   NodeObservation& observation = EditObservation(node);
   const NodeStatus& previous = observation.status;
-  if (std::tie(status.incarnation, status.map_epoch) < std::tie(previous.incarnation, previous.map_epoch)) return;
+  if (IsReordered(status, observation)) return;
   if (status.incarnation == previous.incarnation && previous.stopping) status.stopping = true;
   std::vector<NodeId> displaced_nodes;
   for (const GroupHealth& health : status.groups) {
-    if (health.group >= groups_.size() || health.row_version < groups_[health.group].health.row_version) continue;
+    if (health.group >= groups_.size() || IsReordered(health)) continue;
     if (const GroupReport& old = groups_[health.group];
         old.reporter == node && health.missing_count < old.health.missing_count) {
       AddRecoveredObjects(old.health.missing_count - health.missing_count, old.time);
@@ -45,7 +45,33 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   status.groups = std::vector<GroupHealth>();
   observation.status = std::move(status);
   observation.status_time = clock_.now;
+  observation.is_silent = false;
   for (const NodeId displaced_node : displaced_nodes) RecordDisplacement(EditObservation(displaced_node));
+}
+
+// Epochs order only one history of the map, and a higher one may be from a history that was abandoned. Boot counts
+// order the processes of one store in any history. Where they do not help, an expired report displaces no other.
+bool ReportTable::IsReordered(const NodeStatus& status, const NodeObservation& observation) const {
+  const NodeStatus& previous = observation.status;
+  if (status.store_id == previous.store_id && status.boot_count > previous.boot_count) return false;
+  return std::tie(status.incarnation, status.map_epoch) < std::tie(previous.incarnation, previous.map_epoch) &&
+         clock_.now < observation.status_time + options_.status_expiry;
+}
+
+bool ReportTable::IsReordered(const GroupHealth& health) const {
+  const GroupReport& report = groups_[health.group];
+  const bool is_in_map = RemoveBallot(report.health.row_version) <= state_.map.groups[health.group].version;
+  return health.row_version < report.health.row_version &&
+         (is_in_map || clock_.now < report.time + options_.status_expiry);
+}
+
+void ReportTable::UpdateSilence(NodeId node, bool is_heard) {
+  NodeObservation& observation = EditObservation(node);
+  if (is_heard) observation.heard_time = clock_.now;
+  // The time for two attempts of the StatusRelay.
+  const Duration timeout = 3 * options_.policy_interval;
+  observation.is_silent =
+      clock_.now > std::max({observation.heard_time, observation.status_time, observation.changed_time}) + timeout;
 }
 
 // The ballots within one probation count once. A node that has then led for as long again starts anew.
@@ -133,7 +159,7 @@ std::optional<Duration> ReportTable::GetBallotAge(GroupId group) const {
   return clock_.now - groups_[group].ballot_time;
 }
 
-bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const {
+bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::*list, NodeId node) const {
   const GroupHealth* health = FindHealth(group);
   return health != nullptr && Contains(health->*list, node) &&
          GetObservation(node).changed_epoch <= groups_[group].map_epoch;
@@ -162,7 +188,8 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
   if (health == nullptr || health->state == GroupState::kPeering || !map.IsLive(GetActingPrimary(group))) {
     return GroupState::kPeering;
   }
-  if (!IsQuorum(map.CountLiveVoters(row))) return GroupState::kPeering;
+  if (!IsQuorum(map.CountLiveVoters(row)) || GetObservation(groups_[group].reporter).is_silent)
+    return GroupState::kPeering;
   const bool is_clean = health->state == GroupState::kClean && RemoveBallot(health->row_version) == row.version &&
                         row.past_members.empty() && map.AreTargetsLiveVoters(row) &&
                         std::ranges::all_of(row.targets, [&](NodeId target) {

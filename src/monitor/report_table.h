@@ -16,6 +16,8 @@ struct NodeObservation {
   TimePoint status_time;
   TimePoint slow_time;  // When it last reported that condition.
   TimePoint full_time;
+  TimePoint heard_time;    // When its heartbeats were last seen to arrive.
+  bool is_silent = false;  // It is up, but neither its heartbeats nor its statuses arrive, relayed ones included.
 
   NodeRecord record;        // As of the last map change.
   Epoch changed_epoch = 0;  // When `up`, the incarnation or the generation last changed.
@@ -34,6 +36,9 @@ class ReportTable {
   void HandleStatus(NodeId node, NodeStatus&& status);
   // Call after `delta` is applied to the map.
   void HandleDelta(const MapDelta& delta);
+
+  // Call in each `policy_interval` for each node that is up.
+  void UpdateSilence(NodeId node, bool is_heard);
 
   size_t GetNodeCount() const { return nodes_.size(); }
   // Returns Duration::max() if FindStatus returns null.
@@ -55,12 +60,13 @@ class ReportTable {
   // Returns the time since the first report of that ballot, if there is one.
   std::optional<Duration> GetBallotAge(GroupId group) const;
   // Whether the primary reported `node` in `list`, one of the lists in GroupHealth, after its last failure or return.
-  bool IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const;
+  bool IsListed(GroupId group, TargetSet GroupHealth::*list, NodeId node) const;
   // Whether `node` is a live voter with a complete copy of `group`, on a disk that takes writes.
   bool HasCompleteCopy(GroupId group, NodeId node) const;
   // Whether `group` serves, but no voter holds all its objects, and a member that may hold the others is absent.
   bool MayLackObjects(GroupId group) const;
-  // Returns kPeering for a group that is not known to serve. A stale report never yields kClean.
+  // Returns kPeering for a group that is not known to serve. A stale report never yields kClean, and that
+  // of a silent node does not count.
   GroupState GetGroupState(GroupId group) const;
   // Whether `group` is not known to serve, but has a live quorum, and served until so recently that the report
   // of its failover may not have arrived.
@@ -84,6 +90,9 @@ class ReportTable {
   };
 
   NodeObservation& EditObservation(NodeId node);
+  // Whether `status` was sent before the one in `observation`.
+  bool IsReordered(const NodeStatus& status, const NodeObservation& observation) const;
+  bool IsReordered(const GroupHealth& health) const;
   void RecordDisplacement(NodeObservation& observation) const;
   void AddRecoveredObjects(uint64_t count, TimePoint since);
 

@@ -34,6 +34,7 @@ void StatusRelay::Poll() {
   StatusRelayRequest request;
   for (NodeId node = 0; node < map_.nodes.size(); ++node) {
     if (!map_.nodes[node].up) continue;
+    reports_.UpdateSilence(node, arbiter_.IsHeard(node));
     const Duration silence = std::min(clock_.now - direct_status_times_[node], reports_.GetTimeSinceChange(node));
     const bool is_overdue = silence > options_.status_expiry / 2;
     lacks_direct_reports_ |= is_overdue;

@@ -13,7 +13,7 @@ namespace kaskade {
 // them. Without those reports, the groups that such a node leads would count as unavailable.
 class StatusRelay {
  public:
-  StatusRelay(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, const ReportTable& reports,
+  StatusRelay(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, ReportTable& reports,
               const FailureArbiter& arbiter, Network& network)
       : options_(options), clock_(clock), map_(map), reports_(reports), arbiter_(arbiter), network_(network) {}
 
@@ -21,7 +21,7 @@ class StatusRelay {
   // Call for each message that comes directly from `node`.
   void HandleNodeMessage(NodeId node, const Message& message);
 
-  // Sends a StatusRelayRequest if one is due.
+  // Sends a StatusRelayRequest if one is due, and finds the nodes that no monitor hears.
   void Poll();
   // Whether a node that is up has sent this monitor no status for half of `status_expiry`.
   bool LacksDirectReports() const { return lacks_direct_reports_; }
@@ -35,7 +35,7 @@ class StatusRelay {
   const MonitorOptions& options_;
   const Clock& clock_;
   const ClusterMap& map_;
-  const ReportTable& reports_;
+  ReportTable& reports_;
   const FailureArbiter& arbiter_;
   Network& network_;
   std::map<NodeId, PendingRelay> pending_relays_;

@@ -313,6 +313,8 @@ class MonitorTestCluster {
       SendToMonitors(peer, MakeMapUpdate(map.MakeSnapshot()));
     } else if (std::holds_alternative<StatusRequest>(message) && scripted.status.incarnation == 0) {
       SendToMonitors(peer, KnownNodes{.boot_nonce = scripted.boot.boot_nonce, .is_store_intact = true});
+    } else if (const auto* inspect = std::get_if<InspectRequest>(&message)) {
+      SendToMonitors(peer, InspectReply{.tag = inspect->tag});
     } else if (const auto* reply = std::get_if<BootReply>(&message)) {
       scripted.last_reply = *reply;
       if (reply->boot_nonce == scripted.boot.boot_nonce && scripted.status.incarnation == 0)

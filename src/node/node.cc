@@ -20,6 +20,31 @@
 namespace kaskade {
 namespace {
 
+StoredLog GetStoredLog(const StoredGroup& stored) {
+  const auto& [group, snapshot, tail] = stored;
+  if (snapshot.lineage == kNoLineage || snapshot.lineage == kDamagedLineage) {
+    return {.group = group, .last = kUnfinishedCopyPosition};
+  }
+  return {group, snapshot.lineage, tail.empty() ? snapshot.applied : tail.back().record.position};
+}
+
+InspectReply InspectStoredGroups(const InspectRequest& request, const std::vector<StoredGroup>& groups,
+                                 const Store& store) {
+  InspectReply reply{.tag = request.tag};
+  const std::set<GroupId> requested_groups(request.groups.begin(), request.groups.end());
+  for (const StoredGroup& stored : groups) {
+    if (!requested_groups.contains(stored.group)) continue;
+    const StoredLog log = GetStoredLog(stored);
+    const bool is_unfinished = log.last == kUnfinishedCopyPosition;
+    reply.groups.push_back({.group = stored.group,
+                            .lineage = is_unfinished ? kDamagedLineage : log.lineage,
+                            .last = log.last,
+                            .commit_index = stored.snapshot.applied.index,
+                            .missing_count = store.GetMissingCount(stored.group)});
+  }
+  return reply;
+}
+
 std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, const EpochMark& mark,
                                       DiskProofScope proof_scope) {
   std::vector<StoredLog> logs;
@@ -27,13 +52,8 @@ std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, co
     const LogPosition position = {mark.GetEpoch(), static_cast<LogIndex>(proof_scope)};
     logs.push_back({kEpochMarkGroup, mark.IsDamaged() ? kDamagedLineage : 0, position});
   }
-  for (const auto& [group, snapshot, tail] : groups) {
-    if (group == kLossMarkGroup) continue;
-    if (snapshot.lineage == kNoLineage || snapshot.lineage == kDamagedLineage) {
-      logs.push_back({.group = group, .last = kUnfinishedCopyPosition});
-    } else {
-      logs.push_back({group, snapshot.lineage, tail.empty() ? snapshot.applied : tail.back().record.position});
-    }
+  for (const StoredGroup& stored : groups) {
+    if (stored.group != kLossMarkGroup) logs.push_back(GetStoredLog(stored));
   }
   return logs;
 }
@@ -161,6 +181,8 @@ class NodeImpl final : public Node, private ControlPlane {
       if (from_monitor) ForwardBeacon(sender, *beacon);
     } else if (const auto* inspect = std::get_if<InspectRequest>(&message); inspect != nullptr && data_service_) {
       network_.Send(sender, data_service_->Inspect(*inspect));
+    } else if (inspect != nullptr && from_monitor) {
+      network_.Send(sender, InspectStoredGroups(*inspect, recovered_groups_, store_));
     } else {
       return false;
     }

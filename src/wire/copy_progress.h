@@ -4,6 +4,9 @@
 // has no log at all. GroupInspection has no field for that, so the InspectReply carries it in two gauges.
 
 #include <algorithm>
+#include <map>
+#include <optional>
+#include <ranges>
 #include <string>
 
 #include "wire/monitor_messages.h"
@@ -28,6 +31,30 @@ inline GroupInspection ExtendToNewestRecord(GroupInspection copy, const InspectR
   copy.last = std::max(copy.last, LogPosition{get_gauge("term"), get_gauge("index")});
   if (copy.last.term >= row.lineage) copy.lineage = std::max(copy.lineage, row.lineage);
   return copy;
+}
+
+using GroupCopies = std::map<NodeId, GroupInspection>;
+
+// Of those `copies` of a group that lack payloads, returns the one that lacks the fewest, unless another holds every
+// object. A copy that is behind lacks objects without counting them, so it must have all that `earlier_copies` had
+// committed. In a group that takes writes, that test is exact only if they were inspected before `copies`.
+inline std::optional<GroupInspection> FindIncompleteCopy(const GroupCopies& earlier_copies, const GroupCopies& copies) {
+  const auto is_behind = [](const GroupInspection& copy, const GroupInspection& other) {
+    if (other.lineage == kDamagedLineage) return false;
+    if (copy.lineage != other.lineage) return copy.lineage < other.lineage;
+    return copy.commit_index < other.commit_index &&
+           (copy.last.term < other.last.term || copy.last.index < other.commit_index);
+  };
+  std::optional<GroupInspection> best;
+  for (const GroupInspection& copy : std::views::values(copies)) {
+    if (copy.missing_count > 0) {
+      if (!best || copy.missing_count < best->missing_count) best = copy;
+    } else if (copy.lineage != kDamagedLineage &&
+               std::ranges::none_of(earlier_copies, [&](const auto& other) { return is_behind(copy, other.second); })) {
+      return std::nullopt;
+    }
+  }
+  return best;
 }
 
 }  // namespace kaskade

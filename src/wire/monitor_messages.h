@@ -61,9 +61,6 @@ struct WaitReport {
 inline constexpr const char* kUnsyncedGroupsGauge = "unsynced_groups";
 // Occurs once for each requested group that lacks the payload of an uncommitted entry. Its value is the group.
 inline constexpr const char* kDamagedTailGauge = "group_with_damaged_tail";
-// Occurs once for each requested group that the node leads, and of which no live voter has a complete copy. Its value
-// is the group.
-inline constexpr const char* kIncompleteGroupGauge = "group_without_complete_voter";
 
 struct Counter {
   std::string name;
@@ -103,7 +100,8 @@ struct InspectReply {
   std::vector<Counter> gauges;          // Current values; among them "missing_payloads".
   std::vector<GroupInspection> groups;  // Those of the requested groups that the node stores.
 
-  // A node that has not loaded its groups yet sends only `tag`. That says nothing about the groups on its disk.
+  // A node that has not loaded its groups yet sends only `tag`, which says nothing about the groups on its disk. To a
+  // monitor it sends `groups` too, without their members and rows.
   bool IsRefusal() const { return counters.empty(); }
 };
 

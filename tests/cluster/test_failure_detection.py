@@ -9,7 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from cluster.full_stores import wait_for_promise
 from cluster.harness import BINARY, TIMEOUT_S, fetch_metrics, wait_until
+from cluster.known_issues import assert_promise
 from cluster.processes import has_exited, kill_child
 
 
@@ -130,3 +132,24 @@ def test_node_serves_metrics(cluster, tmp_path):
         assert process.wait(TIMEOUT_S) == 0
     finally:
         kill_child(process)
+
+
+def test_status_names_the_nodes_if_all_go_silent_at_once(start_cluster):
+    """No witness is left, so the map keeps them up: they may be serving clients, and only be cut off from monitors."""
+    cluster = start_cluster(nodes=3, groups=6)
+    cluster.wait_until_clean()
+    for node in range(3):
+        os.kill(cluster.get_pid(f"node-{node}"), signal.SIGSTOP)
+
+    def are_all_silent():
+        return all(node.get("silent") for node in cluster.get_nodes().values())
+
+    wait_for_promise(are_all_silent, "status names no silent node", timeout_s=30)
+    status = cluster.run_json("status")
+    assert_promise(not status["clean"] and status["unavailable_group_count"] == 6, status)
+    assert b"silent   0-2" in cluster.run("status").stdout
+    assert "no monitor hears its primary" in cluster.run_json("explain", 0)["reason"]
+    for node in range(3):
+        os.kill(cluster.get_pid(f"node-{node}"), signal.SIGCONT)
+    cluster.wait_until_clean()
+    assert not any(node["silent"] for node in cluster.get_nodes().values())

@@ -16,7 +16,7 @@ namespace kaskade {
 namespace {
 
 using Replies = std::map<NodeId, InspectReply>;
-using Copies = std::map<NodeId, GroupInspection>;
+using Copies = GroupCopies;
 
 bool IsDamaged(const GroupInspection& copy) { return copy.lineage == kDamagedLineage; }
 
@@ -81,25 +81,15 @@ std::optional<LostGroup> RankSurvivors(GroupId group, const GroupRow& row, const
   return lost;
 }
 
-// Returns the surviving voter that lacks the fewest payloads, unless one of them holds every object.
-std::optional<GroupInspection> FindIncompleteVoter(const GroupRow& row, const Copies& copies, const Replies& replies) {
-  std::vector<GroupInspection> voters;
-  bool is_reported = false;  // Only the primary knows whether a voter without missing payloads is behind.
-  for (const auto& [node, copy] : copies) {
-    if (!Contains(row.voters, copy.member)) continue;
-    voters.push_back(copy);
-    is_reported |= std::ranges::any_of(replies.at(node).gauges, [group = copy.group](const Counter& gauge) {
-      return gauge.name == kIncompleteGroupGauge && gauge.value == group;
-    });
-  }
-  const size_t complete_count =
-      std::erase_if(voters, [](const GroupInspection& copy) { return copy.missing_count == 0; });
-  if (voters.empty() || (complete_count > 0 && !is_reported)) return std::nullopt;
-  return std::ranges::min(voters, {}, &GroupInspection::missing_count);
-}
-
 Status MakeSilentNodeError(NodeId node) {
   return MakeError(StatusCode::kUnavailable, "node {} does not answer, or is still starting; try again", node);
+}
+
+Status CheckAllHaveReplied(const std::map<NodeId, std::vector<GroupId>>& groups_by_node, const Replies& replies) {
+  for (const NodeId node : std::views::keys(groups_by_node)) {
+    if (!replies.contains(node)) return MakeSilentNodeError(node);
+  }
+  return {};
 }
 
 // A node that is still starting refuses at once, so this asks again until all have answered or `timeout` has passed.
@@ -127,6 +117,16 @@ Status CheckNodesAreUp(const ClusterMap& map, const std::vector<NodeId>& nodes, 
   return {};
 }
 
+// Fewer voters than a blocking set may all be behind, and then do not know which payloads they lack.
+Status CheckVotersHaveReplied(const ClusterMap& remaining, GroupId group, const GroupRow& row, const Replies& replies) {
+  for (const Member voter : row.voters) {
+    if (!remaining.IsCurrent(voter) || replies.contains(voter.node)) continue;
+    KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(remaining, {voter.node}, {}, group));
+    return MakeSilentNodeError(voter.node);
+  }
+  return {};
+}
+
 std::map<GroupId, Copies> CollectCopies(const Replies& replies) {
   std::map<GroupId, Copies> copies_by_group;
   for (const auto& [node, reply] : replies) {
@@ -146,9 +146,7 @@ Status AssessRestarts(AdminClient& client, const ClusterMap& map, const std::vec
     if (map.nodes[node].up) std::ranges::copy(std::views::keys(groups), std::back_inserter(groups_by_node[node]));
   }
   const Replies replies = InspectAllNodes(client, groups_by_node, timeout);
-  for (const NodeId node : std::views::keys(groups_by_node)) {
-    if (!replies.contains(node)) return MakeSilentNodeError(node);
-  }
+  KASKADE_RETURN_IF_ERROR(CheckAllHaveReplied(groups_by_node, replies));
   std::map<GroupId, Copies> copies_by_group = CollectCopies(replies);
   for (const auto& [group, lacks_history] : groups) {
     std::optional<LostGroup> lost = RankSurvivors(group, map.groups[group], copies_by_group[group], replies);
@@ -157,6 +155,24 @@ Status AssessRestarts(AdminClient& client, const ClusterMap& map, const std::vec
     if (!lost->has_surviving_voter) KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, nodes, lost_nodes, group));
     lost->lacks_history = lacks_history;
     assessment.groups.push_back(*std::move(lost));
+  }
+  return {};
+}
+
+// Adds those of `groups` to `assessment` of which no surviving voter holds every object. It inspects the voters again,
+// and `groups` has their earlier copies.
+Status AssessPayloads(AdminClient& client, const std::map<GroupId, Copies>& groups, Duration timeout,
+                      LossAssessment& assessment) {
+  std::map<NodeId, std::vector<GroupId>> groups_by_node;
+  for (const auto& [group, copies] : groups) {
+    for (const NodeId node : std::views::keys(copies)) groups_by_node[node].push_back(group);
+  }
+  const Replies replies = InspectAllNodes(client, groups_by_node, timeout);
+  KASKADE_RETURN_IF_ERROR(CheckAllHaveReplied(groups_by_node, replies));
+  for (const auto& [group, copies] : CollectCopies(replies)) {
+    if (std::optional<GroupInspection> voter = FindIncompleteCopy(groups.at(group), copies)) {
+      assessment.incomplete_groups.push_back({group, *std::move(voter)});
+    }
   }
   return {};
 }
@@ -182,6 +198,7 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
   const Replies replies = InspectAllNodes(client, groups_by_node, timeout);
   std::map<GroupId, Copies> copies_by_group = CollectCopies(replies);
   std::map<GroupId, bool> stopped_groups;
+  std::map<GroupId, Copies> suspect_groups;
   for (GroupId group = 0; group < map.groups.size(); ++group) {
     const GroupRow& row = map.groups[group];
     const Copies& copies = copies_by_group[group];
@@ -191,11 +208,16 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
       KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, members, lost_nodes, group));
       stopped_groups[group] = has_stores;
     } else if (std::ranges::any_of(members, [&](NodeId node) { return Contains(lost_nodes, node); })) {
-      if (std::optional<GroupInspection> voter = FindIncompleteVoter(row, copies, replies)) {
-        assessment.incomplete_groups.push_back({group, *std::move(voter)});
+      Copies voters = copies;
+      std::erase_if(voters, [&](const auto& copy) { return !Contains(row.voters, copy.second.member); });
+      if (FindIncompleteCopy(voters, voters)) {
+        suspect_groups[group] = std::move(voters);
+      } else if (!IsBlockingSet(voters.size(), row)) {
+        KASKADE_RETURN_IF_ERROR(CheckVotersHaveReplied(remaining, group, row, replies));
       }
     }
   }
+  if (!suspect_groups.empty()) KASKADE_RETURN_IF_ERROR(AssessPayloads(client, suspect_groups, timeout, assessment));
   if (!stopped_groups.empty()) {
     KASKADE_RETURN_IF_ERROR(AssessRestarts(client, map, lost_nodes, stopped_groups, timeout, assessment));
   }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "node/data/scripted_cluster.h"
+#include "wire/copy_progress.h"
 
 namespace kaskade {
 namespace {
@@ -140,6 +141,18 @@ TEST_F(DamagedSurvivorTest, RanksAboveTheFragmentOfALearner) {
   const LostGroup lost = AssessLossOfNode1().at(0);
   ASSERT_EQ(lost.survivors.size(), 3);
   EXPECT_EQ(lost.survivors[2].member.node, 3);
+}
+
+TEST(IncompleteCopyTest, CopyWithoutMissingPayloadsCountsOnlyIfItHasTheCommittedEntries) {
+  const GroupInspection pulling = {.last = {2, 9}, .commit_index = 8, .missing_count = 3};
+  const auto is_complete_beside = [&](const GroupInspection& copy) {
+    const GroupCopies copies = {{0, pulling}, {1, copy}};
+    return !FindIncompleteCopy(copies, copies);
+  };
+  EXPECT_TRUE(is_complete_beside({.last = {2, 8}, .commit_index = 7}));
+  EXPECT_FALSE(is_complete_beside({.last = {2, 7}, .commit_index = 7}));
+  EXPECT_FALSE(is_complete_beside({.last = {1, 20}, .commit_index = 7}));
+  EXPECT_FALSE(is_complete_beside({.lineage = kDamagedLineage, .last = {2, 9}, .commit_index = 8}));
 }
 
 }  // namespace

@@ -225,10 +225,6 @@ class DataServiceImpl final : public DataService, private GroupHost {
       if (group == nullptr || !inspected_groups.insert(group_id).second) continue;
       reply.groups.push_back(group->Inspect());
       if (group->replica().log.FindDamagedAfter(0) != nullptr) reply.gauges.push_back({kDamagedTailGauge, group_id});
-      if (const std::optional<GroupHealth> health = group->GetHealth();
-          health && health->missing_count > 0 && health->complete_members.empty()) {
-        reply.gauges.push_back({kIncompleteGroupGauge, group_id});
-      }
       const std::optional<LogPosition> newest = FindRecordPastLog(group->replica());
       if (newest && !KASKADE_PLANTED_BUG("ignore_unfinished_catch_up")) AddNewestRecordGauges(reply, group_id, *newest);
     }

@@ -1,0 +1,83 @@
+"""Node 1 has the only payloads of a group: the other voters have its entries, but are still pulling the payloads."""
+
+import json
+import os
+import shutil
+import signal
+
+import pytest
+
+from cluster.deployment import Deployment
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise
+from cluster.test_rebuild_after_rollback import start_one_group
+
+OBJECT_COUNT = 8
+
+
+def kill_nodes(deployment, *nodes):
+    deployment.stop_processes(*(f"node-{node}" for node in nodes), signal_number=signal.SIGKILL)
+
+
+def put_objects_and_throttle_recovery(deployment):
+    for index in range(OBJECT_COUNT):
+        deployment.put_object(f"key-{index}", os.urandom(1 << 20))
+    deployment.run("throttle", "10kB")
+
+
+def wait_until_voter_lacks_payloads(deployment, node):
+    def lacks_payloads():
+        members = deployment.run_json("explain", 0)["members"]
+        is_pulling = any(member["node"] == node and member.get("missing_count", 0) > 1 for member in members)
+        return is_pulling and f"node {node}: learner" not in deployment.run("explain", 0).stdout.decode()
+
+    wait_until(lacks_payloads, f"node {node} votes without its payloads")
+
+
+def replace_disks(deployment, nodes):
+    for node in nodes:
+        kill_nodes(deployment, node)
+        shutil.rmtree(deployment.directory / f"data-{node}")
+        deployment.start_node(node)
+        wait_until_voter_lacks_payloads(deployment, node)
+
+
+@pytest.fixture
+def one_group():
+    with Deployment() as deployment:
+        start_one_group(deployment)
+        put_objects_and_throttle_recovery(deployment)
+        yield deployment
+
+
+@pytest.mark.parametrize("restarts_survivors", [False, True], ids=["running", "restarted"])
+@pytest.mark.parametrize("replaced_nodes", [[0], [0, 2]], ids=["one_disk", "two_disks"])
+def test_rebuild_lists_the_group_only_if_no_survivor_has_its_payloads(one_group, replaced_nodes, restarts_survivors):
+    replace_disks(one_group, replaced_nodes)
+    one_group.replace_etcd(restores_snapshot=False)
+    one_group.wait_until_store_is_behind()
+    kill_nodes(one_group, 1)
+    if restarts_survivors:
+        kill_nodes(one_group, 0, 2)
+        for node in (0, 2):
+            one_group.start_node(node)
+    loss = one_group.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
+    assert_promise(loss["groups"] == ([] if replaced_nodes == [0] else [0]), loss)
+
+
+def assert_loss_of_node_1_is_not_called_safe(deployment):
+    result = deployment.run("declare-lost", "node:1", "--dry-run", "--json", "--timeout-s", 3, check=False)
+    assert_promise(b"node 0" in result.stderr if result.returncode else json.loads(result.stdout)["groups"], result)
+
+
+def test_declare_lost_does_not_take_absent_voters_for_complete(one_group):
+    replace_disks(one_group, [0, 2])
+    kill_nodes(one_group, 1)
+    one_group.wait_for_node(1, up=False)
+    assert [group["group"] for group in one_group.run_json("declare-lost", "node:1", "--dry-run")["groups"]] == [0]
+    for node in (0, 2):
+        one_group.processes[f"node-{node}"].send_signal(signal.SIGSTOP)
+    assert_loss_of_node_1_is_not_called_safe(one_group)
+    kill_nodes(one_group, 0, 2)
+    one_group.wait_for_node(0, up=False)
+    assert_loss_of_node_1_is_not_called_safe(one_group)
