@@ -57,6 +57,6 @@ has no admission evidence, so the third case was open during the upgrade from 02
 | Hold the group, and appoint the restarted voter in the epoch before its boot | Chosen. No primary resumes a term from before its boot, in either release, so nothing commits. |
 
 The model then showed that the hold is not enough: P can report to the monitors, and hear of the lost term from V only afterwards. So the first boot of a voter after any skip also starts a term, which is above
-the lost one unless the lost history had a long skip too. In that case a current node defers P's row. A node of 0244dab does not, which no monitor can change: V must then have kept a lost map unsynced across the whole restore.
+the lost one unless the lost history had a long skip too. In that case a current node defers P's row. A node of 0244dab [does not](bug-old-node-follows-lost-term.md).
 
 The price: if all monitors and a voter restart during an upgrade while another voter is absent, their common groups wait for it, or for `trust-disks`.

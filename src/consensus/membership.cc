@@ -23,6 +23,19 @@ void Membership::HandleRowChange() {
 }
 
 TimePoint Membership::Poll() {
+  const TimePoint deadline = PollVoters();
+  return std::min(deadline, TrackCommits());
+}
+
+TimePoint Membership::TrackCommits() {
+  constexpr Duration kStallTimeout = 5s;
+  const GroupLog& log = replica_.log;
+  if (std::exchange(tracked_commit_index_, log.commit_index()) != log.commit_index()) stall_time_ = kNever;
+  stall_time_ = log.commit_index() < log.last().index ? std::min(stall_time_, replica_.now() + kStallTimeout) : kNever;
+  return replica_.now() < stall_time_ ? stall_time_ : kNever;
+}
+
+TimePoint Membership::PollVoters() {
   const GroupRow& row = replica_.row();
   const bool is_row_new = std::exchange(is_row_new_, false);
   if (row.stand_in != kNoNode || stand_in_) TrackStandIn();
@@ -76,6 +89,7 @@ GroupHealth Membership::GetHealth() const {
   if (replicator_.IsFirstEntryCommitted()) {
     const bool is_clean = row.past_members.empty() && AreTargetsComplete();
     health.state = is_clean ? GroupState::kClean : GroupState::kDegraded;
+    if (replica_.now() >= stall_time_) health.state = GroupState::kStalled;
   }
   return health;
 }

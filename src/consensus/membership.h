@@ -33,6 +33,9 @@ class Membership {
     LogIndex absent_through_index = 0;  // It holds no payload of a record through this index.
   };
 
+  TimePoint PollVoters();
+  // Returns when the group would become stalled.
+  TimePoint TrackCommits();
   VoterSet ChooseVoters() const;
   bool ReplacesSlowTarget(const Progress& progress) const;
   bool IsPromotable(const Progress& progress) const;
@@ -58,6 +61,8 @@ class Membership {
   std::optional<StandIn> stand_in_;             // The latest, as long as the row names it.
   bool aborting_ = false;
   bool is_row_new_ = false;  // The monitors have changed it since the last Poll.
+  LogIndex tracked_commit_index_ = 0;
+  TimePoint stall_time_ = kNever;  // When the entry after that index is overdue.
   TimePoint change_deadline_;
   TimePoint next_request_time_;
 };

@@ -118,6 +118,9 @@ std::string ExplainUnavailability(const ClusterView& view, GroupId group, const 
   if (const NodeId node = view.reports.GetActingPrimary(group).node; view.reports.GetObservation(node).is_silent) {
     return fmt::format("no monitor hears its primary, node {}, and no other node confirms a failure", node);
   }
+  if (view.reports.IsStalled(group)) {
+    return "its primary has committed no write for 5 s; a voter that it needs has a hung or full disk, or is cut off";
+  }
   return fmt::format("its primary, node {}, is peering", row.primary.node);
 }
 
@@ -284,11 +287,13 @@ Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& no
   KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view.log.GetState(), nodes));
   std::vector<GroupId> groups;
   for (GroupId group = 0; group < view.GetMap().groups.size(); ++group) {
-    if (view.reports.GetGroupState(group) == GroupState::kPeering) groups.push_back(group);
+    if (view.reports.GetGroupState(group) == GroupState::kPeering || view.reports.LacksCompleteVoter(group))
+      groups.push_back(group);
   }
   if (groups.empty()) return {};
   return MakeError(StatusCode::kUnavailable,
-                   "{} groups are unavailable, and these nodes may hold their last copies as former members: {}",
+                   "{} groups are unavailable or have no complete voter, and these nodes may hold their last copies as "
+                   "former members: {}",
                    groups.size(), FormatFirstIds(groups));
 }
 

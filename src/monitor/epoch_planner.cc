@@ -181,7 +181,8 @@ void EpochPlanner::FinishEpoch(EpochBuilder& builder) {
 
 void EpochPlanner::UpdateHeldGroups(EpochBuilder& builder) const {
   for (NodeId node = 0; node < state_.ledgers.size(); ++node) {
-    if (!state_.ledgers[node].held_groups.empty() && reports_.FindStatus(node) != nullptr) {
+    if (state_.ledgers[node].held_groups.empty()) continue;
+    if (const NodeStatus* status = reports_.FindStatus(node); status != nullptr && EndsHolds(state_, node, *status)) {
       builder.EditLedger(node).ClearHolds();
     }
   }

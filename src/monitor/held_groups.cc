@@ -103,9 +103,25 @@ std::map<GroupId, Member> HoldTermsWithoutBallots(EpochBuilder& builder, const s
     const auto booting_voter = std::ranges::find_if(row.voters, is_booting);
     if (AllowsBallots(row.term) || booting_voter == row.voters.end()) continue;
     for (const Member voter : row.voters) std::erase(builder.EditLedger(voter.node).settled_groups, group);
+    const auto is_held_for = [&](Member voter) { return Contains(builder.GetLedger(voter.node).held_groups, group); };
+    if (std::ranges::any_of(row.voters, [&](Member voter) { return is_booting(voter) && is_held_for(voter); })) {
+      for (const Member voter : row.voters) {
+        if (builder.IsVoter(row, voter.node) && !is_held_for(voter))
+          builder.EditLedger(voter.node).held_groups.push_back(group);
+      }
+    }
     if (!is_booting(row.primary) && MayPrimaryLead(builder, row)) idle_primaries[group] = *booting_voter;
   }
   return idle_primaries;
+}
+
+bool EndsHolds(const MonitorState& state, NodeId node, const NodeStatus& status) {
+  return std::ranges::all_of(state.GetLedger(node).held_groups, [&](GroupId group) {
+    const GroupRow& row = state.map.groups[group];
+    return AllowsBallots(row.term) || std::ranges::all_of(row.voters, [&](Member voter) {
+             return state.map.GetNode(voter.node).incarnation.value() <= status.map_epoch;
+           });
+  });
 }
 
 void RestartTermsWithoutBallots(EpochBuilder& builder) {

@@ -40,9 +40,14 @@ void TransferHolds(EpochBuilder& builder, const std::vector<BootRequest>& boots,
 
 // A restarted voter may have forgotten its report to a lost term, and without ballots nothing keeps it from following
 // an older term. So each such row that is held for a voter of `boots` stays held until all its voters have reported.
+// If the booting voter itself has not, it may have told the others of that term since, so they must report again.
 // Returns the held groups whose primary must stop before `boots` are applied, each with a voter that is booting. A term
 // of that voter stops it, since a primary never resumes a term from before its boot.
 std::map<GroupId, Member> HoldTermsWithoutBallots(EpochBuilder& builder, const std::vector<BootRequest>& boots);
+
+// Whether `status` of `node`, which claims no lost epoch, is recent enough to end the holds for that node. In a term
+// without ballots it must follow the latest boot of each voter.
+bool EndsHolds(const MonitorState& state, NodeId node, const NodeStatus& status);
 
 // Starts a term in each group with a voter that boots in this epoch, if its term has no ballots and precedes a skip.
 // The voter's earlier process may have told another of a lost term, even after that one had reported.

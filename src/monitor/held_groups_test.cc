@@ -145,6 +145,42 @@ TEST_F(HeldOldTermTest, HoldsNoSettledGroupWhoseOtherVotersKeptRunning) {
   EXPECT_TRUE(GetHeldGroups().empty());
 }
 
+// The voters run release 0244dab, and one is silent when the monitors restart.
+class OldVotersTest : public HeldOldTermTest {
+ protected:
+  OldVotersTest() {
+    for (const Member voter : row_.voters) cluster_.old_peers.insert(MakeNodePeer(voter.node));
+    cluster_.is_reachable = [&](PeerId from, PeerId) { return from != MakeNodePeer(silent_node_); };
+    RestartMonitors();
+  }
+
+  NodeId silent_node_ = row_.voters[2].node;
+};
+
+TEST_F(OldVotersTest, SettledGroupIsHeldUntilTheThirdVoterHasReported) {
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(GetHeldGroups().contains(0));
+  silent_node_ = kNoNode;
+  cluster_.RunFor(2s);
+  EXPECT_TRUE(GetHeldGroups().empty());
+}
+
+// The parameter is the time in ms until the silent voter boots: before the holds exist, or after.
+class LateReportTest : public OldVotersTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Boots, LateReportTest, testing::Values(500, 5000));
+
+// Before its crash, the silent voter may have sent a lost row to one that had already reported.
+TEST_P(LateReportTest, BootOfTheSilentVoterNeedsNewReportsOfTheOthers) {
+  cluster_.RunFor(std::chrono::milliseconds(GetParam()));
+  cluster_.StartNode(std::exchange(silent_node_, row_.voters[1].node));
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(GetHeldGroups().contains(0));
+  EXPECT_FALSE(IsTermSinceBoot(map_.groups[0].term, map_.nodes[map_.groups[0].primary.node].incarnation));
+  silent_node_ = kNoNode;
+  cluster_.RunFor(2s);
+  EXPECT_TRUE(GetHeldGroups().empty());
+}
+
 TEST_F(HeldOldTermTest, FirstBootOfAVoterAfterASkipStartsATerm) {
   RestartMonitors();
   cluster_.RunFor(5s);

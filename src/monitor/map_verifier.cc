@@ -5,6 +5,7 @@
 
 #include "base/instrumentation.h"
 #include "map/ballot.h"
+#include "map/quorum.h"
 #include "monitor/held_groups.h"
 
 namespace kaskade {
@@ -12,6 +13,7 @@ namespace kaskade {
 void MapVerifier::HandleNodeClaim(NodeId node) {
   if (IsFinished()) return;
   heard_nodes_.insert(node);
+  if (network_.AcceptsExtensions(MakeNodePeer(node))) upgraded_nodes_.insert(node);
   silent_nodes_.erase(node);
   // The holds are listed again, since a settled group may now have a pair.
   if (uncommitted_holds_.contains(node)) listed_epoch_ = 0;
@@ -34,12 +36,18 @@ size_t MapVerifier::CountLostWitnesses(const GroupRow& row) const {
   });
 }
 
+size_t MapVerifier::CountUpgradedVoters(const GroupRow& row) const {
+  if (AllowsBallots(row.term)) return row.voters.size();
+  return std::ranges::count_if(row.voters, [&](Member voter) { return upgraded_nodes_.contains(voter.node); });
+}
+
 bool MapVerifier::IsPairSufficient(const GroupRow& row) const {
   // See HoldTermsWithoutBallots.
   const auto has_booted = [&](Member voter) { return booted_store_ids_.contains(voter.node); };
   const bool may_hide_lost_term = !AllowsBallots(row.term) && std::ranges::any_of(row.voters, has_booted) &&
                                   !KASKADE_PLANTED_BUG("continue_term_without_ballots");
-  return IsSettled(state_.map, row) && CountLostWitnesses(row) == 0 && !may_hide_lost_term;
+  return IsSettled(state_.map, row) && CountLostWitnesses(row) == 0 && !may_hide_lost_term &&
+         IsQuorum(CountUpgradedVoters(row));
 }
 
 void MapVerifier::MarkVerified() {
@@ -50,6 +58,7 @@ void MapVerifier::MarkVerified() {
 void MapVerifier::Reset() {
   is_verified_ = false;
   heard_nodes_.clear();
+  upgraded_nodes_.clear();
   booted_store_ids_.clear();
   uncommitted_holds_.clear();
   listed_epoch_ = 0;
@@ -67,7 +76,12 @@ void MapVerifier::ListSilentNodes() {
   for (GroupId group = 0; group < map.groups.size(); ++group) {
     const GroupRow& row = map.groups[group];
     std::vector<NodeId> nodes = ListRequiredWitnesses(map, row);
-    std::erase_if(nodes, [&](NodeId node) { return !silent_nodes_.contains(node); });
+    // A booting voter passes its hold on to the others; see HoldTermsWithoutBallots.
+    const bool holds_booting_voters = CountUpgradedVoters(row) < row.voters.size();
+    std::erase_if(nodes, [&](NodeId node) {
+      return !silent_nodes_.contains(node) &&
+             !(holds_booting_voters && map.IsVoter(row, node) && booted_store_ids_.contains(node));
+    });
     if (IsPairSufficient(row) && (nodes.size() < 2 || KASKADE_PLANTED_BUG("hold_no_settled_group"))) continue;
     // Without enough witnesses, any node may be the one that knows newer voters.
     if (CountLostWitnesses(row) > (IsSettled(map, row) ? 1 : 0))

@@ -49,12 +49,15 @@ class MapVerifier {
   void ListSilentNodes();
   // Counts the required witnesses of `row` that have booted with another store, or one that may have lost epochs.
   size_t CountLostWitnesses(const GroupRow& row) const;
+  // Counts the voters of `row` that are known to refuse a lost term. A node of release 0244dab follows any higher term.
+  size_t CountUpgradedVoters(const GroupRow& row) const;
 
   const MonitorOptions& options_;
   const Clock& clock_;
   const MonitorState& state_;
   Network& network_;
   std::set<NodeId> heard_nodes_;
+  std::set<NodeId> upgraded_nodes_;              // Of `heard_nodes_`.
   std::map<NodeId, uint64_t> booted_store_ids_;  // See GetWitnessStoreId.
   std::set<NodeId> silent_nodes_;
   std::map<NodeId, std::vector<GroupId>> uncommitted_holds_;

@@ -10,7 +10,7 @@ namespace kaskade {
 
 void PayloadSurvey::HandleReply(NodeId node, const InspectReply& reply) {
   if (reply.tag != tag_ || awaited_nodes_.erase(node) == 0) return;
-  for (const GroupInspection& copy : reply.groups) rounds_.back()[copy.group][node] = copy;
+  AddCopies(node, reply, rounds_.back());
   if (!awaited_nodes_.empty() || rounds_.size() > 1) return;
   StartRound();
   SendRequests();

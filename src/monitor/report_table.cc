@@ -13,6 +13,8 @@ constexpr Duration kRecoveryRateWindow = 20s;
 // A node repeats its status every 5 s. A new primary is appointed within 2 s, and postpones its status by under 1 s.
 constexpr Duration kMaxReportDelay = 8s;
 
+bool IsServing(GroupState state) { return state == GroupState::kDegraded || state == GroupState::kClean; }
+
 }  // namespace
 
 ReportTable::ReportTable(const MonitorOptions& options, const Clock& clock, const MonitorState& state)
@@ -30,7 +32,7 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
         old.reporter == node && health.missing_count < old.health.missing_count) {
       AddRecoveredObjects(old.health.missing_count - health.missing_count, old.time);
     }
-    if (health.state != GroupState::kPeering) serving_times_[health.group] = clock_.now;
+    if (IsServing(health.state)) serving_times_[health.group] = clock_.now;
     GroupReport& report = groups_[health.group];
     const bool is_new_ballot =
         GetBallot(health.row_version) != 0 && (GetBallot(report.health.row_version) == 0 || report.reporter != node);
@@ -181,11 +183,24 @@ bool ReportTable::MayLackObjects(GroupId group) const {
   return health.complete_members.empty() && health.missing_count > 0 && !has_sources;
 }
 
+bool ReportTable::IsStalled(GroupId group) const {
+  const GroupHealth* health = FindHealth(group);
+  return health != nullptr && health->state == GroupState::kStalled;
+}
+
+bool ReportTable::LacksCompleteVoter(GroupId group) const {
+  const GroupHealth* health = FindHealth(group);
+  return health != nullptr && health->missing_count > 0 &&
+         std::ranges::none_of(health->complete_members, [&](NodeId node) {
+           return state_.map.GetNode(node).up && IsListed(group, &GroupHealth::complete_members, node);
+         });
+}
+
 GroupState ReportTable::GetGroupState(GroupId group) const {
   const ClusterMap& map = state_.map;
   const GroupRow& row = map.groups[group];
   const GroupHealth* health = FindHealth(group);
-  if (health == nullptr || health->state == GroupState::kPeering || !map.IsLive(GetActingPrimary(group))) {
+  if (health == nullptr || !IsServing(health->state) || !map.IsLive(GetActingPrimary(group))) {
     return GroupState::kPeering;
   }
   if (!IsQuorum(map.CountLiveVoters(row)) || GetObservation(groups_[group].reporter).is_silent)

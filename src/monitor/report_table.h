@@ -65,6 +65,10 @@ class ReportTable {
   bool HasCompleteCopy(GroupId group, NodeId node) const;
   // Whether `group` serves, but no voter holds all its objects, and a member that may hold the others is absent.
   bool MayLackObjects(GroupId group) const;
+  // Whether the primary of `group` has peered, but reports that it commits nothing.
+  bool IsStalled(GroupId group) const;
+  // Whether `group` lacks payloads, and no live voter is known to hold them all.
+  bool LacksCompleteVoter(GroupId group) const;
   // Returns kPeering for a group that is not known to serve. A stale report never yields kClean, and that
   // of a silent node does not count.
   GroupState GetGroupState(GroupId group) const;

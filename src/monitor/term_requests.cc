@@ -34,8 +34,8 @@ void TermRequestQueue::ApplyRequests(EpochBuilder& builder, const ReportTable& r
     const bool is_current = health == nullptr || GetBallot(health->row_version) <= GetBallot(request.term);
     const Member primary = builder.GetMember(request.primary);
     // A full voter that is behind may be unable to catch up, and so to finish its peering.
-    const bool may_be_stuck = reports.GetGroupState(group) != GroupState::kPeering && Contains(row.voters, primary) &&
-                              builder.GetNode(primary.node).full &&
+    const bool has_peered = reports.GetGroupState(group) != GroupState::kPeering || reports.IsStalled(group);
+    const bool may_be_stuck = has_peered && Contains(row.voters, primary) && builder.GetNode(primary.node).full &&
                               !reports.IsListed(group, &GroupHealth::current_voters, primary.node);
     const bool may_stay = is_current && !may_be_stuck && Contains(row.voters, primary) && builder.IsLive(primary);
     builder.StartTerm(group, may_stay ? primary : FindBestVoter(builder, reports, group));

@@ -41,6 +41,8 @@ InspectReply InspectStoredGroups(const InspectRequest& request, const std::vecto
                             .last = log.last,
                             .commit_index = stored.snapshot.applied.index,
                             .missing_count = store.GetMissingCount(stored.group)});
+    if (std::ranges::any_of(stored.tail, &LogEntry::LacksPayload))
+      reply.gauges.push_back({kDamagedTailGauge, stored.group});
   }
   return reply;
 }

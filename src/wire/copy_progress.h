@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <string>
 
 #include "wire/monitor_messages.h"
@@ -34,6 +35,21 @@ inline GroupInspection ExtendToNewestRecord(GroupInspection copy, const InspectR
 }
 
 using GroupCopies = std::map<NodeId, GroupInspection>;
+
+// Adds the copies in the `reply` of `node`. An uncommitted entry without its payload may have been acknowledged, so it
+// counts as committed and missing.
+inline void AddCopies(NodeId node, const InspectReply& reply, std::map<GroupId, GroupCopies>& copies_by_group) {
+  std::set<uint64_t> damaged_groups;
+  for (const Counter& gauge : reply.gauges) {
+    if (gauge.name == kDamagedTailGauge) damaged_groups.insert(gauge.value);
+  }
+  for (const GroupInspection& inspection : reply.groups) {
+    GroupInspection& copy = copies_by_group[inspection.group][node] = inspection;
+    if (!damaged_groups.contains(copy.group)) continue;
+    copy.commit_index = copy.last.index;
+    ++copy.missing_count;
+  }
+}
 
 // Of those `copies` of a group that lack payloads, returns the one that lacks the fewest, unless another holds every
 // object. A copy that is behind lacks objects without counting them, so it must have all that `earlier_copies` had

@@ -32,16 +32,20 @@ class PartitionedDeployment(SplitDeployment):
             command = ("setpriv", "--keep-groups", f"--regid={self.group_ids[name]}", *command)
         super().start_process(name, *command)
 
-    def start_with_marked_links(self, network, links, group_count=GROUP_COUNT, node_count=NODE_COUNT):
-        """Starts a cluster in which each connection between a pair of servers in `links` has the mark 1."""
+    def mark_links(self, network, marks_by_link):
+        """Gives each connection between a pair of servers the mark of that link."""
         rules = "add table inet fault\n"
         for hook in ("input", "output"):
             rules += f"add chain inet fault {hook} {{ type filter hook {hook} priority 0; }}\n"
-        for link in links:
+        for link, mark in marks_by_link.items():
             for source, destination in itertools.permutations(link):
                 match = f"meta skgid {self.group_ids[source]} th dport {self.ports[destination]}"
-                rules += f"add rule inet fault output {match} ct mark set 1\n"
+                rules += f"add rule inet fault output {match} ct mark set {mark}\n"
         network.load_firewall_rules(rules)
+
+    def start_with_marked_links(self, network, links, group_count=GROUP_COUNT, node_count=NODE_COUNT):
+        """Starts a cluster in which each connection between a pair of servers in `links` has the mark 1."""
+        self.mark_links(network, {tuple(link): 1 for link in links})
         self.create(group_count, node_count)
         self.start_etcd()
         self.start_monitors()

@@ -4,9 +4,11 @@ import os
 
 import pytest
 
+from cluster.full_stores import wait_for_promise
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from promises.faults import apply_faults
+from promises.test_lost_write import LOST_VALUE, find_segments, get_voters
 
 
 def is_successful(cluster, *arguments):
@@ -77,3 +79,56 @@ def test_json_status_and_explain_count_a_group_as_serving_after_its_takeover(clu
     cluster.run("ls")  # Succeeds only after every group has served.
     assert_promise(cluster.run_json("explain", group)["state"] != "unavailable", "explain")
     assert_promise(cluster.run_json("status")["unavailable_group_count"] == 0, "status")
+
+
+def test_declare_lost_lists_a_group_whose_other_copy_of_a_write_is_damaged(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("key", b"previous")
+    cluster.wait_until_clean()
+    primary, holder, lagging_node = get_voters(cluster)
+    apply_faults(cluster, "kill", lagging_node)
+    cluster.put_object("key", LOST_VALUE)
+    apply_faults(cluster, "kill", holder, primary)
+    segments = find_segments(cluster, holder)
+    assert segments
+    for path in segments:
+        path.write_bytes(path.read_bytes().replace(LOST_VALUE, bytes(len(LOST_VALUE))))
+    apply_faults(cluster, "restart", holder, lagging_node)
+    cluster.wait_for_node(primary, up=False)
+    wait_until(lambda: cluster.run("explain", 0).stdout.count(b"log ends at") == 2, "both survivors answer")
+    assert cluster.run("get", "key", "-", "--timeout-s", 2, check=False).returncode != 0
+    groups = cluster.run_json("declare-lost", f"node:{primary}", "--dry-run")["groups"]
+    assert_promise([group["group"] for group in groups] == [0], groups)
+
+
+def test_a_former_member_is_not_safe_to_destroy_while_no_voter_is_complete(start_cluster):
+    cluster = start_cluster(nodes=4, racks=4, groups=1)
+    for index in range(3):
+        cluster.put_object(f"key-{index}", os.urandom(3_000_000))
+    cluster.wait_until_clean()
+    holder = cluster.run_json("locate", "key")["voters"][2]
+    apply_faults(cluster, "stop", holder)
+    cluster.run("drain", f"node:{holder}")
+    cluster.wait_until_clean()
+    cluster.run("safe-to-destroy", f"node:{holder}")
+    cluster.run("throttle", 1000)  # The disks fail faster than their payloads are copied.
+    for node in set(range(4)) - {holder}:
+        cluster.replace_disk(node)
+        cluster.wait_for_node(node, up=True, generation=2)
+        wait_until(lambda: cluster.run("explain", 0).stdout.count(b", following node") == 2, "3 members")
+        wait_until(lambda: b"learner" not in cluster.run("locate", "key").stdout, "the promotion")
+    wait_until(lambda: cluster.run_json("status")["serving"], "the group serves")
+    assert_promise(not is_successful(cluster, "safe-to-destroy", f"node:{holder}", "--timeout-s=2"), "it succeeded")
+
+
+def test_a_group_whose_second_voter_hangs_is_unavailable(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.wait_until_clean()
+    _, dead_node, hung_node = get_voters(cluster)
+    apply_faults(cluster, "kill", dead_node)
+    cluster.apply_fault("slow-disk", f"node:{hung_node}", sync_delay_ms=60_000)
+    wait_until(lambda: not is_successful(cluster, "put", "key", os.devnull, "--timeout-s=2"), "a put times out")
+    wait_for_promise(lambda: cluster.run_json("status")["unavailable_group_count"] == 1, "it serves", timeout_s=20)
+    assert "committed no write" in cluster.run_json("explain", 0)["reason"]
+    apply_faults(cluster, "restart", dead_node)
+    wait_until(lambda: cluster.run_json("status")["serving"], "the group serves again")

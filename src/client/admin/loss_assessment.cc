@@ -129,9 +129,7 @@ Status CheckVotersHaveReplied(const ClusterMap& remaining, GroupId group, const 
 
 std::map<GroupId, Copies> CollectCopies(const Replies& replies) {
   std::map<GroupId, Copies> copies_by_group;
-  for (const auto& [node, reply] : replies) {
-    for (const GroupInspection& copy : reply.groups) copies_by_group[copy.group][node] = copy;
-  }
+  for (const auto& [node, reply] : replies) AddCopies(node, reply, copies_by_group);
   return copies_by_group;
 }
 

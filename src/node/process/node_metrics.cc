@@ -24,9 +24,9 @@ void WriteStoreMetrics(const Store& store, MetricsWriter& writer) {
 }
 
 void WriteGroupMetrics(DataService& data_service, MetricsWriter& writer) {
-  static constexpr std::array kStateNames = {std::pair(GroupState::kPeering, "peering"),
-                                             std::pair(GroupState::kDegraded, "degraded"),
-                                             std::pair(GroupState::kClean, "clean")};
+  static constexpr std::array kStateNames = {
+      std::pair(GroupState::kPeering, "peering"), std::pair(GroupState::kDegraded, "degraded"),
+      std::pair(GroupState::kClean, "clean"), std::pair(GroupState::kStalled, "stalled")};
   const std::vector<GroupHealth> groups = data_service.CollectHealth();
   for (const auto& [state, name] : kStateNames) {
     writer.AddGauge("kaskade_node_led_groups", "Groups of which this node is the primary.",
