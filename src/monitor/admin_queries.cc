@@ -263,17 +263,20 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
     const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
     if (std::ranges::none_of(row.voters, is_stopped) && std::ranges::none_of(row.past_members, is_stopped)) continue;
     const auto remaining_count = std::ranges::count_if(row.voters, [&](Member voter) {
+      // In an idle group, a copy stays complete although its disk hangs.
+      const NodeStatus& status = view.reports.GetObservation(voter.node).status;
       return map.IsLive(voter) && !is_stopped(voter) && view.reports.HasCompleteCopy(group, voter.node) &&
-             view.reports.GetObservation(voter.node).status.space == SpaceState::kNormal;
+             status.space == SpaceState::kNormal && !status.slow;
     });
     // A held group cannot fail over.
     const bool is_held = view.log.GetState().held_groups.contains(group);
     if (remaining_count < 2 || (is_held && is_stopped(row.primary))) blocking_groups.push_back(group);
   }
   if (blocking_groups.empty()) return {};
-  return MakeError(StatusCode::kConditionFailed,
-                   "{} groups would keep fewer than 2 complete live voters with free space, or no primary: {}",
-                   blocking_groups.size(), FormatFirstIds(blocking_groups));
+  return MakeError(
+      StatusCode::kConditionFailed,
+      "{} groups would keep fewer than 2 complete live voters whose disks are neither full nor slow, or no primary: {}",
+      blocking_groups.size(), FormatFirstIds(blocking_groups));
 }
 
 Status CheckNoGroupIsHeld(const MonitorState& state) {

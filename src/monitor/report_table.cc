@@ -161,7 +161,7 @@ std::optional<Duration> ReportTable::GetBallotAge(GroupId group) const {
   return clock_.now - groups_[group].ballot_time;
 }
 
-bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::*list, NodeId node) const {
+bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const {
   const GroupHealth* health = FindHealth(group);
   return health != nullptr && Contains(health->*list, node) &&
          GetObservation(node).changed_epoch <= groups_[group].map_epoch;

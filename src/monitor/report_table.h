@@ -60,7 +60,7 @@ class ReportTable {
   // Returns the time since the first report of that ballot, if there is one.
   std::optional<Duration> GetBallotAge(GroupId group) const;
   // Whether the primary reported `node` in `list`, one of the lists in GroupHealth, after its last failure or return.
-  bool IsListed(GroupId group, TargetSet GroupHealth::*list, NodeId node) const;
+  bool IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId node) const;
   // Whether `node` is a live voter with a complete copy of `group`, on a disk that takes writes.
   bool HasCompleteCopy(GroupId group, NodeId node) const;
   // Whether `group` serves, but no voter holds all its objects, and a member that may hold the others is absent.

@@ -1,5 +1,6 @@
 """The operator's commands count only copies that are durable, whole and on a disk that takes writes."""
 
+import itertools
 import os
 
 import pytest
@@ -28,6 +29,33 @@ def test_a_hung_disk_does_not_count_directly_after_a_write(start_cluster, hangs_
         cluster.run("ls")
     assert_promise(not is_successful(cluster, "ok-to-stop", f"node:{healthy_node}"), "ok-to-stop succeeded")
     assert_promise(not is_successful(cluster, "wait-clean", "--timeout-s=2"), "wait-clean succeeded")
+
+
+def test_ok_to_stop_does_not_count_a_hung_disk_in_an_idle_group(start_cluster):
+    cluster = start_cluster(groups=12)
+    cluster.wait_until_clean()
+    rows = [cluster.run_json("explain", group) for group in range(12)]
+
+    def list_cases():
+        """The hung node gets a write in a group without the stopped one. A handoff would write to a shared group."""
+        for hung_node, stopped_node in itertools.permutations(range(6), 2):
+            hung_rows = [row for row in rows if hung_node in row["voters"]]
+            shared_rows = [row for row in hung_rows if stopped_node in row["voters"]]
+            if 0 < len(shared_rows) < len(hung_rows):
+                handoff_count = sum(row["primary"] == hung_node for row in shared_rows)
+                yield handoff_count, hung_node, stopped_node, next(row for row in hung_rows if row not in shared_rows)
+
+    _, hung_node, stopped_node, written_row = min(list_cases(), key=lambda case: case[0])
+    written_group = written_row["group"]
+    key = next(key for key in map(str, itertools.count()) if cluster.run_json("locate", key)["group"] == written_group)
+    cluster.apply_fault("slow-disk", f"node:{hung_node}", sync_delay_ms=60_000)
+
+    def write_and_check_slowness():
+        cluster.put_object(key, b"value")
+        return cluster.get_node_status(hung_node)["slow"]
+
+    wait_until(write_and_check_slowness, "the node is slow")
+    assert_promise(not is_successful(cluster, "ok-to-stop", f"node:{stopped_node}"), "ok-to-stop succeeded")
 
 
 def test_ok_to_stop_does_not_count_a_full_disk(start_cluster):
