@@ -93,7 +93,7 @@ MapRebuilder::MapRebuilder(const Clock& clock, EpochLog& log, CandidateStates& c
       reports_(reports),
       sequences_(sequences),
       network_(network),
-      survey_(network) {}
+      survey_(clock, network) {}
 
 void MapRebuilder::HandleUpdate(NodeId node, const MapUpdate& update) {
   if (!log_.IsStoreBehind() || node != map_source_) return;
@@ -263,12 +263,12 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   if ((!is_running || !plan.destroyed_nodes.empty()) && clock_.now < log_.GetStoreLossTime() + kMaxBootAge) {
     return MakeError(StatusCode::kUnavailable, "waiting for more nodes to report");
   }
-  KASKADE_RETURN_IF_ERROR(ConfirmReports(request_time, plan.destroyed_nodes));
   std::set<NodeId> lost_nodes = ListRegressedNodes(plan.state);
   lost_nodes.insert(plan.destroyed_nodes.begin(), plan.destroyed_nodes.end());
   const bool is_map_outdated = map.epoch < base.newest_epoch || !base.lost_epoch_claims.empty();
   Result<std::set<GroupId>> incomplete_groups =
       survey_.ListIncompleteGroups(ListSurvivingCopies(map, lost_nodes, is_map_outdated), request_time);
+  KASKADE_RETURN_IF_ERROR(ConfirmReports(request_time, plan.destroyed_nodes));  // Both ask in the same attempt.
   KASKADE_RETURN_IF_ERROR(incomplete_groups.status());
   plan.at_risk_groups = *std::move(incomplete_groups);
   const std::set<NodeId> unproven_nodes = ListUnprovenNodes();

@@ -17,10 +17,11 @@ void PayloadSurvey::HandleReply(NodeId node, const InspectReply& reply) {
 }
 
 Result<std::set<GroupId>> PayloadSurvey::ListIncompleteGroups(GroupsByNode groups_by_node, TimePoint request_time) {
+  constexpr Duration kMaxAge = 2s;
   std::set<GroupId> groups;
   if (groups_by_node.empty()) return groups;
-  if (request_time != request_time_ || groups_by_node != groups_by_node_) {
-    request_time_ = request_time;
+  if (start_time_ + kMaxAge < request_time || groups_by_node != groups_by_node_) {
+    start_time_ = clock_.now;
     groups_by_node_ = std::move(groups_by_node);
     rounds_.clear();
     StartRound();
