@@ -547,20 +547,27 @@ void BlobStore::RestoreBlob(const DamagedBlob& blob) {
 
 // As in a completion, the registration is durable first. The blob counts as damaged until the PayloadRestorer has
 // verified it.
-void BlobStore::AdoptUnknownBlob(GroupId group_id, RequestId blob, uint64_t size) {
-  if (!state_.unknown_blobs.Contains(blob)) return;
+void BlobStore::AdoptUnknownBlob(GroupId group_id, const ObjectRecord& record) {
+  if (!record.blob || !state_.unknown_blobs.Contains(*record.blob)) return;
+  const RequestId blob = *record.blob;
+  const uint64_t size = record.size;
+  // A blob that is in use would expire if it were registered again.
+  const CachedRecord* current = state_.FindRecord(group_id, record.key);
+  if (current == nullptr || !current->missing || current->Parse().blob != blob) return;
   const GroupStorage& group = *state_.FindGroup(group_id);
   const BlobKey key{group.header.instance, blob};
   if (group.unused_blobs.contains(blob) || state_.released_blobs.contains(key)) return;
   RegisterBlob({group_id, blob}, size);
   damaged_unused_blobs_.insert({group_id, blob});
   remover_.StartUse(key);
-  state_.journal->RunAfterSync([this, key] {
-    context_.blob_writers.Submit(key.id, [this, key] {
+  state_.adopted_blob_bytes += size;
+  state_.journal->RunAfterSync([this, key, size] {
+    context_.blob_writers.Submit(key.id, [this, key, size] {
       const std::lock_guard lock(directory_mutex_);
       state_.unknown_blobs.MoveToInstance(key);
-      context_.Post([this, key] {
+      context_.Post([this, key, size] {
         remover_.FinishUse(key);
+        state_.moved_blob_bytes += size;
         state_.has_kept_payloads = true;
       });
     });

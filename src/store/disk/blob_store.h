@@ -47,8 +47,9 @@ class BlobStore {
   std::vector<DamagedBlob> ListDamagedBlobs() const;
   // Makes `blob`, whose whole file was verified, complete and unused, if it is still needed.
   void RestoreBlob(const DamagedBlob& blob);
-  // Gives `blob` to `group`, in the background, if it is one of the UnknownBlobs. Requires: a missing record names it.
-  void AdoptUnknownBlob(GroupId group, RequestId blob, uint64_t size);
+  // If `record` is current and missing, and its blob is one of the UnknownBlobs, gives that to `group` in the
+  // background.
+  void AdoptUnknownBlob(GroupId group, const ObjectRecord& record);
   void DropStagedBlobs(GroupId group);
   // Keeps the incomplete blobs for the next start, as far as possible. Requires: `blob_writers` has stopped.
   void SuspendStagedBlobs();

@@ -138,7 +138,7 @@ class JournaledStore final : public DiskStore {
     const bool missing = stored.empty() && IsMissingWithoutPayload(group_id, record);
     Commit({.kind = OperationKind::kSetRecord, .group = group_id, .data = EncodeRecord(record), .missing = missing},
            stored);
-    if (missing && record.blob) blobs_.AdoptUnknownBlob(group_id, *record.blob, record.size);
+    blobs_.AdoptUnknownBlob(group_id, record);
   }
 
   void EraseRecord(GroupId group, std::string_view key) override {

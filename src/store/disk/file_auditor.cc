@@ -68,7 +68,7 @@ void FileAuditor::CompareInventory() {
 }
 
 FileAuditor::Inventory FileAuditor::TakeInventory() const {
-  Inventory inventory;
+  Inventory inventory{.damaged_bytes = state_.moved_blob_bytes};
   const Location written_end = state_.journal->GetWrittenEnd();
   for (const auto& [id, segment] : state_.segments.segments()) {
     if (id < GetSegment(written_end) || id >= kFirstSurvivorSegment) inventory.segment_sizes[id] = segment.size;
@@ -90,8 +90,8 @@ FileAuditor::Inventory FileAuditor::TakeInventory() const {
 
 FileAuditor::Inventory FileAuditor::FindMismatches(Inventory expected, bool reads_inodes) const {
   const StoreContext& context = state_.context;
-  Inventory mismatches{.damaged_bytes =
-                           SumFileSizes(context.layout.damaged()) + context.packs->GetTotals(kUnknownInstance).bytes};
+  Inventory mismatches{.damaged_bytes = expected.damaged_bytes + SumFileSizes(context.layout.damaged()) +
+                                        context.packs->GetTotals(kUnknownInstance).bytes};
   for (const auto& [id, expected_size] : expected.segment_sizes) {
     const Result<uint64_t> size = GetFileSize(context.layout.GetSegmentPath(id));
     const uint64_t actual_size = size.ok() ? *size : 0;

@@ -25,7 +25,8 @@ class FileAuditor {
   // False for a group with blobs until the first pass in the background has read their inodes.
   bool IsAudited(GroupId group) const { return !unaudited_groups_.contains(group); }
   // The size of the files in Layout::damaged and of the packed blobs without a group, as of the last pass.
-  uint64_t damaged_bytes() const { return damaged_bytes_; }
+  // It omits the blobs that count as a group's since then.
+  uint64_t damaged_bytes() const { return SubtractOrZero(damaged_bytes_, state_.adopted_blob_bytes); }
 
  private:
   struct ExpectedBlobs {
@@ -38,7 +39,7 @@ class FileAuditor {
   struct Inventory {
     std::map<SegmentId, uint64_t> segment_sizes;
     std::map<GroupInstance, ExpectedBlobs> blobs;
-    uint64_t damaged_bytes = 0;  // Set only by FindMismatches.
+    uint64_t damaged_bytes = 0;  // StoreState::moved_blob_bytes, to which FindMismatches adds what it finds.
   };
 
   void CompareInventory();
@@ -56,7 +57,7 @@ class FileAuditor {
   Prefetcher& prefetcher_;
   Checkpointer& checkpointer_;
   std::set<GroupId> unaudited_groups_;
-  uint64_t damaged_bytes_ = 0;
+  uint64_t damaged_bytes_ = 0;  // Includes the blobs that had been moved before the last pass.
   bool running_ = false;
   TimePoint start_time_;  // Of the last pass.
   TimePoint next_pass_time_;

@@ -83,7 +83,7 @@ void PayloadRestorer::RestoreRecords(RecordPage page) {
     if (const std::optional<RequestId> blob = object.record.blob) {
       const bool is_unused = state_.FindGroup(page.group)->unused_blobs.contains(*blob);
       if (is_unused && blobs_.HasCompleteBlob(page.group, *blob)) RestoreRecord(page.group, object, {});
-      blobs_.AdoptUnknownBlob(page.group, *blob, object.record.size);
+      blobs_.AdoptUnknownBlob(page.group, object.record);
     } else if (object.location != 0) {
       state_.has_kept_payloads = true;
       const auto file = state_.segments.GetFile(GetSegment(object.location));

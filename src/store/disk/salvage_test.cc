@@ -450,6 +450,32 @@ TEST_F(LargeIndexSalvageTest, BlobsOutliveTheLossOfTheIndexAndOfTheirGroupsFirst
   }
 }
 
+TEST_F(SalvageTest, BlobsOfAnUnknownGroupReturnToTheirRecordsAndCountOnce) {
+  Reopen();
+  const std::vector<LogEntry> puts = {MakeBlobPut(1, "file", 2'000'000), MakeBlobPut(2, "packed", 500'000)};
+  for (const LogEntry& put : puts) {
+    ASSERT_TRUE(store_.StoreBlob(0, *put.record.blob, MakePayload(put.index(), put.record.size)).ok());
+    store_.AppendAndApply(0, put);
+  }
+  store_.Sync();
+  SaveOriginal();
+  fs::remove_all(GetLayout().index());
+  fs::remove(GetLayout().GetSegmentPath(1));
+  Reopen();
+  for (const LogEntry& put : puts) store_->InstallRecord(0, put.record, /*replace_newer=*/true);
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetMissingCount(0) == 0; }));
+  EXPECT_THAT(store_->ListUnusedBlobs(0), testing::IsEmpty());
+  EXPECT_LT(store_->GetStatistics().used_bytes, 2'900'000);
+  for (const LogEntry& put : puts) {
+    const LogPosition position{1, put.index()};
+    store_.AppendAndApply(0,
+                          {.record = {.position = position, .kind = EntryKind::kRefusal}, .request = *put.record.blob});
+  }
+  store_.Sync();
+  Reopen();
+  for (const LogEntry& put : puts) EXPECT_TRUE(store_->HasCompleteBlob(0, *put.record.blob));
+}
+
 // Garbage collection has moved the payloads of the first keys, and removed the segment with their records.
 class SurvivorSalvageTest : public SalvageTest {
  protected:

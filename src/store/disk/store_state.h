@@ -117,6 +117,10 @@ class StoreState {
   std::map<SegmentId, uint64_t> unclaimed_bytes;
 
   UnknownBlobs unknown_blobs{context};
+  // The sizes of all those that a group has registered, and of the part that has been moved to it.
+  uint64_t adopted_blob_bytes = 0;
+  uint64_t moved_blob_bytes = 0;
+
   std::map<BlobKey, ReleasedBlob> released_blobs;
   std::deque<BlobKey> newly_released_blobs;  // The BlobRemover takes them.
   // Called when a blob, complete or not, is no longer needed. Empty during replay.
