@@ -20,6 +20,9 @@ constexpr Duration kPingDelay = 50ms;
 // Further checks follow after a quarter of the time that the stream has waited, within these bounds.
 constexpr Duration kMinCheckInterval = 10ms;
 constexpr Duration kMaxCheckInterval = 200ms;
+// In a long outage many listings wait, so their checks follow after this fraction of the time, up to the limit.
+constexpr int kOutageCheckDivisor = 16;
+constexpr Duration kMaxOutageCheckInterval = 2s;
 // With a delimiter, a truncated page has at least this many entries, unless the limit is lower.
 constexpr uint32_t kMinDelimitedCount = 100;
 
@@ -180,7 +183,9 @@ TimePoint ListOperation::UpdateReceiveTime(const Stream& stream) {
 void ListOperation::CheckPrimary(Stream& stream) {
   const TimePoint now = context_.clock.now;
   NodeHealth& health = context_.health;
-  stream.next_check_time = now + std::clamp((now - stream.wait_time) / 4, kMinCheckInterval, kMaxCheckInterval);
+  const Duration waited = now - stream.wait_time;
+  stream.next_check_time = now + std::max(std::clamp(waited / 4, kMinCheckInterval, kMaxCheckInterval),
+                                          std::min(waited / kOutageCheckDivisor, kMaxOutageCheckInterval));
   health.StartPingCheck(stream.node);
   const Duration silence =
       now - std::max({stream.wait_time, health.GetLastMessageTime(stream.node), UpdateReceiveTime(stream)});
@@ -212,7 +217,8 @@ void ListOperation::RequestRow(GroupId group, uint32_t attempt_count) {
   if (!AllowsTakeover(row)) return;
   const Member voter = attempt_count % 2 == 0 ? GetSuccessor(row) : GetThirdVoter(row);
   if (!context_.map_cache.IsReachable(voter, row)) return;
-  uint64_t& tag = row_tags_[group];
+  auto& [tag, primary] = row_requests_[group];
+  primary = row.primary.node;
   if (tag == 0) groups_by_row_tag_[tag = CreateTag()] = group;
   KASKADE_COVER("client_listing_requests_row");
   context_.health.RecordReadRequest(voter.node);
@@ -223,8 +229,9 @@ void ListOperation::RequestRow(GroupId group, uint32_t attempt_count) {
 void ListOperation::HandleReply(ReadReply&& reply) {
   const auto entry = groups_by_row_tag_.find(reply.header.tag);
   if (entry == groups_by_row_tag_.end() || !reply.header.row) return;
-  context_.map_cache.LearnRow(entry->second, *reply.header.row);
-  map_epoch_ = 0;
+  const GroupId group = entry->second;
+  context_.map_cache.LearnRow(group, *reply.header.row);
+  if (context_.map.groups[group].primary.node != row_requests_.at(group).primary) map_epoch_ = 0;
 }
 
 void ListOperation::RecordFailure(Stream& stream) {

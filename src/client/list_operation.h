@@ -48,6 +48,11 @@ class ListOperation final : public ClientOperation {
   };
   using StreamIterator = std::list<Stream>::iterator;
 
+  struct RowRequest {
+    uint64_t tag = 0;          // A group keeps it.
+    NodeId primary = kNoNode;  // At the latest request.
+  };
+
   CommonPrefixRule GetRule() const { return {options_.prefix, delimiter_}; }
   void SplitByPrimary(const Stream& stream);
   bool IsNeeded(const Stream& stream) const;
@@ -65,13 +70,13 @@ class ListOperation final : public ClientOperation {
   std::string delimiter_;
   Callback<Result<ListPage>> done_;
   bool started_ = false;
-  Epoch map_epoch_ = 0;  // At the latest scan of the streams, or 0 if a row has changed since.
+  Epoch map_epoch_ = 0;  // At the latest scan of the streams, or 0 if a primary has changed since.
   TimePoint progress_time_;
   TimePoint receive_time_ = TimePoint::min();    // Of the latest bytes of an incomplete message from an awaited node.
   TimePoint next_scan_time_ = TimePoint::min();  // Before this time no stream needs attention.
   std::list<Stream> streams_;
   std::map<uint64_t, StreamIterator> streams_by_tag_;
-  std::map<GroupId, uint64_t> row_tags_;  // Of the requests for rows; a group keeps its tag.
+  std::map<GroupId, RowRequest> row_requests_;
   std::map<uint64_t, GroupId> groups_by_row_tag_;
   std::map<std::string, ObjectRecord, std::less<>> records_;  // The lowest entries so far by name, at most the limit.
   size_t duplicate_count_ = 0;                                // Records for a common prefix that already had one.

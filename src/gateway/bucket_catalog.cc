@@ -98,11 +98,21 @@ Task<bool> BucketCatalog::HasObjects(const BucketIdentity& bucket) {
 Task<std::set<std::string>> BucketCatalog::ListNames() {
   const auto sources = std::make_shared<NameSources>();
   TaskGroup reads(storage_);
-  reads.Start(AddListedNames(sources));
+  Task<> listing = AddListedNames(sources);
+  listing.SetScope(sources->listing_scope.get());
+  reads.Start(std::move(listing));
   reads.Start(AddIndexedNames(sources));
   reads.SetTimeout(kOptionalStepTimeout);
   const auto has_all_names = [&] { return sources->is_index_complete || (sources->listed && sources->is_index_read); };
-  while (reads.GetRunningCount() != 0 && !(reads.HasTimedOut() && has_all_names())) co_await reads.WaitForEvent();
+  // Otherwise the listing would wait for an unavailable group until its own timeout.
+  const auto cancel_listing = [&] { sources->listing_scope->Cancel("its request has ended"); };
+  try {
+    while (reads.GetRunningCount() != 0 && !(reads.HasTimedOut() && has_all_names())) co_await reads.WaitForEvent();
+  } catch (...) {
+    cancel_listing();
+    throw;
+  }
+  cancel_listing();
   if (!has_all_names()) reads.RethrowFailure();
   co_return sources->names;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "gateway/bucket_records.h"
+#include "gateway/request_scope.h"
 #include "gateway/retained_versions.h"
 
 namespace kaskade::gateway {
@@ -66,6 +67,7 @@ class BucketCatalog {
   };
 
   struct NameSources {
+    std::shared_ptr<RequestScope> listing_scope = std::make_shared<RequestScope>();
     std::set<std::string> names;
     bool listed = false;
     bool is_index_read = false;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::string_view kDefaultRegion = "us-east-1";
 constexpr uint64_t kMaxBucketPageSize = 10'000;
+constexpr size_t kBucketEntryMemorySize = 512;  // Its names, its record and its XML.
 constexpr size_t kLookupBatchSize = 128;
 
 std::string_view GetRegion(const BucketRecord& bucket) {
@@ -38,6 +39,7 @@ Task<HttpResponse> HandleListBuckets(Context& context) {
     throw S3Error(kInvalidArgument, "max-buckets must be 1 to {}.", kMaxBucketPageSize);
   }
   const std::set<std::string> all_names = co_await context.buckets.ListNames();
+  co_await ReserveMemory(context.storage.GetExecutor(), all_names.size() * kBucketEntryMemorySize);
   std::vector<std::string> names;
   std::ranges::copy_if(all_names, std::back_inserter(names),
                        [&](const std::string& name) { return name > marker && name.starts_with(prefix); });

@@ -1,15 +1,23 @@
 """A listing waits for an unavailable group until its timeout."""
 
 import os
+import re
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from cluster.harness import wait_until
 from cluster.status_codes import UNAVAILABLE
+from promises.faults import apply_faults
 from s3.endpoint import Endpoint
 
 LONG_OUTAGE_S = 6
+
+
+def count_sent_bytes(pid):
+    lines = subprocess.run(["ss", "-tinpOH"], capture_output=True, text=True, check=True).stdout.splitlines()
+    return sum(int(size) for line in lines if f"pid={pid}," in line for size in re.findall(r"bytes_sent:(\d+)", line))
 
 
 def test_listings_and_delete_bucket_outlast_an_outage(start_cluster):
@@ -39,3 +47,24 @@ def test_listings_and_delete_bucket_outlast_an_outage(start_cluster):
             assert response["ResponseMetadata"]["RetryAttempts"] == 0
     assert expired.returncode == UNAVAILABLE and waited_s >= LONG_OUTAGE_S
     assert b"is unavailable; its primary is node" in expired.stderr
+
+
+def test_answered_list_buckets_leaves_no_listing_running(start_cluster):
+    cluster = start_cluster(nodes=9, groups=256, s3=True)
+    endpoint = Endpoint.from_cluster(cluster)
+    endpoint.create_client().create_bucket(Bucket="clips")
+    cluster.wait_until_clean()
+    voters = cluster.run_json("locate", "key")["voters"][:2]
+    apply_faults(cluster, "kill", *voters)
+    for node in voters:
+        cluster.wait_for_node(node, up=False)
+    with ThreadPoolExecutor(100) as executor:
+        assert set(executor.map(lambda _: endpoint.send_signed("GET", "/", {})[0], range(400))) == {200}
+
+    def is_idle():
+        first_size = count_sent_bytes(cluster.get_pid("gateway"))
+        assert first_size > 0
+        time.sleep(1)
+        return abs(count_sent_bytes(cluster.get_pid("gateway")) - first_size) < 50_000
+
+    wait_until(is_idle, "the gateway stops sending requests", timeout_s=10)
