@@ -17,7 +17,6 @@ namespace {
 using nlohmann::json;
 
 constexpr double kDefaultRebuildTimeoutSeconds = 30;
-constexpr Duration kLostNodeTimeout = 500ms;
 constexpr const char* kConfirmation = "lose data";
 
 struct LossOptions {
@@ -106,7 +105,7 @@ std::string FormatLoss(const LossAssessment& assessment) {
 // asked again, and must give the same `assessment`.
 Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
                           const LossAssessment& assessment) {
-  if (const std::optional<NodeId> node = session.client.FindRunningNode(lost_nodes, kLostNodeTimeout)) {
+  if (const std::optional<NodeId> node = session.client.FindRunningNode(lost_nodes)) {
     return MakeError(StatusCode::kConditionFailed, "node {} is marked down but answers, so it is not lost", *node);
   }
   const Result<LossAssessment> current = AssessLoss(session.client, map, lost_nodes, session.timeout);

@@ -16,7 +16,6 @@ namespace {
 using nlohmann::json;
 
 constexpr double kDefaultTimeoutSeconds = 30;
-constexpr Duration kAbsentNodeTimeout = 500ms;
 constexpr Duration kReportTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
 // A group reports that it waits only once its primary has the reports of the other voters.
@@ -114,7 +113,7 @@ Status ConfirmAssumptions() {
 Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
-  if (const auto node = session.client.FindRunningNode(waits.ListAbsentNodes(), kAbsentNodeTimeout)) {
+  if (const auto node = session.client.FindRunningNode(waits.ListAbsentNodes())) {
     return MakeError(StatusCode::kConditionFailed, "node {} is awaited but answers; check its log and its network",
                      *node);
   }

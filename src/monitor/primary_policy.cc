@@ -5,7 +5,6 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
-#include "map/quorum.h"
 #include "map/rack_rule.h"
 #include "monitor/held_groups.h"
 
@@ -190,16 +189,22 @@ void ReplaceRefusedPrimary(EpochBuilder& builder, const ReportTable& reports, Gr
   if (const std::optional<Member> target = ChooseHandoff(builder, reports, group)) {
     return builder.StartTerm(group, *target);
   }
-  // Any primary requests the same two targets. While fewer have caught up, its request may yet change.
-  VoterSet targets;
-  std::ranges::copy_if(refused_voters, std::back_inserter(targets),
-                       [&](Member voter) { return Contains(row.targets, voter.node); });
-  if (!IsQuorum(targets.size())) return;
-  const auto successor = std::ranges::find_if(row.voters, [&](Member voter) {
-    return builder.IsLive(voter) && FitsRackLimit(builder, row, targets, voter.node) &&
+  // In a new term the primary requests itself and the first two targets. The first is the preferred primary, and stays.
+  const auto can_lead = [&](Member voter) {
+    return builder.IsLive(voter) && !SharesRack(builder, voter.node, row.targets[0]) &&
            reports.IsListed(group, &GroupHealth::current_voters, voter.node);
-  });
-  if (successor != row.voters.end()) builder.StartTerm(group, *successor);
+  };
+  const auto candidate =
+      can_lead(row.primary) ? std::ranges::find(row.voters, row.primary) : std::ranges::find_if(row.voters, can_lead);
+  if (candidate == row.voters.end()) return;
+  const Member successor = *candidate;
+  if (SharesRack(builder, successor.node, row.targets[1]) && !SharesRack(builder, successor.node, row.targets[2])) {
+    auto& targets = builder.EditRow(group).targets;
+    std::swap(targets[1], targets[2]);
+  } else if (successor == row.primary) {
+    return;
+  }
+  builder.StartTerm(group, successor);
 }
 
 }  // namespace kaskade

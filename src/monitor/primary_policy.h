@@ -21,7 +21,7 @@ void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const Moni
 void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
 
 // A primary of release 0244dab ignores racks, so one that is no target may request `refused_voters` for ever: itself
-// and its successor in the same rack. Appoints a voter whose request will fit the rack limit, if there is one.
+// and its successor in the same rack. Starts a term in which the request will fit the rack limit, if there is one.
 void ReplaceRefusedPrimary(EpochBuilder& builder, const ReportTable& reports, GroupId group,
                            const VoterSet& refused_voters);
 

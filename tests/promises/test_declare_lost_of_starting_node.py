@@ -17,10 +17,16 @@ def is_listening(host, port):
         return connection.connect_ex((host, port)) == 0
 
 
-@pytest.mark.parametrize("is_registration_delayed", [False, True], ids=["control", "starting"])
-def test_declare_lost_fails_if_a_named_node_answers(is_registration_delayed):
+@pytest.mark.parametrize(
+    "is_registration_delayed, network_delay_ms",
+    [(False, 0), (True, 0), (True, 150)],
+    ids=["control", "starting", "slow_network"],
+)
+def test_declare_lost_fails_if_a_named_node_answers(is_registration_delayed, network_delay_ms):
     with Deployment() as cluster:
         cluster.create(group_count=1, node_count=3)
+        with cluster.config_path.open("a") as config:
+            config.write(f"\n[injection]\nnetwork_delay_ms = {network_delay_ms}\n")
         cluster.start_etcd()
         cluster.start_monitors()
         for node in range(3):
@@ -44,7 +50,7 @@ def test_declare_lost_fails_if_a_named_node_answers(is_registration_delayed):
         wait_until(lambda: is_listening(cluster.host, 9100), "node 0 listens")
         if not is_registration_delayed:
             cluster.wait_for_node(0, up=True)
-        result = cluster.run("declare-lost", "node:0", "--yes", check=False)
+        result = cluster.run("declare-lost", "node:0", "--yes", "--timeout-s", 30, check=False)
         assert cluster.processes["node-0"].poll() is None
         cluster.stop_processes("node-0")
         cluster.start_node(0)

@@ -1,5 +1,7 @@
 """Upgraded monitors finish a drain of nodes that still run 0244dab, whose primaries ignore racks."""
 
+import signal
+
 import pytest
 
 from cluster.deployment import Deployment
@@ -8,18 +10,23 @@ from cluster.releases import requires_release
 
 
 @requires_release
-@pytest.mark.parametrize("drained_nodes", [(0, 1), (0, 1, 2)], ids=["two", "three"])
-@pytest.mark.parametrize("monitor_release", ["old", "new"], ids=["control", "upgraded_monitors"])
-def test_drain_of_old_nodes_ends(select_release, monitor_release, drained_nodes):
+@pytest.mark.parametrize(
+    "drained_nodes, is_one_down, timeout_s",
+    [((0, 1), False, 20), ((0, 1, 2), False, 20), ((0, 1, 2), True, 45)],
+    ids=["two", "three", "three_with_one_down"],
+)
+def test_drain_of_old_nodes_ends(select_release, drained_nodes, is_one_down, timeout_s):
     with Deployment() as deployment:
         deployment.start_new_cluster(group_count=48)
-        select_release(monitor_release)
+        select_release("new")
         for index in range(3):
             deployment.stop_processes(f"monitor-{index}")
             deployment.start_monitor(index)
             deployment.wait_until_monitors_are_up()
         deployment.wait_until_clean()
+        if is_one_down:
+            deployment.stop_processes("node-2", signal_number=signal.SIGKILL)
         first_epoch = deployment.run_json("drain", *(f"node:{node}" for node in drained_nodes))["epoch"]
-        result = deployment.run("wait-clean", "--timeout-s", 20, check=False)
+        result = deployment.run("wait-clean", "--timeout-s", timeout_s, check=False)
         epoch_count = deployment.run_json("status")["epoch"] - first_epoch
         assert_promise(result.returncode == 0, (result.stderr, f"{epoch_count} epochs"))

@@ -15,6 +15,8 @@ namespace kaskade {
 namespace {
 
 constexpr Duration kResendInterval = 200ms;
+constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kProbeTimeout = 6s;  // Longer than the limit of a handshake.
 constexpr Duration kSubscriptionInterval = 5s;
 constexpr Duration kHealthPollInterval = 50ms;
 // The leader starts the commit of an attempt only before the call's deadline, or within this time if that is later. Its
@@ -72,11 +74,25 @@ class AdminClientImpl final : public AdminClient, private Actor {
     return RemoveRefusals(CollectInspections(groups_by_node, timeout, /*is_fenced=*/true));
   }
 
-  std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes, Duration timeout) override {
+  std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes) override {
+    const TimePoint deadline = ReadSystemClock().now + kProbeTimeout;
     std::map<NodeId, std::vector<GroupId>> requests;
-    for (const NodeId node : nodes) requests[node] = {};
-    const std::map<NodeId, InspectReply> replies = CollectInspections(requests, timeout, /*is_fenced=*/false);
-    return replies.empty() ? std::nullopt : std::optional(replies.begin()->first);
+    for (const NodeId node : nodes) {
+      const std::scoped_lock lock(mutex_);
+      connections_.erase(MakeNodePeer(node));
+      if (!map_.GetNode(node).address.empty()) requests[node] = {};
+    }
+    while (!requests.empty() && ReadSystemClock().now < deadline) {
+      CollectInspections(requests, kProbeInterval, /*is_fenced=*/false);
+      const std::scoped_lock lock(mutex_);
+      for (const auto& [peer, status] : connections_) {
+        if (peer.role != Role::kNode || !requests.contains(peer.id)) continue;
+        // Any message proves a process, also a reply to an earlier round, and so does the rejection of this key.
+        if (status.ok() || status.code() == StatusCode::kPermissionDenied) return static_cast<NodeId>(peer.id);
+        requests.erase(peer.id);
+      }
+    }
+    return std::nullopt;
   }
 
   Status GetConnectionStatus(PeerId peer) override {

@@ -46,8 +46,9 @@ class AdminClient {
   virtual std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                      Duration timeout) = 0;
 
-  // Returns one of `nodes` whose process answers within `timeout`, even if it is still starting.
-  virtual std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes, Duration timeout) = 0;
+  // Returns one of `nodes` whose process answers, even if it is still starting. Otherwise it waits until the connection
+  // to each has failed, for at most 6 s.
+  virtual std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes) = 0;
 
   // Returns the error of the last connection to `peer`, unless it has sent a message since.
   virtual Status GetConnectionStatus(PeerId peer) = 0;

@@ -28,9 +28,7 @@ class ScriptedAdminClient final : public AdminClient {
                                              Duration /*timeout*/) override {
     return {};
   }
-  std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& /*nodes*/, Duration /*timeout*/) override {
-    return std::nullopt;
-  }
+  std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& /*nodes*/) override { return std::nullopt; }
   Status GetConnectionStatus(PeerId /*peer*/) override { return {}; }
 
  private:
