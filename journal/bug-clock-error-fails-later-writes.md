@@ -7,8 +7,11 @@
 **Cause.** That timestamp became its group's horizon, so the group expected later times than the others, which refuse such times. The client had one clock offset for all groups, and each refusal flipped it.
 A write whose unanswered first attempt had the other groups' time could not be repeated.
 
-**Fix.** The client keeps an offset for each group. A group that it has not used yet starts with the latest offset learned. Lowering the horizon is no option, since a forgotten write could be applied twice.
+**Failed attempt.** A separate offset for each group. An independent model tester of it stepped a gateway's own clock by 120 s: each group had to refuse once, and at a later failover 14 of 100 puts were the first of their group, and failed.
 
-**Cost.** 16 bytes for each group in use. A step of the client's own clock costs one round trip in each group, and not one in all. The first write of a client to a group that is ahead can still end with code 5, if it is unanswered.
+**Fix.** The offset stays shared, and the time that a group has stated remains a lower bound for that group, measured on the steady clock. So a group that is ahead changes the shared offset only once.
+Lowering the horizon is no option, since a forgotten write could be applied twice.
 
-**Test.** `tests/s3/test_failover_after_clock_error.py`.
+**Cost.** 16 bytes for each group that has refused a timestamp. A write can still end with code 5 if it is unanswered while the client first learns of a wrong clock.
+
+**Tests.** `tests/s3/test_failover_after_clock_error.py`, `tests/s3/test_failover_after_gateway_clock_step.py`.
