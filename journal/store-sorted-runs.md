@@ -129,6 +129,7 @@ A second reading found that fixture change right: it leaves the assertions alone
 not recur in 437 runs, nor in 14,500 instrumented scans on a loaded machine with a newer kernel. Each scan needed exactly one background load, and had
 no major fault, even after the test program was evicted from the page cache. So neither the limit of three attempts nor a page fault in
 the code explains it. The kernel may evict a page between the prefetch and the scan, which remains the likeliest cause, and is unproven.
+Another 13,000 runs at a load average of about 100 on 32 cores had no failure. That machine had proactive page reclaim (DAMON) enabled, which could cause such an eviction.
 
 ## Admission to the record cache
 
