@@ -42,6 +42,21 @@ TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanAPageInARoundTrip) {
   EXPECT_EQ(cluster.GetState(), GroupState::kClean);
 }
 
+TEST(SlowLinkTest, CatchUpWaitsForAPageWhileBytesArrive) {
+  ScriptedCluster cluster({.max_retained_bytes = 1});
+  cluster.Crash(2);
+  for (const char* key : {"first", "second"}) Put(cluster, key, "value");
+  cluster.SaturateLinks();
+  cluster.SetExtraDelay([](const Message& message) -> Duration {
+    return std::holds_alternative<CatchUpReply>(message) || std::holds_alternative<RefillReply>(message) ? 20s : 0s;
+  });
+  cluster.Restart(2);
+  cluster.RunFor(15s);
+  ASSERT_NE(cluster.GetState(), GroupState::kClean);
+  cluster.RunFor(15s);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+}
+
 TEST(AbsentMonitorTest, VoterThatIsMarkedDownServesIfItAnswers) {
   ScriptedCluster cluster;
   cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].up = false; });

@@ -14,7 +14,8 @@ namespace {
 constexpr Duration kQueuePollInterval = 5ms;
 constexpr Duration kRefillPollInterval = 1ms;
 constexpr int kMaxTimeoutFactor = 8;
-constexpr size_t kMaxPageScale = 8;  // Receivers accept 1,024 records in a page.
+constexpr Duration kMaxQueueingTime = 240s;  // The largest pages of 12 groups take 200 s at 1 Mbit/s.
+constexpr size_t kMaxPageScale = 8;          // Receivers accept 1,024 records in a page.
 
 // Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
 std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
@@ -81,8 +82,7 @@ CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation
 void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
   if (tag_ == 0 || reply.tag != tag_ || reply.snapshot.lineage != replica_.row().lineage) return;
   tag_ = 0;
-  if (request_deadline_ - replica_.now() > 3 * GetRequestTimeout() / 4)
-    timeout_factor_ = std::max(timeout_factor_ / 2, 1);
+  if (replica_.now() - request_time_ < GetRequestTimeout() / 4) timeout_factor_ = std::max(timeout_factor_ / 2, 1);
   if (const std::unique_ptr<PullLease> lease = std::move(lease_)) {
     expected_payload_bytes_ = payloads.chunk.size();
     lease->HandleReply(expected_payload_bytes_);
@@ -114,6 +114,7 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
     counters.recovered_payload_bytes += received[index].size();
     if (!InstallRecord(reply.records[index], received[index])) return;
   }
+  if (!has_skipped_records_ && !reply.records.empty()) AdvanceSkipMark(replica_, reply.records.back().position);
   // The group waits for this primary, and the source already holds what does not fit here.
   if (urgent_ && has_skipped_records_)
     replica_.context.host.RequestTerm({replica_.group, replica_.row().term, source_.node});
@@ -139,6 +140,7 @@ TimePoint CatchUp::Poll() {
   NodeContext& context = replica_.context;
   if (done_) return kNever;
   if (tag_ != 0) {
+    if (replica_.now() >= request_deadline_ && MayReplyBeQueued()) request_deadline_ += GetRequestTimeout();
     if (replica_.now() < request_deadline_) return request_deadline_;
     // Lets other groups proceed while this source does not answer.
     context.host.SuspectNode(source_.node);
@@ -171,10 +173,18 @@ TimePoint CatchUp::Poll() {
   }
   if (refills) lease_ = pacer.StartRefill(source_.node, expected_payload_bytes_);
   tag_ = ++context.last_tag;
-  request_deadline_ = replica_.now() + GetRequestTimeout();
+  request_time_ = replica_.now();
+  request_deadline_ = request_time_ + GetRequestTimeout();
   const CatchUpRequest request{replica_.MakeHeader(source_incarnation_), tag_, cursor_, previous_applied_};
   replica_.Send(source_, refills ? Message(RefillRequest{request}) : Message(request));
   return request_deadline_;
+}
+
+// A repetition would only queue behind that reply. One timeout comes first, since a request may also be dropped.
+bool CatchUp::MayReplyBeQueued() const {
+  return timeout_factor_ > 1 && replica_.now() < request_time_ + kMaxQueueingTime &&
+         replica_.context.network.GetBulkProgress(MakeNodePeer(source_.node)).receive_time >
+             replica_.now() - GetRequestTimeout();
 }
 
 // A stand-in is a precaution while two other voters are live and not slow. Otherwise writes wait for it.

@@ -23,11 +23,14 @@ class CatchUp {
   TimePoint Poll();
 
   bool IsDone() const { return done_; }
+  bool has_skipped_records() const { return has_skipped_records_; }
   Member source() const { return source_; }
   Incarnation source_incarnation() const { return source_incarnation_; }
 
  private:
   Duration GetRequestTimeout() const { return timeout_factor_ * 5 * replica_.options().resend_interval; }
+  // Whether the overdue reply may wait on a slow link, on which bytes from the source still arrive.
+  bool MayReplyBeQueued() const;
   bool IsPaced() const;
   bool ShouldRefill() const;
   void StartRebuild();
@@ -56,6 +59,7 @@ class CatchUp {
   TimePoint next_request_time_;           // Set when such a pass has reached the source's newest record.
   TimePoint pass_time_ = replica_.now();  // When the pass was started or last repeated.
   uint64_t tag_ = 0;                      // Of the request in flight, or 0.
+  TimePoint request_time_;
   TimePoint request_deadline_;
   int timeout_factor_ = 1;            // Doubles with each timeout, since a late page is dropped and asked for again.
   std::unique_ptr<PullLease> lease_;  // If that request is a RefillRequest.

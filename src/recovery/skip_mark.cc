@@ -12,16 +12,23 @@ std::string MakeMarkKey(GroupId group) { return "skipped " + std::to_string(grou
 }  // namespace
 
 void MarkSkippedRecord(Replica& replica, LogPosition position) {
-  if (const std::optional<LogPosition> mark = FindSkipMark(replica); mark && mark->index <= position.index) return;
+  if (FindSkipMark(replica) == position) return;
   Store& store = replica.context.store;
-  ClearSkipMark(replica);
+  // A new version replaces the mark in one mutation.
+  const std::optional<StoredObject> stored = store.Lookup(kStopRecordGroup, MakeMarkKey(replica.group));
+  const uint64_t version = stored ? stored->record.position.term + 1 : 1;
   // The records of a group need distinct indexes, and the stop record has index 1.
   store.InstallRecord(kStopRecordGroup,
-                      {.position = {1, LogIndex{replica.group} + 2},
+                      {.position = {version, LogIndex{replica.group} + 2},
                        .kind = EntryKind::kPut,
                        .key = MakeMarkKey(replica.group),
                        .metadata = Encode(position)},
                       /*replace_newer=*/true);
+}
+
+void AdvanceSkipMark(Replica& replica, LogPosition position) {
+  if (const std::optional<LogPosition> mark = FindSkipMark(replica); mark && mark->index <= position.index)
+    MarkSkippedRecord(replica, {position.term, position.index + 1});
 }
 
 void ClearSkipMark(Replica& replica) {

@@ -9,8 +9,10 @@
 
 namespace kaskade {
 
-// Has no effect if the mark has a lower position that the log has not passed.
+// Replaces the mark. Requires: the current pass has skipped no record before `position`.
 void MarkSkippedRecord(Replica& replica, LogPosition position);
+// Moves the mark of an earlier pass beyond `position`. Requires: the current pass has skipped no record through it.
+void AdvanceSkipMark(Replica& replica, LogPosition position);
 void ClearSkipMark(Replica& replica);
 // Returns nothing once the log has passed the marked position.
 std::optional<LogPosition> FindSkipMark(const Replica& replica);

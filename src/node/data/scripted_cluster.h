@@ -160,6 +160,8 @@ class ScriptedCluster {
   void SetMonitored(bool is_monitored) { is_monitored_ = is_monitored; }
   // No node knows the release of another any more, as after a connection has closed.
   void ForgetHandshakes() { has_handshakes_ = false; }
+  // Every node then sees bytes of an incomplete bulk message arrive from each peer.
+  void SaturateLinks() { has_saturated_links_ = true; }
   // `is_dropped` sees each later message between two nodes when it arrives.
   void SetFilter(MessageFilter is_dropped) { filter_ = std::move(is_dropped); }
   // Adds the result of `get_delay` to the network delay of each later message that a node sends.
@@ -259,6 +261,9 @@ class ScriptedCluster {
       cluster.in_flight_.emplace(cluster.clock_.now + delay, Envelope{MakeNodePeer(node), peer, std::move(message)});
     }
     bool IsCongested(PeerId /*peer*/) const override { return false; }
+    BulkProgress GetBulkProgress(PeerId /*peer*/) const override {
+      return {.receive_time = cluster.has_saturated_links_ ? cluster.now() : TimePoint::min()};
+    }
     bool AcceptsExtensions(PeerId /*peer*/) const override { return cluster.has_handshakes_; }
     void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
     std::vector<Datagram> ReceiveDatagrams() override { return {}; }
@@ -361,6 +366,7 @@ class ScriptedCluster {
   Epoch skipped_epoch_count_ = 0;
   bool is_monitored_ = true;
   bool has_handshakes_ = true;
+  bool has_saturated_links_ = false;
 };
 
 inline void Put(ScriptedCluster& cluster, const std::string& key, const std::string& value) {
