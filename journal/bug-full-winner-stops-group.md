@@ -1,9 +1,15 @@
-# Without monitors, a full voter that wins a ballot stops its group (open)
+# Without monitors, a primary with a full or hung disk stopped its group
 
-**Found by** an independent model tester of the takeover fixes. The successor was full and behind, the monitors were down, and the primary paused for a second. The group then served nothing until a monitor returned. Release 0244dab, which has no takeovers, serves.
+**Found by** independent model testers of the takeover fixes, in two ways. With all monitors down, a successor that was full and behind won a ballot while the primary paused for a second, and the group
+then served nothing. And a group whose primary's disk hung took no more writes after 64 MiB, although its two other voters were healthy.
 
-**Cause.** The full voter is eligible for a ballot, and its catch-up then never ends for lack of space. Only a monitor can replace it.
+**Cause.** Such a primary answers probes, so no voter starts a takeover. Only a monitor replaced it.
 
-**Not tried yet.** A voter whose catch-up has skipped records could refuse the offer, or the stuck winner could offer a ballot to its source.
+**Fix.** While no monitor answers, a primary whose sync or read has run for 2 s, or whose catch-up has skipped records, sends a `HandoverRequest` in each sweep. It passes through the successor to the third voter, which
+offers an ordinary ballot. A voter whose own disk hangs drops the request, and so does a successor that is catching up, so the group moves only to a pair that can serve. An offer is safe at any time, so the model is unchanged.
 
-**Test.** `tests/promises/test_full_winner.py`, which is expected to fail.
+**Rejected.** Refusing the offer on a full voter: it does not know beforehand whether its catch-up will fit, and that would not help with a hung disk.
+
+**Cost.** A new message, which is sent only once ballots are enabled, and so never to 0244dab. The group may wait for up to 3 s.
+
+**Tests.** `tests/promises/test_full_winner.py`, `tests/promises/test_hung_disk_without_monitors.py`, and the planted bug `keep_stuck_primary`.

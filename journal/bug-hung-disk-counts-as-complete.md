@@ -6,8 +6,8 @@
 
 **Fix.** `Replicator::HasCompleteCopy` is the one definition, and `ReportTable::HasCompleteCopy` adds the disk's space. A member becomes complete only by reaching the commit index durably, and then has a second for each later sample of it.
 
-Requiring the current commit index was rejected: the third voter of a busy group is nearly always behind, so a loaded cluster would never be clean. `wait-clean` can therefore still miss a disk that hung in the last second.
-`ok-to-stop` cannot, since it asks again after that second.
+Requiring the current commit index was rejected: the third voter of a busy group is nearly always behind, so a loaded cluster would never be clean. `ok-to-stop` therefore asks again after that second.
+For `wait-clean`, see [bug-wait-clean-misses-hung-disk.md](bug-wait-clean-misses-hung-disk.md).
 
 **Cost.** `ok-to-stop` takes over a second, and refuses while a remaining voter is full.
 

@@ -133,11 +133,12 @@ std::string FormatRecovery(const json& status, const ClusterHealth& health) {
 }
 
 // The monitor counts a group as unavailable until its new primary reports, and nodes postpone their reports during a
-// failover. So a reply to `request` for which `is_unavailable` holds is confirmed with new reports.
+// failover. It counts a group as clean by reports from before the latest writes. So a reply to `request` for which
+// `needs_confirmation` holds is confirmed with new reports.
 Result<json> FetchConfirmedReply(const AdminSession& session, const json& request,
-                                 const std::function<bool(const json&)>& is_unavailable) {
+                                 const std::function<bool(const json&)>& needs_confirmation) {
   Result<json> reply = session.CallMonitor(request);
-  if (!reply.ok() || !is_unavailable(*reply) || !reply->value("is_map_store_ok", false)) return reply;
+  if (!reply.ok() || !needs_confirmation(*reply) || !reply->value("is_map_store_ok", false)) return reply;
   // The reply is shown even if some nodes do not report.
   std::ignore = session.client.WaitForHealth([](const ClusterHealth&) { return true; }, kReportTimeout);
   return session.CallMonitor(request);
@@ -145,7 +146,7 @@ Result<json> FetchConfirmedReply(const AdminSession& session, const json& reques
 
 Status ShowStatus(const AdminSession& session) {
   const Result<json> status = FetchConfirmedReply(session, {{"command", "status"}}, [](const json& reply) {
-    return !reply.at("first_unavailable_groups").empty();
+    return !reply.at("first_unavailable_groups").empty() || reply.get<ClusterHealth>().IsClean();
   });
   KASKADE_RETURN_IF_ERROR(status.status());
   const auto health = status->get<ClusterHealth>();
@@ -216,7 +217,7 @@ Status LocateKey(const AdminSession& session, const std::string& key) {
 
 Status ExplainGroup(const AdminSession& session, GroupId group) {
   Result<json> result = FetchConfirmedReply(session, {{"command", "explain"}, {"group", group}},
-                                            [](const json& reply) { return reply.at("state") == "unavailable"; });
+                                            [](const json& reply) { return reply.at("state") != "degraded"; });
   KASKADE_RETURN_IF_ERROR(result.status());
   const Result<ClusterMap> map = session.client.WaitForMap(result->at("epoch"), session.timeout);
   KASKADE_RETURN_IF_ERROR(map.status());

@@ -14,6 +14,9 @@ class DurabilityTracker {
     const bool is_in_time = now < deadline_;
     if (durable_index >= sampled_index_) {
       is_keeping_up_ = durable_index >= commit_index || is_in_time;
+      // Without a deadline, the member held all that was committed before this call.
+      covered_time_ = deadline_ == kNever ? now : sample_time_;
+      sample_time_ = now;
       sampled_index_ = commit_index;
       deadline_ = durable_index >= commit_index ? kNever : now + timeout;
     } else if (deadline_ == kNever || !is_in_time) {
@@ -23,9 +26,13 @@ class DurabilityTracker {
   }
 
   bool IsKeepingUp() const { return is_keeping_up_; }
+  // Returns the time before which all commits are durable on a member that keeps up but lags, or else kNever.
+  TimePoint GetCoveredTime() const { return is_keeping_up_ && deadline_ != kNever ? covered_time_ : kNever; }
 
  private:
   LogIndex sampled_index_ = 0;
+  TimePoint sample_time_;
+  TimePoint covered_time_;
   TimePoint deadline_ = TimePoint::min();
   bool is_keeping_up_ = false;
 };

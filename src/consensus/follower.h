@@ -25,6 +25,7 @@ class Follower {
   std::optional<Member> FindSuccessor() const;
   // Calls Takeover::ReplacePrimary if FindSuccessor names `successor`.
   void ReplacePrimary(NodeId successor);
+  void HandleHandoverRequest(const HandoverRequest& request) { takeover_.HandleHandoverRequest(request); }
   void HandleLostOffer(const Offer& offer) { takeover_.HandleLostOffer(offer); }
   // Repeats what the primary may have missed.
   void Sweep();

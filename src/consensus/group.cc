@@ -87,6 +87,9 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                         [&](EpochRequest& request) {
                           if (follower_) follower_->HandleEpochRequest(request);
                         },
+                        [&](HandoverRequest& request) {
+                          if (follower_) follower_->HandleHandoverRequest(request);
+                        },
                         [&](EpochReply& reply) {
                           if (primary_) primary_->admitter.HandleEpochReply(reply);
                         },
@@ -165,6 +168,7 @@ void Group::Sweep() {
   std::erase_if(replica_.former_holders, [&](const auto& holder) { return replica_.now() >= holder.second; });
   if (follower_) follower_->Sweep();
   if (primary_) primary_->Sweep();
+  if (!follower_) RequestHandoverIfStuck(replica_, /*lacks_space=*/peering_ && peering_->LacksSpace());
   // A catch-up skips releases, and each one adds a tombstone to its work.
   staged_blobs_.ExpireUnused(/*is_serving=*/primary_ ||
                              (follower_ && follower_->MayAnswerReads() && !follower_->IsCatchingUp()));

@@ -52,6 +52,8 @@ class Group {
 
   // Returns nothing unless this member is the primary.
   std::optional<GroupHealth> GetHealth() const;
+  // See Replicator::GetCoveredTime.
+  TimePoint GetCoveredTime() const { return primary_ ? primary_->replicator.GetCoveredTime() : kNever; }
   // See Peering::ListAwaitedNodes.
   TargetSet ListAwaitedNodes() const;
   GroupInspection Inspect() const;

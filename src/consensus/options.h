@@ -57,6 +57,8 @@ struct GroupOptions {
   Duration verification_lifetime = 30s;
   bool starts_takeovers = true;      // Rule T. Without it, only the monitors replace a primary.
   Duration takeover_timeout = 50ms;  // A voter that expects a ballot asks the monitors for a term after this time.
+  // Without monitors, a primary hands its groups over once a sync or a read of its disk has run for this time.
+  Duration hung_disk_timeout = 2s;
   Duration voter_change_timeout = 5s;
   Duration sweep_interval = 1s;  // Between checks of all groups for expiry, missing payloads and lost notices.
 };

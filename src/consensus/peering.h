@@ -22,6 +22,8 @@ class Peering {
   TimePoint Poll();
 
   bool IsDone() const { return step_ == Step::kDone; }
+  // Whether its catch-up cannot finish until the store has more space.
+  bool LacksSpace() const { return catch_up_ && catch_up_->has_skipped_records(); }
   const std::vector<Report>& reports() const { return reports_; }
   // Rule O. Returns the down voters that the group waits for only because a voter that has reported is untrusted.
   TargetSet ListAwaitedNodes() const;

@@ -279,6 +279,14 @@ bool Replicator::IsOwnCopyComplete() const {
          (own_durability_.IsKeepingUp() || KASKADE_PLANTED_BUG("ignore_durable_lag"));
 }
 
+TimePoint Replicator::GetCoveredTime() const {
+  TimePoint time = own_durability_.GetCoveredTime();
+  for (const Progress& progress : members_) {
+    if (HasCompleteCopy(progress)) time = std::min(time, progress.durability.GetCoveredTime());
+  }
+  return time;
+}
+
 bool Replicator::IsOverdue(Member member) const {
   const Progress* progress = FindProgress(member);
   return progress != nullptr &&

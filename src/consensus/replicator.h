@@ -108,6 +108,8 @@ class Replicator {
   // A complete copy keeps up durably with the commit index, and lacks no payload.
   bool HasCompleteCopy(const Progress& progress) const { return IsCurrent(progress) && progress.missing_count == 0; }
   bool IsOwnCopyComplete() const;
+  // Returns the time before which all commits are durable on every complete copy, or kNever if none lags.
+  TimePoint GetCoveredTime() const;
   // Whether the connection to `member` has failed, or a reply is overdue by `suspicion_delay`. Poll returns that time.
   bool IsOverdue(Member member) const;
 

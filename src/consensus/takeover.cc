@@ -6,6 +6,23 @@
 #include "consensus/report.h"
 
 namespace kaskade {
+namespace {
+
+bool MayStartTakeover(const Replica& replica) {
+  const NodeContext& context = replica.context;
+  return context.options.starts_takeovers && context.map.settings.serial_steps == 0 && AllowsTakeover(replica.row());
+}
+
+bool HasHungDisk(const Replica& replica) {
+  const StoreStatistics statistics = replica.context.store.GetStatistics();
+  return std::max(statistics.pending_sync_time, statistics.pending_read_time) >= replica.options().hung_disk_timeout;
+}
+
+void SendHandoverRequest(const Replica& replica, Member voter) {
+  replica.Send(voter, HandoverRequest{replica.MakeHeader(replica.GetIncarnation(voter), /*with_row=*/true)});
+}
+
+}  // namespace
 
 bool IsEligibleForBallot(const Replica& replica, Member peer) {
   const NodeContext& context = replica.context;
@@ -32,13 +49,28 @@ bool WinsBallot(const Replica& replica, const Offer& offer) {
           KASKADE_PLANTED_BUG("accept_offer_of_old_incarnation"));
 }
 
+void RequestHandoverIfStuck(const Replica& replica, bool lacks_space) {
+  if (replica.context.host.IsMonitored() || !MayStartTakeover(replica) || KASKADE_PLANTED_BUG("keep_stuck_primary"))
+    return;
+  if (lacks_space || HasHungDisk(replica)) SendHandoverRequest(replica, GetSuccessor(replica.row()));
+}
+
+// The request passes both other voters, so an offer ends the term only if they can form a pair.
+void Takeover::HandleHandoverRequest(const HandoverRequest& request) {
+  if (!MayStartTakeover(replica_) || HasHungDisk(replica_)) return;
+  const GroupRow& row = replica_.row();
+  const Member sender = request.header.sender;
+  if (FindSuccessor() == sender) {
+    OfferBallot(sender);
+  } else if (sender == row.primary && !is_catching_up_ && IsEligibleForBallot(replica_, GetThirdVoter(row))) {
+    SendHandoverRequest(replica_, GetThirdVoter(row));
+  }
+}
+
 std::optional<Member> Takeover::FindSuccessor() const {
   const GroupRow& row = replica_.row();
   const NodeContext& context = replica_.context;
-  if (!context.options.starts_takeovers || context.map.settings.serial_steps != 0 || !AllowsTakeover(row) ||
-      GetThirdVoter(row) != context.self) {
-    return std::nullopt;
-  }
+  if (!MayStartTakeover(replica_) || GetThirdVoter(row) != context.self) return std::nullopt;
   // The old primary may fail before it wins the ballot that HandleRefusedAppend has offered it.
   if (replica_.HasOpenPromise() && !(is_offer_overdue_ && GetBallotOwner(row, replica_.promised_term()) == row.primary))
     return std::nullopt;

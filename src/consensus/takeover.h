@@ -12,6 +12,9 @@ bool IsEligibleForBallot(const Replica& replica, Member peer);
 // Whether `replica` wins the ballot of `offer`. Requires: it has merged the row of `offer`.
 bool WinsBallot(const Replica& replica, const Offer& offer);
 
+// Rule T: while no monitor can replace it, a primary asks for a takeover if its disk hangs or it `lacks_space` to peer.
+void RequestHandoverIfStuck(const Replica& replica, bool lacks_space);
+
 // Rule T: a follower's offers during one term, and its requests to the monitors when no ballot can restore the group.
 class Takeover {
  public:
@@ -22,6 +25,7 @@ class Takeover {
   // Offers a ballot to `successor`. If this member is not eligible for one, it asks the monitors to appoint
   // `successor`.
   void ReplacePrimary(Member successor);
+  void HandleHandoverRequest(const HandoverRequest& request);
   // Call for an offer that has not won. If this member is not eligible, it asks the monitors for a term instead.
   void HandleLostOffer(const Offer& offer);
   // Call when the promise has made this member refuse an append of the primary.

@@ -177,7 +177,7 @@ ClusterHealth SummarizeHealth(const ClusterView& view) {
     if (!map.nodes[node].up) continue;
     ++health.up_node_count;
     health.oldest_status_age_us =
-        std::max(health.oldest_status_age_us, ToMicroseconds(view.reports.GetStatusAge(node)));
+        std::max(health.oldest_status_age_us, ToMicroseconds(view.reports.GetCopyStateAge(node)));
   }
   return health;
 }

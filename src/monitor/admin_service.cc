@@ -259,7 +259,7 @@ void AdminService::RequestStatuses(Duration max_age) {
   const ClusterMap& map = view_.GetMap();
   std::vector<PeerId> peers;
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
-    if (map.nodes[node].up && view_.reports.GetStatusAge(node) > max_age) peers.push_back(MakeNodePeer(node));
+    if (map.nodes[node].up && view_.reports.GetCopyStateAge(node) > max_age) peers.push_back(MakeNodePeer(node));
   }
   network_.Multicast(peers, StatusRequest{map.epoch});
 }

@@ -172,6 +172,8 @@ class MonitorImpl final : public Monitor {
       boots_.HandleRequest(std::move(*boot));
     } else if (const auto* waits = std::get_if<WaitReport>(&message)) {
       waiting_groups_.HandleReport(node, *waits);
+    } else if (const auto* lag = std::get_if<CopyLagReport>(&message)) {
+      reports_.HandleCopyLag(node, *lag);
     } else if (const auto* batch = std::get_if<RowChangeBatch>(&message)) {
       for (const RowChangeRequest& request : batch->requests) planner_.HandleRowChangeRequest(node, request);
     } else if (const auto* terms = std::get_if<TermRequestBatch>(&message)) {
@@ -204,6 +206,7 @@ class MonitorImpl final : public Monitor {
     } else if (const auto* relayed = std::get_if<RelayedStatus>(&message);
                relayed && GetMap().GetNode(relayed->node).up) {
       if (relayed->waits) HandleNodeMessage(relayed->node, *relayed->waits);
+      HandleNodeMessage(relayed->node, relayed->copy_lag);
       HandleNodeMessage(relayed->node, relayed->status);
     }
   }

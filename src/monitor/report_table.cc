@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "map/ballot.h"
 #include "map/quorum.h"
@@ -47,6 +48,7 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   status.groups = std::vector<GroupHealth>();
   observation.status = std::move(status);
   observation.status_time = clock_.now;
+  observation.copy_lag = std::exchange(observation.next_copy_lag, {});
   observation.is_silent = false;
   for (const NodeId displaced_node : displaced_nodes) RecordDisplacement(EditObservation(displaced_node));
 }
@@ -74,6 +76,10 @@ void ReportTable::UpdateSilence(NodeId node, bool is_heard) {
   const Duration timeout = 3 * options_.policy_interval;
   observation.is_silent =
       clock_.now > std::max({observation.heard_time, observation.status_time, observation.changed_time}) + timeout;
+}
+
+void ReportTable::HandleCopyLag(NodeId node, const CopyLagReport& report) {
+  EditObservation(node).next_copy_lag = std::chrono::microseconds(report.lag_us);
 }
 
 // The ballots within one probation count once. A node that has then led for as long again starts anew.
@@ -125,6 +131,11 @@ const NodeStatus* ReportTable::FindStatus(NodeId node) const {
 
 Duration ReportTable::GetStatusAge(NodeId node) const {
   return FindStatus(node) == nullptr ? Duration::max() : clock_.now - nodes_[node].status_time;
+}
+
+Duration ReportTable::GetCopyStateAge(NodeId node) const {
+  const Duration age = GetStatusAge(node);
+  return age == Duration::max() ? age : age + nodes_[node].copy_lag;
 }
 
 bool ReportTable::IsOnProbation(NodeId node) const {

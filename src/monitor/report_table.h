@@ -14,7 +14,9 @@ namespace kaskade {
 struct NodeObservation {
   NodeStatus status;  // The newest, without its groups.
   TimePoint status_time;
-  TimePoint slow_time;  // When it last reported that condition.
+  Duration copy_lag{};       // From the CopyLagReport before `status`.
+  Duration next_copy_lag{};  // From one after it.
+  TimePoint slow_time;       // When it last reported that condition.
   TimePoint full_time;
   TimePoint heard_time;    // When its heartbeats were last seen to arrive.
   bool is_silent = false;  // It is up, but neither its heartbeats nor its statuses arrive, relayed ones included.
@@ -34,6 +36,7 @@ class ReportTable {
   ReportTable(const MonitorOptions& options, const Clock& clock, const MonitorState& state);
 
   void HandleStatus(NodeId node, NodeStatus&& status);
+  void HandleCopyLag(NodeId node, const CopyLagReport& report);
   // Call after `delta` is applied to the map.
   void HandleDelta(const MapDelta& delta);
 
@@ -43,6 +46,8 @@ class ReportTable {
   size_t GetNodeCount() const { return nodes_.size(); }
   // Returns Duration::max() if FindStatus returns null.
   Duration GetStatusAge(NodeId node) const;
+  // Like GetStatusAge, but since the time before which its complete copies hold all commits.
+  Duration GetCopyStateAge(NodeId node) const;
   const NodeObservation& GetObservation(NodeId node) const;
   // Returns null unless the node's incarnation in the map has sent a status recently.
   const NodeStatus* FindStatus(NodeId node) const;

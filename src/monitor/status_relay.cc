@@ -19,10 +19,12 @@ void StatusRelay::HandleNodeMessage(NodeId node, const Message& message) {
   const auto pending = pending_relays_.find(node);
   if (pending == pending_relays_.end()) return;
   if (const auto* waits = std::get_if<WaitReport>(&message)) pending->second.waits = *waits;
+  if (const auto* lag = std::get_if<CopyLagReport>(&message)) pending->second.copy_lag = *lag;
   if (status == nullptr) return;
   for (const uint32_t index : pending->second.monitor_indexes) {
     const PeerId peer = MakeMonitorPeer(index);
-    if (network_.AcceptsExtensions(peer)) network_.Send(peer, RelayedStatus{node, pending->second.waits, *status});
+    if (network_.AcceptsExtensions(peer))
+      network_.Send(peer, RelayedStatus{node, pending->second.waits, pending->second.copy_lag, *status});
   }
   pending_relays_.erase(pending);
 }

@@ -30,6 +30,7 @@ class StatusRelay {
   struct PendingRelay {
     std::set<uint32_t> monitor_indexes;
     std::optional<WaitReport> waits;
+    CopyLagReport copy_lag;
   };
 
   const MonitorOptions& options_;

@@ -58,9 +58,9 @@ constexpr Routes GetRoutes() {
                RefillRequest, RefillReply, AdmissionRequest, Admission, ReleaseRequest, ReleaseReply>) {
     return kNodeToNode;
   }
-  if (kIsOneOf<T, Offer, EpochRequest, EpochReply>) return kNodeToNode;
+  if (kIsOneOf<T, Offer, EpochRequest, EpochReply, HandoverRequest>) return kNodeToNode;
   if (kIsOneOf<T, TermRequestBatch>) return kNodeToMonitor;
-  if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport>)
+  if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport, CopyLagReport>)
     return kNodeToMonitor;
   if (kIsOneOf<T, BootReply, StatusRequest>) return kMonitorToNode;
   if (kIsOneOf<T, MonitorBeacon, EpochNotice, KnownStates, StatusRelayRequest, RelayedStatus>) return kMonitorToMonitor;

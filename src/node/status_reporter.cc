@@ -46,13 +46,18 @@ NodeStatus StatusReporter::MakeStatus() const {
 }
 
 void StatusReporter::AnswerStatusRequest(PeerId monitor) const {
-  SendWaitReport(monitor, data_service_.ListAwaitedNodes());
-  network_.Send(monitor, MakeStatus());
+  SendStatus({monitor}, MakeStatus(), data_service_.ListAwaitedNodes());
 }
 
-void StatusReporter::SendWaitReport(PeerId monitor, const std::vector<AwaitedNodes>& waits) const {
-  if (waits.empty() && sent_waits_.empty()) return;
-  if (network_.AcceptsExtensions(monitor)) network_.Send(monitor, WaitReport{map_.epoch, waits});
+void StatusReporter::SendStatus(const std::vector<PeerId>& monitors, const NodeStatus& status,
+                                const std::vector<AwaitedNodes>& waits) const {
+  const auto lag_us = static_cast<uint32_t>(std::min<uint64_t>(ToMicroseconds(data_service_.GetCopyLag()), UINT32_MAX));
+  for (const PeerId monitor : monitors) {
+    if (!network_.AcceptsExtensions(monitor)) continue;
+    if (!waits.empty() || !sent_waits_.empty()) network_.Send(monitor, WaitReport{map_.epoch, waits});
+    if (lag_us != 0) network_.Send(monitor, CopyLagReport{lag_us});
+  }
+  network_.Multicast(monitors, status);
 }
 
 void StatusReporter::PostponeStatus() {
@@ -74,8 +79,7 @@ void StatusReporter::CheckStatus() {
   std::vector<AwaitedNodes> waits = data_service_.ListAwaitedNodes();
   const bool has_changed = !sent_status_ || DiffersInHealth(status, *sent_status_) || waits != sent_waits_;
   if (!has_changed && clock_.now < status_time_ + interval) return;
-  for (const PeerId monitor : monitors_) SendWaitReport(monitor, waits);
-  network_.Multicast(monitors_, status);
+  SendStatus(monitors_, status, waits);
   sent_waits_ = std::move(waits);
   sent_status_ = std::move(status);
   status_time_ = clock_.now;

@@ -30,7 +30,9 @@ class StatusReporter {
   void MarkStopping();
 
  private:
-  void SendWaitReport(PeerId monitor, const std::vector<AwaitedNodes>& waits) const;
+  // Sends `status` after the reports that precede it.
+  void SendStatus(const std::vector<PeerId>& monitors, const NodeStatus& status,
+                  const std::vector<AwaitedNodes>& waits) const;
 
   const NodeOptions& options_;
   const Incarnation incarnation_;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "node/data/scripted_cluster.h"
+#include "wire/copy_progress.h"
 
 namespace kaskade {
 namespace {
@@ -17,6 +18,16 @@ class WriteLimitTest : public testing::Test {
 
   ReplyCode Put(const std::string& key) { return cluster_.Write(0, cluster_.MakePut(key, "value")).header.code; }
   ReplyCode Delete(const std::string& key) { return cluster_.Write(0, cluster_.MakeDelete(key)).header.code; }
+
+  void AppointFullVoterThatIsBehind() {
+    SetWriteLimit(2, WriteLimit::kDeletes);
+    for (int count = 0; count < 40; ++count) {
+      ASSERT_EQ(cluster_.Write(0, cluster_.MakePut("key", std::string(100'000, 'x'))).header.code, ReplyCode::kOk);
+    }
+    cluster_.RunFor(5s);
+    cluster_.Appoint(2);
+    cluster_.RunFor(2s);
+  }
 
   std::vector<std::string> ListKeys(NodeId node) {
     std::vector<std::string> keys;
@@ -63,6 +74,26 @@ TEST_F(WriteLimitTest, FollowerPurgesTombstonesWhileItSkipsPuts) {
   EXPECT_FALSE(cluster_.GetStore(2).Lookup(0, "deleted"));
 }
 
+TEST_F(WriteLimitTest, CopyRanksByTheProgressOfItsSecondPass) {
+  SetWriteLimit(2, WriteLimit::kDeletes);
+  for (int index = 0; index < 600; ++index) ASSERT_EQ(Put(std::to_string(index)), ReplyCode::kOk);
+  cluster_.RunFor(5s);
+  // The second pass gets its first page, but not its last.
+  bool has_second_pass = false;
+  cluster_.SetFilter([&](NodeId /*sender*/, NodeId /*receiver*/, const Message& message) {
+    const auto* refill = std::get_if<RefillReply>(&message);
+    const auto* page = refill != nullptr ? &refill->page : std::get_if<CatchUpReply>(&message);
+    if (page == nullptr) return false;
+    has_second_pass |= !page->is_last;
+    return has_second_pass && page->is_last;
+  });
+  SetWriteLimit(2, WriteLimit::kNone);
+  cluster_.RunFor(5s);
+  const InspectReply reply = cluster_.Inspect(2, {.groups = {0}});
+  ASSERT_THAT(reply.groups.at(0).description, testing::HasSubstr("catching up"));
+  EXPECT_GT(ExtendToNewestRecord(reply.groups[0], reply, cluster_.row()).last.index, 100);
+}
+
 TEST_F(WriteLimitTest, FullVoterCatchesUpWhenItsGroupNeedsIt) {
   ASSERT_EQ(Put("old"), ReplyCode::kOk);
   SetWriteLimit(2, WriteLimit::kUrgentPuts);
@@ -87,14 +118,14 @@ TEST_F(WriteLimitTest, StuckVoterAsksForNoChangeOfItsRowAndReturnsWhenItHasSpace
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
 }
 
+TEST_F(WriteLimitTest, PrimaryThatCannotCatchUpHandsOverWithoutMonitors) {
+  cluster_.SetMonitored(false);
+  AppointFullVoterThatIsBehind();
+  EXPECT_EQ(Put("new"), ReplyCode::kOk);
+}
+
 TEST_F(WriteLimitTest, PrimaryThatCannotCatchUpAsksForAnother) {
-  SetWriteLimit(2, WriteLimit::kDeletes);
-  for (int count = 0; count < 40; ++count) {
-    ASSERT_EQ(cluster_.Write(0, cluster_.MakePut("key", std::string(100'000, 'x'))).header.code, ReplyCode::kOk);
-  }
-  cluster_.RunFor(5s);
-  cluster_.Appoint(2);
-  cluster_.RunFor(2s);
+  AppointFullVoterThatIsBehind();
   ASSERT_THAT(cluster_.GetTermRequests(), testing::Not(testing::IsEmpty()));
   EXPECT_THAT(cluster_.GetTermRequests().back().primary, testing::AnyOf(0, 1));
 }

@@ -22,7 +22,7 @@ struct ClusterHealth {
   size_t handoff_count = 0;           // Groups that are not led by their preferred primary.
   bool is_balanced = false;           // The monitor plans no more changes of targets.
   bool is_map_store_ok = false;       // etcd answers and holds the newest epoch.
-  uint64_t oldest_status_age_us = 0;  // Of the newest NodeStatus of each node that is up.
+  uint64_t oldest_status_age_us = 0;  // Of the newest NodeStatus of each node that is up, plus its CopyLagReport.
 
   bool IsServing() const { return group_count > 0 && serving_group_count == group_count; }
   bool IsClean() const { return group_count > 0 && clean_group_count == group_count && is_balanced; }

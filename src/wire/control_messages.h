@@ -125,6 +125,7 @@ struct StatusRelayRequest {
 struct RelayedStatus {
   NodeId node = 0;
   std::optional<WaitReport> waits;  // If one preceded `status`.
+  CopyLagReport copy_lag;
   NodeStatus status;
 };
 

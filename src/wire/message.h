@@ -57,7 +57,11 @@ using Message = std::variant<
     // client_messages.h, only where Network::AcceptsExtensions
     RelayRequest,
     // control_messages.h, only where Network::AcceptsExtensions
-    RelayedBeacon, StatusRelayRequest, RelayedStatus>;
+    RelayedBeacon, StatusRelayRequest, RelayedStatus,
+    // monitor_messages.h, only where Network::AcceptsExtensions
+    CopyLagReport,
+    // takeover_messages.h
+    HandoverRequest>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

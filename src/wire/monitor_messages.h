@@ -58,6 +58,11 @@ struct WaitReport {
   std::vector<AwaitedNodes> groups;
 };
 
+// Precedes a NodeStatus whose complete copies may lack the commits of the last `lag_us`.
+struct CopyLagReport {
+  uint32_t lag_us = 0;
+};
+
 // The gauge of an InspectReply that counts the requested groups that wait for a sync.
 inline constexpr const char* kUnsyncedGroupsGauge = "unsynced_groups";
 // Occurs once for each requested group that lacks the payload of an uncommitted entry. Its value is the group.

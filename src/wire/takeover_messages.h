@@ -15,6 +15,12 @@ struct Offer {
   Report report;
 };
 
+// A primary that cannot use its disk sends this to its successor, which sends it to the third voter. That one offers
+// the successor a ballot.
+struct HandoverRequest {
+  GroupHeader header;
+};
+
 // The primary asks a voter to confirm that it still follows this term, once its map shows what happened to `node` by
 // `epoch`. A higher epoch alone does not prove that, since it may be one that etcd has lost (rule E).
 struct EpochRequest {

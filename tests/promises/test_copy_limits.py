@@ -1,4 +1,4 @@
-"""Open limits of voter changes, catch-up and `wait-clean`."""
+"""Limits of voter changes, catch-up and `wait-clean`."""
 
 import contextlib
 import json
@@ -56,11 +56,20 @@ def test_a_replica_catches_up_beside_thousands_of_creates_in_each_round_trip(sta
         kill_child(process)
 
 
-@mark_known_issue("a voter counts as complete for a second after its disk has hung", is_certain=False)
-def test_wait_clean_fails_directly_after_a_write_that_a_hung_disk_lacks(start_cluster):
+def write_beside_hung_disk(start_cluster):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.wait_until_clean()
     cluster.apply_fault("slow-disk", f"node:{list_replicas(cluster)[0]}", sync_delay_ms=60_000)
     time.sleep(0.5)  # The node reads its injected faults periodically.
     cluster.put_object("key", b"value")
+    return cluster
+
+
+def test_wait_clean_fails_directly_after_a_write_that_a_hung_disk_lacks(start_cluster):
+    cluster = write_beside_hung_disk(start_cluster)
     assert_promise(cluster.run("wait-clean", "--timeout-s=1", check=False).returncode != 0, "wait-clean succeeded")
+
+
+def test_status_is_not_clean_directly_after_a_write_that_a_hung_disk_lacks(start_cluster):
+    cluster = write_beside_hung_disk(start_cluster)
+    assert_promise(not cluster.run_json("status")["clean"], "status reports a clean cluster")

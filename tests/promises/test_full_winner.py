@@ -5,14 +5,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.clients import NativeClient
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.history import Outcome
 
 
-@mark_known_issue("only a monitor replaces a winner that has no space to catch up", is_certain=False)
 def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.wait_until_clean()

@@ -6,13 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.clients import NativeClient
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.history import Outcome
 
 
-@mark_known_issue("only a monitor replaces a primary whose disk has hung", is_certain=False)
 @pytest.mark.parametrize("role", ["primary", "successor"])
 def test_group_takes_writes_beside_a_hung_disk(start_cluster, role):
     cluster = start_cluster(nodes=3, groups=1)

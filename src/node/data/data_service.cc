@@ -20,6 +20,7 @@
 #include "recovery/payload_recovery.h"
 #include "recovery/payload_server.h"
 #include "recovery/payload_verifier.h"
+#include "recovery/skip_mark.h"
 #include "wire/copy_progress.h"
 #include "wire/message_validation.h"
 
@@ -160,6 +161,13 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
 
+  Duration GetCopyLag() const override {
+    TimePoint covered_time = context_.clock.now;
+    for (const GroupHealth& health : groups_.health())
+      covered_time = std::min(covered_time, groups_.Find(health.group)->GetCoveredTime());
+    return context_.clock.now - covered_time;
+  }
+
   std::vector<AwaitedNodes> ListAwaitedNodes() const override {
     std::vector<AwaitedNodes> groups;
     for (const GroupHealth& health : groups_.health()) {
@@ -292,6 +300,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     if (NamesNode(row, context_.self.node) || row.version != RemoveBallot(group.row().version)) return;
     KASKADE_COVER("data service: delete a group");
     group.Poll();  // Answers its held requests.
+    ClearSkipMark(group.replica());
     groups_.Remove(group_id);
     peers_.RemoveGroup(group_id);
     blob_fetcher_.CancelGroup(group_id);
