@@ -10,11 +10,18 @@
 Boots share an epoch, and a tester of the fix showed two such voters, whose groups then needed `declare-lost`. The map holds no boot nonce that could tell the two apart, so I undid the change.
 
 **Fix.** The two need not be told apart. The harm was the old disk's stop record, which made it a trusted voter (rule O): it peered with a stale voter, and the write on the third was lost. A stop record relies on the boot count, which a
-rebuild cannot know. So a `BootRequest` now states its proof. Unless every booting store has a proof file for all its groups, the rebuild marks their ledgers, and a monitor registers such a node only after it has discarded its proof.
+rebuild cannot know. So a `BootRequest` now states its proof. The rebuild marks the ledgers of the booting stores, and a monitor registers such a node only after it has discarded its proof.
 The store keeps its ID and its votes, as after a power cut, a case that the model and the simulator already have.
 
 Comparing the store's epoch mark with its incarnation in the map would be narrower. But it misses the rebuild from a snapshot after all nodes have restarted, which lost the same write.
 
-**Cost.** After such a rebuild, a group with a restarted voter waits for all its voters once, and a boot takes one more round trip.
+**Two holes in that fix,** found by an independent model tester of it. Each lost the same write.
 
-**Test.** `test_a_disk_that_goes_back_with_etcd_and_the_backups_does_not_replace_a_write`, with both kinds of map. It replaces a test that asked for a new generation, which only the failed attempt can give.
+| Hole | Fix |
+|---|---|
+| The first version kept the proofs if all were proof files. But a node that had moved, and returns to its former machine, finds a file that matches its older disk. | Every rebuild revokes the proofs. Beside a named node, a proof file keeps a group off the list only if no store has seen an epoch that the map lacks. |
+| A node of 0244dab trusts its stop record, and cannot be told otherwise | Beside such a node the rebuild needs the logs of all nodes, and restarts a group from its highest log unless two agree, as beside a destroyed store. Refusing its boot would have forced an upgrade in the middle of a recovery. |
+
+**Cost.** After a rebuild, a group with a restarted voter waits for all its voters once, and a boot takes one more round trip.
+
+**Test.** `test_a_disk_that_goes_back_with_etcd_and_the_backups_does_not_replace_a_write`, with both kinds of map and with a former machine, and `test_an_older_disk_of_the_old_release_does_not_replace_a_write`. It replaces a test that asked for a new generation, which only the failed attempt can give.

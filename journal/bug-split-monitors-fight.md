@@ -13,7 +13,8 @@ If no other monitor can lead, it also tries after 10 s, doubled for each repetit
 A fixed order by index would let the smaller site win. A lease in etcd would replace the timeout, but cost a write for every renewal.
 
 **Both hear most nodes.** Neither yielded then. A yield by index would need a timeout, after which both lead again. But two such monitors share a node, so they now send their beacons through one, and the usual rule chooses the leader.
-A relayed beacon counts only for that choice: a monitor on the smaller side sends none, and yields as before. While a monitor is down, each other one sends 33 small messages a second to the nodes in turn.
+An independent model tester of that fix found that such a leader no longer handed over when it was also cut off from a node, so `status` stayed wrong: the handover now counts relayed offers too.
+A relayed beacon counts only for those two choices: a monitor on the smaller side sends none, and yields as before. While a monitor is down, each other one sends 33 small messages a second to the nodes in turn.
 
 **Limit.** An equal partition among the nodes alone may get no verdict, or marks that make `status` call serving groups unavailable.
 

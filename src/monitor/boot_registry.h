@@ -36,6 +36,9 @@ class BootRegistry {
   // Whether every node that waits is known to understand rule T.
   bool AreAllUpgraded() const;
 
+  // Whether a node has just asked for a reply that only the leader sends.
+  bool HasWithheldReply() const { return clock_.now < withheld_reply_expiry_; }
+
  private:
   struct WaitingBoot {
     BootRequest request;
@@ -55,6 +58,7 @@ class BootRegistry {
   Network& network_;
   std::map<NodeId, WaitingBoot> waiting_;
   uint64_t version_ = 0;
+  TimePoint withheld_reply_expiry_;
 };
 
 }  // namespace kaskade

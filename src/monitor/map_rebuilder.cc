@@ -198,11 +198,20 @@ std::set<NodeId> MapRebuilder::ListRegressedNodes(const MonitorState& state) con
   return nodes;
 }
 
-std::set<NodeId> MapRebuilder::ListUnprovenNodes() const {
+std::set<NodeId> MapRebuilder::ListUnprovenNodes(bool ignores_proofs) const {
   std::set<NodeId> nodes;
   for (const auto& [node, boot] : boots_) {
-    if (IsBooting(node) && GetDiskProofScope(boot.request) != DiskProofScope::kComplete) nodes.insert(node);
+    if (IsBooting(node) && (ignores_proofs || GetDiskProofScope(boot.request) != DiskProofScope::kComplete))
+      nodes.insert(node);
   }
+  return nodes;
+}
+
+std::vector<NodeId> MapRebuilder::ListOldBootingNodes(const std::set<NodeId>& lost_nodes) const {
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(std::views::keys(boots_), std::back_inserter(nodes), [&](NodeId node) {
+    return IsBooting(node) && !lost_nodes.contains(node) && !network_.AcceptsExtensions(MakeNodePeer(node));
+  });
   return nodes;
 }
 
@@ -271,15 +280,24 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   KASKADE_RETURN_IF_ERROR(ConfirmReports(request_time, plan.destroyed_nodes));  // Both ask in the same attempt.
   KASKADE_RETURN_IF_ERROR(incomplete_groups.status());
   plan.at_risk_groups = *std::move(incomplete_groups);
-  const std::set<NodeId> unproven_nodes = ListUnprovenNodes();
-  AddGroupsOfLostPairs(lost_nodes, unproven_nodes, is_map_outdated, plan);
+  // The lost epochs may include a boot on another machine, of which a proof file says nothing.
+  const bool ignores_proofs = is_map_outdated && !plan.destroyed_nodes.empty();
+  AddGroupsOfLostPairs(lost_nodes, ListUnprovenNodes(ignores_proofs), is_map_outdated, plan);
+  const std::vector<NodeId> old_nodes = ListOldBootingNodes(lost_nodes);
+  if (is_running && !old_nodes.empty()) {
+    return MakeError(
+        StatusCode::kUnavailable,
+        "the nodes {} have restarted with release 0244dab, which trusts an older copy of its disk; upgrade them, or {}",
+        FormatFirstIds(old_nodes), kRestartAdvice);
+  }
 
   RecoveredVoters recovered;
   std::vector<NodeId> refilled_nodes;
   if (!is_running) {
     KASKADE_COVER("monitor: map rebuilt from the stores");
-    SurvivingStores stores{
-        .is_any_destroyed = !lost_nodes.empty(), .lost_epoch_claims = base.lost_epoch_claims, .gaps = base.state.gaps};
+    SurvivingStores stores{.may_lack_second_copy = !lost_nodes.empty() || !old_nodes.empty(),
+                           .lost_epoch_claims = base.lost_epoch_claims,
+                           .gaps = base.state.gaps};
     for (const auto& [node, boot] : boots_) {
       if (IsBooting(node) && !Contains(plan.destroyed_nodes, node)) stores.boots.emplace(node, boot.request);
     }
@@ -308,8 +326,8 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   plan.state.ledgers.resize(plan.state.map.nodes.size());
   const Epoch epoch = log_.SkipLostEpochs(std::ranges::max(merged_epochs));
   KASKADE_RETURN_IF_ERROR(AdvanceState(epoch, recovered.restarted_groups, refilled_nodes, plan));
-  // Complete proofs too: beside an older copy, the second highest log becomes a voter although it may lack a write.
-  if (!unproven_nodes.empty()) RevokeDiskProofs(plan.state);
+  // Complete proofs too, since a proof file says nothing about later boots on another machine.
+  RevokeDiskProofs(plan.state);
   plan.state.gaps = MakeRebuiltGaps(base.state.gaps, std::max(map.epoch, base.newest_node_epoch), merged_epochs, epoch);
   // They counted as up only so that rule X could choose them.
   for (NodeRecord& record : plan.state.map.nodes) record.up &= is_running;

@@ -70,7 +70,9 @@ class MapRebuilder {
   // Returns the booting nodes whose store is not the one that `state` knows and holds no group, or is an older copy.
   std::set<NodeId> ListRegressedNodes(const MonitorState& state) const;
   // Returns the booting nodes whose store may be an older copy, for all that the monitors still know.
-  std::set<NodeId> ListUnprovenNodes() const;
+  std::set<NodeId> ListUnprovenNodes(bool ignores_proofs) const;
+  // Returns the booting nodes of release 0244dab, other than `lost_nodes`. They cannot be made untrusted.
+  std::vector<NodeId> ListOldBootingNodes(const std::set<NodeId>& lost_nodes) const;
   // Makes each booting store that `state` has not registered untrusted (rule O), so that its groups hear all voters.
   void RevokeDiskProofs(MonitorState& state) const;
   // Returns the groups that each surviving node may hold, among those that one of `lost_nodes` may have held.

@@ -252,7 +252,7 @@ class MonitorImpl final : public Monitor {
 
   void UpdateLeadership(bool is_ready) {
     if (!is_ready || log_.IsStoreBehind() || leadership_.IsYielding() ||
-        !(planner_.HasRequestedWork() || arbiter_->HasReturningNode())) {
+        !(planner_.HasRequestedWork() || arbiter_->HasReturningNode() || boots_.HasWithheldReply())) {
       stalled_since_.reset();
     } else if (!stalled_since_) {
       stalled_since_ = clock_.now;

@@ -169,9 +169,9 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
     const bool has_lost_lineage =
         !holders.empty() && holders[0].lineage < row.lineage && !Contains(survivors, row.lineage_source.node);
     const bool is_at_risk = holders.size() < 2 || has_diverged || source || has_lost_pair || has_lost_lineage;
-    // Beside a destroyed store, the highest log may be the only one with a committed entry.
+    // The highest log may then be the only one with a committed entry.
     const bool needs_restart =
-        is_at_risk || (stores.is_any_destroyed &&
+        is_at_risk || (stores.may_lack_second_copy &&
                        std::tie(holders[0].lineage, holders[0].last) != std::tie(holders[1].lineage, holders[1].last));
     if (!needs_restart) {
       RecoverRow(holders, absent_voters, row);

@@ -11,7 +11,7 @@ namespace kaskade {
 
 struct SurvivingStores {
   std::map<NodeId, BootRequest> boots;
-  bool is_any_destroyed = false;
+  bool may_lack_second_copy = false;          // A store is destroyed, or may be an older copy that its node trusts.
   std::map<NodeId, Epoch> lost_epoch_claims;  // As EpochLog::GetLostEpochClaims.
   std::vector<EpochGap> gaps;                 // Those of the stored state, which hold the lost epochs.
 };

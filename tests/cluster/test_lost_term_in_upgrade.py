@@ -27,14 +27,14 @@ class MixedDeployment(PartitionedDeployment):
         super().__init__()
         self.network = network
         self.select_release = select_release
+        select_release("new")
 
-    def start_node(self, node):
+    def start_node(self, node, rack=None):
         self.select_release("old")
-        super().start_node(node, "--metrics-address", f"{self.host}:{9200 + node}")
+        super().start_node(node, "--metrics-address", f"{self.host}:{9200 + node}", rack=rack)
         self.select_release("new")
 
     def start_with_one_group(self):
-        self.select_release("new")
         self.mark_links(self.network, {link: mark for mark, link in enumerate(LINKS, start=1)})
         self.start_new_cluster(group_count=1)
 

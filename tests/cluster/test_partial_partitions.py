@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import shutil
 import time
 
 from cluster.deployment import MONITORS
@@ -126,3 +127,37 @@ def test_one_of_two_split_monitors_yields_if_both_hear_all_nodes(network):
             return sum("kaskade_monitor_leader 1" in page.splitlines() for page in pages)
 
         wait_for_promise(lambda: count_leaders() == 1, "2 monitors lead", timeout_s=10)
+
+
+def make_monitor_0_the_leader(deployment):
+    deployment.stop_processes(*MONITORS[1:])
+    deployment.run("throttle", "1GB")  # The monitor that has committed the newest epoch keeps the lead.
+    for index in (1, 2):
+        deployment.start_monitor(index)
+    deployment.wait_until_monitors_are_up()
+
+
+def test_a_leader_that_is_cut_off_from_the_other_monitors_and_one_node_hands_over(network):
+    with PartitionedDeployment() as deployment:
+        deployment.start_with_marked_links(network, itertools.product(MONITORS[:1], [*MONITORS[1:], "node-3"]))
+        make_monitor_0_the_leader(deployment)
+        cut_links(network)
+        time.sleep(1)
+        result = deployment.run("wait-clean", "--timeout-s", 40, check=False)
+        assert_promise(result.returncode == OK, result)
+
+
+def test_a_rolled_back_node_that_the_leader_cannot_reach_rejoins(network):
+    with PartitionedDeployment() as deployment:
+        deployment.start_with_marked_links(network, [(MONITORS[0], "node-3")])
+        deployment.stop_processes("node-3")
+        shutil.copytree(deployment.directory / "data-3", deployment.directory / "copy-3")
+        deployment.start_node(3, rack="r3")
+        deployment.wait_until_clean()
+        deployment.stop_processes("node-3")
+        make_monitor_0_the_leader(deployment)
+        cut_links(network)
+        shutil.rmtree(deployment.directory / "data-3")
+        (deployment.directory / "copy-3").rename(deployment.directory / "data-3")
+        deployment.start_node(3, rack="r3")
+        wait_for_promise(lambda: deployment.get_node_status(3)["generation"] == 2, "node 3 stays down", timeout_s=40)

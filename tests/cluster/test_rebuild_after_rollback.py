@@ -9,6 +9,8 @@ import pytest
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
+from cluster.releases import requires_release
+from cluster.test_lost_term_in_upgrade import MixedDeployment
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
 
 
@@ -62,20 +64,23 @@ def test_rebuild_lists_a_group_that_a_rollback_within_one_boot_endangers():
         assert_loss_of_node_1_lists_the_group(deployment)
 
 
-def write_and_roll_back_node_0(deployment):
-    """Leaves "new" only on node 1, which still runs. etcd and node 0 return to a graceful stop before that write."""
+def write_and_roll_back_node_0(deployment, changes_machine=False, follower_signal=signal.SIGKILL):
+    """Leaves "new" only on node 1, which still runs. etcd and node 0 return to a stop before that write.
+
+    That stop is graceful, unless the node `changes_machine`. The former machine then keeps its proof file."""
+    signal_number = signal.SIGKILL if changes_machine else signal.SIGTERM
     deployment.put_object("key", b"old")
     deployment.wait_until_clean()
-    deployment.stop_processes("node-0")
+    deployment.stop_processes("node-0", signal_number=signal_number)
     shutil.copytree(deployment.directory / "data-0", deployment.directory / "copy-0")
     deployment.run_etcdctl("snapshot save etcd.snapshot")
-    deployment.start_node(0)
+    deployment.start_node(0, *(("--proof-file", deployment.directory / "proof") if changes_machine else ()))
     deployment.wait_until_clean()
     deployment.restart_node(2)  # Its boot stores a lost epoch at once. A running node takes up to a second.
-    deployment.stop_processes("node-2", signal_number=signal.SIGKILL)  # It keeps its proof file.
+    deployment.stop_processes("node-2", signal_number=follower_signal)  # After SIGKILL it keeps its proof file.
     deployment.put_object("key", b"new")
     deployment.stop_processes(*MONITORS)
-    deployment.stop_processes("node-0")
+    deployment.stop_processes("node-0", signal_number=signal_number)
     shutil.rmtree(deployment.directory / "data-0")
     (deployment.directory / "copy-0").rename(deployment.directory / "data-0")
     for path in deployment.directory.glob("monitor-*.map"):
@@ -83,32 +88,54 @@ def write_and_roll_back_node_0(deployment):
     deployment.replace_etcd(restores_snapshot=True)
 
 
-@pytest.mark.parametrize("restarts_holder", [False, True], ids=["map_of_a_node", "map_of_the_snapshot"])
-def test_a_disk_that_goes_back_with_etcd_and_the_backups_does_not_replace_a_write(network, restarts_holder):
-    """The only holder of the write reports to the monitors, but fails before it reaches another node."""
-    with PartitionedDeployment() as deployment:
-        links = [("node-1", "node-0"), ("node-1", "node-2")]
-        deployment.start_with_marked_links(network, links, group_count=1, node_count=3)
-        write_and_roll_back_node_0(deployment)
-        cut_links(network)
-        if restarts_holder:
-            deployment.stop_processes("node-1")
-            deployment.start_node(1)
-        deployment.start_monitors()
-        for node in (0, 2):
-            deployment.start_node(node)
-        deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
-        deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
-        for node in range(3):
-            deployment.wait_for_node(node, up=node != 1)
-        result = deployment.run("get", "key", "-", "--timeout-s", 5, check=False)
-        assert_promise(result.stdout != b"old", "the group has peered without the holder of the write")
+def start_with_marked_links_of_node_1(network, deployment):
+    links = [("node-1", "node-0"), ("node-1", "node-2")]
+    deployment.start_with_marked_links(network, links, group_count=1, node_count=3)
 
-        network.load_firewall_rules("flush chain inet fault input\n")
+
+def assert_write_outlives_a_rebuild(network, deployment, holder_signal):
+    """The only holder of the write reports to the monitors, but fails before it reaches another node."""
+    cut_links(network)
+    if holder_signal:
+        deployment.stop_processes("node-1", signal_number=holder_signal)
         deployment.start_node(1)
-        deployment.wait_until_clean()
-        assert_promise(deployment.get_object("key") == b"new", "the write is lost")
-        assert deployment.get_node_status(2)["generation"] == 1
+    deployment.start_monitors()
+    for node in (0, 2):
+        deployment.start_node(node)
+    deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
+    deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
+    for node in range(3):
+        deployment.wait_for_node(node, up=node != 1)
+    result = deployment.run("get", "key", "-", "--timeout-s", 5, check=False)
+    assert_promise(result.stdout != b"old", "the group has peered without the holder of the write")
+
+    network.load_firewall_rules("flush chain inet fault input\n")
+    deployment.start_node(1)
+    deployment.wait_until_clean()
+    assert_promise(deployment.get_object("key") == b"new", "the write is lost")
+    assert deployment.get_node_status(2)["generation"] == 1
+
+
+@pytest.mark.parametrize(
+    "holder_signal, changes_machine",
+    [(None, False), (signal.SIGTERM, False), (signal.SIGKILL, True)],
+    ids=["map_of_a_node", "map_of_the_snapshot", "proof_file_of_a_former_machine"],
+)
+def test_a_disk_that_goes_back_with_etcd_and_the_backups_does_not_replace_a_write(
+    network, holder_signal, changes_machine
+):
+    with PartitionedDeployment() as deployment:
+        start_with_marked_links_of_node_1(network, deployment)
+        write_and_roll_back_node_0(deployment, changes_machine)
+        assert_write_outlives_a_rebuild(network, deployment, holder_signal)
+
+
+@requires_release
+def test_an_older_disk_of_the_old_release_does_not_replace_a_write(network, select_release):
+    with MixedDeployment(network, select_release) as deployment:
+        start_with_marked_links_of_node_1(network, deployment)
+        write_and_roll_back_node_0(deployment, follower_signal=signal.SIGTERM)
+        assert_write_outlives_a_rebuild(network, deployment, signal.SIGTERM)
 
 
 def test_rebuild_lists_a_group_that_a_rollback_to_a_graceful_stop_endangers():
