@@ -12,5 +12,6 @@
 Sequences in the backups would cost a sync each second, lag by as much, and be lost with them. The command now also lists a group if one holder is lost and another has restarted without a proof file for all its groups.
 
 **Cost.** If all nodes were stopped or rebooted, all groups of a destroyed node are listed, although none loses a write if the other disks are intact. Nothing more is given up.
+An empty disk counts as lost too, and an outdated map does not say which groups it had, so then all are listed. `RestoredSnapshotTest`, which expects no confirmation, therefore gives its nodes proof files.
 
 **Tests.** `RolledBackDiskTest` in `src/monitor/replaced_store_test.cc`, with the rollback noticed before the loss of etcd and after it, and `tests/cluster/test_rebuild_after_rollback.py`.

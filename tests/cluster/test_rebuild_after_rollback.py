@@ -95,13 +95,15 @@ def start_with_marked_links_of_node_1(network, deployment):
 
 def assert_write_outlives_a_rebuild(network, deployment, holder_signal):
     """The only holder of the write reports to the monitors, but fails before it reaches another node."""
-    cut_links(network)
     if holder_signal:
         deployment.stop_processes("node-1", signal_number=holder_signal)
         deployment.start_node(1)
     deployment.start_monitors()
     for node in (0, 2):
         deployment.start_node(node)
+    # A node reports only after other nodes have checked its address, and talks to none until the rebuild.
+    deployment.run("rebuild-map", "--dry-run", "--timeout-s", 60)
+    cut_links(network)
     deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
     deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
     for node in range(3):
