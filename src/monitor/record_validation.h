@@ -4,8 +4,8 @@
 
 namespace kaskade {
 
-// Whether `record`, which another monitor sent, names only nodes that exist once it is applied to `state`, removes no
-// node, and gives each of its rows 3 targets.
+// Whether `record`, which another monitor sent, names only nodes and groups that exist once it is applied to `state`,
+// removes no node, and gives each of its rows 3 targets.
 bool IsValidRecord(const MonitorState& state, const EpochRecord& record);
 
 }  // namespace kaskade
