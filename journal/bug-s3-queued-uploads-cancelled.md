@@ -5,12 +5,13 @@
 **Cause.** The gateway took an overtaken request for one whose group is unavailable. But transfers take turns by chunks, and so do not end
 in the order of their starts.
 
-**Attempt.** It asks the client first. A request keeps its memory while each of its transfers has two voters that are up and not silent, and
+**First fix.** It asks the client first. A request keeps its memory while each of its transfers has two voters that are up and not silent, and
 none of its other operations is in a stalled lane.
 
-**Still open.** The change is kept, since the test passed in 4 of 5 runs. In the other, 1 of 48 uploads got 500. The likely cause, not confirmed:
-a saturated link also stalls the lane of a commit.
+**Second fix.** One of 48 uploads still got 500, in 1 of 12 runs. I first suspected the lane of its commit, but the error named the check of
+its bucket: a wait for a shared lookup is no client operation, so one look at the wrong moment cancelled the request. Now a request must
+have gone without service for 2 s.
 
-**Cost.** A slow transfer holds its memory until the request timeout, while others wait in turn.
+**Cost.** A slow transfer holds its memory until the request timeout, while others wait in turn. A stuck one yields up to 2 s later.
 
-**Test.** `tests/s3/test_upload_queue.py`. `test_stuck_uploads_and_downloads.py` shows that stuck uploads still yield.
+**Test.** `tests/s3/test_upload_queue.py`, `RequestWatchdogTest`. `test_stuck_uploads_and_downloads.py` shows that stuck uploads still yield.

@@ -5,7 +5,6 @@
 namespace kaskade {
 
 bool TransferOperation::IsBeingServed() const {
-  constexpr Duration kMaxSilence = 2s;  // A saturated link makes its node suspect for shorter times.
   if (!context_.map_cache.HasMap()) return false;
   const auto is_serving = [&](Member voter) {
     return context_.map_cache.IsReachable(voter, GetRow()) &&

@@ -40,11 +40,13 @@ class TransferOperation : public ClientOperation {
                          context_.GetTransferWindow(RequestKind::kWrite).GetQueueingDelay()});
   }
 
+  bool IsBeingServed() const override;
+
+  static constexpr Duration kMaxSilence = 2s;  // A saturated link makes its node suspect for shorter times.
+
   GroupId group_;
 
  private:
-  bool IsBeingServed() const override;
-
   TimePoint next_ping_time_ = TimePoint::min();
   Duration chunk_time_{};
 };

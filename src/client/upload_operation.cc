@@ -148,6 +148,17 @@ bool UploadOperation::IsIdle(const Holder& holder) const {
   return is_input_complete ? holder.complete : holder.staged_size == chunked_size_ && chunked_size_ > 0;
 }
 
+// A node whose disk hangs answers pings, but no chunks.
+bool UploadOperation::IsBeingServed() const {
+  const auto is_staging = [&](const Holder& holder) {
+    const bool has_replied = holder.complete || (holder.staged_size == chunked_size_ && holder.final_tag == 0);
+    return has_replied ||
+           context_.clock.now < context_.health.ComputeTransferDeadline(holder.member.node, holder.progress_time,
+                                                                        kMaxSilence + GetLagTimeout());
+  };
+  return TransferOperation::IsBeingServed() && (chunked_size_ == 0 || std::ranges::count_if(holders_, is_staging) >= 2);
+}
+
 bool UploadOperation::ShouldDropLaggingHolder(const Holder& holder, bool is_last_spare) {
   NodeHealth& health = context_.health;
   const NodeId node = holder.member.node;

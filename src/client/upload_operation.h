@@ -83,6 +83,7 @@ class UploadOperation final : public TransferOperation {
   };
 
   uint64_t GetPendingSize() const { return digest_.size - chunked_size_; }
+  bool IsBeingServed() const override;
   bool IsIdle(const Holder& holder) const;
   void ReportError(const Status& error);
   Bytes TakePendingBytes(size_t size);

@@ -86,7 +86,7 @@ Task<bool> BucketCatalog::HasObjects(const BucketIdentity& bucket) {
     const ListPage page = co_await storage_.List(bucket.GetObjectKey(""), start_after, 16);
     for (const ObjectInfo& info : page.objects) {
       const std::optional<ObjectInfo> object = co_await ConfirmObject(storage_, *this, info);
-      if (object && !DecodeRecord<ObjectRecord>(*object).placeholder) co_return true;
+      if (object && !IsPlaceholder(*object)) co_return true;
       start_after = info.key;
     }
     if (!page.truncated) co_return false;

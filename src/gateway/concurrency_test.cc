@@ -411,11 +411,13 @@ TEST(KeyListingTest, UploadsAreInTheOrderOfKeysAndThenIds) {
       client.objects[native_key].info.key = native_key;
       const CommonPrefixRule rule{query.prefix, query.delimiter};
       if (!key.starts_with(query.prefix) || rule.GetEntryName(key) <= query.marker) continue;
+      if (!rule.FindCommonPrefix(key).empty() && id < "8") continue;
       expected.emplace(rule.GetEntryName(key), rule.FindCommonPrefix(key).empty() ? id : "");
     }
+    const auto is_active = [](std::string upload_id) -> Task<bool> { co_return upload_id >= "8"; };
     std::vector<std::pair<std::string, std::string>> listed;
     for (KeyPage page{.truncated = true}; page.truncated;) {
-      page = client.Run(ListUploadKeys(storage, query, listed.empty() ? "" : listed.back().second));
+      page = client.Run(ListUploadKeys(storage, query, listed.empty() ? "" : listed.back().second, is_active));
       ASSERT_LE(page.entries.size(), query.max_count);
       ASSERT_FALSE(page.truncated && page.entries.empty());
       for (const KeyEntry& entry : page.entries) {

@@ -92,7 +92,8 @@ Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query) {
 
 // A zero byte separates key and ID, but may also be in a key. So the native order is right only between keys that
 // differ before their first zero byte. Each run of other keys is read to its end, and its lowest entries are kept.
-Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::string id_marker) {
+Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::string id_marker,
+                             std::function<Task<bool>(std::string upload_id)> is_active) {
   KeyPage page;
   if (query.max_count == 0 || query.prefix.size() > kMaxS3KeySize) co_return page;
   using Position = std::pair<std::string, std::string>;  // A key and an ID, or a common prefix alone.
@@ -113,11 +114,16 @@ Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::strin
       const bool starts_run = std::exchange(run_name, std::string(TruncateAtZeroByte(key))) != TruncateAtZeroByte(key);
       page.truncated = starts_run && entries.size() > (listing_count > kMaxNativeListings ? 0 : query.max_count);
       if (page.truncated) break;
-      cursor = FindCommonPrefix(query, run_name).empty() ? info.key : GetInitialCursor(query, run_name);
+      cursor = info.key;
       const std::string_view common_prefix = FindCommonPrefix(query, key);
       Position position =
           common_prefix.empty() ? Position(key, ExtractUploadId(info.key)) : Position(common_prefix, "");
-      if (!key.starts_with(query.prefix) || position <= marker) continue;
+      if (!key.starts_with(query.prefix) || position <= marker || entries.contains(position)) continue;
+      if (!common_prefix.empty()) {
+        const bool has_upload = co_await is_active(ExtractUploadId(info.key));
+        if (!has_upload) continue;
+        if (common_prefix.size() <= run_name.size()) cursor = GetInitialCursor(query, run_name);
+      }
       entries.try_emplace(std::move(position), common_prefix.empty() ? std::optional(info) : std::nullopt);
       if (entries.size() > query.max_count + 1) entries.erase(std::prev(entries.end()));
     }

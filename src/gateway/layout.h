@@ -223,6 +223,12 @@ std::optional<Record> FindRecord(const ObjectInfo& info, const char* name) {
   return DecodeRecord<Record>(info, name);
 }
 
+// A salvage can restore an object without its metadata. It cannot be read, but still occupies its key.
+inline bool HasRecord(const ObjectInfo& object) { return object.metadata.contains(kRecordName); }
+inline bool IsPlaceholder(const ObjectInfo& object) {
+  return HasRecord(object) && DecodeRecord<ObjectRecord>(object).placeholder;
+}
+
 inline Manifest DecodeManifest(const Bytes& payload) {
   std::optional<Manifest> manifest = Decode<Manifest>(payload.view());
   if (!manifest) throw S3Error(kInternalError, "The list of parts of a multipart object is malformed.");

@@ -20,7 +20,7 @@ class Listing {
   }
 
   Task<> ReadObjects() {
-    query.is_hidden = [](const ObjectInfo& info) { return DecodeRecord<ObjectRecord>(info).placeholder; };
+    query.is_hidden = IsPlaceholder;
     query.buckets = &context_.buckets;
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
       const Bucket bucket = co_await context_.buckets.GetCached(context_.name.bucket);
@@ -40,7 +40,7 @@ class Listing {
 
   // Adds the elements of an object, and leaves its element open.
   void OpenObject(std::string_view name, const std::string& key, const ObjectInfo& info, bool with_owner) {
-    const StoredObject object = StoredObject::Decode(info);
+    const StoredObject object = HasRecord(info) ? StoredObject::Decode(info) : StoredObject();
     xml.Open(name);
     AddKey("Key", key);
     xml.Add("LastModified", FormatIsoDate(object.modified_unix_us)).Add("ETag", object.GetEtag());
@@ -142,7 +142,11 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
   KeyQuery& query = listing.query;
   query.native_prefix = bucket.GetUploadIndexPrefix();
   query.marker = context.request.FindParameter("key-marker").value_or("");
-  listing.page = co_await ListUploadKeys(context.storage, query, std::string(id_marker));
+  const auto is_active = [&](std::string upload_id) -> Task<bool> {
+    const std::optional<StoredUpload> upload = co_await context.uploads.Find(std::move(upload_id));
+    co_return upload && upload->record.IsActive();
+  };
+  listing.page = co_await ListUploadKeys(context.storage, query, std::string(id_marker), is_active);
 
   // An index entry can outlive its upload.
   const std::vector<KeyEntry>& entries = listing.page.entries;

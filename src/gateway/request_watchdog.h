@@ -51,7 +51,9 @@ class RequestWatchdog {
     if (now >= progress_time_ + options_.request_timeout) {
       return scope_->Cancel(fmt::format("no progress for {} s", options_.request_timeout.count()));
     }
-    if (now >= progress_time_ + kOvertakeMargin && !scope_->IsBeingServed() &&
+    // A request that is being served also has short steps that cannot tell, such as a shared lookup of its bucket.
+    if (scope_->IsBeingServed()) served_time_ = now;
+    if (now >= std::max(progress_time_, served_time_) + kOvertakeMargin &&
         scope_->GetMemory().IsScarceAndOvertaken(progress_time_ + kOvertakeMargin, now - kOvertakeMargin)) {
       return scope_->Cancel("requests for available groups need its memory");
     }
@@ -78,6 +80,7 @@ class RequestWatchdog {
   const std::shared_ptr<RequestScope> scope_;
   TimePoint transfer_time_;
   TimePoint progress_time_;  // Of the latest transfer, or of the latest chunk from or to the cluster.
+  TimePoint served_time_ = TimePoint::min();
   bool is_waiting_ = false;
   bool has_waited_ = false;
 };

@@ -253,7 +253,7 @@ Task<> Sweeper::SweepPlaceholders() {
   const ListPage page = co_await storage_.List(std::string(kObjectPrefix), placeholder_cursor_, kPageSize);
   placeholder_cursor_ = GetNextCursor(page).value_or("");
   for (const ObjectInfo& info : page.objects) {
-    if (!DecodeRecord<ObjectRecord>(info).placeholder) continue;
+    if (!IsPlaceholder(info)) continue;
     const auto [bucket, key] = ParseObjectKey(info.key);
     const ListPage uploads = co_await storage_.List(bucket.GetUploadIndexKey(key, ""), "", 1);
     if (uploads.objects.empty()) co_await storage_.Delete(info.key, RequireVersion(info.version));

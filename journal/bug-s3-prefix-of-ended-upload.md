@@ -1,0 +1,11 @@
+# ListMultipartUploads returned the common prefix of an ended upload
+
+**Found by** an independent model tester of the clients, after a gateway died in a completion.
+
+**Cause.** An index entry can outlive its upload, and the listing read the upload's record only for entries that were no common prefix.
+
+**Fix.** It reads the records under a common prefix until one is active.
+
+**Cost.** One read for each common prefix, one after the other.
+
+**Test.** `tests/s3/test_upload_listing_prefixes.py`, `KeyListingTest.UploadsAreInTheOrderOfKeysAndThenIds`.

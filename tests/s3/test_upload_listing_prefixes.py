@@ -1,0 +1,31 @@
+"""ListMultipartUploads does not return the common prefix of an upload that has ended."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster.known_issues import assert_promise
+from s3.endpoint import Endpoint, run_gateway, start_upload
+
+
+def test_completed_upload_has_no_common_prefix(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, s3=True)
+    s3 = Endpoint.from_cluster(cluster).create_client()
+    s3.create_bucket(Bucket="clips")
+    s3.put_object(Bucket="clips", Key="2027/clip", Body=b"old")
+    upload, completion = start_upload(s3, "clips", "2027/clip", [b"part"])
+    with run_gateway(cluster, exit_code=-signal.SIGKILL) as (endpoint, pid), ThreadPoolExecutor(1) as pool:
+        other = endpoint.create_client()
+        other.list_parts(**upload)
+        for node in range(3):
+            cluster.apply_fault("slow-disk", f"node:{node}", sync_delay_ms=1000)
+        pool.submit(other.complete_multipart_upload, **completion)
+        time.sleep(0.5)  # The first write of the completion is waiting for its sync.
+        os.kill(pid, signal.SIGKILL)
+    for node in range(3):
+        cluster.apply_fault("heal", f"node:{node}")
+    s3.complete_multipart_upload(**completion)
+    assert "Uploads" not in s3.list_multipart_uploads(Bucket="clips")
+    prefixes = s3.list_multipart_uploads(Bucket="clips", Delimiter="/").get("CommonPrefixes")
+    assert_promise(not prefixes, f"the bucket has no upload, but the listing has {prefixes}")
