@@ -112,6 +112,11 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
   for (size_t index = 0; index < received.size(); ++index) {
     if (!IsInlinePayloadOf(reply.records[index], received[index])) received[index] = {};
     counters.recovered_payload_bytes += received[index].size();
+    const LogIndex previous_index = index == 0 ? reply.after_index : reply.records[index - 1].position.index;
+    // The records that do not fit yet may need that space.
+    if (IsRebuilding())
+      replica_.context.store.DropUnclaimedPayloads(replica_.group, previous_index,
+                                                   reply.records[index].position.index - 1);
     if (!InstallRecord(reply.records[index], received[index])) return;
   }
   if (!has_skipped_records_ && !reply.records.empty()) AdvanceSkipMark(replica_, reply.records.back().position);
@@ -282,6 +287,7 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
     KASKADE_COVER("catch-up: install a record with its payload");
     store.InstallObject(replica_.group, record, IsRebuilding(), payload);
   }
+  if (IsRebuilding()) store.DropUnclaimedPayloads(replica_.group, record.position.index - 1, record.position.index);
   for (const LogEntry& entry : dropped_tail_) {
     if (entry.record == record && entry.payload && IsInlinePayloadOf(record, *entry.payload)) {
       store.RepairPayload(replica_.group, record.key, record.position, *entry.payload);

@@ -127,6 +127,10 @@ class Store {
   // Removes the key's record without leaving a tombstone.
   virtual void EraseRecord(GroupId group, std::string_view key) = 0;
 
+  // A damaged group keeps the payloads of the versions that have no record, for InstallRecord. This frees those with an
+  // index above `after_index` and up to `through_index`. It is no mutation, so a start finds them again.
+  virtual void DropUnclaimedPayloads(GroupId /*group*/, LogIndex /*after_index*/, LogIndex /*through_index*/) {}
+
   // Replaces the group's snapshot and drops its whole tail, unless GroupSnapshot::KeepsTailOf. The records stay.
   virtual void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) = 0;
 
@@ -203,7 +207,7 @@ class Store {
   virtual void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                            ReadCallback done) = 0;
   // Reads the inline payloads of those `objects` that are applied records here. Needs no prefetch. It may leave out the
-  // payloads after the first kMaxPackedBytes.
+  // payloads after the first kMaxPackedBytes. It adds those whose records a salvage has lost, but unverified.
   virtual void ReadPackedPayloads(GroupId group, std::vector<ObjectReference> objects,
                                   std::function<void(PackedPayloads)> done) = 0;
   // Reads a complete blob, or yields kNotFound. The blob of a replaced record stays readable for some seconds, and

@@ -8,7 +8,7 @@ import shutil
 
 import pytest
 
-from cluster.bulk_client import BulkClient, run_requests
+from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
@@ -57,9 +57,8 @@ def assert_values_are_readable(cluster, values):
     assert_promise(not errors, errors)
 
 
-@pytest.mark.parametrize("damage, has_truncated_puts", [("index", False), ("index", True), ("batch", True)])
-def test_rebuild_keeps_the_last_payloads(start_cluster, damage, has_truncated_puts):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+def store_values(cluster):
+    """Returns the values, which a throttled node does not pull for minutes."""
     cluster.put_object("marker", MARKER)
     fill_segment(cluster)
     for index in range(4):  # The throttled pulls do not get past these.
@@ -69,6 +68,13 @@ def test_rebuild_keeps_the_last_payloads(start_cluster, damage, has_truncated_pu
     for key, value in values.items():
         cluster.put_object(key, value)
     cluster.wait_until_clean()
+    return values
+
+
+@pytest.mark.parametrize("damage, has_truncated_puts", [("index", False), ("index", True), ("batch", True)])
+def test_rebuild_keeps_the_last_payloads(start_cluster, damage, has_truncated_puts):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    values = store_values(cluster)
     holder, others = 0, [1, 2]
     if damage == "index":
         # The first segment names the group's blob directory.
@@ -91,6 +97,44 @@ def test_rebuild_keeps_the_last_payloads(start_cluster, damage, has_truncated_pu
     cluster.run("throttle", 0)
     cluster.run("wait-clean", "--timeout-s", 15, check=False)
     assert_values_are_readable(cluster, values)
+
+
+def test_drained_node_serves_the_last_payloads(start_cluster):
+    cluster = start_cluster(nodes=4, racks=4, groups=1, capacity_bytes=CAPACITY_BYTES)
+    values = store_values(cluster)
+    holder, *others = cluster.run_json("locate", "key")["voters"]
+    collect_segments(cluster, holder, MARKER, values["inline"])
+    cluster.run("throttle", 1000)
+    cluster.run("drain", f"node:{holder}")
+    wait_until(lambda: holder not in cluster.run_json("locate", "key")["voters"], "the group moves")
+    for node in others:
+        cluster.replace_disk(node)
+        wait_until_voter(cluster, node)
+    apply_faults(cluster, "kill", holder)
+    shutil.rmtree(cluster.directory / f"node-{holder}/data/index")
+    apply_faults(cluster, "restart", holder)
+    cluster.run("throttle", 0)
+    cluster.run("wait-clean", "--timeout-s", 15, check=False)
+    assert_values_are_readable(cluster, values)
+
+
+def test_unclaimed_garbage_does_not_block_a_rebuild(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, eviction_delay_ms=60_000)
+    keys = make_keys(1500, 20)
+
+    def put_objects(keys):
+        with BulkClient(cluster) as client:
+            assert set(run_requests(lambda key: client.put_object(key, bytes(4096)), keys)) == {OK}
+
+    cluster.put_object("marker", MARKER)
+    put_objects(keys * 2)  # Too little garbage for a collection.
+    cluster.wait_until_clean()
+    apply_faults(cluster, "kill", 0)
+    put_objects(keys[:100])
+    zero_batch_header(cluster, 0)
+    cluster.start(capacity_bytes=len(read_segments(cluster, 0)))  # Applies only to the stopped node.
+    result = cluster.run("wait-clean", "--timeout-s", 20, check=False)
+    assert_promise(result.returncode == 0, cluster.run("explain", 0).stdout)
 
 
 def test_declare_lost_prefers_a_survivor_to_a_truncated_entry_with_its_index(start_cluster):

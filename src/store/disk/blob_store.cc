@@ -456,6 +456,13 @@ void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* r
   if (verifier == Verifier::kReceiver && record == nullptr && offset < staged_size && length <= staged_size - offset) {
     return ReadStagedBlob({group_id, blob}, offset, length, std::move(done));
   }
+  // A past member is never rebuilt, so no record of its own may ever name the blob.
+  if (record == nullptr && !size && state_.unknown_blobs.Contains(blob) && !HasCompleteBlob(group_id, blob) &&
+      (group == nullptr || !state_.released_blobs.contains({group->header.instance, blob}))) {
+    return context_.RunInBackground(
+        context_.blob_readers, [=, this] { return state_.unknown_blobs.ReadVerified(blob, offset, length); },
+        std::move(done));
+  }
   if (group == nullptr || is_staged) {
     return done(Status(StatusCode::kNotFound, "the blob is not stored"));
   }

@@ -1,7 +1,7 @@
 #include "store/disk/payload_batch.h"
 
 #include "base/checksum.h"
-#include "store/salvaged_position.h"
+#include "store/disk/unclaimed_payloads.h"
 
 namespace kaskade {
 namespace {
@@ -24,8 +24,8 @@ class PayloadBatch : public std::enable_shared_from_this<PayloadBatch> {
 
  private:
   struct Source {
-    uint32_t size = 0;  // 0 if there is nothing to read.
-    uint32_t crc32c = 0;
+    uint32_t size = 0;               // 0 if there is nothing to read.
+    std::optional<uint32_t> crc32c;  // Without it, only the receiver verifies the payload.
     Location location = 0;
     std::shared_ptr<File> file;
     Bytes unwritten_payload;  // Instead of `file`.
@@ -33,14 +33,19 @@ class PayloadBatch : public std::enable_shared_from_this<PayloadBatch> {
   };
 
   void LocatePayload(const ObjectReference& object, Source& source) {
-    const CachedRecord* cached = state_.FindRecord(group_, object.key);
-    if (cached == nullptr || cached->IsMissingOrBlob() || cached->kind != EntryKind::kPut) return;
-    const RecordView record = cached->Parse();
-    // The receiver verifies the payload.
-    const bool is_requested =
-        record.position == object.position || IsSalvagedPosition(record.position, object.position);
-    if (!is_requested || record.size == 0 || total_size_ >= kMaxPackedBytes) return;
-    source.location = cached->location;
+    GroupStorage* group = state_.FindGroup(group_);
+    if (group == nullptr || total_size_ >= kMaxPackedBytes) return;
+    std::optional<PayloadRange> range;
+    const CachedRecord* cached = group->records.Find(object.key);
+    if (const RecordView record = cached != nullptr ? cached->Parse() : RecordView();
+        record.position != object.position) {
+      range = FindSalvagedPayload(*group, object);
+    } else if (record.kind == EntryKind::kPut && !cached->IsMissingOrBlob() && record.size != 0) {
+      range = {cached->location, cached->inline_size};
+      source.crc32c = record.crc32c;
+    }
+    if (!range) return;
+    source.location = range->location;
     if (const Bytes* payload = state_.journal->FindUnwrittenPayload(source.location)) {
       source.unwritten_payload = *payload;
     } else {
@@ -49,9 +54,8 @@ class PayloadBatch : public std::enable_shared_from_this<PayloadBatch> {
       if (!file.ok()) return;
       source.file = *std::move(file);
     }
-    source.size = static_cast<uint32_t>(record.size);
-    source.crc32c = record.crc32c;
-    total_size_ += record.size;
+    source.size = range->size;
+    total_size_ += range->size;
   }
 
   void FinishLoad() {
@@ -71,8 +75,8 @@ class PayloadBatch : public std::enable_shared_from_this<PayloadBatch> {
     for (Source& source : sources_) {
       const std::span output(memory + size, source.size);
       const Status status = ReadSource(source, output);
-      source.is_damaged |=
-          IsDamage(status) || (status.ok() && ComputeCrc32c({output.data(), output.size()}) != source.crc32c);
+      source.is_damaged |= IsDamage(status) || (status.ok() && source.crc32c &&
+                                                ComputeCrc32c({output.data(), output.size()}) != source.crc32c);
       size += packed.sizes.emplace_back(status.ok() && !source.is_damaged ? source.size : 0);
     }
     packed.chunk = {buffer.Slice(0, size), ComputeCrc32c({memory, size})};

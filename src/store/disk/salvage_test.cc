@@ -547,6 +547,9 @@ TEST_F(SalvageTest, UnclaimedPayloadOutlivesGarbageCollectionAndRestarts) {
     return !fs::exists(GetLayout().GetSegmentPath(1));
   }));
   Reopen();
+  const auto packed = store_.Await<PackedPayloads>(
+      [&](auto done) { store_->ReadPackedPayloads(0, {{"key", committed.record.position}}, done); });
+  EXPECT_EQ(packed.chunk.data, MakePayload(1, 100));
   store_->InstallRecord(0, committed.record, /*replace_newer=*/true);
   store_->InstallSnapshot(0, {.applied = {2, 2}});
   store_.Sync();

@@ -324,8 +324,12 @@ void StoreState::AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, Un
   AddLiveBytes(group.unclaimed_payloads.emplace(log_index, std::move(payload))->second);
 }
 
-void StoreState::DropUnclaimedPayloads(GroupStorage& group) {
-  for (const auto& [log_index, payload] : std::exchange(group.unclaimed_payloads, {})) RemoveLiveBytes(payload);
+void StoreState::DropUnclaimedPayloads(GroupStorage& group, LogIndex after_index, LogIndex through_index) {
+  auto& payloads = group.unclaimed_payloads;
+  for (auto next = payloads.upper_bound(after_index); next != payloads.end() && next->first <= through_index;) {
+    RemoveLiveBytes(next->second);
+    next = payloads.erase(next);
+  }
 }
 
 void StoreState::EraseRecord(GroupId id, std::string_view key) {

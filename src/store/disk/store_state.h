@@ -26,6 +26,7 @@ struct TailEntry {
 // See unclaimed_payloads.h.
 struct UnclaimedPayload {
   std::string key;
+  Epoch term = 0;  // 0 if it is unknown.
   Location location = 0;
   uint32_t size = 0;
   uint32_t crc32c = 0;
@@ -92,6 +93,7 @@ class StoreState {
   bool IsPayloadLive(const JournalOperation& operation) const;
 
   void AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload);
+  void DropUnclaimedPayloads(GroupStorage& group, LogIndex after_index = 0, LogIndex through_index = UINT64_MAX);
   // Commits the removal of the key's record.
   void EraseRecord(GroupId id, std::string_view key);
   // Marks the key's payload as missing if its record is still at `position` and `location`. The record keeps its
@@ -169,7 +171,6 @@ class StoreState {
   void RemoveLiveBytes(const CachedRecord& record);
   void AddLiveBytes(const UnclaimedPayload& payload);
   void RemoveLiveBytes(const UnclaimedPayload& payload);
-  void DropUnclaimedPayloads(GroupStorage& group);
 
   GroupId eviction_group_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/status.h"
+#include "store/salvaged_position.h"
 
 namespace kaskade {
 
@@ -29,14 +30,31 @@ Status FindUnclaimedPayloads(StoreState& state) {
     if (operation.payload_size == 0 || group == nullptr || !group->IsDamaged() || state.IsPayloadLive(operation))
       return;
     const RecordView record = operation.GetPayloadRecord();
-    state.AddUnclaimedPayload(*group, record.position.index,
-                              {std::string(record.key), operation.location, operation.payload_size,
-                               operation.HasRecord() ? record.crc32c : operation.payload_crc32c});
+    state.AddUnclaimedPayload(
+        *group, record.position.index,
+        {std::string(record.key), record.position.term, operation.location, operation.payload_size,
+         operation.HasRecord() ? record.crc32c : operation.payload_crc32c});
   };
   for (const auto& [id, segment] : state.segments.segments()) {
     KASKADE_RETURN_IF_ERROR(VisitOperations(state, id, add_if_unclaimed));
   }
   return {};
+}
+
+std::optional<PayloadRange> FindSalvagedPayload(GroupStorage& group, const ObjectReference& object) {
+  std::optional<PayloadRange> survivor;
+  const auto [first, end] = group.unclaimed_payloads.equal_range(object.position.index);
+  for (const auto& [index, payload] : std::ranges::subrange(first, end)) {
+    if (payload.key != object.key) continue;
+    if (payload.term == object.position.term) return PayloadRange{payload.location, payload.size};
+    if (payload.term == 0) survivor = {payload.location, payload.size};
+  }
+  const CachedRecord* record = group.records.Find(object.key);
+  if (record == nullptr || record->location == 0 || object.position.term == 0 ||
+      !IsSalvagedPosition(record->Parse().position, object.position)) {
+    return survivor;
+  }
+  return PayloadRange{record->location, record->inline_size};
 }
 
 Bytes ReadUnclaimedPayload(const StoreContext& context, const GroupStorage& group, const ObjectRecord& record) {

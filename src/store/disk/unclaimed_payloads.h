@@ -15,6 +15,15 @@ Status VisitOperations(StoreState& state, SegmentId segment,
 // Fills GroupStorage::unclaimed_payloads of the damaged groups from the segments. For the start only.
 Status FindUnclaimedPayloads(StoreState& state);
 
+struct PayloadRange {
+  Location location = 0;
+  uint32_t size = 0;
+};
+
+// Returns the bytes that are probably the payload of `object`, although the key's record has another position. Only the
+// checksum in the record of `object` can verify them. Requires: the key's record is cached.
+std::optional<PayloadRange> FindSalvagedPayload(GroupStorage& group, const ObjectReference& object);
+
 // Returns the verified inline payload of `record` if `group` has it unclaimed, or else no bytes. May wait for the disk.
 Bytes ReadUnclaimedPayload(const StoreContext& context, const GroupStorage& group, const ObjectRecord& record);
 

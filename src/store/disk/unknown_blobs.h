@@ -2,7 +2,10 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
+#include <vector>
 
+#include "store/disk/blob_file.h"
 #include "store/disk/store_context.h"
 
 namespace kaskade {
@@ -17,10 +20,13 @@ class UnknownBlobs {
   Status Load();
   // Never waits for the disk. May also be true for a blob that is gone.
   bool Contains(RequestId blob) const;
+  Result<Chunk> ReadVerified(RequestId blob, uint64_t offset, uint32_t length) const;
   // Makes the blob one of `key.instance`, durably, unless that has a copy. Returns whether it has one afterwards.
   bool MoveToInstance(BlobKey key) const;
 
  private:
+  std::optional<std::filesystem::path> FindPath(RequestId blob) const;
+
   StoreContext& context_;
   std::vector<std::filesystem::path> directories_;
   std::map<RequestId, size_t> directory_indexes_;
