@@ -123,6 +123,23 @@ def test_release_with_intact_disks_loses_nothing(record_load, generator, voter_c
         assert cluster.run_json("trust-disks")["groups"] == []
 
 
+@pytest.mark.parametrize("action", ["kill", "stop"])
+def test_release_with_one_voter_that_has_a_proof(start_cluster, action):
+    cluster = start_cluster(nodes=3, groups=12)
+    trusted_node, untrusted_node, absent_node = range(3)
+    keys = [f"key-{index}" for index in range(20)]
+    for key in keys:
+        cluster.put_object(key, b"value")
+    cluster.wait_until_clean()
+    apply_faults(cluster, action, trusted_node)
+    apply_faults(cluster, "power-loss", untrusted_node, absent_node)
+    apply_faults(cluster, "restart", trusted_node, untrusted_node)
+    for node in range(3):
+        cluster.wait_for_node(node, up=node != absent_node)
+    wait_until(lambda: cluster.run("trust-disks", "--yes", check=False).returncode == 0, "trust-disks succeeds")
+    assert {cluster.get_object(key) for key in keys} == {b"value"}
+
+
 def test_node_that_returns_after_a_wrong_release_does_not_diverge(start_cluster):
     cluster = start_cluster(nodes=3, groups=1)
     absent_node, damaged_node, stale_node = cluster.run_json("explain", 0)["targets"]
