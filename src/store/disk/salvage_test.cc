@@ -600,6 +600,26 @@ TEST_F(SalvageTest, TruncatedEntryReplacesNoCommittedVersion) {
   EXPECT_EQ(store_.Read(0, "later-3")->data, MakePayload(3, 100));
 }
 
+// No record shares an index with a truncated entry, and no append shows the truncation.
+TEST_F(SalvageTest, EntryThatACatchUpDroppedReplacesNoLaterWrite) {
+  options_.checkpoint_records = 1000;
+  Reopen();
+  store_.AppendAndApply(0, MakePut(1, "lost", MakePayload(1, 100)));
+  store_.Sync();
+  for (LogIndex index = 2; index <= 5; ++index) store_->AppendEntry(0, MakePut(index, "key", MakePayload(index, 100)));
+  store_.Sync();
+  ObjectRecord record = MakePut(3, "key", MakePayload(9, 100)).record;
+  record.position.term = 2;
+  store_->InstallObject(0, record, /*replace_newer=*/false, MakePayload(9, 100));
+  store_->InstallSnapshot(0, {.applied = {2, 6}});
+  store_.Sync();
+  SaveOriginal();
+  const fs::path segment = GetLayout().GetSegmentPath(1);
+  OverwriteBytes(segment, ReadContent(segment).find("lost"), 4);
+  EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
+  EXPECT_EQ(store_.Read(0, "key")->data, MakePayload(9, 100));
+}
+
 // The lost batch holds an entry of group 1 only.
 TEST_F(SalvageTest, LostBatchBreaksOnlyItsGroupAndKeepsLaterBatches) {
   options_.checkpoint_records = 1000;

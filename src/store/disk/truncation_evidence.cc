@@ -19,13 +19,16 @@ void TruncationEvidence::AddOperation(const JournalOperation& operation, Sequenc
   TermEvidence& term = group.terms[position.term];
   // An even later term may bring a truncated entry back.
   if (term.first_truncated_index <= position.index) term.first_truncated_index = position.index + 1;
-  if (operation.kind != OperationKind::kAppend) return;
-  term.last_index = position.index;
-  if (open_terms_.contains(&term)) return;
+  const bool is_append = operation.kind == OperationKind::kAppend;
+  if (is_append) term.last_index = position.index;
+  if (is_append && open_terms_.contains(&term)) return;
+  // An append drops the entries of any other term. A record is committed, so no earlier term's entry follows it.
   for (auto& [id, other] : group.terms) {
+    if (!is_append && id >= position.term) break;
     if (&other == &term || other.last_index < position.index) continue;
     other.first_truncated_index = std::min(other.first_truncated_index, position.index);
   }
+  if (!is_append) return;
   open_terms_.erase(std::exchange(group.latest_term, &term));
   open_terms_.insert(&term);
   term.is_end_unknown = false;
