@@ -12,3 +12,11 @@ has kept the group from committing for the hold time.
 **Cost.** In that state an abort or DeleteBucket gets 507, where it waited. Object deletes keep the remaining space.
 
 **Test.** `tests/s3/test_sweep_on_filled_disks.py`.
+
+**Still open**, as an independent model tester of this fix showed. The records that S3 must change before it frees space compete with deletes
+for the little space that is left:
+
+| Symptom and test in `tests/s3` | Cause |
+|---|---|
+| If only the followers' disks are kept full, the deletes of the group of `.s3/sweep` stop after a few sweeps: `test_sweep_beside_filled_followers.py` | By reading: each pass writes that record of 1.5 KB five times, which uses up a round of deletes, so the followers pause. The primary does not know their write limit |
+| If all disks are, aborts and DeleteBucket get 507, and the parts of deleted objects stay: `test_reclaim_on_filled_disks.py` | The primary refuses their puts. Admitting them blocked the group, and a sweep without writes cannot time the grace period |

@@ -140,6 +140,13 @@ Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdenti
                     const WriteCondition& condition) {
   const std::string native_key = bucket.GetObjectKey(key);
   if (condition.IsEmpty()) {
+    // Deleting a placeholder would make its completion start again, for as long as deletes arrive.
+    try {
+      const std::optional<ObjectInfo> info = co_await storage.Head(native_key);
+      if (!info || IsPlaceholder(*info)) co_return;
+    } catch (const S3Error& error) {
+      if (error.code() != kInternalError) throw;  // A damaged object can still be deleted.
+    }
     co_await storage.Delete(native_key);
     co_return;
   }

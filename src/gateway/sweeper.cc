@@ -53,7 +53,13 @@ Task<> Sweeper::RunPass() {
   are_results_refused_ = false;
   std::string cursor = turn_.GetCursor();
   if (cursor.empty()) {
-    const bool has_turn = co_await turn_.Save(cursor);
+    bool has_turn = co_await turn_.Save(cursor);
+    // An old sweeper has the turn. As long as its record stays, kUpgradeKey would return after its deletion.
+    for (int attempt = 0; is_upgrading && !has_turn && attempt < kMaxAttempts; ++attempt) {
+      const bool is_still_due = co_await turn_.IsDue();
+      if (!is_still_due || !turn_.GetCursor().empty()) co_return;
+      has_turn = co_await turn_.Save(cursor);
+    }
     if (!has_turn) co_return;
     if (!is_upgrading) co_await LogFailure(RepairBuckets(storage_, buckets_.GetRecords()));
     co_await LogFailure(SweepPlaceholders());
@@ -115,12 +121,21 @@ Task<> Sweeper::SweepActiveUpload(StoredUpload upload) {
     co_return co_await uploads_.DeletePlaceholder(upload.record);
   }
   bool expired = co_await buckets_.GetRecords().IsDeleted(upload.record.bucket);
+  if (!expired && !KASKADE_PLANTED_BUG("s3_deletion_needs_tombstone")) {
+    expired = co_await IsAbsentWithoutLoss(upload.record.bucket);
+  }
   if (KASKADE_PLANTED_BUG("s3_upload_expiry_by_clock")) {
     expired = expired || storage_.GetExecutor().ReadClock().unix_us >=
                              upload.record.created_unix_us + ToMicroseconds(options_.upload_lifetime);
   }
   if (!expired) expired = co_await CheckTimer(upload, options_.upload_lifetime);
   if (expired) co_await uploads_.Discard(std::move(upload));
+}
+
+Task<bool> Sweeper::IsAbsentWithoutLoss(const BucketIdentity& bucket) {
+  const bool exists = co_await buckets_.Exists(bucket);
+  const KeyLocation location = co_await storage_.Locate(GetBucketKey(bucket.name));
+  co_return !exists && location.lineage == 0;
 }
 
 Task<> Sweeper::SweepCompletedUpload(StoredUpload upload, std::span<const ObjectInfo> entries) {

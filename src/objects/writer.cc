@@ -217,9 +217,9 @@ std::optional<ObjectRecord> Writer::FindObject(std::string_view key) const {
 
 // A tombstone has a time only to pass it on to the key's next put.
 uint64_t Writer::ComputeModificationTime(const WriteRequest& request) {
-  if (request.kind == EntryKind::kPut && !RequiresMonotonicTime(request.metadata))
-    return replica_.context.clock.unix_us;
-  const std::optional<ObjectRecord> previous = FindRecord(request.key);
+  // Every write passes through the clock, or the key's next one would take it for one of an earlier interval.
+  const bool is_monotonic = request.kind != EntryKind::kPut || RequiresMonotonicTime(request.metadata);
+  const std::optional<ObjectRecord> previous = is_monotonic ? FindRecord(request.key) : std::nullopt;
   return modification_clock_.ComputeTime(replica_.context.clock, replica_.log.last().index + 1, previous);
 }
 

@@ -20,20 +20,23 @@ def s3_cluster(start_module_cluster):
     return start_module_cluster(nodes=3, groups=4, s3=True, sync_delay_ms=30, network_delay_ms=1)
 
 
-@mark_known_issue("conditional puts and deletes of a key starve its completion", is_certain=False)
-@pytest.mark.parametrize("rival", ["conditional_put", "delete"])
-def test_continuous_writes_do_not_starve_a_completion(s3_cluster, endpoint, s3, bucket, rival):
-    target = {"Bucket": bucket, "Key": "clip"}
+def complete_beside_writes(s3_cluster, s3, bucket, write_key):
     completions = [start_upload(s3, bucket, "clip", [b"part"])[1] for _ in range(COMPLETION_COUNT)]
-    condition = {"If-Match": f'"{hashlib.md5(b"put").hexdigest()}"'}
-    write_key = {
-        "conditional_put": functools.partial(endpoint.send_signed, "PUT", f"/{bucket}/clip", condition, b"put"),
-        "delete": functools.partial(s3.delete_object, **target),
-    }[rival]
     with run_gateway(s3_cluster, f"--request-timeout-s={REQUEST_TIMEOUT_S}") as (other_endpoint, _):
         client = other_endpoint.create_client()
         with repeat_in_background(write_key, WRITER_COUNT):
             for completion in completions:
-                s3.put_object(**target, Body=b"put")  # Satisfies `condition` again.
+                s3.put_object(Bucket=bucket, Key="clip", Body=b"put")  # Satisfies the condition of a put again.
                 outcome = get_outcome(client.complete_multipart_upload, **completion)
                 assert_promise(outcome == "OK", outcome)
+
+
+def test_continuous_deletes_do_not_starve_a_completion(s3_cluster, s3, bucket):
+    complete_beside_writes(s3_cluster, s3, bucket, functools.partial(s3.delete_object, Bucket=bucket, Key="clip"))
+
+
+@mark_known_issue("conditional puts of a key starve its completion", is_certain=False)
+def test_continuous_writes_do_not_starve_a_completion(s3_cluster, endpoint, s3, bucket):
+    condition = {"If-Match": f'"{hashlib.md5(b"put").hexdigest()}"'}
+    put_key = functools.partial(endpoint.send_signed, "PUT", f"/{bucket}/clip", condition, b"put")
+    complete_beside_writes(s3_cluster, s3, bucket, put_key)
