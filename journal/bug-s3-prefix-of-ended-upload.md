@@ -6,6 +6,9 @@
 
 **Fix.** It reads the records under a common prefix until one is active.
 
-**Cost.** One read for each common prefix, one after the other.
+**Attempt.** At first these reads were sequential. An independent model tester got 503 for 1,000 prefixes at a delay of 30 ms. Now the first
+upload of each prefix is read concurrently (`tests/s3/test_upload_prefixes_with_delay.py`).
+
+**Cost.** One read for each common prefix.
 
 **Test.** `tests/s3/test_upload_listing_prefixes.py`, `KeyListingTest.UploadsAreInTheOrderOfKeysAndThenIds`.

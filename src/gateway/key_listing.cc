@@ -1,6 +1,7 @@
 #include "gateway/key_listing.h"
 
 #include <map>
+#include <set>
 
 #include "gateway/layout.h"
 #include "gateway/s3_request.h"
@@ -43,6 +44,30 @@ std::string GetInitialCursor(const KeyQuery& query, std::string_view marker) {
 }
 
 std::string_view TruncateAtZeroByte(std::string_view key) { return key.substr(0, key.find('\0')); }
+
+std::string ExtractIndexedKey(const KeyQuery& query, const ObjectInfo& info) {
+  std::string key = info.key.substr(query.native_prefix.size());
+  key.resize(key.size() - std::min(key.size(), 1 + kUploadIdSize));
+  return key;
+}
+
+// Checks the first upload of each common prefix in `page`, concurrently, and returns the IDs of the active ones.
+Task<std::set<std::string>> FindActiveFirstUploads(Storage& storage, const KeyQuery& query, const ListPage& page,
+                                                   const UploadPredicate& is_active) {
+  std::vector<std::string> ids;
+  std::set<std::string> prefixes = {""};
+  for (const ObjectInfo& info : page.objects) {
+    const std::string key = ExtractIndexedKey(query, info);
+    if (prefixes.emplace(FindCommonPrefix(query, key)).second) ids.push_back(ExtractUploadId(info.key));
+  }
+  std::set<std::string> active_ids;
+  const auto check_upload = [&](size_t index) -> Task<> {
+    const bool is_upload_active = co_await is_active(ids[index]);
+    if (is_upload_active) active_ids.insert(ids[index]);
+  };
+  co_await RunConcurrently(storage.GetExecutor(), ids.size(), check_upload);
+  co_return active_ids;
+}
 
 // Where common prefixes are large, most of a native page is skipped, so the next listing asks for less.
 size_t ComputeNativeLimit(size_t useful_count) {
@@ -93,7 +118,7 @@ Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query) {
 // A zero byte separates key and ID, but may also be in a key. So the native order is right only between keys that
 // differ before their first zero byte. Each run of other keys is read to its end, and its lowest entries are kept.
 Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::string id_marker,
-                             std::function<Task<bool>(std::string upload_id)> is_active) {
+                             UploadPredicate is_active) {
   KeyPage page;
   if (query.max_count == 0 || query.prefix.size() > kMaxS3KeySize) co_return page;
   using Position = std::pair<std::string, std::string>;  // A key and an ID, or a common prefix alone.
@@ -104,13 +129,13 @@ Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::strin
   size_t limit = std::min(query.max_count + 2, kMaxNativeLimit);
   for (int listing_count = 1; !page.truncated; ++listing_count) {
     const ListPage native_page = co_await storage.List(query.native_prefix + query.prefix, cursor, limit);
+    const std::set<std::string> active_ids = co_await FindActiveFirstUploads(storage, query, native_page, is_active);
     size_t useful_count = 0;
     for (size_t index = 0; index < native_page.objects.size(); ++index) {
       const ObjectInfo& info = native_page.objects[index];
       if (info.key <= cursor) continue;
       useful_count = index + 1;
-      std::string key = info.key.substr(query.native_prefix.size());
-      key.resize(key.size() - std::min(key.size(), 1 + kUploadIdSize));
+      const std::string key = ExtractIndexedKey(query, info);
       const bool starts_run = std::exchange(run_name, std::string(TruncateAtZeroByte(key))) != TruncateAtZeroByte(key);
       page.truncated = starts_run && entries.size() > (listing_count > kMaxNativeListings ? 0 : query.max_count);
       if (page.truncated) break;
@@ -120,7 +145,8 @@ Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::strin
           common_prefix.empty() ? Position(key, ExtractUploadId(info.key)) : Position(common_prefix, "");
       if (!key.starts_with(query.prefix) || position <= marker || entries.contains(position)) continue;
       if (!common_prefix.empty()) {
-        const bool has_upload = co_await is_active(ExtractUploadId(info.key));
+        bool has_upload = active_ids.contains(ExtractUploadId(info.key));
+        if (!has_upload) has_upload = co_await is_active(ExtractUploadId(info.key));
         if (!has_upload) continue;
         if (common_prefix.size() <= run_name.size()) cursor = GetInitialCursor(query, run_name);
       }

@@ -30,12 +30,13 @@ struct KeyPage {
   bool truncated = false;
 };
 
+using UploadPredicate = std::function<Task<bool>(std::string upload_id)>;
+
 // Skips the keys under a common prefix instead of reading them. Throws S3Error.
 Task<KeyPage> ListKeys(Storage& storage, const KeyQuery& query);
 // The same for the index of uploads, in the order of keys and then IDs. Of the marker's key, it lists the uploads after
 // `id_marker` unless that is empty. An index entry can outlive its upload, so a common prefix needs one that
 // `is_active`.
-Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::string id_marker,
-                             std::function<Task<bool>(std::string upload_id)> is_active);
+Task<KeyPage> ListUploadKeys(Storage& storage, const KeyQuery& query, std::string id_marker, UploadPredicate is_active);
 
 }  // namespace kaskade::gateway
