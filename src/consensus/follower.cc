@@ -324,13 +324,13 @@ void Follower::SendReply(AppendReply::State state, LogIndex rejected_index) {
 TimePoint Follower::PollReport() {
   if (!replica_.IsVoter() || !replica_.IsRequiredSyncComplete()) return kNever;
   if (report_request_) {
-    replica_.Send(replica_.row().primary, MakeReport(replica_, *report_request_));
+    SendReport(replica_, *report_request_);
     report_request_.reset();
   }
   const Member primary = replica_.row().primary;
   if (replica_.HasSerialStep(kQueryInfo) || primary == replica_.context.self) return kNever;
   if (replica_.now() >= next_report_time_) {
-    replica_.Send(primary, MakeReport(replica_, {.header = {.sender_incarnation = replica_.GetIncarnation(primary)}}));
+    SendReport(replica_, {.header = {.sender_incarnation = replica_.GetIncarnation(primary)}});
     // The primary asks for a report that it lacks, so the repetition can be slow.
     next_report_time_ = replica_.now() + 5 * replica_.options().resend_interval;
   }

@@ -1,6 +1,9 @@
 #include "consensus/report.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "map/ballot.h"
 
 namespace kaskade {
 
@@ -19,6 +22,19 @@ Report MakeReport(const Replica& replica, const ReportRequest& request) {
           .tail_starts_at_base = tail_after == log.base().index,
           .round = request.round,
           .remaining_lease_us = replica.context.map.settings.read_lease_us};
+}
+
+void SendReport(const Replica& replica, const ReportRequest& request) {
+  const GroupRow& row = replica.row();
+  Report report = MakeReport(replica, request);
+  if (!report.is_untrusted || AllowsBallots(row.term)) return replica.Send(row.primary, std::move(report));
+  // Rule O. A primary of release 0244dab waits for a voter that is down only if a report names it as a partner.
+  TargetSet partners;
+  for (const Member voter : row.voters) {
+    if (voter != replica.context.self) partners.push_back(voter.node);
+  }
+  const GroupHeader header = report.header;
+  replica.Send(row.primary, PartnerReport{header, partners, std::move(report)});
 }
 
 }  // namespace kaskade
