@@ -49,6 +49,19 @@ void AddGroupsOfLostPairs(const std::set<NodeId>& lost_nodes, std::set<NodeId> u
   }
 }
 
+// Adds the groups that have too few voters left ever to peer. A destroyed node may have had their best copy.
+void AddStoppedGroups(RebuildPlan& plan) {
+  if (plan.destroyed_nodes.empty()) return;
+  const ClusterMap& map = plan.state.map;
+  ClusterMap remaining{.nodes = map.nodes};
+  for (const NodeId node : plan.destroyed_nodes) {
+    if (node < remaining.nodes.size()) ++remaining.nodes[node].generation;
+  }
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    if (!remaining.CanEverPeer(map.groups[group])) plan.at_risk_groups.insert(group);
+  }
+}
+
 // Returns whether rule X finds 2 voters among `stores`: nodes that are in, in different racks unless only one is left.
 bool CanRestartGroups(const ClusterMap& map, const SurvivingStores& stores) {
   std::set<std::string_view> racks;
@@ -222,24 +235,19 @@ void MapRebuilder::RevokeDiskProofs(MonitorState& state) const {
   }
 }
 
-PayloadSurvey::GroupsByNode MapRebuilder::ListSurvivingCopies(const ClusterMap& map, const std::set<NodeId>& lost_nodes,
-                                                              bool is_map_outdated) const {
+PayloadSurvey::GroupsByNode MapRebuilder::ListSurvivingCopies(const ClusterMap& map,
+                                                              const std::set<NodeId>& lost_nodes) const {
   PayloadSurvey::GroupsByNode groups_by_node;
   if (lost_nodes.empty()) return groups_by_node;
-  const auto is_lost = [&](NodeId node) { return lost_nodes.contains(node); };
-  std::set<GroupId> affected_groups;
   for (GroupId group = 0; group < map.groups.size(); ++group) {
-    const std::vector<NodeId> members = ListMemberNodes(map.groups[group]);
-    if (!is_map_outdated && std::ranges::none_of(members, is_lost)) continue;
-    affected_groups.insert(group);
-    for (const NodeId node : members) {
+    for (const NodeId node : ListMemberNodes(map.groups[group])) {
       if (IsRunning(node)) groups_by_node[node].push_back(group);
     }
   }
   for (const auto& [node, boot] : boots_) {
-    if (!IsBooting(node) || is_lost(node)) continue;
+    if (!IsBooting(node) || lost_nodes.contains(node)) continue;
     for (const StoredLog& log : boot.request.logs) {
-      if (affected_groups.contains(log.group)) groups_by_node[node].push_back(log.group);
+      if (log.group < map.groups.size()) groups_by_node[node].push_back(log.group);
     }
   }
   return groups_by_node;
@@ -276,13 +284,14 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   lost_nodes.insert(plan.destroyed_nodes.begin(), plan.destroyed_nodes.end());
   const bool is_map_outdated = map.epoch < base.newest_epoch || !base.lost_epoch_claims.empty();
   Result<std::set<GroupId>> incomplete_groups =
-      survey_.ListIncompleteGroups(ListSurvivingCopies(map, lost_nodes, is_map_outdated), request_time);
+      survey_.ListIncompleteGroups(ListSurvivingCopies(map, lost_nodes), request_time);
   KASKADE_RETURN_IF_ERROR(ConfirmReports(request_time, plan.destroyed_nodes));  // Both ask in the same attempt.
   KASKADE_RETURN_IF_ERROR(incomplete_groups.status());
   plan.at_risk_groups = *std::move(incomplete_groups);
   // The lost epochs may include a boot on another machine, of which a proof file says nothing.
   const bool ignores_proofs = is_map_outdated && !plan.destroyed_nodes.empty();
   AddGroupsOfLostPairs(lost_nodes, ListUnprovenNodes(ignores_proofs), is_map_outdated, plan);
+  if (is_running) AddStoppedGroups(plan);  // Otherwise RecoverVoters finds them.
   const std::vector<NodeId> old_nodes = ListOldBootingNodes(lost_nodes);
   if (is_running && !old_nodes.empty()) {
     return MakeError(

@@ -75,9 +75,8 @@ class MapRebuilder {
   std::vector<NodeId> ListOldBootingNodes(const std::set<NodeId>& lost_nodes) const;
   // Makes each booting store that `state` has not registered untrusted (rule O), so that its groups hear all voters.
   void RevokeDiskProofs(MonitorState& state) const;
-  // Returns the groups that each surviving node may hold, among those that one of `lost_nodes` may have held.
-  PayloadSurvey::GroupsByNode ListSurvivingCopies(const ClusterMap& map, const std::set<NodeId>& lost_nodes,
-                                                  bool is_map_outdated) const;
+  // Returns the groups that each surviving node may hold. One of `lost_nodes` may be a former member of any.
+  PayloadSurvey::GroupsByNode ListSurvivingCopies(const ClusterMap& map, const std::set<NodeId>& lost_nodes) const;
   bool IsAnyNodeRunning() const;
   bool IsBooting(NodeId node) const;
   bool IsRunning(NodeId node) const;

@@ -51,22 +51,22 @@ inline void AddCopies(NodeId node, const InspectReply& reply, std::map<GroupId, 
   }
 }
 
-// Of those `copies` of a group that lack payloads, returns the one that lacks the fewest, unless another holds every
-// object. A copy that is behind lacks objects without counting them, so it must have all that `earlier_copies` had
-// committed. In a group that takes writes, that test is exact only if they were inspected before `copies`.
+// Of those `copies` of a group that are damaged or lack payloads, returns the one that lacks the fewest, unless another
+// holds every object. A copy that is behind lacks objects without counting them, so it must have all that
+// `earlier_copies` had committed. In a group that takes writes, that test is exact only if they were inspected before
+// `copies`.
 inline std::optional<GroupInspection> FindIncompleteCopy(const GroupCopies& earlier_copies, const GroupCopies& copies) {
   const auto is_behind = [](const GroupInspection& copy, const GroupInspection& other) {
-    if (other.lineage == kDamagedLineage) return false;
+    if (other.lineage == kDamagedLineage) return copy.last < other.last;
     if (copy.lineage != other.lineage) return copy.lineage < other.lineage;
     return copy.commit_index < other.commit_index &&
            (copy.last.term < other.last.term || copy.last.index < other.commit_index);
   };
   std::optional<GroupInspection> best;
   for (const GroupInspection& copy : std::views::values(copies)) {
-    if (copy.missing_count > 0) {
+    if (copy.missing_count > 0 || copy.lineage == kDamagedLineage) {
       if (!best || copy.missing_count < best->missing_count) best = copy;
-    } else if (copy.lineage != kDamagedLineage &&
-               std::ranges::none_of(earlier_copies, [&](const auto& other) { return is_behind(copy, other.second); })) {
+    } else if (std::ranges::none_of(earlier_copies, [&](const auto& other) { return is_behind(copy, other.second); })) {
       return std::nullopt;
     }
   }

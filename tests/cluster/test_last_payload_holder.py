@@ -81,3 +81,36 @@ def test_declare_lost_does_not_take_absent_voters_for_complete(one_group):
     kill_nodes(one_group, 0, 2)
     one_group.wait_for_node(0, up=False)
     assert_loss_of_node_1_is_not_called_safe(one_group)
+
+
+def test_rebuild_lists_a_group_of_which_no_running_node_has_a_copy(one_group):
+    kill_nodes(one_group, 0, 1, 2)
+    for node in (0, 2):
+        shutil.rmtree(one_group.directory / f"data-{node}")
+    for node in range(3):
+        one_group.start_node(node)
+    for node in range(3):
+        one_group.wait_for_node(node, up=True, generation=1 if node == 1 else 2)
+    wait_until(lambda: one_group.run("explain", 0).stdout.count(b"does not answer") == 0, "all nodes have their map")
+    one_group.replace_etcd(restores_snapshot=False)
+    one_group.wait_until_store_is_behind()
+    kill_nodes(one_group, 1)
+    loss = one_group.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
+    assert_promise(loss["groups"] == [0], loss)
+
+
+def test_both_commands_list_a_group_whose_last_payloads_are_on_a_former_member(one_group):
+    one_group.run("throttle", 0)
+    one_group.wait_until_clean()
+    one_group.start_node(4)
+    wait_until(lambda: 4 in one_group.get_nodes(), "node 4 registers")
+    one_group.stop_processes("node-1")
+    one_group.run("replace", "node:1", "node:4")
+    one_group.wait_until_clean()
+    one_group.run("throttle", "10kB")
+    replace_disks(one_group, [0, 2, 4])
+    assert_promise(one_group.run_json("declare-lost", "node:1", "--dry-run")["groups"], "declare-lost lists nothing")
+    one_group.replace_etcd(restores_snapshot=False)
+    one_group.wait_until_store_is_behind()
+    loss = one_group.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
+    assert_promise(loss["groups"] == [0], loss)

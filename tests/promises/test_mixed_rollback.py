@@ -1,4 +1,4 @@
-"""An upgraded voter loses a synced write, and reports to a primary of release 0244dab while the other holder is down."""
+"""An upgraded voter loses a synced write, and reports to a primary of release 0244dab while the other copy is down."""
 
 import contextlib
 import time

@@ -151,6 +151,8 @@ TEST(IncompleteCopyTest, CopyWithoutMissingPayloadsCountsOnlyIfItHasTheCommitted
   EXPECT_FALSE(is_complete_beside({.last = {2, 7}, .commit_index = 7}));
   EXPECT_FALSE(is_complete_beside({.last = {1, 20}, .commit_index = 7}));
   EXPECT_FALSE(is_complete_beside({.lineage = kDamagedLineage, .last = {2, 9}, .commit_index = 8}));
+  const GroupCopies damaged_and_behind = {{0, {.lineage = kDamagedLineage, .last = {2, 9}}}, {1, {.last = {2, 8}}}};
+  EXPECT_TRUE(FindIncompleteCopy(damaged_and_behind, damaged_and_behind));
 }
 
 }  // namespace
