@@ -10,8 +10,11 @@ against its record, so an outdated copy does no harm.
 
 This also repairs what the planted bug `release_past_members_early` did, so that one now disables this source too.
 
-**What remains.** A client does not know that node, so a `get` exits with 8 until the primary has pulled the object, which the read makes it do first.
+An independent model tester of the answers of commands then showed that under a throttle each `get` still exited with 8 for 48 s, since a client does not know that node. The primary now relays a client's read of a payload
+that it lacks to the former members, and says that it is missing only after each has denied it. For a blob no rate limit applies to that read.
 
-**Cost.** None.
+**What remains.** While the former member is down, no node knows of its copy, and a `get` exits with 8.
+
+**Cost.** While such a node runs, a read of a payload that the primary lacks takes one more round trip.
 
 **Test.** `test_a_serving_group_pulls_its_last_payloads_from_a_returning_node` in `tests/promises/test_former_members.py`.

@@ -80,9 +80,11 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
     return context_.network.Send(sender, PayloadReply{groups_.MakeReplyHeader(request.header, ReplyCode::kOverloaded)});
   }
   ++context_.pending_reads;
-  const auto send_reply = [this, sender, header = request.header](Result<Chunk> chunk) {
+  const auto send_reply = [this, sender, request = request](Result<Chunk> chunk) {
     --context_.pending_reads;
-    PayloadReply reply{groups_.MakeReplyHeader(header, ToReplyCode(chunk.code(), sender))};
+    const ReplyCode code = ToReplyCode(chunk.code(), sender);
+    if (code == ReplyCode::kPayloadMissing && sender.role != Role::kNode) return relay_.HandleMiss(sender, request);
+    PayloadReply reply{groups_.MakeReplyHeader(request.header, code)};
     if (chunk.ok()) {
       ++context_.counters.payload_reads;
       reply.chunk = *std::move(chunk);

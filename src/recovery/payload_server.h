@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "consensus/group_table.h"
+#include "recovery/payload_relay.h"
 #include "recovery/recovery_pacer.h"
 
 namespace kaskade {
@@ -13,9 +14,11 @@ namespace kaskade {
 class PayloadServer {
  public:
   PayloadServer(NodeContext& context, GroupTable& groups, RecoveryPacer& pacer)
-      : context_(context), groups_(groups), pacer_(pacer) {}
+      : context_(context), groups_(groups), pacer_(pacer), relay_(context, groups) {}
 
   void HandlePayloadRequest(PeerId sender, const PayloadRequest& request);
+  // See PayloadRelay::HandleReply.
+  bool HandleRelayedReply(PayloadReply& reply) { return relay_.HandleReply(reply); }
   void HandleDamageReport(const DamageReport& report);
   void HandleRecoveryRequest(PeerId sender, RecoveryRequest&& request);
 
@@ -38,6 +41,7 @@ class PayloadServer {
   NodeContext& context_;
   GroupTable& groups_;
   RecoveryPacer& pacer_;
+  PayloadRelay relay_;
   std::deque<QueuedRequest> recovery_queue_;
   size_t verification_count_ = 0;  // Running for damage reports.
   size_t running_batch_count_ = 0;

@@ -79,8 +79,10 @@ def test_a_serving_group_pulls_its_last_payloads_from_a_returning_node(moved_gro
         cluster.wait_for_node(node, up=True, generation=2)
         wait_until(lambda: b"learner" not in cluster.run("locate", "key").stdout, "the promotion")
         wait_until(lambda: cluster.run("explain", 0).stdout.count(b", following node") == 2, "3 voters")
-    cluster.run("throttle", 0)
     assert cluster.run("wait-clean", "--timeout-s=1", check=False).returncode != 0, "the voters have every payload"
     apply_faults(cluster, "restart", former_voter)
+    cluster.wait_for_node(former_voter, up=True)
+    assert_readable(cluster, objects)  # The throttle still keeps the primary from pulling them.
+    cluster.run("throttle", 0)
     assert_promise(cluster.run("wait-clean", "--timeout-s=20", check=False).returncode == 0, "payloads are missing")
     assert_readable(cluster, objects)

@@ -104,7 +104,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
             [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
             [&](DamageReport& report) { payload_server_.HandleDamageReport(report); },
             [&](FenceRequest& request) { HandleFenceRequest(sender, request.inspection); },
-            [&](PayloadReply& reply) { blob_fetcher_.HandleReply(std::move(reply)); },
+            [&](PayloadReply& reply) {
+              if (!payload_server_.HandleRelayedReply(reply)) blob_fetcher_.HandleReply(std::move(reply));
+            },
             [&](ListRequest& request) { listing_server_.HandleRequest(sender, std::move(request)); },
             [&](DelimitedListRequest& request) {
               listing_server_.HandleRequest(sender, std::move(request.list), std::move(request.delimiter));

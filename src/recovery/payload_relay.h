@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/group_table.h"
+
+namespace kaskade {
+
+// Rule C: reads a payload for a client from the former members that still hold a copy, which the client does not know.
+class PayloadRelay {
+ public:
+  PayloadRelay(NodeContext& context, GroupTable& groups) : context_(context), groups_(groups) {}
+
+  // Answers `request`, whose payload this node lacks: with kPayloadMissing if all former members from `first_node` on
+  // lack it too.
+  void HandleMiss(PeerId client, const PayloadRequest& request, NodeId first_node = 0);
+  // Returns false, and leaves `reply` unchanged, if it answers no request of this object.
+  bool HandleReply(PayloadReply& reply);
+
+ private:
+  struct PendingRead {
+    PeerId client;
+    PayloadRequest request;
+    NodeId holder = kNoNode;
+    TimePoint expiry_time;
+  };
+
+  void Refuse(PeerId client, const PayloadRequest& request, ReplyCode code);
+
+  NodeContext& context_;
+  GroupTable& groups_;
+  std::map<uint64_t, PendingRead> reads_;  // By the tag of the request to the holder, and so by age.
+};
+
+}  // namespace kaskade
