@@ -17,7 +17,7 @@ If V boots instead of reporting, it may have passed the row on and forgotten it.
 
 **Cost.** If all monitors restart while a node is absent and others run 0244dab, their common groups get no failover until it returns, or until `trust-disks`. If it boots, they wait up to 5 s for the next reports.
 
-**Limit.** A node of 0244dab also takes a row from a process that has exited. V's last message would have to stay in the network until V has restarted and its receiver has reported again. No monitor can see or prevent that.
+**Limit.** A node of 0244dab also takes a row from a process that has exited. V's last message would have to stay in the network until V has restarted and its receiver has reported again. No monitor can see or prevent that. The sender's kernel gives up on it after 5 s, so no test reaches this case.
 
 The model has only lost terms below the new ones, and the simulator's old release refuses lost rows, so neither shows this bug. The fix only adds holds, and so removes behaviours from both.
 

@@ -8,6 +8,7 @@
 
 **Cost.** Such a group waits for the absent voter as it would under a new primary. `trust-disks` sees that wait only once the primary is upgraded.
 
-**Limit.** The old primary keeps its own [defect](rollback.md): it ignores the partners if a voter that has not restarted has a later entry.
+**Limit.** The old primary keeps its own [defect](rollback.md): it ignores the partners if a voter that has not restarted has a later entry. `test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write` shows the loss in 3 of 5 runs, and is expected to fail.
+No report can prevent that. The monitors could, by appointing an upgraded voter in each peering group whose primary is old and whose third voter is down; that has not been tried.
 
 **Test.** `tests/promises/test_mixed_rollback.py`.

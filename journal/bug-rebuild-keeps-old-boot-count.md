@@ -22,6 +22,9 @@ Comparing the store's epoch mark with its incarnation in the map would be narrow
 | The first version kept the proofs if all were proof files. But a node that had moved, and returns to its former machine, finds a file that matches its older disk. | Every rebuild revokes the proofs. Beside a named node, a proof file keeps a group off the list only if no store has seen an epoch that the map lacks. |
 | A node of 0244dab trusts its stop record, and cannot be told otherwise | Beside such a node the rebuild needs the logs of all nodes, and restarts a group from its highest log unless two agree, as beside a destroyed store. Refusing its boot would have forced an upgrade in the middle of a recovery. |
 
+**Open.** If only the destroyed node had seen the boot on the other machine, the group is not listed. The write is gone either way. Listing it would mean listing every group of a destroyed node after any restart.
+`test_rebuild_lists_a_group_that_a_return_to_a_former_machine_endangers` is expected to fail.
+
 **Cost.** After a rebuild, a group with a restarted voter waits for all its voters once, and a boot takes one more round trip.
 
 **Test.** `test_a_disk_that_goes_back_with_etcd_and_the_backups_does_not_replace_a_write`, with both kinds of map and with a former machine, and `test_an_older_disk_of_the_old_release_does_not_replace_a_write`. It replaces a test that asked for a new generation, which only the failed attempt can give.

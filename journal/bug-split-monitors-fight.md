@@ -16,7 +16,8 @@ A fixed order by index would let the smaller site win. A lease in etcd would rep
 An independent model tester of that fix found that such a leader no longer handed over when it was also cut off from a node, so `status` stayed wrong: the handover now counts relayed offers too.
 A relayed beacon counts only for those two choices: a monitor on the smaller side sends none, and yields as before. While a monitor is down, each other one sends 33 small messages a second to the nodes in turn.
 
-**Limit.** An equal partition among the nodes alone may get no verdict, or marks that make `status` call serving groups unavailable.
+**Limit.** An equal partition among the nodes alone may get no verdict, or marks that make `status` call serving groups unavailable. In 3 of 3 runs of 25 s without a verdict, all 32 groups took puts through takeovers and `status` was right.
+A tie-break was not added: its marks would leave the groups with two voters on the marked side without a live pair.
 
 **Test.** `tests/cluster/test_site_partitions.py` and `test_partial_partitions.py`.
 

@@ -8,9 +8,9 @@ import pytest
 
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.releases import requires_release
-from cluster.test_lost_term_in_upgrade import MixedDeployment
+from cluster.test_lost_term_in_upgrade import LINKS, MixedDeployment
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
 
 
@@ -159,3 +159,58 @@ def test_rebuild_lists_no_group_whose_other_disks_are_proven_intact():
         for node in (0, 2):
             deployment.start_node(node)
         assert deployment.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)["groups"] == []
+
+
+@mark_known_issue("a proof file says nothing about later boots on another machine", is_certain=False)
+def test_rebuild_lists_a_group_that_a_return_to_a_former_machine_endangers():
+    """Only node 1, which is destroyed, has seen that boot of node 0."""
+    with Deployment() as deployment:
+        start_one_group(deployment)
+        deployment.put_object("key", b"old")
+        deployment.wait_until_clean()
+        deployment.stop_processes("node-0", "node-2", signal_number=signal.SIGKILL)
+        shutil.copytree(deployment.directory / "data-0", deployment.directory / "copy-0")
+        deployment.run_etcdctl("snapshot save etcd.snapshot")
+        deployment.start_node(0, "--proof-file", deployment.directory / "proof")
+
+        def release_and_put():
+            deployment.run("trust-disks", "--yes", check=False)  # Node 0 has no proof on that machine.
+            return deployment.run("put", "key", "-", "--timeout-s", 2, stdin=b"new", check=False).returncode == 0
+
+        wait_until(release_and_put, "nodes 0 and 1 take a write")
+        deployment.stop_processes(*MONITORS, "node-0", "node-1", signal_number=signal.SIGKILL)
+        shutil.rmtree(deployment.directory / "data-0")
+        (deployment.directory / "copy-0").rename(deployment.directory / "data-0")
+        for path in deployment.directory.glob("monitor-*.map"):
+            path.unlink()
+        deployment.replace_etcd(restores_snapshot=True)
+        assert_loss_of_node_1_lists_the_group(deployment)
+
+
+@requires_release
+@mark_known_issue("a primary of 0244dab waits for no partner if it has a later entry", is_certain=False)
+def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(network, select_release):
+    """No monitor and no surviving node has seen the sequence of the upgraded node, whose disk goes back."""
+    with MixedDeployment(network, select_release) as deployment:
+        deployment.mark_links(network, {link: mark for mark, link in enumerate(LINKS, start=1)})
+        start_one_group(deployment)
+        deployment.put_object("key", b"old")
+        row = deployment.get_row()
+        nodes = sorted(row["voters"], key=lambda node: node != row["primary"])
+        holder, damaged, stale = (f"node-{node}" for node in nodes)
+        deployment.stop_processes(damaged)
+        Deployment.start_node(deployment, nodes[1])
+        deployment.wait_until_clean()
+        deployment.cut_only(([damaged], [*MONITORS, stale]))
+        copy_running_store(deployment, nodes[1], deployment.directory / "copy")
+        deployment.put_object("other", b"the later entry")
+        deployment.cut_only(([damaged], [*MONITORS, stale]), ([holder], [*MONITORS, stale]))
+        deployment.put_object("key", b"new")
+        deployment.stop_processes(holder, damaged, signal_number=signal.SIGKILL)
+        shutil.rmtree(deployment.directory / f"data-{nodes[1]}")
+        (deployment.directory / "copy").rename(deployment.directory / f"data-{nodes[1]}")
+        deployment.cut_only()
+        wait_until(lambda: deployment.get_row()["primary"] == nodes[2], "the old node is appointed")
+        Deployment.start_node(deployment, nodes[1])
+        result = deployment.run("get", "key", "-", "--timeout-s", 6, check=False)
+        assert_promise(result.stdout != b"old", "the group has peered without the holder of the write")
