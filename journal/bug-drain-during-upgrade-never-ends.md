@@ -15,3 +15,6 @@ and raised the row's version, so the primary asked again. The handoff to a targe
 **Cost.** At most one more peering for such a group.
 
 **Test.** `tests/promises/test_drain_during_upgrade.py`, from the scripts of both finders. The case of two voters takes a minute, and was rerun only from its script.
+
+**Still open.** A third independent model tester found that the 5 epochs a second continue while a new target is down, and end when it returns. Choosing the primary by the targets that are up
+did not help, and was undone: where that target is the only voter of its rack, no live voter fits beside the other two. `test_monitors_commit_few_epochs_while_a_target_is_down` is expected to fail.

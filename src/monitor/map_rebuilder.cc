@@ -88,6 +88,11 @@ Status AdvanceState(Epoch epoch, const std::map<GroupId, std::vector<NodeId>>& r
   for (const auto& [group, survivors] : restarted_groups) {
     KASKADE_RETURN_IF_ERROR(RestartLineage(builder, group, survivors));
   }
+  // A drained node was in only so that rule X could choose it.
+  for (const NodeId node : refilled_nodes) {
+    const NodeLedger& ledger = plan.state.ledgers[node];
+    builder.EditNode(node).in = plan.state.map.GetNode(node).in || ledger.out_while_down || ledger.is_joining;
+  }
   for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
     builder.StartTerm(group, builder.GetRow(group).primary);
   }

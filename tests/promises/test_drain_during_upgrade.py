@@ -1,12 +1,23 @@
 """Upgraded monitors finish a drain of nodes that still run 0244dab, whose primaries ignore racks."""
 
 import signal
+import time
 
 import pytest
 
 from cluster.deployment import Deployment
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.releases import requires_release
+
+
+def start_with_upgraded_monitors(deployment, select_release):
+    deployment.start_new_cluster(group_count=48)
+    select_release("new")
+    for index in range(3):
+        deployment.stop_processes(f"monitor-{index}")
+        deployment.start_monitor(index)
+        deployment.wait_until_monitors_are_up()
+    deployment.wait_until_clean()
 
 
 @requires_release
@@ -17,16 +28,27 @@ from cluster.releases import requires_release
 )
 def test_drain_of_old_nodes_ends(select_release, drained_nodes, is_one_down, timeout_s):
     with Deployment() as deployment:
-        deployment.start_new_cluster(group_count=48)
-        select_release("new")
-        for index in range(3):
-            deployment.stop_processes(f"monitor-{index}")
-            deployment.start_monitor(index)
-            deployment.wait_until_monitors_are_up()
-        deployment.wait_until_clean()
+        start_with_upgraded_monitors(deployment, select_release)
         if is_one_down:
             deployment.stop_processes("node-2", signal_number=signal.SIGKILL)
         first_epoch = deployment.run_json("drain", *(f"node:{node}" for node in drained_nodes))["epoch"]
         result = deployment.run("wait-clean", "--timeout-s", timeout_s, check=False)
         epoch_count = deployment.run_json("status")["epoch"] - first_epoch
         assert_promise(result.returncode == 0, (result.stderr, f"{epoch_count} epochs"))
+
+
+@requires_release
+@mark_known_issue("an old primary repeats a request that the rack limit refuses", is_certain=False)
+def test_monitors_commit_few_epochs_while_a_target_is_down(select_release):
+    with Deployment() as deployment:
+        start_with_upgraded_monitors(deployment, select_release)
+        deployment.processes["node-5"].send_signal(signal.SIGSTOP)
+        deployment.run("drain", "node:0", "node:1", "node:2")
+        time.sleep(8)
+        first_epoch = deployment.run_json("status")["epoch"]
+        time.sleep(8)
+        epoch_count = deployment.run_json("status")["epoch"] - first_epoch
+        deployment.run("ls", "--timeout-s", 5)
+        deployment.processes["node-5"].send_signal(signal.SIGCONT)
+        deployment.run("wait-clean", "--timeout-s", 40)
+        assert_promise(epoch_count < 10, f"{epoch_count} epochs in 8 s")

@@ -8,8 +8,12 @@ import pytest
 from cluster.deployment import Deployment
 
 
-@pytest.mark.parametrize("is_drained", [True, False], ids=["drained_survivor", "survivors_in_one_rack"])
-def test_rebuild_map_uses_the_new_disks_of_destroyed_nodes(is_drained):
+@pytest.mark.parametrize(
+    "is_drained, destroyed_nodes",
+    [(True, (1, 2)), (False, (1, 2)), (True, (1, 2, 3))],
+    ids=["drained_survivor", "survivors_in_one_rack", "drained_node_destroyed"],
+)
+def test_rebuild_map_uses_the_new_disks_of_destroyed_nodes(is_drained, destroyed_nodes):
     racks = ["r0", "r1", "r2", "r3" if is_drained else "r0"]
     with Deployment() as deployment:
         deployment.create(group_count=1, node_count=4)
@@ -27,10 +31,12 @@ def test_rebuild_map_uses_the_new_disks_of_destroyed_nodes(is_drained):
         deployment.wait_until_clean()
         deployment.replace_etcd(restores_snapshot=False)
         deployment.stop_processes(*(f"node-{node}" for node in range(4)), signal_number=signal.SIGKILL)
-        for node in (1, 2):
+        for node in destroyed_nodes:
             shutil.rmtree(deployment.directory / f"data-{node}")
         for node, rack in enumerate(racks):
             deployment.start_node(node, rack=rack)
         deployment.wait_until_store_is_behind()
-        deployment.run("rebuild-map", "node:1", "node:2", "--yes", "--timeout-s", 15)
+        deployment.run("rebuild-map", *(f"node:{node}" for node in destroyed_nodes), "--yes", "--timeout-s", 15)
         assert deployment.get_object("key") == b"value"
+        deployment.wait_until_clean()
+        assert deployment.get_nodes()[3]["in"] != is_drained
