@@ -6,7 +6,9 @@ then served nothing. And a group whose primary's disk hung took no more writes a
 **Cause.** Such a primary answers probes, so no voter starts a takeover. Only a monitor replaced it.
 
 **Fix.** While no monitor answers, a primary whose sync or read has run for 2 s, or whose catch-up has skipped records, sends a `HandoverRequest` in each sweep. It passes through the successor to the third voter, which
-offers an ordinary ballot. A voter whose own disk hangs drops the request, and so does a successor that is catching up, so the group moves only to a pair that can serve. An offer is safe at any time, so the model is unchanged.
+offers an ordinary ballot. A voter drops the request if its own disk hangs or has no space, or if it is catching up, so the group moves only to a pair that can serve. An offer is safe at any time, so the model is unchanged.
+
+At first only the successor checked its catch-up. An independent model tester showed that a full third voter then started a term that never committed, which stopped the listings that the hung primary had served.
 
 **Rejected.** Refusing the offer on a full voter: it does not know beforehand whether its catch-up will fit, and that would not help with a hung disk.
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -112,6 +113,7 @@ struct NodeContext {
   RateLimiter stand_in_limiter{1ms};  // For GroupOptions::stand_in_page_interval.
   // Source of tags and nonces. A late reply to an earlier incarnation must not match one.
   uint64_t last_tag = KASKADE_PLANTED_BUG("restart_tags_at_boot") ? 0 : ComputeFirstTag(incarnation);
+  std::map<NodeId, uint64_t> answered_tags;  // The highest tag of a bulk reply from each node.
 };
 
 // Returns the header of a reply that is given under `row`.

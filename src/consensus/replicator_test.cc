@@ -57,6 +57,27 @@ TEST(SlowLinkTest, CatchUpWaitsForAPageWhileBytesArrive) {
   EXPECT_EQ(cluster.GetState(), GroupState::kClean);
 }
 
+TEST(SlowLinkTest, CatchUpRepeatsItsRequestAfterTheReplyToALaterOne) {
+  ScriptedCluster cluster({.max_retained_bytes = 1});
+  cluster.Crash(2);
+  for (const char* key : {"first", "second"}) Put(cluster, key, "value");
+  cluster.SaturateLinks();
+  uint64_t lost_tag = 0;
+  cluster.SetFilter([&](NodeId /*sender*/, NodeId /*receiver*/, const Message& message) {
+    const auto* refill = std::get_if<RefillRequest>(&message);
+    const auto* request = refill != nullptr ? &refill->page : std::get_if<CatchUpRequest>(&message);
+    if (request != nullptr) lost_tag = request->tag;
+    return request != nullptr;
+  });
+  cluster.Restart(2);
+  cluster.RunFor(5s);
+  ASSERT_NE(lost_tag, 0);
+  cluster.SetFilter({});
+  cluster.SendRequest(2, RecoveryReply{lost_tag + 1}, MakeNodePeer(0));
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+}
+
 TEST(AbsentMonitorTest, VoterThatIsMarkedDownServesIfItAnswers) {
   ScriptedCluster cluster;
   cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].up = false; });

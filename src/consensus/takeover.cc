@@ -57,12 +57,14 @@ void RequestHandoverIfStuck(const Replica& replica, bool lacks_space) {
 
 // The request passes both other voters, so an offer ends the term only if they can form a pair.
 void Takeover::HandleHandoverRequest(const HandoverRequest& request) {
-  if (!MayStartTakeover(replica_) || HasHungDisk(replica_)) return;
+  const Store& store = replica_.context.store;
+  const bool has_space = store.GetSpaceState() != SpaceState::kExhausted && store.GetWriteLimit() == WriteLimit::kNone;
+  if (!MayStartTakeover(replica_) || HasHungDisk(replica_) || is_catching_up_ || !has_space) return;
   const GroupRow& row = replica_.row();
   const Member sender = request.header.sender;
   if (FindSuccessor() == sender) {
     OfferBallot(sender);
-  } else if (sender == row.primary && !is_catching_up_ && IsEligibleForBallot(replica_, GetThirdVoter(row))) {
+  } else if (sender == row.primary && IsEligibleForBallot(replica_, GetThirdVoter(row))) {
     SendHandoverRequest(replica_, GetThirdVoter(row));
   }
 }

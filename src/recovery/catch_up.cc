@@ -14,8 +14,8 @@ namespace {
 constexpr Duration kQueuePollInterval = 5ms;
 constexpr Duration kRefillPollInterval = 1ms;
 constexpr int kMaxTimeoutFactor = 8;
-constexpr Duration kMaxQueueingTime = 240s;  // The largest pages of 12 groups take 200 s at 1 Mbit/s.
-constexpr size_t kMaxPageScale = 8;          // Receivers accept 1,024 records in a page.
+constexpr Duration kMaxQueueingTime = 60s;  // The largest pages of 12 groups take 20 s at 10 Mbit/s.
+constexpr size_t kMaxPageScale = 8;         // Receivers accept 1,024 records in a page.
 
 // Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
 std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
@@ -187,6 +187,8 @@ TimePoint CatchUp::Poll() {
 
 // A repetition would only queue behind that reply. One timeout comes first, since a request may also be dropped.
 bool CatchUp::MayReplyBeQueued() const {
+  // The connection keeps the order, so the reply to a later request shows that this one was lost.
+  if (replica_.context.answered_tags[source_.node] > tag_) return false;
   return timeout_factor_ > 1 && replica_.now() < request_time_ + kMaxQueueingTime &&
          replica_.context.network.GetBulkProgress(MakeNodePeer(source_.node)).receive_time >
              replica_.now() - GetRequestTimeout();

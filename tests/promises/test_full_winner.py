@@ -37,3 +37,28 @@ def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
             replies = [client.put("key", "third:100", None), client.get("key")]
     apply_monitor_faults(cluster, "restart")
     assert_promise(all(reply.outcome is Outcome.OK for reply in replies), replies)
+
+
+def test_reads_continue_beside_a_hung_primary_and_a_full_voter(start_cluster):
+    """The other two voters cannot commit a first entry, so the primary must not hand the group over."""
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.wait_until_clean()
+    row = cluster.run_json("locate", "key")
+    primary = row["primary"]
+    _, third_voter = [node for node in row["voters"] if node != primary]
+    apply_faults(cluster, "fill-disk", third_voter)
+    with contextlib.closing(NativeClient(cluster.config_path, 5_000)) as client:
+        with BulkClient(cluster) as bulk_client:
+            results = run_requests(lambda key: bulk_client.put_object(key, bytes(4096)), make_keys(600, 1000))
+        assert set(results) == {OK}, count_codes(results)
+        assert client.put("unchanged", "first:100", None).outcome is Outcome.OK
+        assert cluster.run_json("locate", "key")["primary"] == primary
+        apply_monitor_faults(cluster, "kill")
+        cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60_000)
+        time.sleep(0.5)  # The node reads its injected faults periodically.
+        client.put("key", "value:100", None)  # Starts a sync. It cannot commit.
+        time.sleep(3)
+        replies = [client.get("unchanged") for _ in range(2)]
+        listing_reply, _ = client.list_objects("unchanged", 10)
+    replies.append(listing_reply)
+    assert_promise(all(reply.outcome is Outcome.OK for reply in replies), [reply.detail[:90] for reply in replies])

@@ -40,6 +40,15 @@ bool IsBackgroundWork(const Message& message) {
          std::holds_alternative<RecoveryReply>(message);
 }
 
+// Returns 0 unless `message` is a reply that travels on the bulk connection.
+uint64_t GetBulkReplyTag(const Message& message) {
+  if (const auto* reply = std::get_if<CatchUpReply>(&message)) return reply->tag;
+  if (const auto* reply = std::get_if<RefillReply>(&message)) return reply->page.tag;
+  if (const auto* reply = std::get_if<RecoveryReply>(&message)) return reply->tag;
+  const auto* reply = std::get_if<PayloadReply>(&message);
+  return reply != nullptr ? reply->header.tag : 0;
+}
+
 class DataServiceImpl final : public DataService, private GroupHost {
  public:
   DataServiceImpl(const GroupOptions& options, Member self, Incarnation incarnation, const Clock& clock,
@@ -92,6 +101,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   void DispatchMessage(PeerId sender, Message& message) {
+    if (const uint64_t tag = GetBulkReplyTag(message); tag != 0) {
+      uint64_t& answered_tag = context_.answered_tags[static_cast<NodeId>(sender.id)];
+      answered_tag = std::max(answered_tag, tag);
+    }
     std::visit(
         Overloaded{
             [&](ReadRequest& request) { request_router_.HandleRead(sender, request); },
