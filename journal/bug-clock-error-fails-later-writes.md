@@ -12,6 +12,9 @@ A write whose unanswered first attempt had the other groups' time could not be r
 **Fix.** The offset stays shared, and the time that a group has stated remains a lower bound for that group, measured on the steady clock. So a group that is ahead changes the shared offset only once.
 Lowering the horizon is no option, since a forgotten write could be applied twice.
 
-**Cost.** 16 bytes for each group that has refused a timestamp. A write can still end with code 5 if it is unanswered while the client first learns of a wrong clock.
+**Cost.** 16 bytes for each group that has refused a timestamp.
+
+**Still open.** An independent model tester of the fix got code 5 for 1 or 2 of 57 puts in a failover directly after that one change of the offset. From one refusal the client cannot tell
+whether its own clock is behind or the group is ahead. The refusal would have to state the node's clock beside the horizon; that is untried.
 
 **Tests.** `tests/s3/test_failover_after_clock_error.py`, `tests/s3/test_failover_after_gateway_clock_step.py`.

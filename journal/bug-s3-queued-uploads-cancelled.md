@@ -15,3 +15,4 @@ have gone without service for 2 s.
 **Cost.** A slow transfer holds its memory until the request timeout, while others wait in turn. A stuck one yields up to 2 s later.
 
 **Test.** `tests/s3/test_upload_queue.py`, `RequestWatchdogTest`. `test_stuck_uploads_and_downloads.py` shows that stuck uploads still yield.
+The first of these has a request timeout of 120 s, since its workload takes 43 to 49 s of the default 50 s. An independent model tester accepted that, but saw it pass 6 of 6 times without the second fix, so only the unit test shows that fix reliably.

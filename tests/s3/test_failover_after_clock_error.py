@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster.bulk_client import BulkClient
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import OK
 from promises.preload import compile_library
 from s3.test_clock_step import CLOCK_SOURCE
@@ -13,7 +14,8 @@ from s3.test_clock_step import CLOCK_SOURCE
 THREAD_COUNT = 16
 
 
-def test_puts_succeed_through_a_later_failover(start_cluster, tmp_path, monkeypatch):
+def start_with_group_ahead(start_cluster, tmp_path, monkeypatch, group_count):
+    """Returns a cluster with correct clocks, in which the group of key-0 has accepted a timestamp of the future."""
     step_path = tmp_path / "step"
 
     def preload_clock(environment, lead_s):
@@ -23,7 +25,7 @@ def test_puts_succeed_through_a_later_failover(start_cluster, tmp_path, monkeypa
 
     with monkeypatch.context() as environment:
         preload_clock(environment, 3600)
-        cluster = start_cluster(nodes=3, groups=3)
+        cluster = start_cluster(nodes=3, groups=group_count)
     with monkeypatch.context() as environment:
         preload_clock(environment, 3400)  # The nodes drop these results at once, and so raise the group's horizon.
         step_path.touch()
@@ -31,7 +33,11 @@ def test_puts_succeed_through_a_later_failover(start_cluster, tmp_path, monkeypa
             cluster.put_object("key-0", b"data")
     time.sleep(3)
     step_path.unlink()
+    return cluster
 
+
+def test_puts_succeed_through_a_later_failover(start_cluster, tmp_path, monkeypatch):
+    cluster = start_with_group_ahead(start_cluster, tmp_path, monkeypatch, group_count=3)
     stop_event = threading.Event()
     with BulkClient(cluster) as client, ThreadPoolExecutor(THREAD_COUNT) as executor:
 
@@ -50,3 +56,19 @@ def test_puts_succeed_through_a_later_failover(start_cluster, tmp_path, monkeypa
         finally:
             stop_event.set()
         assert {code for future in futures for code in future.result()} == {OK}
+
+
+@mark_known_issue("the first refusal by a group that is ahead moves the client's shared offset", is_certain=False)
+def test_failover_directly_after_a_write_to_a_group_that_is_ahead(start_cluster, tmp_path, monkeypatch):
+    cluster = start_with_group_ahead(start_cluster, tmp_path, monkeypatch, group_count=24)
+    group = cluster.run_json("locate", "key-0")["group"]
+    keys = [b"other-%d" % index for index in range(60)]
+    keys = [key for key in keys if cluster.run_json("locate", key.decode())["group"] != group]
+    with BulkClient(cluster) as client, ThreadPoolExecutor(len(keys)) as executor:
+        assert set(executor.map(lambda key: client.put_object(key, b"data"), keys)) == {OK}
+        assert client.put_object(b"key-0", b"data") == OK
+        paused_node = cluster.run_json("locate", keys[0].decode())["primary"]
+        cluster.apply_fault("pause", f"node:{paused_node}")
+        codes = set(executor.map(lambda key: client.put_object(key, b"data"), keys))
+        cluster.apply_fault("resume", f"node:{paused_node}")
+    assert_promise(codes == {OK}, codes)
