@@ -18,6 +18,20 @@ bool HasPayload(const RecordView& record) {
   return record.kind == EntryKind::kPut && (record.blob || record.size != 0);
 }
 
+// After a gap the replay runs the registration of a repaired blob, but not the operations on its record. The blob would
+// expire as unused.
+void UnregisterUsedBlobs(GroupStorage& group) {
+  if (group.unused_blobs.empty()) return;
+  std::vector<std::pair<std::string, RequestId>> users;
+  group.records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
+    if (record.blob && group.unused_blobs.contains(*record.blob)) users.emplace_back(record.key, *record.blob);
+    return true;
+  });
+  for (const auto& [key, blob] : users) {
+    if (!group.records.Find(key)->missing) group.unused_blobs.erase(blob);
+  }
+}
+
 }  // namespace
 
 Status RecordSalvage::LoadCheckpoint(LoadedIndex& loaded) {
@@ -144,6 +158,7 @@ Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index
     }
   }
   for (const auto& [id, group] : state_.groups) {
+    if (journal.has_lost_batches) UnregisterUsedBlobs(*group);
     if (!damaged_instances_.contains(group->header.instance)) continue;
     spdlog::error("store: group {} may lack records, and counts again once it has been compared with a peer", id);
     group->header.snapshot.lineage = kDamagedLineage;
