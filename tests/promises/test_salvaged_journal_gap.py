@@ -2,13 +2,16 @@
 
 import os
 import shutil
+import signal
+
+import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
-from promises.faults import apply_faults
-from promises.stores import CAPACITY_BYTES
-from promises.test_salvaged_duplicate_indexes import MARKER, zero_batch_header
-from promises.test_salvaged_last_copy import wait_until_voter
+from cluster.known_issues import assert_promise, mark_known_issue
+from promises.faults import apply_faults, send_signal
+from promises.stores import CAPACITY_BYTES, list_segments, read_segments
+from promises.test_salvaged_duplicate_indexes import MARKER, move_primary, zero_batch_header
+from promises.test_salvaged_last_copy import assert_values_are_readable, wait_until_voter
 
 HOLDER, OTHERS = 0, [1, 2]
 BLOB_BYTES = 2_000_000
@@ -38,3 +41,61 @@ def test_blob_that_was_repaired_after_a_lost_batch_is_not_unused(start_cluster):
     cluster.wait_until_clean()
     used_bytes = wait_until(lambda: cluster.get_node_status(HOLDER)["used_bytes"], "the node reports its space")
     assert_promise(used_bytes < 2 * BLOB_BYTES, used_bytes)
+
+
+def retry_truncated_put(cluster, path):
+    """Puts the file at `path` with one request that has two entries, and returns its key.
+
+    Only HOLDER has the first entry, which the next term truncates. HOLDER stays down.
+    """
+    for key in (f"retried-{attempt}" for attempt in range(5)):
+        move_primary(cluster, HOLDER)
+        for node in OTHERS:
+            cluster.apply_fault("slow-network", f"node:{node}", network_delay_ms=300)
+        with cluster.start_command("put", key, path) as put:
+            wait_until(lambda: key.encode() in read_segments(cluster, HOLDER), "the primary appends the put")
+            send_signal(cluster, signal.SIGKILL, *OTHERS, HOLDER)
+            apply_faults(cluster, "kill", *OTHERS, HOLDER)
+            apply_faults(cluster, "heal", *OTHERS)
+            if not any(key.encode() in read_segments(cluster, node) for node in OTHERS):
+                apply_faults(cluster, "restart", *OTHERS)
+                assert put.wait() == 0
+                return key
+            put.kill()
+        apply_faults(cluster, "restart", *OTHERS, HOLDER)
+        cluster.wait_until_clean()
+    raise AssertionError("in each attempt the entry reached a follower before the kill")
+
+
+@pytest.mark.parametrize(
+    "is_full",
+    [False, pytest.param(True, marks=mark_known_issue("a full store removes released blobs", is_certain=False))],
+)
+def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, tmp_path, is_full):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    for index in range(4):  # The throttled pulls do not get past these.
+        cluster.put_object(f"backlog-{index}", os.urandom(BLOB_BYTES))
+    cluster.wait_until_clean()
+    value = os.urandom(BLOB_BYTES)
+    (tmp_path / "value").write_bytes(value)
+    key = retry_truncated_put(cluster, tmp_path / "value")
+    (segment_path,) = list_segments(cluster, HOLDER)
+    gap_start = len(segment_path.read_bytes().rstrip(b"\0")) + 16
+    apply_faults(cluster, "restart", HOLDER)
+    cluster.wait_until_clean()
+    cluster.put_object("marker", MARKER)
+    cluster.run("throttle", 1000)
+    for node in OTHERS:
+        cluster.replace_disk(node)
+        wait_until_voter(cluster, node)
+    cluster.put_object("marker", b"value")  # Its first version is in the gap.
+
+    apply_faults(cluster, "kill", HOLDER)
+    with segment_path.open("r+b") as file:
+        file.seek(gap_start)
+        file.write(bytes(segment_path.read_bytes().index(MARKER) - gap_start))
+    cluster.start(capacity_bytes=5 * BLOB_BYTES if is_full else CAPACITY_BYTES)  # Applies only to the stopped node.
+    wait_until_voter(cluster, HOLDER)
+    cluster.run("throttle", 0)
+    cluster.run("wait-clean", "--timeout-s", 5 if is_full else 15, check=False)
+    assert_values_are_readable(cluster, {key: value})

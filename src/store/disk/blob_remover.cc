@@ -18,6 +18,12 @@ constexpr Duration kSyncPollInterval = 5ms;
 // While the store is written, the next batch starts after this multiple of the last one's duration.
 constexpr int kBusyIntervalFactor = 4;
 
+// A later page of the group's rebuild may list a record that uses the released blob.
+bool IsGroupDamaged(const StoreState& state, BlobKey key) {
+  const GroupStorage* group = state.FindInstance(key.instance);
+  return group != nullptr && group->IsDamaged();
+}
+
 }  // namespace
 
 void BlobRemover::FinishUse(BlobKey key) {
@@ -67,7 +73,8 @@ TimePoint BlobRemover::ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now)
     ReleasedBlob* blob = found != state_.released_blobs.end() ? &found->second : nullptr;
     if (blob == nullptr || blob->sequence != queued.sequence || blob->is_kept || blob->removing) {
       released_bytes_ -= queued.size;
-    } else if ((std::exchange(blob->was_read, false) && !space_.IsShort()) || use_counts_.contains(queued.key)) {
+    } else if (((std::exchange(blob->was_read, false) || IsGroupDamaged(state_, queued.key)) && !space_.IsShort()) ||
+               use_counts_.contains(queued.key)) {
       queued.deadline = now + state_.context.options.blob_retention;
       queued.is_in_use = true;
       used_queue_.push_back(queued);

@@ -476,6 +476,29 @@ TEST_F(SalvageTest, BlobsOfAnUnknownGroupReturnToTheirRecordsAndCountOnce) {
   for (const LogEntry& put : puts) EXPECT_TRUE(store_->HasCompleteBlob(0, *put.record.blob));
 }
 
+TEST_F(SalvageTest, ErasedBlobOfADamagedGroupStaysUntilItsRebuildEnds) {
+  Reopen();
+  const std::vector<LogEntry> puts = {MakeBlobPut(1, "retried", 2'000'000), MakeBlobPut(2, "deleted", 2'000'000)};
+  ASSERT_TRUE(StoreBlobs(puts).ok());
+  for (const LogEntry& put : puts) store_.AppendAndApply(0, put);
+  store_->InstallSnapshot(0, {.applied = {1, 2}, .lineage = kDamagedLineage});
+  for (const LogEntry& put : puts) store_->EraseRecord(0, put.record.key);
+  // A blob of another group shows that the retention has ended.
+  const LogEntry other = MakeBlobPut(1, "other", 2'000'000);
+  ASSERT_TRUE(store_.StoreBlob(1, *other.record.blob, MakePayload(1, other.record.size)).ok());
+  store_.AppendAndApply(1, other);
+  store_->EraseRecord(1, "other");
+  const auto get_blob_count = [&] { return ListFiles(GetLayout().blobs()).size(); };
+  ASSERT_TRUE(store_.WaitUntil([&] { return get_blob_count() <= 2; }));
+  ObjectRecord retry = puts[0].record;
+  retry.position = {2, 300};
+  store_->InstallRecord(0, retry, /*replace_newer=*/true);
+  store_->InstallSnapshot(0, {.applied = retry.position});
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetMissingCount(0) == 0 && get_blob_count() == 1; }));
+  EXPECT_TRUE(IsBlobIntact(puts[0].record));
+  EXPECT_THAT(store_->ListUnusedBlobs(0), testing::IsEmpty());
+}
+
 // Garbage collection has moved the payloads of the first keys, and removed the segment with their records.
 class SurvivorSalvageTest : public SalvageTest {
  protected:

@@ -245,6 +245,13 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   }
   const std::optional<RequestId> blob = current.has_blob ? current.Parse().blob : std::nullopt;
   if (blob && !current.missing) group.unused_blobs.erase(*blob);
+  if (blob && current.missing && group.IsDamaged()) {
+    // The rebuild may have erased a truncated entry of the same request, which shares the blob.
+    const auto released = released_blobs.find({group.header.instance, *blob});
+    if (released != released_blobs.end() && !released->second.removing) {
+      has_kept_payloads = released->second.is_kept = true;
+    }
+  }
   has_kept_payloads |= current.missing && current.location != 0;
   if (!previous) return;
   RemoveLiveBytes(*previous);
