@@ -9,4 +9,4 @@
 
 **Cost.** An abandoned upload keeps its space while its group lacks over 1,024 payloads on that node.
 
-**Test.** `PackTest.ExpiryReleasesOnlyTheBlobThatNoMissingRecordUses`.
+**Test.** `PackTest.ExpiryReleasesOnlyTheBlobThatNoMissingRecordUses`. Without the search it fails, since the blob of the missing record is released.

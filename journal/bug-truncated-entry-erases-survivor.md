@@ -6,7 +6,7 @@
 
 **Fix.** The salvage first reads from the journal which entries were truncated: those at or after the index of a later append of another term, or of a committed record of a higher term. If a gap or a snapshot hides the end of a term, its entries lose their index to a survivor.
 
-**Limit.** Without that evidence the choice is a guess. It matters only if `declare-lost` restarts the group from the damaged copy, since a rebuild [keeps both payloads](bug-salvage-displaces-last-payload.md).
+**Limit.** Without that evidence the choice is [a guess](bug-declare-lost-serves-truncated-put.md). It matters only if `declare-lost` restarts the group from the damaged copy, since a rebuild [keeps both payloads](bug-salvage-displaces-last-payload.md).
 
 **Cost.** A salvage with lost records reads the operations of the journal once more.
 

@@ -9,9 +9,9 @@ import pytest
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from promises.faults import apply_faults, send_signal
-from promises.stores import CAPACITY_BYTES, list_segments, read_segments
-from promises.test_salvaged_duplicate_indexes import MARKER, move_primary, zero_batch_header
-from promises.test_salvaged_last_copy import assert_values_are_readable, wait_until_voter
+from promises.stores import CAPACITY_BYTES, collect_segments, list_segments, read_segments
+from promises.test_salvaged_duplicate_indexes import MARKER, list_keys, move_primary, zero_batch_header
+from promises.test_salvaged_last_copy import assert_values_are_readable, truncate_puts, wait_until_voter
 
 HOLDER, OTHERS = 0, [1, 2]
 BLOB_BYTES = 2_000_000
@@ -99,3 +99,25 @@ def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, 
     cluster.run("throttle", 0)
     cluster.run("wait-clean", "--timeout-s", 5 if is_full else 15, check=False)
     assert_values_are_readable(cluster, {key: value})
+
+
+@mark_known_issue("no remaining byte of the store shows the truncation", is_certain=False)
+def test_declare_lost_omits_puts_whose_truncation_was_collected(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster.put_object("live", os.urandom(100_000))  # Keeps the first segment from being collected.
+    cluster.wait_until_clean()
+    move_primary(cluster, HOLDER)
+    keys = [f"truncated/{index}" for index in range(16)]
+    truncate_puts(cluster, HOLDER, OTHERS, keys, padding_count=3)
+    cluster.put_object("marker", MARKER)
+    cluster.wait_until_clean()
+    collect_segments(cluster, HOLDER, MARKER)
+    assert not any(key.startswith(b"truncated") for key in list_keys(cluster))
+    apply_faults(cluster, "kill", HOLDER, *OTHERS)
+    assert b"never committed" in read_segments(cluster, HOLDER)
+    shutil.rmtree(cluster.directory / f"node-{HOLDER}/data/index")
+    apply_faults(cluster, "wipe", *OTHERS)
+    apply_faults(cluster, "restart", HOLDER, *OTHERS)
+    wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
+    truncated_keys = [key for key in list_keys(cluster) if key.startswith(b"truncated")]
+    assert_promise(not truncated_keys, truncated_keys)

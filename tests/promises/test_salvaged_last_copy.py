@@ -24,14 +24,18 @@ def fill_segment(cluster):
         assert all(client.put_object(b"garbage", bytes(120_000)) == OK for _ in range(20))
 
 
-def truncate_puts(cluster, primary, others, keys):
-    """Leaves a put of each of `keys` in the journal of `primary`, which a later term truncates."""
+def truncate_puts(cluster, primary, others, keys, padding_count=0):
+    """Leaves a put of each of `keys` in the journal of `primary`, which a later term truncates.
+
+    `padding_count` truncated puts of 120,000 bytes follow them.
+    """
     move_primary(cluster, primary)
     with BulkClient(cluster, timeout_s=1) as client:
         assert client.put_object(b"first", b"value") == OK
         apply_monitor_faults(cluster, "pause")
         apply_faults(cluster, "kill", *others)
         assert OK not in run_requests(lambda key: client.put_object(key.encode(), b"never committed"), keys, False)
+        assert OK not in [client.put_object(b"garbage", bytes(120_000)) for _ in range(padding_count)]
     apply_faults(cluster, "kill", primary)
     assert read_segments(cluster, primary).count(b"never committed") >= len(keys)
     apply_monitor_faults(cluster, "resume")
