@@ -8,8 +8,20 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "map/ballot.h"
+#include "monitor/map_history.h"
+#include "monitor/voter_recovery.h"
 
 namespace kaskade {
+namespace {
+
+// Whether the store of `request` has seen no epoch of the run in which `incarnation` was registered. It may then be
+// another copy than the one that made that boot, with a boot count from lost epochs.
+bool PrecedesRunOfBoot(const BootRequest& request, Incarnation incarnation) {
+  const Epoch epoch = FindNewestEpoch(request);
+  return epoch < incarnation.value() && !AreInSameRun(epoch, incarnation.value());
+}
+
+}  // namespace
 
 Status ValidateBootRequest(const BootRequest& request) {
   constexpr size_t kMaxNameSize = 255;
@@ -89,7 +101,9 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
     return BootReply{.outcome = kRefused,
                      .reason = fmt::format("node {} is running at {}", request.node, EscapeText(record.address))};
   }
-  if (ledger.boot_nonce == kLostBootNonce && GetDiskProofScope(request) != DiskProofScope::kNone) {
+  const bool may_be_other_copy =
+      ledger.boot_nonce == kLostBootNonce || (is_same_store && PrecedesRunOfBoot(request, record.incarnation));
+  if (may_be_other_copy && GetDiskProofScope(request) != DiskProofScope::kNone) {
     return BootReply{.outcome = kDiscardProof};
   }
   // A later generation may be a restored disk, whose store ID is also in delayed requests from before the restore.

@@ -289,6 +289,7 @@ class NodeImpl final : public Node, private ControlPlane {
     }
     generation_ = record.generation;
     epoch_mark_.RecordMap(map);
+    store_.RequestSync();  // The next boot keeps its proof only if the store has this epoch (rule O).
     ControlPlane& control_plane = *this;
     data_service_ = DataService::Create(options_.group, map.GetMember(options_.id), incarnation_, clock_, map, store_,
                                         disk_trust_, std::move(recovered_groups_), network_, control_plane);

@@ -214,3 +214,46 @@ def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(netwo
         Deployment.start_node(deployment, nodes[1])
         result = deployment.run("get", "key", "-", "--timeout-s", 6, check=False)
         assert_promise(result.stdout != b"old", "the group has peered without the holder of the write")
+
+
+def test_a_disk_from_before_a_rebuild_does_not_replace_a_write():
+    """Node 0 passes a rebuild on an older copy of its disk. The original then has the boot count of its successor."""
+    with Deployment() as deployment:
+        data, copy, original = (deployment.directory / name for name in ("data-0", "copy-0", "original-0"))
+        start_one_group(deployment)
+        deployment.stop_processes("node-0")
+        shutil.copytree(data, copy)
+        deployment.run_etcdctl("snapshot save etcd.snapshot")
+        deployment.start_node(0)
+        deployment.wait_until_clean()
+        for _ in range(100):  # The original's sequence stays ahead of the copy's.
+            deployment.put_object("key", b"old")
+        deployment.wait_until_clean()
+        deployment.stop_processes(*MONITORS)
+        deployment.stop_processes("node-0", "node-1", "node-2")
+        data.rename(original)
+        copy.rename(data)
+        for path in deployment.directory.glob("monitor-*.map"):
+            path.unlink()
+        deployment.replace_etcd(restores_snapshot=True)
+        deployment.start_monitors()
+        for node in range(3):
+            deployment.start_node(node)
+        deployment.run("rebuild-map", "--timeout-s", 60)  # It lists no group, so it needs no confirmation.
+        deployment.wait_until_clean()
+
+        deployment.stop_processes("node-2")
+        deployment.put_object("key", b"new")
+        deployment.stop_processes("node-0")
+        deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
+        shutil.rmtree(data)
+        original.rename(data)
+        for node in (0, 2):
+            deployment.start_node(node)
+        for node in range(3):
+            deployment.wait_for_node(node, up=node != 1)
+        first_value = deployment.run("get", "key", "-", "--timeout-s", 5, check=False).stdout
+        deployment.start_node(1)
+        deployment.wait_until_clean()
+        values = (first_value, deployment.get_object("key"))
+        assert_promise(first_value != b"old" and values[1] == b"new", values)
