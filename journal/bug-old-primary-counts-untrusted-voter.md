@@ -6,9 +6,16 @@
 
 **Fix.** In a term without ballots, an untrusted voter names both other voters as its partners.
 
-**Cost.** Such a group waits for the absent voter as it would under a new primary. `trust-disks` sees that wait only once the primary is upgraded.
+**A hole in that fix.** The old primary keeps its own [defect](rollback.md): it ignores the partners if a voter that has not restarted has a later entry. That lost the write in 3 of 5 runs.
 
-**Limit.** The old primary keeps its own [defect](rollback.md): it ignores the partners if a voter that has not restarted has a later entry. `test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write` shows the loss in 3 of 5 runs, and is expected to fail.
-No report can prevent that. The monitors could, by appointing an upgraded voter in each peering group whose primary is old and whose third voter is down; that has not been tried.
+**Second fix.** An untrusted voter reports only to a primary that is known to be upgraded. If an old one repeats its request, it cannot peer without that voter, which then asks the monitors for the term and applies rule O itself.
+It still names partners beside a monitor of 0244dab, which ignores that request; the documented upgrade replaces the monitors first. To the model this is a lost message and an appointment, so its rules stay as they are.
 
-**Test.** `tests/promises/test_mixed_rollback.py`.
+| Rejected | Reason |
+|---|---|
+| The monitors appoint an upgraded voter beside a voter that is down | They know neither who is untrusted, nor a node's release just after their own start |
+| The voter reports no history | The primary would not wait for it, and could count a rolled-back disk of its own |
+
+**Cost.** Such a group waits for the absent voter as it would under a new primary. If it needs the untrusted voter, it takes one more epoch to peer.
+
+**Tests.** `tests/promises/test_mixed_rollback.py` and `test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write`.

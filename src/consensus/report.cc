@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/instrumentation.h"
 #include "map/ballot.h"
 
 namespace kaskade {
@@ -28,7 +29,16 @@ void SendReport(const Replica& replica, const ReportRequest& request) {
   const GroupRow& row = replica.row();
   Report report = MakeReport(replica, request);
   if (!report.is_untrusted || AllowsBallots(row.term)) return replica.Send(row.primary, std::move(report));
-  // Rule O. A primary of release 0244dab waits for a voter that is down only if a report names it as a partner.
+  // Rule O. A primary of release 0244dab would count this report beside a silent voter. If it repeats its request, it
+  // cannot peer without this voter, which then peers in its place.
+  const NodeContext& context = replica.context;
+  const PeerId primary = MakeNodePeer(row.primary.node);
+  if (report.has_history && !context.network.AcceptsExtensions(primary) && !context.host.HasOldMonitor()) {
+    if (request.round == 0 || !context.network.LacksExtensions(primary)) return;
+    KASKADE_COVER("follower: ask for the term of an old primary");
+    return context.host.RequestTerm({replica.group, row.term, context.self.node});
+  }
+  // Monitors of that release grant no such request. Its primary waits for a partner, unless it has a later entry.
   TargetSet partners;
   for (const Member voter : row.voters) {
     if (voter != replica.context.self) partners.push_back(voter.node);

@@ -188,7 +188,6 @@ def test_rebuild_lists_a_group_that_a_return_to_a_former_machine_endangers():
 
 
 @requires_release
-@mark_known_issue("a primary of 0244dab waits for no partner if it has a later entry", is_certain=False)
 def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(network, select_release):
     """No monitor and no surviving node has seen the sequence of the upgraded node, whose disk goes back."""
     with MixedDeployment(network, select_release) as deployment:
@@ -214,6 +213,10 @@ def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(netwo
         Deployment.start_node(deployment, nodes[1])
         result = deployment.run("get", "key", "-", "--timeout-s", 6, check=False)
         assert_promise(result.stdout != b"old", "the group has peered without the holder of the write")
+
+        deployment.start_node(nodes[0])
+        deployment.wait_until_clean()
+        assert_promise(deployment.get_object("key") == b"new", "the write is lost")
 
 
 def test_a_disk_from_before_a_rebuild_does_not_replace_a_write():
