@@ -22,8 +22,7 @@ Comparing the store's epoch mark with its incarnation in the map would be narrow
 | The first version kept the proofs if all were proof files. But a node that had moved, and returns to its former machine, finds a file that matches its older disk. | Every rebuild revokes the proofs. Beside a named node, a proof file keeps a group off the list only if no store has seen an epoch that the map lacks. |
 | A node of 0244dab trusts its stop record, and cannot be told otherwise | Beside such a node the rebuild needs the logs of all nodes, and restarts a group from its highest log unless two agree, as beside a destroyed store. Refusing its boot would have forced an upgrade in the middle of a recovery. |
 
-**Open.** If only the destroyed node had seen the boot on the other machine, the group is not listed. The write is gone either way. Listing it would mean listing every group of a destroyed node after any restart.
-`test_rebuild_lists_a_group_that_a_return_to_a_former_machine_endangers` is expected to fail.
+Proof files also kept [endangered groups off the list](bug-former-machine-is-not-listed.md).
 
 **Cost.** After a rebuild, a group with a restarted voter waits for all its voters once, and a boot takes one more round trip.
 

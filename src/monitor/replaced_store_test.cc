@@ -268,18 +268,28 @@ TEST_P(RolledBackDiskTest, RebuildListsTheGroupsThatItSharesWithADestroyedNode) 
   cluster_.RunFor(5s);
   const EpochRecord backup = cluster_.GetMonitor(0).GetState().MakeSnapshot();
   cluster_.store = {};
-  StartMonitors();
-  cluster_.GetMonitor(0).SetBackup(backup);
+  cluster_.RunFor(5s);
   for (NodeId node = 0; node < kNodeCount; ++node) {
     if (node != destroyed_node) cluster_.StartNode(node);
   }
   cluster_.RunFor(5s);
-  json expected_groups = json::array();
+  json shared_groups = json::array();
+  json lost_store_groups = json::array();
   for (GroupId group = 0; group < 12; ++group) {
     const GroupRow& row = map_.groups[group];
-    if (NamesNode(row, rolled_back_node) && NamesNode(row, destroyed_node)) expected_groups.push_back(group);
+    // A rollback that was noticed earlier has given the node a new store.
+    if (NamesNode(row, destroyed_node) || (!GetParam() && NamesNode(row, rolled_back_node)))
+      lost_store_groups.push_back(group);
+    if (NamesNode(row, rolled_back_node) && NamesNode(row, destroyed_node)) shared_groups.push_back(group);
   }
-  EXPECT_EQ(RebuildMap({}, {"node:" + std::to_string(destroyed_node)}).at("loss").at("groups"), expected_groups);
+  const std::string selector = "node:" + std::to_string(destroyed_node);
+  EXPECT_EQ(RebuildMap({}, {selector}).at("loss").at("groups"), shared_groups);
+
+  // A backup may lack a boot of any node on another machine, so no proof file counts.
+  StartMonitors();
+  cluster_.GetMonitor(0).SetBackup(backup);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(RebuildMap({}, {selector}).at("loss").at("groups"), lost_store_groups);
 }
 
 }  // namespace

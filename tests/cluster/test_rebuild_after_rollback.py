@@ -8,7 +8,7 @@ import pytest
 
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 from cluster.test_lost_term_in_upgrade import LINKS, MixedDeployment
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
@@ -161,7 +161,6 @@ def test_rebuild_lists_no_group_whose_other_disks_are_proven_intact():
         assert deployment.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)["groups"] == []
 
 
-@mark_known_issue("a proof file says nothing about later boots on another machine", is_certain=False)
 def test_rebuild_lists_a_group_that_a_return_to_a_former_machine_endangers():
     """Only node 1, which is destroyed, has seen that boot of node 0."""
     with Deployment() as deployment:
@@ -260,3 +259,28 @@ def test_a_disk_from_before_a_rebuild_does_not_replace_a_write():
         deployment.wait_until_clean()
         values = (first_value, deployment.get_object("key"))
         assert_promise(first_value != b"old" and values[1] == b"new", values)
+
+
+def test_rebuild_from_the_map_of_a_node_lists_a_group_that_a_return_to_a_former_machine_endangers():
+    """Node 2 keeps running and has the newest map, but the boot counts are those of the snapshot."""
+    with Deployment() as deployment:
+        start_one_group(deployment)
+        deployment.run_etcdctl("snapshot save etcd.snapshot")
+        deployment.restart_node(0)
+        deployment.put_object("key", b"old")  # The older disk then stores a lost epoch.
+        deployment.wait_until_clean()
+        deployment.stop_processes("node-0", signal_number=signal.SIGKILL)
+        shutil.copytree(deployment.directory / "data-0", deployment.directory / "copy-0")
+        deployment.start_node(0, "--proof-file", deployment.directory / "proof")
+        deployment.wait_until_clean()
+        deployment.stop_processes(*MONITORS)
+        deployment.stop_processes("node-0", "node-1", signal_number=signal.SIGKILL)
+        shutil.rmtree(deployment.directory / "data-0")
+        (deployment.directory / "copy-0").rename(deployment.directory / "data-0")
+        for path in deployment.directory.glob("monitor-*.map"):
+            path.unlink()
+        deployment.replace_etcd(restores_snapshot=True)
+        deployment.start_monitors()
+        deployment.start_node(0)
+        loss = deployment.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
+        assert_promise(loss["groups"] == [0], loss)
