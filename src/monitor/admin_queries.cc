@@ -257,11 +257,16 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
 Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) {
   const ClusterMap& map = view.GetMap();
   const std::set<NodeId> stopped(nodes.begin(), nodes.end());
+  const bool is_any_up = std::ranges::any_of(nodes, [&](NodeId node) { return map.GetNode(node).up; });
   std::vector<GroupId> blocking_groups;
   for (GroupId group = 0; group < map.groups.size(); ++group) {
     const GroupRow& row = map.groups[group];
     const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
-    if (std::ranges::none_of(row.voters, is_stopped) && std::ranges::none_of(row.past_members, is_stopped)) continue;
+    // Any node may serve the last payloads of such a group as a former member, which the row omits.
+    const bool may_need_former_member = is_any_up && view.reports.LacksCompleteVoter(group);
+    if (!may_need_former_member && std::ranges::none_of(row.voters, is_stopped) &&
+        std::ranges::none_of(row.past_members, is_stopped))
+      continue;
     const auto remaining_count = std::ranges::count_if(row.voters, [&](Member voter) {
       // In an idle group, a copy stays complete although its disk hangs.
       const NodeStatus& status = view.reports.GetObservation(voter.node).status;

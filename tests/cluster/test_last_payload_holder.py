@@ -99,7 +99,7 @@ def test_rebuild_lists_a_group_of_which_no_running_node_has_a_copy(one_group):
     assert_promise(loss["groups"] == [0], loss)
 
 
-def test_both_commands_list_a_group_whose_last_payloads_are_on_a_former_member(one_group):
+def leave_last_payloads_on_former_member(one_group):
     one_group.run("throttle", 0)
     one_group.wait_until_clean()
     one_group.start_node(4)
@@ -109,6 +109,19 @@ def test_both_commands_list_a_group_whose_last_payloads_are_on_a_former_member(o
     one_group.wait_until_clean()
     one_group.run("throttle", "10kB")
     replace_disks(one_group, [0, 2, 4])
+
+
+def test_ok_to_stop_refuses_a_former_member_with_the_last_payloads(one_group):
+    leave_last_payloads_on_former_member(one_group)
+    one_group.start_node(1)
+    one_group.wait_for_node(1, up=True)
+    one_group.get_object("key-7")
+    result = one_group.run("ok-to-stop", "node:1", check=False)
+    assert_promise(b"fewer than 2 complete live voters" in result.stderr, result)
+
+
+def test_both_commands_list_a_group_whose_last_payloads_are_on_a_former_member(one_group):
+    leave_last_payloads_on_former_member(one_group)
     assert_promise(one_group.run_json("declare-lost", "node:1", "--dry-run")["groups"], "declare-lost lists nothing")
     one_group.replace_etcd(restores_snapshot=False)
     one_group.wait_until_store_is_behind()
