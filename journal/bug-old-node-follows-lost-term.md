@@ -17,7 +17,13 @@ If V boots instead of reporting, it may have passed the row on and forgotten it.
 
 **Cost.** If all monitors restart while a node is absent and others run 0244dab, their common groups get no failover until it returns, or until `trust-disks`. If it boots, they wait up to 5 s for the next reports.
 
-**Limit.** A node of 0244dab also takes a row from a process that has exited. V's last message would have to stay in the network until V has restarted and its receiver has reported again. No monitor can see or prevent that. The sender's kernel gives up on it after 5 s, so no test reaches this case.
+**Limit.** A node of 0244dab also takes a row from a process that has exited. V's last message would have to stay in the network until V has restarted and its receiver has reported again. The sender's kernel gives up on it after 5 s, but a TCP proxy does not.
+`tests/cluster/test_delayed_lost_term.py` delays it in one while V restarts on an empty disk. A get returned an overwritten value in 2 of 5 runs, so the test is expected to fail. No fix has been built:
+
+| Idea | Obstacle |
+|---|---|
+| Hold the group until the old node restarts, which makes it drop the message | The group would have no primary after a plain restart of the monitors and one node |
+| Record another spelling of V's address at its boot, on which the old node closes its connections | Addresses would differ from the configured ones, and a connection that is still in its handshake stays open |
 
 The model has only lost terms below the new ones, and the simulator's old release refuses lost rows, so neither shows this bug. The fix only adds holds, and so removes behaviours from both.
 
