@@ -71,7 +71,7 @@ std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
       if (!reply->reason.empty()) spdlog::warn("boot of node {}: {}", node, reply->reason);
       reply->boot_nonce = boot.request.boot_nonce;
       network_.Send(MakeNodePeer(node), std::move(*reply));
-    } else if (reply) {
+    } else if (reply && reply->outcome != BootReply::Outcome::kRefused) {  // A refused node may restart forever.
       // Shorter than that timeout, so that only a repeated request makes a standby take over.
       withheld_reply_expiry_ = clock_.now + options_.stalled_leader_timeout * 2 / 3;
     }

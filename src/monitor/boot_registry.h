@@ -36,7 +36,7 @@ class BootRegistry {
   // Whether every node that waits is known to understand rule T.
   bool AreAllUpgraded() const;
 
-  // Whether a node has just asked for a reply that only the leader sends.
+  // Whether a node has just asked for a reply that only the leader sends, and that lets it boot.
   bool HasWithheldReply() const { return clock_.now < withheld_reply_expiry_; }
 
  private:

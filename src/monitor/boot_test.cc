@@ -196,6 +196,20 @@ TEST_F(BootTest, RefusesASecondProcessWhileTheFirstIsUp) {
   EXPECT_EQ(cluster_.nodes[0].last_reply->reason, "node 0 is running at host:0");
 }
 
+TEST_F(BootTest, KeepsOneLeaderBesideARefusedNodeThatRestartsInALoop) {
+  BootRequest request = boot_;
+  request.node = 6;
+  request.address = "host:6";
+  cluster_.AddNode("0");
+  cluster_.old_peers.insert(MakeNodePeer(request.node));
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    ++request.boot_nonce;
+    cluster_.SendToMonitors(MakeNodePeer(request.node), request);
+    cluster_.RunFor(300ms);
+    for (uint32_t index = 0; index < 3; ++index) ASSERT_EQ(cluster_.GetMonitor(index).IsLeader(), index == 0);
+  }
+}
+
 TEST_F(BootTest, AcceptsANewAddressOnceTheNodeIsDown) {
   cluster_.KillNode(0);
   cluster_.RunFor(1s);
