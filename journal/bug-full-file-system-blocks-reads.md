@@ -11,4 +11,4 @@
 **Failed attempt.** A primary answered with `pending_index` once its wait for the commit had timed out. Gets still failed in 2 of 4 runs. In the failed runs that were examined, the monitors had moved the primary while they marked the nodes as full one by one.
 The write is then inherited, and no disk takes the entry of the new term that would decide it. Within one term, two followers that both lack the write already answer a get. The change was not kept.
 
-**Tests.** `WriteLimitTest.ListingWaitsOnlyForUncommittedWritesOfItsPrefix`, `SpaceTest.StartJournalsNothingForUnpublishedBlobs`.
+**Tests.** `WriteLimitTest.ListingWaitsOnlyForUncommittedWritesOfItsPrefix`, `SpaceTest.StartJournalsNothingForUnpublishedBlobs`. `tests/cluster/test_reads_on_filled_disks.py` shows the open part, and is expected to fail.

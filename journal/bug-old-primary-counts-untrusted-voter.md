@@ -19,3 +19,6 @@ It still names partners beside a monitor of 0244dab, which ignores that request;
 **Cost.** Such a group waits for the absent voter as it would under a new primary. If it needs the untrusted voter, it takes one more epoch to peer.
 
 **Tests.** `tests/promises/test_mixed_rollback.py` and `test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write`.
+
+**Still open.** An independent model tester of the first fix found that it also applies to the first start after a graceful stop of 0244dab, which leaves no proof. If a second voter fails during that restart, the group
+waits for it. `status` names that node, but `trust-disks` cannot fence the third voter until it is upgraded. The fix stays, since the old bug lost writes. `tests/promises/test_trust_disks_with_old_primary.py` is expected to fail.

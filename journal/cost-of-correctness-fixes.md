@@ -8,7 +8,18 @@
 | Node CPU for each operation, µs | 27.5, 17.9, 16.5 | 19.5, 18.0, 18.3 | +3% |
 
 Both medians lie within the release's range. The comparison includes takeover and the other changes of commit 2e7c44d, which had measured −7% and +7% by themselves. So the later fixes cost nothing that these runs can show.
-S3 was not measured again.
+
+## Later fixes
+
+The same workload, and `kaskade bench workloads/low-load.json --interface s3`, ran on fda548c and on f78ddc9 in the same way, without a violation or a failed request. The host was less steady: the virtual CPUs waited for up to 53 s in a run.
+
+| Figure | fda548c | f78ddc9 | Change of the median |
+|---|---|---|---|
+| Thousand operations a second | 585, 713, 653 | 694, 760, 672 | Within the range |
+| Median S3 read at low load, ms | 0.58, 0.55, 0.69 | 0.63, 0.51, 0.60 | Within the range |
+| Median S3 write at low load, ms | 1.18, 1.14, 1.35 | 1.50, 1.30, 1.48 | +25% |
+
+A small S3 put and an S3 delete each make one more native read, which fits the 0.3 ms.
 
 ## Failures at 1,000 nodes
 

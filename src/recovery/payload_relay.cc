@@ -1,12 +1,21 @@
 #include "recovery/payload_relay.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace kaskade {
 namespace {
 
 constexpr size_t kMaxPendingReadCount = 64;
-constexpr Duration kReadLifetime = 5s;  // The client repeats a request that gets no reply.
+constexpr Duration kFirstResendInterval = 5s;
+constexpr Duration kMaxResendInterval = 40s;
+
+bool AreSameBytes(const PayloadRequest& first, const PayloadRequest& second) {
+  const auto get_fields = [](const PayloadRequest& request) {
+    return std::tie(request.header.group, request.key, request.position, request.blob, request.offset, request.length);
+  };
+  return get_fields(first) == get_fields(second);
+}
 
 }  // namespace
 
@@ -18,12 +27,30 @@ void PayloadRelay::HandleMiss(PeerId client, const PayloadRequest& request, Node
                                    [&](const auto& entry) { return context_.map.GetNode(entry.first).up; });
   if (holder == holders.end()) return Refuse(client, request, ReplyCode::kPayloadMissing);
 
-  while (!reads_.empty() && context_.clock.now >= reads_.begin()->second.expiry_time) reads_.erase(reads_.begin());
-  if (reads_.size() >= kMaxPendingReadCount) return Refuse(client, request, ReplyCode::kOverloaded);
+  // The client repeats a request whose reply is queued on the holder's link, and each relay would lengthen that queue.
+  const TimePoint now = context_.clock.now;
+  auto read = std::ranges::find_if(reads_, [&](const auto& entry) {
+    return entry.second.client == client && entry.second.holder == holder->first &&
+           AreSameBytes(entry.second.request, request);
+  });
+  if (read == reads_.end()) {
+    if (reads_.size() >= kMaxPendingReadCount) {
+      const auto late =
+          std::ranges::find_if(reads_, [&](const auto& entry) { return now >= entry.second.resend_time; });
+      if (late == reads_.end()) return Refuse(client, request, ReplyCode::kOverloaded);
+      reads_.erase(late);
+    }
+    read = reads_.emplace(++context_.last_tag, PendingRead{client, request, holder->first, now, kFirstResendInterval})
+               .first;
+  }
+  PendingRead& pending = read->second;
+  pending.request.header = request.header;
+  if (now < pending.resend_time) return;
+  pending.resend_time = now + pending.resend_interval;
+  pending.resend_interval = std::min(2 * pending.resend_interval, kMaxResendInterval);
   PayloadRequest relayed = request;
-  relayed.header.tag = ++context_.last_tag;
+  relayed.header.tag = read->first;
   if (relayed.blob) relayed.position = {};  // The holder then applies no rate limit.
-  reads_[relayed.header.tag] = {client, request, holder->first, context_.clock.now + kReadLifetime};
   context_.network.Send(MakeNodePeer(holder->first), std::move(relayed));
 }
 

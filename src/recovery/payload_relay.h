@@ -22,7 +22,8 @@ class PayloadRelay {
     PeerId client;
     PayloadRequest request;
     NodeId holder = kNoNode;
-    TimePoint expiry_time;
+    TimePoint resend_time;  // From then on the client's repetition is relayed, and another read may displace this one.
+    Duration resend_interval;
   };
 
   void Refuse(PeerId client, const PayloadRequest& request, ReplyCode code);

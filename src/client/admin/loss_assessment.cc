@@ -206,13 +206,11 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
       KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, members, lost_nodes, group));
       stopped_groups[group] = has_stores;
     } else if (!lost_nodes.empty()) {  // A node that the row omits may hold payloads as a former member.
-      const bool has_lost_member =
-          std::ranges::any_of(members, [&](NodeId node) { return Contains(lost_nodes, node); });
       Copies voters = copies;
       std::erase_if(voters, [&](const auto& copy) { return !Contains(row.voters, copy.second.member); });
       if (FindIncompleteCopy(voters, voters)) {
         suspect_groups[group] = std::move(voters);
-      } else if (has_lost_member && !IsBlockingSet(voters.size(), row)) {
+      } else if (!IsBlockingSet(voters.size(), row)) {
         KASKADE_RETURN_IF_ERROR(CheckVotersHaveReplied(remaining, group, row, replies));
       }
     }
