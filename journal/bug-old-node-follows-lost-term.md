@@ -18,7 +18,7 @@ If V boots instead of reporting, it may have passed the row on and forgotten it.
 **Cost.** If all monitors restart while a node is absent and others run 0244dab, their common groups get no failover until it returns, or until `trust-disks`. If it boots, they wait up to 5 s for the next reports.
 
 **Limit.** A node of 0244dab also takes a row from a process that has exited. V's last message would have to stay in the network until V has restarted and its receiver has reported again. The sender's kernel gives up on it after 5 s, but a TCP proxy does not.
-`tests/cluster/test_delayed_lost_term.py` delays it in one while V restarts on an empty disk. A get returned an overwritten value in 2 of 5 runs, so the test is expected to fail. No fix has been built:
+`tests/cluster/test_delayed_lost_term.py` delays it in one while V restarts on an empty disk. A get returned an overwritten value in 2 of 8 runs, so the test is expected to fail. No fix has been built:
 
 | Idea | Obstacle |
 |---|---|
