@@ -126,6 +126,8 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
   if (restarts_rebuild && is_past_tail) return StartRebuild();
   if (reply.is_last && !has_skipped_records_) return Finish(reply.snapshot);
   if (reply.is_last) {
+    // No record of this pass uses them, and the skipped ones may need their space.
+    if (IsRebuilding()) replica_.context.store.DropUnclaimedBlobs(replica_.group);
     next_request_time_ = replica_.now() + replica_.options().sweep_interval;
     StopRunning();
     // Only a new pass finds the records whose tombstones the source has purged.
@@ -234,6 +236,13 @@ bool CatchUp::HasSpaceForRecords() const {
   return replica_.context.store.GetWriteLimit() <= (is_needed ? WriteLimit::kUrgentPuts : WriteLimit::kNone);
 }
 
+bool CatchUp::ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const {
+  if (stored && (IsSalvagedCopy(stored->record, record) || (record.blob && stored->record.blob == record.blob)))
+    return true;
+  return (record.blob && replica_.context.store.HasUnclaimedBlob(replica_.group, *record.blob)) ||
+         std::ranges::count(dropped_tail_, record, &LogEntry::record) != 0;
+}
+
 void CatchUp::RepeatPass() {
   pass_time_ = replica_.now();
   if (IsRebuilding()) return StartRebuild();
@@ -276,8 +285,7 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
     const std::optional<StoredObject> stored = store.Lookup(replica_.group, record.key);
     const bool is_present = stored && stored->record.position == record.position;
     if (!is_present && store.GetWriteLimit() == WriteLimit::kPaused) return false;
-    if (!is_present && !FreesSpace(record, stored) && !(stored && IsSalvagedCopy(stored->record, record)) &&
-        std::ranges::count(dropped_tail_, record, &LogEntry::record) == 0) {
+    if (!is_present && !FreesSpace(record, stored) && !ClaimsPayload(record, stored)) {
       KASKADE_COVER("catch-up: skip a record for lack of space");
       if (!std::exchange(has_skipped_records_, true)) MarkSkippedRecord(replica_, record.position);
       return true;

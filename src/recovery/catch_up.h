@@ -38,6 +38,8 @@ class CatchUp {
   bool EraseUnlistedRecords(const CatchUpReply& page);
   bool InstallRecord(const ObjectRecord& record, const Bytes& payload);
   bool HasSpaceForRecords() const;
+  // Whether this store holds the payload of `record`, and would free it if the record were skipped.
+  bool ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const;
   // Starts again at the first record that may have been skipped.
   void RepeatPass();
   void Finish(GroupSnapshot snapshot);

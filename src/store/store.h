@@ -130,6 +130,10 @@ class Store {
   // A damaged group keeps the payloads of the versions that have no record, for InstallRecord. This frees those with an
   // index above `after_index` and up to `through_index`. It is no mutation, so a start finds them again.
   virtual void DropUnclaimedPayloads(GroupId /*group*/, LogIndex /*after_index*/, LogIndex /*through_index*/) {}
+  // It also keeps the blobs that it releases, since a truncated put shares its blob with its retry.
+  virtual bool HasUnclaimedBlob(GroupId /*group*/, RequestId /*blob*/) const { return false; }
+  // Frees those that it has released so far. A start finds the ones that were not yet removed again.
+  virtual void DropUnclaimedBlobs(GroupId /*group*/) {}
 
   // Replaces the group's snapshot and drops its whole tail, unless GroupSnapshot::KeepsTailOf. The records stay.
   virtual void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) = 0;

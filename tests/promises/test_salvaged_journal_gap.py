@@ -67,10 +67,7 @@ def retry_truncated_put(cluster, path):
     raise AssertionError("in each attempt the entry reached a follower before the kill")
 
 
-@pytest.mark.parametrize(
-    "is_full",
-    [False, pytest.param(True, marks=mark_known_issue("a full store removes released blobs", is_certain=False))],
-)
+@pytest.mark.parametrize("is_full", [False, True])
 def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, tmp_path, is_full):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     for index in range(4):  # The throttled pulls do not get past these.

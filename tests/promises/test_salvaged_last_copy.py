@@ -141,6 +141,27 @@ def test_unclaimed_garbage_does_not_block_a_rebuild(start_cluster):
     assert_promise(result.returncode == 0, cluster.run("explain", 0).stdout)
 
 
+def test_unclaimed_blobs_do_not_block_a_rebuild(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, eviction_delay_ms=60_000)
+    keys = [f"blob-{index}" for index in range(5)]
+    cluster.put_object("first", b"value")
+    cluster.wait_until_clean()
+    cluster.put_object("marker", MARKER)
+    for key in keys:
+        cluster.put_object(key, bytes(SIZES["file"]))
+    cluster.wait_until_clean()
+    apply_faults(cluster, "kill", 0)
+    with BulkClient(cluster) as client:  # Their records fill several pages, and are skipped in the first pass.
+        assert set(run_requests(lambda key: client.put_object(key, b"value"), make_keys(400, 20))) == {OK}
+    for key in keys:
+        cluster.run("rm", key)
+    zero_batch_header(cluster, 0)
+    cluster.start(capacity_bytes=len(keys) * SIZES["file"])  # Applies only to the stopped node.
+    cluster.wait_for_node(0, up=True, generation=2)
+    result = cluster.run("wait-clean", "--timeout-s", 30, check=False)
+    assert_promise(result.returncode == 0, cluster.run("explain", 0).stdout)
+
+
 def test_declare_lost_prefers_a_survivor_to_a_truncated_entry_with_its_index(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     cluster.put_object("live", os.urandom(100_000))  # Keeps the first segment from being collected.

@@ -151,6 +151,15 @@ class JournaledStore final : public DiskStore {
     if (group != nullptr) state_.DropUnclaimedPayloads(*group, after_index, through_index);
   }
 
+  bool HasUnclaimedBlob(GroupId group, RequestId blob) const override {
+    return state_.IsBlobUnclaimed(state_.FindGroup(group), blob);
+  }
+
+  void DropUnclaimedBlobs(GroupId group_id) override {
+    if (GroupStorage* group = state_.FindGroup(group_id)) group->first_unclaimed_release = state_.sequence + 1;
+    context_.has_background_event = true;
+  }
+
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {
     Commit({.kind = OperationKind::kInstallSnapshot, .group = group, .data = Encode(snapshot)});
   }

@@ -499,6 +499,40 @@ TEST_F(SalvageTest, ErasedBlobOfADamagedGroupStaysUntilItsRebuildEnds) {
   EXPECT_THAT(store_->ListUnusedBlobs(0), testing::IsEmpty());
 }
 
+TEST_F(SalvageTest, FullStoreKeepsUnclaimedBlobsUntilTheyAreDropped) {
+  Reopen();
+  const std::vector<LogEntry> puts = {MakeBlobPut(1, "retried", 2'000'000), MakeBlobPut(2, "deleted", 2'000'000),
+                                      MakeBlobPut(3, "dropped", 2'000'000)};
+  ASSERT_TRUE(StoreBlobs(puts).ok());
+  for (const LogEntry& put : puts) store_.AppendAndApply(0, put);
+  store_->InstallSnapshot(0, {.applied = {1, 3}, .lineage = kDamagedLineage});
+  store_.Sync();
+  options_.capacity_bytes = 4'500'000;
+  Reopen();
+  const auto wait_for_blob_count = [&](size_t count) {
+    return store_.WaitUntil([&] { return ListFiles(GetLayout().blobs()).size() <= count; });
+  };
+  store_->EraseRecord(0, "dropped");
+  store_->DropUnclaimedBlobs(0);
+  for (const char* key : {"retried", "deleted"}) store_->EraseRecord(0, key);
+  ASSERT_TRUE(wait_for_blob_count(2));
+  Reopen();
+  for (int step = 0; step < 3; ++step) {
+    store_.SkipTime(options_.blob_retention);
+    store_.Sync();
+  }
+  EXPECT_FALSE(store_->IsBacklogged());
+  EXPECT_GT(store_->GetStatistics().used_bytes, 4'000'000);
+  ObjectRecord retry = puts[0].record;
+  ASSERT_TRUE(store_->HasUnclaimedBlob(0, *retry.blob));
+  retry.position = {2, 300};
+  store_->InstallRecord(0, retry, /*replace_newer=*/true);
+  store_->DropUnclaimedBlobs(0);
+  ASSERT_TRUE(wait_for_blob_count(1));
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetMissingCount(0) == 0; }));
+  EXPECT_TRUE(IsBlobIntact(puts[0].record));
+}
+
 // Garbage collection has moved the payloads of the first keys, and removed the segment with their records.
 class SurvivorSalvageTest : public SalvageTest {
  protected:

@@ -327,6 +327,13 @@ void StoreState::RemoveLiveBytes(const UnclaimedPayload& payload) {
   if (unclaimed_bytes.at(segment) == 0) unclaimed_bytes.erase(segment);
 }
 
+bool StoreState::IsBlobUnclaimed(const GroupStorage* group, RequestId blob) const {
+  if (group == nullptr || !group->IsDamaged()) return false;
+  const auto released = released_blobs.find({group->header.instance, blob});
+  return released != released_blobs.end() && !released->second.removing && !released->second.is_kept &&
+         released->second.sequence >= group->first_unclaimed_release;
+}
+
 void StoreState::AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload) {
   AddLiveBytes(group.unclaimed_payloads.emplace(log_index, std::move(payload))->second);
 }

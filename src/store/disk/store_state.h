@@ -48,6 +48,7 @@ struct GroupStorage {
   std::deque<TailEntry> tail;
   std::map<RequestId, uint64_t> unused_blobs;                    // Their sizes.
   std::multimap<LogIndex, UnclaimedPayload> unclaimed_payloads;  // Empty unless the group is damaged.
+  Sequence first_unclaimed_release = 0;                          // A blob that was released before it is not unclaimed.
 
   // Since the last checkpoint started.
   std::deque<RequestResult> new_results;
@@ -92,6 +93,8 @@ class StoreState {
   // Whether the payload of `operation` is that of a record or a tail entry, or is unclaimed. May read the index.
   bool IsPayloadLive(const JournalOperation& operation) const;
 
+  // Whether a damaged group has released the blob, and its rebuild may still install a record that uses it.
+  bool IsBlobUnclaimed(const GroupStorage* group, RequestId blob) const;
   void AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload);
   void DropUnclaimedPayloads(GroupStorage& group, LogIndex after_index = 0, LogIndex through_index = UINT64_MAX);
   // Commits the removal of the key's record.
