@@ -2,6 +2,7 @@
 
 #include "base/base64.h"
 #include "base/instrumentation.h"
+#include "gateway/completion_intent.h"
 #include "gateway/task_group.h"
 #include "gateway/text.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 // How long a request waits for deletes that the sweeper would otherwise do.
 constexpr Duration kCleanupTimeout = 5s;
+// Two attempts suffice against puts without a condition.
+constexpr int kFirstAttemptWithIntent = 2;
 
 [[noreturn]] void ThrowNoSuchUpload() {
   throw S3Error(kNoSuchUpload, "The multipart upload does not exist. It may have been aborted or completed.");
@@ -291,6 +294,22 @@ Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const Complet
 
 Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string upload_id,
                                             const CompletionRequest& request) {
+  std::optional<std::string> intent_object_key;
+  ObjectRecord object;
+  std::exception_ptr failure;
+  try {
+    object = co_await RetryCompletion(name, std::move(upload_id), request, intent_object_key);
+  } catch (const S3Error&) {
+    failure = std::current_exception();
+  }
+  if (intent_object_key) co_await DeleteCompletionIntent(storage_, *intent_object_key);
+  if (failure) std::rethrow_exception(failure);
+  co_return object;
+}
+
+Task<ObjectRecord> MultipartStore::RetryCompletion(const ObjectName& name, std::string upload_id,
+                                                   const CompletionRequest& request,
+                                                   std::optional<std::string>& intent_object_key) {
   for (int attempt = 0;; ++attempt) {
     co_await storage_.WaitBeforeAttempt(attempt);
     StoredUpload upload = co_await Get(name, upload_id);
@@ -299,6 +318,10 @@ Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string 
       if (!upload.WasCompleted() || !MatchesObject(request.parts, upload.record.object)) ThrowNoSuchUpload();
       VerifyObject(upload.record.object, request);
       co_return std::move(upload.record.object);
+    }
+    if (attempt >= kFirstAttemptWithIntent) {
+      intent_object_key = upload.record.GetObjectKey();
+      co_await WriteCompletionIntent(storage_, *intent_object_key);
     }
     // A supersedable attempt costs one more write.
     const bool completed = co_await AttemptCompletion(upload, request, attempt > 0 && request.condition.IsEmpty());

@@ -75,6 +75,9 @@ class MultipartStore {
   Task<std::optional<Version>> PrepareTarget(const UploadRecord& upload, const WriteCondition& condition);
   // Returns whether this attempt has taken effect; if not, it never will. Requires: phase kOpen.
   Task<bool> AttemptCompletion(StoredUpload& upload, const CompletionRequest& request, bool is_supersedable);
+  // Sets `intent_object_key` if it writes an intent record, which the caller deletes.
+  Task<ObjectRecord> RetryCompletion(const ObjectName& name, std::string upload_id, const CompletionRequest& request,
+                                     std::optional<std::string>& intent_object_key);
   Task<> DeleteRemains(StoredUpload upload, bool with_parts);
 
   Storage& storage_;

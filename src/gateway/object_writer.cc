@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "base/log.h"
+#include "gateway/completion_intent.h"
 #include "gateway/content_hasher.h"
 #include "gateway/memory_budget.h"
 #include "gateway/text.h"
@@ -126,6 +127,7 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
     metadata.try_emplace(kUnconditionalName);
   for (int attempt = 0;; ++attempt) {
     co_await storage.WaitBeforeAttempt(attempt);
+    if (!condition.IsEmpty()) co_await YieldToCompletion(storage, bucket.GetObjectKey(name.key));
     const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
     if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
     const std::optional<Version> version = co_await writer.Commit(metadata, native_condition);

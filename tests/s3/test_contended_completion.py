@@ -5,7 +5,8 @@ import hashlib
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise
 from s3.endpoint import get_outcome, run_gateway, start_upload
 from s3.test_overlapping_requests import repeat_in_background
 
@@ -35,8 +36,16 @@ def test_continuous_deletes_do_not_starve_a_completion(s3_cluster, s3, bucket):
     complete_beside_writes(s3_cluster, s3, bucket, functools.partial(s3.delete_object, Bucket=bucket, Key="clip"))
 
 
-@mark_known_issue("conditional puts of a key starve its completion", is_certain=False)
 def test_continuous_writes_do_not_starve_a_completion(s3_cluster, endpoint, s3, bucket):
     condition = {"If-Match": f'"{hashlib.md5(b"put").hexdigest()}"'}
     put_key = functools.partial(endpoint.send_signed, "PUT", f"/{bucket}/clip", condition, b"put")
     complete_beside_writes(s3_cluster, s3, bucket, put_key)
+
+
+def test_intent_record_of_a_dead_gateway_does_not_block_conditional_puts(s3_cluster, endpoint, s3, bucket):
+    etag = s3.put_object(Bucket=bucket, Key="clip", Body=b"put")["ETag"]
+    object_key = s3_cluster.run_json("ls", f".s3/o/{bucket}/")["key"]
+    intent_key = f".s3/m/{hashlib.md5(object_key.encode()).hexdigest()}/i"
+    s3_cluster.put_object(intent_key, b"")
+    assert endpoint.send_signed("PUT", f"/{bucket}/clip", {"If-Match": etag}, b"next")[0] == 200
+    wait_until(lambda: not s3_cluster.run("ls", intent_key).stdout, "the deletion of the intent record")

@@ -1,0 +1,17 @@
+# A loop of conditional puts starved a completion
+
+**Found by** model testing of the S3 gateway. Beside six clients that put its key with `If-Match`, a completion failed at its timeout.
+
+**Cause.** A completion records the version that it replaces, so its key must stay unchanged during a synced write. A conditional put needs
+only a read, and always won. It has seen the old object, so it cannot supersede the completion as a plain put does.
+
+**Fix.** From its third attempt a completion stores an intent record, and conditional puts wait while that exists. No safety argument uses
+the record. If its gateway dies, a put deletes it after 2 s, or else a sweeper, which takes it for the garbage of an upload.
+
+**Rejected.** Writing the object without first recording the version: a gateway of an older release would reopen the upload without fencing
+that write. Waiting for the record's group: conditional puts would need one more group.
+
+**Cost.** One more read for each attempt of a conditional put, which takes 0.2 s if that group is unavailable. A completion with `If-Match`
+can still lose against plain puts that keep writing the same ETag.
+
+**Test.** `tests/s3/test_contended_completion.py`.

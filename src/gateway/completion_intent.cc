@@ -1,0 +1,54 @@
+#include "gateway/completion_intent.h"
+
+#include "gateway/layout.h"
+#include "gateway/request_scope.h"
+
+namespace kaskade::gateway {
+namespace {
+
+// The record is not in the object's group, so no request may depend on it.
+constexpr Duration kReadTimeout = 200ms;
+constexpr Duration kWriteTimeout = 500ms;
+constexpr Duration kYieldTimeout = 2s;
+constexpr Duration kPollInterval = 50ms;
+
+// Cancels `task` after `timeout`. Returns nothing if it fails, or if the caller's scope is cancelled already.
+template <typename T>
+Task<std::optional<T>> RunWithTimeout(Storage& storage, Task<T> task, Duration timeout) {
+  const RequestScope* caller_scope = co_await CurrentScope();
+  if (caller_scope != nullptr && caller_scope->IsCancelled()) co_return std::nullopt;
+  const auto scope = std::make_shared<RequestScope>();
+  task.SetScope(scope.get());
+  storage.Schedule(timeout, [scope] { scope->Cancel("the group of an intent record did not answer"); });
+  try {
+    T result = co_await task;
+    co_return std::make_optional(std::move(result));
+  } catch (const S3Error&) {
+    co_return std::nullopt;
+  }
+}
+
+}  // namespace
+
+Task<> WriteCompletionIntent(Storage& storage, std::string object_key) {
+  co_await RunWithTimeout(storage, storage.Put(GetIntentKey(object_key), Bytes(), Metadata()), kWriteTimeout);
+}
+
+Task<> DeleteCompletionIntent(Storage& storage, std::string object_key) {
+  co_await RunWithTimeout(storage, storage.Delete(GetIntentKey(object_key)), kWriteTimeout);
+}
+
+Task<> YieldToCompletion(Storage& storage, std::string object_key) {
+  const RequestScope* scope = co_await CurrentScope();
+  const TimePoint deadline = storage.GetExecutor().ReadClock().now + kYieldTimeout;
+  for (bool has_intent = false; scope == nullptr || !scope->IsCancelled();) {
+    const auto reply = co_await RunWithTimeout(storage, storage.Head(GetIntentKey(object_key)), kReadTimeout);
+    if (reply) has_intent = reply->has_value();
+    if (!has_intent) co_return;
+    const TimePoint now = storage.GetExecutor().ReadClock().now;
+    if (now >= deadline) co_return co_await DeleteCompletionIntent(storage, object_key);
+    co_await storage.SleepUntil(now + kPollInterval);
+  }
+}
+
+}  // namespace kaskade::gateway
