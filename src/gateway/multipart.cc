@@ -244,7 +244,8 @@ Task<> MultipartStore::BuildObject(StoredUpload& upload, const CompletionRequest
 Task<std::optional<Version>> MultipartStore::PrepareTarget(const UploadRecord& upload,
                                                            const WriteCondition& condition) {
   const std::string native_key = upload.GetObjectKey();
-  const std::optional<StoredObject> current = co_await FindStoredObject(storage_, buckets_, upload.bucket, upload.key);
+  const std::optional<StoredObject> current =
+      co_await FindStoredObject(storage_, buckets_, upload.bucket, upload.key, /*needs_record=*/!condition.IsEmpty());
   condition.Check(current);
   if (current) co_return current->version;
   // "Absent" can become true again, so a delayed write conditional on it could apply after the parts were deleted.
@@ -379,7 +380,7 @@ Task<> MultipartStore::RestoreRecord(StoredUpload upload, ObjectInfo object) {
 
 Task<> MultipartStore::DeletePlaceholder(const UploadRecord& upload) {
   const std::optional<ObjectInfo> object = co_await storage_.Head(upload.GetObjectKey());
-  if (!object || !DecodeRecord<ObjectRecord>(*object).placeholder) co_return;
+  if (!object || !IsPlaceholder(*object)) co_return;
   co_await storage_.Delete(object->key, RequireVersion(object->version));
 }
 

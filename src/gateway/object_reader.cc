@@ -17,11 +17,12 @@ void ThrowNoSuchKey() { throw S3Error(kNoSuchKey, "The specified key does not ex
 void ThrowPreconditionFailed() { throw S3Error(kPreconditionFailed, "A precondition of the request does not hold."); }
 
 Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
-                                                   const BucketIdentity& bucket, std::string key) {
+                                                   const BucketIdentity& bucket, std::string key, bool needs_record) {
   std::optional<ObjectInfo> info = co_await storage.Head(bucket.GetObjectKey(key));
   info = co_await ConfirmObject(storage, buckets, std::move(info));
   if (!info) co_return std::nullopt;
-  StoredObject object = StoredObject::Decode(*info);
+  StoredObject object{.version = info->version};
+  if (needs_record || HasRecord(*info)) object = StoredObject::Decode(*info);
   if (object.record.placeholder) co_return object;
   const bool retained = co_await buckets.RetainAfterRead(bucket, key, object.version);
   if (!retained) ThrowNoSuchBucket(bucket.name);

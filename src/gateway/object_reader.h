@@ -27,8 +27,10 @@ struct StoredObject {
 };
 
 // Reads the object on which a write depends, or its placeholder. `bucket` must have been read during this request.
+// Unless `needs_record` is set, an object that has lost its record is returned with an empty one.
 Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
-                                                   const BucketIdentity& bucket, std::string key);
+                                                   const BucketIdentity& bucket, std::string key,
+                                                   bool needs_record = true);
 
 [[noreturn]] void ThrowNoSuchKey();
 [[noreturn]] void ThrowPreconditionFailed();
