@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/status.h"
+#include "map/ballot.h"
 #include "map/quorum.h"
 #include "monitor/id_list.h"
 #include "wire/admin_json.h"
@@ -205,7 +206,12 @@ json DescribeCluster(const ClusterView& view) {
   if (store.state != MapStoreState::kOk) result["map_store_error"] = store.cause;
   if (store.state == MapStoreState::kUnverified) result["silent_nodes"] = view.verifier.GetSilentNodes();
   result["held_group_count"] = view.log.GetState().held_groups.size();
-  result["unreported_nodes"] = ListUnreportedNodes(view.log.GetState());
+  const std::vector<NodeId> old_nodes = view.eras.ListWaitingNodes(GetFollowingEpoch(map.epoch));
+  std::vector<NodeId> unreported_nodes;
+  std::ranges::set_difference(ListUnreportedNodes(view.log.GetState()), old_nodes,
+                              std::back_inserter(unreported_nodes));
+  result["unreported_nodes"] = unreported_nodes;
+  result["held_old_nodes"] = old_nodes;
   json& awaited = result["awaited_nodes"] = json::array();
   for (const auto& [node, groups] : view.waiting_groups.ListGroupsByAwaitedNode()) {
     awaited.push_back({{"node", node}, {"groups", groups}});
@@ -244,6 +250,9 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
   if (const std::vector<NodeId> nodes = ListUnreportedNodes(view.log.GetState(), group); !nodes.empty()) {
     reason += fmt::format("; it gets no new primary or voter until node {} confirms that etcd has lost no epoch",
                           fmt::join(nodes, " and "));
+    if (!view.eras.ListWaitingNodes(GetFollowingEpoch(map.epoch)).empty()) {
+      reason += ", which a node of release 0244dab may be unable to do; see `kaskade status`";
+    }
   }
   const MapStoreHealth store = AssessMapStore(view);
   if (store.state != MapStoreState::kOk) reason += fmt::format(" (this may be outdated: {})", store.cause);

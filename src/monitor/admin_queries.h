@@ -7,6 +7,7 @@
 
 #include "monitor/epoch_log.h"
 #include "monitor/epoch_planner.h"
+#include "monitor/era_policy.h"
 #include "monitor/leadership.h"
 #include "monitor/map_verifier.h"
 #include "monitor/report_table.h"
@@ -28,6 +29,7 @@ struct ClusterView {
   StoreProbe& probe;
   const SequenceTable& sequences;
   const WaitingGroupTable& waiting_groups;
+  const EraPolicy& eras;
 
   const ClusterMap& GetMap() const { return log.GetState().map; }
 };

@@ -66,16 +66,22 @@ class MixedDeployment(PartitionedDeployment):
         for index in {0, 1, 2} - {standby}:
             self.start_monitor(index)
 
+    def wait_for_backups(self):
+        backup_paths = [self.directory / f"{name}.map" for name in MONITORS]
+        wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
+
     def copy_backups(self, source_suffix, destination_suffix):
         for name in MONITORS:
             shutil.copy(self.directory / f"{name}.{source_suffix}", self.directory / f"{name}.{destination_suffix}")
 
 
 def lose_a_term(deployment, voters):
-    """Restores the monitors to a time before a term of which only the last of `voters` knows. That one is cut off."""
+    """Restores the monitors to a time before a term of which only the last of `voters` knows, and returns that term.
+
+    That voter is cut off.
+    """
     primary, follower, witness = (f"node-{node}" for node in voters)
-    backup_paths = [deployment.directory / f"{name}.map" for name in MONITORS]
-    wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
+    deployment.wait_for_backups()
     deployment.copy_backups("map", "saved")
     deployment.run_etcdctl("snapshot save etcd.snapshot")
     term = deployment.get_row()["term"]
@@ -85,6 +91,7 @@ def lose_a_term(deployment, voters):
     deployment.cut_only(([primary], SERVERS), ([follower], [*MONITORS, witness]))
     wait_until(lambda: deployment.get_row()["term"] > term, "the failover")
     time.sleep(0.3)  # The witness gets that map.
+    lost_term = deployment.get_row()["term"]
 
     spare_nodes = [node for node in INITIAL_NODES if node not in voters]
     deployment.stop_processes(*MONITORS, *(NODES[node] for node in spare_nodes), signal_number=signal.SIGKILL)
@@ -95,6 +102,7 @@ def lose_a_term(deployment, voters):
         shutil.rmtree(deployment.directory / f"data-{node}")
         deployment.start_node(node)
     deployment.cut_only(([witness], SERVERS))
+    return lost_term
 
 
 def test_a_silent_voter_with_a_lost_term_replaces_no_later_write(network, select_release):
@@ -122,3 +130,22 @@ def test_a_silent_voter_with_a_lost_term_replaces_no_later_write(network, select
         deployment.wait_until_store_is_behind()
         value = deployment.run("get", "key", "-", "--timeout-s", 20).stdout
         assert_promise(value == b"second" or (value == b"first" and result.returncode != 0), (value, result))
+
+
+def test_trust_disks_ends_the_holds_of_running_old_nodes(network, select_release):
+    with MixedDeployment(network, select_release) as deployment:
+        deployment.start_new_cluster(group_count=48)
+        deployment.wait_for_backups()
+        deployment.stop_processes(*MONITORS, *NODES[:3], signal_number=signal.SIGKILL)
+        deployment.start_node(2)  # The groups of nodes 0 and 1 have no pair that could record an era.
+        deployment.start_monitors()
+        deployment.wait_for_node(2, up=True)
+
+        def are_only_absent_nodes_unreported():
+            status = deployment.run_json("status")
+            return status["unreported_nodes"] == [0, 1] and status["held_old_nodes"]
+
+        wait_until(are_only_absent_nodes_unreported, "status tells the absent nodes from the running ones")
+        assert b"are upgraded from 0244dab" in deployment.run("status").stdout
+        deployment.run("trust-disks", "--yes", "--timeout-s", 10)
+        assert deployment.run_json("status")["held_group_count"] == 0
