@@ -64,7 +64,10 @@ void JournalWriter::SealBatch() { SubmitBatch(false); }
 
 void JournalWriter::SealSegment() {
   SealBatch();
-  if (GetOffset(sealed_end_) != 0) sealed_end_ = MakeLocation(GetSegment(sealed_end_) + 1, 0);
+  if (GetOffset(sealed_end_) == 0) return;
+  const std::lock_guard lock(mutex_);
+  work_.sealed_segment = GetSegment(sealed_end_);
+  sealed_end_ = MakeLocation(work_.sealed_segment + 1, 0);
 }
 
 void JournalWriter::SubmitBatch(bool sync) {
@@ -159,10 +162,14 @@ void JournalWriter::FinishWork() {
 
 void JournalWriter::WriteCurrentWork() {
   const bool sync = std::exchange(current_work_.sync, false);
-  if (!sync && current_work_.batches.empty()) return;
+  const SegmentId sealed_segment = std::exchange(current_work_.sealed_segment, 0);
+  if (!sync && current_work_.batches.empty() && sealed_segment == 0) return;
   const TimePoint start_time = std::chrono::steady_clock::now();
   has_failed_ = has_failed_ || !WriteBatches(current_work_.batches);
   current_work_.batches.clear();
+  if (!has_failed_ && file_ && file_segment_ == sealed_segment) {
+    has_failed_ = !context_.RetryWhileDiskFull([this] { return CloseFile(written_.end); });
+  }
   if (has_failed_) return current_work_.tasks.clear();
   if (sync) SyncFiles();
   const Duration sync_time = std::chrono::steady_clock::now() - start_time;
@@ -183,7 +190,7 @@ bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches
     }
     const bool written = context_.RetryWhileDiskFull([&]() -> Status {
       if (file_segment_ != GetSegment(start)) {
-        KASKADE_RETURN_IF_ERROR(TruncateFile(previous_end));
+        KASKADE_RETURN_IF_ERROR(CloseFile(previous_end));
         if (GetOffset(start) == 0) KASKADE_RETURN_IF_ERROR(context_.spare_segments.Reuse(GetSegment(start)));
         const auto file = context_.file_system.CreateFile(context_.layout.GetSegmentPath(GetSegment(start)));
         if (!file.ok()) return file.status();
@@ -225,11 +232,14 @@ void JournalWriter::PrewriteZeros() {
 
 // Replay ends at the first bytes that are no valid batch, so they must be gone before a batch of the next segment
 // counts as durable.
-Status JournalWriter::TruncateFile(Location end) {
-  if (prewritten_size_ <= GetOffset(end)) return {};
-  KASKADE_RETURN_IF_ERROR(context_.file_system.Resize(*file_, GetOffset(end)));
+Status JournalWriter::CloseFile(Location end) {
+  if (prewritten_size_ > GetOffset(end)) {
+    KASKADE_RETURN_IF_ERROR(context_.file_system.Resize(*file_, GetOffset(end)));
+    MarkFileUnsynced();
+  }
+  file_ = nullptr;
+  file_segment_ = 0;
   prewritten_size_ = 0;
-  MarkFileUnsynced();
   return {};
 }
 

@@ -32,7 +32,8 @@ class JournalWriter {
   TimePoint Flush(TimePoint now);
   // Passes the open batch to the sync thread at once, so that a later RunAfterSync covers it.
   void SealBatch();
-  // Starts a new segment, unless the current one is empty.
+  // Starts a new segment, unless the current one is empty. The sync thread closes the old one's file before it runs a
+  // later task of RunAfterSync, so a checkpoint may give that file to another segment.
   void SealSegment();
 
   // Has the sync thread sync all sealed batches and then run `task`. Thread-safe.
@@ -64,6 +65,7 @@ class JournalWriter {
   struct Work {
     std::vector<const BatchBuilder*> batches;
     std::vector<std::function<void()>> tasks;
+    SegmentId sealed_segment = 0;  // No batch after `batches` belongs to it. 0 if there is none.
     bool sync = false;
   };
 
@@ -88,8 +90,8 @@ class JournalWriter {
   bool WriteBatches(const std::vector<const BatchBuilder*>& batches);
   void MarkFileUnsynced();
   void PrewriteZeros();
-  // Truncates `file_`, whose last batch ends at `end`.
-  Status TruncateFile(Location end);
+  // Truncates and closes `file_`, whose last batch ends at `end`.
+  Status CloseFile(Location end);
   void SyncFiles();
 
   StoreContext& context_;
