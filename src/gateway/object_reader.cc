@@ -10,6 +10,10 @@ namespace {
 constexpr uint64_t kChunkSize = uint64_t{1} << 20;  // The most that one read of a Download yields.
 constexpr size_t kMemorySizePerPart = 256;
 
+[[noreturn]] void ThrowShortObject() {
+  throw S3Error(kInternalError, "The stored object is shorter than its record states.");
+}
+
 }  // namespace
 
 void ThrowNoSuchKey() { throw S3Error(kNoSuchKey, "The specified key does not exist."); }
@@ -110,11 +114,29 @@ Task<bool> ObjectReader::SelectRange(ByteRange range, size_t extra_memory_size) 
     if (loaded) co_await OpenNextPart();
     co_return loaded;
   }
-  if (!download_ || download_range_.offset != range.offset || download_range_.length < range.length) {
+  if (!download_ || download_range_.offset > range.offset ||
+      download_range_.length < range.offset - download_range_.offset + range.length) {
     download_ = co_await storage_.OpenDownload(native_key_, range);
     if (!download_ || download_->download->GetInfo().version != object_.version) co_return false;
+    download_range_ = range;
   }
-  download_range_ = range;
+  const uint64_t skipped_size = range.offset - std::exchange(download_range_, range).offset;
+  if (skipped_size == 0) co_return true;
+  co_return co_await SkipBytes(skipped_size);
+}
+
+Task<bool> ObjectReader::SkipBytes(uint64_t size) {
+  Bytes& chunk = download_.value().first_chunk;
+  try {
+    while (size > chunk.size()) {
+      size -= chunk.size();
+      chunk = co_await storage_.ReadChunk(*download_.value().download);
+      if (chunk.empty()) ThrowShortObject();
+    }
+  } catch (const ObjectReplacedError&) {
+    co_return false;
+  }
+  chunk = Bytes::FromString(std::string(chunk.view().substr(size)));
   co_return true;
 }
 
@@ -142,7 +164,7 @@ Task<std::string_view> ObjectReader::Read() {
   current_chunk_ = std::exchange(download.first_chunk, Bytes());
   if (current_chunk_.empty()) current_chunk_ = co_await storage_.ReadChunk(*download.download);
   const std::string_view data = current_chunk_.view().substr(0, download_range_.length);
-  if (data.empty()) throw S3Error(kInternalError, "The stored object is shorter than its record states.");
+  if (data.empty()) ThrowShortObject();
   for (ByteRange* range : {&download_range_, &unread_range_}) {
     range->offset += data.size();
     range->length -= data.size();

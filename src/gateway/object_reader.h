@@ -61,6 +61,8 @@ class ObjectReader final : public ByteSource {
   // Returns whether the key has an object.
   Task<bool> ReadRecord(BucketCatalog& buckets, std::optional<ByteRange> expected_range);
   bool KeepDownloadIfReserved(RequestScope* scope, size_t size);
+  // Drops the first `size` bytes of `download_`. Returns false if its version is gone.
+  Task<bool> SkipBytes(uint64_t size);
   Task<> OpenNextPart();
 
   Storage& storage_;
