@@ -1,7 +1,7 @@
 #include "gateway/completion_intent.h"
 
 #include "gateway/layout.h"
-#include "gateway/request_scope.h"
+#include "gateway/task_group.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -11,22 +11,6 @@ constexpr Duration kReadTimeout = 200ms;
 constexpr Duration kWriteTimeout = 500ms;
 constexpr Duration kYieldTimeout = 2s;
 constexpr Duration kPollInterval = 50ms;
-
-// Cancels `task` after `timeout`. Returns nothing if it fails, or if the caller's scope is cancelled already.
-template <typename T>
-Task<std::optional<T>> RunWithTimeout(Storage& storage, Task<T> task, Duration timeout) {
-  const RequestScope* caller_scope = co_await CurrentScope();
-  if (caller_scope != nullptr && caller_scope->IsCancelled()) co_return std::nullopt;
-  const auto scope = std::make_shared<RequestScope>();
-  task.SetScope(scope.get());
-  storage.Schedule(timeout, [scope] { scope->Cancel("the group of an intent record did not answer"); });
-  try {
-    T result = co_await task;
-    co_return std::make_optional(std::move(result));
-  } catch (const S3Error&) {
-    co_return std::nullopt;
-  }
-}
 
 }  // namespace
 

@@ -1,14 +1,19 @@
+#include <map>
+#include <numeric>
+
 #include "base/instrumentation.h"
 #include "gateway/copy_source.h"
 #include "gateway/date.h"
 #include "gateway/handlers.h"
 #include "gateway/request_options.h"
 #include "gateway/responses.h"
+#include "gateway/task_group.h"
 
 namespace kaskade::gateway {
 namespace {
 
 constexpr size_t kMaxDeletedKeyCount = 1000;
+constexpr Duration kGroupProbeTimeout = 200ms;
 
 WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::optional<std::string_view> size,
                                     std::optional<std::string_view> modified_time) {
@@ -30,6 +35,29 @@ Task<> DeleteListedObject(Context& context, const Bucket& bucket, const std::vec
   const WriteCondition condition =
       ParseDeleteCondition(FindField(fields, "ETag"), FindField(fields, "Size"), FindField(fields, "LastModifiedTime"));
   co_await DeleteObject(context.storage, context.buckets, bucket, key, condition);
+}
+
+// Returns the indexes of `objects`, with those last whose groups do not answer a read. They would otherwise occupy all
+// tasks of RunConcurrently until the request timeout.
+Task<std::vector<size_t>> SortByAvailability(Storage& storage, const Bucket& bucket,
+                                             const std::vector<XmlElement>& objects) {
+  std::vector<size_t> indexes(objects.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  if (objects.size() <= kMaxConcurrency) co_return indexes;
+  std::vector<uint32_t> groups(objects.size());
+  std::map<uint32_t, bool> is_available;
+  const auto probe_group = [&](size_t index) -> Task<> {
+    // A key that is too long gets its error later.
+    const std::string key = bucket.GetObjectKey(FindField(objects[index].children, "Key").value_or("")).substr(0, kMaxKeySize);
+    const KeyLocation location = co_await storage.Locate(key);
+    groups[index] = location.group;
+    if (!is_available.try_emplace(location.group).second) co_return;
+    const auto reply = co_await RunWithTimeout(storage, storage.Head(key), kGroupProbeTimeout);
+    is_available[location.group] = reply.has_value();
+  };
+  co_await RunConcurrently(storage.GetExecutor(), objects.size(), probe_group);
+  std::ranges::stable_partition(indexes, [&](size_t index) { return is_available[groups[index]]; });
+  co_return indexes;
 }
 
 void ValidateListedObject(const XmlElement& element) {
@@ -116,7 +144,9 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
   }
 
   std::vector<std::optional<S3Error>> errors(objects.size());
-  const auto delete_object = [&](size_t index) -> Task<> {
+  const std::vector<size_t> indexes = co_await SortByAvailability(context.storage, bucket, objects);
+  const auto delete_object = [&](size_t rank) -> Task<> {
+    const size_t index = indexes[rank];
     try {
       co_await DeleteListedObject(context, bucket, objects[index].children);
     } catch (const S3Error& error) {

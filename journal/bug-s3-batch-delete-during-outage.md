@@ -1,0 +1,12 @@
+# DeleteObjects failed the keys of available groups
+
+**Found by** an independent model tester of the clients. With two nodes down, 538 of 759 such keys got `ServiceUnavailable`.
+
+**Cause.** A batch deletes 32 keys at a time. Once 32 waited for unavailable groups, no later key started.
+
+**Fix.** A larger batch first reads one key of each group, and deletes those last whose groups do not answer within 0.2 s. Starting all keys
+at once would need megabytes for each request. A group that fails after that read, or serves only reads, can still hold up the batch.
+
+**Cost.** One more read for each group of a batch with over 32 keys.
+
+**Test.** `tests/s3/test_batch_delete_during_outage.py`.
