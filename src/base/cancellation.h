@@ -63,6 +63,11 @@ class CancellationScope : public std::enable_shared_from_this<CancellationScope>
            std::all_of(members_.begin(), members_.end(), [](const Cancellable& work) { return work.IsBeingServed(); });
   }
 
+  // Records that some work has restarted its timeout, because its bytes are moving.
+  void RecordDeadlineExtension() { has_deadline_extension_ = true; }
+  // Returns whether RecordDeadlineExtension was called since the last call.
+  bool TakeDeadlineExtension() { return std::exchange(has_deadline_extension_, false); }
+
   // Requires: `!IsCancelled()`, and `work` is in no scope.
   void Add(Cancellable& work) { members_.push_back(work); }
 
@@ -86,6 +91,7 @@ class CancellationScope : public std::enable_shared_from_this<CancellationScope>
                          boost::intrusive::constant_time_size<false>>
       members_;
   Status cause_;
+  bool has_deadline_extension_ = false;
 };
 
 }  // namespace kaskade

@@ -37,6 +37,12 @@ void ClientOperation::RefreshMapIfStuck(TimePoint progress_time) {
   IsDue(context_.clock.now + interval);
 }
 
+void ClientOperation::ExtendDeadlineTo(TimePoint deadline) {
+  if (deadline <= deadline_) return;
+  deadline_ = deadline;
+  if (scope_) scope_->RecordDeadlineExtension();
+}
+
 void ClientOperation::Stop() { context_.StopOperation(*this); }
 
 bool ClientOperation::IsBeingServed() const { return IsSubmitted() && !context_.admission_.IsStalled(*this); }

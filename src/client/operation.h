@@ -66,6 +66,9 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
   // Looks for a newer map if the operation has made no progress for a while since `progress_time`.
   void RefreshMapIfStuck(TimePoint progress_time);
 
+  // Sets `deadline_` if `deadline` is later, and tells the operation's scope.
+  void ExtendDeadlineTo(TimePoint deadline);
+
   // Ends the delivery of events. The object lives on until the current event is handled.
   void Stop();
 
