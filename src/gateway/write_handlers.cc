@@ -48,7 +48,8 @@ Task<std::vector<size_t>> SortByAvailability(Storage& storage, const Bucket& buc
   std::map<uint32_t, bool> is_available;
   const auto probe_group = [&](size_t index) -> Task<> {
     // A key that is too long gets its error later.
-    const std::string key = bucket.GetObjectKey(FindField(objects[index].children, "Key").value_or("")).substr(0, kMaxKeySize);
+    const std::string key =
+        bucket.GetObjectKey(FindField(objects[index].children, "Key").value_or("")).substr(0, kMaxKeySize);
     const KeyLocation location = co_await storage.Locate(key);
     groups[index] = location.group;
     if (!is_available.try_emplace(location.group).second) co_return;
