@@ -3,9 +3,16 @@
 **Found by** a model developer, by reading, and repeated on real processes. Garbage collection removed the segment that showed a truncation, and kept the one with the truncated puts. The node then lost its index, and the other two
 their disks. After `declare-lost`, 11 of 16 keys existed that a listing had shown as absent. Their clients had got an unknown outcome.
 
-**Cause.** The salvage [omits only the entries that the journal shows to be truncated](bug-truncated-entry-erases-survivor.md).
+**Cause.** The salvage [omitted only the entries that the journal shows to be truncated](bug-truncated-entry-erases-survivor.md). Garbage collection or a lost batch removes that evidence.
 
-**Open.** No salvage can tell: had those puts committed, only the removed segment and the lost index would differ. Omitting them would lose acknowledged writes in that case.
-A fix must keep the evidence, either by copying a truncation to a survivor segment, which changes the format, or by collecting the segments of truncated entries first. Neither was tried, for lack of time.
+**Fix.** The store lists the entries that an append, a snapshot or a group's deletion drops in the file `truncated-entries`, which depends on neither the journal nor the index. A salvage omits them, and treats a group whose tail still has one as damaged.
+An entry that returns leaves the list. A snapshot does not say which dropped entries were committed, so the list excludes those up to the last one that has a record, and the deletes whose tombstones may be purged.
 
-**Test.** `test_declare_lost_omits_puts_whose_truncation_was_collected` in `tests/promises/test_salvaged_journal_gap.py` is expected to fail.
+**Rejected.** Copying a truncation to a survivor segment needs a new format version. Collecting the segments of truncated entries first rewrites up to 128 MiB after a failover. Neither helps if the damaged batch is the one with the truncation.
+
+**Open.** If an earlier release dropped the entries, or the file is lost too, no salvage can tell: had those puts committed, only the lost bytes would differ. Omitting them would lose acknowledged writes in that case.
+The same holds for ranges beyond the newest 16,384, and while a full disk prevents the file's replacement.
+
+**Cost.** A truncation adds two syncs on a background thread. A store with ranges makes one hash lookup for each entry and each record.
+
+**Tests.** `TruncatedTailSalvageTest`, and the tests of `declare-lost` in `tests/promises/test_salvaged_journal_gap.py`. The case without the file is expected to fail.

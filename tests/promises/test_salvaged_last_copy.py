@@ -13,7 +13,7 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults
-from promises.stores import CAPACITY_BYTES, collect_segments, read_segments
+from promises.stores import CAPACITY_BYTES, collect_segments, read_segments, remove_truncated_entries
 from promises.test_salvaged_duplicate_indexes import MARKER, move_primary, zero_batch_header
 
 SIZES = {"file": 2_000_000, "packed": 200_000, "inline": 4096}
@@ -96,6 +96,7 @@ def test_rebuild_keeps_the_last_payloads(start_cluster, damage, has_truncated_pu
         shutil.rmtree(cluster.directory / f"node-{holder}/data/index")
     else:
         zero_batch_header(cluster, holder)
+    remove_truncated_entries(cluster, holder)
     apply_faults(cluster, "restart", holder)
     wait_until_voter(cluster, holder)
     cluster.run("throttle", 0)
@@ -179,6 +180,7 @@ def test_declare_lost_prefers_a_survivor_to_a_truncated_entry_with_its_index(sta
     apply_faults(cluster, "kill", holder, *others)
     assert b"never committed" in read_segments(cluster, holder)
     shutil.rmtree(cluster.directory / f"node-{holder}/data/index")
+    remove_truncated_entries(cluster, holder)
     apply_faults(cluster, "wipe", *others)
     apply_faults(cluster, "restart", holder, *others)
     wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")

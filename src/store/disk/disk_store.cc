@@ -344,10 +344,11 @@ class JournaledStore final : public DiskStore {
   void PollBackgroundWork(TimePoint now) {
     context_.has_background_event = false;
     space_.Poll(now);
-    flush_.background_deadline = std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now),
-                                           collector_.Poll(now), scrubber_.Poll(now), index_scrubber_.Poll(now),
-                                           header_scrubber_.Poll(now), segment_scrubber_.Poll(now), auditor_.Poll(now),
-                                           restorer_.Poll(now, space_.state()), PollCheckpointer(now)});
+    flush_.background_deadline =
+        std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now),
+                  scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now),
+                  segment_scrubber_.Poll(now), auditor_.Poll(now), restorer_.Poll(now, space_.state()),
+                  PollCheckpointer(now), state_.truncated_entries.Poll(now, *state_.journal)});
     const bool is_idle = checkpointer_.IsIdle() && compactor_.IsIdle() && collector_.IsIdle();
     flush_.background_deadline = std::min(flush_.background_deadline, space_.ReportBackgroundWork(now, is_idle));
     ThrottleWrites();

@@ -27,6 +27,7 @@ class Recovery {
     if (!rebuilt_blobs.ok()) return rebuilt_blobs.status();
     LimitIndexSize();
     KASKADE_RETURN_IF_ERROR(LoadCheckpoint());
+    state_.truncated_entries.Load();
     KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
     for (const auto& directory : {layout_.segments(), layout_.staging(), layout_.blobs()}) {
       KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(directory));
@@ -45,6 +46,7 @@ class Recovery {
     KASKADE_RETURN_IF_ERROR(state_.unknown_blobs.Load());
     const bool needs_salvage = index_.is_salvaged || journal->has_lost_batches;
     KASKADE_RETURN_IF_ERROR(needs_salvage ? SalvageRecords(*journal, mark) : RemoveUnusedIndexFiles());
+    state_.truncated_entries.FinishReplay(state_.sequence);
     KASKADE_RETURN_IF_ERROR(TrimSegments());
     KASKADE_RETURN_IF_ERROR(RewriteJournal(file_system_, layout_, std::max(mark.end, start), journal->end));
     KASKADE_RETURN_IF_ERROR(WriteSyncMark(file_system_, **mark_file, {state_.sequence, end_}));

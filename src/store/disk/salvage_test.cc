@@ -650,6 +650,7 @@ TEST_F(SalvageTest, TruncatedEntryReplacesNoCommittedVersion) {
   SaveOriginal();
   const fs::path segment = GetLayout().GetSegmentPath(1);
   OverwriteBytes(segment, ReadContent(segment).find("later-4"), 7);
+  fs::remove(GetLayout().truncated_entries());
   fs::create_directories(GetLayout().index());
   std::ofstream(GetLayout().index() / "00000000000000ff.manifest") << "damaged";
   EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
@@ -673,8 +674,82 @@ TEST_F(SalvageTest, EntryThatACatchUpDroppedReplacesNoLaterWrite) {
   SaveOriginal();
   const fs::path segment = GetLayout().GetSegmentPath(1);
   OverwriteBytes(segment, ReadContent(segment).find("lost"), 4);
+  fs::remove(GetLayout().truncated_entries());
   EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
   EXPECT_EQ(store_.Read(0, "key")->data, MakePayload(9, 100));
+}
+
+// The first segment holds a committed put of "key", and a tail of term 1: a put, a delete of "key", and another put.
+class TruncatedTailSalvageTest : public SalvageTest {
+ protected:
+  TruncatedTailSalvageTest() {
+    options_.tolerated_garbage_bytes = 1 << 30;
+    Reopen();
+    store_.AppendAndApply(0, MakePut(1, "key", MakePayload(1, 100)));
+    for (const LogEntry& entry : tail_) store_->AppendEntry(0, entry);
+    store_.Sync();
+  }
+
+  void AppendNoop(LogPosition position) { store_->AppendEntry(0, {.record = {.position = position}}); }
+
+  // Returns the keys that remain if the index and the operations after the tail are lost.
+  std::vector<std::string> SalvageKeys() {
+    for (LogIndex index = 1; index <= options_.checkpoint_records; ++index) {
+      store_.AppendAndApply(1, MakeDelete(index, std::to_string(index)));
+    }
+    EXPECT_TRUE(store_.WaitUntil([&] { return !ListIndexFiles(".manifest").empty(); }));
+    SaveOriginal();
+    fs::remove_all(GetLayout().index());
+    EXPECT_TRUE(fs::remove(GetLayout().GetSegmentPath(2)));
+    EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
+    std::vector<std::string> keys;
+    for (const ObjectRecord& record : store_->ScanByKey(0, "", "", SIZE_MAX)) keys.push_back(record.key);
+    return keys;
+  }
+
+  const std::vector<LogEntry> tail_ = {MakePut(2, "second", MakePayload(2, 100)), MakeDelete(3, "key"),
+                                       MakePut(4, "fourth", MakePayload(4, options_.segment_bytes))};
+};
+
+TEST_F(TruncatedTailSalvageTest, OmitsEntriesThatAnAppendDropped) {
+  AppendNoop({2, 2});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+}
+
+TEST_F(TruncatedTailSalvageTest, ReplayRestoresADamagedFile) {
+  AppendNoop({2, 2});
+  ASSERT_TRUE(store_.WaitUntil([&] { return fs::exists(GetLayout().truncated_entries()); }));
+  store_.Close();
+  FlipBit(GetLayout().truncated_entries(), 7);
+  Reopen();
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsAnEntryThatALaterTermRestored) {
+  AppendNoop({2, 2});
+  ASSERT_TRUE(store_.WaitUntil([&] { return fs::exists(GetLayout().truncated_entries()); }));
+  Reopen();
+  store_.AppendAndApply(0, tail_[0]);
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsOnlyTheEntriesThatARebuildInstalled) {
+  store_->InstallSnapshot(0, {.applied = {1, 1}, .lineage = kNoLineage});
+  store_->InstallRecord(0, tail_[0].record, /*replace_newer=*/true);
+  store_->InstallSnapshot(0, {.applied = {2, 9}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
+}
+
+TEST_F(TruncatedTailSalvageTest, OmitsEntriesThatTheRebuildOfADamagedGroupDropped) {
+  store_->InstallSnapshot(0, {.applied = {1, 4}, .lineage = kDamagedLineage});
+  store_->InstallSnapshot(0, {.applied = {2, 9}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsADeleteWhoseTombstoneMayBePurged) {
+  store_->EraseRecord(0, "key");
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8});
+  EXPECT_THAT(SalvageKeys(), testing::IsEmpty());
 }
 
 // The lost batch holds an entry of group 1 only.

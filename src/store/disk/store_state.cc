@@ -45,6 +45,25 @@ bool MayMissingRecordUseBlob(GroupStorage& group, std::string_view key, RequestI
   return is_used;
 }
 
+// Returns the highest index in (`low`, `high`] of a record of `term` or an earlier one, or `low` if there is none.
+// Requires: the terms of the records ascend with their indexes.
+LogIndex FindLastRecordIndex(RecordTable& records, Epoch term, LogIndex low, LogIndex high) {
+  while (low < high) {
+    const LogIndex middle = low + (high - low) / 2;
+    LogIndex found_index = 0;
+    records.Scan({.after_index = middle, .limit = 1}, [&](const RecordView& record) {
+      if (record.position.term <= term) found_index = record.position.index;
+      return false;
+    });
+    if (found_index != 0) {
+      low = std::min(found_index, high);
+    } else {
+      high = middle;
+    }
+  }
+  return low;
+}
+
 }  // namespace
 
 CachedRecord* GroupStorage::FindTailRecord(LogIndex index) const {
@@ -109,6 +128,8 @@ void StoreState::Execute(const JournalOperation& operation) {
     case OperationKind::kAppend: {
       RecordPointer record = create_record();
       KASKADE_CHECK(record->index > snapshot.applied.index);
+      MarkTruncatedEntries(group, record->index, group.last_index(), /*purge_horizon=*/0);
+      RestoreTruncatedEntry(group, *record);
       TruncateTail(group, record->index);
       KASKADE_CHECK(record->index == group.last_index() + 1);
       group.tail.push_back({std::move(record), operation.request, operation.unix_us, operation.result});
@@ -237,6 +258,7 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missin
 
 void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   const CachedRecord& current = *record;
+  RestoreTruncatedEntry(group, current);
   const RecordPointer previous = group.records.Set(std::move(record));
   has_unknown_predecessors |= current.predecessor == CachedRecord::Predecessor::kUnknown;
   if (current.kind == EntryKind::kDelete) {
@@ -271,7 +293,43 @@ void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index)
   }
 }
 
+void StoreState::MarkTruncatedEntries(const GroupStorage& group, LogIndex first_index, LogIndex last_index,
+                                      LogIndex purge_horizon) {
+  for (LogIndex log_index = first_index; log_index <= last_index; ++log_index) {
+    const RecordView record = group.FindTailRecord(log_index)->Parse();
+    if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) continue;
+    truncated_entries.AddRange(sequence, {group.header.id, record.position.term, log_index, log_index, purge_horizon});
+  }
+}
+
+// The catch-up has installed the newest record of each key, so any other entry is truncated or replaced.
+void StoreState::MarkReplacedEntries(GroupStorage& group, const GroupSnapshot& snapshot) {
+  const auto find_first_index = [&](Epoch term, LogIndex low, LogIndex high) {
+    if (term == snapshot.applied.term) low = std::max(low, snapshot.applied.index);
+    return FindLastRecordIndex(group.records, term, low, high) + 1;
+  };
+  const LogPosition applied = group.header.snapshot.applied;
+  // A salvage has moved the tail into the applied state.
+  if (group.IsDamaged() && applied.term != 0) {
+    truncated_entries.AddRange(
+        sequence, {group.header.id, applied.term, find_first_index(applied.term, 0, applied.index), applied.index,
+                   snapshot.purge_horizon});
+  }
+  const auto get_term = [&](LogIndex log_index) { return group.FindTailRecord(log_index)->Parse().position.term; };
+  for (LogIndex low = applied.index, high = low + 1; high <= group.last_index(); ++high) {
+    if (high != group.last_index() && get_term(high + 1) == get_term(high)) continue;
+    MarkTruncatedEntries(group, find_first_index(get_term(high), std::exchange(low, high), high), high,
+                         snapshot.purge_horizon);
+  }
+}
+
+void StoreState::RestoreTruncatedEntry(const GroupStorage& group, const CachedRecord& record) {
+  if (!truncated_entries.IsEmpty())
+    truncated_entries.RestoreThrough(sequence, group.header.id, record.Parse().position);
+}
+
 void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
+  if (snapshot.lineage != kNoLineage && snapshot.lineage != kDamagedLineage) MarkReplacedEntries(group, snapshot);
   if (!snapshot.KeepsTailOf(group.header.snapshot)) TruncateTail(group, 0);
   TrimResults(group, std::numeric_limits<LogIndex>::max());
   const std::vector<RequestResult> results = std::exchange(snapshot.results, {});
@@ -283,6 +341,8 @@ void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
 void StoreState::DeleteGroup(GroupStorage& group) {
   const GroupInstance instance = group.header.instance;
   context.has_background_event = true;
+  // If the group returns, its catch-up restores the committed ones.
+  MarkTruncatedEntries(group, group.header.snapshot.applied.index + 1, group.last_index(), group.last_index());
   TruncateTail(group, 0);
   DropUnclaimedPayloads(group);
   deleted_groups.push_back({instance, group.records.FreezeChanges()});

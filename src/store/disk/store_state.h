@@ -12,6 +12,7 @@
 #include "store/disk/journal_writer.h"
 #include "store/disk/record_table.h"
 #include "store/disk/segment_table.h"
+#include "store/disk/truncated_entries.h"
 #include "store/disk/unknown_blobs.h"
 
 namespace kaskade {
@@ -120,6 +121,7 @@ class StoreState {
   Sequence sequence = 0;
   // The unclaimed part of each segment's live bytes. A checkpoint omits it, since each start counts it again.
   std::map<SegmentId, uint64_t> unclaimed_bytes;
+  TruncatedEntries truncated_entries{context};
 
   UnknownBlobs unknown_blobs{context};
   // The sizes of all those that a group has registered, and of the part that has been moved to it.
@@ -166,6 +168,12 @@ class StoreState {
   void ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing);
   void SetRecord(GroupStorage& group, RecordPointer record);
   void TruncateTail(GroupStorage& group, LogIndex first_dropped_index);
+  // Adds the puts and deletes of the tail from `first_index` through `last_index` to `truncated_entries`.
+  void MarkTruncatedEntries(const GroupStorage& group, LogIndex first_index, LogIndex last_index,
+                            LogIndex purge_horizon);
+  // The same for the entries that `snapshot` drops, unless it or a record shows that they are committed.
+  void MarkReplacedEntries(GroupStorage& group, const GroupSnapshot& snapshot);
+  void RestoreTruncatedEntry(const GroupStorage& group, const CachedRecord& record);
   void InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot);
   void DeleteGroup(GroupStorage& group);
   // `used_size` is set if a record was using the blob's file.
