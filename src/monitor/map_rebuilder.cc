@@ -216,10 +216,10 @@ std::set<NodeId> MapRebuilder::ListRegressedNodes(const MonitorState& state) con
   return nodes;
 }
 
-bool MapRebuilder::IsVerifiedWithoutHolds(const ClusterMap& map) const {
+bool MapRebuilder::HasAllBoots(const ClusterMap& map) const {
   const MonitorState& state = log_.GetState();
   return state.map.epoch == map.epoch && verifier_.IsVerified() && !verifier_.HasUncommittedHolds() &&
-         state.held_groups.empty();
+         state.held_groups.empty() && candidates_.AreAllPeersAtEpoch(map.epoch);
 }
 
 std::set<NodeId> MapRebuilder::ListUnprovenNodes(bool ignores_proofs) const {
@@ -300,7 +300,7 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   KASKADE_RETURN_IF_ERROR(incomplete_groups.status());
   plan.at_risk_groups = *std::move(incomplete_groups);
   // The lost epochs may include a boot on another machine, of which a proof file says nothing.
-  const bool ignores_proofs = (is_map_outdated || !IsVerifiedWithoutHolds(map)) && !plan.destroyed_nodes.empty();
+  const bool ignores_proofs = (is_map_outdated || !HasAllBoots(map)) && !plan.destroyed_nodes.empty();
   AddGroupsOfLostPairs(lost_nodes, ListUnprovenNodes(ignores_proofs), is_map_outdated, plan);
   if (is_running) AddStoppedGroups(plan);  // Otherwise RecoverVoters finds them.
   const std::vector<NodeId> old_nodes = ListOldBootingNodes(lost_nodes);

@@ -218,7 +218,8 @@ def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(netwo
         assert_promise(deployment.get_object("key") == b"new", "the write is lost")
 
 
-def test_a_disk_from_before_a_rebuild_does_not_replace_a_write():
+@pytest.mark.parametrize("boots_on_empty_directory", [False, True])
+def test_a_disk_from_before_a_rebuild_does_not_replace_a_write(boots_on_empty_directory):
     """Node 0 passes a rebuild on an older copy of its disk. The original then has the boot count of its successor."""
     with Deployment() as deployment:
         data, copy, original = (deployment.directory / name for name in ("data-0", "copy-0", "original-0"))
@@ -249,6 +250,11 @@ def test_a_disk_from_before_a_rebuild_does_not_replace_a_write():
         deployment.stop_processes("node-0")
         deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
         shutil.rmtree(data)
+        if boots_on_empty_directory:  # The node starts before the original is mounted.
+            deployment.start_node(0)
+            deployment.wait_for_node(0, up=True, generation=2)
+            deployment.stop_processes("node-0")
+            shutil.rmtree(data)
         original.rename(data)
         for node in (0, 2):
             deployment.start_node(node)
