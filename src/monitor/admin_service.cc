@@ -118,19 +118,26 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "waiting for etcd: {}", status.message()));
   }
   if (const Status status = ValidateNodes(request); !status.ok()) return SendReply(caller, status);
+  const auto send_report = [&](json report) {
+    if (store.state != MapStoreState::kOk &&
+        view_.leadership.ListPeerEpochs().size() + 1 < view_.options.monitor_count) {
+      report[kProvisionalField] = true;
+    }
+    SendReply(caller, report);
+  };
   if (command == "health") {
     if (needs_fresh_reports) {
       RequestStatuses(std::chrono::microseconds(request.at("max_status_age_us").get<uint32_t>()));
     }
     json health = SummarizeHealth(view_);
     health["clock_us"] = ToMicroseconds(view_.clock.now.time_since_epoch());
-    return SendReply(caller, health);
+    return send_report(std::move(health));
   }
-  if (command == "status") return SendReply(caller, DescribeCluster(view_));
+  if (command == "status") return send_report(DescribeCluster(view_));
   if (command == "explain") {
     const uint64_t group = request.at("group");
     const size_t group_count = view_.GetMap().groups.size();
-    if (group < group_count) return SendReply(caller, ExplainGroup(view_, static_cast<GroupId>(group)));
+    if (group < group_count) return send_report(ExplainGroup(view_, static_cast<GroupId>(group)));
     return SendReply(caller,
                      MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
   }

@@ -6,17 +6,12 @@ import signal
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
-from cluster.test_rebuild_after_rollback import start_one_group
 
 
 def test_rebuild_by_a_monitor_that_missed_a_boot_lists_the_group(network):
     """Monitor 2 is cut off while node 0 runs on another machine. Of the nodes, only node 1 sees that boot."""
     with PartitionedDeployment() as deployment:
-        deployment.ports["etcd"] = 9379
-        deployment.group_ids["etcd"] = max(deployment.group_ids.values()) + 1
-        peers = ("etcd", "monitor-0", "monitor-1", "node-0", "node-1", "node-2")
-        deployment.mark_links(network, {("monitor-2", peer): 1 for peer in peers})
-        start_one_group(deployment)
+        deployment.start_with_isolable_monitor(network)
         deployment.put_object("key", b"old")
         deployment.wait_until_clean()
         deployment.stop_processes("node-0", "node-2", signal_number=signal.SIGKILL)
