@@ -99,7 +99,9 @@ def test_deleted_metadata_leaves_space_for_objects(start_cluster):
     [
         "one_run",
         "manifests",
-        pytest.param("half_of_the_runs", marks=mark_known_issue("a salvage rewrites whole groups", is_certain=False)),
+        "half_of_the_runs",
+        "all_runs",
+        pytest.param("half_of_each_run", marks=mark_known_issue("a salvage copies intact blocks", is_certain=False)),
     ],
 )
 def test_full_node_starts_with_a_damaged_index(lost_files):
@@ -115,8 +117,10 @@ def test_full_node_starts_with_a_damaged_index(lost_files):
             "manifests": set(index_directory.iterdir()) - set(run_paths),
             "half_of_the_runs": run_paths[::2],
         }
-        for path in lost_paths[lost_files]:
-            path.write_bytes(bytes(path.stat().st_size))
+        for path in lost_paths.get(lost_files, run_paths):
+            size = path.stat().st_size
+            intact_size = size // 2 if lost_files == "half_of_each_run" else 0
+            path.write_bytes(path.read_bytes()[:intact_size].ljust(size, b"\0"))
         restart = cluster.start_command("cluster", "fault", cluster.directory, "restart", "node:0")
         try:
             wait_for_promise(

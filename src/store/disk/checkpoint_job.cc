@@ -65,7 +65,7 @@ void ResolvePredecessors(const RecordIndex& index, GroupInstance instance, std::
 
 // Writes the key space kByIndex or kMissing.
 void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vector<KeyChange>& changes,
-                     RunWriter& writer) {
+                     IndexUpdate& writer) {
   struct Item {
     std::pair<LogIndex, uint64_t> index_and_hash;
     const CachedRecord* record;  // Null for a deletion.
@@ -99,7 +99,7 @@ void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vec
   }
 }
 
-void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes, RunWriter& writer) {
+void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes, IndexUpdate& writer) {
   std::string key = MakeIndexKey(instance, IndexKeySpace::kByKey);
   const size_t prefix_size = key.size();
   std::string value;
@@ -118,7 +118,7 @@ void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes
 }
 
 void WriteGroup(const GroupChanges& group, const std::vector<KeyChange>& changes, Sequence sequence,
-                RunWriter& writer) {
+                IndexUpdate& writer) {
   for (const KeyChange& change : changes) change.record->PrefetchMemory();
   WriteIndexOrder(group.instance, IndexKeySpace::kByIndex, changes, writer);
   WriteKeyOrder(group.instance, changes, writer);
@@ -195,7 +195,7 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
     if (dead != job.dead_bytes.end()) segment.live_bytes = SubtractOrZero(segment.live_bytes, dead->second);
   }
 
-  const auto fill_update = [&](RunWriter& writer) {
+  const auto fill_update = [&](IndexUpdate& writer) {
     writer.Add(MakeCheckpointKey(), Encode(job.checkpoint));
     for (size_t group = 0; group < job.groups.size(); ++group) {
       WriteGroup(job.groups[group], key_changes[group], job.checkpoint.sequence, writer);

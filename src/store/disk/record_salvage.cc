@@ -61,7 +61,7 @@ Status RecordSalvage::LoadCheckpoint(LoadedIndex& loaded) {
       group.counts = {.max_index = group.counts.max_index};
     }
   }
-  KASKADE_RETURN_IF_ERROR(DeleteIndexEntries(rebuilt_instances));
+  state_.index.HideRecords(std::move(rebuilt_instances));
   for (SavedSegment& segment : loaded.checkpoint.segments) segment.live_bytes = 0;
   state_.LoadCheckpoint(loaded.checkpoint);
   KASKADE_RETURN_IF_ERROR(CountLiveBytes());
@@ -106,23 +106,6 @@ std::vector<RecordPointer> RecordSalvage::CollectRecords(GroupInstance instance)
   });
   for (auto& [key, record] : unlocated_records) records.push_back(std::move(record));
   return records;
-}
-
-Status RecordSalvage::DeleteIndexEntries(const std::vector<GroupInstance>& instances) {
-  IndexDirectory& directory = state_.index.directory();
-  IndexVersion version = *directory.GetVersion();
-  RunWriter writer(directory, UINT64_MAX);
-  for (const GroupInstance instance : instances) {
-    KASKADE_RETURN_IF_ERROR(state_.index.VisitEntries(
-        MakeIndexKey(instance, IndexKeySpace::kByIndex), MakeIndexLimit(instance, IndexKeySpace::kMissing),
-        [&](std::string_view key, std::string_view /*value*/) { writer.Add(key, std::nullopt); }));
-  }
-  KASKADE_RETURN_IF_ERROR(writer.Finish());
-  if (writer.files().empty()) return {};
-  version.runs.insert(version.runs.begin(), {.id = directory.AllocateId(), .files = writer.files()});
-  directory.SetVersion(std::move(version));
-  writer.KeepFiles();
-  return {};
 }
 
 // The saved sums include the payloads of the lost entries, which would never count as garbage.

@@ -28,8 +28,6 @@ class RecordSalvage {
 
  private:
   std::vector<RecordPointer> CollectRecords(GroupInstance instance) const;
-  // Hides the records of `instances`, which ascend, behind a run of deletions.
-  Status DeleteIndexEntries(const std::vector<GroupInstance>& instances);
   Status CountLiveBytes();
 
   // Moves the records of the tail into the applied state, and makes the group a damaged one at `last`.

@@ -419,6 +419,15 @@ TEST_F(LargeIndexSalvageTest, EachKeySpaceIsRebuiltFromTheOther) {
   }
 }
 
+TEST_F(LargeIndexSalvageTest, SalvageWritesOnlyTheLostEntries) {
+  options_.compresses_index = false;
+  DestroyEntries(IndexKeySpace::kByKey);
+  ExpectNoLoss();
+  store_.Close();
+  EXPECT_LT(CountFileBytes(GetLayout().index()), content_.size() + 8 * kSectorBytes);
+  ExpectNoLoss();
+}
+
 TEST_F(LargeIndexSalvageTest, LossOfBothKeySpacesMarksOnlyThatGroupAndKeepsItsPayloads) {
   DestroyEntries(IndexKeySpace::kByIndex);
   DestroyEntries(IndexKeySpace::kByKey);
