@@ -135,8 +135,8 @@ void ReadOperation::SendEscalatedRequests() {
     return voter.asked_for_payload && voter.member != row.primary && IsHealthy(voter);
   });
   // The voters do not replace a primary that only this client cannot reach.
-  const bool asks_only_primary = context_.options.client.read_policy == ReadPolicy::kPrimary &&
-                                 !IsDue(start_time_ + kPrimaryOnlyTimeout);
+  const bool asks_only_primary =
+      context_.options.client.read_policy == ReadPolicy::kPrimary && !IsDue(start_time_ + kPrimaryOnlyTimeout);
   for (Voter& voter : voters_) {
     const bool is_primary = voter.member == row.primary;
     if (!context_.map_cache.IsReachable(voter.member, row)) continue;

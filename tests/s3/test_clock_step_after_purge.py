@@ -54,7 +54,9 @@ def check_next_time(s3, first_time):
 
 @mark_known_issue("a shortage of space purges the tombstone that has the time of a key", is_certain=False)
 @pytest.mark.parametrize("restarts_nodes", [False, True])
-def test_last_modified_does_not_decrease_after_a_tombstone_purge(start_cluster, tmp_path, preload_clock, restarts_nodes):
+def test_last_modified_does_not_decrease_after_a_tombstone_purge(
+    start_cluster, tmp_path, preload_clock, restarts_nodes
+):
     with preload_clock():
         cluster = start_cluster(nodes=3, groups=1, s3=True, capacity_bytes=16_000_000)
     s3 = Endpoint.from_cluster(cluster).create_client()

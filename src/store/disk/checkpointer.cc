@@ -129,8 +129,7 @@ void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
   }
   group.lowest_new_tombstone = std::numeric_limits<LogIndex>::max();
   job.groups.push_back({header.instance, group.records.FreezeChanges(), std::exchange(group.new_results, {}),
-                        std::exchange(group.dropped_result_chunks, {}), header.purged_through,
-                        GetPurgeLimit(header)});
+                        std::exchange(group.dropped_result_chunks, {}), header.purged_through, GetPurgeLimit(header)});
   SavedGroup& saved = job.checkpoint.groups.emplace_back(SavedGroup{header, group.records.counts()});
   for (const TailEntry& entry : group.tail) {
     saved.tail.push_back({std::string(entry.record->encoded()), entry.request, entry.issued_unix_us, entry.result,
