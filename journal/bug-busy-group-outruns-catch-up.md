@@ -15,9 +15,11 @@ That left two limits, which a model developer then removed:
 
 Larger pages were rejected, since each is one step of the event loop. So were requests with guessed cursors, which overlap where keys were overwritten.
 
-With a round trip of 600 ms and 30,000 creates a second in one group, a replica now joins the log after about 9 s. The new bound is 64 pages, or 16 MiB, in each round trip, which exceeds Linux's default TCP buffers.
+With a round trip of 600 ms and 30,000 creates a second in one group, a replica now joins the log after about 9 s.
+
+**Open.** The bound is now 64 pages in each round trip. An unlimited load of about 100,000 creates a second exceeds it at 600 ms, where payloads also arrive at only 13,000 a second.
 
 **Cost.** A new message type, which is not sent to 0244dab, and that memory.
 
-**Tests.** `BusyGroupTest`, and `test_a_replica_catches_up_beside_thousands_of_creates_in_each_round_trip` in `tests/promises/test_copy_limits.py`. Its first version had an unlimited rate, and allowed 8 round trips for the records and all payloads.
-It now has 3,000 creates in each round trip and waits 45 s, and fails without the fix.
+**Tests.** `BusyGroupTest`, and `test_a_replica_catches_up_beside_thousands_of_creates_in_each_round_trip` in `tests/promises/test_copy_limits.py`.
+`test_a_replica_catches_up_beside_unlimited_creates` is expected to fail, and does so with 45 s in place of its 5 s too.

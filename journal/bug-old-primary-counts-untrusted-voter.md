@@ -9,7 +9,7 @@
 **A hole in that fix.** The old primary keeps its own [defect](rollback.md): it ignores the partners if a voter that has not restarted has a later entry. That lost the write in 3 of 5 runs.
 
 **Second fix.** An untrusted voter reports only to a primary that is known to be upgraded. If an old one repeats its request, it cannot peer without that voter, which then asks the monitors for the term and applies rule O itself.
-It still names partners beside a monitor of 0244dab, which ignores that request; the documented upgrade replaces the monitors first. To the model this is a lost message and an appointment, so its rules stay as they are.
+That holds [beside old monitors too](bug-old-monitor-disables-trust-rule.md). To the model this is a lost message and an appointment, so its rules stay as they are.
 
 | Rejected | Reason |
 |---|---|

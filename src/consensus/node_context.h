@@ -48,7 +48,6 @@ class GroupHost {
   // Like SuspectNode, but this node may then start a takeover in the groups that `node` leads.
   virtual void SuspectPrimary(NodeId node) = 0;
   virtual bool IsMonitored() const = 0;    // See ControlPlane.
-  virtual bool HasOldMonitor() const = 0;  // See ControlPlane.
   virtual void RequestTerm(const TermRequest& request) = 0;
   virtual void RequestRowChange(const RowChangeRequest& request) = 0;
   // Like Network::Send, but `node` may be this node.

@@ -154,9 +154,6 @@ class NodeImpl final : public Node, private ControlPlane {
   void RecordRow(const GroupRow& row) override { epoch_mark_.RecordRow(row); }
   void RecordEpoch(Epoch epoch) override { epoch_mark_.RecordEpoch(epoch); }
   bool IsMonitored() const override { return detector_->IsMonitored(); }
-  bool HasOldMonitor() const override {
-    return std::ranges::any_of(monitors_, [&](PeerId monitor) { return network_.LacksExtensions(monitor); });
-  }
   void SendToMonitors(Message message) override { network_.Multicast(monitors_, message); }
 
   // Returns false if `message` is for the data service.

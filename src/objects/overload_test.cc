@@ -61,7 +61,6 @@ class OverloadTest : public testing::Test, private Network, private GroupHost {
   void SuspectNode(NodeId /*node*/) override {}
   void SuspectPrimary(NodeId /*node*/) override {}
   bool IsMonitored() const override { return true; }
-  bool HasOldMonitor() const override { return false; }
   void RequestTerm(const TermRequest& /*request*/) override {}
   void RequestRowChange(const RowChangeRequest& /*request*/) override {}
   void SendToNode(NodeId /*node*/, Message /*message*/) override {}

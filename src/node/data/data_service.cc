@@ -260,7 +260,6 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   void SuspectPrimary(NodeId node) override { control_plane_.SuspectPrimary(node); }
   bool IsMonitored() const override { return control_plane_.IsMonitored(); }
-  bool HasOldMonitor() const override { return control_plane_.HasOldMonitor(); }
 
   void RequestTerm(const TermRequest& request) override { term_requests_.requests.push_back(request); }
   void RequestRowChange(const RowChangeRequest& request) override { row_changes_.requests.push_back(request); }

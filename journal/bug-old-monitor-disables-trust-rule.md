@@ -1,0 +1,11 @@
+# One monitor of 0244dab let an old primary count a rolled-back disk
+
+**Found by** an independent model tester of the latest fixes, who upgraded a node before the last monitor. A get returned an older value, also after the holder of the acknowledged one had returned (P1, P2).
+
+**Cause.** An untrusted voter [withholds its report from an old primary](bug-old-primary-counts-untrusted-voter.md), and asks for the term. It made an exception beside any old monitor, since those ignore that request.
+
+**Fix.** The exception is gone. Limiting it to an old leading monitor would have kept the loss for that case.
+
+**Cost.** If nodes are upgraded before the monitors, a group whose old primary needs an untrusted voter waits until that primary is upgraded, or an upgraded monitor leads.
+
+**Test.** `test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write[old]` in `tests/cluster/test_rebuild_after_rollback.py`. It now also waits until TCP has discarded the killed nodes' messages, which often hid the loss.
