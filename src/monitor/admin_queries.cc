@@ -32,6 +32,11 @@ std::vector<NodeId> ListUnreportedNodes(const MonitorState& state, std::optional
   return nodes;
 }
 
+// Whether the last payloads of `group` may be on a node that its row omits. An unavailable group reports none missing.
+bool MayNeedFormerMember(const ReportTable& reports, GroupId group) {
+  return reports.GetGroupState(group) == GroupState::kPeering || reports.LacksCompleteVoter(group);
+}
+
 // A put needs space on the primary and on one other voter.
 size_t CountFullGroups(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
@@ -271,8 +276,7 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
   for (GroupId group = 0; group < map.groups.size(); ++group) {
     const GroupRow& row = map.groups[group];
     const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
-    // Any node may serve the last payloads of such a group as a former member, which the row omits.
-    const bool may_need_former_member = is_any_up && view.reports.LacksCompleteVoter(group);
+    const bool may_need_former_member = is_any_up && MayNeedFormerMember(view.reports, group);
     if (!may_need_former_member && std::ranges::none_of(row.voters, is_stopped) &&
         std::ranges::none_of(row.past_members, is_stopped))
       continue;
@@ -304,8 +308,7 @@ Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& no
   KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view.log.GetState(), nodes));
   std::vector<GroupId> groups;
   for (GroupId group = 0; group < view.GetMap().groups.size(); ++group) {
-    if (view.reports.GetGroupState(group) == GroupState::kPeering || view.reports.LacksCompleteVoter(group))
-      groups.push_back(group);
+    if (MayNeedFormerMember(view.reports, group)) groups.push_back(group);
   }
   if (groups.empty()) return {};
   return MakeError(StatusCode::kUnavailable,

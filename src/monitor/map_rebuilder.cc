@@ -49,7 +49,8 @@ void AddGroupsOfLostPairs(const std::set<NodeId>& lost_nodes, std::set<NodeId> u
   }
 }
 
-// Adds the groups that have too few voters left ever to peer. A destroyed node may have had their best copy.
+// Adds the groups that have too few voters left ever to peer, or whose remaining voter may not have copied the lineage.
+// A destroyed node may have had their best copy.
 void AddStoppedGroups(RebuildPlan& plan) {
   if (plan.destroyed_nodes.empty()) return;
   const ClusterMap& map = plan.state.map;
@@ -58,7 +59,9 @@ void AddStoppedGroups(RebuildPlan& plan) {
     if (node < remaining.nodes.size()) ++remaining.nodes[node].generation;
   }
   for (GroupId group = 0; group < map.groups.size(); ++group) {
-    if (!remaining.CanEverPeer(map.groups[group])) plan.at_risk_groups.insert(group);
+    const GroupRow& row = map.groups[group];
+    if (!remaining.CanEverPeer(row) || (remaining.HasLostLineageSource(row) && row.voters.size() == kQuorumSize))
+      plan.at_risk_groups.insert(group);
   }
 }
 

@@ -118,7 +118,7 @@ Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) 
                      hello.min_version, hello.max_version, kMinVersion, kMaxVersion);
   }
   if (hello.cluster_id != cluster_id_) {
-    return MakeError(StatusCode::kPermissionDenied, "the acceptor belongs to another cluster than cluster_id '{}'",
+    return MakeError(StatusCode::kPermissionDenied, "{} than cluster_id '{}'", kOtherClusterReason,
                      EscapeText(hello.cluster_id.substr(0, 128)));
   }
   if (!GetContext(role)) {

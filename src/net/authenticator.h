@@ -18,6 +18,9 @@
 
 namespace kaskade {
 
+// The start of the reason for which every release refuses the handshake of another cluster.
+inline constexpr std::string_view kOtherClusterReason = "the acceptor belongs to another cluster";
+
 inline constexpr size_t kMaxHandshakeFrameSize = 1024;
 
 // Bits of Handshake::features.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "net/authenticator.h"
 #include "net/transport.h"
 #include "wire/admin_json.h"
 
@@ -97,7 +98,10 @@ class AdminClientImpl final : public AdminClient, private Actor {
       for (const auto& [peer, status] : connections_) {
         if (peer.role != Role::kNode || !requests.contains(peer.id)) continue;
         // Any message proves a process, also a reply to an earlier round, and so does the rejection of this key.
-        if (status.ok() || status.code() == StatusCode::kPermissionDenied) return static_cast<NodeId>(peer.id);
+        // A process of another cluster cannot have opened the node's store.
+        const bool rejects_key = status.code() == StatusCode::kPermissionDenied &&
+                                 status.message().find(kOtherClusterReason) == std::string::npos;
+        if (status.ok() || rejects_key) return static_cast<NodeId>(peer.id);
         requests.erase(peer.id);
       }
     }
