@@ -20,5 +20,11 @@ That holds [beside old monitors too](bug-old-monitor-disables-trust-rule.md). To
 
 **Tests.** `tests/promises/test_mixed_rollback.py` and `test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write`.
 
-**Still open.** An independent model tester of the first fix found that it also applies to the first start after a graceful stop of 0244dab, which leaves no proof. If a second voter fails during that restart, the group
-waits for it. `status` names that node, but `trust-disks` cannot fence the third voter until it is upgraded. The fix stays, since the old bug lost writes. `tests/promises/test_trust_disks_with_old_primary.py` is expected to fail.
+**`trust-disks` refused.** An independent model tester of the first fix found that it also applies to the first start after a graceful stop of 0244dab, which leaves no proof. If a second voter fails during that restart, the group
+waits for it. `status` names that node, but `trust-disks` refused, since the third voter can neither be fenced nor say that its log is durable.
+
+Without ballots, only the primary gives that voter entries, so its fence suffices. Durability matters only for the source, and an entry that is committed although the upgraded voter lacks it is durable on the old one.
+The command now releases those groups (`tests/promises/test_trust_disks_with_old_primary.py`).
+
+**Limit.** If the old voter is ahead only by uncommitted entries, nothing shows what its disk has, and its crash could lose a write that the other voter has just discarded. The command
+leaves such a group out, and names the node to upgrade. The test covers that too.

@@ -131,6 +131,12 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
   KASKADE_RETURN_IF_ERROR(plan.status());
   plan->unreported_nodes = waits.ListNodesWithHolds();
   KASKADE_RETURN_IF_ERROR(session.CallMonitor(MakeReleaseRequest(*plan)).status());
+  if (!plan->old_source_nodes.empty()) {
+    return MakeError(StatusCode::kUnavailable,
+                     "released {} more, but the best logs of other groups are on the nodes {}, whose release 0244dab "
+                     "cannot confirm that they are durable; upgrade those nodes, and run the command again",
+                     plan->groups.size(), fmt::join(plan->old_source_nodes, ", "));
+  }
   if (plan->damaged_groups.empty()) return {};
   return MakeError(StatusCode::kCorrupted,
                    "released {} more, but the best log of the groups {} has a damaged entry that the absent node may "

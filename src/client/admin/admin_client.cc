@@ -208,7 +208,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
         if (replies.contains(node) || address.empty()) continue;
         loop_->Post([this, peer = MakeNodePeer(node), address, is_fenced, request = InspectRequest{tag, groups}] {
           transport_->SetAddress(peer, address);
-          if (!is_fenced) return transport_->Send(peer, request);
+          if (!is_fenced || transport_->LacksExtensions(peer)) return transport_->Send(peer, request);
           transport_->Connect(peer);
           if (transport_->AcceptsExtensions(peer)) transport_->Send(peer, FenceRequest{request});
         });
