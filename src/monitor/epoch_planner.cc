@@ -44,10 +44,15 @@ void EpochPlanner::HandleStatus(NodeId node) {
 }
 
 void EpochPlanner::HandleRowChangeRequest(NodeId sender, const RowChangeRequest& request) {
+  if (!AllowsBallots(state_.map.epoch)) {
+    if (!unchanged_builder_) unchanged_builder_.emplace(state_);
+    if (IsRefusalIneffective(*unchanged_builder_, reports_, request)) return;
+  }
   if (!state_.held_groups.contains(request.group)) row_changes_.AddRequest(sender, request);
 }
 
 void EpochPlanner::HandleDelta(const MapDelta& delta) {
+  unchanged_builder_.reset();
   node_policy_.HandleMapChange(state_.map);
   row_changes_.HandleDelta(delta);
   for (const GroupId group : state_.held_groups) row_changes_.EraseRequest(group);

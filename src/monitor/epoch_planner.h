@@ -65,6 +65,7 @@ class EpochPlanner {
   RowChangeQueue row_changes_;
   TermRequestQueue term_requests_;
 
+  std::optional<EpochBuilder> unchanged_builder_;  // For queries of the policies between epochs.
   std::vector<BootRequest> admitted_boots_;
   uint64_t evaluated_boot_version_ = 0;
   bool is_cold_start_ = false;

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cluster.deployment import Deployment
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 
 
@@ -38,7 +38,6 @@ def test_drain_of_old_nodes_ends(select_release, drained_nodes, is_one_down, tim
 
 
 @requires_release
-@mark_known_issue("an old primary repeats a request that the rack limit refuses", is_certain=False)
 def test_monitors_commit_few_epochs_while_a_target_is_down(select_release):
     with Deployment() as deployment:
         start_with_upgraded_monitors(deployment, select_release)
