@@ -9,7 +9,9 @@ while the other two voters had new disks and were still pulling. The object was 
 and makes it a kept blob, which is verified and used again. So is a record that shares its blob with the key's present one, since a retry may have a lower index than the truncated entry.
 Unclaimed blobs count as used, but not as about to be freed: that would backlog the store, and a backlog stops the rebuild.
 
-**Failed attempt.** The first fix kept the blobs only while twice the reserve was free. A nearly full node still lost the object.
+**Failed attempts.** The first fix kept the blobs only while twice the reserve was free. A nearly full node still lost the object.
+The second also counted blobs that were long removed, which a replay releases again, and so made a nearly empty node full. An independent model tester found that; a start now checks which exist
+(`tests/promises/test_removed_blobs_after_salvage.py`).
 
 **Rejected.** Erasing such records only on the last page leaves two records with one index, which [a scan can skip](bug-salvage-repeats-indexes.md). Keeping the blobs until the rebuild ends would keep a full store from ever finishing it,
 as [unclaimed payloads](bug-salvage-displaces-last-payload.md) once did.

@@ -104,11 +104,15 @@ def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, 
     assert_values_are_readable(cluster, {key: value})
 
 
-def assert_declare_lost_omits_truncated_puts(cluster):
+def declare_others_lost(cluster):
     """Requires: all nodes are down, and the copy of HOLDER is damaged."""
     apply_faults(cluster, "wipe", *OTHERS)
     apply_faults(cluster, "restart", HOLDER, *OTHERS)
     wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
+
+
+def assert_declare_lost_omits_truncated_puts(cluster):
+    declare_others_lost(cluster)
     keys = list_keys(cluster)
     truncated_keys = [key for key in keys if key.startswith(b"truncated")]
     assert_promise(not truncated_keys, truncated_keys)

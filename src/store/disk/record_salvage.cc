@@ -173,8 +173,8 @@ Status RecordSalvage::CollectTruncations(const ReplayedJournal& journal) {
   const auto add_operation = [&](const JournalOperation& operation, Sequence sequence) {
     truncations_.AddOperation(operation, sequence);
     if (!operation.HasRecord() || !WasSkipped(journal, operation, sequence)) return;
-    state_.truncated_entries.RestoreThrough(sequence, operation.group,
-                                            RecordView::ParseTrusted(operation.data).position);
+    const RecordPointer record = CachedRecord::Create(RecordView::ParseTrusted(operation.data), /*missing=*/false, 0);
+    state_.truncated_entries.RemoveEntry(sequence, operation.group, *record);
   };
   for (const SegmentId id : ListSegments()) {
     if (id >= kFirstSurvivorSegment) break;

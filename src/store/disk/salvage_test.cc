@@ -749,10 +749,18 @@ TEST_F(TruncatedTailSalvageTest, KeepsOnlyTheEntriesThatARebuildInstalled) {
   EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
 }
 
-TEST_F(TruncatedTailSalvageTest, OmitsEntriesThatTheRebuildOfADamagedGroupDropped) {
-  store_->InstallSnapshot(0, {.applied = {1, 4}, .lineage = kDamagedLineage});
+TEST_F(TruncatedTailSalvageTest, KeepsAnEntryThatMayBeCommittedAndReplaced) {
+  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsAPutWhoseRetryHasTheSameIndex) {
+  ObjectRecord retry = tail_[2].record;
+  retry.position.term = 2;
+  store_->InstallRecord(0, retry, /*replace_newer=*/false);
   store_->InstallSnapshot(0, {.applied = {2, 9}});
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("fourth", "key"));
 }
 
 TEST_F(TruncatedTailSalvageTest, KeepsADeleteWhoseTombstoneMayBePurged) {

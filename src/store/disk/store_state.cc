@@ -45,23 +45,35 @@ bool MayMissingRecordUseBlob(GroupStorage& group, std::string_view key, RequestI
   return is_used;
 }
 
-// Returns the highest index in (`low`, `high`] of a record of `term` or an earlier one, or `low` if there is none.
-// Requires: the terms of the records ascend with their indexes.
-LogIndex FindLastRecordIndex(RecordTable& records, Epoch term, LogIndex low, LogIndex high) {
-  while (low < high) {
-    const LogIndex middle = low + (high - low) / 2;
-    LogIndex found_index = 0;
-    records.Scan({.after_index = middle, .limit = 1}, [&](const RecordView& record) {
-      if (record.position.term <= term) found_index = record.position.index;
-      return false;
-    });
-    if (found_index != 0) {
-      low = std::min(found_index, high);
-    } else {
-      high = middle;
-    }
+void AddTruncatedEntries(StoreState& state, const GroupStorage& group, LogIndex first_index) {
+  for (LogIndex index = first_index; index <= group.last_index(); ++index) {
+    state.truncated_entries.AddEntry(state.sequence, group.header.id, *group.FindTailRecord(index));
   }
-  return low;
+}
+
+// The same for the tail that `snapshot` drops. The catch-up has installed the newest record of each key.
+void AddUncommittedEntries(StoreState& state, GroupStorage& group, const GroupSnapshot& snapshot) {
+  if (group.tail.empty() || snapshot.lineage == kNoLineage || snapshot.lineage == kDamagedLineage) return;
+  std::vector<RequestId> requests;
+  requests.reserve(snapshot.results.size());
+  for (const RequestResult& result : snapshot.results) requests.push_back(result.request);
+  std::ranges::sort(requests);
+  bool is_truncated = false;  // Then all later entries are too.
+  for (const TailEntry& entry : group.tail) {
+    const RecordView record = entry.record->Parse();
+    const auto [term, index] = record.position;
+    if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) continue;
+    if (term == snapshot.applied.term && index <= snapshot.applied.index) continue;
+    const CachedRecord* current = group.records.Find(record.key);
+    is_truncated |= current != nullptr ? current->index < index : index > snapshot.purge_horizon;
+    is_truncated |= entry.request != RequestId() && entry.issued_unix_us > snapshot.result_horizon_unix_us &&
+                    !std::ranges::binary_search(requests, entry.request);
+    // A put without a record is either truncated or deleted.
+    if (!is_truncated && (current != nullptr || record.kind != EntryKind::kPut)) continue;
+    state.truncated_entries.AddEntry(state.sequence, group.header.id, *entry.record);
+    // The record may be a retry of that entry.
+    if (current != nullptr) state.truncated_entries.RemoveEntry(state.sequence, group.header.id, *current);
+  }
 }
 
 }  // namespace
@@ -128,8 +140,8 @@ void StoreState::Execute(const JournalOperation& operation) {
     case OperationKind::kAppend: {
       RecordPointer record = create_record();
       KASKADE_CHECK(record->index > snapshot.applied.index);
-      MarkTruncatedEntries(group, record->index, group.last_index(), /*purge_horizon=*/0);
-      RestoreTruncatedEntry(group, *record);
+      AddTruncatedEntries(*this, group, record->index);
+      truncated_entries.RemoveEntry(sequence, operation.group, *record);
       TruncateTail(group, record->index);
       KASKADE_CHECK(record->index == group.last_index() + 1);
       group.tail.push_back({std::move(record), operation.request, operation.unix_us, operation.result});
@@ -258,7 +270,7 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missin
 
 void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   const CachedRecord& current = *record;
-  RestoreTruncatedEntry(group, current);
+  truncated_entries.RemoveEntry(sequence, group.header.id, current);
   const RecordPointer previous = group.records.Set(std::move(record));
   has_unknown_predecessors |= current.predecessor == CachedRecord::Predecessor::kUnknown;
   if (current.kind == EntryKind::kDelete) {
@@ -293,43 +305,8 @@ void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index)
   }
 }
 
-void StoreState::MarkTruncatedEntries(const GroupStorage& group, LogIndex first_index, LogIndex last_index,
-                                      LogIndex purge_horizon) {
-  for (LogIndex log_index = first_index; log_index <= last_index; ++log_index) {
-    const RecordView record = group.FindTailRecord(log_index)->Parse();
-    if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) continue;
-    truncated_entries.AddRange(sequence, {group.header.id, record.position.term, log_index, log_index, purge_horizon});
-  }
-}
-
-// The catch-up has installed the newest record of each key, so any other entry is truncated or replaced.
-void StoreState::MarkReplacedEntries(GroupStorage& group, const GroupSnapshot& snapshot) {
-  const auto find_first_index = [&](Epoch term, LogIndex low, LogIndex high) {
-    if (term == snapshot.applied.term) low = std::max(low, snapshot.applied.index);
-    return FindLastRecordIndex(group.records, term, low, high) + 1;
-  };
-  const LogPosition applied = group.header.snapshot.applied;
-  // A salvage has moved the tail into the applied state.
-  if (group.IsDamaged() && applied.term != 0) {
-    truncated_entries.AddRange(
-        sequence, {group.header.id, applied.term, find_first_index(applied.term, 0, applied.index), applied.index,
-                   snapshot.purge_horizon});
-  }
-  const auto get_term = [&](LogIndex log_index) { return group.FindTailRecord(log_index)->Parse().position.term; };
-  for (LogIndex low = applied.index, high = low + 1; high <= group.last_index(); ++high) {
-    if (high != group.last_index() && get_term(high + 1) == get_term(high)) continue;
-    MarkTruncatedEntries(group, find_first_index(get_term(high), std::exchange(low, high), high), high,
-                         snapshot.purge_horizon);
-  }
-}
-
-void StoreState::RestoreTruncatedEntry(const GroupStorage& group, const CachedRecord& record) {
-  if (!truncated_entries.IsEmpty())
-    truncated_entries.RestoreThrough(sequence, group.header.id, record.Parse().position);
-}
-
 void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
-  if (snapshot.lineage != kNoLineage && snapshot.lineage != kDamagedLineage) MarkReplacedEntries(group, snapshot);
+  AddUncommittedEntries(*this, group, snapshot);
   if (!snapshot.KeepsTailOf(group.header.snapshot)) TruncateTail(group, 0);
   TrimResults(group, std::numeric_limits<LogIndex>::max());
   const std::vector<RequestResult> results = std::exchange(snapshot.results, {});
@@ -342,7 +319,7 @@ void StoreState::DeleteGroup(GroupStorage& group) {
   const GroupInstance instance = group.header.instance;
   context.has_background_event = true;
   // If the group returns, its catch-up restores the committed ones.
-  MarkTruncatedEntries(group, group.header.snapshot.applied.index + 1, group.last_index(), group.last_index());
+  AddTruncatedEntries(*this, group, group.header.snapshot.applied.index + 1);
   TruncateTail(group, 0);
   DropUnclaimedPayloads(group);
   deleted_groups.push_back({instance, group.records.FreezeChanges()});

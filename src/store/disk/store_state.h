@@ -169,12 +169,6 @@ class StoreState {
   void ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing);
   void SetRecord(GroupStorage& group, RecordPointer record);
   void TruncateTail(GroupStorage& group, LogIndex first_dropped_index);
-  // Adds the puts and deletes of the tail from `first_index` through `last_index` to `truncated_entries`.
-  void MarkTruncatedEntries(const GroupStorage& group, LogIndex first_index, LogIndex last_index,
-                            LogIndex purge_horizon);
-  // The same for the entries that `snapshot` drops, unless it or a record shows that they are committed.
-  void MarkReplacedEntries(GroupStorage& group, const GroupSnapshot& snapshot);
-  void RestoreTruncatedEntry(const GroupStorage& group, const CachedRecord& record);
   void InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot);
   void DeleteGroup(GroupStorage& group);
   // `used_size` is set if a record was using the blob's file.

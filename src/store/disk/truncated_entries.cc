@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/status.h"
 #include "store/disk/index_manifest.h"
@@ -13,12 +14,22 @@ namespace {
 
 constexpr Duration kRetryInterval = 5s;
 
-struct SavedRanges {
-  Sequence sequence = 0;  // Of the last operation that they reflect.
-  std::vector<TruncatedEntries::Range> ranges;
+struct SavedEntry {
+  TruncatedEntries::EntryKey key;
+  Sequence sequence = 0;
 };
 
-Status WriteRanges(StoreContext& context, const SavedRanges& saved) {
+struct SavedEntries {
+  Sequence sequence = 0;  // Of the last operation that they reflect.
+  std::vector<SavedEntry> entries;
+};
+
+TruncatedEntries::EntryKey MakeEntryKey(GroupId group, const RecordView& record) {
+  const uint64_t seed = static_cast<uint64_t>(record.kind) << 32 | record.crc32c;
+  return {group, static_cast<uint32_t>(HashKey(record.key, seed)), record.position.index};
+}
+
+Status WriteEntries(StoreContext& context, const SavedEntries& saved) {
   const std::filesystem::path path = context.layout.truncated_entries();
   const std::filesystem::path temporary_path = path.string() + ".new";
   KASKADE_RETURN_IF_ERROR(
@@ -33,13 +44,13 @@ void TruncatedEntries::Load() {
   const std::filesystem::path path = context_.layout.truncated_entries();
   if (GetFileSize(path).code() == StatusCode::kNotFound) return;
   const Result<std::string> encoded = ReadSealedManifest(path, FlippedBit::kReject);
-  const std::optional<SavedRanges> saved = encoded.ok() ? Decode<SavedRanges>(*encoded) : std::nullopt;
+  const std::optional<SavedEntries> saved = encoded.ok() ? Decode<SavedEntries>(*encoded) : std::nullopt;
   if (!saved) {
     spdlog::warn("store: replacing the damaged {}", path.string());
     return MarkChanged();
   }
   loaded_sequence_ = saved->sequence;
-  for (const Range& range : saved->ranges) ranges_[{range.term, range.group}] = range;
+  for (const SavedEntry& entry : saved->entries) entries_[entry.key] = entry.sequence;
 }
 
 void TruncatedEntries::FinishReplay(Sequence sequence) {
@@ -47,39 +58,28 @@ void TruncatedEntries::FinishReplay(Sequence sequence) {
   if (std::exchange(loaded_sequence_, 0) > sequence) MarkChanged();
 }
 
-void TruncatedEntries::AddRange(Sequence sequence, const Range& range) {
-  if (sequence <= loaded_sequence_ || range.first_index > range.last_index) return;
-  Range& merged = ranges_.try_emplace({range.term, range.group}, range).first->second;
-  merged.first_index = std::min(merged.first_index, range.first_index);
-  merged.last_index = std::max(merged.last_index, range.last_index);
-  merged.purge_horizon = std::max(merged.purge_horizon, range.purge_horizon);
-  if (ranges_.size() > kMaxRangeCount) DropOldestRanges();
+void TruncatedEntries::AddEntry(Sequence sequence, GroupId group, const CachedRecord& record) {
+  if (sequence <= loaded_sequence_ || (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete)) return;
+  entries_[MakeEntryKey(group, record.Parse())] = sequence;
+  if (entries_.size() > kMaxEntryCount) DropOldestEntries();
   MarkChanged();
 }
 
-void TruncatedEntries::DropOldestRanges() {
-  std::vector<std::pair<Epoch, GroupId>> keys;
-  for (const auto& [key, range] : ranges_) keys.push_back(key);
-  const auto end = keys.begin() + kMaxRangeCount / 8;
-  std::ranges::nth_element(keys, end);
-  for (auto key = keys.begin(); key != end; ++key) ranges_.erase(*key);
+void TruncatedEntries::DropOldestEntries() {
+  std::vector<SavedEntry> entries;
+  for (const auto& [key, sequence] : entries_) entries.push_back({key, sequence});
+  const auto end = entries.begin() + kMaxEntryCount / 8;
+  std::ranges::nth_element(entries, end, {}, &SavedEntry::sequence);
+  for (auto entry = entries.begin(); entry != end; ++entry) entries_.erase(entry->key);
 }
 
-void TruncatedEntries::RestoreThrough(Sequence sequence, GroupId group, LogPosition position) {
-  const auto found = ranges_.find({position.term, group});
-  if (sequence <= loaded_sequence_ || found == ranges_.end() || position.index < found->second.first_index) return;
-  found->second.first_index = position.index + 1;
-  if (position.index >= found->second.last_index) ranges_.erase(found);
-  MarkChanged();
+void TruncatedEntries::RemoveEntry(Sequence sequence, GroupId group, const CachedRecord& record) {
+  if (entries_.empty() || sequence <= loaded_sequence_) return;
+  if (entries_.erase(MakeEntryKey(group, record.Parse())) != 0) MarkChanged();
 }
 
 bool TruncatedEntries::Contains(GroupId group, const RecordView& record) const {
-  const auto found = ranges_.find({record.position.term, group});
-  if (found == ranges_.end()) return false;
-  const Range& range = found->second;
-  const LogIndex index = record.position.index;
-  return index >= range.first_index && index <= range.last_index &&
-         (record.kind != EntryKind::kDelete || index > range.purge_horizon);
+  return entries_.contains(MakeEntryKey(group, record));
 }
 
 TimePoint TruncatedEntries::Poll(TimePoint now, JournalWriter& journal) {
@@ -92,8 +92,8 @@ TimePoint TruncatedEntries::Poll(TimePoint now, JournalWriter& journal) {
 
 void TruncatedEntries::StartSave(JournalWriter& journal) {
   if (!std::exchange(has_changes_, false)) return;
-  const auto saved = std::make_shared<SavedRanges>(SavedRanges{journal.sequence()});
-  for (const auto& [key, range] : ranges_) saved->ranges.push_back(range);
+  const auto saved = std::make_shared<SavedEntries>(SavedEntries{journal.sequence()});
+  for (const auto& [key, sequence] : entries_) saved->entries.push_back({key, sequence});
   ++running_save_count_;
   // Waiting for space would block the checkpoint that frees it.
   const auto finish = [this](const Status& status) {
@@ -103,7 +103,7 @@ void TruncatedEntries::StartSave(JournalWriter& journal) {
   };
   journal.SealBatch();
   journal.RunAfterSync([&context = context_, saved, finish] {
-    context.RunInBackground(context.maintenance, [&context, saved] { return WriteRanges(context, *saved); }, finish);
+    context.RunInBackground(context.maintenance, [&context, saved] { return WriteEntries(context, *saved); }, finish);
   });
 }
 

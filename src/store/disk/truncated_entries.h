@@ -1,8 +1,8 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <utility>
 
+#include "store/disk/cached_record.h"
 #include "store/disk/journal_writer.h"
 
 namespace kaskade {
@@ -12,18 +12,17 @@ namespace kaskade {
 // thread only.
 class TruncatedEntries {
  public:
-  // Entries of one term.
-  struct Range {
+  // Has no term, since a survivor has none. So it also matches a retry with the same index.
+  struct EntryKey {
     GroupId group = 0;
-    Epoch term = 0;
-    LogIndex first_index = 0;
-    LogIndex last_index = 0;
-    // Excludes the deletes at or below it, which may be committed although no tombstone shows that.
-    LogIndex purge_horizon = 0;
+    uint32_t content_hash = 0;  // Of the key, the kind and the payload's checksum.
+    LogIndex index = 0;
+
+    bool operator==(const EntryKey&) const = default;
   };
 
-  // Beyond it, the ranges of the oldest terms are dropped.
-  static constexpr size_t kMaxRangeCount = 16384;
+  // Beyond it, the oldest are dropped.
+  static constexpr size_t kMaxEntryCount = 32768;
 
   explicit TruncatedEntries(StoreContext& context) : context_(context) {}
 
@@ -32,26 +31,28 @@ class TruncatedEntries {
   void FinishReplay(Sequence sequence);
 
   // Both are for the operation at `sequence`, and do nothing if the loaded file includes it.
-  void AddRange(Sequence sequence, const Range& range);
-  // Notes that the group holds the entry at `position` again, and so the earlier ones of its term.
-  void RestoreThrough(Sequence sequence, GroupId group, LogPosition position);
+  void AddEntry(Sequence sequence, GroupId group, const CachedRecord& record);
+  void RemoveEntry(Sequence sequence, GroupId group, const CachedRecord& record);
 
   bool Contains(GroupId group, const RecordView& record) const;
-  bool IsEmpty() const { return ranges_.empty(); }
 
   // Saves any changes, one write at a time. Returns the next deadline.
   TimePoint Poll(TimePoint now, JournalWriter& journal);
   // Saves any changes once `journal` is synced, and before a checkpoint that starts later.
   void StartSave(JournalWriter& journal);
-  void RequestRewrite() { has_changes_ |= !IsEmpty(); }
+  void RequestRewrite() { has_changes_ |= !entries_.empty(); }
 
  private:
+  struct EntryHash {
+    size_t operator()(const EntryKey& key) const { return key.index << 32 | key.content_hash; }
+  };
+
   void MarkChanged() { has_changes_ = context_.has_background_event = true; }
-  void DropOldestRanges();
+  void DropOldestEntries();
 
   StoreContext& context_;
-  boost::unordered_flat_map<std::pair<Epoch, GroupId>, Range> ranges_;
-  Sequence loaded_sequence_ = 0;  // 0 after the replay.
+  boost::unordered_flat_map<EntryKey, Sequence, EntryHash> entries_;  // With the operation that dropped each.
+  Sequence loaded_sequence_ = 0;                                      // 0 after the replay.
   bool has_changes_ = false;
   size_t running_save_count_ = 0;
   bool has_failed_ = false;  // Since the last Poll.
