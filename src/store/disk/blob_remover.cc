@@ -94,7 +94,8 @@ TimePoint BlobRemover::ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now)
       released_bytes_ -= queued.size;
       unclaimed_bytes_ += queued.size;
       unclaimed_blobs_[group->header.id].emplace(queued.sequence, queued);
-    } else if ((std::exchange(blob->was_read, false) && !space_.IsShort()) || use_counts_.contains(queued.key)) {
+    } else if ((std::exchange(blob->was_read, false) && !space_.IsShort()) || use_counts_.contains(queued.key) ||
+               (blob->needs_search && blob->sequence > state_.searched_sequence)) {
       RenewRetention(queued, now);
     } else if (now < queued.deadline &&
                (queued.is_in_use ? !space_.IsShort() : queued.size > kMaxPackedBlobSize && !ends_retention)) {

@@ -485,6 +485,26 @@ TEST_F(SalvageTest, BlobsOfAnUnknownGroupReturnToTheirRecordsAndCountOnce) {
   for (const LogEntry& put : puts) EXPECT_TRUE(store_->HasCompleteBlob(0, *put.record.blob));
 }
 
+TEST_F(SalvageTest, RefusalBesideManyMissingRecordsFreesOnlyABlobThatNoneUses) {
+  options_.checkpoint_records = 10'000;
+  options_.blob_retention = 0s;
+  Reopen();
+  for (LogIndex index = 1; index < 2000; ++index) {
+    store_->InstallRecord(0, MakePut(index, std::to_string(index), MakePayload(0, 1)).record, /*replace_newer=*/false);
+  }
+  const std::vector<LogEntry> puts = {MakeBlobPut(2000, "missing", 2'000'000), MakeBlobPut(2001, "unused", 2'000'000)};
+  store_->InstallRecord(0, puts[0].record, /*replace_newer=*/false);
+  ASSERT_TRUE(StoreBlobs(puts).ok());
+  LogIndex index = 0;
+  for (const LogEntry& put : puts) {
+    store_.AppendAndApply(
+        0, {.record = {.position = {1, ++index}, .kind = EntryKind::kRefusal}, .request = *put.record.blob});
+  }
+  ASSERT_TRUE(store_.WaitUntil(
+      [&] { return !store_->Lookup(0, "missing").value().missing && ListFiles(GetLayout().blobs()).size() == 1; }));
+  EXPECT_TRUE(IsBlobIntact(puts[0].record));
+}
+
 TEST_F(SalvageTest, ErasedBlobOfADamagedGroupStaysUntilItsRebuildEnds) {
   Reopen();
   const std::vector<LogEntry> puts = {MakeBlobPut(1, "retried", 2'000'000), MakeBlobPut(2, "deleted", 2'000'000)};

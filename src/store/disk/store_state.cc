@@ -27,7 +27,7 @@ void TrimResults(GroupStorage& group, LogIndex through_index) {
 }
 
 // A blob that a record uses is unused or incomplete only while that record is missing. A voter that has not adopted it
-// yet may expire it, and that refusal has an empty `key`. A blob that stays for lack of a full search expires again.
+// yet may expire it, and that refusal has an empty `key`. ReleaseBlob defers the search of many records.
 bool MayMissingRecordUseBlob(GroupStorage& group, std::string_view key, RequestId blob) {
   const uint64_t missing_count = group.records.counts().missing_count;
   if (missing_count == 0) return false;
@@ -35,8 +35,7 @@ bool MayMissingRecordUseBlob(GroupStorage& group, std::string_view key, RequestI
     const CachedRecord* current = group.records.Find(key);
     return current != nullptr && current->Parse().blob == blob;
   }
-  if (!group.unused_blobs.contains(blob)) return false;
-  if (missing_count > kMaxSearchedMissingCount) return true;
+  if (!group.unused_blobs.contains(blob) || missing_count > kMaxSearchedMissingCount) return false;
   bool is_used = false;
   group.records.Scan({.kind = ScanQuery::Kind::kMissing, .limit = SIZE_MAX}, [&](const RecordView& record) {
     is_used = record.blob == blob;
@@ -333,7 +332,10 @@ void StoreState::ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<
   const auto unused = group.unused_blobs.extract(blob);
   const BlobKey key{group.header.instance, blob};
   if (unused || used_size) {
-    released_blobs[newly_released_blobs.emplace_back(key)] = {used_size ? *used_size : unused.mapped(), sequence};
+    const bool needs_search = !unused.empty() && group.records.counts().missing_count > kMaxSearchedMissingCount;
+    released_blobs[newly_released_blobs.emplace_back(key)] = {
+        .size = used_size ? *used_size : unused.mapped(), .sequence = sequence, .needs_search = needs_search};
+    has_kept_payloads |= needs_search;
   } else if (const auto kept = released_blobs.find(key); kept != released_blobs.end() && kept->second.is_kept) {
     kept->second = {kept->second.size, sequence};
     newly_released_blobs.push_back(key);
@@ -385,6 +387,13 @@ void StoreState::DropUnclaimedPayloads(GroupStorage& group, LogIndex after_index
 
 void StoreState::EraseRecord(GroupId id, std::string_view key) {
   Commit({.kind = OperationKind::kSetRecord, .group = id, .data = CachedRecord::CreateAbsent(key)->encoded()});
+}
+
+void StoreState::ReleaseUnusedBlob(GroupId id, RequestId blob) {
+  GroupStorage* group = FindGroup(id);
+  if (group == nullptr || !group->unused_blobs.contains(blob) || MayMissingRecordUseBlob(*group, {}, blob)) return;
+  Commit(
+      {.kind = OperationKind::kReleaseBlob, .group = id, .request = blob, .blob_size = group->unused_blobs.at(blob)});
 }
 
 void StoreState::MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location) {

@@ -63,7 +63,8 @@ struct ReleasedBlob {
   Sequence sequence = 0;  // Must be durable first.
   bool was_read = false;  // Since the BlobRemover last saw it.
   bool removing = false;
-  bool is_kept = false;  // It is damaged or unreadable, and its record still needs the blob.
+  bool needs_search = false;  // It was unused, but one of many missing records may name it.
+  bool is_kept = false;       // It is damaged or unreadable, and its record still needs the blob.
 };
 
 // A deleted group whose last changes no checkpoint has taken yet.
@@ -100,6 +101,8 @@ class StoreState {
   void DropUnclaimedPayloads(GroupStorage& group, LogIndex after_index = 0, LogIndex through_index = UINT64_MAX);
   // Commits the removal of the key's record.
   void EraseRecord(GroupId id, std::string_view key);
+  // Commits the release that an applied refusal makes, if `blob` is unused and no missing record uses it.
+  void ReleaseUnusedBlob(GroupId id, RequestId blob);
   // Marks the key's payload as missing if its record is still at `position` and `location`. The record keeps its
   // location or its blob file, which may be the last copy.
   void MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location);
@@ -142,6 +145,9 @@ class StoreState {
   bool damage_suspected = false;      // Asks for a scrub pass.
   bool has_kept_payloads = false;     // Asks for a pass of the PayloadRestorer.
   uint64_t accepted_index_bytes = 0;  // The sum of CachedRecord::GetIndexBytes over all new records and relocations.
+
+  // Set by the PayloadRestorer, which has kept each blob that a missing record names and that was released through it.
+  Sequence searched_sequence = 0;
 
   // Set by the Checkpointer.
   uint64_t removing_segment_bytes = 0;  // Of the collected segments that the running checkpoint will delete.
