@@ -6,6 +6,9 @@
 
 **Fix.** A native transfer that restarts its own timeout also restarts that of its S3 request.
 
+**Failed attempt.** The final write of an upload did so too, while any bytes moved to a voter. The same tester showed that other uploads
+then kept a put to an unavailable group waiting. That write now extends only its own timeout, and only while its group has two live voters.
+
 **Cost.** None.
 
-**Test.** `tests/s3/test_put_on_slow_link.py`.
+**Tests.** `tests/s3/test_put_on_slow_link.py`, `tests/s3/test_put_timeout_beside_other_uploads.py`.
