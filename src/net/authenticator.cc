@@ -15,7 +15,7 @@ namespace {
 constexpr std::string_view kMagic = "KASKADE";
 constexpr uint32_t kMinVersion = 1;
 constexpr uint32_t kMaxVersion = 1;
-constexpr uint64_t kFeatures = kBaseFeatures | kExtensionFeature;
+constexpr uint64_t kFeatures = kBaseFeatures | kExtensionFeature | kRelayFeature;
 constexpr size_t kMacSize = 32;
 constexpr size_t kNonceSize = 16;
 
