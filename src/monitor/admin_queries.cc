@@ -165,6 +165,11 @@ MapStoreHealth AssessMapStore(const ClusterView& view) {
   return view.verifier.IsVerified() ? MapStoreHealth() : MapStoreHealth{kUnverified, "etcd may have lost epochs"};
 }
 
+bool MayBeIsolated(const ClusterView& view) {
+  return view.leadership.ListPeerEpochs().size() + 1 < view.options.monitor_count &&
+         (AssessMapStore(view).state != MapStoreState::kOk || std::is_lt(view.arbiter.CompareHeardNodes()));
+}
+
 ClusterHealth SummarizeHealth(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
   const GroupCounts counts = view.reports.CountGroups();
@@ -269,6 +274,9 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
 }
 
 Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  if (MayBeIsolated(view)) {
+    return MakeError(StatusCode::kUnavailable, "monitor {} hears fewer than half of the nodes", view.options.index);
+  }
   const ClusterMap& map = view.GetMap();
   const std::set<NodeId> stopped(nodes.begin(), nodes.end());
   const bool is_any_up = std::ranges::any_of(nodes, [&](NodeId node) { return map.GetNode(node).up; });

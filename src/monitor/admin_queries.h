@@ -30,11 +30,14 @@ struct ClusterView {
   const SequenceTable& sequences;
   const WaitingGroupTable& waiting_groups;
   const EraPolicy& eras;
+  const FailureArbiter& arbiter;
 
   const ClusterMap& GetMap() const { return log.GetState().map; }
 };
 
 MapStoreHealth AssessMapStore(const ClusterView& view);
+// Whether a monitor that this one does not hear may lead with a better view: this one lacks etcd, or most nodes.
+bool MayBeIsolated(const ClusterView& view);
 ClusterHealth SummarizeHealth(const ClusterView& view);
 nlohmann::json DescribeCluster(const ClusterView& view);
 // Requires: `group` exists.

@@ -119,10 +119,7 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
   }
   if (const Status status = ValidateNodes(request); !status.ok()) return SendReply(caller, status);
   const auto send_report = [&](json report) {
-    if (store.state != MapStoreState::kOk &&
-        view_.leadership.ListPeerEpochs().size() + 1 < view_.options.monitor_count) {
-      report[kProvisionalField] = true;
-    }
+    if (MayBeIsolated(view_)) report[kProvisionalField] = true;
     SendReply(caller, report);
   };
   if (command == "health") {
@@ -147,7 +144,11 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
   if (view_.GetMap().epoch == 0)
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "no node has booted yet"));
-  if (command == "ok-to-stop") return SendReply(caller, CheckOkToStop(view_, request.at("nodes")));
+  if (command == "ok-to-stop") {
+    if (const Status status = CheckOkToStop(view_, request.at("nodes")); !status.ok()) return SendReply(caller, status);
+    const ClusterHealth health = SummarizeHealth(view_);
+    return SendReply(caller, json{{"epoch", health.epoch}, {"oldest_status_age_us", health.oldest_status_age_us}});
+  }
   if (command == "safe-to-destroy") return SendReply(caller, CheckSafeToDestroy(view_, request.at("nodes")));
   if (changes_.size() == kMaxQueuedChanges) {
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "{} other changes are waiting", kMaxQueuedChanges));

@@ -66,7 +66,7 @@ class MonitorImpl final : public Monitor {
         candidates_(options_, clock, log_, leadership_, network),
         rebuilder_(clock, log_, candidates_, verifier_, reports_, sequences_, network),
         admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_, probe_, sequences_, waiting_groups_,
-                eras_},
+                eras_, *arbiter_},
                rebuilder_, network) {}
 
   void HandleMessage(PeerId sender, Message&& message) override {
@@ -132,6 +132,7 @@ class MonitorImpl final : public Monitor {
     return waiting_groups_.ListGroupsByAwaitedNode();
   }
   ClusterHealth GetHealth() override { return SummarizeHealth(admin_.GetView()); }
+  bool MayBeIsolated() const override { return kaskade::MayBeIsolated(admin_.GetView()); }
   MapStoreHealth GetMapStoreHealth() const override { return AssessMapStore(admin_.GetView()); }
 
   void SetBackup(const EpochRecord& snapshot) override {
