@@ -36,7 +36,14 @@ can jump once unnoticed, but a voter that has reported would know of the first o
 | Keep the voters until the upgrade ends | If V keeps its disk, it commits with one old node while the other peers with V's delayed report |
 | Turn on the serial step in which a monitor records each term | A second delayed row version passes for that record |
 
-**Cost.** The groups wait about 1 s longer. While some other group has no two reporting voters, they wait for those, for the upgrade of their old voters, or for `trust-disks`. The eras suffice for 15 such
+**Two regressions,** found by an independent model tester of that fix (`tests/cluster/test_holds_of_old_nodes.py`):
+
+| Symptom | Repair |
+|---|---|
+| A group with two silent voters blocked the jumps, and so stopped groups whose voters were all up | A voter for which the group is held counts as having recorded the era. Its hold ends only once it has. |
+| `declare-lost` succeeded, but the holds discarded its restarts | It ends the holds of those groups for old nodes that have reported, and fails if another hold remains |
+
+**Cost.** The groups wait about 1 s longer. If two voters of some other group have failed since their report, they wait for those, for the upgrade of their old voters, or for `trust-disks`. The eras suffice for 15 such
 incidents in one upgrade. Before ballots, two histories come within 16 epochs with a probability of 2^-30 instead of 2^-35.
 
 **Limits.** The short skips of new leaders are not confined to an era. A lost history needs over 1,000 of them to cross half of one, all unnoticed by two running voters. A status shows an era

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "monitor/admin_changes.h"
 #include "monitor/group_release.h"
+#include "monitor/held_groups.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {
@@ -226,7 +227,10 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
   for (const json& plan : request.at("groups"))
     plans[plan.at("group")] = {request.at("epoch"), RowVersion(plan.at("row_version").get<uint64_t>()),
                                plan.at("survivors"), plan.value("lacks_history", false)};
-  return [lost, plans](EpochBuilder& builder) { return DeclareLost(builder, lost, plans); };
+  return [this, lost, plans](EpochBuilder& builder) {
+    KASKADE_RETURN_IF_ERROR(DeclareLost(builder, lost, plans));
+    return ReleaseRestartedGroups(builder, view_.eras.ListWaitingNodes(builder.GetEpoch()));
+  };
 }
 
 Status AdminService::ValidateNodes(const json& request) const {

@@ -5,6 +5,7 @@
 //
 // The monitors enter an era only after a pair of each group's voters has recorded an epoch of the preceding one. A lost
 // term that no reporting voter reveals is therefore at most one era ahead of the stored map, and two eras exceed it.
+// A voter for which the group is held counts too, since it must record that epoch before the row changes.
 
 #include <vector>
 
@@ -21,7 +22,7 @@ class EraPolicy {
 
   // Whether the holds for `node` must outlast `epoch`, the next one, although `node` has reported.
   bool KeepsHolds(NodeId node, Epoch epoch) const;
-  // Returns the nodes for which KeepsHolds is true.
+  // Returns the nodes that have reported, and whose holds last until the monitors have entered more eras.
   std::vector<NodeId> ListWaitingNodes(Epoch epoch) const;
 
   // Returns whether the leader must commit an epoch of the next era instead of `epoch`. Requests a status from each
@@ -29,6 +30,8 @@ class EraPolicy {
   bool CheckNextEraIsDue(Epoch epoch);
 
  private:
+  bool AwaitsEra(NodeId node, Epoch epoch) const;
+  bool IsHeldOldNode(NodeId node) const;
   bool ExceedsLostTerms(Epoch epoch) const;
   bool HasRecordedEra(NodeId node) const;
 

@@ -130,22 +130,3 @@ def test_a_silent_voter_with_a_lost_term_replaces_no_later_write(network, select
         deployment.wait_until_store_is_behind()
         value = deployment.run("get", "key", "-", "--timeout-s", 20).stdout
         assert_promise(value == b"second" or (value == b"first" and result.returncode != 0), (value, result))
-
-
-def test_trust_disks_ends_the_holds_of_running_old_nodes(network, select_release):
-    with MixedDeployment(network, select_release) as deployment:
-        deployment.start_new_cluster(group_count=48)
-        deployment.wait_for_backups()
-        deployment.stop_processes(*MONITORS, *NODES[:3], signal_number=signal.SIGKILL)
-        deployment.start_node(2)  # The groups of nodes 0 and 1 have no pair that could record an era.
-        deployment.start_monitors()
-        deployment.wait_for_node(2, up=True)
-
-        def are_only_absent_nodes_unreported():
-            status = deployment.run_json("status")
-            return status["unreported_nodes"] == [0, 1] and status["held_old_nodes"]
-
-        wait_until(are_only_absent_nodes_unreported, "status tells the absent nodes from the running ones")
-        assert b"are upgraded from 0244dab" in deployment.run("status").stdout
-        deployment.run("trust-disks", "--yes", "--timeout-s", 10)
-        assert deployment.run_json("status")["held_group_count"] == 0

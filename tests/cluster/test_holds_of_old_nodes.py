@@ -1,0 +1,98 @@
+"""P4, P13, P53: all monitors restart beside nodes of 0244dab, and some groups have no 2 voters that report."""
+
+import shutil
+import signal
+import time
+
+import pytest
+
+from cluster.deployment import MONITORS, NODES
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise
+from cluster.releases import requires_release
+from cluster.test_lost_term_in_upgrade import MixedDeployment
+
+pytestmark = requires_release
+
+
+def start_with_object(deployment, voters):
+    """Returns the key of an object whose group has `voters`."""
+    deployment.start_new_cluster(group_count=48)
+    deployment.wait_for_backups()
+    keys = (f"key-{index}" for index in range(1000))
+    key = next(key for key in keys if set(deployment.run_json("locate", key)["voters"]) == voters)
+    deployment.put_object(key, b"value")
+    deployment.wait_until_clean()
+    return key
+
+
+def wait_for_unreported_nodes(deployment, nodes):
+    wait_until(lambda: deployment.run_json("status")["unreported_nodes"] == nodes, f"only {nodes} have not reported")
+
+
+def assert_object_is_readable(deployment, key):
+    result = deployment.run("get", key, "-", "--timeout-s", 15, check=False)
+    assert_promise(result.stdout == b"value", (result.stderr, deployment.run("status").stdout))
+
+
+def test_the_return_of_a_voter_does_not_stop_its_group(network, select_release):
+    absent_nodes = [0, 1]
+    with MixedDeployment(network, select_release) as deployment:
+        key = start_with_object(deployment, voters={2, 3, 4})
+        failed_nodes = (NODES[node] for node in (*absent_nodes, 2))
+        deployment.stop_processes(*MONITORS, *failed_nodes, signal_number=signal.SIGKILL)
+        deployment.start_monitors()
+        deployment.start_node(2)
+        wait_for_unreported_nodes(deployment, absent_nodes)
+        assert_object_is_readable(deployment, key)
+
+
+def test_declare_lost_restarts_the_groups_that_it_lists(network, select_release):
+    with MixedDeployment(network, select_release) as deployment:
+        key = start_with_object(deployment, voters={0, 1, 5})
+        deployment.stop_processes(*MONITORS, "node-0", "node-1", signal_number=signal.SIGKILL)
+        deployment.start_monitors()
+        wait_for_unreported_nodes(deployment, [0, 1])
+        deployment.start_node(0)
+        wait_for_unreported_nodes(deployment, [1])
+        deployment.stop_processes("node-0", signal_number=signal.SIGKILL)
+        for node in (0, 1):
+            deployment.wait_for_node(node, up=False)
+        deployment.run("declare-lost", "node:0", "node:1", "--yes")
+        assert_object_is_readable(deployment, key)
+
+
+def test_declare_lost_restarts_a_group_with_a_replaced_disk(network, select_release):
+    absent_nodes = [1, 2]
+    with MixedDeployment(network, select_release) as deployment:
+        key = start_with_object(deployment, voters={0, 1, 5})
+        failed_nodes = (NODES[node] for node in (0, *absent_nodes))
+        deployment.stop_processes(*MONITORS, *failed_nodes, signal_number=signal.SIGKILL)
+        shutil.rmtree(deployment.directory / "data-0")
+        deployment.start_monitors()
+        deployment.start_node(0)
+        wait_for_unreported_nodes(deployment, absent_nodes)
+        for node in absent_nodes:
+            deployment.wait_for_node(node, up=False)
+        time.sleep(3)  # Two eras pass, if they can.
+        deployment.run("declare-lost", *(f"node:{node}" for node in absent_nodes), "--yes")
+        assert_object_is_readable(deployment, key)
+
+
+@pytest.mark.parametrize("command", [("trust-disks",), ("declare-lost", "node:0", "node:1")])
+def test_a_command_ends_the_holds_of_running_old_nodes(network, select_release, command):
+    with MixedDeployment(network, select_release) as deployment:
+        key = start_with_object(deployment, voters={2, 3, 4})
+        deployment.stop_processes(*MONITORS, "node-2", signal_number=signal.SIGKILL)
+        deployment.start_monitors()
+        wait_for_unreported_nodes(deployment, [2])
+        # No group is held for these two, so their groups have no pair that must record an era.
+        deployment.stop_processes("node-0", "node-1", signal_number=signal.SIGKILL)
+        for node in (0, 1):
+            deployment.wait_for_node(node, up=False)
+        deployment.start_node(2)
+        wait_until(lambda: 3 in deployment.run_json("status")["held_old_nodes"], "groups are held for node 3")
+        assert b"are upgraded from 0244dab" in deployment.run("status").stdout
+        deployment.run(*command, "--yes", "--timeout-s", 10)
+        assert_object_is_readable(deployment, key)
+        wait_until(lambda: deployment.run_json("status")["held_group_count"] == 0, "no group is held")
