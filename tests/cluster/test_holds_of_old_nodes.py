@@ -44,7 +44,8 @@ def test_the_return_of_a_voter_does_not_stop_its_group(network, select_release):
         deployment.start_monitors()
         deployment.start_node(2)
         wait_for_unreported_nodes(deployment, absent_nodes)
-        assert_object_is_readable(deployment, key)
+        result = deployment.run("put", key, "-", "--timeout-s", 15, stdin=b"new", check=False)
+        assert_promise(result.returncode == 0, (result.stderr, deployment.run("status").stdout))
 
 
 def test_declare_lost_restarts_the_groups_that_it_lists(network, select_release):
