@@ -8,10 +8,14 @@ only a read, and always won. It has seen the old object, so it cannot supersede 
 **Fix.** From its third attempt a completion stores an intent record, and conditional puts wait while that exists. No safety argument uses
 the record. If its gateway dies, a put deletes it after 2 s, or else a sweeper, which takes it for the garbage of an upload.
 
+An independent model tester of the fix found two defects. A copy onto itself waited for the record between its read and its write, and lost every
+race while that group was unavailable; it now waits first. With 2,100 parts and a round trip of 40 ms, the 2 s passed while the completion read
+its parts; it now writes the record after that.
+
 **Rejected.** Writing the object without first recording the version: a gateway of an older release would reopen the upload without fencing
 that write. Waiting for the record's group: conditional puts would need one more group.
 
 **Cost.** One more read for each attempt of a conditional put, which takes 0.2 s if that group is unavailable. A completion with `If-Match`
 can still lose against plain puts that keep writing the same ETag.
 
-**Test.** `tests/s3/test_contended_completion.py`.
+**Tests.** `tests/s3/test_contended_completion.py`, `tests/s3/test_self_copy_beside_unavailable_intent.py`.

@@ -15,7 +15,11 @@ constexpr Duration kPollInterval = 50ms;
 }  // namespace
 
 Task<> WriteCompletionIntent(Storage& storage, std::string object_key) {
+  const TimePoint start_time = storage.GetExecutor().ReadClock().now;
   co_await RunWithTimeout(storage, storage.Put(GetIntentKey(object_key), Bytes(), Metadata()), kWriteTimeout);
+  // A put that has just missed the record still needs its reads and one write.
+  const TimePoint now = storage.GetExecutor().ReadClock().now;
+  co_await storage.SleepUntil(now + std::min<Duration>(2 * (now - start_time), kWriteTimeout));
 }
 
 Task<> DeleteCompletionIntent(Storage& storage, std::string object_key) {

@@ -254,12 +254,13 @@ Task<std::optional<Version>> MultipartStore::PrepareTarget(const UploadRecord& u
   co_return co_await storage_.Put(native_key, Bytes(), EncodeObjectRecord(placeholder), RequireVersion(std::nullopt));
 }
 
-Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const CompletionRequest& request,
-                                             bool is_supersedable) {
+Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const CompletionRequest& request, int attempt) {
+  const bool is_supersedable = attempt > 0 && request.condition.IsEmpty();  // That costs one more write.
   std::optional<Version> replaced_version;
   std::exception_ptr refusal;
   try {
     co_await BuildObject(upload, request);
+    if (attempt >= kFirstAttemptWithIntent) co_await WriteCompletionIntent(storage_, upload.record.GetObjectKey());
     upload.record.phase = UploadPhase::kCompleting;
     if (is_supersedable) {
       // No object has this version, so whoever reads the record now reopens the upload, and this attempt fails.
@@ -320,12 +321,8 @@ Task<ObjectRecord> MultipartStore::RetryCompletion(const ObjectName& name, std::
       VerifyObject(upload.record.object, request);
       co_return std::move(upload.record.object);
     }
-    if (attempt >= kFirstAttemptWithIntent) {
-      intent_object_key = upload.record.GetObjectKey();
-      co_await WriteCompletionIntent(storage_, *intent_object_key);
-    }
-    // A supersedable attempt costs one more write.
-    const bool completed = co_await AttemptCompletion(upload, request, attempt > 0 && request.condition.IsEmpty());
+    if (attempt >= kFirstAttemptWithIntent) intent_object_key = upload.record.GetObjectKey();
+    const bool completed = co_await AttemptCompletion(upload, request, attempt);
     if (!completed) continue;
     co_await RunOptionalTask(storage_, DeleteRemains(upload, false), kCleanupTimeout);
     co_return std::move(upload.record.object);

@@ -127,7 +127,9 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
     metadata.try_emplace(kUnconditionalName);
   for (int attempt = 0;; ++attempt) {
     co_await storage.WaitBeforeAttempt(attempt);
-    if (!condition.IsEmpty()) co_await YieldToCompletion(storage, bucket.GetObjectKey(name.key));
+    if (!condition.IsEmpty() && !condition.copied_version) {
+      co_await YieldToCompletion(storage, bucket.GetObjectKey(name.key));
+    }
     const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
     if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
     const std::optional<Version> version = co_await writer.Commit(metadata, native_condition);

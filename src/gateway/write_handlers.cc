@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "base/instrumentation.h"
+#include "gateway/completion_intent.h"
 #include "gateway/copy_source.h"
 #include "gateway/date.h"
 #include "gateway/handlers.h"
@@ -74,6 +75,10 @@ void ValidateListedObject(const XmlElement& element) {
 // Reads the source once, and writes it. Throws ConditionalRequestConflict if a write of the target interferes.
 Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copies_headers, bool is_self_copy) {
   const S3Request& request = context.request;
+  if (is_self_copy) {  // Any wait after its read would invite a conflict.
+    const Bucket bucket = co_await context.buckets.GetCached(context.name.bucket);
+    co_await YieldToCompletion(context.storage, bucket.GetObjectKey(context.name.key));
+  }
   const CopySource copy_source = co_await OpenCopySource(context);
   const ObjectRecord& record = copy_source.reader->GetObject().record;
   if (algorithm == Algorithm::kNone) algorithm = record.content.checksum.algorithm;
