@@ -8,6 +8,7 @@
 
 **Failed attempt.** The final write of an upload did so too, while any bytes moved to a voter. The same tester showed that other uploads
 then kept a put to an unavailable group waiting. That write now extends only its own timeout, and only while its group has two live voters.
+Another model tester found that each attempt of a large completion restarted the timeout with its list of parts. Only payloads count now.
 
 **Cost.** None.
 

@@ -7,6 +7,7 @@
 #include "gateway/completion_intent.h"
 #include "gateway/content_hasher.h"
 #include "gateway/memory_budget.h"
+#include "gateway/request_scope.h"
 #include "gateway/text.h"
 
 namespace kaskade::gateway {
@@ -107,8 +108,11 @@ Task<> ContentWriter::WriteChunk(Bytes chunk) {
 }
 
 Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Condition condition) {
-  if (upload_) return storage_.FinishUpload(*upload_, std::move(metadata), condition);
-  return storage_.Put(native_key_, buffered_data_, std::move(metadata), condition);
+  RequestScope* scope = co_await CurrentScope();
+  // Sending the same bytes again after a conflict is no progress.
+  const RequestScope::PayloadTransfer transfer(std::exchange(was_sent_, true) ? nullptr : scope);
+  if (upload_) co_return co_await storage_.FinishUpload(*upload_, std::move(metadata), condition);
+  co_return co_await storage_.Put(native_key_, buffered_data_, std::move(metadata), condition);
 }
 
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
