@@ -4,9 +4,10 @@
 
 **Cause.** Those bytes depend on the object's record, so they took a second read, which was discarded if the version had changed.
 
-**Fix.** A repeated attempt opens the download with its first read, 128 KiB before the last attempt's range, and skips what it does not need.
-That margin grows fourfold, so the tenth attempt covers any object.
+**Fix.** A repeated attempt opens the download with its first read, at the last attempt's range. Later ones start earlier, by a margin that
+grows until it covers any object, and skip what they do not need. A model tester showed that a first margin of 128 KiB fails while uploads
+wait for memory, since the first read is then cut to that size. A size that varies by more can still give 503 in that state.
 
 **Cost.** After a conflict a get may read bytes that it does not send.
 
-**Test.** `tests/s3/test_range_of_contended_key.py`.
+**Tests.** `tests/s3/test_range_of_contended_key.py`, `tests/s3/test_contended_range_beside_uploads.py`.

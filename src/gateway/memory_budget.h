@@ -86,6 +86,7 @@ class MemoryReservation {
   // Like TryReserve, but waits in turn. Throws SlowDown if the task's scope is cancelled first.
   Task<> Reserve(MemoryClass memory_class, size_t size, Executor& executor);
   void Release();
+  size_t GetSize() const { return size_; }
 
   void SetQueue(RequestQueue queue) { queue_ = queue; }
   void RecordProgress(TimePoint now);

@@ -59,9 +59,10 @@ Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketC
 Task<bool> ObjectReader::ReadRecord(BucketCatalog& buckets, std::optional<ByteRange> expected_range) {
   std::optional<ObjectInfo> info;
   if (expected_range) {
-    // The bytes of a large object would be dropped again.
+    // The bytes of a large object would be dropped again, unless an earlier attempt has reserved their memory.
     RequestScope* scope = co_await CurrentScope();
-    if (scope != nullptr && scope->GetMemory().HasWaiters(MemoryClass::kBulk)) {
+    if (scope != nullptr && scope->GetMemory().GetSize() <= kMaxSmallReservation / 2 &&
+        scope->GetMemory().HasWaiters(MemoryClass::kBulk)) {
       expected_range->length = std::min<uint64_t>(expected_range->length, kMaxSmallReservation / 2);
     }
     download_ = co_await storage_.OpenDownload(native_key_, *expected_range);

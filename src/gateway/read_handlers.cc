@@ -17,7 +17,7 @@ std::optional<ByteRange> PredictRange(const S3Request& request, const std::optio
 // Returns the range to fetch with the record after `attempt` lost the version of which it had selected `range`. The
 // next version may have another size, so the margin grows until it covers any object.
 ByteRange WidenRange(ByteRange range, int attempt) {
-  const uint64_t margin = uint64_t{1} << (17 + 2 * attempt);
+  const uint64_t margin = attempt == 0 ? 0 : uint64_t{1} << (12 + 2 * attempt);
   return {.offset = range.offset - std::min(range.offset, margin)};
 }
 
