@@ -5,8 +5,9 @@
 **Cause.** A batch deletes 32 keys at a time. Once 32 waited for unavailable groups, no later key started.
 
 **Fix.** A larger batch first reads one key of each group, and deletes those last whose groups do not answer within 0.2 s. Starting all keys
-at once would need megabytes for each request. A group that fails after that read, or serves only reads, can still hold up the batch.
+at once would need megabytes for each request. A model tester of that fix blocked a batch with groups that serve only reads, so each group
+now gets only its share of the 32 tasks. It takes 32 such groups to hold up a batch.
 
 **Cost.** One more read for each group of a batch with over 32 keys.
 
-**Test.** `tests/s3/test_batch_delete_during_outage.py`.
+**Tests.** `tests/s3/test_batch_delete_during_outage.py`, `tests/s3/test_batch_delete_beside_hung_disks.py`.

@@ -1,5 +1,4 @@
 #include <map>
-#include <numeric>
 
 #include "base/instrumentation.h"
 #include "gateway/completion_intent.h"
@@ -38,28 +37,39 @@ Task<> DeleteListedObject(Context& context, const Bucket& bucket, const std::vec
   co_await DeleteObject(context.storage, context.buckets, bucket, key, condition);
 }
 
-// Returns the indexes of `objects`, with those last whose groups do not answer a read. They would otherwise occupy all
-// tasks of RunConcurrently until the request timeout.
-Task<std::vector<size_t>> SortByAvailability(Storage& storage, const Bucket& bucket,
-                                             const std::vector<XmlElement>& objects) {
-  std::vector<size_t> indexes(objects.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  if (objects.size() <= kMaxConcurrency) co_return indexes;
-  std::vector<uint32_t> groups(objects.size());
+// Splits the indexes of `objects` into one queue for each call of RunConcurrently. A group may block its queues until
+// the request timeout, so each gets only its share, and those that do not answer a read come last.
+Task<std::vector<std::vector<size_t>>> BuildDeleteQueues(Storage& storage, const Bucket& bucket,
+                                                         const std::vector<XmlElement>& objects) {
+  std::vector<std::vector<size_t>> queues;
+  if (objects.size() <= kMaxConcurrency) {
+    for (size_t index = 0; index < objects.size(); ++index) queues.emplace_back().push_back(index);
+    co_return queues;
+  }
+  std::map<uint32_t, std::vector<size_t>> indexes_by_group;
   std::map<uint32_t, bool> is_available;
   const auto probe_group = [&](size_t index) -> Task<> {
     // A key that is too long gets its error later.
     const std::string key =
         bucket.GetObjectKey(FindField(objects[index].children, "Key").value_or("")).substr(0, kMaxKeySize);
     const KeyLocation location = co_await storage.Locate(key);
-    groups[index] = location.group;
+    indexes_by_group[location.group].push_back(index);
     if (!is_available.try_emplace(location.group).second) co_return;
     const auto reply = co_await RunWithTimeout(storage, storage.Head(key), kGroupProbeTimeout);
     is_available[location.group] = reply.has_value();
   };
   co_await RunConcurrently(storage.GetExecutor(), objects.size(), probe_group);
-  std::ranges::stable_partition(indexes, [&](size_t index) { return is_available[groups[index]]; });
-  co_return indexes;
+  const size_t max_queue_count = std::max<size_t>(kMaxConcurrency / indexes_by_group.size(), 1);
+  for (const bool adds_available : {true, false}) {
+    for (const auto& [group, indexes] : indexes_by_group) {
+      if (is_available[group] != adds_available) continue;
+      const size_t first_queue = queues.size();
+      queues.resize(first_queue + std::min(indexes.size(), max_queue_count));
+      for (size_t rank = 0; rank < indexes.size(); ++rank)
+        queues[first_queue + rank % max_queue_count].push_back(indexes[rank]);
+    }
+  }
+  co_return queues;
 }
 
 void ValidateListedObject(const XmlElement& element) {
@@ -150,16 +160,17 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
   }
 
   std::vector<std::optional<S3Error>> errors(objects.size());
-  const std::vector<size_t> indexes = co_await SortByAvailability(context.storage, bucket, objects);
-  const auto delete_object = [&](size_t rank) -> Task<> {
-    const size_t index = indexes[rank];
-    try {
-      co_await DeleteListedObject(context, bucket, objects[index].children);
-    } catch (const S3Error& error) {
-      errors[index] = error;
+  const std::vector<std::vector<size_t>> queues = co_await BuildDeleteQueues(context.storage, bucket, objects);
+  const auto delete_objects = [&](size_t queue) -> Task<> {
+    for (const size_t index : queues[queue]) {
+      try {
+        co_await DeleteListedObject(context, bucket, objects[index].children);
+      } catch (const S3Error& error) {
+        errors[index] = error;
+      }
     }
   };
-  co_await RunConcurrently(context.storage.GetExecutor(), objects.size(), delete_object);
+  co_await RunConcurrently(context.storage.GetExecutor(), queues.size(), delete_objects);
 
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < objects.size(); ++index) {
