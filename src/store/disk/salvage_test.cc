@@ -769,10 +769,16 @@ TEST_F(TruncatedTailSalvageTest, KeepsOnlyTheEntriesThatARebuildInstalled) {
   EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
 }
 
-TEST_F(TruncatedTailSalvageTest, KeepsAnEntryThatMayBeCommittedAndReplaced) {
+TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryThatHasAResult) {
   store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
-  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8});
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .results = {{.position = {1, 2}}}});
   EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
+}
+
+TEST_F(TruncatedTailSalvageTest, OmitsAReplacedEntryWithoutAResult) {
+  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
 }
 
 TEST_F(TruncatedTailSalvageTest, KeepsAPutWhoseRetryHasTheSameIndex) {

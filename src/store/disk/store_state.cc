@@ -50,27 +50,22 @@ void AddTruncatedEntries(StoreState& state, const GroupStorage& group, LogIndex 
   }
 }
 
-// The same for the tail that `snapshot` drops. The catch-up has installed the newest record of each key.
+// The same for the tail that `snapshot` drops, except the entries that it shows to be committed. The catch-up has
+// installed the newest record of each key, so each of the others is truncated or replaced.
 void AddUncommittedEntries(StoreState& state, GroupStorage& group, const GroupSnapshot& snapshot) {
   if (group.tail.empty() || snapshot.lineage == kNoLineage || snapshot.lineage == kDamagedLineage) return;
-  std::vector<RequestId> requests;
-  requests.reserve(snapshot.results.size());
-  for (const RequestResult& result : snapshot.results) requests.push_back(result.request);
-  std::ranges::sort(requests);
-  bool is_truncated = false;  // Then all later entries are too.
   for (const TailEntry& entry : group.tail) {
     const RecordView record = entry.record->Parse();
     const auto [term, index] = record.position;
     if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) continue;
     if (term == snapshot.applied.term && index <= snapshot.applied.index) continue;
+    const auto result = std::ranges::partition_point(
+        snapshot.results, [&](const RequestResult& other) { return other.position.index < record.position.index; });
+    if (result != snapshot.results.end() && result->position == record.position) continue;
     const CachedRecord* current = group.records.Find(record.key);
-    is_truncated |= current != nullptr ? current->index < index : index > snapshot.purge_horizon;
-    is_truncated |= entry.request != RequestId() && entry.issued_unix_us > snapshot.result_horizon_unix_us &&
-                    !std::ranges::binary_search(requests, entry.request);
-    // A put without a record is either truncated or deleted.
-    if (!is_truncated && (current != nullptr || record.kind != EntryKind::kPut)) continue;
+    if (record.kind == EntryKind::kDelete && current == nullptr && index <= snapshot.purge_horizon) continue;
     state.truncated_entries.AddEntry(state.sequence, group.header.id, *entry.record);
-    // The record may be a retry of that entry.
+    // The record may be that entry or its retry.
     if (current != nullptr) state.truncated_entries.RemoveEntry(state.sequence, group.header.id, *current);
   }
 }
