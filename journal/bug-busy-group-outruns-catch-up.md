@@ -19,7 +19,7 @@ With a round trip of 600 ms and 30,000 creates a second in one group, a replica 
 
 **Open.** The bound is now 64 pages in each round trip. An unlimited load of about 100,000 creates a second exceeds it at 600 ms, where payloads also arrive at only 13,000 a second.
 
-**Cost.** A new message type, which is not sent to 0244dab, and that memory.
+**Cost.** A new message type, and that memory. It is sent neither to 0244dab nor to fda548c. The first version sent it to the latter, and an independent model tester showed that such a catch-up never ended.
 
 **Tests.** `BusyGroupTest`, and `test_a_replica_catches_up_beside_thousands_of_creates_in_each_round_trip` in `tests/promises/test_copy_limits.py`.
 `test_a_replica_catches_up_beside_unlimited_creates` is expected to fail, and does so with 45 s in place of its 5 s too.

@@ -12,6 +12,8 @@ Each sweep repeats the pass of a group that lacks payloads, also if no live node
 
 A delay between passes was rejected, since it would also delay the pull from a holder that returns.
 
-**Cost.** Under a throttle, lost payloads are requested as often as without one.
+The first version refunded the whole request. An independent model tester showed that the keys in denied requests then took 41 MB/s under a throttle of 0.1 MB/s. The messages themselves now stay charged.
 
-**Tests.** Those with lost payloads in `tests/promises/test_recovery_fairness.py`.
+**Cost.** None.
+
+**Tests.** Those with lost payloads in `tests/promises/test_recovery_fairness.py`, and `tests/promises/test_throttle_of_denied_pulls.py`.

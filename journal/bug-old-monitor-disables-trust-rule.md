@@ -5,6 +5,7 @@
 **Cause.** An untrusted voter [withholds its report from an old primary](bug-old-primary-counts-untrusted-voter.md), and asks for the term. It made an exception beside any old monitor, since those ignore that request.
 
 **Fix.** The exception is gone. Limiting it to an old leading monitor would have kept the loss for that case.
+The simulator then showed that the request also reached old monitors, which close the connection on it. Before the jump to ballots it goes only to upgraded ones.
 
 **Cost.** If nodes are upgraded before the monitors, a group whose old primary needs an untrusted voter waits until that primary is upgraded, or an upgraded monitor leads.
 

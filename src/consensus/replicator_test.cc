@@ -30,10 +30,13 @@ TEST(RetransmissionTest, OneLostAppendCostsOneRepetitionOfTheTail) {
 void ExpectCatchUpBesideWrites(int puts_per_ms, size_t max_retained_bytes) {
   ScriptedCluster cluster(
       {.max_retained_bytes = max_retained_bytes, .catch_up_page_records = 4, .refill_page_records = 4});
-  // Prefetches may reorder the pages of a series.
   cluster.SetExtraDelay([&](const Message& message) -> Duration {
+    const auto* reply = std::get_if<AppendReply>(&message);
+    if (reply != nullptr && reply->state == AppendReply::State::kMismatched) return 20ms;
+    // Prefetches may reorder the pages of a series.
     const auto* page = std::get_if<CatchUpReply>(&message);
-    return puts_per_ms > 2 && page != nullptr && page->tag % 3 == 0 ? 2ms : 0ms;
+    if (puts_per_ms <= 2 || page == nullptr) return 0ms;
+    return page->tag % 3 == 0 ? 15ms : 10ms;
   });
   size_t key_count = 0;
   const auto run_load = [&](Duration duration) {
@@ -51,7 +54,9 @@ void ExpectCatchUpBesideWrites(int puts_per_ms, size_t max_retained_bytes) {
 
 TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanAPageInARoundTrip) { ExpectCatchUpBesideWrites(2, 30'000); }
 
-TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanTheLargestPage) { ExpectCatchUpBesideWrites(30, 500'000); }
+TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanTheLargestPage) { ExpectCatchUpBesideWrites(4, 500'000); }
+
+TEST(BusyGroupTest, LogKeepsTheEntriesAfterTheLastPage) { ExpectCatchUpBesideWrites(2, 2000); }
 
 TEST(SlowLinkTest, CatchUpWaitsForAPageWhileBytesArrive) {
   ScriptedCluster cluster({.max_retained_bytes = 1});

@@ -87,6 +87,7 @@ class SocketTransport final : public Transport {
   TimePoint GetPartialMessageTime(PeerId id) const override { return links_.GetPartialMessageTime(id); }
 
   bool AcceptsExtensions(PeerId id) const override { return links_.HasFeature(id, kExtensionFeature); }
+  bool AcceptsPageSeries(PeerId id) const override { return links_.HasFeature(id, kRelayFeature); }
   bool LacksExtensions(PeerId id) const override {
     return links_.HasFeature(id, kBaseFeatures) && !AcceptsExtensions(id);
   }

@@ -55,7 +55,8 @@ void BlobFetcher::HandleReply(PayloadReply&& reply) {
   const Chunk& chunk = reply.chunk;
   const bool is_denial = reply.header.code == ReplyCode::kPayloadMissing;
   if (const std::unique_ptr<PullLease> lease = std::move(transfer.lease))
-    is_denial ? lease->HandleDenial(0) : lease->HandleReply(chunk.data.size());
+    is_denial ? lease->HandleDenial(0, sizeof(PayloadRequest) + sizeof(PayloadReply))
+              : lease->HandleReply(chunk.data.size());
   if (is_denial) transfer.refusing_nodes.push_back(source.nodes.front());
   if (reply.header.code != ReplyCode::kOk || chunk.data.empty()) return SkipSource(id);
   if (ComputeCrc32c(chunk.data.view()) != chunk.crc32c) {

@@ -188,7 +188,7 @@ TimePoint CatchUp::Poll() {
   if (context.store.GetWriteLimit() == WriteLimit::kPaused) return replica_.now() + kQueuePollInterval;
   if (!TryStartRunning()) return replica_.now() + kQueuePollInterval;
   if (!urgent_ && context.store.IsBacklogged()) return replica_.now() + kQueuePollInterval;
-  const bool is_series = window_.page_count() > 1 && context.network.AcceptsExtensions(MakeNodePeer(source_.node)) &&
+  const bool is_series = window_.page_count() > 1 && context.network.AcceptsPageSeries(MakeNodePeer(source_.node)) &&
                          !KASKADE_PLANTED_BUG("fixed_catch_up_page") && !KASKADE_PLANTED_BUG("request_single_pages");
   const bool refills = running_ && !is_series && ShouldRefill();
   RecoveryPacer& pacer = context.host.GetRecoveryPacer();

@@ -70,10 +70,12 @@ void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
   Batch& batch = item.mapped();
   uint64_t received_size = 0;
   for (const std::optional<Bytes>& payload : reply.payloads) received_size += payload ? payload->size() : 0;
+  uint64_t overhead_size = 0;
+  for (const ObjectRecord& record : batch.records) overhead_size += EstimateSize(record);
   // A refusal or a timeout has no payload slots.
   const bool denies_remainder = reply.payloads.size() == batch.records.size();
   if (const std::unique_ptr<PullLease> lease = std::move(batch.lease))
-    denies_remainder ? lease->HandleDenial(received_size) : lease->HandleReply(received_size);
+    denies_remainder ? lease->HandleDenial(received_size, overhead_size) : lease->HandleReply(received_size);
   if (denies_remainder) batch.denying_nodes.push_back(batch.sources.front());
   reply.payloads.resize(batch.records.size());
   std::vector<ObjectRecord> remaining;

@@ -50,10 +50,10 @@ PullLease::~PullLease() {
 
 void PullLease::HandleReply(uint64_t received_size) { pacer_.HandleReply(*this, received_size); }
 
-void PullLease::HandleDenial(uint64_t received_size) {
+void PullLease::HandleDenial(uint64_t received_size, uint64_t overhead_size) {
   HandleReply(received_size);
-  if (received_size < size_)
-    pacer_.ChargeCost(pacer_.pull_limiter_, -ComputeCost(size_ - received_size, pacer_.GetRateLimit()));
+  if (const uint64_t used_size = received_size + overhead_size; used_size < size_)
+    pacer_.ChargeCost(pacer_.pull_limiter_, -ComputeCost(size_ - used_size, pacer_.GetRateLimit()));
 }
 
 bool PullLease::TryExtend() {

@@ -25,8 +25,9 @@ class PullLease {
 
   // Call once, when a reply with `received_size` payload bytes arrives or the request times out.
   void HandleReply(uint64_t received_size);
-  // Like HandleReply, if the source lacks the other requested bytes. They then do not count against the rate limit.
-  void HandleDenial(uint64_t received_size);
+  // Like HandleReply, if the source lacks the other requested bytes. Of those, only `overhead_size`, the size of the
+  // messages themselves, then counts against the rate limit.
+  void HandleDenial(uint64_t received_size, uint64_t overhead_size);
   // Call when the request is overdue. Returns whether to wait for another GroupOptions::request_hold_time, since bytes
   // arrive from the source. The reply is then queued on a slow link, and a repetition would only queue behind it.
   bool TryExtend();

@@ -62,7 +62,7 @@ using Message = std::variant<
     CopyLagReport,
     // takeover_messages.h
     HandoverRequest,
-    // group_messages.h, only where Network::AcceptsExtensions
+    // group_messages.h, only where Network::AcceptsPageSeries
     CatchUpSeriesRequest>;
 
 // Combines lambdas into one visitor for std::visit.
