@@ -4,7 +4,7 @@
 
 **Cause.** The gateway counted only finished calls for a chunk as progress, but the last call of an upload waits for up to 5 MiB.
 
-**Fix.** A native transfer that restarts its own timeout also restarts that of its S3 request.
+**Fix.** Each chunk of a payload that arrives restarts the timeout of its S3 request. So 1 MiB must still move within that timeout.
 
 **Failed attempt.** The final write of an upload did so too, while any bytes moved to a voter. The same tester showed that other uploads
 then kept a put to an unavailable group waiting. That write now extends only its own timeout, and only while its group has two live voters.

@@ -79,7 +79,7 @@ class CancellationScope : public std::enable_shared_from_this<CancellationScope>
            std::all_of(members_.begin(), members_.end(), [](const Cancellable& work) { return work.IsBeingServed(); });
   }
 
-  // Records that some work has restarted its timeout, because its bytes are moving.
+  // Records that some work has restarted its timeout, because a chunk of it has arrived.
   void RecordDeadlineExtension() { has_deadline_extension_ |= payload_transfer_count_ != 0; }
   // Returns whether RecordDeadlineExtension was called during a PayloadTransfer since the last call.
   bool TakeDeadlineExtension() { return std::exchange(has_deadline_extension_, false); }

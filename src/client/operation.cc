@@ -37,9 +37,7 @@ void ClientOperation::RefreshMapIfStuck(TimePoint progress_time) {
   IsDue(context_.clock.now + interval);
 }
 
-void ClientOperation::ExtendDeadlineTo(TimePoint deadline) {
-  if (deadline <= deadline_) return;
-  deadline_ = deadline;
+void ClientOperation::ExtendScopeDeadline() {
   if (scope_) scope_->RecordDeadlineExtension();
 }
 

@@ -27,7 +27,9 @@ class TransferOperation : public ClientOperation {
   // that ends. A chunk that is still moving must not be repeated over the same link.
   bool IsLinkMoving(TimePoint progress_time, Duration timeout) { return !IsDue(progress_time + timeout); }
   // Restarts the client's timeout, if a call is pending.
-  void ExtendDeadline() { ExtendDeadlineTo(context_.ComputeDeadline()); }
+  void ExtendDeadline() {
+    if (deadline_ != kNever) deadline_ = context_.ComputeDeadline();
+  }
 
   // Call for each reply that makes progress, with the time since which it was awaited.
   void RecordChunkTime(TimePoint wait_time);

@@ -67,7 +67,6 @@ void WriteOperation::ExtendDeadlineBehindChunks() {
   }
   has_link_drained_ = send_time < context_.clock.now - (kHoldTimeoutFactor * interval);
   if (has_link_drained_ || context_.map_cache.LacksQuorum(GetRow())) return;
-  // The bytes may be those of other uploads, so the timeout of the operation's scope does not restart.
   deadline_ = std::max(deadline_, send_time + context_.options.client.timeout);
 }
 

@@ -48,7 +48,6 @@ class RequestWatchdog {
       EndWait();
     }
     if (has_peer_closed && now >= transfer_time_ + kWaitThreshold) return scope_->CancelForDisconnect();
-    // A moving link may carry only the bytes of other requests, so this postpones nothing but the timeout.
     if (scope_->TakeDeadlineExtension()) extension_time_ = now;
     if (now >= std::max(progress_time_, extension_time_) + options_.request_timeout) {
       return scope_->Cancel(fmt::format("no progress for {} s", options_.request_timeout.count()));
