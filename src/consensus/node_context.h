@@ -47,7 +47,7 @@ class GroupHost {
   virtual void SuspectNode(NodeId node) = 0;
   // Like SuspectNode, but this node may then start a takeover in the groups that `node` leads.
   virtual void SuspectPrimary(NodeId node) = 0;
-  virtual bool IsMonitored() const = 0;    // See ControlPlane.
+  virtual bool IsMonitored() const = 0;  // See ControlPlane.
   virtual void RequestTerm(const TermRequest& request) = 0;
   virtual void RequestRowChange(const RowChangeRequest& request) = 0;
   // Like Network::Send, but `node` may be this node.
