@@ -39,11 +39,13 @@ def test_the_return_of_a_voter_does_not_stop_its_group(network, select_release):
     absent_nodes = [0, 1]
     with MixedDeployment(network, select_release) as deployment:
         key = start_with_object(deployment, voters={2, 3, 4})
+        incarnation = deployment.get_node_status(2)["incarnation"]
         failed_nodes = (NODES[node] for node in (*absent_nodes, 2))
         deployment.stop_processes(*MONITORS, *failed_nodes, signal_number=signal.SIGKILL)
         deployment.start_monitors()
         deployment.start_node(2)
         wait_for_unreported_nodes(deployment, absent_nodes)
+        wait_until(lambda: deployment.get_node_status(2)["incarnation"] > incarnation, "node 2 has booted")
         result = deployment.run("put", key, "-", "--timeout-s", 15, stdin=b"new", check=False)
         assert_promise(result.returncode == 0, (result.stderr, deployment.run("status").stdout))
 

@@ -14,11 +14,11 @@ def test_rebuild_lists_a_group_whose_second_voter_has_not_copied_the_lineage(net
         deployment.put_object("key", b"value")
         deployment.wait_until_clean()
         deployment.stop_processes("node-0", "node-2", signal_number=signal.SIGKILL)
+        cut_links(network)  # As the primary, node 1 would otherwise refill the empty disks.
         for node in (0, 2):
             shutil.rmtree(deployment.directory / f"data-{node}")
             deployment.start_node(node)
             deployment.wait_for_node(node, up=True, generation=2)
-        cut_links(network)
         deployment.run("declare-lost", "--yes", "--timeout-s", 30)
         deployment.replace_etcd(restores_snapshot=False)
         deployment.wait_until_store_is_behind()
