@@ -173,9 +173,7 @@ void Group::Sweep() {
   if (follower_) follower_->Sweep();
   if (primary_) primary_->Sweep();
   if (!follower_) RequestHandoverIfStuck(replica_, /*lacks_space=*/peering_ && peering_->LacksSpace());
-  // A catch-up skips releases, and each one adds a tombstone to its work.
-  staged_blobs_.ExpireUnused(/*is_serving=*/primary_ ||
-                             (follower_ && follower_->MayAnswerReads() && !follower_->IsCatchingUp()));
+  staged_blobs_.ExpireUnused(/*is_serving=*/primary_ || (follower_ && follower_->MayExpireBlobs()));
   if (replica_.context.store.GetMissingCount(replica_.group) != 0) {
     replica_.context.host.RecoverPayloads(replica_.group, nullptr);
   }

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "map/retained_key.h"
 #include "objects/read.h"
 #include "recovery/skip_mark.h"
 #include "store/salvaged_position.h"
@@ -93,7 +94,9 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
     expected_payload_bytes_ = payloads.chunk.size();
     lease->HandleReply(expected_payload_bytes_);
   }
-  if (!InstallPage(reply, payloads)) {
+  const bool continues_pass = InstallPage(reply, payloads);
+  is_awaiting_space_ = continues_pass && reply.is_last;
+  if (!continues_pass) {
     window_ = {};
   } else if (reply.is_last || reply.tag == last_tag_) {
     window_.EndRound(reply, /*is_timely=*/round_time < GetRequestTimeout() / timeout_factor_);
@@ -140,6 +143,9 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
       replica_.context.store.DropUnclaimedPayloads(replica_.group, previous_index,
                                                    reply.records[index].position.index - 1);
     if (!InstallRecord(reply.records[index], received[index])) return false;
+    // Past its applied index, the source may itself have skipped a put.
+    if (has_skipped_records_ && reply.records[index].position.index <= reply.snapshot.applied.index)
+      ApplyBlobRelease(reply.records[index]);
   }
   if (!has_skipped_records_ && !reply.records.empty()) AdvanceSkipMark(replica_, reply.records.back().position);
   // The group waits for this primary, and the source already holds what does not fit here.
@@ -298,8 +304,28 @@ bool CatchUp::HasSpaceForRecords() const {
 bool CatchUp::ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const {
   if (stored && (IsSalvagedCopy(stored->record, record) || (record.blob && stored->record.blob == record.blob)))
     return true;
-  return (record.blob && replica_.context.store.HasUnclaimedBlob(replica_.group, *record.blob)) ||
+  const Store& store = replica_.context.store;
+  return (record.blob && (store.HasUnclaimedBlob(replica_.group, *record.blob) ||
+                          store.HasCompleteBlob(replica_.group, *record.blob))) ||
          std::ranges::count(dropped_tail_, record, &LogEntry::record) != 0;
+}
+
+void CatchUp::SkipRecord(const ObjectRecord& record) {
+  KASKADE_COVER("catch-up: skip a record for lack of space");
+  if (std::exchange(has_skipped_records_, true)) return;
+  MarkSkippedRecord(replica_, record.position);
+  releasable_blobs_.clear();
+  for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group))
+    releasable_blobs_.emplace(MakeReleasedBlobKey(blob), blob);
+}
+
+// A put that uses the blob precedes the tombstone, so the pass has installed its record unless that was replaced.
+void CatchUp::ApplyBlobRelease(const ObjectRecord& record) {
+  Store& store = replica_.context.store;
+  const auto blob = releasable_blobs_.find(record.key);
+  if (blob == releasable_blobs_.end() || store.GetWriteLimit() == WriteLimit::kPaused) return;
+  store.ReleaseUnusedBlob(replica_.group, blob->second);
+  store.RequestSync();
 }
 
 void CatchUp::RepeatPass() {
@@ -345,8 +371,7 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
     const bool is_present = stored && stored->record.position == record.position;
     if (!is_present && store.GetWriteLimit() == WriteLimit::kPaused) return false;
     if (!is_present && !FreesSpace(record, stored) && !ClaimsPayload(record, stored)) {
-      KASKADE_COVER("catch-up: skip a record for lack of space");
-      if (!std::exchange(has_skipped_records_, true)) MarkSkippedRecord(replica_, record.position);
+      SkipRecord(record);
       return true;
     }
   }

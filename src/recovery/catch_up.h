@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "consensus/replica.h"
@@ -28,6 +29,8 @@ class CatchUp {
 
   bool IsDone() const { return done_; }
   bool has_skipped_records() const { return has_skipped_records_; }
+  // Whether a pass that skipped records has reached the source's newest one.
+  bool is_awaiting_space() const { return is_awaiting_space_; }
   Member source() const { return source_; }
   Incarnation source_incarnation() const { return source_incarnation_; }
 
@@ -49,6 +52,9 @@ class CatchUp {
   bool HasSpaceForRecords() const;
   // Whether this store holds the payload of `record`, and would free it if the record were skipped.
   bool ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const;
+  void SkipRecord(const ObjectRecord& record);
+  // Rule L: frees the blob whose release the tombstone `record` shows, since this pass never reaches that entry.
+  void ApplyBlobRelease(const ObjectRecord& record);
   // Starts again at the first record that may have been skipped.
   void RepeatPass();
   void Finish(GroupSnapshot snapshot);
@@ -67,6 +73,9 @@ class CatchUp {
   bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
   // Records did not fit. The pass goes on with those that free space, and is repeated once there is some.
   bool has_skipped_records_ = false;
+  bool is_awaiting_space_ = false;
+  // The unused blobs at the first skip of the pass, by the key of their release. No skipped record uses one of them.
+  std::map<std::string, RequestId> releasable_blobs_;
   TimePoint next_request_time_;                   // Set when such a pass has reached the source's newest record.
   TimePoint pass_time_ = replica_.now();          // When the pass was started or last repeated.
   uint64_t tag_ = 0;                              // Of the next page in flight, or 0.

@@ -146,6 +146,11 @@ class JournaledStore final : public DiskStore {
     state_.EraseRecord(group, key);
   }
 
+  void ReleaseUnusedBlob(GroupId group, RequestId blob) override {
+    flush_.has_new_calls = true;
+    state_.ReleaseUnusedBlob(group, blob);
+  }
+
   void DropUnclaimedPayloads(GroupId group_id, LogIndex after_index, LogIndex through_index) override {
     GroupStorage* group = state_.FindGroup(group_id);
     if (group != nullptr) state_.DropUnclaimedPayloads(*group, after_index, through_index);
