@@ -20,4 +20,4 @@ The same holds for entries beyond the newest 32,768, while a full disk prevents 
 **Cost.** A salvage also omits a committed entry that a catch-up replaced after its result had expired. That matters only if the newer version is lost too.
 A truncation adds two syncs on a background thread, and a snapshot looks up the keys of its dropped entries. A store with listed entries makes one hash lookup for each entry and each record.
 
-**Tests.** `TruncatedTailSalvageTest`, `tests/promises/test_truncated_entries_limits.py`, and the tests of `declare-lost` in `tests/promises/test_salvaged_journal_gap.py`. The case without the file is expected to fail.
+**Tests.** `TruncatedTailSalvageTest`, `tests/promises/test_truncated_entries_limits.py`, and the tests of `declare-lost` in `tests/promises/test_salvaged_journal_gap.py`. The cases without the file and with a second salvage are expected to fail.

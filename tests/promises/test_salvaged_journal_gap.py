@@ -74,8 +74,10 @@ def retry_truncated_put(cluster, path):
     raise AssertionError("in each attempt the entry reached a follower before the kill")
 
 
-@pytest.mark.parametrize("is_full", [False, True])
-def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, tmp_path, is_full):
+@pytest.mark.parametrize("is_full, keeps_truncated_entries", [(False, False), (True, False), (True, True)])
+def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(
+    start_cluster, tmp_path, is_full, keeps_truncated_entries
+):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     for index in range(4):  # The throttled pulls do not get past these.
         cluster.put_object(f"backlog-{index}", os.urandom(BLOB_BYTES))
@@ -96,7 +98,8 @@ def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, 
 
     apply_faults(cluster, "kill", HOLDER)
     zero_range(segment_path, gap_start, segment_path.read_bytes().index(MARKER))
-    remove_truncated_entries(cluster, HOLDER)
+    if not keeps_truncated_entries:
+        remove_truncated_entries(cluster, HOLDER)
     cluster.start(capacity_bytes=5 * BLOB_BYTES if is_full else CAPACITY_BYTES)  # Applies only to the stopped node.
     wait_until_voter(cluster, HOLDER)
     cluster.run("throttle", 0)
@@ -155,4 +158,21 @@ def test_declare_lost_omits_puts_whose_truncation_is_in_a_lost_batch(start_clust
     content = path.read_bytes()
     gap_start = content.index(BATCH_MAGIC, content.rindex(b"truncated/"))
     zero_range(path, gap_start, content.index(MARKER) if keeps_later_batches else len(content))
+    assert_declare_lost_omits_truncated_puts(cluster)
+
+
+@mark_known_issue("the records that a rebuild erases are not listed as truncated", is_certain=False)
+def test_second_salvage_omits_puts_that_the_first_rebuild_erased(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster.wait_until_clean()
+    move_primary(cluster, HOLDER)
+    cluster.put_object("marker", MARKER)
+    cluster.wait_until_clean()
+    zero_batch_header(cluster, HOLDER)  # The restart in truncate_puts finds it.
+    truncate_puts(cluster, HOLDER, OTHERS, [f"truncated/{index}" for index in range(16)])
+    wait_until_voter(cluster, HOLDER)
+    apply_faults(cluster, "kill", HOLDER, *OTHERS)
+    shutil.rmtree(cluster.directory / f"node-{HOLDER}/data/index")
+    for path in list_segments(cluster, HOLDER)[1:]:
+        path.unlink()
     assert_declare_lost_omits_truncated_puts(cluster)
