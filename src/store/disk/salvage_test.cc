@@ -7,12 +7,14 @@
 #include <set>
 #include <sstream>
 
+#include "base/codec.h"
 #include "base/status.h"
 #include "store/disk/identity_file.h"
 #include "store/disk/index_keys.h"
 #include "store/disk/index_manifest.h"
 #include "store/disk/injected_file_error.h"
 #include "store/disk/random_workload.h"
+#include "store/disk/store_state.h"
 #include "store/disk/sync_mark.h"
 #include "store/loss_mark.h"
 
@@ -503,6 +505,24 @@ TEST_F(SalvageTest, RefusalBesideManyMissingRecordsFreesOnlyABlobThatNoneUses) {
   ASSERT_TRUE(store_.WaitUntil(
       [&] { return !store_->Lookup(0, "missing").value().missing && ListFiles(GetLayout().blobs()).size() == 1; }));
   EXPECT_TRUE(IsBlobIntact(puts[0].record));
+}
+
+TEST_F(SalvageTest, ReplayKeepsABlobThatAnEarlierBuildUsedAfterItsRefusal) {
+  options_.file_system = std::make_shared<FileSystem>();
+  auto identity = IdentityFile::Open(*options_.file_system, GetLayout(), options_.cluster_id, options_.node_id);
+  StoreContext context(options_, std::move(*identity), {});
+  StoreState state(context);
+  ObjectRecord record;
+  for (LogIndex index = 1; index < 2000; ++index) {
+    record = MakeBlobPut(index, std::to_string(index), 1).record;
+    state.Execute({.kind = OperationKind::kSetRecord, .data = Encode(record), .missing = true});
+  }
+  state.Execute({.kind = OperationKind::kRegisterBlob, .request = *record.blob, .blob_size = record.size});
+  const std::string refusal = Encode(ObjectRecord{.position = {1, 1}, .kind = EntryKind::kRefusal});
+  state.Execute({.kind = OperationKind::kAppend, .data = refusal, .request = *record.blob});
+  state.Execute({.kind = OperationKind::kApply});
+  state.Execute({.kind = OperationKind::kSetRecord, .data = Encode(record)});
+  EXPECT_TRUE(state.released_blobs.empty());
 }
 
 TEST_F(SalvageTest, ErasedBlobOfADamagedGroupStaysUntilItsRebuildEnds) {

@@ -272,7 +272,11 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
     group.lowest_new_tombstone = std::min(group.lowest_new_tombstone, current.index);
   }
   const std::optional<RequestId> blob = current.has_blob ? current.Parse().blob : std::nullopt;
-  if (blob && !current.missing) group.unused_blobs.erase(*blob);
+  if (blob && !current.missing && group.unused_blobs.erase(*blob) == 0) {
+    // The journal may be that of an earlier build, whose refusals released no blob that needed a search.
+    const auto released = released_blobs.find({group.header.instance, *blob});
+    if (released != released_blobs.end() && released->second.needs_search) released_blobs.erase(released);
+  }
   if (blob && current.missing && group.IsDamaged()) {
     // The rebuild may have erased a truncated entry of the same request, which shares the blob.
     const auto released = released_blobs.find({group.header.instance, *blob});
