@@ -153,6 +153,17 @@ std::string ExplainDegradation(const ClusterView& view, GroupId group) {
   return "it serves, and waits for its primary to confirm that all voters are complete";
 }
 
+// Nodes that are both down and out do not count, since the operator may have stopped them.
+bool AreMostNodesUnheard(const ClusterView& view) {
+  const std::vector<NodeRecord>& nodes = view.GetMap().nodes;
+  size_t heard_count = 0;
+  size_t unheard_count = 0;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].up || nodes[node].in) ++(view.arbiter.IsHeard(node) ? heard_count : unheard_count);
+  }
+  return heard_count < unheard_count;
+}
+
 }  // namespace
 
 MapStoreHealth AssessMapStore(const ClusterView& view) {
@@ -167,7 +178,7 @@ MapStoreHealth AssessMapStore(const ClusterView& view) {
 
 bool MayBeIsolated(const ClusterView& view) {
   return view.leadership.ListPeerEpochs().size() + 1 < view.options.monitor_count &&
-         (AssessMapStore(view).state != MapStoreState::kOk || std::is_lt(view.arbiter.CompareHeardNodes()));
+         (AssessMapStore(view).state != MapStoreState::kOk || AreMostNodesUnheard(view));
 }
 
 ClusterHealth SummarizeHealth(const ClusterView& view) {
