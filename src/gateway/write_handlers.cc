@@ -1,4 +1,5 @@
 #include <map>
+#include <tuple>
 
 #include "base/instrumentation.h"
 #include "gateway/completion_intent.h"
@@ -37,38 +38,37 @@ Task<> DeleteListedObject(Context& context, const Bucket& bucket, const std::vec
   co_await DeleteObject(context.storage, context.buckets, bucket, key, condition);
 }
 
-// Splits the indexes of `objects` into one queue for each call of RunConcurrently. A group may block its queues until
-// the request timeout, so each gets only its share, and those that do not answer a read come last.
-Task<std::vector<std::vector<size_t>>> BuildDeleteQueues(Storage& storage, const Bucket& bucket,
-                                                         const std::vector<XmlElement>& objects) {
-  std::vector<std::vector<size_t>> queues;
+// The objects of a DeleteObjects request that belong to one group.
+struct DeleteQueue {
+  // The lowest rank goes next. So a group that blocks its tasks gets none that another group lacks.
+  auto GetRank() const { return std::tuple(started_count == indexes.size(), running_count, !is_available); }
+
+  std::vector<size_t> indexes;
+  size_t started_count = 0;
+  size_t running_count = 0;
+  bool is_available = false;  // The group has answered a read.
+};
+
+// Maps groups to their indexes in `objects`. Objects that can all start at once share one queue.
+Task<std::map<uint32_t, DeleteQueue>> BuildDeleteQueues(Storage& storage, const Bucket& bucket,
+                                                        const std::vector<XmlElement>& objects) {
+  std::map<uint32_t, DeleteQueue> queues;
   if (objects.size() <= kMaxConcurrency) {
-    for (size_t index = 0; index < objects.size(); ++index) queues.emplace_back().push_back(index);
+    for (size_t index = 0; index < objects.size(); ++index) queues[0].indexes.push_back(index);
     co_return queues;
   }
-  std::map<uint32_t, std::vector<size_t>> indexes_by_group;
-  std::map<uint32_t, bool> is_available;
   const auto probe_group = [&](size_t index) -> Task<> {
     // A key that is too long gets its error later.
     const std::string key =
         bucket.GetObjectKey(FindField(objects[index].children, "Key").value_or("")).substr(0, kMaxKeySize);
     const KeyLocation location = co_await storage.Locate(key);
-    indexes_by_group[location.group].push_back(index);
-    if (!is_available.try_emplace(location.group).second) co_return;
+    DeleteQueue& queue = queues[location.group];
+    queue.indexes.push_back(index);
+    if (queue.indexes.size() > 1) co_return;
     const auto reply = co_await RunWithTimeout(storage, storage.Head(key), kGroupProbeTimeout);
-    is_available[location.group] = reply.has_value();
+    queue.is_available = reply.has_value();
   };
   co_await RunConcurrently(storage.GetExecutor(), objects.size(), probe_group);
-  const size_t max_queue_count = std::max<size_t>(kMaxConcurrency / indexes_by_group.size(), 1);
-  for (const bool adds_available : {true, false}) {
-    for (const auto& [group, indexes] : indexes_by_group) {
-      if (is_available[group] != adds_available) continue;
-      const size_t first_queue = queues.size();
-      queues.resize(first_queue + std::min(indexes.size(), max_queue_count));
-      for (size_t rank = 0; rank < indexes.size(); ++rank)
-        queues[first_queue + rank % max_queue_count].push_back(indexes[rank]);
-    }
-  }
   co_return queues;
 }
 
@@ -160,17 +160,20 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
   }
 
   std::vector<std::optional<S3Error>> errors(objects.size());
-  const std::vector<std::vector<size_t>> queues = co_await BuildDeleteQueues(context.storage, bucket, objects);
-  const auto delete_objects = [&](size_t queue) -> Task<> {
-    for (const size_t index : queues[queue]) {
-      try {
-        co_await DeleteListedObject(context, bucket, objects[index].children);
-      } catch (const S3Error& error) {
-        errors[index] = error;
-      }
+  std::map<uint32_t, DeleteQueue> queues = co_await BuildDeleteQueues(context.storage, bucket, objects);
+  const auto delete_next_object = [&](size_t /*call_index*/) -> Task<> {
+    DeleteQueue& queue =
+        std::ranges::min_element(queues, {}, [](const auto& entry) { return entry.second.GetRank(); })->second;
+    const size_t index = queue.indexes[queue.started_count++];
+    ++queue.running_count;
+    try {
+      co_await DeleteListedObject(context, bucket, objects[index].children);
+    } catch (const S3Error& error) {
+      errors[index] = error;
     }
+    --queue.running_count;
   };
-  co_await RunConcurrently(context.storage.GetExecutor(), queues.size(), delete_objects);
+  co_await RunConcurrently(context.storage.GetExecutor(), objects.size(), delete_next_object);
 
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < objects.size(); ++index) {
