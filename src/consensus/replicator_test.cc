@@ -27,12 +27,12 @@ TEST(RetransmissionTest, OneLostAppendCostsOneRepetitionOfTheTail) {
   EXPECT_EQ(cluster.GetState(), GroupState::kClean);
 }
 
-void ExpectCatchUpBesideWrites(int puts_per_ms, size_t max_retained_bytes) {
+void ExpectCatchUpBesideWrites(int puts_per_ms, size_t max_retained_bytes, Duration mismatch_delay = 20ms) {
   ScriptedCluster cluster(
       {.max_retained_bytes = max_retained_bytes, .catch_up_page_records = 4, .refill_page_records = 4});
   cluster.SetExtraDelay([&](const Message& message) -> Duration {
     const auto* reply = std::get_if<AppendReply>(&message);
-    if (reply != nullptr && reply->state == AppendReply::State::kMismatched) return 20ms;
+    if (reply != nullptr && reply->state == AppendReply::State::kMismatched) return mismatch_delay;
     // Prefetches may reorder the pages of a series.
     const auto* page = std::get_if<CatchUpReply>(&message);
     if (puts_per_ms <= 2 || page == nullptr) return 0ms;
@@ -52,7 +52,9 @@ void ExpectCatchUpBesideWrites(int puts_per_ms, size_t max_retained_bytes) {
   EXPECT_EQ(cluster.GetState(), GroupState::kClean);
 }
 
-TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanAPageInARoundTrip) { ExpectCatchUpBesideWrites(2, 30'000); }
+TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanAPageInARoundTrip) {
+  for (const Duration mismatch_delay : {0ms, 20ms}) ExpectCatchUpBesideWrites(2, 30'000, mismatch_delay);
+}
 
 TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanTheLargestPage) { ExpectCatchUpBesideWrites(4, 500'000); }
 

@@ -215,6 +215,18 @@ TEST_F(OldVotersTest, SecondEraWaitsForAPairOfEachGroupThatIsNotHeld) {
   EXPECT_EQ(GetEraStart(map_.epoch), 2 * kEraLength);
 }
 
+TEST_F(OldVotersTest, VoterThatRecordsNoEraKeepsItsHold) {
+  cluster_.RunFor(5s);
+  for (const size_t index : {0, 1}) cluster_.nodes[row_.voters[index].node].reports_status = false;
+  cluster_.StartNode(std::exchange(silent_node_, kNoNode));
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(GetHeldGroups().contains(0));
+  cluster_.nodes[row_.voters[0].node].reports_status = true;
+  cluster_.RunFor(2s);
+  EXPECT_EQ(GetEraStart(map_.epoch), 2 * kEraLength);
+  EXPECT_EQ(GetStatus().at("unreported_nodes"), json::array({row_.voters[1].node}));
+}
+
 TEST_F(HeldOldTermTest, FirstBootOfAVoterAfterASkipStartsATerm) {
   RestartMonitors();
   cluster_.RunFor(5s);

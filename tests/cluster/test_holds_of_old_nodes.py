@@ -97,5 +97,7 @@ def test_a_command_ends_the_holds_of_running_old_nodes(network, select_release, 
         wait_until(lambda: 3 in deployment.run_json("status")["held_old_nodes"], "groups are held for node 3")
         assert b"are upgraded from 0244dab" in deployment.run("status").stdout
         deployment.run(*command, "--yes", "--timeout-s", 10)
+        if command == ("trust-disks",):
+            assert deployment.run_json("status")["held_group_count"] == 0
         assert_object_is_readable(deployment, key)
         wait_until(lambda: deployment.run_json("status")["held_group_count"] == 0, "no group is held")
