@@ -26,5 +26,5 @@ waits for it. `status` names that node, but `trust-disks` refused, since the thi
 Without ballots, only the primary gives that voter entries, so its fence suffices. Durability matters only for the source, and an entry that is committed although the upgraded voter lacks it is durable on the old one.
 The command now releases those groups (`tests/promises/test_trust_disks_with_old_primary.py`).
 
-**Limit.** If the old voter is ahead only by uncommitted entries, nothing shows what its disk has, and its crash could lose a write that the other voter has just discarded. The command
-leaves such a group out, and names the node to upgrade. The test covers that too.
+**Open.** If the old voter is ahead only by uncommitted entries, nothing shows what its disk has, and its crash could lose a write that the other voter has just discarded. The command
+leaves such a group out, and names the node to upgrade. The test covers that too, and `test_trust_disks_releases_a_group_whose_old_voter_has_uncommitted_entries` is expected to fail.

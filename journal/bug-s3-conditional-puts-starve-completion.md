@@ -15,7 +15,9 @@ its parts; it now writes the record after that, and succeeded in 11 s. That case
 **Rejected.** Writing the object without first recording the version: a gateway of an older release would reopen the upload without fencing
 that write. Waiting for the record's group: conditional puts would need one more group.
 
-**Cost.** One more read for each attempt of a conditional put, which takes 0.2 s if that group is unavailable. A completion with `If-Match`
-can still lose against plain puts that keep writing the same ETag.
+**Cost.** One more read for each attempt of a conditional put, which takes 0.2 s if that group is unavailable.
+
+**Open.** A completion with `If-Match` can still lose against plain puts that keep writing the same ETag, since they read no intent record.
+`test_puts_with_one_etag_do_not_starve_a_conditional_completion` is expected to fail.
 
 **Tests.** `tests/s3/test_contended_completion.py`, `tests/s3/test_self_copy_beside_unavailable_intent.py`.

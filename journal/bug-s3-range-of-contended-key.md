@@ -6,7 +6,9 @@
 
 **Fix.** A repeated attempt opens the download with its first read, at the last attempt's range. Later ones start earlier, by a margin that
 grows until it covers any object, and skip what they do not need. A model tester showed that a first margin of 128 KiB fails while uploads
-wait for memory, since the first read is then cut to that size. A size that varies by more can still give 503 in that state.
+wait for memory, since the first read is then cut to that size.
+
+**Open.** A size that varies by more can still give 503 in that state. That case of `test_puts_do_not_fail_a_suffix_range` is expected to fail.
 
 **Cost.** After a conflict a get may read bytes that it does not send.
 

@@ -1,24 +1,33 @@
 """A suffix range of a key that other clients keep replacing, while uploads wait for the gateway's memory."""
 
 import contextlib
+import itertools
 
 import pytest
 
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from s3.endpoint import MIB, Endpoint, format_header, run_gateway
 from s3.test_overlapping_requests import repeat_in_background
 
 TARGET = "/clips/live"
-PAYLOAD = bytes(200_000)
+VARYING_SIZES = range(140_000, 2_000_000, 140_000)
 
 
-@pytest.mark.parametrize("upload_count", [0, 8])  # A budget of 64 MiB admits 4.
-def test_puts_do_not_fail_a_suffix_range(start_cluster, upload_count):
+@pytest.mark.parametrize(
+    "upload_count, sizes",  # A budget of 64 MiB admits 4 uploads.
+    [
+        (0, [200_000]),
+        (8, [200_000]),
+        pytest.param(8, VARYING_SIZES, marks=mark_known_issue("the first read is cut to 128 KiB", is_certain=False)),
+    ],
+)
+def test_puts_do_not_fail_a_suffix_range(start_cluster, upload_count, sizes):
     cluster = start_cluster(nodes=3, groups=4, s3=True, network_delay_ms=5)
     writer = Endpoint.from_cluster(cluster)
+    payloads = itertools.cycle([bytes(size) for size in sizes])
 
     def put_object():
-        assert writer.send_signed("PUT", TARGET, {}, PAYLOAD)[0] == 200
+        assert writer.send_signed("PUT", TARGET, {}, next(payloads))[0] == 200
 
     assert writer.send_signed("PUT", "/clips", {})[0] == 200
     put_object()
