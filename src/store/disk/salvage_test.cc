@@ -795,10 +795,10 @@ TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryThatHasAResult) {
   EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
 }
 
-TEST_F(TruncatedTailSalvageTest, OmitsAReplacedEntryWithoutAResult) {
+TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryWhoseResultMayHaveExpired) {
   store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
   store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1});
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
 }
 
 TEST_F(TruncatedTailSalvageTest, KeepsAPutWhoseRetryHasTheSameIndex) {

@@ -50,10 +50,11 @@ void AddTruncatedEntries(StoreState& state, const GroupStorage& group, LogIndex 
   }
 }
 
-// The same for the tail that `snapshot` drops, except the entries that it shows to be committed. The catch-up has
-// installed the newest record of each key, so each of the others is truncated or replaced.
+// The same for the tail that `snapshot` drops, except the entries that may be committed and replaced. The catch-up has
+// installed the newest record of each key.
 void AddUncommittedEntries(StoreState& state, GroupStorage& group, const GroupSnapshot& snapshot) {
   if (group.tail.empty() || snapshot.lineage == kNoLineage || snapshot.lineage == kDamagedLineage) return;
+  bool is_truncated = false;  // Then all later entries are too.
   for (const TailEntry& entry : group.tail) {
     const RecordView record = entry.record->Parse();
     const auto [term, index] = record.position;
@@ -63,7 +64,10 @@ void AddUncommittedEntries(StoreState& state, GroupStorage& group, const GroupSn
         snapshot.results, [&](const RequestResult& other) { return other.position.index < record.position.index; });
     if (result != snapshot.results.end() && result->position == record.position) continue;
     const CachedRecord* current = group.records.Find(record.key);
-    if (record.kind == EntryKind::kDelete && current == nullptr && index <= snapshot.purge_horizon) continue;
+    is_truncated |= current != nullptr ? current->index < index : index > snapshot.purge_horizon;
+    is_truncated |= entry.request != RequestId() && entry.issued_unix_us > snapshot.result_horizon_unix_us;
+    // A put without a record is either truncated or deleted.
+    if (!is_truncated && (current != nullptr || record.kind != EntryKind::kPut)) continue;
     state.truncated_entries.AddEntry(state.sequence, group.header.id, *entry.record);
     // The record may be that entry or its retry.
     if (current != nullptr) state.truncated_entries.RemoveEntry(state.sequence, group.header.id, *current);
