@@ -317,6 +317,10 @@ void CatchUp::SkipRecord(const ObjectRecord& record) {
   releasable_blobs_.clear();
   for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group))
     releasable_blobs_.emplace(MakeReleasedBlobKey(blob), blob);
+  // Rule X would commit these entries, and the versions that replace them may be skipped.
+  for (const LogEntry& entry : replica_.log.CopyUnappliedEntries()) {
+    if (entry.record.blob) releasable_blobs_.erase(MakeReleasedBlobKey(*entry.record.blob));
+  }
 }
 
 // A put that uses the blob precedes the tombstone, so the pass has installed its record unless that was replaced.

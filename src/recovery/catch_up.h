@@ -74,7 +74,7 @@ class CatchUp {
   // Records did not fit. The pass goes on with those that free space, and is repeated once there is some.
   bool has_skipped_records_ = false;
   bool is_awaiting_space_ = false;
-  // The unused blobs at the first skip of the pass, by the key of their release. No skipped record uses one of them.
+  // The unused blobs at the first skip of the pass, by their release key. No skipped record or entry uses one.
   std::map<std::string, RequestId> releasable_blobs_;
   TimePoint next_request_time_;                   // Set when such a pass has reached the source's newest record.
   TimePoint pass_time_ = replica_.now();          // When the pass was started or last repeated.
