@@ -18,6 +18,7 @@ that write. Waiting for the record's group: conditional puts would need one more
 **Cost.** One more read for each attempt of a conditional put, which takes 0.2 s if that group is unavailable.
 
 **Open.** A completion with `If-Match` can still lose against plain puts that keep writing the same ETag, since they read no intent record.
-`test_puts_with_one_etag_do_not_starve_a_conditional_completion` is expected to fail.
+`test_puts_with_one_etag_do_not_starve_a_conditional_completion` is expected to fail. So is `tests/s3/test_completion_on_slow_network.py`, by another independent
+model tester: a put takes a read of the record that lasts over 0.2 s for its absence.
 
 **Tests.** `tests/s3/test_contended_completion.py`, `tests/s3/test_self_copy_beside_unavailable_intent.py`.

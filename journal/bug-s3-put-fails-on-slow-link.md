@@ -10,6 +10,8 @@
 then kept a put to an unavailable group waiting. That write now extends only its own timeout, and only while its group has two live voters.
 Another model tester found that each attempt of a large completion restarted the timeout with its list of parts. Only payloads count now.
 
+**Open.** A third model tester showed that puts and gets fail if one chunk takes longer. `tests/s3/test_chunk_slower_than_timeout.py` is expected to fail.
+
 **Cost.** None.
 
 **Tests.** `tests/s3/test_put_on_slow_link.py`, `tests/s3/test_put_timeout_beside_other_uploads.py`.

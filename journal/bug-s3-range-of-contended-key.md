@@ -8,7 +8,7 @@
 grows until it covers any object, and skip what they do not need. A model tester showed that a first margin of 128 KiB fails while uploads
 wait for memory, since the first read is then cut to that size.
 
-**Open.** A size that varies by more can still give 503 in that state. That case of `test_puts_do_not_fail_a_suffix_range` is expected to fail.
+**Open.** A longer range, or a size that varies by more, can still give 503 in that state. Those cases of `test_puts_do_not_fail_a_range` are expected to fail.
 
 **Cost.** After a conflict a get may read bytes that it does not send.
 

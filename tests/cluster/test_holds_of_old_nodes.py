@@ -8,7 +8,7 @@ import pytest
 
 from cluster.deployment import MONITORS, NODES
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.releases import requires_release
 from cluster.test_lost_term_in_upgrade import MixedDeployment
 
@@ -101,3 +101,27 @@ def test_a_command_ends_the_holds_of_running_old_nodes(network, select_release, 
             assert deployment.run_json("status")["held_group_count"] == 0
         assert_object_is_readable(deployment, key)
         wait_until(lambda: deployment.run_json("status")["held_group_count"] == 0, "no group is held")
+
+
+@mark_known_issue("primaries of 0244dab do not report their own wait", is_certain=False)
+def test_trust_disks_releases_a_group_with_two_restarted_voters(network, select_release):
+    with MixedDeployment(network, select_release) as deployment:
+        deployment.create(group_count=16, node_count=3)
+        deployment.start_etcd()
+        deployment.start_monitors()
+        for node in range(3):
+            deployment.start_node(node)
+        deployment.wait_until_clean()
+        deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
+        deployment.put_object("key", b"value")
+        deployment.stop_processes("node-2")
+        deployment.wait_for_node(2, up=False)
+        deployment.stop_processes("node-0", signal_number=signal.SIGKILL)
+        for node in (0, 1):
+            deployment.start_node(node)
+        time.sleep(5)  # Both boot.
+        deployment.stop_processes(*MONITORS, signal_number=signal.SIGKILL)
+        deployment.start_monitors()
+        time.sleep(4)  # Both report.
+        deployment.run("trust-disks", "--yes", "--timeout-s", 10, check=False)
+        assert_object_is_readable(deployment, "key")

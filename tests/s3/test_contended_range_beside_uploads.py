@@ -1,4 +1,4 @@
-"""A suffix range of a key that other clients keep replacing, while uploads wait for the gateway's memory."""
+"""A range of a key that other clients keep replacing, while uploads wait for the gateway's memory."""
 
 import contextlib
 import itertools
@@ -14,14 +14,15 @@ VARYING_SIZES = range(140_000, 2_000_000, 140_000)
 
 
 @pytest.mark.parametrize(
-    "upload_count, sizes",  # A budget of 64 MiB admits 4 uploads.
+    "upload_count, sizes, byte_range",  # A budget of 64 MiB admits 4 uploads.
     [
-        (0, [200_000]),
-        (8, [200_000]),
-        pytest.param(8, VARYING_SIZES, marks=mark_known_issue("the first read is cut to 128 KiB", is_certain=False)),
+        (0, [200_000], "-100"),
+        (8, [200_000], "-100"),
+        pytest.param(8, VARYING_SIZES, "-100", marks=mark_known_issue("a read is cut to 128 KiB", is_certain=False)),
+        pytest.param(8, [300_000], "0-199999", marks=mark_known_issue("a read is dropped", is_certain=False)),
     ],
 )
-def test_puts_do_not_fail_a_suffix_range(start_cluster, upload_count, sizes):
+def test_puts_do_not_fail_a_range(start_cluster, upload_count, sizes, byte_range):
     cluster = start_cluster(nodes=3, groups=4, s3=True, network_delay_ms=5)
     writer = Endpoint.from_cluster(cluster)
     payloads = itertools.cycle([bytes(size) for size in sizes])
@@ -36,5 +37,5 @@ def test_puts_do_not_fail_a_suffix_range(start_cluster, upload_count, sizes):
         for _ in range(upload_count):
             stack.enter_context(endpoint.connect()).sendall(format_header("PUT", "/clips/clip", headers))
         with repeat_in_background(put_object, 16):
-            statuses = [endpoint.send_signed("GET", TARGET, {"Range": "bytes=-100"})[0] for _ in range(8)]
+            statuses = [endpoint.send_signed("GET", TARGET, {"Range": f"bytes={byte_range}"})[0] for _ in range(8)]
     assert_promise(set(statuses) == {206}, statuses)
