@@ -206,9 +206,11 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
     return;
 
   for (auto& [segment, file] : job.removed_segments) {
-    const bool has_pending_read = file.use_count() > 1;
-    context.RequireOk(has_pending_read ? context.file_system.Remove(context.layout.GetSegmentPath(segment))
-                                       : context.spare_segments.Add(segment));
+    // A file that the journal or a pending read still has open must not become another segment.
+    SegmentId expected = segment;
+    const bool is_open = context.open_journal_segment.compare_exchange_strong(expected, 0) || file.use_count() > 1;
+    context.RequireOk(is_open ? context.file_system.Remove(context.layout.GetSegmentPath(segment))
+                              : context.spare_segments.Add(segment));
     file = nullptr;
   }
   PurgeBudget purge_budget{context.options.checkpoint_records / 2 + 1, job.max_purge_bytes};

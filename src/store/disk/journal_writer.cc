@@ -64,10 +64,7 @@ void JournalWriter::SealBatch() { SubmitBatch(false); }
 
 void JournalWriter::SealSegment() {
   SealBatch();
-  if (GetOffset(sealed_end_) == 0) return;
-  const std::lock_guard lock(mutex_);
-  work_.sealed_segment = GetSegment(sealed_end_);
-  sealed_end_ = MakeLocation(work_.sealed_segment + 1, 0);
+  if (GetOffset(sealed_end_) != 0) sealed_end_ = MakeLocation(GetSegment(sealed_end_) + 1, 0);
 }
 
 void JournalWriter::SubmitBatch(bool sync) {
@@ -162,14 +159,10 @@ void JournalWriter::FinishWork() {
 
 void JournalWriter::WriteCurrentWork() {
   const bool sync = std::exchange(current_work_.sync, false);
-  const SegmentId sealed_segment = std::exchange(current_work_.sealed_segment, 0);
-  if (!sync && current_work_.batches.empty() && sealed_segment == 0) return;
+  if (!sync && current_work_.batches.empty()) return;
   const TimePoint start_time = std::chrono::steady_clock::now();
   has_failed_ = has_failed_ || !WriteBatches(current_work_.batches);
   current_work_.batches.clear();
-  if (!has_failed_ && file_ && file_segment_ == sealed_segment) {
-    has_failed_ = !context_.RetryWhileDiskFull([this] { return CloseFile(written_.end); });
-  }
   if (has_failed_) return current_work_.tasks.clear();
   if (sync) SyncFiles();
   const Duration sync_time = std::chrono::steady_clock::now() - start_time;
@@ -195,7 +188,7 @@ bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches
         const auto file = context_.file_system.CreateFile(context_.layout.GetSegmentPath(GetSegment(start)));
         if (!file.ok()) return file.status();
         file_ = *file;
-        file_segment_ = GetSegment(start);
+        context_.open_journal_segment = file_segment_ = GetSegment(start);
         prewritten_size_ = file_->GetSize();
         directory_unsynced_ = true;
       }
@@ -233,7 +226,7 @@ void JournalWriter::PrewriteZeros() {
 // Replay ends at the first bytes that are no valid batch, so they must be gone before a batch of the next segment
 // counts as durable.
 Status JournalWriter::CloseFile(Location end) {
-  if (prewritten_size_ > GetOffset(end)) {
+  if (prewritten_size_ > GetOffset(end) && context_.open_journal_segment == file_segment_) {
     KASKADE_RETURN_IF_ERROR(context_.file_system.Resize(*file_, GetOffset(end)));
     MarkFileUnsynced();
   }

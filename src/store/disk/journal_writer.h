@@ -32,8 +32,8 @@ class JournalWriter {
   TimePoint Flush(TimePoint now);
   // Passes the open batch to the sync thread at once, so that a later RunAfterSync covers it.
   void SealBatch();
-  // Starts a new segment, unless the current one is empty. The sync thread closes the old one's file before it runs a
-  // later task of RunAfterSync, so a checkpoint may give that file to another segment.
+  // Starts a new segment, unless the current one is empty. The old one's file stays open until the next batch, which
+  // can then use its blocks even if another program fills the disk.
   void SealSegment();
 
   // Has the sync thread sync all sealed batches and then run `task`. Thread-safe.
@@ -65,7 +65,6 @@ class JournalWriter {
   struct Work {
     std::vector<const BatchBuilder*> batches;
     std::vector<std::function<void()>> tasks;
-    SegmentId sealed_segment = 0;  // No batch after `batches` belongs to it. 0 if there is none.
     bool sync = false;
   };
 
