@@ -8,3 +8,4 @@ but all 16 groups stayed unavailable until the third node returned. Nothing was 
 **Open.** No fix has been tried.
 
 **Test.** `test_trust_disks_releases_a_group_with_two_restarted_voters` in `tests/cluster/test_holds_of_old_nodes.py`, expected to fail.
+It kills node 0 after that node has recorded the absent node as its partner (rule A6 of 0244dab). A first version did not wait for the record, and passed.

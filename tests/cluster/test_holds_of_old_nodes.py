@@ -113,15 +113,17 @@ def test_trust_disks_releases_a_group_with_two_restarted_voters(network, select_
             deployment.start_node(node)
         deployment.wait_until_clean()
         deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
+        deployment.wait_for_node(1, up=False)
         deployment.put_object("key", b"value")
-        deployment.stop_processes("node-2")
-        deployment.wait_for_node(2, up=False)
-        deployment.stop_processes("node-0", signal_number=signal.SIGKILL)
-        for node in (0, 1):
+        time.sleep(5)  # Node 0 records node 2 as its partner after 1 to 2 s (rule A6 of 0244dab).
+        deployment.stop_processes("node-0", "node-2", signal_number=signal.SIGKILL)
+        incarnations = {node: deployment.get_node_status(node)["incarnation"] for node in (0, 1)}
+        for node, incarnation in incarnations.items():
             deployment.start_node(node)
-        time.sleep(5)  # Both boot.
+            wait_until(lambda: deployment.get_node_status(node)["incarnation"] > incarnation, f"node {node} has booted")
+        deployment.wait_for_node(2, up=False)
         deployment.stop_processes(*MONITORS, signal_number=signal.SIGKILL)
         deployment.start_monitors()
-        time.sleep(4)  # Both report.
+        wait_for_unreported_nodes(deployment, [2])
         deployment.run("trust-disks", "--yes", "--timeout-s", 10, check=False)
         assert_object_is_readable(deployment, "key")
