@@ -17,6 +17,8 @@ Blobs that no client has discarded expire after 5 minutes, so in 4 of 8 runs the
 
 **Open.** A release must commit. If another voter fails first, that needs the full one, and the group commits nothing. The same tester found this; `tests/promises/test_unused_blobs_beside_down_voter.py` is expected to fail.
 No fix has been tried: without a commit, a later write could use the freed blob.
+Another such tester found that the last condition also keeps the blob of a discarded entry, which only the end of the catch-up drops. That replica stays behind, which is less harmful than the loss;
+`tests/promises/test_truncated_blob_of_own_tail.py` is expected to fail.
 
 **Not changed.** By reading, expiry times are only in memory, so a node that restarts within every 5 minutes asks for no release.
 

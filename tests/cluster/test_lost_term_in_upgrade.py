@@ -112,7 +112,7 @@ def test_a_silent_voter_with_a_lost_term_replaces_no_later_write(network, select
         row = deployment.get_row()
         voters = sorted(row["voters"], key=lambda node: node != row["primary"])
         primary, follower, witness = (f"node-{node}" for node in voters)
-        lose_a_term(deployment, voters)
+        lost_term = lose_a_term(deployment, voters)
         deployment.run("drain", f"node:{voters[2]}", "--timeout-s", 60)
 
         def is_replaced_or_held():
@@ -127,6 +127,12 @@ def test_a_silent_voter_with_a_lost_term_replaces_no_later_write(network, select
         deployment.cut_only(([follower, witness], [primary, *others]))
         wait_until(lambda: deployment.count_appended_entries(voters[1]) > entry_count, "the lost term serves")
         deployment.cut_only(([follower, witness], others))
-        deployment.wait_until_store_is_behind()
+
+        def is_behind_or_above_lost_term():
+            status = deployment.run_json("status")
+            return status if status["map_store"] == "behind" or status["epoch"] > lost_term else None
+
+        if wait_until(is_behind_or_above_lost_term, "the monitors notice a higher term")["map_store"] != "behind":
+            deployment.cut_only()  # A status shows no term below the epoch, so the map just has two voters down.
         value = deployment.run("get", "key", "-", "--timeout-s", 20).stdout
         assert_promise(value == b"second" or (value == b"first" and result.returncode != 0), (value, result))

@@ -735,7 +735,11 @@ class TruncatedTailSalvageTest : public SalvageTest {
     options_.tolerated_garbage_bytes = 1 << 30;
     Reopen();
     store_.AppendAndApply(0, MakePut(1, "key", MakePayload(1, 100)));
-    for (const LogEntry& entry : tail_) store_->AppendEntry(0, entry);
+    for (LogEntry entry : tail_) {
+      entry.request = {1, entry.index()};
+      entry.issued_unix_us = 1;
+      store_->AppendEntry(0, entry);
+    }
     store_.Sync();
   }
 
@@ -795,6 +799,12 @@ TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryThatHasAResult) {
   EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
 }
 
+TEST_F(TruncatedTailSalvageTest, OmitsAReplacedEntryWithoutAResult) {
+  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+}
+
 TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryWhoseResultMayHaveExpired) {
   store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
   store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1});
@@ -811,7 +821,7 @@ TEST_F(TruncatedTailSalvageTest, KeepsAPutWhoseRetryHasTheSameIndex) {
 
 TEST_F(TruncatedTailSalvageTest, KeepsADeleteWhoseTombstoneMayBePurged) {
   store_->EraseRecord(0, "key");
-  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8});
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1});
   EXPECT_THAT(SalvageKeys(), testing::IsEmpty());
 }
 
