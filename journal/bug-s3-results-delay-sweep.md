@@ -10,4 +10,4 @@ not get the reclaim entry, because it frees nothing and would use up the allowan
 **Cost.** A pass on full disks may still wait 4 s once.
 
 **Test.** `tests/s3/test_sweep_of_results_on_full_disks.py`. Its setup failed in 1 of 55 runs: one put of the fill ended with an unknown outcome while the
-full nodes lost their primaries. The setup now accepts that code. `fill_cluster` met it too; it deletes and repeats such a put, and still fails after a timeout.
+full nodes lost their primaries. The setup now accepts that code.

@@ -7,22 +7,14 @@ from cluster.bulk_client import count_codes, make_keys, run_requests
 from cluster.harness import TIMEOUT_S
 from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory
-from cluster.status_codes import NO_SPACE, NOT_FOUND, OK, OUTCOME_UNKNOWN
+from cluster.status_codes import NO_SPACE, OK
 
 PAYLOAD = os.urandom(4096)
 
 
-def put_until_outcome_is_known(client, key, data):
-    """Undoes and repeats a put that a full node's loss of its primaries interrupted, but none that timed out."""
-    deadline = time.monotonic() + 30
-    while (code := client.put_object(key, data)) == OUTCOME_UNKNOWN and time.monotonic() < deadline:
-        assert_promise(client.delete_object(key) in (OK, NOT_FOUND), "the delete of an interrupted put fails")
-    return code
-
-
 def fill_cluster(client, key_size, data=PAYLOAD):
     """Returns the keys that were stored before the first refusal."""
-    results = run_requests(lambda key: put_until_outcome_is_known(client, key, data), make_keys(60_000, key_size))
+    results = run_requests(lambda key: client.put_object(key, data), make_keys(60_000, key_size))
     assert_promise(set(results) - {OK} == {NO_SPACE}, count_codes(results))
     return results.get(OK, [])
 

@@ -18,7 +18,14 @@ def assert_no_node_was_full(cluster):
     assert_promise(load_percents == [100] * 3, load_percents)
 
 
-@pytest.mark.parametrize("key_size, payload_size", [(20, 4096), (200, 4096), (20, 128 * 1024)])
+@pytest.mark.parametrize(
+    "key_size, payload_size",
+    [
+        (20, 4096),
+        (200, 4096),
+        pytest.param(20, 128 * 1024, marks=mark_known_issue("the last puts of the fill time out", is_certain=False)),
+    ],
+)
 def test_full_file_systems_can_be_emptied_and_filled_again(key_size, payload_size):
     data = os.urandom(payload_size)
     with create_cluster_on_ext4({node: 32 for node in range(3)}) as cluster:

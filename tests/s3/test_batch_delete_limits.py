@@ -35,7 +35,11 @@ def delete_objects(endpoint, keys):
     return set(keys) - {entry["Key"] for entry in result.get("Deleted", [])}
 
 
-def test_batch_deletes_the_keys_of_slow_groups(start_cluster):
+@pytest.mark.parametrize(
+    "has_all_keys",
+    [False, pytest.param(True, marks=mark_known_issue("a deleted key does not restart the timeout", is_certain=False))],
+)
+def test_batch_deletes_the_keys_of_slow_groups(start_cluster, has_all_keys):
     cluster = start_cluster(nodes=6, groups=24, s3=True)
     with run_gateway(cluster, "--request-timeout-s=15") as (endpoint, _):
         locations = create_objects(cluster, endpoint, KEYS)
@@ -47,7 +51,7 @@ def test_batch_deletes_the_keys_of_slow_groups(start_cluster):
         # The number of slow groups varies, so all but the largest contribute only one key.
         omitted_keys = {key for keys in sorted(slow_keys_by_group.values(), key=len)[:-1] for key in keys[1:]}
         delay_syncs(cluster, 500)
-        failed_keys = delete_objects(endpoint, [key for key in KEYS if key not in omitted_keys])
+        failed_keys = delete_objects(endpoint, [key for key in KEYS if has_all_keys or key not in omitted_keys])
     assert_promise(not failed_keys, f"{len(failed_keys)} keys remain")
 
 
