@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "consensus/group_table.h"
@@ -19,21 +18,15 @@ class PayloadRelay {
   bool HandleReply(PayloadReply& reply);
 
  private:
-  struct Reader {
-    PeerId client;
-    RequestHeader header;
-  };
-
   struct PendingRead {
+    PeerId client;
     PayloadRequest request;
     NodeId holder = kNoNode;
-    TimePoint resend_time;  // From then on a further request is relayed, and another read may displace this one.
+    TimePoint resend_time;  // From then on the client's repetition is relayed, and another read may displace this one.
     Duration resend_interval;
-    // A client's repetition cannot be told from another download of the same bytes, so each request gets the reply.
-    std::deque<Reader> readers;
   };
 
-  void Refuse(PeerId client, const RequestHeader& header, ReplyCode code);
+  void Refuse(PeerId client, const PayloadRequest& request, ReplyCode code);
 
   NodeContext& context_;
   GroupTable& groups_;

@@ -61,9 +61,7 @@ using Message = std::variant<
     // monitor_messages.h, only where Network::AcceptsExtensions
     CopyLagReport,
     // takeover_messages.h
-    HandoverRequest,
-    // group_messages.h, only where Network::AcceptsPageSeries
-    CatchUpSeriesRequest>;
+    HandoverRequest>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

@@ -32,8 +32,7 @@ class JournalWriter {
   TimePoint Flush(TimePoint now);
   // Passes the open batch to the sync thread at once, so that a later RunAfterSync covers it.
   void SealBatch();
-  // Starts a new segment, unless the current one is empty. The old one's file stays open until the next batch, which
-  // can then use its blocks even if another program fills the disk.
+  // Starts a new segment, unless the current one is empty.
   void SealSegment();
 
   // Has the sync thread sync all sealed batches and then run `task`. Thread-safe.
@@ -89,8 +88,8 @@ class JournalWriter {
   bool WriteBatches(const std::vector<const BatchBuilder*>& batches);
   void MarkFileUnsynced();
   void PrewriteZeros();
-  // Truncates and closes `file_`, whose last batch ends at `end`.
-  Status CloseFile(Location end);
+  // Truncates `file_`, whose last batch ends at `end`.
+  Status TruncateFile(Location end);
   void SyncFiles();
 
   StoreContext& context_;
