@@ -12,6 +12,7 @@
 |---|---|
 | Make it a learner | [Was undone](bug-stuck-voter-causes-epoch-loop.md) |
 | Skip the tombstones of keys that it lacks, and raise its own horizon past them | That horizon could pass the commit index of another voter, which would have to give up its position. The member cannot learn that index from a page. |
+| Let the horizon pass it, and have it erase unlisted records without giving up its position | Considered, not built. It changes a safety rule, and a voter of 0244dab would give up its position. |
 
 **Cost.** None.
 

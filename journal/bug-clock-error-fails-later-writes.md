@@ -15,6 +15,7 @@ Lowering the horizon is no option, since a forgotten write could be applied twic
 **Cost.** 16 bytes for each group that has refused a timestamp.
 
 **Still open.** An independent model tester of the fix got code 5 for 1 or 2 of 57 puts in a failover directly after that one change of the offset. From one refusal the client cannot tell
-whether its own clock is behind or the group is ahead. The refusal would have to state the node's clock beside the horizon; that is untried.
+whether its own clock is behind or the group is ahead. A refusal that stated the node's clock too was not built: after all clocks step back, every busy group is ahead of its
+node, and each would have to refuse once, as in the failed attempt.
 
 **Tests.** `tests/s3/test_failover_after_clock_error.py`, `tests/s3/test_failover_after_gateway_clock_step.py`.

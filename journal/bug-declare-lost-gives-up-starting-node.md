@@ -10,6 +10,9 @@ that a named node is silent used the same call. `trust-disks` had the same mista
 
 **Failed attempt.** The first fix kept the fixed wait of 500 ms. An independent model tester of that fix lost the write again with 150 ms of delay, where the handshake alone takes longer.
 
+**A hole in that fix,** found by reading. A process of another cluster at the lost node's address rejects the handshake too, so both commands said that the node answers, and refused. Such a process cannot have opened the
+node's store, and no longer counts.
+
 **Cost.** A node that can never finish its start must be stopped before it is named. A silent node delays the command by up to 6 s.
 
 **Test.** `tests/promises/test_declare_lost_of_starting_node.py`, from the scripts of both finders.

@@ -8,6 +8,9 @@
 
 Raising the boot count at a rebuild was rejected: two rebuilds from one snapshot can raise two copies alike.
 
+**A hole in that fix.** An independent model tester of that fix started the node on an empty directory before the original returned. The check covered only the current store, so the write was lost again.
+It now covers former stores too. One that returns loses its proof if the monitors skipped epochs before the boot of its substitute.
+
 **Cost.** One sync at each boot, which stores that epoch. A node that is killed before that sync loses its proof if the monitors skipped epochs before that boot.
 
 **Test.** `test_a_disk_from_before_a_rebuild_does_not_replace_a_write`.

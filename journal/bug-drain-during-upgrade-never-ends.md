@@ -16,5 +16,10 @@ and raised the row's version, so the primary asked again. The handoff to a targe
 
 **Test.** `tests/promises/test_drain_during_upgrade.py`, from the scripts of both finders. The case of two voters takes a minute, and was rerun only from its script.
 
-**Still open.** A third independent model tester found that the 5 epochs a second continue while a new target is down, and end when it returns. Choosing the primary by the targets that are up
-did not help, and was undone: where that target is the only voter of its rack, no live voter fits beside the other two. `test_monitors_commit_few_epochs_while_a_target_is_down` is expected to fail.
+**A target is down.** A third independent model tester found that the 5 epochs a second continue while a new target is down, and end when it returns. Choosing the primary by the targets that are up
+did not help, and was undone: where that target is the only voter of its rack, no live voter fits beside the other two.
+The monitors now leave such a request unanswered while the group has a live pair, since the primary would only repeat it. It keeps serving, and aborts after 5 s or at a failure. That gave 3 to 5 epochs in 8 s
+(`test_monitors_commit_few_epochs_while_a_target_is_down`).
+
+**Open.** Each group still costs an abort every 5 s, so many such groups can reach the old rate with fewer rows, and a valid change can start 5 s later.
+An independent model reviewer counted 17 and 36 epochs in 8 s with 1,024 groups, and under 10 with 256 and 512. `test_many_groups_cause_few_epochs_while_a_target_is_down` is expected to fail.

@@ -11,6 +11,6 @@ Independent model testers listed these. A model developer compared them with the
 | `MapFollower::MakeUpdate` builds a snapshot for each request | It keeps one for each epoch |
 | `GetRemainder` restarts with an expired deadline | Each restart computes a new one |
 | A duplicate node ID is refused late | The 5 s are `duplicate_node_timeout`, and the boot is not admitted meanwhile |
-| `ChoosePass` starves groups under a throttle | Plausible, and not reproduced: attempts at lost payloads use the rate limit, and each sweep puts their groups first again |
+| `ChoosePass` starves groups under a throttle | Reproduced later, and fixed ([bug-lost-payloads-starve-recovery.md](bug-lost-payloads-starve-recovery.md)) |
 | `KaskadeDiskNearlyFull` ignores other programs' data | True: it compares the free space with the store's own size, so a small store on a shared disk alerts late. Fixed ([bug-disk-alert-ignores-other-programs.md](bug-disk-alert-ignores-other-programs.md)) |
 | `PrefetchTest.LoadsEachKindOfScan` fails rarely | Nothing new ([store-sorted-runs.md](store-sorted-runs.md)) |

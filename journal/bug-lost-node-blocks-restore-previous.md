@@ -10,4 +10,8 @@
 
 **Cost.** None.
 
+**Former stores.** An ended generation [can return](former-stores.md), so this might give a false code 8. On real processes, with the last intact payload on such a store, a get timed out while the node was down,
+also after a start on an empty directory and a `replace`. Gets during and after the return succeeded. While the node ran on the empty directory, a get exited with 8, by the rule for members that are up, which this fix did not change:
+nothing tells that state from a replaced disk. A node that is drained before its empty store has become a voter was not tried; by reading, it gives 8 too.
+
 **Test.** `tests/promises/test_restore_after_declare_lost.py`.

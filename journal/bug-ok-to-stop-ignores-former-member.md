@@ -6,6 +6,9 @@
 
 **Fix.** A group in which no voter holds all objects blocks the stop of any running node, as it blocks `safe-to-destroy`. The monitors do not know who keeps a former copy.
 
-**Cost.** While a group lacks a payload on all its voters, `ok-to-stop` also refuses unrelated nodes.
+**A hole in that fix.** An independent model tester of that fix stopped the voters until the group's report had expired, and the command approved again. An unavailable group now blocks it too
+(`tests/cluster/test_ok_to_stop_beside_silent_voters.py`).
+
+**Cost.** While a group is unavailable or lacks a payload on all its voters, `ok-to-stop` also refuses unrelated nodes.
 
 **Test.** `test_ok_to_stop_refuses_a_former_member_with_the_last_payloads`.

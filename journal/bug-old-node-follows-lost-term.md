@@ -17,14 +17,38 @@ If V boots instead of reporting, it may have passed the row on and forgotten it.
 
 **Cost.** If all monitors restart while a node is absent and others run 0244dab, their common groups get no failover until it returns, or until `trust-disks`. If it boots, they wait up to 5 s for the next reports.
 
-**Limit.** A node of 0244dab also takes a row from a process that has exited. V's last message would have to stay in the network until V has restarted and its receiver has reported again. The sender's kernel gives up on it after 5 s, but a TCP proxy does not.
-`tests/cluster/test_delayed_lost_term.py` delays it in one while V restarts on an empty disk. A get returned an overwritten value in 2 of 8 runs, so the test is expected to fail. No fix has been built:
+**Tests.** `tests/cluster/test_lost_term_in_upgrade.py`, `OldVotersTest` and `LateReportTest`.
 
-| Idea | Obstacle |
+## A delayed message
+
+**Symptom.** A TCP proxy delayed V's last message until V had restarted on an empty disk and the others had reported again. A get returned an overwritten value in 2 of 8 runs.
+
+**Cause.** A node of 0244dab also takes a higher row from a process that has exited, and no report shows that such a message is on its way.
+
+**Fix.** The old node ignores a lower row, so the group's next term now exceeds every lost one. One long skip cannot ensure that, since the lost history may have made the same one. So the epochs
+are divided into eras. The skip of a restart stays within its era, and the monitors jump to the next only once a pair of each group's voters has recorded the current one. A lost history
+can jump once unnoticed, but a voter that has reported would know of the first of two jumps. The hold of an old node ends after two (`EraPolicy`).
+
+| Rejected | Reason |
 |---|---|
 | Hold the group until the old node restarts, which makes it drop the message | The group would have no primary after a plain restart of the monitors and one node |
-| Record another spelling of V's address at its boot, on which the old node closes its connections | Addresses would differ from the configured ones, and a connection that is still in its handshake stays open |
+| Record another spelling of V's address at its boot, on which the old node closes its connections | A connection that is still in its handshake stays open |
+| Keep the voters until the upgrade ends | If V keeps its disk, it commits with one old node while the other peers with V's delayed report |
+| Turn on the serial step in which a monitor records each term | A second delayed row version passes for that record |
 
-The model has only lost terms below the new ones, and the simulator's old release refuses lost rows, so neither shows this bug. The fix only adds holds, and so removes behaviours from both.
+**Two regressions,** found by an independent model tester of that fix (`tests/cluster/test_holds_of_old_nodes.py`):
 
-**Tests.** `tests/cluster/test_lost_term_in_upgrade.py`, `OldVotersTest` and `LateReportTest`.
+| Symptom | Repair |
+|---|---|
+| A group with two silent voters blocked the jumps, and so stopped groups whose voters were all up | A voter for which the group is held counts as having recorded the era. Its hold ends only once it has. |
+| `declare-lost` succeeded, but the holds discarded its restarts | It ends the holds of those groups for old nodes that have reported, and fails if another hold remains |
+
+**Cost.** The groups wait about 1 s longer. If two voters of some other group have failed since their report, they wait for those, for the upgrade of their old voters, or for `trust-disks`. The eras suffice for 15 such
+incidents in one upgrade. Before ballots, two histories come within 16 epochs with a probability of 2^-30 instead of 2^-35.
+
+**Limits.** The short skips of new leaders are not confined to an era. A lost history needs over 1,000 of them to cross half of one, all unnoticed by two running voters. A status shows an era
+up to one sync before it is durable, so both voters of a pair could forget it if one lost its disk and the other crashed within that sync.
+
+The model has only lost terms below the new ones, and the simulator's old release refuses lost rows, so neither shows this bug. The fixes only add holds and skips, and the second makes the model's assumption true.
+
+**Tests.** `tests/cluster/test_delayed_lost_term.py` and `OldVotersTest`.

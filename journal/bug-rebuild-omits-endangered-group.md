@@ -11,6 +11,9 @@
 **A second case.** A rollback within one boot shows only in the sequences, which are lost if etcd and all monitor processes are. A rollback to a graceful stop shows only in the boot count, which an old map lacks.
 Sequences in the backups would cost a sync each second, lag by as much, and be lost with them. The command now also lists a group if one holder is lost and another has restarted without a proof file for all its groups.
 
+**A third case,** found by reading. The named node was the source of a lineage that the second voter had not copied yet. One of two voters is a blocking set, so the group was not listed, although its only copy was given up.
+A group of two voters that loses its source is now listed, even if the other has finished copying (`tests/cluster/test_rebuild_without_lineage_source.py`).
+
 **Cost.** If all nodes were stopped or rebooted, all groups of a destroyed node are listed, although none loses a write if the other disks are intact. Nothing more is given up.
 An empty disk counts as lost too, and an outdated map does not say which groups it had, so then all are listed. `RestoredSnapshotTest`, which expects no confirmation, therefore gives its nodes proof files.
 

@@ -5,13 +5,18 @@ while the other two voters had new disks and were still pulling. The object was 
 
 **Cause.** Both entries name one blob. The salvage kept the truncated one, and the rebuild erased it as unlisted, which released the blob. The committed record was then installed as missing, and the blob was removed.
 
-**Fix, in part.** A damaged group keeps its released blobs until its rebuild ends, unless space is short. A missing record that names one makes it a kept blob, which is verified and used again.
+**Fix.** The blobs that a damaged group releases are unclaimed until a pass of its rebuild has ended, since only then has the peer listed every record. A record that names one is installed even in a full store,
+and makes it a kept blob, which is verified and used again. So is a record that shares its blob with the key's present one, since a retry may have a lower index than the truncated entry.
+Unclaimed blobs count as used, but not as about to be freed: that would backlog the store, and a backlog stops the rebuild.
 
-**Rejected.** Erasing such records only on the last page leaves two records with one index, which [a scan can skip](bug-salvage-repeats-indexes.md). Keeping the blobs on a full store would keep it from ever finishing its rebuild,
+**Failed attempts.** The first fix kept the blobs only while twice the reserve was free. A nearly full node still lost the object.
+The second also counted blobs that were long removed, which a replay releases again, and so made a nearly empty node full. An independent model tester found that; a start now checks which exist
+(`tests/promises/test_removed_blobs_after_salvage.py`).
+
+**Rejected.** Erasing such records only on the last page leaves two records with one index, which [a scan can skip](bug-salvage-repeats-indexes.md). Keeping the blobs until the rebuild ends would keep a full store from ever finishing it,
 as [unclaimed payloads](bug-salvage-displaces-last-payload.md) once did.
 
-**Open.** A store that is short of space removes the blob at once, so it is lost if the record is skipped for lack of space, or is on a later page. Not tried: keeping the blobs until the end of each pass, and installing their records on a full store.
+**Cost.** Outdated blobs take space until the end of the pass, so a full node may need one more pass. A damaged past member keeps its released blobs until it deletes the group.
 
-**Cost.** Outdated blobs take space until the rebuild ends, while twice the reserve is free.
-
-**Tests.** `SalvageTest.ErasedBlobOfADamagedGroupStaysUntilItsRebuildEnds`, and `test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry` in `tests/promises/test_salvaged_journal_gap.py`, whose full case is expected to fail.
+**Tests.** `SalvageTest.ErasedBlobOfADamagedGroupStaysUntilItsRebuildEnds`, `SalvageTest.FullStoreKeepsUnclaimedBlobsUntilTheyAreDropped`, `test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry` in `tests/promises/test_salvaged_journal_gap.py`,
+and `test_unclaimed_blobs_do_not_block_a_rebuild` in `tests/promises/test_salvaged_last_copy.py`.

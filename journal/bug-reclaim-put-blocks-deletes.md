@@ -20,3 +20,7 @@ for the little space that is left:
 |---|---|
 | If only the followers' disks are kept full, the deletes of the group of `.s3/sweep` stop after a few sweeps: `test_sweep_beside_filled_followers.py` | By reading: each pass writes that record of 1.5 KB five times, which uses up a round of deletes, so the followers pause. The primary does not know their write limit |
 | If all disks are, aborts and DeleteBucket get 507, and the parts of deleted objects stay: `test_reclaim_on_filled_disks.py` | The primary refuses their puts. Admitting them blocked the group, and a sweep without writes cannot time the grace period |
+
+A sweeper that skips its record on full disks was designed, and not built. In one run of the first test's setup without any gateway, the 36th delete
+timed out too. So the sweeper only hastens a limit of the store, and every gateway would sweep at once. An abort could delete its upload's
+record instead of rewriting it, but DeleteBucket has no such form, and both would meet that limit.

@@ -5,7 +5,7 @@
 **Cause.** Each delete removed the placeholder on whose version the completion was conditional.
 
 **Fix.** A delete reads the key first. If that is absent or a placeholder, the delete takes effect at the read and writes nothing.
-Conditional puts [can still starve a completion](bug-s3-open-outages.md).
+Conditional puts needed [another fix](bug-s3-conditional-puts-starve-completion.md).
 
 **Cost.** One more read for each S3 delete of an existing object.
 

@@ -6,7 +6,7 @@ objects without metadata, and every page with one of them gave 500.
 **Cause.** The listing decoded the record of each object.
 
 **Fix.** Such an object is listed with size 0 and an empty ETag, so that a sync writes it again. Omitting it would hide a key that keeps its
-bucket from being deleted. A read, a conditional write or a completion of it still gives 500 until it is deleted or replaced by a put.
+bucket from being deleted. A read or a conditional write of it still gives 500 until it is deleted or replaced.
 
 **Cost.** None.
 

@@ -4,7 +4,19 @@
 
 **Cause.** A tombstone passes its time to the key's next put for 65,536 writes, but a shortage of space purges it at once.
 
-**Still open.** A fix was built and undone. Two hidden, replicated records of each group held the latest second of its recent tombstones, and
+**Partial fix.** A store keeps the tombstones of each group's last entries whatever the purge horizon says: one entry for each MiB that it
+holds per group. From 64 GiB per group that is all 65,536; 3 PB in 20,000 groups are 140 GiB each. No format or message changes.
+
+**Cost.** A full store cannot free those tombstones, which are about 0.6% of it if all of those entries delete keys of 2 KiB.
+
+**Still open** on smaller stores, and no fix covers every size. Suppose that a client puts and deletes `n` random keys at time T, and the clocks
+then say T - 10 min. Each of these keys must next get T or later. Every other key must get the clock's time, since T may have been the error.
+So the store must answer membership in that set, which takes `n * log2(1 / e)` bits if a fraction `e` of the others may be misdated.
+The window is counted in writes, so `n` reaches 65,536 for each group however small the disk is, and refusing puts never ends it. A table of
+64-bit fingerprints and seconds would need 768 KiB per group, and so lower the limit to about 100 MiB per group. It was not built: catch-up
+would have to copy it, and a full disk would have to admit it before each purge.
+
+**Failed attempt.** An earlier fix was built and undone. Two hidden, replicated records of each group held the latest second of its recent tombstones, and
 after an early purge they stood for the tombstone of every absent key. An independent model tester of the clients found two worse bugs in it:
 
 | Symptom | Cause | Test |
@@ -14,6 +26,6 @@ after an early purge they stood for the tombstone of every absent key. An indepe
 
 The first could be repaired, but not the second: nodes cannot tell a step back from the correction of a step forward. Limiting the bound's
 lead to 15 minutes would only shorten the time in which new keys are misdated. Clamping it at the purge fails if the purge comes before the
-correction. An exact fix keeps a fingerprint and a time for each purged key, which needs a new table in the store, and space on a full disk.
+correction.
 
-**Test.** `tests/s3/test_clock_step_after_purge.py`, expected to fail.
+**Test.** `tests/s3/test_clock_step_after_purge.py`; the case of a 16 MB store is expected to fail.

@@ -6,7 +6,7 @@
 
 **Fix.** Of the records with one index, only that of the highest term stays. The salvage then ignores that entry and all later ones of its term, restores the versions that they replaced, and scans again.
 
-**Limit.** A truncated entry whose index no record uses can stay in the damaged copy until its rebuild erases it. After `declare-lost` from that copy, it appears as an unacknowledged write may.
+**Limit.** A truncated entry whose index no record uses, and that [`truncated-entries`](bug-declare-lost-serves-truncated-put.md) does not list, can stay in the damaged copy until its rebuild erases it. After `declare-lost` from that copy, it appears as an unacknowledged write may.
 
 **Cost.** Each round that finds duplicates reads the operations of all segments once more.
 

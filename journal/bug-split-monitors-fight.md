@@ -18,6 +18,8 @@ A relayed beacon counts only for those two choices: a monitor on the smaller sid
 
 **Limit.** An equal partition among the nodes alone may get no verdict, or marks that make `status` call serving groups unavailable. In 3 of 3 runs of 25 s without a verdict, all 32 groups took puts through takeovers and `status` was right.
 A tie-break was not added: its marks would leave the groups with two voters on the marked side without a live pair.
+Six later runs confirm that. Five got no verdict, and all 32 groups took puts. The sixth marked 3 of 8 nodes down, and only 16 groups did. Never marking a member of a group's last working pair would be better,
+but an idle primary that is cut off reports such a pair too, and would then stay up.
 
 **Test.** `tests/cluster/test_site_partitions.py` and `test_partial_partitions.py`.
 

@@ -40,7 +40,7 @@ A lost epoch at most 256 epochs ahead of a node's new map was accepted, and the 
 | Longer skips for every leader | 2^44 epochs each would last for 256 leaders |
 | A long skip only where a restore can go unnoticed, and a window of 16 | Chosen: 2^-40. That is a leader which has seen no commit since it loaded the store, `rebuild-map`, and the jump to ballots. |
 
-A long skip takes at most 1/128 of the numbers left below 2^61, so it shrinks by a factor of e in 256 restarts of all monitors, and ends at the short skip. Before the jump to ballots it has 2^40 values.
+A long skip takes at most 1/128 of the numbers left below 2^61, so it shrinks by a factor of e in 256 restarts of all monitors, and ends at the short skip. Before the jump to ballots it has 2^35 values, since it stays within an [era](bug-old-node-follows-lost-term.md#a-delayed-message).
 It costs one or two more bytes for each encoded term. This is 2^24 times more likely than a collision of two given 64-bit IDs.
 
 ## Terms without ballots

@@ -2,11 +2,13 @@
 groups:
   - name: kaskade
     rules:
-      # Only the leader's view of the cluster is current.
+      # Only the leader's view of the cluster is current. An isolated monitor leads too, and counts only if no other does.
+      - record: kaskade:leader
+        expr: (kaskade_monitor_leader == 1 unless on (instance) kaskade_monitor_isolated == 1) or on () kaskade_monitor_leader == 1
       - record: kaskade:groups
-        expr: max by (state) (kaskade_monitor_groups and on (instance) kaskade_monitor_leader == 1)
+        expr: max by (state) (kaskade_monitor_groups and on (instance) kaskade:leader)
       - record: kaskade:nodes
-        expr: max by (state) (kaskade_monitor_nodes and on (instance) kaskade_monitor_leader == 1)
+        expr: max by (state) (kaskade_monitor_nodes and on (instance) kaskade:leader)
 
       - alert: KaskadeGroupsUnavailable
         expr: kaskade:groups{state="unavailable"} > 0
@@ -15,13 +17,13 @@ groups:
         annotations:
           summary: "{{ $value }} groups do not serve. Run kaskade status, then kaskade explain GROUP."
       - alert: KaskadeGroupsIncomplete
-        expr: max(kaskade_monitor_incomplete_groups and on (instance) kaskade_monitor_leader == 1) > 0
+        expr: max(kaskade_monitor_incomplete_groups and on (instance) kaskade:leader) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} groups may have unreadable objects. Run kaskade status, and start the nodes that are down."
       - alert: KaskadeNodeAwaited
-        expr: max by (node) (kaskade_monitor_waiting_groups and on (instance) kaskade_monitor_leader == 1) > 0
+        expr: max by (node) (kaskade_monitor_waiting_groups and on (instance) kaskade:leader) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -44,7 +46,7 @@ groups:
         annotations:
           summary: The NOSPACE alarm of etcd is active, so the map cannot change. Compact, defragment and disarm it.
       - alert: KaskadeGroupsHeld
-        expr: max(kaskade_monitor_held_groups and on (instance) kaskade_monitor_leader == 1) > 0
+        expr: max(kaskade_monitor_held_groups and on (instance) kaskade:leader) > 0
         for: 5m
         labels: {severity: critical}
         annotations:

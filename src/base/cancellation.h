@@ -49,6 +49,22 @@ class CancellationScope : public std::enable_shared_from_this<CancellationScope>
     CancellationScope* previous_;
   };
 
+  // Makes `scope`, which may be null, record deadline extensions for the lifetime of this object.
+  class PayloadTransfer {
+   public:
+    explicit PayloadTransfer(CancellationScope* scope) : scope_(scope) {
+      if (scope_ != nullptr) ++scope_->payload_transfer_count_;
+    }
+    PayloadTransfer(const PayloadTransfer&) = delete;
+    PayloadTransfer& operator=(const PayloadTransfer&) = delete;
+    ~PayloadTransfer() {
+      if (scope_ != nullptr) --scope_->payload_transfer_count_;
+    }
+
+   private:
+    CancellationScope* scope_;
+  };
+
   // May return null.
   static std::shared_ptr<CancellationScope> GetActive() {
     return active_scope != nullptr ? active_scope->shared_from_this() : nullptr;
@@ -62,6 +78,11 @@ class CancellationScope : public std::enable_shared_from_this<CancellationScope>
     return !members_.empty() &&
            std::all_of(members_.begin(), members_.end(), [](const Cancellable& work) { return work.IsBeingServed(); });
   }
+
+  // Records that some work has restarted its timeout, because a chunk of it has arrived.
+  void RecordDeadlineExtension() { has_deadline_extension_ |= payload_transfer_count_ != 0; }
+  // Returns whether RecordDeadlineExtension was called during a PayloadTransfer since the last call.
+  bool TakeDeadlineExtension() { return std::exchange(has_deadline_extension_, false); }
 
   // Requires: `!IsCancelled()`, and `work` is in no scope.
   void Add(Cancellable& work) { members_.push_back(work); }
@@ -86,6 +107,8 @@ class CancellationScope : public std::enable_shared_from_this<CancellationScope>
                          boost::intrusive::constant_time_size<false>>
       members_;
   Status cause_;
+  int payload_transfer_count_ = 0;
+  bool has_deadline_extension_ = false;
 };
 
 }  // namespace kaskade

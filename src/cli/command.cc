@@ -106,6 +106,10 @@ int CommandLine::Run(int argc, char** argv) {
     }
     root_.exit(error);
     return static_cast<int>(StatusCode::kInvalidArgument);
+  } catch (const CLI::CallForVersion& request) {
+    if (root_.get_subcommands().empty()) return root_.exit(request);
+    PrintError("kaskade: --version cannot be combined with a command");  // Code 0 would mean that it has run.
+    return static_cast<int>(StatusCode::kInvalidArgument);
   } catch (const CLI::ParseError& error) {
     return root_.exit(error) == 0 ? 0 : static_cast<int>(StatusCode::kInvalidArgument);
   }

@@ -34,21 +34,32 @@ constexpr auto kNodeCommands = std::to_array<NodeCommand>({
      "safe to destroy"},
 });
 
+// Succeeds only with a reply that rests on reports from after this call. In a partition, another leader may answer
+// `request` than the one that has collected those reports.
+Result<json> CallWithFreshReports(const AdminSession& session, const json& request) {
+  const TimePoint start_time = ReadSystemClock().now;
+  do {
+    KASKADE_RETURN_IF_ERROR(
+        session.client.WaitForHealth([](const ClusterHealth&) { return true; }, session.timeout).status());
+    Result<json> result = session.CallMonitor(request);
+    KASKADE_RETURN_IF_ERROR(result.status());
+    const uint64_t age_us = result->value("oldest_status_age_us", uint64_t{0});
+    result->erase("oldest_status_age_us");
+    if (age_us <= ToMicroseconds(ReadSystemClock().now - start_time)) return result;
+  } while (ReadSystemClock().now < start_time + session.timeout);
+  return MakeError(StatusCode::kUnavailable, "the monitor that answers has no fresh reports of the nodes");
+}
+
 Status RunNodeCommand(const AdminSession& session, const NodeCommand& command, const Selectors& selectors) {
   const Result<std::vector<NodeId>> nodes = session.SelectNodes(selectors);
   KASKADE_RETURN_IF_ERROR(nodes.status());
-  const auto call_monitor = [&]() -> Result<json> {
-    if (command.needs_fresh_reports) {
-      KASKADE_RETURN_IF_ERROR(
-          session.client.WaitForHealth([](const ClusterHealth&) { return true; }, session.timeout).status());
-    }
-    return session.CallMonitor({{"command", command.request_command}, {command.request_field, *nodes}});
-  };
-  Result<json> result = call_monitor();
+  const json request = {{"command", command.request_command}, {command.request_field, *nodes}};
+  Result<json> result =
+      command.needs_fresh_reports ? CallWithFreshReports(session, request) : session.CallMonitor(request);
   if (result.ok() && command.needs_fresh_reports) {
     // A voter counts as complete for this time after its disk has hung, so the first answer may miss recent writes.
     std::this_thread::sleep_for(GroupOptions().request_hold_time);
-    result = call_monitor();
+    result = CallWithFreshReports(session, request);
   }
   KASKADE_RETURN_IF_ERROR(result.status());
   (*result)["nodes"] = *nodes;

@@ -110,8 +110,15 @@ std::string FormatGroups(const json& status, const ClusterHealth& health) {
         waiting_count, FormatNodeList(awaited_nodes));
   }
   if (const size_t count = status.value("held_group_count", size_t{0}); count > 0) {
-    text += fmt::format("\n  {} get no new primary until the nodes {} confirm that etcd has lost no epoch", count,
-                        FormatNodeList(status.at("unreported_nodes")));
+    std::vector<std::string> conditions;
+    if (const std::vector<NodeId> nodes = status.at("unreported_nodes"); !nodes.empty()) {
+      conditions.push_back(fmt::format("the nodes {} confirm that etcd has lost no epoch", FormatNodeList(nodes)));
+    }
+    if (const auto nodes = status.value("held_old_nodes", std::vector<NodeId>()); !nodes.empty()) {
+      conditions.push_back(fmt::format("2 voters of every group report or the nodes {} are upgraded from 0244dab",
+                                       FormatNodeList(nodes)));
+    }
+    text += fmt::format("\n  {} get no new primary until {}", count, fmt::join(conditions, ", and until "));
   }
   if (const size_t count = status.value("full_group_count", size_t{0}); count > 0)
     text += fmt::format("\n  {} refuse puts for lack of space; delete objects or add nodes", count);

@@ -32,7 +32,12 @@ struct TrustOptions {
 
 // What the leading monitor knows of the groups that wait.
 struct Waits {
-  bool IsEmpty() const { return groups.empty() && unreported_nodes.empty(); }
+  bool IsEmpty() const { return groups.empty() && held_group_count == 0; }
+  std::vector<NodeId> ListNodesWithHolds() const {
+    std::vector<NodeId> nodes;
+    std::ranges::merge(unreported_nodes, held_old_nodes, std::back_inserter(nodes));
+    return nodes;
+  }
   std::vector<NodeId> ListAbsentNodes() const {
     std::set<NodeId> nodes = awaited_nodes;
     nodes.insert(unreported_nodes.begin(), unreported_nodes.end());
@@ -42,6 +47,7 @@ struct Waits {
   std::set<NodeId> awaited_nodes;  // Rule O
   std::vector<GroupId> groups;
   std::vector<NodeId> unreported_nodes;  // Rule E
+  std::vector<NodeId> held_old_nodes;    // Rule E: they have reported, but run release 0244dab.
   size_t held_group_count = 0;
   size_t unavailable_group_count = 0;  // For any cause.
 };
@@ -58,6 +64,7 @@ Result<Waits> FetchReportedWaits(const AdminSession& session) {
                      status->value("map_store_error", "see `kaskade status`"));
   }
   Waits waits{.unreported_nodes = status->at("unreported_nodes"),
+              .held_old_nodes = status->value("held_old_nodes", std::vector<NodeId>()),
               .held_group_count = status->at("held_group_count"),
               .unavailable_group_count = status->at("unavailable_group_count")};
   for (const json& awaited : status->at("awaited_nodes")) {
@@ -92,12 +99,12 @@ std::string FormatAssumptions(const Waits& waits) {
         "the absent nodes return.\n",
         waits.groups.size(), fmt::join(waits.awaited_nodes, ", "));
   }
-  if (!waits.unreported_nodes.empty()) {
+  if (waits.held_group_count != 0) {
     text += fmt::format(
         "{} groups are held until the nodes {} confirm that etcd has lost no epoch.\n"
         "This ASSUMES that etcd has not been restored from a backup, and that no disk of a running node has lost a "
         "synced write. Otherwise those groups may serve old values and lose acknowledged writes.\n",
-        waits.held_group_count, fmt::join(waits.unreported_nodes, ", "));
+        waits.held_group_count, fmt::join(waits.ListNodesWithHolds(), ", "));
   }
   return text + "Nothing is erased or given up, and the absent nodes can rejoin with their data.";
 }
@@ -122,8 +129,14 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
                      : session.client.InspectNodes(groups_by_node, kReportTimeout);
   });
   KASKADE_RETURN_IF_ERROR(plan.status());
-  plan->unreported_nodes = waits.unreported_nodes;
+  plan->unreported_nodes = waits.ListNodesWithHolds();
   KASKADE_RETURN_IF_ERROR(session.CallMonitor(MakeReleaseRequest(*plan)).status());
+  if (!plan->old_source_nodes.empty()) {
+    return MakeError(StatusCode::kUnavailable,
+                     "released {} more, but the best logs of other groups are on the nodes {}, whose release 0244dab "
+                     "cannot confirm that they are durable; upgrade those nodes, and run the command again",
+                     plan->groups.size(), fmt::join(plan->old_source_nodes, ", "));
+  }
   if (plan->damaged_groups.empty()) return {};
   return MakeError(StatusCode::kCorrupted,
                    "released {} more, but the best log of the groups {} has a damaged entry that the absent node may "
@@ -134,13 +147,13 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
 // Repeats until nothing waits, since rows change meanwhile, and a held group can only wait once it has a primary.
 Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits waits) {
   const std::vector<NodeId> confirmed_nodes = waits.ListAbsentNodes();
-  const bool has_confirmed_holds = !waits.unreported_nodes.empty();
+  const bool has_confirmed_holds = waits.held_group_count != 0;
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   std::set<GroupId> released_groups;
   Status status;
   while (!waits.IsEmpty()) {
     if (!std::ranges::includes(confirmed_nodes, waits.ListAbsentNodes()) ||
-        (!has_confirmed_holds && !waits.unreported_nodes.empty())) {
+        (!has_confirmed_holds && waits.held_group_count != 0)) {
       status = MakeError(StatusCode::kConditionFailed, "more groups wait than were shown; run the command again");
     } else if (status = ReleaseWaits(session, waits); status.ok()) {
       released_groups.insert(waits.groups.begin(), waits.groups.end());

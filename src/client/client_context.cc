@@ -147,9 +147,7 @@ void ClientContext::AdvanceOperation(ClientOperation& operation) {
   if (!operation.IsRunning() || cancelled_ || (operation.scope_ && operation.scope_->IsCancelled())) return;
   if (!operation.IsSubmitted() && map_cache.HasMap()) {
     if (std::optional<RequestDescription> request = operation.DescribeRequest()) {
-      const GroupRow& row = map.groups[request->group];
-      const auto is_reachable = [&](Member voter) { return map_cache.IsReachable(voter, row); };
-      request->lacks_quorum = std::ranges::count_if(row.voters, is_reachable) < 2;
+      request->lacks_quorum = map_cache.LacksQuorum(map.groups[request->group]);
       admission_.Submit(operation, *request);
       is_slot_active_[operation.slot_] = !operation.IsQueued();
     }

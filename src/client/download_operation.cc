@@ -338,6 +338,7 @@ void DownloadOperation::HandleReply(PayloadReply&& reply) {
   lacking_nodes_.clear();
   loss_time_ = kNever;
   ExtendDeadline();
+  ExtendScopeDeadline();
   context_.transfer_resend_budget.RecordChunk(piece->range.length);
   piece->data = std::move(reply.chunk.data);
   piece->crc32c = reply.chunk.crc32c;

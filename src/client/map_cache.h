@@ -34,6 +34,9 @@ class MapCache {
     return map_.IsLive(member) ||
            (RoundDownToEpoch(row.version) > map_.epoch && !map_.GetNode(member.node).address.empty());
   }
+  bool LacksQuorum(const GroupRow& row) const {
+    return std::ranges::count_if(row.voters, [&](Member voter) { return IsReachable(voter, row); }) < 2;
+  }
 
   void HandleUpdate(PeerId sender, MapUpdate&& update);
   void HandleDisconnect(PeerId peer, const Status& cause);

@@ -37,6 +37,10 @@ void ClientOperation::RefreshMapIfStuck(TimePoint progress_time) {
   IsDue(context_.clock.now + interval);
 }
 
+void ClientOperation::ExtendScopeDeadline() {
+  if (scope_) scope_->RecordDeadlineExtension();
+}
+
 void ClientOperation::Stop() { context_.StopOperation(*this); }
 
 bool ClientOperation::IsBeingServed() const { return IsSubmitted() && !context_.admission_.IsStalled(*this); }

@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint32_t kRepliesPerBackoffStep = 6;
 constexpr uint8_t kMaxPendingReplies = 5;
+constexpr Duration kPrimaryOnlyTimeout = 1s;  // Longer than a failover.
 
 }  // namespace
 
@@ -133,10 +134,13 @@ void ReadOperation::SendEscalatedRequests() {
   bool needs_payload = std::ranges::none_of(voters_, [&](const Voter& voter) {
     return voter.asked_for_payload && voter.member != row.primary && IsHealthy(voter);
   });
+  // The voters do not replace a primary that only this client cannot reach.
+  const bool asks_only_primary =
+      context_.options.client.read_policy == ReadPolicy::kPrimary && !IsDue(start_time_ + kPrimaryOnlyTimeout);
   for (Voter& voter : voters_) {
     const bool is_primary = voter.member == row.primary;
     if (!context_.map_cache.IsReachable(voter.member, row)) continue;
-    if (context_.options.client.read_policy == ReadPolicy::kPrimary) {
+    if (asks_only_primary) {
       if (is_primary && IsDue(voter.next_send_time)) SendRequest(voter, ReadPath::kPrimary, true);
     } else if (is_primary) {
       // A primary read succeeds in cases where no pair can, such as a voter change beside a dead voter.

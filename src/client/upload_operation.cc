@@ -344,6 +344,7 @@ void UploadOperation::RecordProgress() {
   progress_time_ = context_.clock.now;
   has_no_space_reply_ = false;
   ExtendDeadline();
+  ExtendScopeDeadline();
 }
 
 // A node that has left the group has deleted the staged bytes. One that is booting replies without a row version.

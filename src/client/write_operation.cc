@@ -66,7 +66,8 @@ void WriteOperation::ExtendDeadlineBehindChunks() {
     send_time = std::max(send_time, context_.health.GetLinkProgress(voter.node, start_time_).send_time);
   }
   has_link_drained_ = send_time < context_.clock.now - (kHoldTimeoutFactor * interval);
-  if (!has_link_drained_) deadline_ = std::max(deadline_, send_time + context_.options.client.timeout);
+  if (has_link_drained_ || context_.map_cache.LacksQuorum(GetRow())) return;
+  deadline_ = std::max(deadline_, send_time + context_.options.client.timeout);
 }
 
 void WriteOperation::StartTerm() {

@@ -8,30 +8,41 @@ constexpr Duration kDownloadTimeout = 10s;
 // A former member repeats its request in each sweep.
 constexpr int kFormerHolderSweepCount = 5;
 
+void SendReleaseRequest(const Replica& replica, Member voter) {
+  if (!replica.context.map.IsLive(voter) || !replica.context.network.AcceptsExtensions(MakeNodePeer(voter.node)))
+    return;
+  replica.Send(voter, ReleaseRequest{replica.MakeHeader(replica.GetIncarnation(voter), /*with_row=*/true)});
+}
+
 }  // namespace
 
 void RequestCopyRelease(const Replica& replica) {
-  const Member primary = replica.row().primary;
-  if (NamesNode(replica.row(), replica.context.self.node) || !replica.context.map.IsLive(primary)) return;
+  if (NamesNode(replica.row(), replica.context.self.node)) return;
   // An open download may be reading a replaced version, which no new member has.
   if (replica.context.clock.now < replica.download_time + kDownloadTimeout &&
       replica.context.store.GetSpaceState() == SpaceState::kNormal) {
     return;
   }
-  if (!replica.context.network.AcceptsExtensions(MakeNodePeer(primary.node))) return;
-  replica.Send(primary, ReleaseRequest{replica.MakeHeader(replica.GetIncarnation(primary), /*with_row=*/true)});
+  SendReleaseRequest(replica, replica.row().primary);
+}
+
+void AnnounceFormerCopy(const Replica& replica) {
+  if (NamesNode(replica.row(), replica.context.self.node)) return;
+  for (const Member voter : replica.row().voters) {
+    if (voter != replica.row().primary) SendReleaseRequest(replica, voter);
+  }
+}
+
+void RecordFormerHolder(Replica& replica, const ReleaseRequest& request) {
+  replica.former_holders[request.header.sender.node] =
+      replica.now() + kFormerHolderSweepCount * replica.options().sweep_interval;
 }
 
 void AnswerCopyRelease(Primary& primary, const ReleaseRequest& request) {
   const auto may_release = [&primary, node = request.header.sender.node] {
     return !NamesNode(primary.replica.row(), node) && primary.membership.AreTargetsComplete();
   };
-  if (!may_release()) {
-    Replica& replica = primary.replica;
-    replica.former_holders[request.header.sender.node] =
-        replica.now() + kFormerHolderSweepCount * replica.options().sweep_interval;
-    return;
-  }
+  if (!may_release()) return RecordFormerHolder(primary.replica, request);
   primary.read_barriers.Add(0, /*confirm_term=*/true,
                             [&replica = primary.replica, may_release, sender = request.header.sender,
                              incarnation = request.header.sender_incarnation](bool is_confirmed) {

@@ -10,6 +10,12 @@ namespace kaskade {
 // Asks the primary for that confirmation, if the row of `replica` omits its node and no client is downloading from it.
 void RequestCopyRelease(const Replica& replica);
 
+// Sends that request to the other voters too, if the row omits this node. They may have to pull payloads from it.
+void AnnounceFormerCopy(const Replica& replica);
+
+// Makes the sender of `request` a source of payloads for some sweeps.
+void RecordFormerHolder(Replica& replica, const ReleaseRequest& request);
+
 // Confirms once a pair of voters has answered after `request`, if the row omits its sender and all voters are complete.
 void AnswerCopyRelease(Primary& primary, const ReleaseRequest& request);
 

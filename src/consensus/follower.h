@@ -34,6 +34,8 @@ class Follower {
   // Rule R. A restarted member first regains the entries that a rollback may have removed (rule O).
   bool MayAnswerReads() const { return FollowsPrimary() && replica_.HasCaughtUp(); }
   bool IsCatchingUp() const { return catch_up_.has_value(); }
+  // Rule L. A catch-up skips releases, and each adds a tombstone to its work, unless it only waits for space.
+  bool MayExpireBlobs() const { return catch_up_ ? catch_up_->is_awaiting_space() : MayAnswerReads(); }
   std::string Describe() const;
 
  private:

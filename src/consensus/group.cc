@@ -68,7 +68,8 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
   }
   if (header.term != replica_.row().term) return;
   // Without a reply the sender would wait for its timeout, and the required sync is already in progress.
-  if ((std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<RefillRequest>(message)) &&
+  if ((std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<RefillRequest>(message) ||
+       std::holds_alternative<CatchUpSeriesRequest>(message)) &&
       !replica_.IsRequiredSyncComplete()) {
     KASKADE_COVER("group: defer a catch-up request until the required sync");
     if (deferred_messages_.size() < replica_.options().max_waiting_requests)
@@ -105,6 +106,7 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                           if (follower_) follower_->HandleReportRequest(request);
                         },
                         [&](CatchUpRequest& request) { ServeCatchUp(replica_, request); },
+                        [&](CatchUpSeriesRequest& request) { ServeCatchUpSeries(replica_, request); },
                         [&](RefillRequest& request) { ServeRefill(replica_, request); },
                         [&](RefillReply& reply) {
                           if (follower_) follower_->HandleCatchUpReply(reply.page, reply.payloads);
@@ -123,6 +125,7 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                         },
                         [&](ReleaseRequest& request) {
                           if (primary_) AnswerCopyRelease(*primary_, request);
+                          if (follower_) RecordFormerHolder(replica_, request);
                         },
                         [](auto& /*row_notice_or_release_reply*/) {}},
              message);
@@ -165,13 +168,12 @@ void Group::Sweep() {
   replica_.log.ExpireResults();
   fence_.Sweep(replica_);
   RequestCopyRelease(replica_);
+  AnnounceFormerCopy(replica_);
   std::erase_if(replica_.former_holders, [&](const auto& holder) { return replica_.now() >= holder.second; });
   if (follower_) follower_->Sweep();
   if (primary_) primary_->Sweep();
   if (!follower_) RequestHandoverIfStuck(replica_, /*lacks_space=*/peering_ && peering_->LacksSpace());
-  // A catch-up skips releases, and each one adds a tombstone to its work.
-  staged_blobs_.ExpireUnused(/*is_serving=*/primary_ ||
-                             (follower_ && follower_->MayAnswerReads() && !follower_->IsCatchingUp()));
+  staged_blobs_.ExpireUnused(/*is_serving=*/primary_ || (follower_ && follower_->MayExpireBlobs()));
   if (replica_.context.store.GetMissingCount(replica_.group) != 0) {
     replica_.context.host.RecoverPayloads(replica_.group, nullptr);
   }

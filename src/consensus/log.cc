@@ -193,12 +193,16 @@ void GroupLog::ReplaceLog(const GroupSnapshot& snapshot) {
 }
 
 void GroupLog::Trim(LogIndex retention_index) {
-  while (base_.index < commit_index_ &&
-         (base_.index < retention_index || retained_bytes_ > context_.options.max_retained_bytes)) {
+  while (base_.index < commit_index_ && (base_.index < retention_index || retained_bytes_ > GetMaxRetainedBytes())) {
     base_ = entries_.front().record.position;
     retained_bytes_ -= EstimateSize(entries_.front());
     entries_.pop_front();
   }
+}
+
+void GroupLog::ExtendRetention() {
+  extended_retention_index_ = commit_index_;
+  extended_retention_end_ = context_.clock.now + 3 * context_.options.request_hold_time;
 }
 
 void GroupLog::RaisePurgeHorizon(LogIndex purge_horizon) {
@@ -276,6 +280,13 @@ void GroupLog::LoadSnapshot(const GroupSnapshot& snapshot) {
   purge_horizon_ = snapshot.purge_horizon;
   lineage_ = snapshot.lineage;
   results_ = ResultTable(snapshot.result_horizon_unix_us, snapshot.results);
+}
+
+size_t GroupLog::GetMaxRetainedBytes() const {
+  constexpr size_t kExtensionFactor = 16;
+  const bool is_extended = context_.clock.now < extended_retention_end_ && base_.index >= extended_retention_index_ &&
+                           !KASKADE_PLANTED_BUG("trim_log_after_last_page");
+  return (is_extended ? kExtensionFactor : 1) * context_.options.max_retained_bytes;
 }
 
 size_t GroupLog::GetMaxResultCount() const {

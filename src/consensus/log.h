@@ -86,6 +86,9 @@ class GroupLog {
   std::vector<LogEntry> CopyUnappliedEntries() const;
   // Frees committed entries through `retention_index`, and beyond it while they exceed the memory limit.
   void Trim(LogIndex retention_index);
+  // Raises that limit for a short time, and only for the entries after the present commit index. A member whose
+  // catch-up ends at that index needs them one round trip later.
+  void ExtendRetention();
   void RaisePurgeHorizon(LogIndex purge_horizon);
   void ExpireResults();
 
@@ -110,6 +113,7 @@ class GroupLog {
   void TrackUncommitted(const LogEntry& entry);
   void ReplaceLog(const GroupSnapshot& snapshot);
   void LoadSnapshot(const GroupSnapshot& snapshot);
+  size_t GetMaxRetainedBytes() const;
   size_t GetMaxResultCount() const;
   void TrimResults(uint64_t oldest_unix_us);
 
@@ -130,6 +134,8 @@ class GroupLog {
   Epoch lineage_ = 0;
   size_t uncommitted_bytes_ = 0;
   size_t retained_bytes_ = 0;
+  LogIndex extended_retention_index_ = 0;
+  TimePoint extended_retention_end_ = TimePoint::min();
   bool needs_sync_ = false;
 };
 

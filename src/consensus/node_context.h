@@ -47,12 +47,13 @@ class GroupHost {
   virtual void SuspectNode(NodeId node) = 0;
   // Like SuspectNode, but this node may then start a takeover in the groups that `node` leads.
   virtual void SuspectPrimary(NodeId node) = 0;
-  virtual bool IsMonitored() const = 0;    // See ControlPlane.
-  virtual bool HasOldMonitor() const = 0;  // See ControlPlane.
+  virtual bool IsMonitored() const = 0;  // See ControlPlane.
   virtual void RequestTerm(const TermRequest& request) = 0;
   virtual void RequestRowChange(const RowChangeRequest& request) = 0;
   // Like Network::Send, but `node` may be this node.
   virtual void SendToNode(NodeId node, Message message) = 0;
+  // Handles `message` in a later poll, as if `sender` had sent it. Drops it if too many wait.
+  virtual void QueueBackgroundMessage(PeerId sender, Message message) = 0;
   // Calls `done` with whether the store now holds the complete blob. Drops the call if too many wait.
   virtual void FetchBlob(BlobSource source, std::function<void(bool)> done) = 0;
   // Starts to pull the group's missing payloads; `urgent_record`, if not null, before the others.
@@ -115,6 +116,8 @@ struct NodeContext {
   // Source of tags and nonces. A late reply to an earlier incarnation must not match one.
   uint64_t last_tag = KASKADE_PLANTED_BUG("restart_tags_at_boot") ? 0 : ComputeFirstTag(incarnation);
   std::map<NodeId, uint64_t> answered_tags;  // The highest tag of a bulk reply from each node.
+  // The nodes that have sent no bulk reply since a catch-up request timed out, with the time for the next request.
+  std::map<NodeId, TimePoint> silent_sources;
 };
 
 // Returns the header of a reply that is given under `row`.

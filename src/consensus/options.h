@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
-#include "base/types.h"
+#include "base/records.h"
 
 namespace kaskade {
 
@@ -35,7 +35,7 @@ struct GroupOptions {
   Duration min_result_retention = 10s;
   Duration result_retention = 120s;
   LogIndex tombstone_retention =
-      65536;  // Entries for which a tombstone is kept, so that past holders catch up cheaply.
+      kTombstoneRetention;  // Entries for which a tombstone is kept, so that past holders catch up cheaply.
   // A member that cannot catch up for lack of space tries again after this time. A learner then delays no purge.
   Duration full_voter_timeout = 30s;
   Duration blob_expiry = 300s;  // After this time a complete blob that no write used is released.

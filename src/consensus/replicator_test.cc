@@ -27,12 +27,22 @@ TEST(RetransmissionTest, OneLostAppendCostsOneRepetitionOfTheTail) {
   EXPECT_EQ(cluster.GetState(), GroupState::kClean);
 }
 
-TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanAPageInARoundTrip) {
-  ScriptedCluster cluster({.max_retained_bytes = 30'000, .catch_up_page_records = 4, .refill_page_records = 4});
+void ExpectCatchUpBesideWrites(int puts_per_ms, size_t max_retained_bytes, Duration mismatch_delay = 20ms) {
+  ScriptedCluster cluster(
+      {.max_retained_bytes = max_retained_bytes, .catch_up_page_records = 4, .refill_page_records = 4});
+  cluster.SetExtraDelay([&](const Message& message) -> Duration {
+    const auto* reply = std::get_if<AppendReply>(&message);
+    if (reply != nullptr && reply->state == AppendReply::State::kMismatched) return mismatch_delay;
+    // Prefetches may reorder the pages of a series.
+    const auto* page = std::get_if<CatchUpReply>(&message);
+    if (puts_per_ms <= 2 || page == nullptr) return 0ms;
+    return page->tag % 3 == 0 ? 15ms : 10ms;
+  });
   size_t key_count = 0;
   const auto run_load = [&](Duration duration) {
     for (const TimePoint end = cluster.now() + duration; cluster.now() < end; cluster.RunFor(1ms)) {
-      for (int count = 0; count < 2; ++count) cluster.SendRequest(0, cluster.MakePut(std::to_string(++key_count), ""));
+      for (int count = 0; count < puts_per_ms; ++count)
+        cluster.SendRequest(0, cluster.MakePut(std::to_string(++key_count), ""));
     }
   };
   cluster.Crash(2);
@@ -41,6 +51,14 @@ TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanAPageInARoundTrip) {
   run_load(600ms);
   EXPECT_EQ(cluster.GetState(), GroupState::kClean);
 }
+
+TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanAPageInARoundTrip) {
+  for (const Duration mismatch_delay : {0ms, 20ms}) ExpectCatchUpBesideWrites(2, 30'000, mismatch_delay);
+}
+
+TEST(BusyGroupTest, RestartedVoterOutrunsWritesOfMoreThanTheLargestPage) { ExpectCatchUpBesideWrites(4, 500'000); }
+
+TEST(BusyGroupTest, LogKeepsTheEntriesAfterTheLastPage) { ExpectCatchUpBesideWrites(2, 2000); }
 
 TEST(SlowLinkTest, CatchUpWaitsForAPageWhileBytesArrive) {
   ScriptedCluster cluster({.max_retained_bytes = 1});

@@ -33,12 +33,12 @@ void SendReport(const Replica& replica, const ReportRequest& request) {
   // cannot peer without this voter, which then peers in its place.
   const NodeContext& context = replica.context;
   const PeerId primary = MakeNodePeer(row.primary.node);
-  if (report.has_history && !context.network.AcceptsExtensions(primary) && !context.host.HasOldMonitor()) {
+  if (report.has_history && !context.network.AcceptsExtensions(primary)) {
     if (request.round == 0 || !context.network.LacksExtensions(primary)) return;
     KASKADE_COVER("follower: ask for the term of an old primary");
     return context.host.RequestTerm({replica.group, row.term, context.self.node});
   }
-  // Monitors of that release grant no such request. Its primary waits for a partner, unless it has a later entry.
+  // A primary of that release waits for a voter that is down only if a report names it as a partner.
   TargetSet partners;
   for (const Member voter : row.voters) {
     if (voter != replica.context.self) partners.push_back(voter.node);

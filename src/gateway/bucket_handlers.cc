@@ -39,7 +39,9 @@ Task<HttpResponse> HandleListBuckets(Context& context) {
     throw S3Error(kInvalidArgument, "max-buckets must be 1 to {}.", kMaxBucketPageSize);
   }
   const std::set<std::string> all_names = co_await context.buckets.ListNames();
-  co_await ReserveMemory(context.storage.GetExecutor(), all_names.size() * kBucketEntryMemorySize);
+  const size_t memory_size = all_names.size() * kBucketEntryMemorySize;
+  const auto memory_class = memory_size <= kMaxSmallReservation ? MemoryClass::kSmall : MemoryClass::kBucketListing;
+  co_await ReserveMemory(context.storage.GetExecutor(), memory_class, memory_size);
   std::vector<std::string> names;
   std::ranges::copy_if(all_names, std::back_inserter(names),
                        [&](const std::string& name) { return name > marker && name.starts_with(prefix); });

@@ -13,6 +13,10 @@ std::pair<BucketIdentity, std::string> ParseObjectKey(std::string_view native_ke
   return {bucket, std::string(rest)};
 }
 
+std::string GetIntentKey(std::string_view object_key) {
+  return GetUploadKey(EncodeHex(ComputeDigest(Algorithm::kMd5, object_key))) + "i";
+}
+
 std::string FormatEtag(const Content& content, uint32_t part_count) {
   if (part_count == 0) return fmt::format("\"{}\"", EncodeHex(content.md5));
   return fmt::format("\"{}-{}\"", EncodeHex(content.md5), part_count);

@@ -82,6 +82,9 @@ inline std::string GetPartKey(std::string_view upload_id, uint64_t number) {
   return fmt::format("{}{:05}", GetPartPrefix(upload_id), number);
 }
 
+// To a sweeper of any release, this key is the garbage of an upload that does not exist.
+std::string GetIntentKey(std::string_view object_key);
+
 // Of a bucket's primary record and of its copies, whose payloads are empty and free for configuration.
 struct BucketRecord {
   std::string id;

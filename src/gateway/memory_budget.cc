@@ -7,8 +7,8 @@
 namespace kaskade::gateway {
 namespace {
 
-// By MemoryClass, in eighths of the budget.
-constexpr std::array<size_t, 4> kShares = {2, 1, 1, 4};
+// By MemoryClass, in 32nds of the budget. The last is in addition to it.
+constexpr std::array<size_t, 5> kShares = {8, 4, 4, 16, 1};
 
 }  // namespace
 
@@ -29,7 +29,7 @@ MemoryBudget::Usage MemoryBudget::GetUsage() const {
 }
 
 size_t MemoryBudget::GetShare(MemoryClass memory_class) const {
-  return size_ / 8 * kShares.at(static_cast<size_t>(memory_class));
+  return size_ / 32 * kShares.at(static_cast<size_t>(memory_class));
 }
 
 bool MemoryBudget::TryTake(MemoryClass memory_class, size_t size) {

@@ -15,7 +15,7 @@
 namespace kaskade::gateway {
 
 // Each has its own share of the budget and its own queue, so that none waits behind another.
-enum class MemoryClass : uint8_t { kConnection, kSmall, kListing, kBulk };
+enum class MemoryClass : uint8_t { kConnection, kSmall, kListing, kBulk, kBucketListing };
 
 inline constexpr size_t kMaxSmallReservation = size_t{256} * 1024;
 
@@ -69,7 +69,7 @@ class MemoryBudget {
 
   mutable std::mutex mutex_;
   size_t size_;
-  std::array<Pool, 4> pools_;
+  std::array<Pool, 5> pools_;
 };
 
 // What one connection or request may use. It holds nothing while it waits, so waits cannot deadlock. Not thread-safe.
@@ -86,6 +86,7 @@ class MemoryReservation {
   // Like TryReserve, but waits in turn. Throws SlowDown if the task's scope is cancelled first.
   Task<> Reserve(MemoryClass memory_class, size_t size, Executor& executor);
   void Release();
+  size_t GetSize() const { return size_; }
 
   void SetQueue(RequestQueue queue) { queue_ = queue; }
   void RecordProgress(TimePoint now);

@@ -2,6 +2,7 @@
 
 #include "base/base64.h"
 #include "base/instrumentation.h"
+#include "gateway/completion_intent.h"
 #include "gateway/task_group.h"
 #include "gateway/text.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 // How long a request waits for deletes that the sweeper would otherwise do.
 constexpr Duration kCleanupTimeout = 5s;
+// Two attempts suffice against puts without a condition.
+constexpr int kFirstAttemptWithIntent = 2;
 
 [[noreturn]] void ThrowNoSuchUpload() {
   throw S3Error(kNoSuchUpload, "The multipart upload does not exist. It may have been aborted or completed.");
@@ -241,7 +244,8 @@ Task<> MultipartStore::BuildObject(StoredUpload& upload, const CompletionRequest
 Task<std::optional<Version>> MultipartStore::PrepareTarget(const UploadRecord& upload,
                                                            const WriteCondition& condition) {
   const std::string native_key = upload.GetObjectKey();
-  const std::optional<StoredObject> current = co_await FindStoredObject(storage_, buckets_, upload.bucket, upload.key);
+  const std::optional<StoredObject> current =
+      co_await FindStoredObject(storage_, buckets_, upload.bucket, upload.key, /*needs_record=*/!condition.IsEmpty());
   condition.Check(current);
   if (current) co_return current->version;
   // "Absent" can become true again, so a delayed write conditional on it could apply after the parts were deleted.
@@ -250,12 +254,13 @@ Task<std::optional<Version>> MultipartStore::PrepareTarget(const UploadRecord& u
   co_return co_await storage_.Put(native_key, Bytes(), EncodeObjectRecord(placeholder), RequireVersion(std::nullopt));
 }
 
-Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const CompletionRequest& request,
-                                             bool is_supersedable) {
+Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const CompletionRequest& request, int attempt) {
+  const bool is_supersedable = attempt > 0 && request.condition.IsEmpty();  // That costs one more write.
   std::optional<Version> replaced_version;
   std::exception_ptr refusal;
   try {
     co_await BuildObject(upload, request);
+    if (attempt >= kFirstAttemptWithIntent) co_await WriteCompletionIntent(storage_, upload.record.GetObjectKey());
     upload.record.phase = UploadPhase::kCompleting;
     if (is_supersedable) {
       // No object has this version, so whoever reads the record now reopens the upload, and this attempt fails.
@@ -291,6 +296,22 @@ Task<bool> MultipartStore::AttemptCompletion(StoredUpload& upload, const Complet
 
 Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string upload_id,
                                             const CompletionRequest& request) {
+  std::optional<std::string> intent_object_key;
+  ObjectRecord object;
+  std::exception_ptr failure;
+  try {
+    object = co_await RetryCompletion(name, std::move(upload_id), request, intent_object_key);
+  } catch (const S3Error&) {
+    failure = std::current_exception();
+  }
+  if (intent_object_key) co_await DeleteCompletionIntent(storage_, *intent_object_key);
+  if (failure) std::rethrow_exception(failure);
+  co_return object;
+}
+
+Task<ObjectRecord> MultipartStore::RetryCompletion(const ObjectName& name, std::string upload_id,
+                                                   const CompletionRequest& request,
+                                                   std::optional<std::string>& intent_object_key) {
   for (int attempt = 0;; ++attempt) {
     co_await storage_.WaitBeforeAttempt(attempt);
     StoredUpload upload = co_await Get(name, upload_id);
@@ -300,8 +321,8 @@ Task<ObjectRecord> MultipartStore::Complete(const ObjectName& name, std::string 
       VerifyObject(upload.record.object, request);
       co_return std::move(upload.record.object);
     }
-    // A supersedable attempt costs one more write.
-    const bool completed = co_await AttemptCompletion(upload, request, attempt > 0 && request.condition.IsEmpty());
+    if (attempt >= kFirstAttemptWithIntent) intent_object_key = upload.record.GetObjectKey();
+    const bool completed = co_await AttemptCompletion(upload, request, attempt);
     if (!completed) continue;
     co_await RunOptionalTask(storage_, DeleteRemains(upload, false), kCleanupTimeout);
     co_return std::move(upload.record.object);
@@ -356,7 +377,7 @@ Task<> MultipartStore::RestoreRecord(StoredUpload upload, ObjectInfo object) {
 
 Task<> MultipartStore::DeletePlaceholder(const UploadRecord& upload) {
   const std::optional<ObjectInfo> object = co_await storage_.Head(upload.GetObjectKey());
-  if (!object || !DecodeRecord<ObjectRecord>(*object).placeholder) co_return;
+  if (!object || !IsPlaceholder(*object)) co_return;
   co_await storage_.Delete(object->key, RequireVersion(object->version));
 }
 

@@ -10,6 +10,10 @@ namespace {
 constexpr uint64_t kChunkSize = uint64_t{1} << 20;  // The most that one read of a Download yields.
 constexpr size_t kMemorySizePerPart = 256;
 
+[[noreturn]] void ThrowShortObject() {
+  throw S3Error(kInternalError, "The stored object is shorter than its record states.");
+}
+
 }  // namespace
 
 void ThrowNoSuchKey() { throw S3Error(kNoSuchKey, "The specified key does not exist."); }
@@ -17,11 +21,12 @@ void ThrowNoSuchKey() { throw S3Error(kNoSuchKey, "The specified key does not ex
 void ThrowPreconditionFailed() { throw S3Error(kPreconditionFailed, "A precondition of the request does not hold."); }
 
 Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
-                                                   const BucketIdentity& bucket, std::string key) {
+                                                   const BucketIdentity& bucket, std::string key, bool needs_record) {
   std::optional<ObjectInfo> info = co_await storage.Head(bucket.GetObjectKey(key));
   info = co_await ConfirmObject(storage, buckets, std::move(info));
   if (!info) co_return std::nullopt;
-  StoredObject object = StoredObject::Decode(*info);
+  StoredObject object{.version = info->version};
+  if (needs_record || HasRecord(*info)) object = StoredObject::Decode(*info);
   if (object.record.placeholder) co_return object;
   const bool retained = co_await buckets.RetainAfterRead(bucket, key, object.version);
   if (!retained) ThrowNoSuchBucket(bucket.name);
@@ -54,9 +59,10 @@ Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketC
 Task<bool> ObjectReader::ReadRecord(BucketCatalog& buckets, std::optional<ByteRange> expected_range) {
   std::optional<ObjectInfo> info;
   if (expected_range) {
-    // The bytes of a large object would be dropped again.
+    // The bytes of a large object would be dropped again, unless an earlier attempt has reserved their memory.
     RequestScope* scope = co_await CurrentScope();
-    if (scope != nullptr && scope->GetMemory().HasWaiters(MemoryClass::kBulk)) {
+    if (scope != nullptr && scope->GetMemory().GetSize() <= kMaxSmallReservation / 2 &&
+        scope->GetMemory().HasWaiters(MemoryClass::kBulk)) {
       expected_range->length = std::min<uint64_t>(expected_range->length, kMaxSmallReservation / 2);
     }
     download_ = co_await storage_.OpenDownload(native_key_, *expected_range);
@@ -109,11 +115,29 @@ Task<bool> ObjectReader::SelectRange(ByteRange range, size_t extra_memory_size) 
     if (loaded) co_await OpenNextPart();
     co_return loaded;
   }
-  if (!download_ || download_range_.offset != range.offset || download_range_.length < range.length) {
+  if (!download_ || download_range_.offset > range.offset ||
+      download_range_.length < range.offset - download_range_.offset + range.length) {
     download_ = co_await storage_.OpenDownload(native_key_, range);
     if (!download_ || download_->download->GetInfo().version != object_.version) co_return false;
+    download_range_ = range;
   }
-  download_range_ = range;
+  const uint64_t skipped_size = range.offset - std::exchange(download_range_, range).offset;
+  if (skipped_size == 0) co_return true;
+  co_return co_await SkipBytes(skipped_size);
+}
+
+Task<bool> ObjectReader::SkipBytes(uint64_t size) {
+  Bytes& chunk = download_.value().first_chunk;
+  try {
+    while (size > chunk.size()) {
+      size -= chunk.size();
+      chunk = co_await storage_.ReadChunk(*download_.value().download);
+      if (chunk.empty()) ThrowShortObject();
+    }
+  } catch (const ObjectReplacedError&) {
+    co_return false;
+  }
+  chunk = Bytes::FromString(std::string(chunk.view().substr(size)));
   co_return true;
 }
 
@@ -141,7 +165,7 @@ Task<std::string_view> ObjectReader::Read() {
   current_chunk_ = std::exchange(download.first_chunk, Bytes());
   if (current_chunk_.empty()) current_chunk_ = co_await storage_.ReadChunk(*download.download);
   const std::string_view data = current_chunk_.view().substr(0, download_range_.length);
-  if (data.empty()) throw S3Error(kInternalError, "The stored object is shorter than its record states.");
+  if (data.empty()) ThrowShortObject();
   for (ByteRange* range : {&download_range_, &unread_range_}) {
     range->offset += data.size();
     range->length -= data.size();

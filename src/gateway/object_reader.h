@@ -27,8 +27,10 @@ struct StoredObject {
 };
 
 // Reads the object on which a write depends, or its placeholder. `bucket` must have been read during this request.
+// Unless `needs_record` is set, an object that has lost its record is returned with an empty one.
 Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
-                                                   const BucketIdentity& bucket, std::string key);
+                                                   const BucketIdentity& bucket, std::string key,
+                                                   bool needs_record = true);
 
 [[noreturn]] void ThrowNoSuchKey();
 [[noreturn]] void ThrowPreconditionFailed();
@@ -59,6 +61,8 @@ class ObjectReader final : public ByteSource {
   // Returns whether the key has an object.
   Task<bool> ReadRecord(BucketCatalog& buckets, std::optional<ByteRange> expected_range);
   bool KeepDownloadIfReserved(RequestScope* scope, size_t size);
+  // Drops the first `size` bytes of `download_`. Returns false if its version is gone.
+  Task<bool> SkipBytes(uint64_t size);
   Task<> OpenNextPart();
 
   Storage& storage_;

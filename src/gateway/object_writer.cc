@@ -4,8 +4,10 @@
 
 #include "base/instrumentation.h"
 #include "base/log.h"
+#include "gateway/completion_intent.h"
 #include "gateway/content_hasher.h"
 #include "gateway/memory_budget.h"
+#include "gateway/request_scope.h"
 #include "gateway/text.h"
 
 namespace kaskade::gateway {
@@ -106,8 +108,11 @@ Task<> ContentWriter::WriteChunk(Bytes chunk) {
 }
 
 Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Condition condition) {
-  if (upload_) return storage_.FinishUpload(*upload_, std::move(metadata), condition);
-  return storage_.Put(native_key_, buffered_data_, std::move(metadata), condition);
+  RequestScope* scope = co_await CurrentScope();
+  // Sending the same bytes again after a conflict is no progress.
+  const RequestScope::PayloadTransfer transfer(std::exchange(was_sent_, true) ? nullptr : scope);
+  if (upload_) co_return co_await storage_.FinishUpload(*upload_, std::move(metadata), condition);
+  co_return co_await storage_.Put(native_key_, buffered_data_, std::move(metadata), condition);
 }
 
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
@@ -126,6 +131,9 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
     metadata.try_emplace(kUnconditionalName);
   for (int attempt = 0;; ++attempt) {
     co_await storage.WaitBeforeAttempt(attempt);
+    if (!condition.IsEmpty() && !condition.copied_version) {
+      co_await YieldToCompletion(storage, bucket.GetObjectKey(name.key));
+    }
     const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
     if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
     const std::optional<Version> version = co_await writer.Commit(metadata, native_condition);

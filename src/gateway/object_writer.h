@@ -73,6 +73,7 @@ class ContentWriter {
   std::string native_key_;
   std::shared_ptr<Upload> upload_;
   Bytes buffered_data_;
+  bool was_sent_ = false;
 };
 
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,

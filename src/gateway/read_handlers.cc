@@ -14,6 +14,13 @@ std::optional<ByteRange> PredictRange(const S3Request& request, const std::optio
   return range ? range->Resolve(ByteRange().length) : ByteRange();
 }
 
+// Returns the range to fetch with the record after `attempt` lost the version of which it had selected `range`. The
+// next version may have another size, so the margin grows until it covers any object.
+ByteRange WidenRange(ByteRange range, int attempt) {
+  const uint64_t margin = attempt == 0 ? 0 : uint64_t{1} << (12 + 2 * attempt);
+  return {.offset = range.offset - std::min(range.offset, margin)};
+}
+
 // A date never matches: two versions can share a second, so it is no strong validator (RFC 9110, 13.1.5).
 bool IsRangeCurrent(const S3Request& request, const StoredObject& object) {
   const auto validator = request.FindHeader("if-range");
@@ -102,9 +109,9 @@ Task<HttpResponse> HandleGetObject(Context& context) {
   const std::optional<RangeHeader> range = ParseRange(request.FindHeader("range").value_or(""));
   const std::optional<uint32_t> part_number = FindPartNumber(request);
   if (range && part_number) throw S3Error(kInvalidRequest, "A request cannot have both Range and partNumber.");
+  std::optional<ByteRange> expected_range = PredictRange(request, range);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    std::unique_ptr<ObjectReader> reader =
-        co_await OpenObject(context, PredictRange(request, range), part_number.has_value());
+    std::unique_ptr<ObjectReader> reader = co_await OpenObject(context, expected_range, part_number.has_value());
     const StoredObject& object = reader->GetObject();
     const ObjectRecord& record = object.record;
     HttpResponse response;
@@ -130,7 +137,10 @@ Task<HttpResponse> HandleGetObject(Context& context) {
     response.stream_size = selection.range.length;
     if (request.http.method == "HEAD") co_return response;
     const bool selected = co_await reader->SelectRange(selection.range);
-    if (!selected) continue;
+    if (!selected) {
+      expected_range = WidenRange(selection.range, attempt);
+      continue;
+    }
     response.stream = std::move(reader);
     co_return response;
   }

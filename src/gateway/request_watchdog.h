@@ -48,7 +48,8 @@ class RequestWatchdog {
       EndWait();
     }
     if (has_peer_closed && now >= transfer_time_ + kWaitThreshold) return scope_->CancelForDisconnect();
-    if (now >= progress_time_ + options_.request_timeout) {
+    if (scope_->TakeDeadlineExtension()) extension_time_ = now;
+    if (now >= std::max(progress_time_, extension_time_) + options_.request_timeout) {
       return scope_->Cancel(fmt::format("no progress for {} s", options_.request_timeout.count()));
     }
     // A request that is being served also has short steps that cannot tell, such as a shared lookup of its bucket.
@@ -80,6 +81,7 @@ class RequestWatchdog {
   const std::shared_ptr<RequestScope> scope_;
   TimePoint transfer_time_;
   TimePoint progress_time_;  // Of the latest transfer, or of the latest chunk from or to the cluster.
+  TimePoint extension_time_ = TimePoint::min();
   TimePoint served_time_ = TimePoint::min();
   bool is_waiting_ = false;
   bool has_waited_ = false;

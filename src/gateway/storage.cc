@@ -125,6 +125,8 @@ Task<bool> Storage::MayBeRolledBack(const ObjectInfo& info) {
 }
 
 Task<std::optional<OpenedDownload>> Storage::OpenDownload(std::string key, ByteRange range) {
+  RequestScope* scope = co_await CurrentScope();
+  const RequestScope::PayloadTransfer transfer(scope);
   for (int attempt = 1;; ++attempt) {
     // The first read starts on the client's thread, which saves a small object two thread switches.
     Completion<Result<OpenedDownload>> open(executor_, [&](auto done) {
@@ -143,17 +145,21 @@ Task<std::optional<OpenedDownload>> Storage::OpenDownload(std::string key, ByteR
 }
 
 Task<Bytes> Storage::ReadChunk(Download& download) {
+  RequestScope* scope = co_await CurrentScope();
+  const RequestScope::PayloadTransfer transfer(scope);
   Completion<Result<Bytes>> read(executor_, [&](auto done) { download.Read(std::move(done)); });
   Bytes chunk = GetValue(co_await read);
-  RecordProgress(co_await CurrentScope());
+  RecordProgress(scope);
   co_return chunk;
 }
 
 Task<> Storage::WriteChunk(Upload& upload, Bytes data) {
+  RequestScope* scope = co_await CurrentScope();
+  const RequestScope::PayloadTransfer transfer(scope);
   Completion<Status> write(executor_, [&](auto done) { upload.Write(std::move(data), std::move(done)); });
   const Status status = co_await write;
   if (!status.ok()) ThrowError(status);
-  RecordProgress(co_await CurrentScope());
+  RecordProgress(scope);
 }
 
 Task<std::optional<Version>> Storage::FinishUpload(Upload& upload, Metadata metadata, Condition condition) {

@@ -27,6 +27,13 @@ std::vector<std::string> SelectKeys(std::span<const ObjectInfo> entries, const s
   return keys;
 }
 
+// Throws for an object without a record, so that the parts that its payload may list are kept.
+void RequireRecord(const std::optional<ObjectInfo>& object) {
+  if (object && !HasRecord(*object)) {
+    throw S3Error(kInternalError, "Keeping the parts of {:?}, which has lost its metadata.", object->key);
+  }
+}
+
 // One unreadable key must not stop the pass from reaching the keys after it.
 Task<> LogFailure(Task<> task) {
   const RequestScope* scope = co_await CurrentScope();
@@ -129,7 +136,10 @@ Task<> Sweeper::SweepActiveUpload(StoredUpload upload) {
                              upload.record.created_unix_us + ToMicroseconds(options_.upload_lifetime);
   }
   if (!expired) expired = co_await CheckTimer(upload, options_.upload_lifetime);
-  if (expired) co_await uploads_.Discard(std::move(upload));
+  if (!expired) co_return;
+  const std::optional<ObjectInfo> object = co_await storage_.Head(upload.record.GetObjectKey());
+  RequireRecord(object);  // The upload's record may have been rolled back.
+  co_await uploads_.Discard(std::move(upload));
 }
 
 Task<bool> Sweeper::IsAbsentWithoutLoss(const BucketIdentity& bucket) {
@@ -143,6 +153,7 @@ Task<> Sweeper::SweepCompletedUpload(StoredUpload upload, std::span<const Object
   const uint64_t known_term = std::max(upload.record.replaced_version.term, upload.state.lineage);
   const KeyLocation location = co_await storage_.Locate(object_key);
   const std::optional<ObjectInfo> object = co_await storage_.Head(object_key);
+  RequireRecord(object);
   if (!RefersToUpload(object, upload.id)) {
     bool released =
         object && object->version > upload.record.replaced_version && !DecodeRecord<ObjectRecord>(*object).placeholder;
@@ -181,6 +192,7 @@ Task<> Sweeper::SweepReleasedUpload(StoredUpload upload, std::span<const ObjectI
   const bool expired = co_await CheckTimer(upload, retention);
   if (!expired) co_return;
   const std::optional<ObjectInfo> object = co_await storage_.Head(upload.record.GetObjectKey());
+  if (!upload.state.is_aborted) RequireRecord(object);
   if (RefersToUpload(object, upload.id)) co_return co_await uploads_.RestoreRecord(std::move(upload), *object);
   if (!keys.empty()) co_return co_await DeleteKeys(std::move(keys));
   co_await uploads_.DeletePlaceholder(upload.record);
@@ -209,6 +221,7 @@ Task<> Sweeper::SweepOrphanedParts(std::string upload_id, std::span<const Object
     const std::string object_key = DecodeRecord<PartDataRecord>(*data).object_key;
     const std::optional<ObjectInfo> object = co_await storage_.Head(object_key);
     const StoredUpload upload{upload_id};
+    RequireRecord(object);
     if (RefersToUpload(object, upload_id)) co_return co_await uploads_.RestoreRecord(upload, *object);
     const BucketIdentity bucket = ParseObjectKey(object_key).first;
     const bool proven = co_await IsDeletionProven(GetUploadKey(upload_id), data->version.term, bucket);

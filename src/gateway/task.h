@@ -137,11 +137,12 @@ class CurrentScope : public std::suspend_always {
   RequestScope* scope_ = nullptr;
 };
 
-// Awaits `function(index)` for each index below `count`, a bounded number at a time. After an exception it starts no
+inline constexpr size_t kMaxConcurrency = 32;
+
+// Awaits `function(index)` for each index below `count`, kMaxConcurrency at a time. After an exception it starts no
 // more calls, waits for the running ones and rethrows.
 template <typename Function>
 Task<> RunConcurrently(Executor& executor, size_t count, const Function& function) {
-  constexpr size_t kMaxConcurrency = 32;
   if (count == 0) co_return;
   size_t next_index = 0;
   size_t running_count = std::min(count, kMaxConcurrency);

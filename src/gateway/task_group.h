@@ -3,6 +3,7 @@
 #include <exception>
 #include <memory>
 
+#include "gateway/request_scope.h"
 #include "gateway/storage.h"
 
 namespace kaskade::gateway {
@@ -49,5 +50,21 @@ class TaskGroup {
 
 // For work that the sweeper repeats: waits for `task` for at most `timeout`, and ignores its failure.
 Task<> RunOptionalTask(Storage& storage, Task<> task, Duration timeout);
+
+// Cancels `task` after `timeout`. Returns nothing if it fails, or if the caller's scope is cancelled already.
+template <typename T>
+Task<std::optional<T>> RunWithTimeout(Storage& storage, Task<T> task, Duration timeout) {
+  const RequestScope* caller_scope = co_await CurrentScope();
+  if (caller_scope != nullptr && caller_scope->IsCancelled()) co_return std::nullopt;
+  const auto scope = std::make_shared<RequestScope>();
+  task.SetScope(scope.get());
+  storage.Schedule(timeout, [scope] { scope->Cancel("the timeout of an optional step has passed"); });
+  try {
+    T result = co_await task;
+    co_return std::make_optional(std::move(result));
+  } catch (const S3Error&) {
+    co_return std::nullopt;
+  }
+}
 
 }  // namespace kaskade::gateway

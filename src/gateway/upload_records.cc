@@ -158,7 +158,7 @@ Task<std::optional<ObjectInfo>> ConfirmObject(Storage& storage, BucketCatalog& b
 }
 
 bool RefersToUpload(const std::optional<ObjectInfo>& object, const std::string& upload_id) {
-  return object && DecodeRecord<ObjectRecord>(*object).upload_id == upload_id;
+  return object && HasRecord(*object) && DecodeRecord<ObjectRecord>(*object).upload_id == upload_id;
 }
 
 }  // namespace kaskade::gateway

@@ -52,7 +52,7 @@ inline bool IsTentative(const ObjectInfo& object) { return object.metadata.conta
 Task<std::optional<ObjectInfo>> ConfirmObject(Storage& storage, BucketCatalog& buckets,
                                               std::optional<ObjectInfo> object);
 
-// Whether `object` consists of the parts of `upload_id`.
+// Whether `object` consists of the parts of `upload_id`. False if it has no record, although its payload may list them.
 bool RefersToUpload(const std::optional<ObjectInfo>& object, const std::string& upload_id);
 
 }  // namespace kaskade::gateway

@@ -1,14 +1,20 @@
+#include <map>
+#include <tuple>
+
 #include "base/instrumentation.h"
+#include "gateway/completion_intent.h"
 #include "gateway/copy_source.h"
 #include "gateway/date.h"
 #include "gateway/handlers.h"
 #include "gateway/request_options.h"
 #include "gateway/responses.h"
+#include "gateway/task_group.h"
 
 namespace kaskade::gateway {
 namespace {
 
 constexpr size_t kMaxDeletedKeyCount = 1000;
+constexpr Duration kGroupProbeTimeout = 200ms;
 
 WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::optional<std::string_view> size,
                                     std::optional<std::string_view> modified_time) {
@@ -32,6 +38,40 @@ Task<> DeleteListedObject(Context& context, const Bucket& bucket, const std::vec
   co_await DeleteObject(context.storage, context.buckets, bucket, key, condition);
 }
 
+// The objects of a DeleteObjects request that belong to one group.
+struct DeleteQueue {
+  // The lowest rank goes next. So a group that blocks its tasks gets none that another group lacks.
+  auto GetRank() const { return std::tuple(started_count == indexes.size(), running_count, !is_available); }
+
+  std::vector<size_t> indexes;
+  size_t started_count = 0;
+  size_t running_count = 0;
+  bool is_available = false;  // The group has answered a read.
+};
+
+// Maps groups to their indexes in `objects`. Objects that can all start at once share one queue.
+Task<std::map<uint32_t, DeleteQueue>> BuildDeleteQueues(Storage& storage, const Bucket& bucket,
+                                                        const std::vector<XmlElement>& objects) {
+  std::map<uint32_t, DeleteQueue> queues;
+  if (objects.size() <= kMaxConcurrency) {
+    for (size_t index = 0; index < objects.size(); ++index) queues[0].indexes.push_back(index);
+    co_return queues;
+  }
+  const auto probe_group = [&](size_t index) -> Task<> {
+    // A key that is too long gets its error later.
+    const std::string key =
+        bucket.GetObjectKey(FindField(objects[index].children, "Key").value_or("")).substr(0, kMaxKeySize);
+    const KeyLocation location = co_await storage.Locate(key);
+    DeleteQueue& queue = queues[location.group];
+    queue.indexes.push_back(index);
+    if (queue.indexes.size() > 1) co_return;
+    const auto reply = co_await RunWithTimeout(storage, storage.Head(key), kGroupProbeTimeout);
+    queue.is_available = reply.has_value();
+  };
+  co_await RunConcurrently(storage.GetExecutor(), objects.size(), probe_group);
+  co_return queues;
+}
+
 void ValidateListedObject(const XmlElement& element) {
   size_t known_count = 0;
   for (const std::string_view name : {"Key", "VersionId", "ETag", "Size", "LastModifiedTime"}) {
@@ -45,6 +85,10 @@ void ValidateListedObject(const XmlElement& element) {
 // Reads the source once, and writes it. Throws ConditionalRequestConflict if a write of the target interferes.
 Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copies_headers, bool is_self_copy) {
   const S3Request& request = context.request;
+  if (is_self_copy) {  // Any wait after its read would invite a conflict.
+    const Bucket bucket = co_await context.buckets.GetCached(context.name.bucket);
+    co_await YieldToCompletion(context.storage, bucket.GetObjectKey(context.name.key));
+  }
   const CopySource copy_source = co_await OpenCopySource(context);
   const ObjectRecord& record = copy_source.reader->GetObject().record;
   if (algorithm == Algorithm::kNone) algorithm = record.content.checksum.algorithm;
@@ -116,14 +160,20 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
   }
 
   std::vector<std::optional<S3Error>> errors(objects.size());
-  const auto delete_object = [&](size_t index) -> Task<> {
+  std::map<uint32_t, DeleteQueue> queues = co_await BuildDeleteQueues(context.storage, bucket, objects);
+  const auto delete_next_object = [&](size_t /*call_index*/) -> Task<> {
+    DeleteQueue& queue =
+        std::ranges::min_element(queues, {}, [](const auto& entry) { return entry.second.GetRank(); })->second;
+    const size_t index = queue.indexes[queue.started_count++];
+    ++queue.running_count;
     try {
       co_await DeleteListedObject(context, bucket, objects[index].children);
     } catch (const S3Error& error) {
       errors[index] = error;
     }
+    --queue.running_count;
   };
-  co_await RunConcurrently(context.storage.GetExecutor(), objects.size(), delete_object);
+  co_await RunConcurrently(context.storage.GetExecutor(), objects.size(), delete_next_object);
 
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < objects.size(); ++index) {

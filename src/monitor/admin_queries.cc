@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/status.h"
+#include "map/ballot.h"
 #include "map/quorum.h"
 #include "monitor/id_list.h"
 #include "wire/admin_json.h"
@@ -29,6 +30,11 @@ std::vector<NodeId> ListUnreportedNodes(const MonitorState& state, std::optional
     if (group ? Contains(groups, *group) : !groups.empty()) nodes.push_back(node);
   }
   return nodes;
+}
+
+// Whether the last payloads of `group` may be on a node that its row omits. An unavailable group reports none missing.
+bool MayNeedFormerMember(const ReportTable& reports, GroupId group) {
+  return reports.GetGroupState(group) == GroupState::kPeering || reports.LacksCompleteVoter(group);
 }
 
 // A put needs space on the primary and on one other voter.
@@ -147,6 +153,17 @@ std::string ExplainDegradation(const ClusterView& view, GroupId group) {
   return "it serves, and waits for its primary to confirm that all voters are complete";
 }
 
+// Nodes that are both down and out do not count, since the operator may have stopped them.
+bool AreMostNodesUnheard(const ClusterView& view) {
+  const std::vector<NodeRecord>& nodes = view.GetMap().nodes;
+  size_t heard_count = 0;
+  size_t unheard_count = 0;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].up || nodes[node].in) ++(view.arbiter.IsHeard(node) ? heard_count : unheard_count);
+  }
+  return heard_count < unheard_count;
+}
+
 }  // namespace
 
 MapStoreHealth AssessMapStore(const ClusterView& view) {
@@ -157,6 +174,11 @@ MapStoreHealth AssessMapStore(const ClusterView& view) {
     if (!status.ok()) return {status.code() == StatusCode::kCorrupted ? kCorrupted : kUnavailable, status.message()};
   }
   return view.verifier.IsVerified() ? MapStoreHealth() : MapStoreHealth{kUnverified, "etcd may have lost epochs"};
+}
+
+bool MayBeIsolated(const ClusterView& view) {
+  return view.leadership.ListPeerEpochs().size() + 1 < view.options.monitor_count &&
+         (AssessMapStore(view).state != MapStoreState::kOk || AreMostNodesUnheard(view));
 }
 
 ClusterHealth SummarizeHealth(const ClusterView& view) {
@@ -205,7 +227,12 @@ json DescribeCluster(const ClusterView& view) {
   if (store.state != MapStoreState::kOk) result["map_store_error"] = store.cause;
   if (store.state == MapStoreState::kUnverified) result["silent_nodes"] = view.verifier.GetSilentNodes();
   result["held_group_count"] = view.log.GetState().held_groups.size();
-  result["unreported_nodes"] = ListUnreportedNodes(view.log.GetState());
+  const std::vector<NodeId> old_nodes = view.eras.ListWaitingNodes(GetFollowingEpoch(map.epoch));
+  std::vector<NodeId> unreported_nodes;
+  std::ranges::set_difference(ListUnreportedNodes(view.log.GetState()), old_nodes,
+                              std::back_inserter(unreported_nodes));
+  result["unreported_nodes"] = unreported_nodes;
+  result["held_old_nodes"] = old_nodes;
   json& awaited = result["awaited_nodes"] = json::array();
   for (const auto& [node, groups] : view.waiting_groups.ListGroupsByAwaitedNode()) {
     awaited.push_back({{"node", node}, {"groups", groups}});
@@ -244,6 +271,9 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
   if (const std::vector<NodeId> nodes = ListUnreportedNodes(view.log.GetState(), group); !nodes.empty()) {
     reason += fmt::format("; it gets no new primary or voter until node {} confirms that etcd has lost no epoch",
                           fmt::join(nodes, " and "));
+    if (!view.eras.ListWaitingNodes(GetFollowingEpoch(map.epoch)).empty()) {
+      reason += ", which a node of release 0244dab may be unable to do; see `kaskade status`";
+    }
   }
   const MapStoreHealth store = AssessMapStore(view);
   if (store.state != MapStoreState::kOk) reason += fmt::format(" (this may be outdated: {})", store.cause);
@@ -255,6 +285,9 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
 }
 
 Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  if (MayBeIsolated(view)) {
+    return MakeError(StatusCode::kUnavailable, "monitor {} hears fewer than half of the nodes", view.options.index);
+  }
   const ClusterMap& map = view.GetMap();
   const std::set<NodeId> stopped(nodes.begin(), nodes.end());
   const bool is_any_up = std::ranges::any_of(nodes, [&](NodeId node) { return map.GetNode(node).up; });
@@ -262,8 +295,7 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
   for (GroupId group = 0; group < map.groups.size(); ++group) {
     const GroupRow& row = map.groups[group];
     const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
-    // Any node may serve the last payloads of such a group as a former member, which the row omits.
-    const bool may_need_former_member = is_any_up && view.reports.LacksCompleteVoter(group);
+    const bool may_need_former_member = is_any_up && MayNeedFormerMember(view.reports, group);
     if (!may_need_former_member && std::ranges::none_of(row.voters, is_stopped) &&
         std::ranges::none_of(row.past_members, is_stopped))
       continue;
@@ -295,8 +327,7 @@ Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& no
   KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view.log.GetState(), nodes));
   std::vector<GroupId> groups;
   for (GroupId group = 0; group < view.GetMap().groups.size(); ++group) {
-    if (view.reports.GetGroupState(group) == GroupState::kPeering || view.reports.LacksCompleteVoter(group))
-      groups.push_back(group);
+    if (MayNeedFormerMember(view.reports, group)) groups.push_back(group);
   }
   if (groups.empty()) return {};
   return MakeError(StatusCode::kUnavailable,

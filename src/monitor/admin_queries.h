@@ -7,6 +7,7 @@
 
 #include "monitor/epoch_log.h"
 #include "monitor/epoch_planner.h"
+#include "monitor/era_policy.h"
 #include "monitor/leadership.h"
 #include "monitor/map_verifier.h"
 #include "monitor/report_table.h"
@@ -28,11 +29,15 @@ struct ClusterView {
   StoreProbe& probe;
   const SequenceTable& sequences;
   const WaitingGroupTable& waiting_groups;
+  const EraPolicy& eras;
+  const FailureArbiter& arbiter;
 
   const ClusterMap& GetMap() const { return log.GetState().map; }
 };
 
 MapStoreHealth AssessMapStore(const ClusterView& view);
+// Whether a monitor that this one does not hear may lead with a better view: this one lacks etcd, or most nodes.
+bool MayBeIsolated(const ClusterView& view);
 ClusterHealth SummarizeHealth(const ClusterView& view);
 nlohmann::json DescribeCluster(const ClusterView& view);
 // Requires: `group` exists.

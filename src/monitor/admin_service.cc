@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "monitor/admin_changes.h"
 #include "monitor/group_release.h"
+#include "monitor/held_groups.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {
@@ -118,19 +119,23 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "waiting for etcd: {}", status.message()));
   }
   if (const Status status = ValidateNodes(request); !status.ok()) return SendReply(caller, status);
+  const auto send_report = [&](json report) {
+    if (MayBeIsolated(view_)) report[kProvisionalField] = true;
+    SendReply(caller, report);
+  };
   if (command == "health") {
     if (needs_fresh_reports) {
       RequestStatuses(std::chrono::microseconds(request.at("max_status_age_us").get<uint32_t>()));
     }
     json health = SummarizeHealth(view_);
     health["clock_us"] = ToMicroseconds(view_.clock.now.time_since_epoch());
-    return SendReply(caller, health);
+    return send_report(std::move(health));
   }
-  if (command == "status") return SendReply(caller, DescribeCluster(view_));
+  if (command == "status") return send_report(DescribeCluster(view_));
   if (command == "explain") {
     const uint64_t group = request.at("group");
     const size_t group_count = view_.GetMap().groups.size();
-    if (group < group_count) return SendReply(caller, ExplainGroup(view_, static_cast<GroupId>(group)));
+    if (group < group_count) return send_report(ExplainGroup(view_, static_cast<GroupId>(group)));
     return SendReply(caller,
                      MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
   }
@@ -140,7 +145,11 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
   if (view_.GetMap().epoch == 0)
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "no node has booted yet"));
-  if (command == "ok-to-stop") return SendReply(caller, CheckOkToStop(view_, request.at("nodes")));
+  if (command == "ok-to-stop") {
+    if (const Status status = CheckOkToStop(view_, request.at("nodes")); !status.ok()) return SendReply(caller, status);
+    const ClusterHealth health = SummarizeHealth(view_);
+    return SendReply(caller, json{{"epoch", health.epoch}, {"oldest_status_age_us", health.oldest_status_age_us}});
+  }
   if (command == "safe-to-destroy") return SendReply(caller, CheckSafeToDestroy(view_, request.at("nodes")));
   if (changes_.size() == kMaxQueuedChanges) {
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "{} other changes are waiting", kMaxQueuedChanges));
@@ -218,7 +227,10 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
   for (const json& plan : request.at("groups"))
     plans[plan.at("group")] = {request.at("epoch"), RowVersion(plan.at("row_version").get<uint64_t>()),
                                plan.at("survivors"), plan.value("lacks_history", false)};
-  return [lost, plans](EpochBuilder& builder) { return DeclareLost(builder, lost, plans); };
+  return [this, lost, plans](EpochBuilder& builder) {
+    KASKADE_RETURN_IF_ERROR(DeclareLost(builder, lost, plans));
+    return ReleaseRestartedGroups(builder, view_.eras.ListWaitingNodes(builder.GetEpoch()));
+  };
 }
 
 Status AdminService::ValidateNodes(const json& request) const {

@@ -101,8 +101,11 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
     return BootReply{.outcome = kRefused,
                      .reason = fmt::format("node {} is running at {}", request.node, EscapeText(record.address))};
   }
+  const auto stores = ledger.former_stores | std::views::reverse;
+  const auto former = std::ranges::find(stores, request.store_id, &FormerStore::store_id);
+  const bool is_known_store = is_same_store || former != stores.end();
   const bool may_be_other_copy =
-      ledger.boot_nonce == kLostBootNonce || (is_same_store && PrecedesRunOfBoot(request, record.incarnation));
+      ledger.boot_nonce == kLostBootNonce || (is_known_store && PrecedesRunOfBoot(request, record.incarnation));
   if (may_be_other_copy && GetDiskProofScope(request) != DiskProofScope::kNone) {
     return BootReply{.outcome = kDiscardProof};
   }
@@ -114,8 +117,6 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
   }
   FormerStore seen{.boot_count = ledger.boot_count, .sequence = sequences_.GetSequence(request.node)};
   if (!is_same_store) {
-    const auto stores = ledger.former_stores | std::views::reverse;
-    const auto former = std::ranges::find(stores, request.store_id, &FormerStore::store_id);
     if (former == stores.end() || KASKADE_PLANTED_BUG("reinstate_rolled_back_store")) return std::nullopt;
     seen = *former;
   }

@@ -56,4 +56,9 @@ Result<std::vector<CandidateState>> CandidateStates::CollectStates(TimePoint req
   return candidates;
 }
 
+bool CandidateStates::AreAllPeersAtEpoch(Epoch epoch) const {
+  return peers_.size() + 1 == options_.monitor_count &&
+         std::ranges::all_of(peers_, [&](const auto& peer) { return peer.second.current.map.epoch == epoch; });
+}
+
 }  // namespace kaskade

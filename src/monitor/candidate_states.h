@@ -28,6 +28,8 @@ class CandidateStates {
   // Fails with kUnavailable, and asks them, until all monitors that are alive have sent their states after
   // `request_time`. The result is valid until the next message or epoch.
   Result<std::vector<CandidateState>> CollectStates(TimePoint request_time);
+  // Whether every other monitor has told CollectStates that its own state, not only its backup, is at `epoch`.
+  bool AreAllPeersAtEpoch(Epoch epoch) const;
 
  private:
   struct PeerStates {

@@ -65,8 +65,8 @@ Epoch EpochLog::GetNextEpoch(bool enables_ballots) const {
 }
 
 Epoch EpochLog::SkipLostEpochs(Epoch epoch) const {
-  // The upper half of each range is left to shorter skips.
-  const Epoch limit = (AllowsBallots(epoch) ? kMaxCounter : kFirstBallotEpoch) / 2;
+  // The upper half of the epochs with ballots, and of each era, is left to shorter skips.
+  const Epoch limit = AllowsBallots(epoch) ? kMaxCounter / 2 : GetEraStart(epoch) + kEraLength / 2;
   const Epoch remaining_count = (limit - std::min(epoch, limit)) / (GetFollowingEpoch(epoch) - epoch);
   return SkipEpochs(epoch, std::max(remaining_count / kLongSkipDivisor, kMaxHandoverSkip));
 }

@@ -15,13 +15,14 @@ namespace kaskade {
 
 EpochPlanner::EpochPlanner(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
                            const ReportTable& reports, const FailureArbiter& arbiter, const SequenceTable& sequences,
-                           const MapVerifier& verifier, BootRegistry& boots)
+                           const MapVerifier& verifier, const EraPolicy& eras, BootRegistry& boots)
     : options_(options),
       clock_(clock),
       state_(state),
       reports_(reports),
       arbiter_(arbiter),
       verifier_(verifier),
+      eras_(eras),
       boots_(boots),
       node_policy_(options, clock, reports, arbiter, sequences),
       row_changes_(state.map),
@@ -43,10 +44,15 @@ void EpochPlanner::HandleStatus(NodeId node) {
 }
 
 void EpochPlanner::HandleRowChangeRequest(NodeId sender, const RowChangeRequest& request) {
+  if (!AllowsBallots(state_.map.epoch)) {
+    if (!unchanged_builder_) unchanged_builder_.emplace(state_);
+    if (IsRefusalIneffective(*unchanged_builder_, reports_, request)) return;
+  }
   if (!state_.held_groups.contains(request.group)) row_changes_.AddRequest(sender, request);
 }
 
 void EpochPlanner::HandleDelta(const MapDelta& delta) {
+  unchanged_builder_.reset();
   node_policy_.HandleMapChange(state_.map);
   row_changes_.HandleDelta(delta);
   for (const GroupId group : state_.held_groups) row_changes_.EraseRequest(group);
@@ -125,8 +131,9 @@ bool EpochPlanner::HasRequestedWork() const {
 
 std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
   if (is_collecting_boots_) return std::nullopt;
+  const bool is_skip_awaited = epoch != GetFollowingEpoch(state_.map.epoch) && !eras_.ListWaitingNodes(epoch).empty();
   const bool is_urgent = std::exchange(has_urgent_status_, false) || !arbiter_.GetFailedNodes().empty() ||
-                         !term_requests_.IsEmpty() || verifier_.HasUncommittedHolds();
+                         !term_requests_.IsEmpty() || verifier_.HasUncommittedHolds() || is_skip_awaited;
   const bool has_return = std::ranges::any_of(returning_nodes_, [&](NodeId node) { return arbiter_.MayMarkUp(node); });
   const bool is_boot_due = (!admitted_boots_.empty() || has_return) && clock_.now >= next_boot_epoch_time_;
   // The serial baseline waits for these requests on its critical path, and must not be charged for the rate limit.
@@ -168,7 +175,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
   // No node returns in the epoch that starts ballots, so that epoch must not wait for a change.
   const bool starts_ballots = state_.map.epoch != 0 && AllowsBallots(epoch) && !AllowsBallots(state_.map.epoch) &&
                               !KASKADE_PLANTED_BUG("start_ballots_with_a_change");
-  if ((!builder->HasChanges() && !starts_ballots) || builder->GetNodes().empty()) builder.reset();
+  if ((!builder->HasChanges() && !starts_ballots && !is_skip_awaited) || builder->GetNodes().empty()) builder.reset();
   return builder;
 }
 
@@ -181,7 +188,7 @@ void EpochPlanner::FinishEpoch(EpochBuilder& builder) {
 
 void EpochPlanner::UpdateHeldGroups(EpochBuilder& builder) const {
   for (NodeId node = 0; node < state_.ledgers.size(); ++node) {
-    if (state_.ledgers[node].held_groups.empty()) continue;
+    if (state_.ledgers[node].held_groups.empty() || eras_.KeepsHolds(node, builder.GetEpoch())) continue;
     if (const NodeStatus* status = reports_.FindStatus(node); status != nullptr && EndsHolds(state_, node, *status)) {
       builder.EditLedger(node).ClearHolds();
     }

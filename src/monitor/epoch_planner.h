@@ -6,6 +6,7 @@
 
 #include "monitor/boot_registry.h"
 #include "monitor/epoch_builder.h"
+#include "monitor/era_policy.h"
 #include "monitor/map_verifier.h"
 #include "monitor/node_policy.h"
 #include "monitor/term_requests.h"
@@ -19,7 +20,7 @@ class EpochPlanner {
  public:
   EpochPlanner(const MonitorOptions& options, const Clock& clock, const MonitorState& state, const ReportTable& reports,
                const FailureArbiter& arbiter, const SequenceTable& sequences, const MapVerifier& verifier,
-               BootRegistry& boots);
+               const EraPolicy& eras, BootRegistry& boots);
 
   // Call once the state is loaded.
   void Start();
@@ -58,11 +59,13 @@ class EpochPlanner {
   const ReportTable& reports_;
   const FailureArbiter& arbiter_;
   const MapVerifier& verifier_;
+  const EraPolicy& eras_;
   BootRegistry& boots_;
   NodePolicy node_policy_;
   RowChangeQueue row_changes_;
   TermRequestQueue term_requests_;
 
+  std::optional<EpochBuilder> unchanged_builder_;  // For queries of the policies between epochs.
   std::vector<BootRequest> admitted_boots_;
   uint64_t evaluated_boot_version_ = 0;
   bool is_cold_start_ = false;

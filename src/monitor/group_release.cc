@@ -10,12 +10,26 @@
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "map/ballot.h"
 #include "map/quorum.h"
 #include "monitor/held_groups.h"
 #include "monitor/voter_changes.h"
 
 namespace kaskade {
 namespace {
+
+bool IsOldRelease(const InspectReply& reply) {
+  return std::ranges::find(reply.gauges, kUnsyncedGroupsGauge, &Counter::name) == reply.gauges.end();
+}
+
+// Whether `copy`, on a node of release 0244dab, durably has each committed entry of `other`, and has no damaged entry.
+// An entry that is committed although `other` lacks it is durable on both other voters. Only a boot finds damage.
+bool IsProvenSource(const ClusterMap& map, const GroupInspection& copy, const GroupInspection& other) {
+  if (other.lineage == kDamagedLineage || copy.last <= other.last) return false;
+  return copy.commit_index == copy.last.index ||
+         (copy.commit_index > other.last.index &&
+          IsTermSinceBoot(GetTerm(other.last), map.GetNode(copy.member.node).incarnation));
+}
 
 // Returns the copy of `group` on `voter`, if it is durable and waits under `row`.
 Result<GroupInspection> FindWaitingCopy(const std::map<NodeId, InspectReply>& replies, GroupId group,
@@ -25,8 +39,10 @@ Result<GroupInspection> FindWaitingCopy(const std::map<NodeId, InspectReply>& re
     return MakeError(StatusCode::kConditionFailed, "node {} does not answer, or is still starting", voter.node);
   }
   // A crash would shorten a log that is not durable, and it might then no longer be the highest.
-  const auto gauge = std::ranges::find(reply->second.gauges, kUnsyncedGroupsGauge, &Counter::name);
-  if (gauge == reply->second.gauges.end() || gauge->value != 0) {
+  const auto is_unsynced = [](const Counter& gauge) { return gauge.name == kUnsyncedGroupsGauge && gauge.value != 0; };
+  // Without ballots, a follower gets entries only from the primary, whose fence then suffices.
+  const bool needs_fence = AllowsBallots(row.term) || voter == row.primary;
+  if (IsOldRelease(reply->second) ? needs_fence : std::ranges::any_of(reply->second.gauges, is_unsynced)) {
     return MakeError(StatusCode::kConditionFailed, "node {} waits for its disk, or runs an older release", voter.node);
   }
   const auto copy = std::ranges::find(reply->second.groups, group, &GroupInspection::group);
@@ -92,10 +108,15 @@ Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId
     };
     const auto best = std::ranges::max_element(copies, {}, [&](const GroupInspection& copy) {
       return std::tuple(KASKADE_PLANTED_BUG("release_from_any_voter") ? LogPosition() : copy.last, !is_damaged(copy),
-                        ~copy.missing_count);
+                        !IsOldRelease(replies.at(copy.member.node)), ~copy.missing_count);
     });
+    const auto is_covered = [&](const GroupInspection& other) {
+      return other.member == best->member || IsProvenSource(map, *best, other);
+    };
     if (is_damaged(*best)) {
       plan.damaged_groups.push_back(group);
+    } else if (IsOldRelease(replies.at(best->member.node)) && !std::ranges::all_of(copies, is_covered)) {
+      plan.old_source_nodes.insert(best->member.node);
     } else {
       plan.groups.push_back({group, row.version, best->member.node});
     }
@@ -112,7 +133,9 @@ Result<ReleasePlan> PlanFencedRelease(const ClusterMap& map, const std::vector<G
   std::ranges::transform(draft->groups, fenced_groups.begin(), &GroupRelease::group);
   Result<ReleasePlan> plan =
       PlanRelease(map, fenced_groups, inspect_voters(ListGroupsByLiveVoter(map, fenced_groups), /*is_fenced=*/true));
-  if (plan.ok()) std::ranges::copy(draft->damaged_groups, std::back_inserter(plan->damaged_groups));
+  KASKADE_RETURN_IF_ERROR(plan.status());
+  std::ranges::copy(draft->damaged_groups, std::back_inserter(plan->damaged_groups));
+  plan->old_source_nodes.insert(draft->old_source_nodes.begin(), draft->old_source_nodes.end());
   return plan;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/instrumentation.h"
+#include "base/status.h"
 #include "map/ballot.h"
 
 namespace kaskade {
@@ -155,6 +156,17 @@ void ReleaseSettledGroups(EpochBuilder& builder) {
 void ApplyHoldRules(EpochBuilder& builder) {
   RaiseUnsettledRowVersions(builder);
   for (const GroupId group : ListHeldGroups(builder.GetLedgers())) builder.DiscardRowEdit(group);
+}
+
+Status ReleaseRestartedGroups(EpochBuilder& builder, const std::vector<NodeId>& reported_nodes) {
+  const auto is_restarted = [&](GroupId group) { return builder.GetRow(group).lineage == builder.GetEpoch(); };
+  for (const NodeId node : reported_nodes) std::erase_if(builder.EditLedger(node).held_groups, is_restarted);
+  ReleaseSettledGroups(builder);
+  for (const GroupId group : ListHeldGroups(builder.GetLedgers())) {
+    if (!is_restarted(group)) continue;
+    return MakeError(StatusCode::kUnavailable, "group {} is held, and cannot restart; see `kaskade explain`", group);
+  }
+  return {};
 }
 
 void ReleaseHeldGroups(EpochBuilder& builder) {

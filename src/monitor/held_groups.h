@@ -61,6 +61,10 @@ void ReleaseSettledGroups(EpochBuilder& builder);
 // last.
 void ApplyHoldRules(EpochBuilder& builder);
 
+// Ends the holds for `reported_nodes` of each group that `builder` restarts by rule X. Fails with kUnavailable if such
+// a group is held for another node, since ApplyHoldRules would discard its restart.
+Status ReleaseRestartedGroups(EpochBuilder& builder, const std::vector<NodeId>& reported_nodes);
+
 // Ends all holds, on the assumption that the store has lost no epoch.
 void ReleaseHeldGroups(EpochBuilder& builder);
 

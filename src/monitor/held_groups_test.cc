@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "monitor/map_history.h"
 #include "monitor/test_cluster.h"
 
 namespace kaskade {
@@ -179,6 +180,51 @@ TEST_P(LateReportTest, BootOfTheSilentVoterNeedsNewReportsOfTheOthers) {
   silent_node_ = kNoNode;
   cluster_.RunFor(2s);
   EXPECT_TRUE(GetHeldGroups().empty());
+}
+
+TEST_F(OldVotersTest, TermAfterTheBootOfTheSilentVoterIsTwoErasAhead) {
+  cluster_.RunFor(5s);
+  cluster_.StartNode(std::exchange(silent_node_, kNoNode));
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(GetHeldGroups().empty());
+  EXPECT_EQ(GetEraStart(map_.groups[0].term.value()), 2 * kEraLength);
+
+  // Those eras may have been the last that the store has kept.
+  silent_node_ = row_.voters[2].node;
+  RestartMonitors();
+  cluster_.RunFor(5s);
+  cluster_.StartNode(std::exchange(silent_node_, kNoNode));
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(GetHeldGroups().empty());
+  EXPECT_EQ(GetEraStart(map_.groups[0].term.value()), 4 * kEraLength);
+}
+
+TEST_F(OldVotersTest, SecondEraWaitsForAPairOfEachGroupThatIsNotHeld) {
+  cluster_.RunFor(5s);
+  const auto row =
+      std::ranges::find_if_not(map_.groups, [&](const GroupRow& other) { return NamesNode(other, silent_node_); });
+  ASSERT_NE(row, map_.groups.end());
+  const VoterSet voters = row->voters;
+  for (const size_t index : {0, 1}) cluster_.nodes[voters[index].node].reports_status = false;
+  cluster_.StartNode(std::exchange(silent_node_, kNoNode));
+  cluster_.RunFor(5s);
+  EXPECT_EQ(GetEraStart(map_.epoch), kEraLength);
+  EXPECT_EQ(GetStatus().at("held_old_nodes"), json(std::set{row_.voters[0].node, row_.voters[1].node}));
+  cluster_.nodes[voters[0].node].reports_status = true;
+  cluster_.RunFor(2s);
+  EXPECT_EQ(GetEraStart(map_.epoch), 2 * kEraLength);
+}
+
+TEST_F(OldVotersTest, VoterThatRecordsNoEraKeepsItsHold) {
+  cluster_.RunFor(5s);
+  for (const size_t index : {0, 1}) cluster_.nodes[row_.voters[index].node].reports_status = false;
+  cluster_.StartNode(std::exchange(silent_node_, kNoNode));
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(GetHeldGroups().contains(0));
+  cluster_.nodes[row_.voters[0].node].reports_status = true;
+  cluster_.RunFor(2s);
+  EXPECT_EQ(GetEraStart(map_.epoch), 2 * kEraLength);
+  EXPECT_EQ(GetStatus().at("unreported_nodes"), json::array({row_.voters[1].node}));
 }
 
 TEST_F(HeldOldTermTest, FirstBootOfAVoterAfterASkipStartsATerm) {

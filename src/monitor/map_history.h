@@ -14,6 +14,11 @@ namespace kaskade {
 // The least number of epochs that a new leader skips.
 inline constexpr Epoch kMinEpochSkip = Epoch{1} << 20;
 
+// The epochs without ballots are divided into eras (see EraPolicy). The skips of 1,024 new leaders fit into half an
+// era.
+inline constexpr Epoch kEraLength = Epoch{1} << 43;
+constexpr Epoch GetEraStart(Epoch epoch) { return epoch - epoch % kEraLength; }
+
 // Whether two epochs are so close that one leader has committed both.
 bool AreInSameRun(Epoch first, Epoch second);
 

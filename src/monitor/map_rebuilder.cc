@@ -49,7 +49,8 @@ void AddGroupsOfLostPairs(const std::set<NodeId>& lost_nodes, std::set<NodeId> u
   }
 }
 
-// Adds the groups that have too few voters left ever to peer. A destroyed node may have had their best copy.
+// Adds the groups that have too few voters left ever to peer, or whose remaining voter may not have copied the lineage.
+// A destroyed node may have had their best copy.
 void AddStoppedGroups(RebuildPlan& plan) {
   if (plan.destroyed_nodes.empty()) return;
   const ClusterMap& map = plan.state.map;
@@ -58,7 +59,9 @@ void AddStoppedGroups(RebuildPlan& plan) {
     if (node < remaining.nodes.size()) ++remaining.nodes[node].generation;
   }
   for (GroupId group = 0; group < map.groups.size(); ++group) {
-    if (!remaining.CanEverPeer(map.groups[group])) plan.at_risk_groups.insert(group);
+    const GroupRow& row = map.groups[group];
+    if (!remaining.CanEverPeer(row) || (remaining.HasLostLineageSource(row) && row.voters.size() == kQuorumSize))
+      plan.at_risk_groups.insert(group);
   }
 }
 
@@ -216,10 +219,10 @@ std::set<NodeId> MapRebuilder::ListRegressedNodes(const MonitorState& state) con
   return nodes;
 }
 
-bool MapRebuilder::IsVerifiedWithoutHolds(const ClusterMap& map) const {
+bool MapRebuilder::HasAllBoots(const ClusterMap& map) const {
   const MonitorState& state = log_.GetState();
   return state.map.epoch == map.epoch && verifier_.IsVerified() && !verifier_.HasUncommittedHolds() &&
-         state.held_groups.empty();
+         state.held_groups.empty() && candidates_.AreAllPeersAtEpoch(map.epoch);
 }
 
 std::set<NodeId> MapRebuilder::ListUnprovenNodes(bool ignores_proofs) const {
@@ -300,7 +303,7 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   KASKADE_RETURN_IF_ERROR(incomplete_groups.status());
   plan.at_risk_groups = *std::move(incomplete_groups);
   // The lost epochs may include a boot on another machine, of which a proof file says nothing.
-  const bool ignores_proofs = (is_map_outdated || !IsVerifiedWithoutHolds(map)) && !plan.destroyed_nodes.empty();
+  const bool ignores_proofs = (is_map_outdated || !HasAllBoots(map)) && !plan.destroyed_nodes.empty();
   AddGroupsOfLostPairs(lost_nodes, ListUnprovenNodes(ignores_proofs), is_map_outdated, plan);
   if (is_running) AddStoppedGroups(plan);  // Otherwise RecoverVoters finds them.
   const std::vector<NodeId> old_nodes = ListOldBootingNodes(lost_nodes);

@@ -69,8 +69,8 @@ class MapRebuilder {
   NodeId ChooseMapSource() const;
   // Returns the booting nodes whose store is not the one that `state` knows and holds no group, or is an older copy.
   std::set<NodeId> ListRegressedNodes(const MonitorState& state) const;
-  // Whether `map` is this monitor's own, and no silent node may know a later one. Only then does it have every boot.
-  bool IsVerifiedWithoutHolds(const ClusterMap& map) const;
+  // Whether `map` is that of every monitor, and no silent node may know a later one.
+  bool HasAllBoots(const ClusterMap& map) const;
   // Returns the booting nodes whose store may be an older copy, for all that the monitors still know.
   std::set<NodeId> ListUnprovenNodes(bool ignores_proofs) const;
   // Returns the booting nodes of release 0244dab, other than `lost_nodes`. They cannot be made untrusted.

@@ -12,7 +12,9 @@
 #include "monitor/candidate_states.h"
 #include "monitor/epoch_log.h"
 #include "monitor/epoch_planner.h"
+#include "monitor/era_policy.h"
 #include "monitor/leadership.h"
+#include "monitor/map_history.h"
 #include "monitor/map_publisher.h"
 #include "monitor/map_rebuilder.h"
 #include "monitor/release_gate.h"
@@ -59,10 +61,12 @@ class MonitorImpl final : public Monitor {
         sequences_(options_, clock, GetMap(), *arbiter_, store),
         boots_(options_, clock, GetState(), sequences_, network),
         verifier_(options_, clock, GetState(), network),
-        planner_(options_, clock, GetState(), reports_, *arbiter_, sequences_, verifier_, boots_),
+        eras_(options_, clock, GetState(), reports_, network),
+        planner_(options_, clock, GetState(), reports_, *arbiter_, sequences_, verifier_, eras_, boots_),
         candidates_(options_, clock, log_, leadership_, network),
         rebuilder_(clock, log_, candidates_, verifier_, reports_, sequences_, network),
-        admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_, probe_, sequences_, waiting_groups_},
+        admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_, probe_, sequences_, waiting_groups_,
+                eras_, *arbiter_},
                rebuilder_, network) {}
 
   void HandleMessage(PeerId sender, Message&& message) override {
@@ -128,6 +132,7 @@ class MonitorImpl final : public Monitor {
     return waiting_groups_.ListGroupsByAwaitedNode();
   }
   ClusterHealth GetHealth() override { return SummarizeHealth(admin_.GetView()); }
+  bool MayBeIsolated() const override { return kaskade::MayBeIsolated(admin_.GetView()); }
   MapStoreHealth GetMapStoreHealth() const override { return AssessMapStore(admin_.GetView()); }
 
   void SetBackup(const EpochRecord& snapshot) override {
@@ -268,8 +273,9 @@ class MonitorImpl final : public Monitor {
   }
 
   void CommitNextEpoch() {
-    const Epoch epoch =
+    Epoch epoch =
         log_.GetNextEpoch(!AllowsBallots(GetMap().epoch) && MayEnableBallots(options_, GetMap(), boots_, network_));
+    if (eras_.CheckNextEraIsDue(epoch)) epoch = log_.SkipLostEpochs(GetEraStart(GetMap().epoch) + kEraLength);
     std::optional<EpochBuilder> builder = planner_.PlanEpoch(epoch);
     EpochStore::DoneCallback done = [this](const Status& status) {
       if (status.ok()) verifier_.MarkVerified();
@@ -297,6 +303,7 @@ class MonitorImpl final : public Monitor {
   SequenceTable sequences_;
   BootRegistry boots_;
   MapVerifier verifier_;
+  EraPolicy eras_;
   EpochPlanner planner_;
   CandidateStates candidates_;
   MapRebuilder rebuilder_;

@@ -44,6 +44,8 @@ class Monitor : public Actor {
   // The newest committed map that this monitor knows.
   virtual const ClusterMap& GetMap() const = 0;
   virtual bool IsLeader() const = 0;
+  // Whether a monitor that this one does not hear may lead with a better view.
+  virtual bool MayBeIsolated() const = 0;
   virtual GroupCounts CountGroups() const = 0;
   // See WaitingGroupTable.
   virtual std::map<NodeId, std::vector<GroupId>> ListGroupsByAwaitedNode() const = 0;

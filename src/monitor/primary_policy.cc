@@ -182,12 +182,14 @@ void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const M
   }
 }
 
-void ReplaceRefusedPrimary(EpochBuilder& builder, const ReportTable& reports, GroupId group,
-                           const VoterSet& refused_voters) {
+std::optional<PrimaryReplacement> FindReplacementOfRefusedPrimary(const EpochBuilder& builder,
+                                                                  const ReportTable& reports, GroupId group,
+                                                                  const VoterSet& refused_voters) {
   const GroupRow& row = builder.GetRow(group);
-  if (Contains(row.targets, row.primary.node) || FitsRackLimit(builder, row, refused_voters, row.primary.node)) return;
+  if (Contains(row.targets, row.primary.node) || FitsRackLimit(builder, row, refused_voters, row.primary.node))
+    return std::nullopt;
   if (const std::optional<Member> target = ChooseHandoff(builder, reports, group)) {
-    return builder.StartTerm(group, *target);
+    return PrimaryReplacement{*target, row.targets};
   }
   // In a new term the primary requests itself and the first two targets. The first is the preferred primary, and stays.
   const auto can_lead = [&](Member voter) {
@@ -196,15 +198,15 @@ void ReplaceRefusedPrimary(EpochBuilder& builder, const ReportTable& reports, Gr
   };
   const auto candidate =
       can_lead(row.primary) ? std::ranges::find(row.voters, row.primary) : std::ranges::find_if(row.voters, can_lead);
-  if (candidate == row.voters.end()) return;
+  if (candidate == row.voters.end()) return std::nullopt;
   const Member successor = *candidate;
+  TargetSet targets = row.targets;
   if (SharesRack(builder, successor.node, row.targets[1]) && !SharesRack(builder, successor.node, row.targets[2])) {
-    auto& targets = builder.EditRow(group).targets;
     std::swap(targets[1], targets[2]);
   } else if (successor == row.primary) {
-    return;
+    return std::nullopt;
   }
-  builder.StartTerm(group, successor);
+  return PrimaryReplacement{successor, targets};
 }
 
 }  // namespace kaskade

@@ -20,9 +20,15 @@ void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const Moni
 // Moves primaries off voters that are no longer targets, and back to preferred primaries that are past their probation.
 void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
 
+struct PrimaryReplacement {
+  Member primary;
+  TargetSet targets;  // Those of the row, perhaps in another order.
+};
+
 // A primary of release 0244dab ignores racks, so one that is no target may request `refused_voters` for ever: itself
-// and its successor in the same rack. Starts a term in which the request will fit the rack limit, if there is one.
-void ReplaceRefusedPrimary(EpochBuilder& builder, const ReportTable& reports, GroupId group,
-                           const VoterSet& refused_voters);
+// and its successor in the same rack. Returns a term in which the request will fit the rack limit, if there is one.
+std::optional<PrimaryReplacement> FindReplacementOfRefusedPrimary(const EpochBuilder& builder,
+                                                                  const ReportTable& reports, GroupId group,
+                                                                  const VoterSet& refused_voters);
 
 }  // namespace kaskade

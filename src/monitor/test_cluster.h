@@ -266,6 +266,7 @@ class MonitorTestCluster {
   NodeStatus MakeStatus(NodeId node) const {
     NodeStatus status = nodes[node].status;
     status.map_epoch = std::max(map.epoch, nodes[node].lost_epoch);
+    status.newest_row_version = std::max(status.newest_row_version, nodes[node].map_epoch);
     for (GroupId group = 0; group < map.groups.size(); ++group) {
       const GroupRow& row = map.groups[group];
       const auto ballot = ballots.find(group);

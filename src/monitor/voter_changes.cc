@@ -60,6 +60,15 @@ void KeepFormerLearners(EpochBuilder& builder) {
   }
 }
 
+bool IsRefusalIneffective(const EpochBuilder& builder, const ReportTable& reports, const RowChangeRequest& request) {
+  if (request.group >= builder.GetGroupCount() || request.voters.empty()) return false;
+  const GroupRow& row = builder.GetRow(request.group);
+  const auto is_down = [&](NodeId target) { return !builder.GetNode(target).up; };
+  return request.voters != row.voters && std::ranges::any_of(row.targets, is_down) &&
+         IsQuorum(builder.CountLiveVoters(row)) && !IsValidVoterSet(builder, row, request.voters) &&
+         !FindReplacementOfRefusedPrimary(builder, reports, request.group, request.voters);
+}
+
 void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) {
   if (request.group >= map_.groups.size()) return;
   const GroupRow& row = map_.groups[request.group];
@@ -87,7 +96,10 @@ void RowChangeQueue::ApplyRequests(EpochBuilder& builder, const ReportTable& rep
       if (IsValidVoterSet(builder, row, request.voters)) {
         SetVoters(row, request.voters);
       } else if (!AllowsBallots(row.term)) {
-        ReplaceRefusedPrimary(builder, reports, group, request.voters);
+        const auto replacement = FindReplacementOfRefusedPrimary(builder, reports, group, request.voters);
+        if (!replacement) continue;
+        row.targets = replacement->targets;
+        builder.StartTerm(group, replacement->primary);
       }
     } else if (request.clear_past_members &&
                std::ranges::all_of(row.targets, [&](NodeId target) { return builder.IsVoter(row, target); })) {

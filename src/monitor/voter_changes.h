@@ -20,6 +20,10 @@ void SetVoters(GroupRow& row, const VoterSet& voters);
 // last intact copy of a payload.
 void KeepFormerLearners(EpochBuilder& builder);
 
+// Whether a primary of release 0244dab would only repeat `request` after a refusal, because a target is down. Without
+// an answer it keeps serving, and aborts the change itself after its timeout or a failure.
+bool IsRefusalIneffective(const EpochBuilder& builder, const ReportTable& reports, const RowChangeRequest& request);
+
 // Rule V: the requests of primaries that wait for an epoch, at most one for each group.
 class RowChangeQueue {
  public:

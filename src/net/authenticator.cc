@@ -15,7 +15,7 @@ namespace {
 constexpr std::string_view kMagic = "KASKADE";
 constexpr uint32_t kMinVersion = 1;
 constexpr uint32_t kMaxVersion = 1;
-constexpr uint64_t kFeatures = kBaseFeatures | kExtensionFeature;
+constexpr uint64_t kFeatures = kBaseFeatures | kExtensionFeature | kRelayFeature;
 constexpr size_t kMacSize = 32;
 constexpr size_t kNonceSize = 16;
 
@@ -118,7 +118,7 @@ Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) 
                      hello.min_version, hello.max_version, kMinVersion, kMaxVersion);
   }
   if (hello.cluster_id != cluster_id_) {
-    return MakeError(StatusCode::kPermissionDenied, "the acceptor belongs to another cluster than cluster_id '{}'",
+    return MakeError(StatusCode::kPermissionDenied, "{} than cluster_id '{}'", kOtherClusterReason,
                      EscapeText(hello.cluster_id.substr(0, 128)));
   }
   if (!GetContext(role)) {

@@ -18,11 +18,15 @@
 
 namespace kaskade {
 
+// The start of the reason for which every release refuses the handshake of another cluster.
+inline constexpr std::string_view kOtherClusterReason = "the acceptor belongs to another cluster";
+
 inline constexpr size_t kMaxHandshakeFrameSize = 1024;
 
 // Bits of Handshake::features.
 inline constexpr uint64_t kBaseFeatures = 1 | 4;  // Release 0244dab uses attachments and refills only if they are set.
 inline constexpr uint64_t kExtensionFeature = 8;  // The message types after RefillReply, and checks of frame sizes.
+inline constexpr uint64_t kRelayFeature = 16;  // The message types from RelayedBeacon on, which commit fda548c lacks.
 
 // The state of one connection's three-frame handshake, and its outcome.
 struct Handshake {

@@ -55,7 +55,8 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, MapSubscription>) return kClientToMonitor | kNodeToMonitor | kMonitorToMonitor;
   if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, PartnerReport, ReportRequest, CatchUpRequest, CatchUpReply,
                BlobRequest, BlobReply, BlobExpiry, CopyRequest, CopyReply, RecoveryRequest, RecoveryReply,
-               RefillRequest, RefillReply, AdmissionRequest, Admission, ReleaseRequest, ReleaseReply>) {
+               RefillRequest, RefillReply, AdmissionRequest, Admission, ReleaseRequest, ReleaseReply,
+               CatchUpSeriesRequest>) {
     return kNodeToNode;
   }
   if (kIsOneOf<T, Offer, EpochRequest, EpochReply, HandoverRequest>) return kNodeToNode;
@@ -85,7 +86,7 @@ constexpr MessageRule MakeRule() {
   static_assert(GetRoutes<T>() != 0, "add the message type to GetRoutes");
   constexpr bool kIsBulk =
       kIsOneOf<T, StageRequest, ForwardedStageRequest, PayloadRequest, PayloadReply, CatchUpRequest, CatchUpReply,
-               RecoveryRequest, RecoveryReply, RefillRequest, RefillReply>;
+               RecoveryRequest, RecoveryReply, RefillRequest, RefillReply, CatchUpSeriesRequest>;
   return {GetRoutes<T>(), kIsBulk ? Channel::kBulk : Channel::kControl};
 }
 

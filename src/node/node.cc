@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "consensus/log.h"
 #include "liveness/failure_detector.h"
+#include "map/ballot.h"
 #include "node/epoch_mark.h"
 #include "node/map_follower.h"
 #include "node/primary_prober.h"
@@ -154,10 +155,14 @@ class NodeImpl final : public Node, private ControlPlane {
   void RecordRow(const GroupRow& row) override { epoch_mark_.RecordRow(row); }
   void RecordEpoch(Epoch epoch) override { epoch_mark_.RecordEpoch(epoch); }
   bool IsMonitored() const override { return detector_->IsMonitored(); }
-  bool HasOldMonitor() const override {
-    return std::ranges::any_of(monitors_, [&](PeerId monitor) { return network_.LacksExtensions(monitor); });
+  void SendToMonitors(Message message) override {
+    if (!std::holds_alternative<TermRequestBatch>(message) || AllowsBallots(GetMap().epoch))
+      return network_.Multicast(monitors_, message);
+    // A monitor of release 0244dab would close the connection.
+    for (const PeerId monitor : monitors_) {
+      if (network_.AcceptsExtensions(monitor)) network_.Send(monitor, message);
+    }
   }
-  void SendToMonitors(Message message) override { network_.Multicast(monitors_, message); }
 
   // Returns false if `message` is for the data service.
   bool HandleControlMessage(PeerId sender, Message& message) {

@@ -61,10 +61,10 @@ class OverloadTest : public testing::Test, private Network, private GroupHost {
   void SuspectNode(NodeId /*node*/) override {}
   void SuspectPrimary(NodeId /*node*/) override {}
   bool IsMonitored() const override { return true; }
-  bool HasOldMonitor() const override { return false; }
   void RequestTerm(const TermRequest& /*request*/) override {}
   void RequestRowChange(const RowChangeRequest& /*request*/) override {}
   void SendToNode(NodeId /*node*/, Message /*message*/) override {}
+  void QueueBackgroundMessage(PeerId /*sender*/, Message /*message*/) override {}
   void FetchBlob(BlobSource /*source*/, std::function<void(bool)> /*done*/) override {}
   void RecoverPayloads(GroupId /*group*/, const ObjectRecord* /*urgent_record*/) override {}
   void PullPayload(GroupId /*group*/, const ObjectRecord& /*record*/, std::function<void(bool)> /*done*/) override {}

@@ -53,8 +53,11 @@ void BlobFetcher::HandleReply(PayloadReply&& reply) {
   Transfer& transfer = found->second;
   const BlobSource& source = transfer.source;
   const Chunk& chunk = reply.chunk;
-  if (const std::unique_ptr<PullLease> lease = std::move(transfer.lease)) lease->HandleReply(chunk.data.size());
-  if (reply.header.code == ReplyCode::kPayloadMissing) transfer.refusing_nodes.push_back(source.nodes.front());
+  const bool is_denial = reply.header.code == ReplyCode::kPayloadMissing;
+  if (const std::unique_ptr<PullLease> lease = std::move(transfer.lease))
+    is_denial ? lease->HandleDenial(0, sizeof(PayloadRequest) + sizeof(PayloadReply))
+              : lease->HandleReply(chunk.data.size());
+  if (is_denial) transfer.refusing_nodes.push_back(source.nodes.front());
   if (reply.header.code != ReplyCode::kOk || chunk.data.empty()) return SkipSource(id);
   if (ComputeCrc32c(chunk.data.view()) != chunk.crc32c) {
     context_.network.Send(MakeNodePeer(source.nodes.front()),

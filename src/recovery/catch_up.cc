@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "map/retained_key.h"
 #include "objects/read.h"
 #include "recovery/skip_mark.h"
 #include "store/salvaged_position.h"
@@ -15,7 +16,6 @@ constexpr Duration kQueuePollInterval = 5ms;
 constexpr Duration kRefillPollInterval = 1ms;
 constexpr int kMaxTimeoutFactor = 8;
 constexpr Duration kMaxQueueingTime = 60s;  // The largest pages of 12 groups take 20 s at 10 Mbit/s.
-constexpr size_t kMaxPageScale = 8;         // Receivers accept 1,024 records in a page.
 
 // Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
 std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
@@ -40,6 +40,7 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.is_last = count == reply.records.size() && count < max_count;
   reply.records.resize(count);
   reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
+  if (reply.is_last) replica.log.ExtendRetention();
   return reply;
 }
 
@@ -80,13 +81,34 @@ CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation
 }
 
 void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
-  if (tag_ == 0 || reply.tag != tag_ || reply.snapshot.lineage != replica_.row().lineage) return;
+  if (tag_ == 0 || reply.tag < tag_ || reply.tag > last_tag_ || reply.snapshot.lineage != replica_.row().lineage)
+    return;
+  if (reply.tag != tag_) {
+    early_pages_.try_emplace(reply.tag, reply);
+    return;
+  }
   tag_ = 0;
-  if (replica_.now() - request_time_ < GetRequestTimeout() / 4) timeout_factor_ = std::max(timeout_factor_ / 2, 1);
+  const Duration round_time = replica_.now() - request_time_;
+  if (round_time < GetRequestTimeout() / 4) timeout_factor_ = std::max(timeout_factor_ / 2, 1);
   if (const std::unique_ptr<PullLease> lease = std::move(lease_)) {
     expected_payload_bytes_ = payloads.chunk.size();
     lease->HandleReply(expected_payload_bytes_);
   }
+  const bool continues_pass = InstallPage(reply, payloads);
+  is_awaiting_space_ = continues_pass && reply.is_last;
+  if (!continues_pass) {
+    window_ = {};
+  } else if (reply.is_last || reply.tag == last_tag_) {
+    window_.EndRound(reply, /*is_timely=*/round_time < GetRequestTimeout() / timeout_factor_);
+  } else {
+    KASKADE_COVER("catch-up: a series of pages");
+    tag_ = reply.tag + 1;
+    request_deadline_ = replica_.now() + GetRequestTimeout();
+    if (const auto early_page = early_pages_.extract(tag_)) HandleReply(early_page.mapped());
+  }
+}
+
+bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& payloads) {
   DataCounters& counters = replica_.context.counters;
   counters.recovery_bytes += 1 + Encode(reply).size();  // MeasureMessage would first copy every record.
   counters.catch_up_records += reply.records.size();
@@ -105,8 +127,11 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
       reply.is_last || replica_.log.last().index <= std::max(cursor_, replica_.log.commit_index());
   // A rebuild that has skipped records is repeated anyway, and must go on to erase the others.
   const bool restarts_rebuild = needs_rebuild_ && !(IsRebuilding() && has_skipped_records_);
-  if (restarts_rebuild && (IsRebuilding() || KASKADE_PLANTED_BUG("rebuild_drops_own_tail"))) return StartRebuild();
-  if (IsRebuilding() && !EraseUnlistedRecords(reply)) return;
+  if (restarts_rebuild && (IsRebuilding() || KASKADE_PLANTED_BUG("rebuild_drops_own_tail"))) {
+    StartRebuild();
+    return false;
+  }
+  if (IsRebuilding() && !EraseUnlistedRecords(reply)) return false;
   std::vector<Bytes> received = payloads.SplitChunk();
   received.resize(reply.records.size());
   for (size_t index = 0; index < received.size(); ++index) {
@@ -117,20 +142,34 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
     if (IsRebuilding())
       replica_.context.store.DropUnclaimedPayloads(replica_.group, previous_index,
                                                    reply.records[index].position.index - 1);
-    if (!InstallRecord(reply.records[index], received[index])) return;
+    if (!InstallRecord(reply.records[index], received[index])) return false;
+    // Past its applied index, the source may itself have skipped a put.
+    if (has_skipped_records_ && reply.records[index].position.index <= reply.snapshot.applied.index)
+      ApplyBlobRelease(reply.records[index]);
   }
   if (!has_skipped_records_ && !reply.records.empty()) AdvanceSkipMark(replica_, reply.records.back().position);
   // The group waits for this primary, and the source already holds what does not fit here.
   if (urgent_ && has_skipped_records_)
     replica_.context.host.RequestTerm({replica_.group, replica_.row().term, source_.node});
-  if (restarts_rebuild && is_past_tail) return StartRebuild();
-  if (reply.is_last && !has_skipped_records_) return Finish(reply.snapshot);
+  if (restarts_rebuild && is_past_tail) {
+    StartRebuild();
+    return false;
+  }
+  if (reply.is_last && !has_skipped_records_) {
+    Finish(reply.snapshot);
+    return false;
+  }
   if (reply.is_last) {
+    // No record of this pass uses them, and the skipped ones may need their space.
+    if (IsRebuilding()) replica_.context.store.DropUnclaimedBlobs(replica_.group);
     next_request_time_ = replica_.now() + replica_.options().sweep_interval;
     StopRunning();
     // Only a new pass finds the records whose tombstones the source has purged.
     const bool is_repeat_due = replica_.now() >= pass_time_ + replica_.options().full_voter_timeout;
-    if ((needs_rebuild_ && is_repeat_due) || HasSpaceForRecords()) return RepeatPass();
+    if ((needs_rebuild_ && is_repeat_due) || HasSpaceForRecords()) {
+      RepeatPass();
+      return false;
+    }
   }
   KASKADE_COVER("catch-up: several pages");
   if (!reply.records.empty()) cursor_ = reply.records.back().position.index;
@@ -139,6 +178,7 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
     unpaced_record_count_ += std::max(reply.snapshot.applied.index, previous_applied_) - previous_applied_;
   }
   previous_applied_ = reply.snapshot.applied.index;
+  return true;
 }
 
 TimePoint CatchUp::Poll() {
@@ -147,26 +187,16 @@ TimePoint CatchUp::Poll() {
   if (tag_ != 0) {
     if (replica_.now() >= request_deadline_ && MayReplyBeQueued()) request_deadline_ += GetRequestTimeout();
     if (replica_.now() < request_deadline_) return request_deadline_;
-    // Lets other groups proceed while this source does not answer.
-    context.host.SuspectNode(source_.node);
-    tag_ = 0;
-    lease_.reset();
-    has_timed_out_ = true;
-    timeout_factor_ = std::min(2 * timeout_factor_, kMaxTimeoutFactor);
-    StopRunning();
+    HandleTimeout();
     return replica_.now() + 2 * kQueuePollInterval;
   }
   if (replica_.now() < next_request_time_) return next_request_time_;
   if (context.store.GetWriteLimit() == WriteLimit::kPaused) return replica_.now() + kQueuePollInterval;
-  if (!running_) {
-    if (!urgent_ && context.running_catch_ups >= context.options.max_running_catch_ups) {
-      return replica_.now() + kQueuePollInterval;
-    }
-    running_ = true;
-    ++context.running_catch_ups;
-  }
+  if (!TryStartRunning()) return replica_.now() + kQueuePollInterval;
   if (!urgent_ && context.store.IsBacklogged()) return replica_.now() + kQueuePollInterval;
-  const bool refills = ShouldRefill();
+  const bool is_series = window_.page_count() > 1 && context.network.AcceptsPageSeries(MakeNodePeer(source_.node)) &&
+                         !KASKADE_PLANTED_BUG("fixed_catch_up_page") && !KASKADE_PLANTED_BUG("request_single_pages");
+  const bool refills = running_ && !is_series && ShouldRefill();
   RecoveryPacer& pacer = context.host.GetRecoveryPacer();
   if (refills && expected_payload_bytes_ != 0 &&
       (pacer.IsDiskBehind() || replica_.now() < pacer.GetPullTime(source_.node)))
@@ -177,18 +207,55 @@ TimePoint CatchUp::Poll() {
     return context.stand_in_limiter.GetAdmissionTime();
   }
   if (refills) lease_ = pacer.StartRefill(source_.node, expected_payload_bytes_);
-  tag_ = ++context.last_tag;
+  tag_ = context.last_tag + 1;
+  last_tag_ = context.last_tag += is_series ? window_.page_count() : 1;
+  early_pages_.clear();
   request_time_ = replica_.now();
   request_deadline_ = request_time_ + GetRequestTimeout();
   const CatchUpRequest request{replica_.MakeHeader(source_incarnation_), tag_, cursor_, previous_applied_};
-  replica_.Send(source_, refills ? Message(RefillRequest{request}) : Message(request));
+  if (is_series) {
+    replica_.Send(source_, CatchUpSeriesRequest{request, window_.page_count()});
+  } else {
+    replica_.Send(source_, refills ? Message(RefillRequest{request}) : Message(request));
+  }
   return request_deadline_;
+}
+
+void CatchUp::HandleTimeout() {
+  NodeContext& context = replica_.context;
+  context.host.SuspectNode(source_.node);
+  if (context.answered_tags[source_.node] < tag_ &&
+      context.network.GetBulkProgress(MakeNodePeer(source_.node)).receive_time < request_time_)
+    context.silent_sources.try_emplace(source_.node, replica_.now());
+  tag_ = 0;
+  lease_.reset();
+  window_ = {};
+  has_timed_out_ = true;
+  timeout_factor_ = std::min(2 * timeout_factor_, kMaxTimeoutFactor);
+  StopRunning();
+}
+
+// The groups of a silent source would hold every slot until their timeouts. They take none, but share a rate limit.
+bool CatchUp::TryStartRunning() {
+  NodeContext& context = replica_.context;
+  if (running_) return true;
+  if (!urgent_) {
+    if (const auto silent = context.silent_sources.find(source_.node); silent != context.silent_sources.end()) {
+      if (replica_.now() < silent->second) return false;
+      silent->second = replica_.now() + context.options.resend_interval;
+      return true;
+    }
+    if (context.running_catch_ups >= context.options.max_running_catch_ups) return false;
+  }
+  running_ = true;
+  ++context.running_catch_ups;
+  return true;
 }
 
 // A repetition would only queue behind that reply. One timeout comes first, since a request may also be dropped.
 bool CatchUp::MayReplyBeQueued() const {
   // The connection keeps the order, so the reply to a later request shows that this one was lost.
-  if (replica_.context.answered_tags[source_.node] > tag_) return false;
+  if (replica_.context.answered_tags[source_.node] > last_tag_) return false;
   return timeout_factor_ > 1 && replica_.now() < request_time_ + kMaxQueueingTime &&
          replica_.context.network.GetBulkProgress(MakeNodePeer(source_.node)).receive_time >
              replica_.now() - GetRequestTimeout();
@@ -234,6 +301,37 @@ bool CatchUp::HasSpaceForRecords() const {
   return replica_.context.store.GetWriteLimit() <= (is_needed ? WriteLimit::kUrgentPuts : WriteLimit::kNone);
 }
 
+bool CatchUp::ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const {
+  if (stored && (IsSalvagedCopy(stored->record, record) || (record.blob && stored->record.blob == record.blob)))
+    return true;
+  const Store& store = replica_.context.store;
+  return (record.blob && (store.HasUnclaimedBlob(replica_.group, *record.blob) ||
+                          store.HasCompleteBlob(replica_.group, *record.blob))) ||
+         std::ranges::count(dropped_tail_, record, &LogEntry::record) != 0;
+}
+
+void CatchUp::SkipRecord(const ObjectRecord& record) {
+  KASKADE_COVER("catch-up: skip a record for lack of space");
+  if (std::exchange(has_skipped_records_, true)) return;
+  MarkSkippedRecord(replica_, record.position);
+  releasable_blobs_.clear();
+  for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group))
+    releasable_blobs_.emplace(MakeReleasedBlobKey(blob), blob);
+  // Rule X would commit these entries, and the versions that replace them may be skipped.
+  for (const LogEntry& entry : replica_.log.CopyUnappliedEntries()) {
+    if (entry.record.blob) releasable_blobs_.erase(MakeReleasedBlobKey(*entry.record.blob));
+  }
+}
+
+// A put that uses the blob precedes the tombstone, so the pass has installed its record unless that was replaced.
+void CatchUp::ApplyBlobRelease(const ObjectRecord& record) {
+  Store& store = replica_.context.store;
+  const auto blob = releasable_blobs_.find(record.key);
+  if (blob == releasable_blobs_.end() || store.GetWriteLimit() == WriteLimit::kPaused) return;
+  store.ReleaseUnusedBlob(replica_.group, blob->second);
+  store.RequestSync();
+}
+
 void CatchUp::RepeatPass() {
   pass_time_ = replica_.now();
   if (IsRebuilding()) return StartRebuild();
@@ -276,10 +374,8 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
     const std::optional<StoredObject> stored = store.Lookup(replica_.group, record.key);
     const bool is_present = stored && stored->record.position == record.position;
     if (!is_present && store.GetWriteLimit() == WriteLimit::kPaused) return false;
-    if (!is_present && !FreesSpace(record, stored) && !(stored && IsSalvagedCopy(stored->record, record)) &&
-        std::ranges::count(dropped_tail_, record, &LogEntry::record) == 0) {
-      KASKADE_COVER("catch-up: skip a record for lack of space");
-      if (!std::exchange(has_skipped_records_, true)) MarkSkippedRecord(replica_, record.position);
+    if (!is_present && !FreesSpace(record, stored) && !ClaimsPayload(record, stored)) {
+      SkipRecord(record);
       return true;
     }
   }
@@ -324,6 +420,21 @@ void ServeCatchUp(Replica& replica, const CatchUpRequest& request) {
   if (auto page = MakePage(replica, request, scale * options.catch_up_page_records, scale * options.max_message_bytes,
                            SIZE_MAX))
     replica.Send(request.header.sender, *std::move(page));
+}
+
+void ServeCatchUpSeries(Replica& replica, const CatchUpSeriesRequest& request) {
+  const GroupOptions& options = replica.options();
+  std::optional<CatchUpReply> page = MakePage(replica, request.page, kMaxPageScale * options.catch_up_page_records,
+                                              options.max_message_bytes, SIZE_MAX);
+  if (!page) return;
+  const GroupHeader& header = request.page.header;
+  if (!page->is_last && request.page_count > 1) {
+    const CatchUpRequest next_page{header, page->tag + 1, page->records.back().position.index,
+                                   page->snapshot.applied.index};
+    replica.context.host.QueueBackgroundMessage(MakeNodePeer(header.sender.node),
+                                                CatchUpSeriesRequest{next_page, request.page_count - 1});
+  }
+  replica.Send(header.sender, *std::move(page));
 }
 
 // To the receiver, the time that the read takes is network delay.

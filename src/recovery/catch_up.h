@@ -1,12 +1,17 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "consensus/replica.h"
+#include "recovery/page_window.h"
 #include "recovery/recovery_pacer.h"
 
 namespace kaskade {
+
+inline constexpr size_t kMaxPageScale = 8;  // Receivers accept 1,024 records in a page.
 
 // Rule C: brings a log that is too far behind to the applied position of a source, by pulling the newest record of each
 // changed key. Payloads that do not come along join the missing set. Valid for one term and one source incarnation.
@@ -24,11 +29,18 @@ class CatchUp {
 
   bool IsDone() const { return done_; }
   bool has_skipped_records() const { return has_skipped_records_; }
+  // Whether a pass that skipped records has reached the source's newest one.
+  bool is_awaiting_space() const { return is_awaiting_space_; }
   Member source() const { return source_; }
   Incarnation source_incarnation() const { return source_incarnation_; }
 
  private:
   Duration GetRequestTimeout() const { return timeout_factor_ * 5 * replica_.options().resend_interval; }
+  // Returns false unless the next page of this pass follows `reply`.
+  bool InstallPage(const CatchUpReply& reply, const PackedPayloads& payloads);
+  void HandleTimeout();
+  // Returns whether a request may be sent now. Takes one of the node's slots, unless the source is silent.
+  bool TryStartRunning();
   // Whether the overdue reply may wait on a slow link, on which bytes from the source still arrive.
   bool MayReplyBeQueued() const;
   bool IsPaced() const;
@@ -38,6 +50,11 @@ class CatchUp {
   bool EraseUnlistedRecords(const CatchUpReply& page);
   bool InstallRecord(const ObjectRecord& record, const Bytes& payload);
   bool HasSpaceForRecords() const;
+  // Whether this store holds the payload of `record`, and would free it if the record were skipped.
+  bool ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const;
+  void SkipRecord(const ObjectRecord& record);
+  // Rule L: frees the blob whose release the tombstone `record` shows, since this pass never reaches that entry.
+  void ApplyBlobRelease(const ObjectRecord& record);
   // Starts again at the first record that may have been skipped.
   void RepeatPass();
   void Finish(GroupSnapshot snapshot);
@@ -56,9 +73,15 @@ class CatchUp {
   bool needs_rebuild_ = false;  // The source may have purged a tombstone that this member lacks.
   // Records did not fit. The pass goes on with those that free space, and is repeated once there is some.
   bool has_skipped_records_ = false;
-  TimePoint next_request_time_;           // Set when such a pass has reached the source's newest record.
-  TimePoint pass_time_ = replica_.now();  // When the pass was started or last repeated.
-  uint64_t tag_ = 0;                      // Of the request in flight, or 0.
+  bool is_awaiting_space_ = false;
+  // The unused blobs at the first skip of the pass, by their release key. No skipped record or entry uses one.
+  std::map<std::string, RequestId> releasable_blobs_;
+  TimePoint next_request_time_;                   // Set when such a pass has reached the source's newest record.
+  TimePoint pass_time_ = replica_.now();          // When the pass was started or last repeated.
+  uint64_t tag_ = 0;                              // Of the next page in flight, or 0.
+  uint64_t last_tag_ = 0;                         // Of the last page that was requested.
+  std::map<uint64_t, CatchUpReply> early_pages_;  // By tag. Their prefetch ended before that of page `tag_`.
+  PageWindow window_;
   TimePoint request_time_;
   TimePoint request_deadline_;
   int timeout_factor_ = 1;            // Doubles with each timeout, since a late page is dropped and asked for again.
@@ -73,8 +96,9 @@ class CatchUp {
   std::vector<LogEntry> dropped_tail_;  // After rule X it may hold the last copy of a payload.
 };
 
-// Both answer `request` from the applied state of `replica`. Requires: Replica::IsRequiredSyncComplete.
+// Each answers `request` from the applied state of `replica`. Requires: Replica::IsRequiredSyncComplete.
 void ServeCatchUp(Replica& replica, const CatchUpRequest& request);
+void ServeCatchUpSeries(Replica& replica, const CatchUpSeriesRequest& request);
 void ServeRefill(Replica& replica, const RefillRequest& request);
 
 }  // namespace kaskade

@@ -21,6 +21,15 @@ bool IsMetadataOnly(const ClusterMap& map, const GroupRow& row, NodeId node) {
                                  }) >= 2;
 }
 
+// The followers pull from the primary whatever that can pull, so that the last holder sends each payload only once.
+// Without monitors the map does not show whether it is full.
+bool PullsFromFormerMembers(const Replica& replica) {
+  const NodeContext& context = replica.context;
+  const Member primary = replica.row().primary;
+  return primary == context.self || context.map.GetNode(primary.node).full ||
+         IsMetadataOnly(context.map, replica.row(), primary.node) || !context.host.IsMonitored();
+}
+
 }  // namespace
 
 void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) {
@@ -61,9 +70,13 @@ void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
   Batch& batch = item.mapped();
   uint64_t received_size = 0;
   for (const std::optional<Bytes>& payload : reply.payloads) received_size += payload ? payload->size() : 0;
-  if (const std::unique_ptr<PullLease> lease = std::move(batch.lease)) lease->HandleReply(received_size);
+  uint64_t overhead_size = 0;
+  for (const ObjectRecord& record : batch.records) overhead_size += EstimateSize(record);
   // A refusal or a timeout has no payload slots.
-  if (reply.payloads.size() == batch.records.size()) batch.denying_nodes.push_back(batch.sources.front());
+  const bool denies_remainder = reply.payloads.size() == batch.records.size();
+  if (const std::unique_ptr<PullLease> lease = std::move(batch.lease))
+    denies_remainder ? lease->HandleDenial(received_size, overhead_size) : lease->HandleReply(received_size);
+  if (denies_remainder) batch.denying_nodes.push_back(batch.sources.front());
   reply.payloads.resize(batch.records.size());
   std::vector<ObjectRecord> remaining;
   for (size_t index = 0; index < batch.records.size(); ++index) {
@@ -162,7 +175,9 @@ std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass()
   const auto get_rank = [&](const std::pair<const GroupId, Pass>& pass) {
     const Group* group = groups_.Find(pass.first);
     const size_t live_count = group == nullptr ? 0 : group->replica().ListOtherLiveNodes(group->row().voters).size();
-    return std::tuple(pass.second.page == Pass::Page::kLoading, std::min<size_t>(live_count, 2), pass.second.last_turn);
+    // Each sweep repeats the pass of a group whose payloads no live node has, so it must not keep its priority.
+    const size_t priority = pass.second.has_failed ? 2 : std::min<size_t>(live_count, 2);
+    return std::tuple(pass.second.page == Pass::Page::kLoading, priority, pass.second.last_turn);
   };
   return std::min_element(passes_.begin(), passes_.end(),
                           [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
@@ -206,7 +221,9 @@ std::vector<NodeId> PayloadRecovery::ListSources(const Replica& replica) const {
   const auto is_unusable = [&](NodeId node) { return node == context_.self.node || !context_.map.GetNode(node).up; };
   std::vector<NodeId> sources = ListMemberNodes(row);
   for (const auto& [node, expiry_time] : replica.former_holders) {
-    if (!Contains(sources, node) && !KASKADE_PLANTED_BUG("release_past_members_early")) sources.push_back(node);
+    if (!Contains(sources, node) && PullsFromFormerMembers(replica) &&
+        !KASKADE_PLANTED_BUG("release_past_members_early"))
+      sources.push_back(node);
   }
   std::erase_if(sources, is_unusable);
   // ListMemberNodes puts the voters first. A stand-in has few payloads, so it is never the first choice.
@@ -245,6 +262,7 @@ void PayloadRecovery::SendBatch(Batch batch) {
   batches_[tag] = std::move(batch);
   blob_fetcher_.Fetch(std::move(source), [this, tag](const BlobOutcome& outcome) {
     const Batch finished = std::move(batches_.extract(tag).mapped());
+    if (!outcome.denying_nodes.empty()) MarkPassFailed(finished.group, true);
     if (outcome.held) Repair(finished.group, finished.records.front(), {});
     if (finished.done) finished.done(outcome.held ? std::vector<NodeId>() : outcome.denying_nodes);
   });
@@ -253,6 +271,7 @@ void PayloadRecovery::SendBatch(Batch batch) {
 void PayloadRecovery::SendToNextSource(Batch batch) {
   if (batch.records.empty()) batch.denying_nodes.clear();
   if (batch.records.empty() || batch.sources.empty()) {
+    if (!batch.denying_nodes.empty()) MarkPassFailed(batch.group, true);
     if (batch.done) batch.done(batch.denying_nodes);
     return;
   }
@@ -271,12 +290,17 @@ void PayloadRecovery::SendToNextSource(Batch batch) {
   context_.network.Send(source, std::move(message));
 }
 
+void PayloadRecovery::MarkPassFailed(GroupId group, bool has_failed) {
+  if (const auto found = passes_.find(group); found != passes_.end()) found->second.has_failed = has_failed;
+}
+
 void PayloadRecovery::Repair(GroupId group_id, const ObjectRecord& record, const Bytes& payload) {
   Group* group = groups_.Find(group_id);
   Store& store = context_.store;
   if (group == nullptr || store.GetSpaceState() == SpaceState::kExhausted) return;
   KASKADE_COVER("recovery: repair a payload");
   group->replica().RepairPayload(record, payload);
+  MarkPassFailed(group_id, false);
   if (store.GetMissingCount(group_id) == 0) groups_.Wake(group_id);
 }
 

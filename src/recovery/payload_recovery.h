@@ -45,6 +45,7 @@ class PayloadRecovery {
     Page page = Page::kAbsent;  // What the store needs for the scan from `cursor`.
     uint64_t last_turn = 0;
     size_t scan_limit = SIZE_MAX;  // A long scan among large objects would be wasted.
+    bool has_failed = false;       // No source had the payloads of a batch, and none has been repaired since.
   };
 
   // Returns when the next batches may start, whatever their source, or kNever until one has ended.
@@ -67,6 +68,7 @@ class PayloadRecovery {
   void StartBatches(GroupId group, std::vector<ObjectRecord> records, const std::vector<NodeId>& sources);
   void SendBatch(Batch batch);
   void SendToNextSource(Batch batch);
+  void MarkPassFailed(GroupId group, bool has_failed);
   void Repair(GroupId group, const ObjectRecord& record, const Bytes& payload);
 
   NodeContext& context_;

@@ -7,6 +7,7 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kMaxPendingReadCount = 64;
+constexpr size_t kMaxReaderCount = 1024;  // Of one pending read.
 constexpr Duration kFirstResendInterval = 5s;
 constexpr Duration kMaxResendInterval = 40s;
 
@@ -21,30 +22,33 @@ bool AreSameBytes(const PayloadRequest& first, const PayloadRequest& second) {
 
 void PayloadRelay::HandleMiss(PeerId client, const PayloadRequest& request, NodeId first_node) {
   const Group* group = groups_.Find(request.header.group);
-  if (group == nullptr) return Refuse(client, request, ReplyCode::kPayloadMissing);
+  if (group == nullptr || group->row().primary != context_.self)
+    return Refuse(client, request.header, ReplyCode::kPayloadMissing);
   const std::map<NodeId, TimePoint>& holders = group->replica().former_holders;
   const auto holder = std::find_if(holders.lower_bound(first_node), holders.end(),
                                    [&](const auto& entry) { return context_.map.GetNode(entry.first).up; });
-  if (holder == holders.end()) return Refuse(client, request, ReplyCode::kPayloadMissing);
+  if (holder == holders.end()) return Refuse(client, request.header, ReplyCode::kPayloadMissing);
 
   // The client repeats a request whose reply is queued on the holder's link, and each relay would lengthen that queue.
   const TimePoint now = context_.clock.now;
   auto read = std::ranges::find_if(reads_, [&](const auto& entry) {
-    return entry.second.client == client && entry.second.holder == holder->first &&
-           AreSameBytes(entry.second.request, request);
+    return entry.second.holder == holder->first && AreSameBytes(entry.second.request, request);
   });
   if (read == reads_.end()) {
     if (reads_.size() >= kMaxPendingReadCount) {
       const auto late =
           std::ranges::find_if(reads_, [&](const auto& entry) { return now >= entry.second.resend_time; });
-      if (late == reads_.end()) return Refuse(client, request, ReplyCode::kOverloaded);
+      if (late == reads_.end()) return Refuse(client, request.header, ReplyCode::kOverloaded);
       reads_.erase(late);
     }
-    read = reads_.emplace(++context_.last_tag, PendingRead{client, request, holder->first, now, kFirstResendInterval})
-               .first;
+    read = reads_.emplace(++context_.last_tag, PendingRead{request, holder->first, now, kFirstResendInterval}).first;
   }
   PendingRead& pending = read->second;
-  pending.request.header = request.header;
+  if (pending.readers.size() >= kMaxReaderCount) {
+    Refuse(pending.readers.front().client, pending.readers.front().header, ReplyCode::kOverloaded);
+    pending.readers.pop_front();
+  }
+  pending.readers.push_back({client, request.header});
   if (now < pending.resend_time) return;
   pending.resend_time = now + pending.resend_interval;
   pending.resend_interval = std::min(2 * pending.resend_interval, kMaxResendInterval);
@@ -57,18 +61,21 @@ void PayloadRelay::HandleMiss(PeerId client, const PayloadRequest& request, Node
 bool PayloadRelay::HandleReply(PayloadReply& reply) {
   const auto item = reads_.extract(reply.header.tag);
   if (item.empty()) return false;
-  const PendingRead& read = item.mapped();
-  if (reply.header.code == ReplyCode::kPayloadMissing) {
-    HandleMiss(read.client, read.request, read.holder + 1);
-  } else {
-    reply.header = groups_.MakeReplyHeader(read.request.header, reply.header.code);
-    context_.network.Send(read.client, std::move(reply));
+  PendingRead& read = item.mapped();
+  for (const auto& [client, header] : read.readers) {
+    if (reply.header.code == ReplyCode::kPayloadMissing) {
+      read.request.header = header;
+      HandleMiss(client, read.request, read.holder + 1);
+    } else {
+      reply.header = groups_.MakeReplyHeader(header, reply.header.code);
+      context_.network.Send(client, reply);
+    }
   }
   return true;
 }
 
-void PayloadRelay::Refuse(PeerId client, const PayloadRequest& request, ReplyCode code) {
-  context_.network.Send(client, PayloadReply{groups_.MakeReplyHeader(request.header, code)});
+void PayloadRelay::Refuse(PeerId client, const RequestHeader& header, ReplyCode code) {
+  context_.network.Send(client, PayloadReply{groups_.MakeReplyHeader(header, code)});
 }
 
 }  // namespace kaskade

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "consensus/group_table.h"
@@ -18,15 +19,21 @@ class PayloadRelay {
   bool HandleReply(PayloadReply& reply);
 
  private:
-  struct PendingRead {
+  struct Reader {
     PeerId client;
-    PayloadRequest request;
-    NodeId holder = kNoNode;
-    TimePoint resend_time;  // From then on the client's repetition is relayed, and another read may displace this one.
-    Duration resend_interval;
+    RequestHeader header;
   };
 
-  void Refuse(PeerId client, const PayloadRequest& request, ReplyCode code);
+  struct PendingRead {
+    PayloadRequest request;
+    NodeId holder = kNoNode;
+    TimePoint resend_time;  // From then on a further request is relayed, and another read may displace this one.
+    Duration resend_interval;
+    // A client's repetition cannot be told from another download of the same bytes, so each request gets the reply.
+    std::deque<Reader> readers;
+  };
+
+  void Refuse(PeerId client, const RequestHeader& header, ReplyCode code);
 
   NodeContext& context_;
   GroupTable& groups_;

@@ -19,6 +19,10 @@ ReplyCode ToReplyCode(StatusCode code, PeerId receiver) {
   return may_be_intact && receiver.role != Role::kNode ? ReplyCode::kOverloaded : ReplyCode::kPayloadMissing;
 }
 
+bool IsPacedRequest(PeerId sender, const PayloadRequest& request) {
+  return sender.role == Role::kNode && request.position != LogPosition{};
+}
+
 // Runs `task` once the record of `key` can be looked up without waiting for the disk.
 template <typename Task>
 void RunWhenCached(Store& store, GroupId group, std::string_view key, Task task) {
@@ -29,8 +33,7 @@ void RunWhenCached(Store& store, GroupId group, std::string_view key, Task task)
 }  // namespace
 
 void PayloadServer::HandlePayloadRequest(PeerId sender, const PayloadRequest& request) {
-  const bool is_recovery = sender.role == Role::kNode && request.position != LogPosition{};
-  is_recovery ? Enqueue(sender, request) : SendPayload(sender, request);
+  IsPacedRequest(sender, request) ? Enqueue(sender, request) : SendPayload(sender, request);
 }
 
 void PayloadServer::HandleRecoveryRequest(PeerId sender, RecoveryRequest&& request) {
@@ -82,6 +85,7 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   ++context_.pending_reads;
   const auto send_reply = [this, sender, request = request](Result<Chunk> chunk) {
     --context_.pending_reads;
+    if (!chunk.ok() && IsPacedRequest(sender, request)) pacer_.RefundServedBytes(request.length);
     const ReplyCode code = ToReplyCode(chunk.code(), sender);
     if (code == ReplyCode::kPayloadMissing && sender.role != Role::kNode) return relay_.HandleMiss(sender, request);
     PayloadReply reply{groups_.MakeReplyHeader(request.header, code)};
@@ -96,8 +100,12 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   if (stored_group == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
   if (request.blob) {
     if (sender.role != Role::kNode) stored_group->replica().download_time = context_.clock.now;
-    return context_.store.ReadBlobUnverified(group_id, *request.blob, nullptr, request.offset, request.length,
-                                             send_reply);
+    Store& store = context_.store;
+    // Otherwise each pass over a lost blob would send its damaged blocks again.
+    if (IsPacedRequest(sender, request) && !store.HasCompleteBlob(group_id, *request.blob) &&
+        request.offset >= store.GetStagedSize(group_id, *request.blob))
+      return store.ReadBlob(group_id, *request.blob, request.offset, request.length, send_reply);
+    return store.ReadBlobUnverified(group_id, *request.blob, nullptr, request.offset, request.length, send_reply);
   }
   RunWhenCached(context_.store, group_id, request.key, [this, request, send_reply] {
     Group* group = groups_.Find(request.header.group);

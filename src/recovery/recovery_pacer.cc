@@ -22,6 +22,10 @@ constexpr int kMaxLeaseFactor = 64;
 // In hold times. The connections that share a saturated link may starve each other for seconds.
 constexpr int kMaxSilenceFactor = 5;
 
+Duration ComputeCost(uint64_t size, uint64_t bytes_per_s) {
+  return std::chrono::duration_cast<Duration>(1s * static_cast<double>(size) / static_cast<double>(bytes_per_s));
+}
+
 }  // namespace
 
 PullLease::PullLease(RecoveryPacer& pacer, NodeId source, uint64_t size)
@@ -45,6 +49,12 @@ PullLease::~PullLease() {
 }
 
 void PullLease::HandleReply(uint64_t received_size) { pacer_.HandleReply(*this, received_size); }
+
+void PullLease::HandleDenial(uint64_t received_size, uint64_t overhead_size) {
+  HandleReply(received_size);
+  if (const uint64_t used_size = received_size + overhead_size; used_size < size_)
+    pacer_.ChargeCost(pacer_.pull_limiter_, -ComputeCost(size_ - used_size, pacer_.GetRateLimit()));
+}
 
 bool PullLease::TryExtend() {
   const NodeContext& context = pacer_.context_;
@@ -107,7 +117,7 @@ double RecoveryPacer::GetLoad(NodeId source) const {
 std::unique_ptr<PullLease> RecoveryPacer::StartPull(NodeId source, uint64_t size, size_t inline_count) {
   CountPulledBytes(size);
   if (HasClientTraffic())
-    ChargeBytes(pull_limiter_, inline_count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
+    ChargeCost(pull_limiter_, ComputeCost(inline_count * kObjectCostBytes, context_.options.busy_source_bytes_per_s));
   return std::make_unique<PullLease>(*this, source, size);
 }
 
@@ -117,18 +127,21 @@ std::unique_ptr<PullLease> RecoveryPacer::StartRefill(NodeId source, uint64_t si
 
 void RecoveryPacer::CountPulledBytes(uint64_t size) {
   rack_share_.CountBytes(size, /*is_pulled=*/true);
-  ChargeBytes(pull_limiter_, size, GetRateLimit());
+  ChargeCost(pull_limiter_, ComputeCost(size, GetRateLimit()));
 }
 
 void RecoveryPacer::CountServedBytes(uint64_t size) {
   rack_share_.CountBytes(size, /*is_pulled=*/false);
-  const uint64_t busy_limit = HasClientTraffic() ? context_.options.busy_source_bytes_per_s : UINT64_MAX;
-  ChargeBytes(serve_limiter_, size, std::min(GetRateLimit(), busy_limit));
+  ChargeCost(serve_limiter_, ComputeCost(size, GetServeLimit()));
+}
+
+void RecoveryPacer::RefundServedBytes(uint64_t size) {
+  ChargeCost(serve_limiter_, -ComputeCost(size, GetServeLimit()));
 }
 
 void RecoveryPacer::CountServedObjects(size_t count) {
   if (HasClientTraffic())
-    ChargeBytes(serve_limiter_, count * kObjectCostBytes, context_.options.busy_source_bytes_per_s);
+    ChargeCost(serve_limiter_, ComputeCost(count * kObjectCostBytes, context_.options.busy_source_bytes_per_s));
 }
 
 void RecoveryPacer::HandleReply(const PullLease& lease, uint64_t received_size) {
@@ -186,6 +199,10 @@ uint64_t RecoveryPacer::GetOperatorLimit() const {
 
 uint64_t RecoveryPacer::GetRateLimit() const { return std::min(GetOperatorLimit(), rack_share_.GetBytesPerSecond()); }
 
+uint64_t RecoveryPacer::GetServeLimit() {
+  return std::min(GetRateLimit(), HasClientTraffic() ? context_.options.busy_source_bytes_per_s : UINT64_MAX);
+}
+
 TimePoint RecoveryPacer::GetAdmissionTime(const ByteLimiter& limiter) const {
   const TimePoint time = limiter.debt.GetAdmissionTime();
   if (GetOperatorLimit() <= limiter.operator_limit) return time;
@@ -193,11 +210,10 @@ TimePoint RecoveryPacer::GetAdmissionTime(const ByteLimiter& limiter) const {
   return limiter.charge_time + std::chrono::duration_cast<Duration>((time - limiter.charge_time) * ratio);
 }
 
-void RecoveryPacer::ChargeBytes(ByteLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const {
+void RecoveryPacer::ChargeCost(ByteLimiter& limiter, Duration cost) const {
   ByteLimiter charged{.charge_time = context_.clock.now, .operator_limit = GetOperatorLimit()};
   charged.debt.PauseUntil(GetAdmissionTime(limiter));
-  charged.debt.ChargeCost(context_.clock.now, std::chrono::duration_cast<Duration>(1s * static_cast<double>(size) /
-                                                                                   static_cast<double>(bytes_per_s)));
+  charged.debt.ChargeCost(context_.clock.now, cost);
   limiter = charged;
 }
 

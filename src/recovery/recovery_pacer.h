@@ -25,6 +25,9 @@ class PullLease {
 
   // Call once, when a reply with `received_size` payload bytes arrives or the request times out.
   void HandleReply(uint64_t received_size);
+  // Like HandleReply, if the source lacks the other requested bytes. Of those, only `overhead_size`, the size of the
+  // messages themselves, then counts against the rate limit.
+  void HandleDenial(uint64_t received_size, uint64_t overhead_size);
   // Call when the request is overdue. Returns whether to wait for another GroupOptions::request_hold_time, since bytes
   // arrive from the source. The reply is then queued on a slow link, and a repetition would only queue behind it.
   bool TryExtend();
@@ -72,6 +75,8 @@ class RecoveryPacer {
   // The earliest time at which the node may start to serve its next request.
   TimePoint next_serve_time() const { return GetAdmissionTime(serve_limiter_); }
   void CountServedBytes(uint64_t size);
+  // Undoes CountServedBytes for `size` bytes that could not be read.
+  void RefundServedBytes(uint64_t size);
   // Each inline payload costs the event loop microseconds, whatever its size.
   void CountServedObjects(size_t count);
 
@@ -92,10 +97,12 @@ class RecoveryPacer {
   double MeasureSyncHeadroom(bool is_measurement);
   TimePoint GetBaseMeasurementEnd() const;
   uint64_t GetRateLimit() const;
+  uint64_t GetServeLimit();
   uint64_t GetOperatorLimit() const;
   // A limit that has been raised since the charge also applies to the debt.
   TimePoint GetAdmissionTime(const ByteLimiter& limiter) const;
-  void ChargeBytes(ByteLimiter& limiter, uint64_t size, uint64_t bytes_per_s) const;
+  // A negative `cost` reduces the debt.
+  void ChargeCost(ByteLimiter& limiter, Duration cost) const;
 
   // What is forgotten after a pause in the pulls.
   struct Congestion {

@@ -79,6 +79,7 @@ TEST_F(RefillTest, PayloadDamagedAtTheSourceComesFromAnotherVoter) {
 TEST(CatchUpTest, NoRequestIsLostDuringAVoterSwap) {
   ScriptedCluster cluster({.max_retained_bytes = 1, .catch_up_page_records = 1, .refill_page_records = 1});
   for (int index = 0; index < 100; ++index) Put(cluster, std::to_string(index), "value");
+  cluster.ForgetHandshakes();  // Series of pages would end the catch-up too early.
   int unanswered_count = 0;
   cluster.SetFilter([&](NodeId /*sender*/, NodeId /*receiver*/, const Message& message) {
     unanswered_count +=

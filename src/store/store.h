@@ -127,9 +127,16 @@ class Store {
   // Removes the key's record without leaving a tombstone.
   virtual void EraseRecord(GroupId group, std::string_view key) = 0;
 
+  // Has the effect on `blob` that an applied refusal has: frees it, unless a record uses it.
+  virtual void ReleaseUnusedBlob(GroupId group, RequestId blob) = 0;
+
   // A damaged group keeps the payloads of the versions that have no record, for InstallRecord. This frees those with an
   // index above `after_index` and up to `through_index`. It is no mutation, so a start finds them again.
   virtual void DropUnclaimedPayloads(GroupId /*group*/, LogIndex /*after_index*/, LogIndex /*through_index*/) {}
+  // It also keeps the blobs that it releases, since a truncated put shares its blob with its retry.
+  virtual bool HasUnclaimedBlob(GroupId /*group*/, RequestId /*blob*/) const { return false; }
+  // Frees those that it has released so far. A start finds the ones that were not yet removed again.
+  virtual void DropUnclaimedBlobs(GroupId /*group*/) {}
 
   // Replaces the group's snapshot and drops its whole tail, unless GroupSnapshot::KeepsTailOf. The records stay.
   virtual void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) = 0;

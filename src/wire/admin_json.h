@@ -6,6 +6,9 @@
 
 namespace kaskade {
 
+// Marks the reply of a monitor that lacks etcd or most nodes, and does not hear another monitor, which may lead too.
+inline constexpr const char* kProvisionalField = "is_provisional";
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterHealth, leader_index, epoch, node_count, up_node_count, group_count,
                                    serving_group_count, clean_group_count, missing_count, handoff_count, is_balanced,
                                    is_map_store_ok, oldest_status_age_us)

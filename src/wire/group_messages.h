@@ -116,6 +116,15 @@ struct CatchUpReply {
   GroupSnapshot snapshot;             // Of the source; with results on the last page only.
 };
 
+inline constexpr uint32_t kMaxSeriesPageCount = 64;
+
+// Asks for up to `page_count` pages, with consecutive tags. After each page but the group's last, the source handles
+// the request that the receiver would send next.
+struct CatchUpSeriesRequest {
+  CatchUpRequest page;
+  uint32_t page_count = 1;
+};
+
 // Asks for a page together with its inline payloads. The source may answer with a CatchUpReply instead.
 struct RefillRequest {
   CatchUpRequest page;

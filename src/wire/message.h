@@ -61,7 +61,9 @@ using Message = std::variant<
     // monitor_messages.h, only where Network::AcceptsExtensions
     CopyLagReport,
     // takeover_messages.h
-    HandoverRequest>;
+    HandoverRequest,
+    // group_messages.h, only where Network::AcceptsPageSeries
+    CatchUpSeriesRequest>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

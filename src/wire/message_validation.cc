@@ -174,6 +174,10 @@ class Validator {
 
   void CheckRules(const CatchUpRequest& request) { RequireCounters(request.cursor, request.previous_applied); }
 
+  void CheckRules(const CatchUpSeriesRequest& request) {
+    Require(request.page_count <= kMaxSeriesPageCount, "a series exceeds 64 pages");
+  }
+
   void CheckRules(const CatchUpReply& page) {
     RequireCounters(page.after_index);
     Require(page.records.size() <= kMaxPageRecordCount, "a page exceeds 1024 records");

@@ -82,6 +82,8 @@ class Network {
   virtual bool AcceptsExtensions(PeerId /*peer*/) const { return true; }
   // Whether `peer` is known not to understand them.
   virtual bool LacksExtensions(PeerId /*peer*/) const { return false; }
+  // Like AcceptsExtensions for CatchUpSeriesRequest, which commit fda548c lacks too.
+  virtual bool AcceptsPageSeries(PeerId peer) const { return AcceptsExtensions(peer); }
 
   virtual void SendDatagram(PeerId peer, const Message& message) = 0;
   // Returns the datagrams that arrived since the last call. Their arrival does not wake the Actor.

@@ -8,7 +8,7 @@ import threading
 import time
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 from cluster.test_lost_term_in_upgrade import SERVERS, MixedDeployment, lose_a_term
 
@@ -65,7 +65,6 @@ def redirect_to_proxy(deployment, source, destination):
     )
 
 
-@mark_known_issue("a node of 0244dab takes a row from a process that has exited", is_certain=False)
 def test_a_delayed_message_with_a_lost_term_replaces_no_later_write(network, select_release):
     with MixedDeployment(network, select_release) as deployment:
         deployment.start_with_one_group()
@@ -73,7 +72,7 @@ def test_a_delayed_message_with_a_lost_term_replaces_no_later_write(network, sel
         row = deployment.get_row()
         voters = sorted(row["voters"], key=lambda node: node != row["primary"])
         primary, follower, witness = (f"node-{node}" for node in voters)
-        lose_a_term(deployment, voters)
+        lost_term = lose_a_term(deployment, voters)
         with contextlib.closing(DelayingProxy((deployment.host, deployment.ports[follower]))) as proxy:
             redirect_to_proxy(deployment, witness, follower)
             wait_until(proxy.has_report, "the witness sends the lost row")
@@ -83,6 +82,7 @@ def test_a_delayed_message_with_a_lost_term_replaces_no_later_write(network, sel
             deployment.start_node(voters[2])
             deployment.wait_for_node(voters[2], up=True, generation=2)
             deployment.put_object("key", b"first")
+            new_term = deployment.get_row()["term"]
             deployment.run("drain", f"node:{voters[2]}", "--timeout-s", 60)
             wait_until(lambda: voters[2] not in deployment.get_row()["voters"], "the witness is replaced")
             deployment.cut_only(([follower], SERVERS))
@@ -99,3 +99,4 @@ def test_a_delayed_message_with_a_lost_term_replaces_no_later_write(network, sel
             while b"first" not in values and time.monotonic() < deadline:
                 values.add(deployment.run("get", "key", "-", "--timeout-s", 2, check=False).stdout)
             assert_promise(b"first" not in values, values)
+            assert_promise(new_term > lost_term, (new_term, lost_term))

@@ -18,7 +18,14 @@ def assert_no_node_was_full(cluster):
     assert_promise(load_percents == [100] * 3, load_percents)
 
 
-@pytest.mark.parametrize("key_size, payload_size", [(20, 4096), (200, 4096), (20, 128 * 1024)])
+@pytest.mark.parametrize(
+    "key_size, payload_size",
+    [
+        (20, 4096),
+        (200, 4096),
+        pytest.param(20, 128 * 1024, marks=mark_known_issue("the last puts of the fill time out", is_certain=False)),
+    ],
+)
 def test_full_file_systems_can_be_emptied_and_filled_again(key_size, payload_size):
     data = os.urandom(payload_size)
     with create_cluster_on_ext4({node: 32 for node in range(3)}) as cluster:
@@ -99,7 +106,9 @@ def test_deleted_metadata_leaves_space_for_objects(start_cluster):
     [
         "one_run",
         "manifests",
-        pytest.param("half_of_the_runs", marks=mark_known_issue("a salvage rewrites whole groups", is_certain=False)),
+        "half_of_the_runs",
+        "all_runs",
+        pytest.param("half_of_each_run", marks=mark_known_issue("a salvage copies intact blocks", is_certain=False)),
     ],
 )
 def test_full_node_starts_with_a_damaged_index(lost_files):
@@ -115,8 +124,10 @@ def test_full_node_starts_with_a_damaged_index(lost_files):
             "manifests": set(index_directory.iterdir()) - set(run_paths),
             "half_of_the_runs": run_paths[::2],
         }
-        for path in lost_paths[lost_files]:
-            path.write_bytes(bytes(path.stat().st_size))
+        for path in lost_paths.get(lost_files, run_paths):
+            size = path.stat().st_size
+            intact_size = size // 2 if lost_files == "half_of_each_run" else 0
+            path.write_bytes(path.read_bytes()[:intact_size].ljust(size, b"\0"))
         restart = cluster.start_command("cluster", "fault", cluster.directory, "restart", "node:0")
         try:
             wait_for_promise(

@@ -66,16 +66,22 @@ class MixedDeployment(PartitionedDeployment):
         for index in {0, 1, 2} - {standby}:
             self.start_monitor(index)
 
+    def wait_for_backups(self):
+        backup_paths = [self.directory / f"{name}.map" for name in MONITORS]
+        wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
+
     def copy_backups(self, source_suffix, destination_suffix):
         for name in MONITORS:
             shutil.copy(self.directory / f"{name}.{source_suffix}", self.directory / f"{name}.{destination_suffix}")
 
 
 def lose_a_term(deployment, voters):
-    """Restores the monitors to a time before a term of which only the last of `voters` knows. That one is cut off."""
+    """Restores the monitors to a time before a term of which only the last of `voters` knows, and returns that term.
+
+    That voter is cut off.
+    """
     primary, follower, witness = (f"node-{node}" for node in voters)
-    backup_paths = [deployment.directory / f"{name}.map" for name in MONITORS]
-    wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
+    deployment.wait_for_backups()
     deployment.copy_backups("map", "saved")
     deployment.run_etcdctl("snapshot save etcd.snapshot")
     term = deployment.get_row()["term"]
@@ -85,6 +91,7 @@ def lose_a_term(deployment, voters):
     deployment.cut_only(([primary], SERVERS), ([follower], [*MONITORS, witness]))
     wait_until(lambda: deployment.get_row()["term"] > term, "the failover")
     time.sleep(0.3)  # The witness gets that map.
+    lost_term = deployment.get_row()["term"]
 
     spare_nodes = [node for node in INITIAL_NODES if node not in voters]
     deployment.stop_processes(*MONITORS, *(NODES[node] for node in spare_nodes), signal_number=signal.SIGKILL)
@@ -95,6 +102,7 @@ def lose_a_term(deployment, voters):
         shutil.rmtree(deployment.directory / f"data-{node}")
         deployment.start_node(node)
     deployment.cut_only(([witness], SERVERS))
+    return lost_term
 
 
 def test_a_silent_voter_with_a_lost_term_replaces_no_later_write(network, select_release):
@@ -104,7 +112,7 @@ def test_a_silent_voter_with_a_lost_term_replaces_no_later_write(network, select
         row = deployment.get_row()
         voters = sorted(row["voters"], key=lambda node: node != row["primary"])
         primary, follower, witness = (f"node-{node}" for node in voters)
-        lose_a_term(deployment, voters)
+        lost_term = lose_a_term(deployment, voters)
         deployment.run("drain", f"node:{voters[2]}", "--timeout-s", 60)
 
         def is_replaced_or_held():
@@ -119,6 +127,12 @@ def test_a_silent_voter_with_a_lost_term_replaces_no_later_write(network, select
         deployment.cut_only(([follower, witness], [primary, *others]))
         wait_until(lambda: deployment.count_appended_entries(voters[1]) > entry_count, "the lost term serves")
         deployment.cut_only(([follower, witness], others))
-        deployment.wait_until_store_is_behind()
+
+        def is_behind_or_above_lost_term():
+            status = deployment.run_json("status")
+            return status if status["map_store"] == "behind" or status["epoch"] > lost_term else None
+
+        if wait_until(is_behind_or_above_lost_term, "the monitors notice a higher term")["map_store"] != "behind":
+            deployment.cut_only()  # A status shows no term below the epoch, so the map just has two voters down.
         value = deployment.run("get", "key", "-", "--timeout-s", 20).stdout
         assert_promise(value == b"second" or (value == b"first" and result.returncode != 0), (value, result))

@@ -1,4 +1,4 @@
-"""Links between some servers are cut. Clients reach every server, and every monitor reaches etcd."""
+"""Links between some servers are cut. Clients reach every server."""
 
 import itertools
 import json
@@ -8,7 +8,7 @@ import time
 
 from cluster.deployment import MONITORS
 from cluster.full_stores import wait_for_promise
-from cluster.harness import fetch_metrics
+from cluster.harness import fetch_metrics, wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import OK
 from cluster.test_site_partitions import NODE_COUNT, RACK_COUNT, SplitDeployment
@@ -53,6 +53,13 @@ class PartitionedDeployment(SplitDeployment):
         for node in range(node_count):
             self.start_node(node, rack=f"r{node % RACK_COUNT}")
         self.wait_until_clean()
+
+    def start_with_isolable_monitor(self, network):
+        """Starts one group on three nodes, with the mark 1 on all links of monitor 2, that to etcd included."""
+        self.ports["etcd"] = 9379
+        self.group_ids["etcd"] = max(self.group_ids.values()) + 1
+        links = [(MONITORS[2], name) for name in self.ports if name != MONITORS[2]]
+        self.start_with_marked_links(network, links, group_count=1, node_count=3)
 
 
 def cut_links(network):
@@ -161,3 +168,18 @@ def test_a_rolled_back_node_that_the_leader_cannot_reach_rejoins(network):
         (deployment.directory / "copy-3").rename(deployment.directory / "data-3")
         deployment.start_node(3, rack="r3")
         wait_for_promise(lambda: deployment.get_node_status(3)["generation"] == 2, "node 3 stays down", timeout_s=40)
+
+
+def test_status_comes_from_the_monitor_that_reaches_etcd(network):
+    with PartitionedDeployment() as deployment:
+        deployment.start_with_isolable_monitor(network)
+        cut_links(network)
+        wait_until(
+            lambda: "map store: etcd" in deployment.read_log(MONITORS[2]).split("loaded the map")[-1],
+            "the isolated monitor finds etcd unavailable",
+        )
+        wait_for_promise(
+            lambda: all(get_status(deployment)["leader_index"] != 2 for _ in range(5)),
+            "the isolated monitor answers",
+            timeout_s=20,
+        )

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
@@ -118,3 +119,12 @@ def test_a_node_joins_only_with_the_keys_of_the_monitors(deployment, setting, ke
     deployment.stop_processes("node-6")
     deployment.start_node(6)
     wait_until(lambda: deployment.get_nodes().get(6, {}).get("up"), "the node joins with the right keys")
+
+
+@pytest.mark.parametrize("name", ["node-0", "monitor-0"])
+def test_server_ignores_sighup(start_cluster, name):
+    cluster = start_cluster(nodes=3)
+    os.kill(cluster.get_pid(name), signal.SIGHUP)
+    wait_until(lambda: "ignored SIGHUP" in cluster.read_log(name) or not cluster.is_running(name), "SIGHUP arrives")
+    assert cluster.is_running(name)
+    cluster.wait_until_clean()

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -187,11 +188,17 @@ def test_rebuild_lists_a_group_that_a_return_to_a_former_machine_endangers():
 
 
 @requires_release
-def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(network, select_release):
+@pytest.mark.parametrize("standby_release", ["new", "old"])
+def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(network, select_release, standby_release):
     """No monitor and no surviving node has seen the sequence of the upgraded node, whose disk goes back."""
     with MixedDeployment(network, select_release) as deployment:
         deployment.mark_links(network, {link: mark for mark, link in enumerate(LINKS, start=1)})
         start_one_group(deployment)
+        deployment.stop_processes("monitor-2")
+        select_release(standby_release)
+        deployment.start_monitor(2)
+        select_release("new")
+        deployment.wait_until_monitors_are_up()
         deployment.put_object("key", b"old")
         row = deployment.get_row()
         nodes = sorted(row["voters"], key=lambda node: node != row["primary"])
@@ -202,11 +209,13 @@ def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(netwo
         deployment.cut_only(([damaged], [*MONITORS, stale]))
         copy_running_store(deployment, nodes[1], deployment.directory / "copy")
         deployment.put_object("other", b"the later entry")
+        time.sleep(0.2)  # The third voter receives that entry too.
         deployment.cut_only(([damaged], [*MONITORS, stale]), ([holder], [*MONITORS, stale]))
         deployment.put_object("key", b"new")
         deployment.stop_processes(holder, damaged, signal_number=signal.SIGKILL)
         shutil.rmtree(deployment.directory / f"data-{nodes[1]}")
         (deployment.directory / "copy").rename(deployment.directory / f"data-{nodes[1]}")
+        time.sleep(7)  # TCP discards the unsent messages of the killed nodes.
         deployment.cut_only()
         wait_until(lambda: deployment.get_row()["primary"] == nodes[2], "the old node is appointed")
         Deployment.start_node(deployment, nodes[1])
@@ -218,7 +227,8 @@ def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(netwo
         assert_promise(deployment.get_object("key") == b"new", "the write is lost")
 
 
-def test_a_disk_from_before_a_rebuild_does_not_replace_a_write():
+@pytest.mark.parametrize("boots_on_empty_directory", [False, True])
+def test_a_disk_from_before_a_rebuild_does_not_replace_a_write(boots_on_empty_directory):
     """Node 0 passes a rebuild on an older copy of its disk. The original then has the boot count of its successor."""
     with Deployment() as deployment:
         data, copy, original = (deployment.directory / name for name in ("data-0", "copy-0", "original-0"))
@@ -249,6 +259,11 @@ def test_a_disk_from_before_a_rebuild_does_not_replace_a_write():
         deployment.stop_processes("node-0")
         deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
         shutil.rmtree(data)
+        if boots_on_empty_directory:  # The node starts before the original is mounted.
+            deployment.start_node(0)
+            deployment.wait_for_node(0, up=True, generation=2)
+            deployment.stop_processes("node-0")
+            shutil.rmtree(data)
         original.rename(data)
         for node in (0, 2):
             deployment.start_node(node)

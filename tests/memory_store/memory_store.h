@@ -65,6 +65,7 @@ class MemoryStore : public Store {
   void ApplyEntry(GroupId group, const LogEntry& entry) override;
   void InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override;
   void EraseRecord(GroupId group, std::string_view key) override;
+  void ReleaseUnusedBlob(GroupId group, RequestId blob) override;
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override;
   void TrimResults(GroupId group, LogIndex through_index, uint64_t result_horizon_unix_us) override;
   void PurgeTombstones(GroupId group, LogIndex purge_horizon) override;

@@ -82,6 +82,10 @@ void MemoryStore::EraseRecord(GroupId group, std::string_view key) {
   Mutate(group, [key = std::string(key)](MemoryGroup& state) { state.EraseObject(key); });
 }
 
+void MemoryStore::ReleaseUnusedBlob(GroupId group, RequestId blob) {
+  Mutate(group, [blob](MemoryGroup& state) { state.DeleteBlobIfUnused(blob); });
+}
+
 void MemoryStore::InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) {
   Mutate(group, [snapshot](MemoryGroup& state) {
     if (!snapshot.KeepsTailOf(state.snapshot)) state.tail.clear();

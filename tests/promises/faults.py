@@ -44,6 +44,12 @@ def wait_for_awaited_nodes(cluster, nodes):
     wait_until(is_reported, f"the nodes {nodes} are awaited")
 
 
+def get_missing_counts(cluster, group):
+    """Returns the number of payloads that each answering member of `group` lacks, by node ID."""
+    members = cluster.run_json("explain", group)["members"]
+    return {member["node"]: member["missing_count"] for member in members if "missing_count" in member}
+
+
 def damage_file(path, generator, kinds=("flip", "flip", "zero", "truncate", "unlink")):
     data = bytearray(path.read_bytes())
     damage = generator.choice(kinds)

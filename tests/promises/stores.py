@@ -23,6 +23,11 @@ def read_segments(cluster, node):
     return b"".join(path.read_bytes() for path in list_segments(cluster, node))
 
 
+def remove_truncated_entries(cluster, node):
+    """Leaves the journal as the only evidence of truncations, as in a store that release 0244dab wrote."""
+    (cluster.directory / f"node-{node}/data/truncated-entries").unlink(missing_ok=True)
+
+
 def collect_segments(cluster, node, *payloads):
     """Writes garbage until `node` has moved `payloads`, and removed the segments with their records."""
     paths = [path for path in list_segments(cluster, node) if any(map(path.read_bytes().__contains__, payloads))]

@@ -38,22 +38,31 @@ def test_a_group_serves_on_two_voters_if_the_monitors_fail_during_its_move(start
         assert_promise(client.put("key", "value:100", None).outcome is Outcome.OK, "the put failed")
 
 
-@mark_known_issue("a catch-up copies at most 1,024 keys of a group in each round trip", is_certain=False)
-def test_a_replica_catches_up_beside_thousands_of_creates_in_each_round_trip(start_cluster):
+def assert_replica_catches_up(start_cluster, rate_options, timeout_s):
     cluster = start_cluster(nodes=3, groups=1)
     replica = list_replicas(cluster)[0]
     apply_faults(cluster, "kill", replica)
     workload_path = cluster.directory / "workload.json"
-    load = {"duration_s": 3600, "concurrency": 600, "mix": {"create": 1}, "sizes": [{"bytes": 128, "weight": 1}]}
+    load = {"duration_s": 3600, **rate_options, "mix": {"create": 1}, "sizes": [{"bytes": 128, "weight": 1}]}
     workload_path.write_text(json.dumps({"load": load}))
     process = start_bench(cluster.directory / "load.log", "-c", cluster.config_path, "bench", workload_path)
     try:
         time.sleep(3)
         apply_faults(cluster, "restart", replica)
         cluster.apply_fault("slow-network", f"node:{replica}", network_delay_ms=300)
-        assert_promise(cluster.run("wait-clean", "--timeout-s=5", check=False).returncode == 0, "it is still behind")
+        result = cluster.run("wait-clean", "--timeout-s", timeout_s, check=False)
+        assert_promise(result.returncode == 0, "it is still behind")
     finally:
         kill_child(process)
+
+
+def test_a_replica_catches_up_beside_thousands_of_creates_in_each_round_trip(start_cluster):
+    assert_replica_catches_up(start_cluster, {"ops_per_s": 5000}, timeout_s=45)
+
+
+@mark_known_issue("a catch-up copies at most 64 pages of a group in each round trip", is_certain=False)
+def test_a_replica_catches_up_beside_unlimited_creates(start_cluster):
+    assert_replica_catches_up(start_cluster, {"concurrency": 600}, timeout_s=5)
 
 
 def write_beside_hung_disk(start_cluster):

@@ -10,6 +10,7 @@ from cluster import harness
 from cluster.deployment import Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
+from cluster.test_rebuild_after_rollback import start_one_group
 
 
 def is_listening(host, port):
@@ -57,3 +58,17 @@ def test_declare_lost_fails_if_a_named_node_answers(is_registration_delayed, net
         cluster.wait_until_clean()
         value = cluster.get_object("key")
         assert_promise(result.returncode != 0 and value == b"acknowledged", (value, result.stderr))
+
+
+def test_declare_lost_ignores_a_process_of_another_cluster():
+    with Deployment() as cluster, Deployment() as other_cluster:
+        start_one_group(cluster)
+        cluster.stop_processes("node-0", signal_number=signal.SIGKILL)
+        cluster.wait_for_node(0, up=False)
+        other_cluster.create(group_count=1)
+        other_cluster.host = cluster.host  # Its node gets the address of node 0, and keeps waiting for its monitors.
+        other_cluster.start_node(0)
+        wait_until(lambda: is_listening(cluster.host, 9100), "the other cluster's node listens")
+        result = cluster.run("declare-lost", "node:0", "--yes", "--timeout-s", 30, check=False)
+        assert other_cluster.processes["node-0"].poll() is None
+        assert_promise(result.returncode == 0, result.stderr)

@@ -10,8 +10,8 @@ from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.releases import requires_release
 
 
-def start_with_upgraded_monitors(deployment, select_release):
-    deployment.start_new_cluster(group_count=48)
+def start_with_upgraded_monitors(deployment, select_release, group_count=48):
+    deployment.start_new_cluster(group_count=group_count)
     select_release("new")
     for index in range(3):
         deployment.stop_processes(f"monitor-{index}")
@@ -37,18 +37,32 @@ def test_drain_of_old_nodes_ends(select_release, drained_nodes, is_one_down, tim
         assert_promise(result.returncode == 0, (result.stderr, f"{epoch_count} epochs"))
 
 
+def count_epochs_of_blocked_drain(deployment):
+    """Pauses node 5, drains three others, and returns the number of epochs in 8 s."""
+    deployment.processes["node-5"].send_signal(signal.SIGSTOP)
+    deployment.run("drain", "node:0", "node:1", "node:2")
+    time.sleep(8)
+    first_epoch = deployment.run_json("status")["epoch"]
+    time.sleep(8)
+    return deployment.run_json("status")["epoch"] - first_epoch
+
+
 @requires_release
-@mark_known_issue("an old primary repeats a request that the rack limit refuses", is_certain=False)
 def test_monitors_commit_few_epochs_while_a_target_is_down(select_release):
     with Deployment() as deployment:
         start_with_upgraded_monitors(deployment, select_release)
-        deployment.processes["node-5"].send_signal(signal.SIGSTOP)
-        deployment.run("drain", "node:0", "node:1", "node:2")
-        time.sleep(8)
-        first_epoch = deployment.run_json("status")["epoch"]
-        time.sleep(8)
-        epoch_count = deployment.run_json("status")["epoch"] - first_epoch
+        epoch_count = count_epochs_of_blocked_drain(deployment)
         deployment.run("ls", "--timeout-s", 5)
         deployment.processes["node-5"].send_signal(signal.SIGCONT)
         deployment.run("wait-clean", "--timeout-s", 40)
+        assert_promise(epoch_count < 10, f"{epoch_count} epochs in 8 s")
+
+
+@requires_release
+@mark_known_issue("each old primary aborts its unanswered voter change after 5 s", is_certain=False)
+def test_many_groups_cause_few_epochs_while_a_target_is_down(select_release):
+    with Deployment() as deployment:
+        start_with_upgraded_monitors(deployment, select_release, group_count=1024)
+        epoch_count = count_epochs_of_blocked_drain(deployment)
+        deployment.processes["node-5"].send_signal(signal.SIGCONT)
         assert_promise(epoch_count < 10, f"{epoch_count} epochs in 8 s")

@@ -1,12 +1,15 @@
 """A former member keeps its copy until the voters confirm theirs, and `declare-lost` restarts a group from it."""
 
+import contextlib
 import os
 
 import pytest
 
+from cluster.full_stores import wait_for_promise
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from promises.faults import apply_faults
+from promises.faults import apply_faults, apply_monitor_faults
+from promises.stores import list_segments
 
 
 def put_objects(cluster, count, size):
@@ -22,16 +25,21 @@ def assert_readable(cluster, objects):
         assert_promise(cluster.run("get", key, "-", check=False).stdout == data, f"{key} is lost")
 
 
+def move_group_from_dead_voter(cluster):
+    """Returns that voter."""
+    former_voter = cluster.run_json("locate", "key")["voters"][2]
+    apply_faults(cluster, "kill", former_voter)
+    cluster.run("drain", f"node:{former_voter}")
+    wait_until(lambda: cluster.run("safe-to-destroy", f"node:{former_voter}", check=False).returncode == 0, "the move")
+    return former_voter
+
+
 @pytest.fixture
 def moved_group(start_cluster):
     """Returns a cluster, the objects of its group, and a stopped node from which that group has moved."""
     cluster = start_cluster(groups=1)
     objects = put_objects(cluster, 3, 200_000)
-    former_voter = cluster.run_json("locate", "key")["voters"][2]
-    apply_faults(cluster, "kill", former_voter)
-    cluster.run("drain", f"node:{former_voter}")
-    wait_until(lambda: cluster.run("safe-to-destroy", f"node:{former_voter}", check=False).returncode == 0, "the move")
-    return cluster, objects, former_voter
+    return cluster, objects, move_group_from_dead_voter(cluster)
 
 
 def test_a_returning_node_keeps_the_last_copy(moved_group):
@@ -71,8 +79,9 @@ def test_restored_nodes_keep_the_groups_that_moved_after_their_backup(start_clus
     assert_readable(cluster, objects)
 
 
-def test_a_serving_group_pulls_its_last_payloads_from_a_returning_node(moved_group):
-    cluster, objects, former_voter = moved_group
+def leave_payloads_on_former_member(cluster):
+    """Returns that member, which runs. A low throttle remains."""
+    former_voter = move_group_from_dead_voter(cluster)
     cluster.run("throttle", 1000)  # The disks fail faster than their payloads are copied.
     for node in cluster.run_json("locate", "key")["voters"]:
         cluster.replace_disk(node)
@@ -82,7 +91,39 @@ def test_a_serving_group_pulls_its_last_payloads_from_a_returning_node(moved_gro
     assert cluster.run("wait-clean", "--timeout-s=1", check=False).returncode != 0, "the voters have every payload"
     apply_faults(cluster, "restart", former_voter)
     cluster.wait_for_node(former_voter, up=True)
+    return former_voter
+
+
+def test_a_serving_group_pulls_its_last_payloads_from_a_returning_node(start_cluster):
+    cluster = start_cluster(groups=1)
+    objects = put_objects(cluster, 3, 200_000)
+    leave_payloads_on_former_member(cluster)
     assert_readable(cluster, objects)  # The throttle still keeps the primary from pulling them.
     cluster.run("throttle", 0)
     assert_promise(cluster.run("wait-clean", "--timeout-s=20", check=False).returncode == 0, "payloads are missing")
     assert_readable(cluster, objects)
+
+
+def test_followers_of_a_full_primary_pull_the_last_payloads_from_a_returning_node(start_cluster):
+    cluster = start_cluster(groups=1)
+    objects = put_objects(cluster, 3, 200_000)
+    leave_payloads_on_former_member(cluster)
+    row = cluster.run_json("locate", "key")
+    followers = set(row["voters"]) - {row["primary"]}
+    # The monitors replace a full primary only by a voter with space.
+    apply_faults(cluster, "fill-disk", *(set(range(6)) - {row["primary"]}))
+    for node in followers:
+        cluster.wait_for_node(node, full=True)
+    apply_faults(cluster, "fill-disk", row["primary"])
+    cluster.wait_for_node(row["primary"], full=True)
+    cluster.run("throttle", 0)
+    apply_monitor_faults(cluster, "kill")
+    apply_faults(cluster, "heal", *followers)
+
+    def holds_objects(node):
+        with contextlib.suppress(FileNotFoundError):
+            paths = [*list_segments(cluster, node), *cluster.directory.glob(f"node-{node}/data/blobs/*/*")]
+            content = b"".join(path.read_bytes() for path in paths)
+            return all(data in content for data in objects.values())
+
+    wait_for_promise(lambda: all(map(holds_objects, followers)), "the payloads have one copy", timeout_s=20)

@@ -9,12 +9,19 @@ import pytest
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from promises.faults import apply_faults, send_signal
-from promises.stores import CAPACITY_BYTES, collect_segments, list_segments, read_segments
+from promises.stores import CAPACITY_BYTES, collect_segments, list_segments, read_segments, remove_truncated_entries
 from promises.test_salvaged_duplicate_indexes import MARKER, list_keys, move_primary, zero_batch_header
 from promises.test_salvaged_last_copy import assert_values_are_readable, truncate_puts, wait_until_voter
 
 HOLDER, OTHERS = 0, [1, 2]
 BLOB_BYTES = 2_000_000
+BATCH_MAGIC = (0x424B53E9).to_bytes(4, "little")
+
+
+def zero_range(path, start, end):
+    with path.open("r+b") as file:
+        file.seek(start)
+        file.write(bytes(end - start))
 
 
 def list_blob_paths(cluster):
@@ -67,11 +74,10 @@ def retry_truncated_put(cluster, path):
     raise AssertionError("in each attempt the entry reached a follower before the kill")
 
 
-@pytest.mark.parametrize(
-    "is_full",
-    [False, pytest.param(True, marks=mark_known_issue("a full store removes released blobs", is_certain=False))],
-)
-def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, tmp_path, is_full):
+@pytest.mark.parametrize("is_full, keeps_truncated_entries", [(False, False), (True, False), (True, True)])
+def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(
+    start_cluster, tmp_path, is_full, keeps_truncated_entries
+):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     for index in range(4):  # The throttled pulls do not get past these.
         cluster.put_object(f"backlog-{index}", os.urandom(BLOB_BYTES))
@@ -91,9 +97,9 @@ def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, 
     cluster.put_object("marker", b"value")  # Its first version is in the gap.
 
     apply_faults(cluster, "kill", HOLDER)
-    with segment_path.open("r+b") as file:
-        file.seek(gap_start)
-        file.write(bytes(segment_path.read_bytes().index(MARKER) - gap_start))
+    zero_range(segment_path, gap_start, segment_path.read_bytes().index(MARKER))
+    if not keeps_truncated_entries:
+        remove_truncated_entries(cluster, HOLDER)
     cluster.start(capacity_bytes=5 * BLOB_BYTES if is_full else CAPACITY_BYTES)  # Applies only to the stopped node.
     wait_until_voter(cluster, HOLDER)
     cluster.run("throttle", 0)
@@ -101,8 +107,26 @@ def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, 
     assert_values_are_readable(cluster, {key: value})
 
 
-@mark_known_issue("no remaining byte of the store shows the truncation", is_certain=False)
-def test_declare_lost_omits_puts_whose_truncation_was_collected(start_cluster):
+def declare_others_lost(cluster):
+    """Requires: all nodes are down, and the copy of HOLDER is damaged."""
+    apply_faults(cluster, "wipe", *OTHERS)
+    apply_faults(cluster, "restart", HOLDER, *OTHERS)
+    wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
+
+
+def assert_declare_lost_omits_truncated_puts(cluster):
+    declare_others_lost(cluster)
+    keys = list_keys(cluster)
+    truncated_keys = [key for key in keys if key.startswith(b"truncated")]
+    assert_promise(not truncated_keys, truncated_keys)
+    assert_promise(b"first" in keys, keys)
+
+
+@pytest.mark.parametrize(
+    "keeps_truncated_entries",
+    [True, pytest.param(False, marks=mark_known_issue("no remaining byte shows the truncation", is_certain=False))],
+)
+def test_declare_lost_omits_puts_whose_truncation_was_collected(start_cluster, keeps_truncated_entries):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     cluster.put_object("live", os.urandom(100_000))  # Keeps the first segment from being collected.
     cluster.wait_until_clean()
@@ -116,8 +140,39 @@ def test_declare_lost_omits_puts_whose_truncation_was_collected(start_cluster):
     apply_faults(cluster, "kill", HOLDER, *OTHERS)
     assert b"never committed" in read_segments(cluster, HOLDER)
     shutil.rmtree(cluster.directory / f"node-{HOLDER}/data/index")
-    apply_faults(cluster, "wipe", *OTHERS)
-    apply_faults(cluster, "restart", HOLDER, *OTHERS)
-    wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
-    truncated_keys = [key for key in list_keys(cluster) if key.startswith(b"truncated")]
-    assert_promise(not truncated_keys, truncated_keys)
+    if not keeps_truncated_entries:
+        remove_truncated_entries(cluster, HOLDER)
+    assert_declare_lost_omits_truncated_puts(cluster)
+
+
+@pytest.mark.parametrize("keeps_later_batches", [False, True])
+def test_declare_lost_omits_puts_whose_truncation_is_in_a_lost_batch(start_cluster, keeps_later_batches):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    truncate_puts(cluster, HOLDER, OTHERS, [f"truncated/{index}" for index in range(16)])
+    for value in [b"value"] * 20 + [MARKER]:  # No later record has the index of a truncated put.
+        cluster.put_object("marker", value)
+    cluster.put_object("last", b"value")
+    cluster.wait_until_clean()
+    apply_faults(cluster, "kill", HOLDER, *OTHERS)
+    (path,) = list_segments(cluster, HOLDER)
+    content = path.read_bytes()
+    gap_start = content.index(BATCH_MAGIC, content.rindex(b"truncated/"))
+    zero_range(path, gap_start, content.index(MARKER) if keeps_later_batches else len(content))
+    assert_declare_lost_omits_truncated_puts(cluster)
+
+
+@mark_known_issue("the records that a rebuild erases are not listed as truncated", is_certain=False)
+def test_second_salvage_omits_puts_that_the_first_rebuild_erased(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    cluster.wait_until_clean()
+    move_primary(cluster, HOLDER)
+    cluster.put_object("marker", MARKER)
+    cluster.wait_until_clean()
+    zero_batch_header(cluster, HOLDER)  # The restart in truncate_puts finds it.
+    truncate_puts(cluster, HOLDER, OTHERS, [f"truncated/{index}" for index in range(16)])
+    wait_until_voter(cluster, HOLDER)
+    apply_faults(cluster, "kill", HOLDER, *OTHERS)
+    shutil.rmtree(cluster.directory / f"node-{HOLDER}/data/index")
+    for path in list_segments(cluster, HOLDER)[1:]:
+        path.unlink()
+    assert_declare_lost_omits_truncated_puts(cluster)

@@ -5,6 +5,7 @@ import hashlib
 
 import pytest
 
+from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from s3.endpoint import get_outcome, run_gateway, start_upload
 from s3.test_overlapping_requests import repeat_in_background
@@ -20,10 +21,14 @@ def s3_cluster(start_module_cluster):
     return start_module_cluster(nodes=3, groups=4, s3=True, sync_delay_ms=30, network_delay_ms=1)
 
 
-def complete_beside_writes(s3_cluster, s3, bucket, write_key):
+def complete_beside_writes(s3_cluster, s3, bucket, write_key, expected_etag=None):
     completions = [start_upload(s3, bucket, "clip", [b"part"])[1] for _ in range(COMPLETION_COUNT)]
     with run_gateway(s3_cluster, f"--request-timeout-s={REQUEST_TIMEOUT_S}") as (other_endpoint, _):
         client = other_endpoint.create_client()
+        if expected_etag:  # An older boto3 lacks the parameter IfMatch.
+            client.meta.events.register(
+                "before-sign.s3", lambda request, **_: request.headers.add_header("If-Match", expected_etag)
+            )
         with repeat_in_background(write_key, WRITER_COUNT):
             for completion in completions:
                 s3.put_object(Bucket=bucket, Key="clip", Body=b"put")  # Satisfies the condition of a put again.
@@ -35,8 +40,22 @@ def test_continuous_deletes_do_not_starve_a_completion(s3_cluster, s3, bucket):
     complete_beside_writes(s3_cluster, s3, bucket, functools.partial(s3.delete_object, Bucket=bucket, Key="clip"))
 
 
-@mark_known_issue("conditional puts of a key starve its completion", is_certain=False)
 def test_continuous_writes_do_not_starve_a_completion(s3_cluster, endpoint, s3, bucket):
     condition = {"If-Match": f'"{hashlib.md5(b"put").hexdigest()}"'}
     put_key = functools.partial(endpoint.send_signed, "PUT", f"/{bucket}/clip", condition, b"put")
     complete_beside_writes(s3_cluster, s3, bucket, put_key)
+
+
+@mark_known_issue("puts without a condition do not wait for an intent record", is_certain=False)
+def test_puts_with_one_etag_do_not_starve_a_conditional_completion(s3_cluster, endpoint, s3, bucket):
+    put_key = functools.partial(endpoint.send_signed, "PUT", f"/{bucket}/clip", {}, b"put")
+    complete_beside_writes(s3_cluster, s3, bucket, put_key, expected_etag=f'"{hashlib.md5(b"put").hexdigest()}"')
+
+
+def test_intent_record_of_a_dead_gateway_does_not_block_conditional_puts(s3_cluster, endpoint, s3, bucket):
+    etag = s3.put_object(Bucket=bucket, Key="clip", Body=b"put")["ETag"]
+    object_key = s3_cluster.run_json("ls", f".s3/o/{bucket}/")["key"]
+    intent_key = f".s3/m/{hashlib.md5(object_key.encode()).hexdigest()}/i"
+    s3_cluster.put_object(intent_key, b"")
+    assert endpoint.send_signed("PUT", f"/{bucket}/clip", {"If-Match": etag}, b"next")[0] == 200
+    wait_until(lambda: not s3_cluster.run("ls", intent_key).stdout, "the deletion of the intent record")

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "net/authenticator.h"
 #include "net/transport.h"
 #include "wire/admin_json.h"
 
@@ -16,7 +17,8 @@ namespace {
 
 constexpr Duration kResendInterval = 200ms;
 constexpr Duration kProbeInterval = 500ms;
-constexpr Duration kProbeTimeout = 6s;  // Longer than the limit of a handshake.
+constexpr Duration kProbeTimeout = 6s;        // Longer than the limit of a handshake.
+constexpr Duration kOtherLeaderTimeout = 1s;  // After a provisional reply.
 constexpr Duration kSubscriptionInterval = 5s;
 constexpr Duration kHealthPollInterval = 50ms;
 // The leader starts the commit of an attempt only before the call's deadline, or within this time if that is later. Its
@@ -31,6 +33,14 @@ Result<nlohmann::json> ParseReply(const AdminReply& reply) {
   nlohmann::json result = nlohmann::json::parse(reply.json, nullptr, /*allow_exceptions=*/false);
   if (!result.is_object()) return MakeError(StatusCode::kCorrupted, "the monitor's reply is not a JSON object");
   return result;
+}
+
+bool IsProvisional(const Result<nlohmann::json>& reply) { return reply.ok() && reply->contains(kProvisionalField); }
+
+// Whether `reply` says more than `previous`, which another monitor or an earlier attempt has given.
+bool Supersedes(const Result<nlohmann::json>& reply, const Result<nlohmann::json>& previous) {
+  return previous.code() == StatusCode::kUnavailable ||
+         (IsProvisional(previous) && reply.code() != StatusCode::kUnavailable);
 }
 
 class AdminClientImpl final : public AdminClient, private Actor {
@@ -88,7 +98,10 @@ class AdminClientImpl final : public AdminClient, private Actor {
       for (const auto& [peer, status] : connections_) {
         if (peer.role != Role::kNode || !requests.contains(peer.id)) continue;
         // Any message proves a process, also a reply to an earlier round, and so does the rejection of this key.
-        if (status.ok() || status.code() == StatusCode::kPermissionDenied) return static_cast<NodeId>(peer.id);
+        // A process of another cluster cannot have opened the node's store.
+        const bool rejects_key = status.code() == StatusCode::kPermissionDenied &&
+                                 status.message().find(kOtherClusterReason) == std::string::npos;
+        if (status.ok() || rejects_key) return static_cast<NodeId>(peer.id);
         requests.erase(peer.id);
       }
     }
@@ -107,14 +120,19 @@ class AdminClientImpl final : public AdminClient, private Actor {
                                    TimePoint deadline) {
     std::unique_lock lock(mutex_);
     const AdminRequest message{++last_tag_, FormatJson(request)};
-    std::optional<AdminReply>& reply = admin_replies_[message.tag];
-    const auto is_final = [&] { return (reply && reply->code != StatusCode::kUnavailable) || IsDenied(); };
+    const auto& reply = admin_replies_[message.tag];
+    const auto is_final = [&] {
+      return (reply && reply->code() != StatusCode::kUnavailable && !IsProvisional(*reply)) || IsDenied();
+    };
     do {
+      if (reply && IsProvisional(*reply)) deadline = std::min(deadline, ReadSystemClock().now + kOtherLeaderTimeout);
       loop_->Post([this, monitors, message] { transport_->Multicast(monitors, message); });
     } while (!WaitForResend(lock, deadline, is_final));
-    const std::optional<AdminReply> last_reply = std::move(admin_replies_.extract(message.tag).mapped());
+    auto last_reply = std::move(admin_replies_.extract(message.tag).mapped());
     if (!last_reply) return MakeTimeoutError("no monitor answers");
-    return last_reply->code == StatusCode::kUnavailable ? MakeTimeoutError(last_reply->json) : ParseReply(*last_reply);
+    if (last_reply->code() == StatusCode::kUnavailable) return MakeTimeoutError(last_reply->status().message());
+    if (last_reply->ok()) (*last_reply)->erase(kProvisionalField);
+    return *std::move(last_reply);
   }
 
   // Sends `request` in attempts (see AdminService), each to a monitor that has just answered as the leader.
@@ -165,11 +183,11 @@ class AdminClientImpl final : public AdminClient, private Actor {
   Result<nlohmann::json> SendAttempt(uint32_t monitor_index, const AdminRequest& message, Duration timeout) {
     const PeerId monitor = MakeMonitorPeer(monitor_index);
     std::unique_lock lock(mutex_);
-    std::optional<AdminReply>& reply = admin_replies_[message.tag];
+    const auto& reply = admin_replies_[message.tag];
     loop_->Post([this, monitor, message] { transport_->Send(monitor, message); });
     changed_.wait_for(lock, timeout, [&] { return reply || !connections_[monitor].ok(); });
-    const std::optional<AdminReply> last_reply = std::move(admin_replies_.extract(message.tag).mapped());
-    if (last_reply) return ParseReply(*last_reply);
+    auto last_reply = std::move(admin_replies_.extract(message.tag).mapped());
+    if (last_reply) return *std::move(last_reply);
     return MakeError(StatusCode::kOutcomeUnknown, "monitor {} has not answered", monitor_index);
   }
 
@@ -190,7 +208,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
         if (replies.contains(node) || address.empty()) continue;
         loop_->Post([this, peer = MakeNodePeer(node), address, is_fenced, request = InspectRequest{tag, groups}] {
           transport_->SetAddress(peer, address);
-          if (!is_fenced) return transport_->Send(peer, request);
+          if (!is_fenced || transport_->LacksExtensions(peer)) return transport_->Send(peer, request);
           transport_->Connect(peer);
           if (transport_->AcceptsExtensions(peer)) transport_->Send(peer, FenceRequest{request});
         });
@@ -242,10 +260,11 @@ class AdminClientImpl final : public AdminClient, private Actor {
       lock.unlock();
       return HandleUpdate(sender, *update);
     }
-    if (auto* reply = std::get_if<AdminReply>(&message)) {
+    if (const auto* reply = std::get_if<AdminReply>(&message)) {
       const auto call = admin_replies_.find(reply->tag);
-      if (call != admin_replies_.end() && (!call->second || call->second->code == StatusCode::kUnavailable)) {
-        call->second = std::move(*reply);
+      Result<nlohmann::json> result = ParseReply(*reply);
+      if (call != admin_replies_.end() && (!call->second || Supersedes(result, *call->second))) {
+        call->second = std::move(result);
       }
     } else if (auto* inspection = std::get_if<InspectReply>(&message)) {
       const auto call = inspect_replies_.find(inspection->tag);
@@ -296,7 +315,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   ClusterMap map_;
   std::map<PeerId, Status> connections_;  // Ok after a message from the peer, or the cause of a later disconnect.
   uint64_t last_tag_ = 0;
-  std::map<uint64_t, std::optional<AdminReply>> admin_replies_;
+  std::map<uint64_t, std::optional<Result<nlohmann::json>>> admin_replies_;
   std::map<uint64_t, std::map<NodeId, InspectReply>> inspect_replies_;
 
   std::jthread thread_;

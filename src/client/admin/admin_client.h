@@ -42,7 +42,7 @@ class AdminClient {
   virtual std::map<NodeId, InspectReply> InspectNodes(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                       Duration timeout) = 0;
 
-  // Like InspectNodes, with a FenceRequest. Nodes of release 0244dab are left out too.
+  // Like InspectNodes, with a FenceRequest. Nodes of release 0244dab are only inspected.
   virtual std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                      Duration timeout) = 0;
 

@@ -12,6 +12,8 @@ void WriteMonitorMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsW
     writer.AddGauge(fmt::format("kaskade_monitor_{}", name), help, static_cast<double>(value), labels);
   };
   add_gauge("leader", "1 if this monitor leads.", monitor.IsLeader() ? 1 : 0);
+  add_gauge("isolated", "1 if this monitor does not hear another one, and lacks etcd or most nodes.",
+            monitor.MayBeIsolated() ? 1 : 0);
   add_gauge("epoch", "The newest epoch of the cluster map that this monitor has.", health.epoch);
   add_gauge("map_store_ok", "1 if etcd accepts writes and holds the newest epoch.", health.is_map_store_ok ? 1 : 0);
   const MapStoreState store_state = monitor.GetMapStoreHealth().state;
@@ -20,13 +22,14 @@ void WriteMonitorMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsW
               {{"state", kMapStoreStateNames.at(index)}});
   }
   const auto add_nodes = [&](const char* state, size_t count) {
-    add_gauge("nodes", "Nodes by state. Slow, full and out nodes are also up or down.", count, {{"state", state}});
+    add_gauge("nodes", "Nodes by state. Slow and full nodes are also up; out nodes are also up or down.", count,
+              {{"state", state}});
   };
   const std::vector<NodeRecord>& nodes = monitor.GetMap().nodes;
   add_nodes("up", health.up_node_count);
   add_nodes("down", health.node_count - health.up_node_count);
-  add_nodes("slow", std::ranges::count_if(nodes, &NodeRecord::slow));
-  add_nodes("full", std::ranges::count_if(nodes, &NodeRecord::full));
+  add_nodes("slow", std::ranges::count_if(nodes, [](const NodeRecord& node) { return node.up && node.slow; }));
+  add_nodes("full", std::ranges::count_if(nodes, [](const NodeRecord& node) { return node.up && node.full; }));
   add_nodes("out", health.node_count - std::ranges::count_if(nodes, &NodeRecord::in));
   const auto add_groups = [&](const char* state, size_t count) {
     add_gauge("groups", "Groups by state.", count, {{"state", state}});

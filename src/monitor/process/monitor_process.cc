@@ -70,6 +70,7 @@ Status RunMonitorProcess(const Config& config, const MonitorProcessOptions& opti
   KASKADE_RETURN_IF_ERROR(created_loop.status());
   EventLoop& loop = **created_loop;
   for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&loop] { loop.Stop(); });
+  loop.WatchSignal(SIGHUP, [] { spdlog::info("ignored SIGHUP; a restart reads the configuration again"); });
   const Result<std::shared_ptr<FaultSwitches>> fault_switches = MapFaultFile(config, options.fault_file);
   KASKADE_RETURN_IF_ERROR(fault_switches.status());
   const std::string& address = config.monitors[options.index];

@@ -22,8 +22,6 @@ class ControlPlane {
 
   // Whether a monitor that can write to etcd has recently answered this node.
   virtual bool IsMonitored() const = 0;
-  // Whether a monitor is known to run release 0244dab, which ignores a TermRequest.
-  virtual bool HasOldMonitor() const = 0;
 
   // Sends `message` to the monitors. It may be lost.
   virtual void SendToMonitors(Message message) = 0;

@@ -17,6 +17,7 @@
 #include "objects/request_router.h"
 #include "objects/stage_server.h"
 #include "recovery/blob_fetcher.h"
+#include "recovery/catch_up.h"
 #include "recovery/payload_recovery.h"
 #include "recovery/payload_server.h"
 #include "recovery/payload_verifier.h"
@@ -37,7 +38,7 @@ concept GroupMessage = std::same_as<decltype(Body::header), GroupHeader>;
 bool IsBackgroundWork(const Message& message) {
   return std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<CatchUpReply>(message) ||
          std::holds_alternative<RefillRequest>(message) || std::holds_alternative<RefillReply>(message) ||
-         std::holds_alternative<RecoveryReply>(message);
+         std::holds_alternative<RecoveryReply>(message) || std::holds_alternative<CatchUpSeriesRequest>(message);
 }
 
 // Returns 0 unless `message` is a reply that travels on the bulk connection.
@@ -90,12 +91,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   void HandleMessage(PeerId sender, Message&& message) override {
-    if (IsBackgroundWork(message)) {
-      if (background_messages_.size() + prefetching_page_count_ >= kMaxBackgroundMessages) {
-        return LogDroppedMessage(sender, "too many catch-up and recovery messages wait", context_.clock.now);
-      }
-      if (recovery_pacer_.HasClientTraffic()) return background_messages_.push_back({sender, std::move(message)});
-    }
+    if (IsBackgroundWork(message) && (IsBackgroundQueueFull() || recovery_pacer_.HasClientTraffic()))
+      return QueueBackgroundMessage(sender, std::move(message));
     has_new_messages_ = true;
     DispatchMessage(sender, message);
   }
@@ -104,6 +101,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     if (const uint64_t tag = GetBulkReplyTag(message); tag != 0) {
       uint64_t& answered_tag = context_.answered_tags[static_cast<NodeId>(sender.id)];
       answered_tag = std::max(answered_tag, tag);
+      context_.silent_sources.erase(static_cast<NodeId>(sender.id));
     }
     std::visit(
         Overloaded{
@@ -127,6 +125,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
             [&](RecoveryRequest& request) { payload_server_.HandleRecoveryRequest(sender, std::move(request)); },
             [&](RecoveryReply& reply) { recovery_.HandleReply(std::move(reply)); },
             [&](CatchUpRequest& request) { HandleCatchUpRequest(sender, request, /*with_payloads=*/false); },
+            [&](CatchUpSeriesRequest& request) {
+              PrefetchPage(sender, request.page, kMaxPageScale * context_.options.catch_up_page_records, request);
+            },
             [&](CatchUpReply& reply) { HandleCatchUpReply(sender, std::move(reply), {}); },
             [&](RefillRequest& request) { HandleCatchUpRequest(sender, request.page, recovery_pacer_.MayRefill()); },
             [&](RefillReply& reply) { HandleCatchUpReply(sender, std::move(reply.page), std::move(reply.payloads)); },
@@ -259,7 +260,6 @@ class DataServiceImpl final : public DataService, private GroupHost {
 
   void SuspectPrimary(NodeId node) override { control_plane_.SuspectPrimary(node); }
   bool IsMonitored() const override { return control_plane_.IsMonitored(); }
-  bool HasOldMonitor() const override { return control_plane_.HasOldMonitor(); }
 
   void RequestTerm(const TermRequest& request) override { term_requests_.requests.push_back(request); }
   void RequestRowChange(const RowChangeRequest& request) override { row_changes_.requests.push_back(request); }
@@ -269,6 +269,16 @@ class DataServiceImpl final : public DataService, private GroupHost {
       recovery_pacer_.CountServedBytes(reply->payloads.chunk.size());
     if (node == context_.self.node) return loopback_.push_back(std::move(message));
     context_.network.Send(MakeNodePeer(node), std::move(message));
+  }
+
+  bool IsBackgroundQueueFull() const {
+    return background_messages_.size() + prefetching_page_count_ >= kMaxBackgroundMessages;
+  }
+
+  void QueueBackgroundMessage(PeerId sender, Message message) override {
+    if (IsBackgroundQueueFull())
+      return LogDroppedMessage(sender, "too many catch-up and recovery messages wait", context_.clock.now);
+    background_messages_.push_back({sender, std::move(message)});
   }
 
   void FetchBlob(BlobSource source, std::function<void(bool)> done) override {
@@ -383,14 +393,17 @@ class DataServiceImpl final : public DataService, private GroupHost {
     context_.network.Send(sender, Inspect(inspection));
   }
 
-  // To the group, the time that a prefetch takes is network delay.
   void HandleCatchUpRequest(PeerId sender, const CatchUpRequest& request, bool with_payloads) {
+    if (with_payloads)
+      return PrefetchPage(sender, request, context_.options.refill_page_records, RefillRequest{request});
+    PrefetchPage(sender, request, context_.options.catch_up_page_records, request);
+  }
+
+  // Passes `message`, which contains `request`, to its group. To that, the time of the prefetch is network delay.
+  void PrefetchPage(PeerId sender, const CatchUpRequest& request, size_t record_count, Message message) {
     if (sender.role != Role::kNode) return;
     const GroupHeader header = request.header;
-    const ScanQuery query{
-        .after_index = std::min(request.cursor, request.previous_applied),
-        .limit = with_payloads ? context_.options.refill_page_records : context_.options.catch_up_page_records};
-    Message message = with_payloads ? Message(RefillRequest{request}) : Message(request);
+    const ScanQuery query{.after_index = std::min(request.cursor, request.previous_applied), .limit = record_count};
     ++prefetching_page_count_;
     context_.store.PrefetchScan(header.group, query, [this, sender, header, message = std::move(message)]() mutable {
       --prefetching_page_count_;

@@ -273,7 +273,6 @@ class ScriptedCluster {
     // Stands for the write of the epoch mark.
     void RecordRow(const GroupRow& /*row*/) override { store.PurgeTombstones(kEpochMarkGroup, 0); }
     bool IsMonitored() const override { return cluster.is_monitored_; }
-    bool HasOldMonitor() const override { return false; }
     void SendToMonitors(Message message) override { Send(kMonitor, std::move(message)); }
 
     ScriptedCluster& cluster;

@@ -86,6 +86,22 @@ Status RegisterUnknownBlobs(StoreState& state, GroupStorage& group, std::span<co
   return {};
 }
 
+// A removal is not journaled, so a start releases blobs that are long gone. They would count as unclaimed.
+void ForgetRemovedBlobs(StoreState& state, GroupStorage& group) {
+  const GroupInstance instance = group.header.instance;
+  std::set<RequestId> kept_blobs;  // They may be in a pack that is unreadable for now.
+  group.records.Scan({.kind = ScanQuery::Kind::kMissing, .limit = SIZE_MAX}, [&](const RecordView& record) {
+    if (record.blob) kept_blobs.insert(*record.blob);
+    return true;
+  });
+  for (auto blob = state.released_blobs.lower_bound({instance, {}});
+       blob != state.released_blobs.end() && blob->first.instance == instance;) {
+    const bool is_removed = !kept_blobs.contains(blob->first.id) &&
+                            FindBlobSize(state.context, blob->first).code() == StatusCode::kNotFound;
+    blob = is_removed ? state.released_blobs.erase(blob) : std::next(blob);
+  }
+}
+
 }  // namespace
 
 Status RecoverBlobs(StoreState& state, bool has_lost_state, std::span<const BlobKey> rebuilt_blobs) {
@@ -102,6 +118,7 @@ Status RecoverBlobs(StoreState& state, bool has_lost_state, std::span<const Blob
         HasSurplusPackedBlobs(state, *group)) {
       KASKADE_RETURN_IF_ERROR(RegisterUnknownBlobs(state, *group, rebuilt_by_instance[instance]));
     }
+    if (group->IsDamaged()) ForgetRemovedBlobs(state, *group);
     // A crash may have come between a blob's registration and its publication. Each start finds that again, so it is
     // not journaled, which a full disk would prevent.
     std::erase_if(group->unused_blobs, [&](const auto& blob) {

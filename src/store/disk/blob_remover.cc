@@ -18,12 +18,6 @@ constexpr Duration kSyncPollInterval = 5ms;
 // While the store is written, the next batch starts after this multiple of the last one's duration.
 constexpr int kBusyIntervalFactor = 4;
 
-// A later page of the group's rebuild may list a record that uses the released blob.
-bool IsGroupDamaged(const StoreState& state, BlobKey key) {
-  const GroupStorage* group = state.FindInstance(key.instance);
-  return group != nullptr && group->IsDamaged();
-}
-
 }  // namespace
 
 void BlobRemover::FinishUse(BlobKey key) {
@@ -33,9 +27,10 @@ void BlobRemover::FinishUse(BlobKey key) {
 TimePoint BlobRemover::Poll(TimePoint now) {
   QueueReleasedBlobs(now);
   ForgetRemovedBlobs();
+  const bool has_requeued_all = RequeueUnclaimedBlobs(now);
   const TimePoint deadline =
       std::min({ExpireBlobs(unused_queue_, now), ExpireBlobs(used_queue_, now), StartBatch(now)});
-  return removed_keys_.empty() && state_.newly_released_blobs.empty() ? deadline : now;
+  return has_requeued_all && removed_keys_.empty() && state_.newly_released_blobs.empty() ? deadline : now;
 }
 
 void BlobRemover::QueueReleasedBlobs(TimePoint now) {
@@ -48,6 +43,27 @@ void BlobRemover::QueueReleasedBlobs(TimePoint now) {
     unused_queue_.push_back(
         {blob->first, blob->second.size, blob->second.sequence, now + state_.context.options.blob_retention});
   }
+}
+
+bool BlobRemover::RequeueUnclaimedBlobs(TimePoint now) {
+  size_t count = 0;
+  for (auto& [group, blobs] : unclaimed_blobs_) {
+    for (; count < kMaxStepCount && !blobs.empty(); ++count, blobs.erase(blobs.begin())) {
+      const QueuedBlob& queued = blobs.begin()->second;
+      if (state_.IsBlobUnclaimed(state_.FindGroup(group, queued.key.instance), queued.key.id)) break;
+      unclaimed_bytes_ -= queued.size;
+      released_bytes_ += queued.size;
+      RenewRetention(queued, now);
+    }
+  }
+  std::erase_if(unclaimed_blobs_, [](const auto& item) { return item.second.empty(); });
+  return count < kMaxStepCount;
+}
+
+void BlobRemover::RenewRetention(QueuedBlob queued, TimePoint now) {
+  queued.deadline = now + state_.context.options.blob_retention;
+  queued.is_in_use = true;
+  used_queue_.push_back(queued);
 }
 
 bool BlobRemover::IsBatchFull() const {
@@ -73,11 +89,14 @@ TimePoint BlobRemover::ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now)
     ReleasedBlob* blob = found != state_.released_blobs.end() ? &found->second : nullptr;
     if (blob == nullptr || blob->sequence != queued.sequence || blob->is_kept || blob->removing) {
       released_bytes_ -= queued.size;
-    } else if (((std::exchange(blob->was_read, false) || IsGroupDamaged(state_, queued.key)) && !space_.IsShort()) ||
-               use_counts_.contains(queued.key)) {
-      queued.deadline = now + state_.context.options.blob_retention;
-      queued.is_in_use = true;
-      used_queue_.push_back(queued);
+    } else if (const GroupStorage* group = state_.FindInstance(queued.key.instance);
+               state_.IsBlobUnclaimed(group, queued.key.id)) {
+      released_bytes_ -= queued.size;
+      unclaimed_bytes_ += queued.size;
+      unclaimed_blobs_[group->header.id].emplace(queued.sequence, queued);
+    } else if ((std::exchange(blob->was_read, false) && !space_.IsShort()) || use_counts_.contains(queued.key) ||
+               (blob->needs_search && blob->sequence > state_.searched_sequence)) {
+      RenewRetention(queued, now);
     } else if (now < queued.deadline &&
                (queued.is_in_use ? !space_.IsShort() : queued.size > kMaxPackedBlobSize && !ends_retention)) {
       // It takes several reads, and the next keep-alive of a paused download may come seconds after the release.

@@ -27,8 +27,10 @@ class BlobRemover {
 
   // Returns the next deadline.
   TimePoint Poll(TimePoint now);
-  // The size of the released blobs that are not kept.
+  // The size of the released blobs that are neither kept nor unclaimed.
   uint64_t released_bytes() const { return released_bytes_; }
+  // The size of those that wait for a rebuild. Counted as about to be freed, they would backlog that rebuild.
+  uint64_t unclaimed_bytes() const { return unclaimed_bytes_; }
 
  private:
   struct QueuedBlob {
@@ -48,6 +50,9 @@ class BlobRemover {
   TimePoint ExpireBlobs(std::deque<QueuedBlob>& queue, TimePoint now);
   TimePoint StartBatch(TimePoint now);
   void QueueReleasedBlobs(TimePoint now);
+  // Returns the blobs that are no longer unclaimed to `used_queue_`, and whether it has checked all groups.
+  bool RequeueUnclaimedBlobs(TimePoint now);
+  void RenewRetention(QueuedBlob queued, TimePoint now);
   void ForgetRemovedBlobs();
   bool IsBatchFull() const;
 
@@ -57,6 +62,8 @@ class BlobRemover {
   std::map<BlobKey, size_t> use_counts_;
   std::vector<std::function<void()>> waiters_;
   uint64_t released_bytes_ = 0;
+  uint64_t unclaimed_bytes_ = 0;
+  std::map<GroupId, std::multimap<Sequence, QueuedBlob>> unclaimed_blobs_;  // Their retention has ended.
 
   // A blob passes these in order, and the second only if it is used after its release or is too large to go early.
   std::deque<QueuedBlob> unused_queue_;

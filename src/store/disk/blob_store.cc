@@ -607,7 +607,7 @@ TimePoint BlobStore::ExpireStagedBlobs(TimePoint now) {
 }
 
 uint64_t BlobStore::CountStoredBytes() const {
-  uint64_t bytes = remover_.released_bytes();
+  uint64_t bytes = remover_.released_bytes() + remover_.unclaimed_bytes();
   for (const auto& [id, group] : state_.groups) {
     bytes += group->records.counts().blob_bytes;
     for (const auto& [blob, size] : group->unused_blobs) bytes += size;

@@ -65,7 +65,7 @@ void ResolvePredecessors(const RecordIndex& index, GroupInstance instance, std::
 
 // Writes the key space kByIndex or kMissing.
 void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vector<KeyChange>& changes,
-                     RunWriter& writer) {
+                     IndexUpdate& writer) {
   struct Item {
     std::pair<LogIndex, uint64_t> index_and_hash;
     const CachedRecord* record;  // Null for a deletion.
@@ -99,7 +99,7 @@ void WriteIndexOrder(GroupInstance instance, IndexKeySpace space, const std::vec
   }
 }
 
-void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes, RunWriter& writer) {
+void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes, IndexUpdate& writer) {
   std::string key = MakeIndexKey(instance, IndexKeySpace::kByKey);
   const size_t prefix_size = key.size();
   std::string value;
@@ -118,7 +118,7 @@ void WriteKeyOrder(GroupInstance instance, const std::vector<KeyChange>& changes
 }
 
 void WriteGroup(const GroupChanges& group, const std::vector<KeyChange>& changes, Sequence sequence,
-                RunWriter& writer) {
+                IndexUpdate& writer) {
   for (const KeyChange& change : changes) change.record->PrefetchMemory();
   WriteIndexOrder(group.instance, IndexKeySpace::kByIndex, changes, writer);
   WriteKeyOrder(group.instance, changes, writer);
@@ -195,7 +195,7 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
     if (dead != job.dead_bytes.end()) segment.live_bytes = SubtractOrZero(segment.live_bytes, dead->second);
   }
 
-  const auto fill_update = [&](RunWriter& writer) {
+  const auto fill_update = [&](IndexUpdate& writer) {
     writer.Add(MakeCheckpointKey(), Encode(job.checkpoint));
     for (size_t group = 0; group < job.groups.size(); ++group) {
       WriteGroup(job.groups[group], key_changes[group], job.checkpoint.sequence, writer);
@@ -206,9 +206,11 @@ void RunCheckpointJob(StoreContext& context, RecordIndex& index, CheckpointJob& 
     return;
 
   for (auto& [segment, file] : job.removed_segments) {
-    const bool has_pending_read = file.use_count() > 1;
-    context.RequireOk(has_pending_read ? context.file_system.Remove(context.layout.GetSegmentPath(segment))
-                                       : context.spare_segments.Add(segment));
+    // A file that the journal or a pending read still has open must not become another segment.
+    SegmentId expected = segment;
+    const bool is_open = context.open_journal_segment.compare_exchange_strong(expected, 0) || file.use_count() > 1;
+    context.RequireOk(is_open ? context.file_system.Remove(context.layout.GetSegmentPath(segment))
+                              : context.spare_segments.Add(segment));
     file = nullptr;
   }
   PurgeBudget purge_budget{context.options.checkpoint_records / 2 + 1, job.max_purge_bytes};

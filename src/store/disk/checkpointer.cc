@@ -26,10 +26,16 @@ bool Checkpointer::IsBacklogged() const {
 
 bool Checkpointer::HasMaxChanges() const { return HasChangesFor(kMaxPendingCheckpointsInBacklog); }
 
+// A tombstone passes its time to the key's next put, so a recent one stays unless its space matters.
+LogIndex Checkpointer::GetPurgeLimit(const CheckpointedGroup& group) const {
+  const uint64_t entry_count = std::min(kTombstoneRetention, state_.max_kept_tombstones / state_.groups.size());
+  return std::min(group.snapshot.purge_horizon, SubtractOrZero(group.snapshot.applied.index, entry_count));
+}
+
 bool Checkpointer::CanPurgeTombstones() const {
-  return state_.max_purge_bytes != 0 && std::ranges::any_of(state_.groups, [](const auto& item) {
+  return state_.max_purge_bytes != 0 && std::ranges::any_of(state_.groups, [this](const auto& item) {
            const CheckpointedGroup& header = item.second->header;
-           return header.purged_through < header.snapshot.purge_horizon;
+           return header.purged_through < GetPurgeLimit(header);
          });
 }
 
@@ -65,6 +71,7 @@ std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob() {
   start_time_ = std::chrono::steady_clock::now();
   deadline_ = kNever;
   state_.journal->SealBatch();
+  state_.truncated_entries.StartSave(*state_.journal);  // The job may delete the segments that show the truncations.
 
   auto job = std::make_shared<CheckpointJob>();
   Checkpoint& checkpoint = job->checkpoint;
@@ -122,8 +129,7 @@ void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
   }
   group.lowest_new_tombstone = std::numeric_limits<LogIndex>::max();
   job.groups.push_back({header.instance, group.records.FreezeChanges(), std::exchange(group.new_results, {}),
-                        std::exchange(group.dropped_result_chunks, {}), header.purged_through,
-                        header.snapshot.purge_horizon});
+                        std::exchange(group.dropped_result_chunks, {}), header.purged_through, GetPurgeLimit(header)});
   SavedGroup& saved = job.checkpoint.groups.emplace_back(SavedGroup{header, group.records.counts()});
   for (const TailEntry& entry : group.tail) {
     saved.tail.push_back({std::string(entry.record->encoded()), entry.request, entry.issued_unix_us, entry.result,

@@ -33,6 +33,7 @@ class Checkpointer {
 
  private:
   bool HasChangesFor(uint64_t checkpoint_count) const;
+  LogIndex GetPurgeLimit(const CheckpointedGroup& group) const;
   void StartJob();
   std::shared_ptr<CheckpointJob> CaptureJob();
   void CaptureSegments(CheckpointJob& job);

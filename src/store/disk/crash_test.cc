@@ -5,9 +5,12 @@
 #include <mutex>
 #include <set>
 
+#include "base/codec.h"
 #include "base/file.h"
+#include "base/status.h"
 #include "store/disk/fault_injection.h"
 #include "store/disk/identity_file.h"
+#include "store/disk/index_manifest.h"
 #include "store/disk/random_workload.h"
 #include "store/disk/sync_tracker.h"
 
@@ -210,6 +213,23 @@ class CrashFixture : public StoreFixture {
     }
   }
 
+  // A start does not read all blocks, and a later read of a damaged one ends the process.
+  Status VerifyRunFiles() const {
+    std::vector<fs::path> paths = ListFiles(GetLayout().index());
+    std::erase_if(paths, [](const fs::path& path) { return path.extension() != ".manifest"; });
+    if (paths.empty()) return {};
+    const Result<std::string> encoded = ReadSealedManifest(paths.back(), FlippedBit::kReject);
+    if (!encoded.ok()) return encoded.status();
+    const Manifest manifest = Decode<Manifest>(*encoded).value();
+    for (const ManifestRun& run : manifest.runs) {
+      for (const IndexFileInfo& info : run.files) {
+        const auto file = IndexFile::Open(GetLayout().index() / fmt::format("{:016x}.run", info.id), info);
+        if (file.ok()) KASKADE_RETURN_IF_ERROR((*file)->VerifyBlocks());
+      }
+    }
+    return {};
+  }
+
   // Closes the store, and checks that each image recovers one of `states_`, at or after its durable step.
   testing::AssertionResult RecoverImages() {
     store_.Close();
@@ -219,6 +239,7 @@ class CrashFixture : public StoreFixture {
       SCOPED_TRACE(failure.message());
       options_.directory = image.directory;
       const bool was_created = fs::exists(GetLayout().segments());
+      if (const Status status = VerifyRunFiles(); !status.ok()) return failure << ": " << status.message();
       Reopen();
       if (was_created && store_->GetIdentity().store_id != store_id_) return failure << " has a new store ID";
       const std::string state = DescribeStore(*store_);

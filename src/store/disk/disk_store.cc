@@ -146,9 +146,23 @@ class JournaledStore final : public DiskStore {
     state_.EraseRecord(group, key);
   }
 
+  void ReleaseUnusedBlob(GroupId group, RequestId blob) override {
+    flush_.has_new_calls = true;
+    state_.ReleaseUnusedBlob(group, blob);
+  }
+
   void DropUnclaimedPayloads(GroupId group_id, LogIndex after_index, LogIndex through_index) override {
     GroupStorage* group = state_.FindGroup(group_id);
     if (group != nullptr) state_.DropUnclaimedPayloads(*group, after_index, through_index);
+  }
+
+  bool HasUnclaimedBlob(GroupId group, RequestId blob) const override {
+    return state_.IsBlobUnclaimed(state_.FindGroup(group), blob);
+  }
+
+  void DropUnclaimedBlobs(GroupId group_id) override {
+    if (GroupStorage* group = state_.FindGroup(group_id)) group->first_unclaimed_release = state_.sequence + 1;
+    context_.has_background_event = true;
   }
 
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {
@@ -335,10 +349,11 @@ class JournaledStore final : public DiskStore {
   void PollBackgroundWork(TimePoint now) {
     context_.has_background_event = false;
     space_.Poll(now);
-    flush_.background_deadline = std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now),
-                                           collector_.Poll(now), scrubber_.Poll(now), index_scrubber_.Poll(now),
-                                           header_scrubber_.Poll(now), segment_scrubber_.Poll(now), auditor_.Poll(now),
-                                           restorer_.Poll(now, space_.state()), PollCheckpointer(now)});
+    flush_.background_deadline =
+        std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now),
+                  scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now),
+                  segment_scrubber_.Poll(now), auditor_.Poll(now), restorer_.Poll(now, space_.state()),
+                  PollCheckpointer(now), state_.truncated_entries.Poll(now, *state_.journal)});
     const bool is_idle = checkpointer_.IsIdle() && compactor_.IsIdle() && collector_.IsIdle();
     flush_.background_deadline = std::min(flush_.background_deadline, space_.ReportBackgroundWork(now, is_idle));
     ThrottleWrites();

@@ -103,6 +103,8 @@ Status CopySurvivors(StoreContext& context, const RecordIndex& index, const Resu
 // Copies `copying`, which the previous step read, and reads `next`.
 struct GarbageCollector::Step {
   Status Run(StoreContext& context, const RecordIndex& index) {
+    is_survivor_lost = IsSurvivorLost(context.layout);
+    if (is_survivor_lost) return {};
     const auto victim = File::OpenRequired(context.layout.GetSegmentPath(GetSegment(end)));
     is_victim_absent = victim.code() == StatusCode::kCorrupted;
     KASKADE_RETURN_IF_ERROR(CopySurvivors(context, index, victim, copying, survivor_end, survivor_file));
@@ -113,6 +115,13 @@ struct GarbageCollector::Step {
     found_damage = true;
     position = end;
     return {};
+  }
+
+  // A write would hide the loss from the FileAuditor, and create a file that the open descriptors do not read.
+  bool IsSurvivorLost(const Layout& layout) const {
+    if (GetOffset(survivor_end) == 0) return false;
+    const Result<uint64_t> size = GetFileSize(layout.GetSegmentPath(GetSegment(survivor_end)));
+    return !size.ok() || *size < GetOffset(survivor_end);
   }
 
   bool IsSurvivorFull() const { return survivor_file && GetOffset(survivor_end) >= segment_bytes; }
@@ -135,7 +144,8 @@ struct GarbageCollector::Step {
   std::vector<Candidate> next;
   bool found_damage = false;
   bool is_victim_absent = false;
-  bool has_survivors = false;  // In this step or an earlier one.
+  bool is_survivor_lost = false;  // The step has done nothing, and must run again with a new survivor segment.
+  bool has_survivors = false;     // In this step or an earlier one.
   std::shared_ptr<File> survivor_file;
   std::optional<RecordCursor> cursor;  // Yields the candidates, if the batches do not.
 };
@@ -310,6 +320,10 @@ void GarbageCollector::StartStep(const std::shared_ptr<Step>& step) {
   context.RunInBackground(
       context.collectors, [this, step, &context] { return step->Run(context, state_.index); },
       [this, step, &context](const Status& status) {
+        if (step->is_survivor_lost) {
+          step->worker.survivor_end = 0;
+          return StartStep(step);
+        }
         if (status.code() != StatusCode::kNoSpace) {
           context.RequireOk(status);
           return FinishStep(step);

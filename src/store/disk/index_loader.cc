@@ -52,7 +52,9 @@ class RunLoader {
   Status SalvageFile(const IndexFileInfo& info) {
     loaded_.is_salvaged = true;
     std::string content(info.GetContentBytes(), '\0');
+    bool is_readable = false;
     if (const auto file = File::Open(directory_.GetFilePath(info.id)); file.ok()) {
+      is_readable = (*file)->Read(0, content).ok();
       ReadWithParity(**file, content.size(), 0, content);
     }
     // The offsets may be damaged too. A block's checksum proves them, and the end of a block is the start of the next.
@@ -78,6 +80,7 @@ class RunLoader {
       CopyEntries(GetBlockEntries(bytes, bytes), writer);
     }
     KASKADE_RETURN_IF_ERROR(writer.Finish());
+    if (is_readable && writer.files().empty()) loaded_.destroyed_paths.push_back(directory_.GetFilePath(info.id));
     run_.files.insert(run_.files.end(), writer.files().begin(), writer.files().end());
     writer.KeepFiles();
     return {};

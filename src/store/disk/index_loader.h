@@ -31,6 +31,7 @@ struct LoadedIndex {
   // By instance and chunk ID. Lacks the chunks that are lost.
   std::map<std::pair<GroupInstance, Sequence>, std::vector<RequestResult>> result_chunks;
   LostKeys lost_keys;
+  std::vector<std::filesystem::path> destroyed_paths;  // Of the run files that are readable, but have no intact block.
   // The version in memory is not that of the manifest, so the start must write a checkpoint.
   bool is_salvaged = false;
 };

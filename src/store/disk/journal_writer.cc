@@ -183,12 +183,12 @@ bool JournalWriter::WriteBatches(const std::vector<const BatchBuilder*>& batches
     }
     const bool written = context_.RetryWhileDiskFull([&]() -> Status {
       if (file_segment_ != GetSegment(start)) {
-        KASKADE_RETURN_IF_ERROR(TruncateFile(previous_end));
+        KASKADE_RETURN_IF_ERROR(CloseFile(previous_end));
         if (GetOffset(start) == 0) KASKADE_RETURN_IF_ERROR(context_.spare_segments.Reuse(GetSegment(start)));
         const auto file = context_.file_system.CreateFile(context_.layout.GetSegmentPath(GetSegment(start)));
         if (!file.ok()) return file.status();
         file_ = *file;
-        file_segment_ = GetSegment(start);
+        context_.open_journal_segment = file_segment_ = GetSegment(start);
         prewritten_size_ = file_->GetSize();
         directory_unsynced_ = true;
       }
@@ -225,11 +225,14 @@ void JournalWriter::PrewriteZeros() {
 
 // Replay ends at the first bytes that are no valid batch, so they must be gone before a batch of the next segment
 // counts as durable.
-Status JournalWriter::TruncateFile(Location end) {
-  if (prewritten_size_ <= GetOffset(end)) return {};
-  KASKADE_RETURN_IF_ERROR(context_.file_system.Resize(*file_, GetOffset(end)));
+Status JournalWriter::CloseFile(Location end) {
+  if (prewritten_size_ > GetOffset(end) && context_.open_journal_segment == file_segment_) {
+    KASKADE_RETURN_IF_ERROR(context_.file_system.Resize(*file_, GetOffset(end)));
+    MarkFileUnsynced();
+  }
+  file_ = nullptr;
+  file_segment_ = 0;
   prewritten_size_ = 0;
-  MarkFileUnsynced();
   return {};
 }
 

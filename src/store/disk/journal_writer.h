@@ -32,7 +32,8 @@ class JournalWriter {
   TimePoint Flush(TimePoint now);
   // Passes the open batch to the sync thread at once, so that a later RunAfterSync covers it.
   void SealBatch();
-  // Starts a new segment, unless the current one is empty.
+  // Starts a new segment, unless the current one is empty. The old one's file stays open until the next batch, which
+  // can then use its blocks even if another program fills the disk.
   void SealSegment();
 
   // Has the sync thread sync all sealed batches and then run `task`. Thread-safe.
@@ -88,8 +89,8 @@ class JournalWriter {
   bool WriteBatches(const std::vector<const BatchBuilder*>& batches);
   void MarkFileUnsynced();
   void PrewriteZeros();
-  // Truncates `file_`, whose last batch ends at `end`.
-  Status TruncateFile(Location end);
+  // Truncates and closes `file_`, whose last batch ends at `end`.
+  Status CloseFile(Location end);
   void SyncFiles();
 
   StoreContext& context_;

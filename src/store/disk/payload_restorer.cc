@@ -47,6 +47,7 @@ TimePoint PayloadRestorer::Poll(TimePoint now, SpaceState space) {
 void PayloadRestorer::VerifyBlobs(uint64_t offset) {
   if (pending_blobs_.empty()) {
     cursor_.emplace(state_, ScanQuery::Kind::kMissing, HasMissingRecords);
+    start_sequence_ = state_.sequence;
     return LoadNextPage();
   }
   const BlobStore::DamagedBlob blob = pending_blobs_.back();
@@ -67,6 +68,7 @@ void PayloadRestorer::LoadNextPage() {
     return cursor_->LoadPage(prefetcher_, [this](RecordPage page) { RestoreRecords(std::move(page)); });
   }
   running_ = false;
+  state_.searched_sequence = start_sequence_;
   const Duration pass_time = std::chrono::steady_clock::now() - start_time_;
   next_pass_time_ += pass_time + std::clamp<Duration>(kPausePerPassTime * pass_time, kMinPause, kMaxPause);
   state_.context.has_background_event = true;
@@ -81,6 +83,10 @@ void PayloadRestorer::RestoreRecords(RecordPage page) {
   std::vector<InlineRead> reads;
   for (StoredObject& object : page.objects) {
     if (const std::optional<RequestId> blob = object.record.blob) {
+      const auto released = state_.released_blobs.find({page.instance, *blob});
+      if (released != state_.released_blobs.end() && released->second.needs_search && !released->second.removing) {
+        state_.has_kept_payloads = released->second.is_kept = true;
+      }
       const bool is_unused = state_.FindGroup(page.group)->unused_blobs.contains(*blob);
       if (is_unused && blobs_.HasCompleteBlob(page.group, *blob)) RestoreRecord(page.group, object, {});
       blobs_.AdoptUnknownBlob(page.group, object.record);

@@ -37,6 +37,7 @@ class PayloadRestorer {
   TimePoint next_pass_time_;
   std::vector<BlobStore::DamagedBlob> pending_blobs_;
   std::optional<RecordCursor> cursor_;
+  Sequence start_sequence_ = 0;  // When `cursor_` was created.
 };
 
 }  // namespace kaskade

@@ -5,6 +5,7 @@
 namespace kaskade {
 
 Result<IndexValue> RecordIndex::Find(std::string_view key, DiskWait wait, std::string& buffer) const {
+  if (IsRecordKeyOf(key, hidden_instances_)) return IndexValue();
   return directory_.GetVersion()->Find(key, directory_.HashIndexKey(key),
                                        context_.is_in_memory ? DiskWait::kAllowed : wait, buffer);
 }
@@ -27,6 +28,7 @@ Result<IndexValue> RecordIndex::Get(std::string_view key, DiskWait wait, std::st
 template <typename EntryVisitor>
 Status RecordIndex::ScanEntries(std::string_view begin, std::string_view end, DiskWait wait,
                                 const EntryVisitor& visit) const {
+  if (IsRecordKeyOf(begin, hidden_instances_)) return {};
   const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
   MergingCursor cursor(version->runs, wait);
   Status status = cursor.Seek(begin);
@@ -62,17 +64,22 @@ bool RecordIndex::CheckScanStatus(const Status& status) const {
 }
 
 Status RecordIndex::Commit(uint64_t max_file_bytes, std::span<const DroppedInstance> dropped,
-                           const std::function<void(RunWriter&)>& fill) {
+                           const std::function<void(IndexUpdate&)>& fill) {
   RunWriter writer(directory_, max_file_bytes);
-  fill(writer);
-  KASKADE_RETURN_IF_ERROR(writer.Finish());
+  // A held version would delay the merges.
+  const IndexVersion base = hidden_instances_.empty() ? IndexVersion() : *directory_.GetVersion();
+  IndexUpdate update(writer, base, hidden_instances_);
+  fill(update);
+  KASKADE_RETURN_IF_ERROR(update.Finish());
   context_.DelaySync();
   Status status = directory_.InstallVersion([&](IndexVersion& version) {
     version.runs.insert(version.runs.begin(), {.id = directory_.AllocateId(), .files = writer.files()});
     version.dropped_instances.insert(version.dropped_instances.end(), dropped.begin(), dropped.end());
   });
-  if (status.ok()) writer.KeepFiles();
-  return status;
+  if (!status.ok()) return status;
+  writer.KeepFiles();
+  if (!hidden_instances_.empty()) hidden_instances_.clear();  // After the start, other threads read it.
+  return {};
 }
 
 }  // namespace kaskade

@@ -8,7 +8,7 @@
 
 #include "store/disk/index_directory.h"
 #include "store/disk/index_keys.h"
-#include "store/disk/run_writer.h"
+#include "store/disk/index_update.h"
 
 namespace kaskade {
 
@@ -21,7 +21,7 @@ class RecordIndex {
 
   explicit RecordIndex(StoreContext& context) : context_(context), directory_(context) {}
 
-  // Lookups require `IsPointLookupKey(key)`.
+  // Lookups require `IsPointLookupKey(key)`, and scans a range within one key space of one instance.
 
   // Yields kNotFound or kCorrupted instead of failing the store.
   Result<std::string> TryGet(std::string_view key) const;
@@ -40,9 +40,12 @@ class RecordIndex {
   Status VisitEntries(std::string_view begin, std::string_view end,
                       const std::function<void(std::string_view key, std::string_view value)>& visit) const;
 
+  // Has reads omit the records of `instances`, which ascend, until the next Commit replaces them. For the start only.
+  void HideRecords(std::vector<GroupInstance> instances) { hidden_instances_ = std::move(instances); }
+
   // Applies the entries that `fill` adds, atomically and durably, and lets compactions drop all entries of `dropped`.
   Status Commit(uint64_t max_file_bytes, std::span<const DroppedInstance> dropped,
-                const std::function<void(RunWriter&)>& fill);
+                const std::function<void(IndexUpdate&)>& fill);
 
   IndexDirectory& directory() { return directory_; }
 
@@ -56,6 +59,7 @@ class RecordIndex {
 
   StoreContext& context_;
   IndexDirectory directory_;
+  std::vector<GroupInstance> hidden_instances_;
 };
 
 }  // namespace kaskade

@@ -18,6 +18,10 @@ bool HasPayload(const RecordView& record) {
   return record.kind == EntryKind::kPut && (record.blob || record.size != 0);
 }
 
+bool WasSkipped(const ReplayedJournal& journal, const JournalOperation& operation, Sequence sequence) {
+  return sequence >= journal.first_lost_sequence && journal.broken_logs.contains(operation.group);
+}
+
 // After a gap the replay runs the registration of a repaired blob, but not the operations on its record. The blob would
 // expire as unused.
 void UnregisterUsedBlobs(GroupStorage& group) {
@@ -57,7 +61,7 @@ Status RecordSalvage::LoadCheckpoint(LoadedIndex& loaded) {
       group.counts = {.max_index = group.counts.max_index};
     }
   }
-  KASKADE_RETURN_IF_ERROR(DeleteIndexEntries(rebuilt_instances));
+  state_.index.HideRecords(std::move(rebuilt_instances));
   for (SavedSegment& segment : loaded.checkpoint.segments) segment.live_bytes = 0;
   state_.LoadCheckpoint(loaded.checkpoint);
   KASKADE_RETURN_IF_ERROR(CountLiveBytes());
@@ -104,23 +108,6 @@ std::vector<RecordPointer> RecordSalvage::CollectRecords(GroupInstance instance)
   return records;
 }
 
-Status RecordSalvage::DeleteIndexEntries(const std::vector<GroupInstance>& instances) {
-  IndexDirectory& directory = state_.index.directory();
-  IndexVersion version = *directory.GetVersion();
-  RunWriter writer(directory, UINT64_MAX);
-  for (const GroupInstance instance : instances) {
-    KASKADE_RETURN_IF_ERROR(state_.index.VisitEntries(
-        MakeIndexKey(instance, IndexKeySpace::kByIndex), MakeIndexLimit(instance, IndexKeySpace::kMissing),
-        [&](std::string_view key, std::string_view /*value*/) { writer.Add(key, std::nullopt); }));
-  }
-  KASKADE_RETURN_IF_ERROR(writer.Finish());
-  if (writer.files().empty()) return {};
-  version.runs.insert(version.runs.begin(), {.id = directory.AllocateId(), .files = writer.files()});
-  directory.SetVersion(std::move(version));
-  writer.KeepFiles();
-  return {};
-}
-
 // The saved sums include the payloads of the lost entries, which would never count as garbage.
 Status RecordSalvage::CountLiveBytes() {
   const auto add_payload = [&](const RecordView& record, Location location) {
@@ -144,11 +131,15 @@ Status RecordSalvage::CountLiveBytes() {
 
 Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index) {
   if (journal.has_lost_batches) KASKADE_RETURN_IF_ERROR(MoveUnknownBlobs());
-  if (journal.has_lost_batches || has_damaged_groups()) KASKADE_RETURN_IF_ERROR(CollectTruncations());
+  if (journal.has_lost_batches || has_damaged_groups()) KASKADE_RETURN_IF_ERROR(CollectTruncations(journal));
   for (const auto& [id, group] : state_.groups) {
     const auto last = journal.broken_logs.find(id);
-    if (has_lost_index || last != journal.broken_logs.end()) damaged_instances_.insert(group->header.instance);
-    if (last != journal.broken_logs.end()) ReplaceLog(*group, last->second);
+    if (has_lost_index) damaged_instances_.insert(group->header.instance);
+    if (last != journal.broken_logs.end()) {
+      ReplaceLog(*group, last->second);
+    } else if (journal.has_lost_batches && HasTruncatedTail(*group)) {
+      ReplaceLog(*group, group->tail.back().record->Parse().position);
+    }
   }
   // A truncated entry hides the earlier versions of its key, which only another scan finds.
   for (bool needs_scan = journal.has_lost_batches || has_unlocated_payloads_; std::exchange(needs_scan, false);) {
@@ -172,11 +163,22 @@ std::set<SegmentId> RecordSalvage::ListSegments() const {
   return segments;
 }
 
-Status RecordSalvage::CollectTruncations() {
+bool RecordSalvage::HasTruncatedTail(const GroupStorage& group) const {
+  return std::ranges::any_of(group.tail, [&](const TailEntry& entry) {
+    return state_.truncated_entries.Contains(group.header.id, entry.record->Parse());
+  });
+}
+
+Status RecordSalvage::CollectTruncations(const ReplayedJournal& journal) {
+  const auto add_operation = [&](const JournalOperation& operation, Sequence sequence) {
+    truncations_.AddOperation(operation, sequence);
+    if (!operation.HasRecord() || !WasSkipped(journal, operation, sequence)) return;
+    const RecordPointer record = CachedRecord::Create(RecordView::ParseTrusted(operation.data), /*missing=*/false, 0);
+    state_.truncated_entries.RemoveEntry(sequence, operation.group, *record);
+  };
   for (const SegmentId id : ListSegments()) {
     if (id >= kFirstSurvivorSegment) break;
-    KASKADE_RETURN_IF_ERROR(
-        VisitOperations(state_, id, std::bind_front(&TruncationEvidence::AddOperation, &truncations_)));
+    KASKADE_RETURN_IF_ERROR(VisitOperations(state_, id, add_operation));
   }
   return {};
 }
@@ -221,6 +223,8 @@ void RecordSalvage::ReplaceLog(GroupStorage& group, LogPosition last) {
   const std::deque<TailEntry> tail = group.tail;
   GroupSnapshot snapshot = group.header.snapshot;
   snapshot.applied = last;
+  snapshot.lineage = kDamagedLineage;
+  damaged_instances_.insert(group.header.instance);
   Execute({.kind = OperationKind::kInstallSnapshot, .group = group.header.id, .data = Encode(snapshot)});
   for (const TailEntry& entry : tail)
     SalvageRecord(group, entry.record->Parse(), entry.record->location, /*may_be_newest=*/true);
@@ -265,9 +269,8 @@ void RecordSalvage::SalvageOperation(const JournalOperation& operation, Sequence
     SalvageSurvivor(*group, operation, has_lost_index || IsRecordLost(*group, operation.data));
   } else if (operation.HasRecord() && sequence >= group->header.instance) {
     const RecordView record = RecordView::ParseTrusted(operation.data);
-    const bool was_skipped = sequence >= journal.first_lost_sequence && journal.broken_logs.contains(operation.group);
     SalvageRecord(*group, record, operation.location,
-                  has_lost_index || was_skipped || IsRecordLost(*group, record.key));
+                  has_lost_index || WasSkipped(journal, operation, sequence) || IsRecordLost(*group, record.key));
   }
 }
 
@@ -308,6 +311,7 @@ void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record,
     return;
   }
   if (!is_current && truncations_.IsTruncated(group.header.id, record.position)) return;
+  if (!is_current && state_.truncated_entries.Contains(group.header.id, record)) return;
   if (!is_current && current != nullptr) {
     replaced_records_.try_emplace({group.header.id, std::string(record.key)},
                                   CachedRecord::Create(current->Parse(), current->missing, current->location));

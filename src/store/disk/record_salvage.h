@@ -28,16 +28,16 @@ class RecordSalvage {
 
  private:
   std::vector<RecordPointer> CollectRecords(GroupInstance instance) const;
-  // Hides the records of `instances`, which ascend, behind a run of deletions.
-  Status DeleteIndexEntries(const std::vector<GroupInstance>& instances);
   Status CountLiveBytes();
 
-  // Moves the records of the tail into the applied state, and gives the group the position `last`.
+  // Moves the records of the tail into the applied state, and makes the group a damaged one at `last`.
   void ReplaceLog(GroupStorage& group, LogPosition last);
   Status MoveUnknownBlobs();
   // Journal segments come first, since only they hold whole records.
   std::set<SegmentId> ListSegments() const;
-  Status CollectTruncations();
+  // Whether a lost batch has dropped entries that the tail still holds.
+  bool HasTruncatedTail(const GroupStorage& group) const;
+  Status CollectTruncations(const ReplayedJournal& journal);
   Status ScanSegments(const ReplayedJournal& journal, bool has_lost_index);
   // Leaves one record for each index: the others come from entries that a later term truncated, so their keys return
   // to the versions from before the salvage. Returns whether it erased any.

@@ -27,6 +27,7 @@ class Recovery {
     if (!rebuilt_blobs.ok()) return rebuilt_blobs.status();
     LimitIndexSize();
     KASKADE_RETURN_IF_ERROR(LoadCheckpoint());
+    state_.truncated_entries.Load();
     KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
     for (const auto& directory : {layout_.segments(), layout_.staging(), layout_.blobs()}) {
       KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(directory));
@@ -45,6 +46,7 @@ class Recovery {
     KASKADE_RETURN_IF_ERROR(state_.unknown_blobs.Load());
     const bool needs_salvage = index_.is_salvaged || journal->has_lost_batches;
     KASKADE_RETURN_IF_ERROR(needs_salvage ? SalvageRecords(*journal, mark) : RemoveUnusedIndexFiles());
+    state_.truncated_entries.FinishReplay(state_.sequence);
     KASKADE_RETURN_IF_ERROR(TrimSegments());
     KASKADE_RETURN_IF_ERROR(RewriteJournal(file_system_, layout_, std::max(mark.end, start), journal->end));
     KASKADE_RETURN_IF_ERROR(WriteSyncMark(file_system_, **mark_file, {state_.sequence, end_}));
@@ -73,7 +75,7 @@ class Recovery {
   }
 
  private:
-  // A salvage writes the entries of each affected group again before it frees the old ones.
+  // A salvage writes the lost entries, and the intact ones of each damaged file, before it frees those files.
   void LimitIndexSize() {
     const DiskSpace disk = file_system_.GetSpace(layout_.directory);
     const bool is_nearly_full = disk.available_bytes < disk.total_bytes / 8;
@@ -152,16 +154,16 @@ class Recovery {
     return {};
   }
 
-  // Frees the space of an index that could not be loaded at all, if the new one needs it. No salvage reads those runs,
-  // and they hold no payload. The empty files show a repeated salvage that an index was lost.
+  // Frees the space of destroyed run files, or of an index that could not be loaded at all, if the checkpoint may need
+  // it. No salvage uses those runs, and they hold no payload. The empty files show a repeated salvage the same loss.
   Status TruncateUnusableRuns() {
     const IndexDirectory& directory = state_.index.directory();
     // The estimate lacks the parity, and the first merge needs space too.
     const bool has_space =
         file_system_.GetSpace(layout_.directory).available_bytes >= 2 * state_.CountPendingIndexBytes();
-    if (directory.version_id() != 0 || has_space) return {};
-    const auto paths = directory.ListUnusedFiles();
-    if (!paths.ok()) return paths.status();
+    if (has_space) return {};
+    const auto paths = directory.version_id() == 0 ? directory.ListUnusedFiles() : index_.destroyed_paths;
+    if (!paths.ok() || paths->empty()) return paths.status();
     spdlog::warn("store: truncating the unusable runs in {} to make room for the new index", layout_.index().string());
     for (const std::filesystem::path& path : *paths) {
       if (path.extension() != ".run") continue;

@@ -7,12 +7,14 @@
 #include <set>
 #include <sstream>
 
+#include "base/codec.h"
 #include "base/status.h"
 #include "store/disk/identity_file.h"
 #include "store/disk/index_keys.h"
 #include "store/disk/index_manifest.h"
 #include "store/disk/injected_file_error.h"
 #include "store/disk/random_workload.h"
+#include "store/disk/store_state.h"
 #include "store/disk/sync_mark.h"
 #include "store/loss_mark.h"
 
@@ -419,6 +421,15 @@ TEST_F(LargeIndexSalvageTest, EachKeySpaceIsRebuiltFromTheOther) {
   }
 }
 
+TEST_F(LargeIndexSalvageTest, SalvageWritesOnlyTheLostEntries) {
+  options_.compresses_index = false;
+  DestroyEntries(IndexKeySpace::kByKey);
+  ExpectNoLoss();
+  store_.Close();
+  EXPECT_LT(CountFileBytes(GetLayout().index()), content_.size() + 8 * kSectorBytes);
+  ExpectNoLoss();
+}
+
 TEST_F(LargeIndexSalvageTest, LossOfBothKeySpacesMarksOnlyThatGroupAndKeepsItsPayloads) {
   DestroyEntries(IndexKeySpace::kByIndex);
   DestroyEntries(IndexKeySpace::kByKey);
@@ -476,6 +487,44 @@ TEST_F(SalvageTest, BlobsOfAnUnknownGroupReturnToTheirRecordsAndCountOnce) {
   for (const LogEntry& put : puts) EXPECT_TRUE(store_->HasCompleteBlob(0, *put.record.blob));
 }
 
+TEST_F(SalvageTest, RefusalBesideManyMissingRecordsFreesOnlyABlobThatNoneUses) {
+  options_.checkpoint_records = 10'000;
+  options_.blob_retention = 0s;
+  Reopen();
+  for (LogIndex index = 1; index < 2000; ++index) {
+    store_->InstallRecord(0, MakePut(index, std::to_string(index), MakePayload(0, 1)).record, /*replace_newer=*/false);
+  }
+  const std::vector<LogEntry> puts = {MakeBlobPut(2000, "missing", 2'000'000), MakeBlobPut(2001, "unused", 2'000'000)};
+  store_->InstallRecord(0, puts[0].record, /*replace_newer=*/false);
+  ASSERT_TRUE(StoreBlobs(puts).ok());
+  LogIndex index = 0;
+  for (const LogEntry& put : puts) {
+    store_.AppendAndApply(
+        0, {.record = {.position = {1, ++index}, .kind = EntryKind::kRefusal}, .request = *put.record.blob});
+  }
+  ASSERT_TRUE(store_.WaitUntil(
+      [&] { return !store_->Lookup(0, "missing").value().missing && ListFiles(GetLayout().blobs()).size() == 1; }));
+  EXPECT_TRUE(IsBlobIntact(puts[0].record));
+}
+
+TEST_F(SalvageTest, ReplayKeepsABlobThatAnEarlierBuildUsedAfterItsRefusal) {
+  options_.file_system = std::make_shared<FileSystem>();
+  auto identity = IdentityFile::Open(*options_.file_system, GetLayout(), options_.cluster_id, options_.node_id);
+  StoreContext context(options_, std::move(*identity), {});
+  StoreState state(context);
+  ObjectRecord record;
+  for (LogIndex index = 1; index < 2000; ++index) {
+    record = MakeBlobPut(index, std::to_string(index), 1).record;
+    state.Execute({.kind = OperationKind::kSetRecord, .data = Encode(record), .missing = true});
+  }
+  state.Execute({.kind = OperationKind::kRegisterBlob, .request = *record.blob, .blob_size = record.size});
+  const std::string refusal = Encode(ObjectRecord{.position = {1, 1}, .kind = EntryKind::kRefusal});
+  state.Execute({.kind = OperationKind::kAppend, .data = refusal, .request = *record.blob});
+  state.Execute({.kind = OperationKind::kApply});
+  state.Execute({.kind = OperationKind::kSetRecord, .data = Encode(record)});
+  EXPECT_TRUE(state.released_blobs.empty());
+}
+
 TEST_F(SalvageTest, ErasedBlobOfADamagedGroupStaysUntilItsRebuildEnds) {
   Reopen();
   const std::vector<LogEntry> puts = {MakeBlobPut(1, "retried", 2'000'000), MakeBlobPut(2, "deleted", 2'000'000)};
@@ -497,6 +546,40 @@ TEST_F(SalvageTest, ErasedBlobOfADamagedGroupStaysUntilItsRebuildEnds) {
   ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetMissingCount(0) == 0 && get_blob_count() == 1; }));
   EXPECT_TRUE(IsBlobIntact(puts[0].record));
   EXPECT_THAT(store_->ListUnusedBlobs(0), testing::IsEmpty());
+}
+
+TEST_F(SalvageTest, FullStoreKeepsUnclaimedBlobsUntilTheyAreDropped) {
+  Reopen();
+  const std::vector<LogEntry> puts = {MakeBlobPut(1, "retried", 2'000'000), MakeBlobPut(2, "deleted", 2'000'000),
+                                      MakeBlobPut(3, "dropped", 2'000'000)};
+  ASSERT_TRUE(StoreBlobs(puts).ok());
+  for (const LogEntry& put : puts) store_.AppendAndApply(0, put);
+  store_->InstallSnapshot(0, {.applied = {1, 3}, .lineage = kDamagedLineage});
+  store_.Sync();
+  options_.capacity_bytes = 4'500'000;
+  Reopen();
+  const auto wait_for_blob_count = [&](size_t count) {
+    return store_.WaitUntil([&] { return ListFiles(GetLayout().blobs()).size() <= count; });
+  };
+  store_->EraseRecord(0, "dropped");
+  store_->DropUnclaimedBlobs(0);
+  for (const char* key : {"retried", "deleted"}) store_->EraseRecord(0, key);
+  ASSERT_TRUE(wait_for_blob_count(2));
+  Reopen();
+  for (int step = 0; step < 3; ++step) {
+    store_.SkipTime(options_.blob_retention);
+    store_.Sync();
+  }
+  EXPECT_FALSE(store_->IsBacklogged());
+  EXPECT_GT(store_->GetStatistics().used_bytes, 4'000'000);
+  ObjectRecord retry = puts[0].record;
+  ASSERT_TRUE(store_->HasUnclaimedBlob(0, *retry.blob));
+  retry.position = {2, 300};
+  store_->InstallRecord(0, retry, /*replace_newer=*/true);
+  store_->DropUnclaimedBlobs(0);
+  ASSERT_TRUE(wait_for_blob_count(1));
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetMissingCount(0) == 0; }));
+  EXPECT_TRUE(IsBlobIntact(puts[0].record));
 }
 
 // Garbage collection has moved the payloads of the first keys, and removed the segment with their records.
@@ -616,6 +699,7 @@ TEST_F(SalvageTest, TruncatedEntryReplacesNoCommittedVersion) {
   SaveOriginal();
   const fs::path segment = GetLayout().GetSegmentPath(1);
   OverwriteBytes(segment, ReadContent(segment).find("later-4"), 7);
+  fs::remove(GetLayout().truncated_entries());
   fs::create_directories(GetLayout().index());
   std::ofstream(GetLayout().index() / "00000000000000ff.manifest") << "damaged";
   EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
@@ -639,8 +723,106 @@ TEST_F(SalvageTest, EntryThatACatchUpDroppedReplacesNoLaterWrite) {
   SaveOriginal();
   const fs::path segment = GetLayout().GetSegmentPath(1);
   OverwriteBytes(segment, ReadContent(segment).find("lost"), 4);
+  fs::remove(GetLayout().truncated_entries());
   EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
   EXPECT_EQ(store_.Read(0, "key")->data, MakePayload(9, 100));
+}
+
+// The first segment holds a committed put of "key", and a tail of term 1: a put, a delete of "key", and another put.
+class TruncatedTailSalvageTest : public SalvageTest {
+ protected:
+  TruncatedTailSalvageTest() {
+    options_.tolerated_garbage_bytes = 1 << 30;
+    Reopen();
+    store_.AppendAndApply(0, MakePut(1, "key", MakePayload(1, 100)));
+    for (LogEntry entry : tail_) {
+      entry.request = {1, entry.index()};
+      entry.issued_unix_us = 1;
+      store_->AppendEntry(0, entry);
+    }
+    store_.Sync();
+  }
+
+  void AppendNoop(LogPosition position) { store_->AppendEntry(0, {.record = {.position = position}}); }
+
+  // Returns the keys that remain if the index and the operations after the tail are lost.
+  std::vector<std::string> SalvageKeys() {
+    for (LogIndex index = 1; index <= options_.checkpoint_records; ++index) {
+      store_.AppendAndApply(1, MakeDelete(index, std::to_string(index)));
+    }
+    EXPECT_TRUE(store_.WaitUntil([&] { return !ListIndexFiles(".manifest").empty(); }));
+    SaveOriginal();
+    fs::remove_all(GetLayout().index());
+    EXPECT_TRUE(fs::remove(GetLayout().GetSegmentPath(2)));
+    EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
+    std::vector<std::string> keys;
+    for (const ObjectRecord& record : store_->ScanByKey(0, "", "", SIZE_MAX)) keys.push_back(record.key);
+    return keys;
+  }
+
+  const std::vector<LogEntry> tail_ = {MakePut(2, "second", MakePayload(2, 100)), MakeDelete(3, "key"),
+                                       MakePut(4, "fourth", MakePayload(4, options_.segment_bytes))};
+};
+
+TEST_F(TruncatedTailSalvageTest, OmitsEntriesThatAnAppendDropped) {
+  AppendNoop({2, 2});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+}
+
+TEST_F(TruncatedTailSalvageTest, ReplayRestoresADamagedFile) {
+  AppendNoop({2, 2});
+  ASSERT_TRUE(store_.WaitUntil([&] { return fs::exists(GetLayout().truncated_entries()); }));
+  store_.Close();
+  FlipBit(GetLayout().truncated_entries(), 7);
+  Reopen();
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsAnEntryThatALaterTermRestored) {
+  AppendNoop({2, 2});
+  ASSERT_TRUE(store_.WaitUntil([&] { return fs::exists(GetLayout().truncated_entries()); }));
+  Reopen();
+  store_.AppendAndApply(0, tail_[0]);
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsOnlyTheEntriesThatARebuildInstalled) {
+  store_->InstallSnapshot(0, {.applied = {1, 1}, .lineage = kNoLineage});
+  store_->InstallRecord(0, tail_[0].record, /*replace_newer=*/true);
+  store_->InstallSnapshot(0, {.applied = {2, 9}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryThatHasAResult) {
+  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .results = {{.position = {1, 2}}}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
+}
+
+TEST_F(TruncatedTailSalvageTest, OmitsAReplacedEntryWithoutAResult) {
+  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryWhoseResultMayHaveExpired) {
+  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsAPutWhoseRetryHasTheSameIndex) {
+  ObjectRecord retry = tail_[2].record;
+  retry.position.term = 2;
+  store_->InstallRecord(0, retry, /*replace_newer=*/false);
+  store_->InstallSnapshot(0, {.applied = {2, 9}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("fourth", "key"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsADeleteWhoseTombstoneMayBePurged) {
+  store_->EraseRecord(0, "key");
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1});
+  EXPECT_THAT(SalvageKeys(), testing::IsEmpty());
 }
 
 // The lost batch holds an entry of group 1 only.

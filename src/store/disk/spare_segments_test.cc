@@ -30,6 +30,24 @@ TEST_F(SpareSegmentsTest, SegmentWithPendingReadIsNotReused) {
   EXPECT_EQ(std::filesystem::file_size(layout.GetSegmentPath(3)), 1);
 }
 
+TEST_F(SpareSegmentsTest, JournalDoesNotChangeTheFileOfACollectedSegment) {
+  options_.segment_bytes = 1 << 20;
+  options_.prewrite_bytes = 256 << 10;
+  Reopen();
+  store_.AppendAndApply(0, MakePut(1, "key", MakePayload(1, 100'000)));
+  store_.Sync();
+  const std::filesystem::path path = GetLayout().GetSegmentPath(1);
+  const std::shared_ptr<File> file = *File::Open(path);
+  store_.AppendAndApply(0, MakeDelete(2, "key"));
+  store_.Sync();
+  ASSERT_TRUE(store_.WaitUntil([&] { return !std::filesystem::exists(path); }));
+  constexpr uint64_t kSurvivorBytes = 500'000;
+  ASSERT_TRUE(FileSystem().Resize(*file, kSurvivorBytes).ok());
+  store_.AppendAndApply(0, MakePut(3, "key", MakePayload(3, 10)));
+  store_.Sync();
+  EXPECT_EQ(file->GetSize(), kSurvivorBytes);
+}
+
 TEST_F(SpareSegmentsTest, SpareShrinksInStepsAndStaysUsable) {
   FileSystem file_system;
   const Layout layout = GetLayout();

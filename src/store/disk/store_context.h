@@ -69,6 +69,8 @@ class StoreContext {
 
   std::atomic<bool> closing = false;
   std::atomic<uint64_t> reserve_file_bytes = 0;
+  // The segment whose file the JournalWriter has open. A checkpoint that deletes this file sets 0.
+  std::atomic<SegmentId> open_journal_segment = 0;
   std::atomic<uint64_t> no_space_count = 0;  // Writes that found the disk full.
   SpareSegments spare_segments{file_system, layout};
   const std::unique_ptr<PackStore> packs;

@@ -27,7 +27,7 @@ void TrimResults(GroupStorage& group, LogIndex through_index) {
 }
 
 // A blob that a record uses is unused or incomplete only while that record is missing. A voter that has not adopted it
-// yet may expire it, and that refusal has an empty `key`. A blob that stays for lack of a full search expires again.
+// yet may expire it, and that refusal has an empty `key`. ReleaseBlob defers the search of many records.
 bool MayMissingRecordUseBlob(GroupStorage& group, std::string_view key, RequestId blob) {
   const uint64_t missing_count = group.records.counts().missing_count;
   if (missing_count == 0) return false;
@@ -35,14 +35,43 @@ bool MayMissingRecordUseBlob(GroupStorage& group, std::string_view key, RequestI
     const CachedRecord* current = group.records.Find(key);
     return current != nullptr && current->Parse().blob == blob;
   }
-  if (!group.unused_blobs.contains(blob)) return false;
-  if (missing_count > kMaxSearchedMissingCount) return true;
+  if (!group.unused_blobs.contains(blob) || missing_count > kMaxSearchedMissingCount) return false;
   bool is_used = false;
   group.records.Scan({.kind = ScanQuery::Kind::kMissing, .limit = SIZE_MAX}, [&](const RecordView& record) {
     is_used = record.blob == blob;
     return !is_used;
   });
   return is_used;
+}
+
+void AddTruncatedEntries(StoreState& state, const GroupStorage& group, LogIndex first_index) {
+  for (LogIndex index = first_index; index <= group.last_index(); ++index) {
+    state.truncated_entries.AddEntry(state.sequence, group.header.id, *group.FindTailRecord(index));
+  }
+}
+
+// The same for the tail that `snapshot` drops, except the entries that may be committed and replaced. The catch-up has
+// installed the newest record of each key.
+void AddUncommittedEntries(StoreState& state, GroupStorage& group, const GroupSnapshot& snapshot) {
+  if (group.tail.empty() || snapshot.lineage == kNoLineage || snapshot.lineage == kDamagedLineage) return;
+  bool is_truncated = false;  // Then all later entries are too.
+  for (const TailEntry& entry : group.tail) {
+    const RecordView record = entry.record->Parse();
+    const auto [term, index] = record.position;
+    if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) continue;
+    if (term == snapshot.applied.term && index <= snapshot.applied.index) continue;
+    const auto result = std::ranges::partition_point(
+        snapshot.results, [&](const RequestResult& other) { return other.position.index < record.position.index; });
+    if (result != snapshot.results.end() && result->position == record.position) continue;
+    const CachedRecord* current = group.records.Find(record.key);
+    is_truncated |= current != nullptr ? current->index < index : index > snapshot.purge_horizon;
+    is_truncated |= entry.request != RequestId() && entry.issued_unix_us > snapshot.result_horizon_unix_us;
+    // A put without a record is either truncated or deleted.
+    if (!is_truncated && (current != nullptr || record.kind != EntryKind::kPut)) continue;
+    state.truncated_entries.AddEntry(state.sequence, group.header.id, *entry.record);
+    // The record may be that entry or its retry.
+    if (current != nullptr) state.truncated_entries.RemoveEntry(state.sequence, group.header.id, *current);
+  }
 }
 
 }  // namespace
@@ -109,6 +138,8 @@ void StoreState::Execute(const JournalOperation& operation) {
     case OperationKind::kAppend: {
       RecordPointer record = create_record();
       KASKADE_CHECK(record->index > snapshot.applied.index);
+      AddTruncatedEntries(*this, group, record->index);
+      truncated_entries.RemoveEntry(sequence, operation.group, *record);
       TruncateTail(group, record->index);
       KASKADE_CHECK(record->index == group.last_index() + 1);
       group.tail.push_back({std::move(record), operation.request, operation.unix_us, operation.result});
@@ -237,6 +268,7 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missin
 
 void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   const CachedRecord& current = *record;
+  truncated_entries.RemoveEntry(sequence, group.header.id, current);
   const RecordPointer previous = group.records.Set(std::move(record));
   has_unknown_predecessors |= current.predecessor == CachedRecord::Predecessor::kUnknown;
   if (current.kind == EntryKind::kDelete) {
@@ -244,7 +276,11 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
     group.lowest_new_tombstone = std::min(group.lowest_new_tombstone, current.index);
   }
   const std::optional<RequestId> blob = current.has_blob ? current.Parse().blob : std::nullopt;
-  if (blob && !current.missing) group.unused_blobs.erase(*blob);
+  if (blob && !current.missing && group.unused_blobs.erase(*blob) == 0) {
+    // The journal may be that of an earlier build, whose refusals released no blob that needed a search.
+    const auto released = released_blobs.find({group.header.instance, *blob});
+    if (released != released_blobs.end() && released->second.needs_search) released_blobs.erase(released);
+  }
   if (blob && current.missing && group.IsDamaged()) {
     // The rebuild may have erased a truncated entry of the same request, which shares the blob.
     const auto released = released_blobs.find({group.header.instance, *blob});
@@ -272,6 +308,7 @@ void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index)
 }
 
 void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
+  AddUncommittedEntries(*this, group, snapshot);
   if (!snapshot.KeepsTailOf(group.header.snapshot)) TruncateTail(group, 0);
   TrimResults(group, std::numeric_limits<LogIndex>::max());
   const std::vector<RequestResult> results = std::exchange(snapshot.results, {});
@@ -283,6 +320,8 @@ void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
 void StoreState::DeleteGroup(GroupStorage& group) {
   const GroupInstance instance = group.header.instance;
   context.has_background_event = true;
+  // If the group returns, its catch-up restores the committed ones.
+  AddTruncatedEntries(*this, group, group.header.snapshot.applied.index + 1);
   TruncateTail(group, 0);
   DropUnclaimedPayloads(group);
   deleted_groups.push_back({instance, group.records.FreezeChanges()});
@@ -296,7 +335,10 @@ void StoreState::ReleaseBlob(GroupStorage& group, RequestId blob, std::optional<
   const auto unused = group.unused_blobs.extract(blob);
   const BlobKey key{group.header.instance, blob};
   if (unused || used_size) {
-    released_blobs[newly_released_blobs.emplace_back(key)] = {used_size ? *used_size : unused.mapped(), sequence};
+    const bool needs_search = !unused.empty() && group.records.counts().missing_count > kMaxSearchedMissingCount;
+    released_blobs[newly_released_blobs.emplace_back(key)] = {
+        .size = used_size ? *used_size : unused.mapped(), .sequence = sequence, .needs_search = needs_search};
+    has_kept_payloads |= needs_search;
   } else if (const auto kept = released_blobs.find(key); kept != released_blobs.end() && kept->second.is_kept) {
     kept->second = {kept->second.size, sequence};
     newly_released_blobs.push_back(key);
@@ -327,6 +369,13 @@ void StoreState::RemoveLiveBytes(const UnclaimedPayload& payload) {
   if (unclaimed_bytes.at(segment) == 0) unclaimed_bytes.erase(segment);
 }
 
+bool StoreState::IsBlobUnclaimed(const GroupStorage* group, RequestId blob) const {
+  if (group == nullptr || !group->IsDamaged()) return false;
+  const auto released = released_blobs.find({group->header.instance, blob});
+  return released != released_blobs.end() && !released->second.removing && !released->second.is_kept &&
+         released->second.sequence >= group->first_unclaimed_release;
+}
+
 void StoreState::AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload) {
   AddLiveBytes(group.unclaimed_payloads.emplace(log_index, std::move(payload))->second);
 }
@@ -341,6 +390,13 @@ void StoreState::DropUnclaimedPayloads(GroupStorage& group, LogIndex after_index
 
 void StoreState::EraseRecord(GroupId id, std::string_view key) {
   Commit({.kind = OperationKind::kSetRecord, .group = id, .data = CachedRecord::CreateAbsent(key)->encoded()});
+}
+
+void StoreState::ReleaseUnusedBlob(GroupId id, RequestId blob) {
+  GroupStorage* group = FindGroup(id);
+  if (group == nullptr || !group->unused_blobs.contains(blob) || MayMissingRecordUseBlob(*group, {}, blob)) return;
+  Commit(
+      {.kind = OperationKind::kReleaseBlob, .group = id, .request = blob, .blob_size = group->unused_blobs.at(blob)});
 }
 
 void StoreState::MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location) {

@@ -12,6 +12,7 @@
 #include "store/disk/journal_writer.h"
 #include "store/disk/record_table.h"
 #include "store/disk/segment_table.h"
+#include "store/disk/truncated_entries.h"
 #include "store/disk/unknown_blobs.h"
 
 namespace kaskade {
@@ -48,6 +49,7 @@ struct GroupStorage {
   std::deque<TailEntry> tail;
   std::map<RequestId, uint64_t> unused_blobs;                    // Their sizes.
   std::multimap<LogIndex, UnclaimedPayload> unclaimed_payloads;  // Empty unless the group is damaged.
+  Sequence first_unclaimed_release = 0;                          // A blob that was released before it is not unclaimed.
 
   // Since the last checkpoint started.
   std::deque<RequestResult> new_results;
@@ -61,7 +63,8 @@ struct ReleasedBlob {
   Sequence sequence = 0;  // Must be durable first.
   bool was_read = false;  // Since the BlobRemover last saw it.
   bool removing = false;
-  bool is_kept = false;  // It is damaged or unreadable, and its record still needs the blob.
+  bool needs_search = false;  // It was unused, but one of many missing records may name it.
+  bool is_kept = false;       // It is damaged or unreadable, and its record still needs the blob.
 };
 
 // A deleted group whose last changes no checkpoint has taken yet.
@@ -92,10 +95,14 @@ class StoreState {
   // Whether the payload of `operation` is that of a record or a tail entry, or is unclaimed. May read the index.
   bool IsPayloadLive(const JournalOperation& operation) const;
 
+  // Whether a damaged group has released the blob, and its rebuild may still install a record that uses it.
+  bool IsBlobUnclaimed(const GroupStorage* group, RequestId blob) const;
   void AddUnclaimedPayload(GroupStorage& group, LogIndex log_index, UnclaimedPayload payload);
   void DropUnclaimedPayloads(GroupStorage& group, LogIndex after_index = 0, LogIndex through_index = UINT64_MAX);
   // Commits the removal of the key's record.
   void EraseRecord(GroupId id, std::string_view key);
+  // Commits the release that an applied refusal makes, if `blob` is unused and no missing record uses it.
+  void ReleaseUnusedBlob(GroupId id, RequestId blob);
   // Marks the key's payload as missing if its record is still at `position` and `location`. The record keeps its
   // location or its blob file, which may be the last copy.
   void MarkMissing(GroupId id, std::string_view key, LogPosition position, Location location);
@@ -117,6 +124,7 @@ class StoreState {
   Sequence sequence = 0;
   // The unclaimed part of each segment's live bytes. A checkpoint omits it, since each start counts it again.
   std::map<SegmentId, uint64_t> unclaimed_bytes;
+  TruncatedEntries truncated_entries{context};
 
   UnknownBlobs unknown_blobs{context};
   // The sizes of all those that a group has registered, and of the part that has been moved to it.
@@ -138,6 +146,9 @@ class StoreState {
   bool has_kept_payloads = false;     // Asks for a pass of the PayloadRestorer.
   uint64_t accepted_index_bytes = 0;  // The sum of CachedRecord::GetIndexBytes over all new records and relocations.
 
+  // Set by the PayloadRestorer, which has kept each blob that a missing record names and that was released through it.
+  Sequence searched_sequence = 0;
+
   // Set by the Checkpointer.
   uint64_t removing_segment_bytes = 0;  // Of the collected segments that the running checkpoint will delete.
   Duration checkpoint_duration{};       // The longest of the recent ones.
@@ -145,7 +156,8 @@ class StoreState {
 
   // Set by the SpaceMonitor.
   uint64_t index_file_bytes = 0;
-  uint64_t max_change_bytes = 0;  // A checkpoint is due when it would add this much to the index or its garbage.
+  uint64_t max_change_bytes = 0;     // A checkpoint is due when it would add this much to the index or its garbage.
+  uint64_t max_kept_tombstones = 0;  // Of all groups: so many are too small a part of the store to purge them early.
 
   // Set by the IndexCompactor.
   uint64_t max_purge_bytes = 0;  // What the tombstones that one checkpoint purges may take in the index.

@@ -1,0 +1,14 @@
+# A voter with many missing payloads freed no unused blob
+
+**Found by** an independent model tester of the core. Failed puts had filled a follower with unused blobs. It applied their releases, kept 313 MB beside peers with 7 MB, and never became a complete copy.
+
+**Cause.** A release must spare a blob that a missing record names. Above 1,024 missing records that search was too long for one step, so the blob stayed. A full node pulls no payload, so that count never fell.
+
+**Fix.** The blob is released at once, but removed only after a background pass over the missing records. One that a record names becomes a kept blob, which is verified and used again. A start makes the same search.
+An earlier build may have used such a blob after its refusal, so a replayed record undoes the release.
+
+**Rejected.** Deferring the release itself would let the member confirm a blob that it is about to delete.
+
+**Cost.** Such releases start a pass over all missing records, with pauses of 1 s to 1 minute.
+
+**Tests.** `SalvageTest.RefusalBesideManyMissingRecordsFreesOnlyABlobThatNoneUses`, and the case `large_missing_set` in `tests/promises/test_full_voter_with_unused_blobs.py`.

@@ -1,0 +1,24 @@
+# A loop of conditional puts starved a completion
+
+**Found by** model testing of the S3 gateway. Beside six clients that put its key with `If-Match`, a completion failed at its timeout.
+
+**Cause.** A completion records the version that it replaces, so its key must stay unchanged during a synced write. A conditional put needs
+only a read, and always won. It has seen the old object, so it cannot supersede the completion as a plain put does.
+
+**Fix.** From its third attempt a completion stores an intent record, and conditional puts wait while that exists. No safety argument uses
+the record. If its gateway dies, a put deletes it after 2 s, or else a sweeper, which takes it for the garbage of an upload.
+
+An independent model tester of the fix found two defects. A copy onto itself waited for the record between its read and its write, and lost every
+race while that group was unavailable; it now waits first. With 2,100 parts and a round trip of 40 ms, the 2 s passed while the completion read
+its parts; it now writes the record after that, and succeeded in 11 s. That case needs 10 GiB of parts, and has no test in the suite.
+
+**Rejected.** Writing the object without first recording the version: a gateway of an older release would reopen the upload without fencing
+that write. Waiting for the record's group: conditional puts would need one more group.
+
+**Cost.** One more read for each attempt of a conditional put, which takes 0.2 s if that group is unavailable.
+
+**Open.** A completion with `If-Match` can still lose against plain puts that keep writing the same ETag, since they read no intent record.
+`test_puts_with_one_etag_do_not_starve_a_conditional_completion` is expected to fail. So is `tests/s3/test_completion_on_slow_network.py`, by another independent
+model tester: a put takes a read of the record that lasts over 0.2 s for its absence.
+
+**Tests.** `tests/s3/test_contended_completion.py`, `tests/s3/test_self_copy_beside_unavailable_intent.py`.

@@ -1,0 +1,15 @@
+# A suffix range of a key that was often replaced gave 503
+
+**Found by** an independent model tester of the clients. Beside 16 writers, each get with `Range: bytes=-100` or a stale `If-Range` got `SlowDown`.
+
+**Cause.** Those bytes depend on the object's record, so they took a second read, which was discarded if the version had changed.
+
+**Fix.** A repeated attempt opens the download with its first read, at the last attempt's range. Later ones start earlier, by a margin that
+grows until it covers any object, and skip what they do not need. A model tester showed that a first margin of 128 KiB fails while uploads
+wait for memory, since the first read is then cut to that size.
+
+**Open.** A longer range, or a size that varies by more, can still give 503 in that state. Those cases of `test_puts_do_not_fail_a_range` are expected to fail.
+
+**Cost.** After a conflict a get may read bytes that it does not send.
+
+**Tests.** `tests/s3/test_range_of_contended_key.py`, `tests/s3/test_contended_range_beside_uploads.py`.

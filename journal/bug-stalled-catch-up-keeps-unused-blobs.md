@@ -1,0 +1,27 @@
+# A voter that unused blobs had filled never caught up
+
+**Found by** an independent model tester of the core. While two voters were down, each failed put left a blob on the third. It was still full and behind 390 s after their return (P9, P18).
+
+**Cause.** Its catch-up skipped records for lack of space. A member in a catch-up asked for no release of a blob, and would not have applied that entry.
+
+**Fix.** A catch-up that only waits for space asks for releases, and frees a blob when a page has the tombstone of its release. Four conditions keep a used blob:
+
+| Condition | Reason |
+|---|---|
+| No record is skipped whose blob the store holds | The store must know that the blob is in use |
+| The blob was complete at the first skip of the pass | Its record may otherwise have been skipped |
+| The source has applied the tombstone | Past that index, the source may itself lack the put |
+| No unapplied entry of the member uses the blob | `declare-lost` would commit that entry. The first version lacked this, and an independent model tester showed the loss. |
+
+Blobs that no client has discarded expire after 5 minutes, so in 4 of 8 runs the voter followed the log but was complete only then.
+
+**Open.** A release must commit. If another voter fails first, that needs the full one, and the group commits nothing. The same tester found this; `tests/promises/test_unused_blobs_beside_down_voter.py` is expected to fail.
+No fix has been tried: without a commit, a later write could use the freed blob.
+Another such tester found that the last condition also keeps the blob of a discarded entry, which only the end of the catch-up drops. That replica stays behind, which is less harmful than the loss;
+`tests/promises/test_truncated_blob_of_own_tail.py` is expected to fail.
+
+**Not changed.** By reading, expiry times are only in memory, so a node that restarts within every 5 minutes asks for no release.
+
+**Cost.** A full member stores one record beyond its write limit for each used blob that it holds.
+
+**Test.** `test_voter_at_its_write_limit_frees_blobs_and_catches_up` in `tests/promises/test_full_voter_with_unused_blobs.py`, and the long scenario `tests/promises/test_released_blob_of_own_tail.py`.
