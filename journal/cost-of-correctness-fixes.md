@@ -37,3 +37,17 @@ Cells list the p99 over the affected groups in each run, in ms.
 
 The promise of 1 s after the map change holds with a margin of 18 times. The processes used 5% more CPU time, within the release's range. A silent node is in the map after 1.1 to 1.2 s instead of 0.1 to 0.2 s,
 because takeovers let the monitors wait for more evidence.
+
+## All fixes up to commit a12011a
+
+Both workloads ran on 0244dab and on a12011a in the same way. No run had a violation or a failed request.
+
+| Figure | 0244dab | a12011a | Change of the median |
+|---|---|---|---|
+| Thousand operations a second | 754, 832, 857 | 776, 795, 776 | −7% |
+| Node CPU for each operation, µs | 22.0, 17.7, 16.8 | 18.9, 18.2, 18.7 | +6% |
+| Write stall when a node is killed, p99, ms | 60, 57, 46 | 30, 29, 34 | −47% |
+| The same when a rack loses power | 222, 202, 291 | 38, 38, 36 | −83% |
+| The same when it returns | 100, 38, 36 | 133, 45, 44 | +18% |
+
+From the map change to the first write, the p99 was at most 51 ms.
