@@ -11,6 +11,10 @@ namespace {
 
 namespace beast = boost::beast;
 
+// The size of "0\r\n\r\n". Beast consumes the last chunk and the trailers at once, so at least this many bytes of an
+// unfinished chunked body are unparsed. It asserts that it has them when it resumes parsing the last chunk.
+constexpr size_t kMinChunkedInputSize = 5;
+
 [[noreturn]] void ThrowHeaderTooLarge() {
   throw S3Error(kHeaderSectionTooLarge, "The header section exceeds {} bytes.", kMaxHeaderSize);
 }
@@ -27,7 +31,7 @@ class HttpParser::Implementation final : public beast::http::basic_parser<true> 
 
   // Returns false if `input` is too short for any progress.
   bool Parse(std::string_view& input) {
-    if (input.empty()) return false;
+    if (input.empty() || (chunked() && input.size() < kMinChunkedInputSize)) return false;
     beast::error_code error;
     const size_t size = put(boost::asio::buffer(input.data(), input.size()), error);
     input.remove_prefix(size);

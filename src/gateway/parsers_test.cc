@@ -195,6 +195,40 @@ TEST(HttpParserTest, RefusesAmbiguousFraming) {
   }
 }
 
+// Passes the first `first_size` bytes of `encoded`, and then one byte at a time. Returns the decoded body.
+std::string ParseChunkedBody(std::string_view encoded, size_t first_size) {
+  HttpParser parser;
+  std::string_view input = "PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  EXPECT_TRUE(parser.ParseHeader(input));
+  std::string body;
+  input = encoded.substr(0, 0);
+  for (const char* end = input.data() + first_size; end <= encoded.end(); ++end) {
+    input = {input.data(), end};
+    for (std::string_view data = "-"; !data.empty();) body += data = parser.ParseBody(input);
+  }
+  EXPECT_TRUE(parser.IsDone() && input.empty());
+  return body;
+}
+
+TEST(HttpParserTest, ParsesChunkedBodiesSplitAtEveryByte) {
+  for (const auto& [chunks, expected] :
+       {std::pair{"", ""}, {"1\r\na\r\n", "a"}, {"2;x=y\r\nab\r\n1\r\nc\r\n", "abc"}}) {
+    for (const char* ending : {"0\r\n\r\n", "00\r\n\r\n", "0;x\r\n\r\n", "0\r\na:b\r\nc: d\r\n\r\n"}) {
+      const std::string encoded = std::string(chunks) + ending;
+      for (size_t size = 0; size <= encoded.size(); ++size) EXPECT_EQ(ParseChunkedBody(encoded, size), expected);
+    }
+  }
+}
+
+TEST(HttpParserTest, RefusesMalformedChunkedBodiesSplitAtEveryByte) {
+  for (const std::string_view encoded :
+       {"0\r\nx\x13\r\n\r\n", "0\r\n\rx\r\n\r\n", "x\r\n\r\n", "1\r\nab\r\n0\r\n\r\n"}) {
+    for (size_t size = 0; size <= encoded.size(); ++size) {
+      EXPECT_EQ(GetErrorName([&] { ParseChunkedBody(encoded, size); }), kBadRequest.name) << encoded;
+    }
+  }
+}
+
 // The request and its signatures are the chunked upload example of the Amazon S3 API reference.
 class SignedChunksTest : public testing::Test {
  protected:
