@@ -1,10 +1,17 @@
-# The last puts of a fill time out
+# The last puts of a fill timed out
 
 **Found by** a full test run. In 3 of 136 further fills of 32 MiB ext4 file systems with 128 KiB objects, up to 6 puts of one group waited for 60 s, and ended with
 "too few voters have disk space; it may have been applied".
 
-**Probable cause.** The primary appends puts that both followers refuse. It is unknown whether that group still commits deletes.
+**Cause.** A full node loses its primaries, which interrupts their puts, and the next term may discard those entries. The new primary was full too, and refused each retry. Such a
+refusal says nothing about the interrupted attempt, so the client retried until its deadline. The group was clean throughout.
 
-**Failed attempt.** I took the code for that of an interrupted put, and made the test repeat it. The durations showed otherwise, so the test is as strict as before.
+**Fix.** After 4 s of refusals the client has the group settle the write, as it does for a lost blob: the primary commits a refusal under the request's ID, unless an attempt is in its log.
+The put then ends with code 6, and is never applied.
 
-**Test.** That case of `test_full_file_systems_can_be_emptied_and_filled_again` is expected to fail now and then.
+**Failed attempts.** Two tests were changed to repeat or accept code 5 while they fill their cluster. Both are strict again.
+
+**Cost.** A put with a lost attempt no longer waits for space beyond 4 s, like every other put. It takes one log entry. A primary of 0244dab refuses that entry for an inline put, which then waits as before.
+
+**Tests.** `test_put_with_a_lost_attempt_is_refused_by_full_stores` and `test_full_file_systems_can_be_emptied_and_filled_again` in `tests/cluster/test_full_stores.py`,
+and `WriteTest.GroupSettlesInterruptedWriteOnFullDisks`.

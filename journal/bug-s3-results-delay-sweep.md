@@ -9,5 +9,4 @@ not get the reclaim entry, because it frees nothing and would use up the allowan
 
 **Cost.** A pass on full disks may still wait 4 s once.
 
-**Test.** `tests/s3/test_sweep_of_results_on_full_disks.py`. Its setup failed in 1 of 55 runs: one put of the fill ended with an unknown outcome while the
-full nodes lost their primaries. The setup now accepts that code.
+**Test.** `tests/s3/test_sweep_of_results_on_full_disks.py`. Its setup failed in 1 of 55 runs, because of [a bug of the client](bug-last-puts-of-a-fill-time-out.md).

@@ -32,14 +32,14 @@ void WriteOperation::Advance() {
     // An attempt in flight is awaited, since its reply decides between "not applied" and an unknown outcome.
     const TimePoint reply_deadline = refusal_deadline_ + kHoldTimeoutFactor * context_.options.resend_interval;
     if (!unanswered_attempts_.empty() && !IsDue(reply_deadline)) return;
-    // Space may be freed, and the only holder of a payload may return. So an early failure is useful only if it can say
-    // "not applied". For a payload that is lost, the group settles that.
-    const bool is_payload_missing = refusal_->code() == StatusCode::kUnavailable;
-    if (!MayHaveEffect() || (!is_payload_missing && refusal_->code() != StatusCode::kNoSpace)) return Fail(*refusal_);
-    if (is_payload_missing && !std::exchange(was_holder_down_, false) &&
-        !KASKADE_PLANTED_BUG("client_retries_lost_blob")) {
+    // An early failure for lack of space or of the payload is useful only if it can say "not applied". After a lost
+    // attempt, the group settles that. A holder of the payload that is down is awaited, since it may return.
+    const bool lacks_space = refusal_->code() == StatusCode::kNoSpace;
+    if (!MayHaveEffect() || (!lacks_space && refusal_->code() != StatusCode::kUnavailable)) return Fail(*refusal_);
+    if (lacks_space || (!std::exchange(was_holder_down_, false) && !KASKADE_PLANTED_BUG("client_retries_lost_blob"))) {
       KASKADE_COVER("client_abandons_write");
       request_.abandon = true;
+      abandon_cause_ = *refusal_;
     }
     refusal_deadline_ = kNever;
   }
@@ -232,8 +232,8 @@ void WriteOperation::Finish(const WriteReply& reply) {
     case StatusCode::kNotFound:
       return done_(Status(reply.result, "no such key"));
     case StatusCode::kUnavailable:
-      return done_(MakeError(reply.result, "write in group {}: no voter holds the uploaded payload; not applied",
-                             request_.header.group));
+      return done_(MakeError(abandon_cause_.code(), "write in group {}: {}; not applied", request_.header.group,
+                             abandon_cause_.message()));
     case StatusCode::kOutcomeUnknown:
       return done_(MakeError(reply.result, "write in group {}: disks that held it were lost; it may have been applied",
                              request_.header.group));

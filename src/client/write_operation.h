@@ -70,6 +70,7 @@ class WriteOperation final : public ClientOperation {
   bool has_link_drained_ = false;
   TimePoint refusal_deadline_ = kNever;  // Set by the first refusal that retries may not cure.
   std::optional<Status> refusal_;
+  Status abandon_cause_{StatusCode::kUnavailable, "abandoned"};  // The refusal that set `request_.abandon`.
   TimePoint stale_deadline_ = kNever;  // Set while a kStaleRequest waits for the replies to other attempts.
 };
 

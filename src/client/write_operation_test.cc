@@ -34,9 +34,8 @@ class WriteTest : public ClientFixture {
     return clock_.now - start_time;
   }
 
-  // Interrupts a put and refuses its retries with kPayloadMissing. Returns the attempt that abandons it, if one comes
-  // in time.
-  std::optional<SentRequest<WriteRequest>> RefuseUntilAbandoned() {
+  // Interrupts a put and refuses its retries with `code`. Returns the attempt that abandons it, if one comes in time.
+  std::optional<SentRequest<WriteRequest>> RefuseUntilAbandoned(ReplyCode code = ReplyCode::kPayloadMissing) {
     const auto first = StartPut();
     Reply(first, ReplyCode::kInterrupted);
     for (const TimePoint end_time = clock_.now + 2 * options_.refusal_timeout; clock_.now < end_time && !result_;) {
@@ -44,7 +43,7 @@ class WriteTest : public ClientFixture {
       for (const auto& sent : TakeRequests<WriteRequest>()) {
         EXPECT_EQ(sent.request.request, first.request.request);
         if (sent.request.abandon) return sent;
-        Reply(sent, ReplyCode::kPayloadMissing);
+        Reply(sent, code);
       }
     }
     return std::nullopt;
@@ -192,13 +191,32 @@ TEST_F(WriteTest, RefusedWriteIsNotApplied) {
 
 TEST_F(WriteTest, InterruptedAttemptMakesOutcomeUnknown) {
   Reply(StartPut(), ReplyCode::kInterrupted);
-  RefuseUntilDone(ReplyCode::kNoSpace);
+  RefuseUntilDone(ReplyCode::kOverloaded);
   EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
 }
 
-TEST_F(WriteTest, WriteOfUnknownOutcomeWaitsForSpace) {
-  Reply(StartPut(), ReplyCode::kInterrupted);
-  EXPECT_GT(RefuseUntilDone(ReplyCode::kNoSpace), 5 * options_.refusal_timeout);
+TEST_F(WriteTest, GroupSettlesInterruptedWriteOnFullDisks) {
+  for (const StatusCode committed_result : {StatusCode::kUnavailable, StatusCode::kOk}) {
+    const auto abandoning = RefuseUntilAbandoned(ReplyCode::kNoSpace);
+    ASSERT_TRUE(abandoning && !result_);
+    EXPECT_TRUE(abandoning->request.payload);
+    Deliver(abandoning->node, WriteReply{MakeHeader(abandoning->request.header.tag), committed_result});
+    EXPECT_EQ(result_.value().code(), committed_result == StatusCode::kOk ? StatusCode::kOk : StatusCode::kNoSpace);
+  }
+}
+
+// A primary of 0244dab refuses an abandoning attempt that has a payload.
+TEST_F(WriteTest, UnsettledWriteOnFullDisksHasUnknownOutcome) {
+  const TimePoint start_time = clock_.now;
+  const auto abandoning = RefuseUntilAbandoned(ReplyCode::kNoSpace);
+  ASSERT_TRUE(abandoning);
+  Reply(*abandoning, ReplyCode::kNoSpace);
+  while (!result_) {
+    AdvanceTime(1ms);
+    for (const auto& sent : TakeRequests<WriteRequest>()) Reply(sent, ReplyCode::kNoSpace);
+  }
+  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
+  EXPECT_GT(clock_.now - start_time, 5 * options_.refusal_timeout);
 }
 
 TEST_F(WriteTest, WriteWhosePayloadIsGoneFailsEarly) {

@@ -164,7 +164,7 @@ struct WriteRequest {
   bool hold = false;
   uint32_t timeout_ms = 0;  // The node refuses the write if it could not start it in this time; 0 means no limit.
   // Unless an earlier attempt is in the log, commits the result kUnavailable instead of the write. That settles the
-  // outcome of a write whose blob is lost.
+  // outcome of a write whose blob is lost, or for which the disks have no space.
   bool abandon = false;
 };
 

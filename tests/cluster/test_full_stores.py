@@ -1,6 +1,7 @@
 """Stores that clients fill: deletes always work, their space returns, and no store passes its limit."""
 
 import os
+import signal
 
 import pytest
 
@@ -10,7 +11,7 @@ from cluster.harness import TIMEOUT_S
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, get_data_directory
 from cluster.processes import kill_child
-from cluster.status_codes import OK
+from cluster.status_codes import NO_SPACE, OK
 
 
 def assert_no_node_was_full(cluster):
@@ -18,14 +19,7 @@ def assert_no_node_was_full(cluster):
     assert_promise(load_percents == [100] * 3, load_percents)
 
 
-@pytest.mark.parametrize(
-    "key_size, payload_size",
-    [
-        (20, 4096),
-        (200, 4096),
-        pytest.param(20, 128 * 1024, marks=mark_known_issue("the last puts of the fill time out", is_certain=False)),
-    ],
-)
+@pytest.mark.parametrize("key_size, payload_size", [(20, 4096), (200, 4096), (20, 128 * 1024)])
 def test_full_file_systems_can_be_emptied_and_filled_again(key_size, payload_size):
     data = os.urandom(payload_size)
     with create_cluster_on_ext4({node: 32 for node in range(3)}) as cluster:
@@ -41,6 +35,22 @@ def test_full_file_systems_can_be_emptied_and_filled_again(key_size, payload_siz
                     lambda: set(run_requests(lambda key: client.put_object(key, data), batch_keys)) == {OK},
                     f"batch {batch} of the second fill is refused",
                 )
+
+
+def test_put_with_a_lost_attempt_is_refused_by_full_stores(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=8_000_000)
+    with BulkClient(cluster, 30) as client:
+        keys = fill_cluster(client, 20)
+        primary_pid = cluster.get_pid(f"node-{cluster.run_json('locate', 'late')['primary']}")
+        os.kill(primary_pid, signal.SIGSTOP)
+        try:
+            code = client.put_object(b"late", PAYLOAD)
+        finally:
+            os.kill(primary_pid, signal.SIGCONT)
+        assert_promise(code == NO_SPACE, client.library.kaskade_last_error())
+        delete_objects(client, keys)
+        wait_for_promise(lambda: client.put_object(b"later", PAYLOAD) == OK, "the empty cluster takes no put")
+    assert cluster.run("head", "late", check=False).returncode == 1
 
 
 def test_replica_that_fills_first_serves_again_after_deletes():

@@ -3,10 +3,10 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
+from cluster.bulk_client import BulkClient
+from cluster.full_stores import fill_cluster
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.status_codes import NO_SPACE, OK, OUTCOME_UNKNOWN
 from s3.endpoint import Endpoint, run_gateway, start_upload
 
 SWEEP_OPTIONS = ("--sweep-interval-s=1", "--reader-grace-period-s=1")
@@ -36,10 +36,8 @@ def test_parts_are_deleted_on_full_disks(start_cluster):
     prefix = f".s3/m/{write_object('clip')}/d"
     with run_gateway(cluster, *SWEEP_OPTIONS):
         wait_until(lambda: count_keys(".s3/m/") == RECORD_COUNT + 2, "only the records of deleted objects remain")
-    with BulkClient(cluster, 10) as client:
-        results = run_requests(lambda key: client.put_object(key, bytes(60_000)), make_keys(60_000, 16))
-    # A full node loses its primaries, and a put that this interrupts cannot learn that it was not applied.
-    assert NO_SPACE in results and set(results) <= {OK, NO_SPACE, OUTCOME_UNKNOWN}, count_codes(results)
+    with BulkClient(cluster) as client:
+        fill_cluster(client, 16, bytes(60_000))
     with run_gateway(cluster, *SWEEP_OPTIONS, "--upload-lifetime-s=5"):
         time.sleep(8)
         s3.delete_object(Bucket="clips", Key="clip")
