@@ -94,7 +94,9 @@ def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(
     for node in OTHERS:
         cluster.replace_disk(node)
         wait_until_voter(cluster, node)
-    cluster.put_object("marker", b"value")  # Its first version is in the gap.
+    cluster.put_object("marker", b"second version")  # Its first version is in the gap.
+    # OTHERS may have committed it alone, and a store past its capacity cannot install a record that it lacks.
+    wait_until(lambda: b"second version" in read_segments(cluster, HOLDER), "HOLDER writes the put")
 
     apply_faults(cluster, "kill", HOLDER)
     zero_range(segment_path, gap_start, segment_path.read_bytes().index(MARKER))
