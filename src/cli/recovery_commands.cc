@@ -101,6 +101,32 @@ std::string FormatLoss(const LossAssessment& assessment) {
   return text;
 }
 
+// Whether `current_map` has a later row than `assessment` for a group that it restarts.
+bool HasOutdatedRow(const LossAssessment& assessment, const ClusterMap& current_map) {
+  return std::ranges::any_of(assessment.groups, [&](const LostGroup& lost) {
+    return current_map.groups[lost.group].version != lost.row_version;
+  });
+}
+
+// The inspection waits for nodes that are starting, and those answer only once a later map than `map` has registered
+// them. So this updates `map`, and repeats the assessment until it matches the nodes' states or the timeout passes.
+Result<LossAssessment> AssessLossOnCurrentMap(const AdminSession& session, const std::vector<NodeId>& lost_nodes,
+                                              ClusterMap& map) {
+  const auto get_state = [](const NodeRecord& record) { return std::pair(record.incarnation, record.up); };
+  const TimePoint deadline = ReadSystemClock().now + session.timeout;
+  while (true) {
+    Result<LossAssessment> assessment = AssessLoss(session.client, map, lost_nodes, session.timeout);
+    if (ReadSystemClock().now >= deadline) return assessment;
+    Result<ClusterMap> current_map = session.GetMap();
+    KASKADE_RETURN_IF_ERROR(current_map.status());
+    if (std::ranges::equal(map.nodes, current_map->nodes, {}, get_state, get_state) &&
+        !(assessment.ok() && HasOutdatedRow(*assessment, *current_map))) {
+      return assessment;
+    }
+    map = *std::move(current_map);
+  }
+}
+
 // The map shows a failure only after its detection, and the operator may have taken long to confirm. So the members are
 // asked again, and must give the same `assessment`.
 Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
@@ -108,20 +134,42 @@ Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, co
   if (const std::optional<NodeId> node = session.client.FindRunningNode(lost_nodes)) {
     return MakeError(StatusCode::kConditionFailed, "node {} is marked down but answers, so it is not lost", *node);
   }
-  const Result<LossAssessment> current = AssessLoss(session.client, map, lost_nodes, session.timeout);
+  Result<LossAssessment> current = AssessLoss(session.client, map, lost_nodes, session.timeout);
   KASKADE_RETURN_IF_ERROR(current.status());
+  current->epoch = assessment.epoch;
   const bool were_all_shown = std::ranges::includes(assessment.incomplete_groups, current->incomplete_groups, {},
                                                     &IncompleteGroup::group, &IncompleteGroup::group);
   if (were_all_shown && MakeDeclareLostRequest(*current) == MakeDeclareLostRequest(assessment)) return {};
   return MakeError(StatusCode::kConditionFailed, "the surviving copies have changed since they were shown; try again");
 }
 
+// Commits `assessment`, which is based on `map`. The monitors change the terms and targets of stopped groups too, and
+// then refuse it. If the voters and lineages are unchanged, it is confirmed with the members of the new rows and sent
+// again. It keeps its epoch, so that the monitors still refuse it after any member's boot.
+Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::vector<NodeId>& lost_nodes,
+                        LossAssessment assessment) {
+  const TimePoint deadline = ReadSystemClock().now + session.timeout;
+  while (true) {
+    KASKADE_RETURN_IF_ERROR(ConfirmWithMembers(session, map, lost_nodes, assessment).AddContext("nothing was changed"));
+    Result<json> reply = session.CallMonitor(MakeDeclareLostRequest(assessment));
+    if (reply.code() != StatusCode::kConditionFailed || ReadSystemClock().now >= deadline) return reply;
+    Result<ClusterMap> current_map = session.GetMap();
+    if (!current_map.ok() || !HasOutdatedRow(assessment, *current_map)) return reply;
+    for (LostGroup& lost : assessment.groups) {
+      const GroupRow& row = current_map->groups[lost.group];
+      if (row.voters != map.groups[lost.group].voters || row.lineage != map.groups[lost.group].lineage) return reply;
+      lost.row_version = row.version;
+    }
+    map = *std::move(current_map);
+  }
+}
+
 Status DeclareLost(const AdminSession& session, const LossOptions& options) {
-  const Result<ClusterMap> map = session.GetMap();
+  Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
   const Result<std::vector<NodeId>> nodes = SelectNodes(*map, options.selectors);
   KASKADE_RETURN_IF_ERROR(nodes.status());
-  const Result<LossAssessment> assessment = AssessLoss(session.client, *map, *nodes, session.timeout);
+  const Result<LossAssessment> assessment = AssessLossOnCurrentMap(session, *nodes, *map);
   KASKADE_RETURN_IF_ERROR(assessment.status());
   json result = DescribeLoss(*assessment);
   if (options.is_dry_run || (nodes->empty() && assessment->groups.empty())) {
@@ -130,8 +178,7 @@ Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   }
   fmt::print(stderr, "{}\n", FormatLoss(*assessment));
   KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
-  KASKADE_RETURN_IF_ERROR(ConfirmWithMembers(session, *map, *nodes, *assessment).AddContext("nothing was changed"));
-  const Result<json> reply = session.CallMonitor(MakeDeclareLostRequest(*assessment));
+  const Result<json> reply = CommitLoss(session, *std::move(map), *nodes, *assessment);
   KASKADE_RETURN_IF_ERROR(reply.status());
   result.update(*reply);
   session.PrintResult(result, fmt::format("{} groups restart", assessment->groups.size()));

@@ -22,6 +22,7 @@ def test_restore_previous_succeeds_after_declare_lost(start_cluster):
     apply_faults(cluster, "wipe", primary)
     apply_faults(cluster, "restart", holder, intact_node)
     wait_until(lambda: b"payload of a damaged entry" in cluster.run("explain", 0).stdout, "the group waits")
+    cluster.wait_for_node(primary, up=False)
     cluster.run("declare-lost", f"node:{primary}", "--yes")
     cluster.run("drain", f"node:{primary}")
     wait_until(lambda: len(get_voters(cluster)) == 3 and primary not in get_voters(cluster), "3 live voters")

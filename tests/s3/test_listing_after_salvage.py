@@ -29,6 +29,8 @@ def salvaged_bucket(start_module_cluster):
     apply_faults(cluster, "wipe", 1, 2)
     shutil.rmtree(get_data_directory(cluster, 0) / "index")
     apply_faults(cluster, "restart", 0, 1, 2)
+    for node in range(3):
+        cluster.wait_for_node(node, up=True, generation=2)
     cluster.run("declare-lost", "--yes", "--timeout-s", 30)
     cluster.wait_until_clean()
     s3.create_bucket(Bucket="clips")
