@@ -15,4 +15,9 @@ have gone without service for 2 s.
 **Cost.** A slow transfer holds its memory until the request timeout, while others wait in turn. A stuck one yields up to 2 s later.
 
 **Test.** `tests/s3/test_upload_queue.py`, `RequestWatchdogTest`. `test_stuck_uploads_and_downloads.py` shows that stuck uploads still yield.
-The first of these has a request timeout of 120 s, since its workload takes 43 to 49 s of the default 50 s. An independent model tester accepted that, but saw it pass 6 of 6 times without the second fix, so only the unit test shows that fix reliably.
+
+The first workload of `test_upload_queue.py` shows the first fix, with the default request timeout. It had 120 s for a while, which is needless since the timeout restarts
+while a transfer moves. That workload rarely shows the second fix, so the second one delays the network until every lookup outlasts the watchdog's
+period: without the fix, 11 of its 12 slow puts failed.
+
+**Lead.** With links of 1 Mbit/s and a one-way delay of 150 ms, an overtaken put of 1 MiB still lost its memory. Its holders were probably silent for over 4 s.
