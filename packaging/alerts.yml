@@ -88,7 +88,7 @@ groups:
         annotations:
           summary: "etcd takes {{ $value | humanizeDuration }} for a commit, which every failover waits for."
       - alert: KaskadeGatewayErrors
-        expr: sum(rate(kaskade_s3_requests_total{status=~"500|503"}[5m])) / sum(rate(kaskade_s3_requests_total[5m])) > 0.01
+        expr: sum(rate(kaskade_s3_requests_total{status=~"499|500|503"}[5m])) / sum(rate(kaskade_s3_requests_total[5m])) > 0.01
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -76,12 +76,16 @@ def unit_cluster(package_prefix, start_cluster):
         yield cluster
 
 
-def evaluate_rules(cluster, rules_path, ports):
-    """Returns the names of the alerts that fire if the current samples stay constant for 90 minutes."""
+def evaluate_rules(cluster, rules_path, ports, growing_metric=None):
+    """Returns the names of the alerts that fire if the current samples stay constant for 90 minutes.
+
+    Each series of `growing_metric` instead grows by its current value every minute.
+    """
     series = []
     for port in ports:
         for name, labels, value in re.findall(r"^(\w+)(?:{(.*)})? (\S+)$", fetch_text(cluster, port), re.MULTILINE):
-            series.append({"series": f'{name}{{instance="{port}",{labels}}}', "values": f"{value}+0x90"})
+            step = value if name == growing_metric else 0
+            series.append({"series": f'{name}{{instance="{port}",{labels}}}', "values": f"{value}+{step}x90"})
     query = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "90m", "exp_samples": []}
     test = {"interval": "1m", "input_series": series, "promql_expr_test": [query]}
     test_path = cluster.directory / "rules-test.json"

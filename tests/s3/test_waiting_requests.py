@@ -8,7 +8,8 @@ import time
 
 import pytest
 
-from cluster.harness import fetch_metrics, wait_until
+from cluster.harness import REPOSITORY, fetch_metrics, wait_until
+from install.test_monitoring import evaluate_rules
 from s3.endpoint import find_free_port, format_header, run_gateway
 from s3.measure_outage import BUCKET, send_request, start_outage
 
@@ -87,6 +88,22 @@ def test_disconnect_cancels_the_request(cluster, outage):
         wait_until(lambda: gateway.read_metric("kaskade_s3_connections") == 0, "the connections to close")
         assert gateway.count_responses(499) == MAX_CONNECTIONS
         assert gateway.read_metric(WAITING_REQUESTS) == 0
+
+
+def test_abandoned_requests_fire_the_error_alert(cluster, outage):
+    with start_gateway(cluster, outage, "--request-timeout-s=3600") as gateway:
+
+        def is_firing():
+            port = int(gateway.metrics_address.split(":")[1])
+            alerts = evaluate_rules(cluster, REPOSITORY / "packaging/alerts.yml", [port], "kaskade_s3_requests_total")
+            return "KaskadeGatewayErrors" in alerts
+
+        assert send_request(gateway.endpoint, "GET", gateway.available_target, 20) == 200
+        assert not is_firing()
+        for connection in gateway.fill_waiting_slots():
+            connection.close()
+        wait_until(lambda: gateway.count_responses(499) == MAX_CONNECTIONS, "the requests to be cancelled")
+        assert is_firing()
 
 
 def test_timeout_covers_all_steps_of_a_request(cluster, outage):
