@@ -182,7 +182,13 @@ void ClientContext::ExpireOrAdvance(ClientOperation& operation) {
 
 Status ClientContext::DescribeExpiry(const ClientOperation& operation) const {
   if (!map_cache.HasMap()) return map_cache.GetBootstrapStatus(/*is_expired=*/true);
-  const std::string failures = connection_failures_.DescribeSince(clock.now - options.client.timeout);
+  const TimePoint start_time = clock.now - options.client.timeout;
+  const std::string failures = connection_failures_.DescribeSince(start_time);
+  // Some nodes may have the wrong key themselves, so a rejection counts only if no node has answered.
+  if (node_denial_time_ >= start_time && node_message_time_ < start_time) {
+    return MakeError(StatusCode::kPermissionDenied, "no node accepted the client within {} ms{}",
+                     options.client.timeout.count(), failures);
+  }
   if (!operation.IsQueued() || operation.WasAdmitted()) {
     return MakeError(StatusCode::kUnavailable, "timeout after {} ms{}", options.client.timeout.count(), failures);
   }
@@ -244,6 +250,7 @@ void ClientContext::HandleMessage(PeerId sender, Message&& message) {
   if (auto* update = std::get_if<MapUpdate>(&message)) map_cache.HandleUpdate(sender, std::move(*update));
   if (sender.role != Role::kNode) return;
   const auto node = static_cast<NodeId>(sender.id);
+  node_message_time_ = clock.now;
   health.RecordMessage(node, message);
   if (std::holds_alternative<ReadReply>(message)) health.RecordReadReply(node);
   std::visit(
@@ -261,6 +268,7 @@ void ClientContext::HandleDisconnect(PeerId peer, const Status& cause) {
   map_cache.HandleDisconnect(peer, cause);
   if (peer.role != Role::kNode) return;
   const auto node = static_cast<NodeId>(peer.id);
+  if (cause.code() == StatusCode::kPermissionDenied) node_denial_time_ = clock.now;
   health.RecordDisconnect(node);
   VisitOperations([&](ClientOperation& operation) {
     if (!operation.HandleDisconnect(node)) return;

@@ -121,6 +121,8 @@ class ClientContext {
   uint64_t last_tag_serial_ = 0;
   bool cancelled_ = false;
   RecentConnectionFailures connection_failures_;
+  TimePoint node_message_time_ = TimePoint::min();  // Of the latest message from any node.
+  TimePoint node_denial_time_ = TimePoint::min();   // Of the latest failed authentication with any node.
 
   TimerWheel timers_;
   // For queued operations, each of which `timers_` would revisit several times a second.

@@ -40,6 +40,7 @@ class Completion : public std::suspend_always {
       throw S3Error(kInternalError, "The write may or may not have been applied: {}", status.message());
     case StatusCode::kUnavailable:
     case StatusCode::kCancelled:
+    case StatusCode::kPermissionDenied:
       throw S3Error(kServiceUnavailable, "{}: {}", DescribeStatusCode(status.code()), status.message());
     case StatusCode::kObjectChanged:
       throw ObjectReplacedError(fmt::format("{}: {}", DescribeStatusCode(status.code()), status.message()));
