@@ -10,8 +10,7 @@ now goes to the group with the fewest running ones.
 
 **Failed attempt.** A fixed share of the tasks for each group deleted a slow group's keys one at a time. Another model tester saw that time out.
 
-**Open.** 32 groups that serve only reads still hold up a batch. That case is expected to fail. By reading, a deleted key does not restart the timeout either.
-The case with all keys of several slow groups took 5 to 12 of its 15 s, so it has the same mark.
+**Open.** 32 groups that serve only reads still hold up a batch. That case is expected to fail.
 
 **Cost.** One more read for each group of a batch with over 32 keys.
 

@@ -8,7 +8,11 @@
 grows until it covers any object, and skip what they do not need. A model tester showed that a first margin of 128 KiB fails while uploads
 wait for memory, since the first read is then cut to that size.
 
-**Open.** A longer range, or a size that varies by more, can still give 503 in that state. Those cases of `test_puts_do_not_fail_a_range` are expected to fail.
+A repeated attempt also read to the end of the object. In that state its first chunk exceeded the request's reservation and was dropped, so `bytes=0-199999` of 300,000 bytes gave 503.
+A range with a fixed offset now keeps its length.
+
+**Open.** A suffix range or a whole object whose size varies can still give 503 in that state. The nodes have no read of a suffix, so the gateway would need the memory that the uploads wait for.
+That case of `test_puts_do_not_fail_a_range` is expected to fail.
 
 **Cost.** After a conflict a get may read bytes that it does not send.
 

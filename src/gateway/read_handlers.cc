@@ -138,7 +138,10 @@ Task<HttpResponse> HandleGetObject(Context& context) {
     if (request.http.method == "HEAD") co_return response;
     const bool selected = co_await reader->SelectRange(selection.range);
     if (!selected) {
-      expected_range = WidenRange(selection.range, attempt);
+      // A read of more than the request has reserved may be dropped, so a range with a fixed offset keeps its length.
+      const std::optional<ByteRange> fixed_range =
+          range && selection.partial ? PredictRange(request, range) : std::nullopt;
+      expected_range = fixed_range.value_or(WidenRange(selection.range, attempt));
       continue;
     }
     response.stream = std::move(reader);

@@ -24,7 +24,7 @@ class RequestScope final : public CancellationScope {
   }
   bool IsDisconnected() const { return is_disconnected_; }
 
-  // Records that a chunk of a payload was read from the cluster or written to it.
+  // Records that a chunk of a payload was read from the cluster or written to it, or a key of a batch was deleted.
   void RecordProgress() { has_progress_ = true; }
   // Returns whether RecordProgress was called since the last call.
   bool TakeProgress() { return std::exchange(has_progress_, false); }

@@ -161,6 +161,7 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
 
   std::vector<std::optional<S3Error>> errors(objects.size());
   std::map<uint32_t, DeleteQueue> queues = co_await BuildDeleteQueues(context.storage, bucket, objects);
+  RequestScope* scope = co_await CurrentScope();
   const auto delete_next_object = [&](size_t /*call_index*/) -> Task<> {
     DeleteQueue& queue =
         std::ranges::min_element(queues, {}, [](const auto& entry) { return entry.second.GetRank(); })->second;
@@ -168,6 +169,7 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
     ++queue.running_count;
     try {
       co_await DeleteListedObject(context, bucket, objects[index].children);
+      if (scope != nullptr) scope->RecordProgress();
     } catch (const S3Error& error) {
       errors[index] = error;
     }

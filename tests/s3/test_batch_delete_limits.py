@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.known_issues import assert_promise, mark_known_issue
-from s3.endpoint import run_gateway
+from s3.endpoint import Endpoint, run_gateway
 
 KEYS = [str(index) for index in range(1000)]
 FAULTY_NODES = {0, 1}
@@ -35,10 +35,21 @@ def delete_objects(endpoint, keys):
     return set(keys) - {entry["Key"] for entry in result.get("Deleted", [])}
 
 
-@pytest.mark.parametrize(
-    "has_all_keys",
-    [False, pytest.param(True, marks=mark_known_issue("a deleted key does not restart the timeout", is_certain=False))],
-)
+def test_each_deleted_key_restarts_the_request_timeout(start_cluster):
+    """The 1,000 keys take 32 turns of 32 deletes. Each turn needs a sync of 300 ms, so all take over 9 s."""
+    cluster = start_cluster(nodes=3, groups=4, s3=True)
+    setup_endpoint = Endpoint.from_cluster(cluster)
+    assert setup_endpoint.send_signed("PUT", "/clips", {})[0] == 200
+    with ThreadPoolExecutor(8) as executor:
+        assert set(executor.map(lambda key: setup_endpoint.send_signed("PUT", f"/clips/{key}", {})[0], KEYS)) == {200}
+    with run_gateway(cluster, "--request-timeout-s=8") as (endpoint, _):
+        for node in range(3):
+            cluster.apply_fault("slow-disk", f"node:{node}", sync_delay_ms=300)
+        failed_keys = delete_objects(endpoint, KEYS)
+    assert_promise(not failed_keys, f"{len(failed_keys)} keys remain")
+
+
+@pytest.mark.parametrize("has_all_keys", [False, True])
 def test_batch_deletes_the_keys_of_slow_groups(start_cluster, has_all_keys):
     cluster = start_cluster(nodes=6, groups=24, s3=True)
     with run_gateway(cluster, "--request-timeout-s=15") as (endpoint, _):

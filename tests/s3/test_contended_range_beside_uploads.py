@@ -19,7 +19,7 @@ VARYING_SIZES = range(140_000, 2_000_000, 140_000)
         (0, [200_000], "-100"),
         (8, [200_000], "-100"),
         pytest.param(8, VARYING_SIZES, "-100", marks=mark_known_issue("a read is cut to 128 KiB", is_certain=False)),
-        pytest.param(8, [300_000], "0-199999", marks=mark_known_issue("a read is dropped", is_certain=False)),
+        (8, [300_000], "0-199999"),
     ],
 )
 def test_puts_do_not_fail_a_range(start_cluster, upload_count, sizes, byte_range):
