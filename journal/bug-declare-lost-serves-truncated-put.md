@@ -6,7 +6,7 @@ their disks. After `declare-lost`, 11 of 16 keys existed that a listing had show
 **Cause.** The salvage [omitted only the entries that the journal shows to be truncated](bug-truncated-entry-erases-survivor.md). Garbage collection or a lost batch removes that evidence.
 
 **Fix.** The store lists the entries that an append, a snapshot or a group's deletion drops in the file `truncated-entries`, which depends on neither the journal nor the index. A salvage omits them, and treats a group whose tail still has one as damaged.
-An entry that returns leaves the list. A snapshot does not say which dropped entries were committed, so one is listed only with proof: its position has no result although none can have expired, its key has an older record or none, or an earlier entry has such proof. A put of an absent key needs no proof.
+An entry that returns leaves the list. An entry that a snapshot drops is listed only with proof: a term end (below) excludes it, its position has no result although none can have expired, its key has an older record or none, or an earlier entry has such proof. A put of an absent key needs no proof.
 
 **Failed attempts.** The first version listed index ranges of terms. An independent model tester of it found three faults: it omitted a committed put that a catch-up had replaced, it matched no survivor, since those have no term,
 and it kept a truncated delete below the purge horizon. The second matched results by request instead of position. Another such tester found that it served a put whose retry was refused
@@ -15,11 +15,33 @@ and it kept a truncated delete below the purge horizon. The second matched resul
 
 **Rejected.** Copying a truncation to a survivor segment needs a new format version. Collecting the segments of truncated entries first rewrites up to 128 MiB after a failover. Neither helps if the damaged batch is the one with the truncation.
 
-**Open.** If an earlier release dropped the entries, or the file is lost too, no salvage can tell: had those puts committed, only the lost bytes would differ. Omitting them would lose acknowledged writes in that case.
-The same holds for entries beyond the newest 32,768, while a full disk prevents the file's replacement, for one that a snapshot dropped without proof, and for one that an earlier salvage made a record and its rebuild erased.
-A fourth tester showed both cases without proof, in `tests/promises/test_unproven_truncation_after_salvage.py`: a truncated put or delete of a replaced key takes effect, and a committed put of a deleted key is omitted.
-The third attempt avoided the first only by omitting committed entries. An exact rule needs the first index of each term in a snapshot.
-
 **Cost.** A truncation adds two syncs on a background thread, and a snapshot looks up the keys of its dropped entries. A store with listed entries makes one hash lookup for each entry and each record.
 
-**Tests.** `TruncatedTailSalvageTest`, `tests/promises/test_truncated_entries_limits.py`, and the tests of `declare-lost` in `tests/promises/test_salvaged_journal_gap.py`. The cases without the file and with a second salvage are expected to fail.
+**Tests.** `TruncatedTailSalvageTest`, `tests/promises/test_truncated_entries_limits.py`, and the tests of `declare-lost` in `tests/promises/test_salvaged_journal_gap.py`.
+
+## Entries without proof
+
+**Found by** a fourth independent model tester. If the node had been down until the results expired, a truncated put or delete of a replaced key took effect, and a committed put of a deleted key was omitted.
+A second salvage also served the truncated puts that the first had made records, and that its rebuild had erased.
+
+**Cause.** Nothing that outlives 120 s said where a term ends in the committed history. Erased records were never listed.
+
+**Fix.** When a member drops the last result of a term, it saves that position as a *term end*, and a snapshot carries the term ends before its results. An entry of a request is committed exactly if its term has a result or a term end at or after its index.
+The rule also judges the records that a rebuild of a damaged group displaces. It never lists a key's current record, so it omits no version that the group still has.
+
+| Rejected | Reason |
+|---|---|
+| Save the first index of each term at its no-op | It adds a lookup and a mutation to each failover. The results cover the first 120 s anyway. |
+| A new field in `GroupSnapshot` | It changes the journal, the checkpoint and the wire. A result with request ID 0 fits all three; earlier releases get none. |
+| Make a key unreadable if its salvaged entry has no proof | The last entries before a lost batch have none, and they may be the only copy of an acknowledged write |
+
+**Cost.** One record of up to about 1.5 KB for each group, written once for each term with writes, when its results expire. The last page of a catch-up reads it. A damaged group keeps up to 768 KiB in memory until its rebuild ends.
+
+**Tests.** `TermEndsTest`, `TruncatedTailSalvageTest`, `test_second_salvage_omits_puts_that_the_first_rebuild_erased`, and `tests/promises/test_unproven_truncation_after_salvage.py`.
+
+## Open
+
+If an earlier release dropped the entries, or the file is lost too, no salvage can tell: had those puts committed, only the lost bytes would differ. Omitting them would lose acknowledged writes in that case. `declare-lost` says that such a copy may show writes that never committed.
+The same holds for entries beyond the newest 32,768, while a full disk prevents the file's replacement, and for a record that a rebuild displaced before a restart of its node, or that has no term.
+An entry whose term precedes all term ends gets only the earlier, inexact proofs: its results expired on an earlier release, over 128 terms with writes have followed, or no earlier request of its group had committed.
+The tests without the file, and with results that expired on 0244dab, are expected to fail.

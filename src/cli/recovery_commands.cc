@@ -69,8 +69,8 @@ std::string FormatGroupLoss(const LostGroup& lost) {
   if (lost.is_partial) text += "; it was catching up, so it may lack older objects or hold outdated versions";
   if (lost.is_damaged) {
     text +=
-        "; THAT COPY IS DAMAGED, so it may lack objects, show deleted keys or outdated versions, or hold objects "
-        "without their metadata and with term 0 in their version";
+        "; THAT COPY IS DAMAGED, so it may lack objects, show deleted keys, outdated versions or writes that never "
+        "committed, or hold objects without their metadata and with term 0 in their version";
   }
   if (lost.has_newer_damaged_copy) text += "; the later writes on a damaged copy will be erased";
   if (best.missing_count > 0) text += "; it " + FormatMissingObjects(best);

@@ -10,7 +10,7 @@
 
 namespace kaskade {
 
-// Not a placement group. It holds the DiskProof of the latest graceful stop, and the marks of recovery/skip_mark.h.
+// Not a placement group. It holds the DiskProof of the latest graceful stop, and the records of local_record.h.
 inline constexpr GroupId kStopRecordGroup = UINT32_MAX - 1;
 
 // States that boot `boot_count` of a store acknowledged nothing after `sequence`.

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/instrumentation.h"
 #include "base/prefetch.h"
+#include "consensus/term_ends.h"
 #include "objects/read.h"
 
 namespace kaskade {
@@ -125,7 +126,12 @@ GroupSnapshot GroupLog::MakeSnapshot(bool with_results) const {
                          .purge_horizon = purge_horizon_,
                          .lineage = lineage_,
                          .result_horizon_unix_us = results_.horizon_unix_us()};
-  if (with_results) snapshot.results.assign(results_.results().begin(), results_.results().end());
+  const std::deque<RequestResult>& results = results_.results();
+  if (!with_results || results.empty()) return snapshot;
+  for (const LogPosition end : LoadTermEnds(context_.store, group_, results.front().position)) {
+    snapshot.results.push_back({.position = end});
+  }
+  snapshot.results.insert(snapshot.results.end(), results.begin(), results.end());
   return snapshot;
 }
 
@@ -167,6 +173,11 @@ void GroupLog::CommitThrough(LogIndex index) {
 }
 
 void GroupLog::InstallSnapshot(const GroupSnapshot& snapshot) {
+  std::vector<LogPosition> term_ends;
+  for (const RequestResult& result : snapshot.results) {
+    if (IsTermEnd(result)) term_ends.push_back(result.position);
+  }
+  SaveTermEnds(context_.store, group_, std::move(term_ends));
   context_.store.InstallSnapshot(group_, snapshot);
   ReplaceLog(snapshot);
   detached_tail_.clear();
@@ -294,8 +305,14 @@ size_t GroupLog::GetMaxResultCount() const {
 }
 
 void GroupLog::TrimResults(uint64_t oldest_unix_us) {
-  if (!results_.Trim(GetMaxResultCount(), oldest_unix_us)) return;
+  std::vector<LogPosition> new_term_ends;
+  if (!results_.Trim(GetMaxResultCount(), oldest_unix_us, new_term_ends)) return;
   KASKADE_COVER("log: expire request results");
+  if (!new_term_ends.empty()) {
+    std::vector<LogPosition> term_ends = LoadTermEnds(context_.store, group_, new_term_ends.front());
+    term_ends.insert(term_ends.end(), new_term_ends.begin(), new_term_ends.end());
+    SaveTermEnds(context_.store, group_, std::move(term_ends));
+  }
   context_.store.TrimResults(group_, results_.GetTrimmedIndex(), results_.horizon_unix_us());
 }
 

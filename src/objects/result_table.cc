@@ -9,7 +9,9 @@ namespace kaskade {
 
 ResultTable::ResultTable(uint64_t horizon_unix_us, const std::vector<RequestResult>& results)
     : horizon_unix_us_(horizon_unix_us), newest_issued_unix_us_(horizon_unix_us) {
-  for (const RequestResult& result : results) Add(result);
+  for (const RequestResult& result : results) {
+    if (!IsTermEnd(result)) Add(result);
+  }
 }
 
 void ResultTable::Add(const RequestResult& result) {
@@ -24,7 +26,7 @@ size_t ResultTable::ExtendCount(size_t count, uint64_t period_us) const {
   return count;
 }
 
-bool ResultTable::Trim(size_t max_count, uint64_t oldest_unix_us) {
+bool ResultTable::Trim(size_t max_count, uint64_t oldest_unix_us, std::vector<LogPosition>& term_ends) {
   const size_t initial_count = results_.size();
   while (results_.size() > 1 && (results_.size() > max_count || results_.front().issued_unix_us < oldest_unix_us)) {
     const RequestResult& oldest = results_.front();
@@ -33,6 +35,7 @@ bool ResultTable::Trim(size_t max_count, uint64_t oldest_unix_us) {
       const auto found = indexes_->find(oldest.request);
       if (found != indexes_->end() && found->second == oldest.position.index) indexes_->erase(found);
     }
+    if (oldest.position.term != results_[1].position.term) term_ends.push_back(oldest.position);
     results_.pop_front();
   }
   return results_.size() != initial_count;

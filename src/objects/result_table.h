@@ -10,10 +10,14 @@
 
 namespace kaskade {
 
+// Whether `result`, which is part of a snapshot, only holds a position of consensus/term_ends.h.
+inline bool IsTermEnd(const RequestResult& result) { return result.request == RequestId(); }
+
 // Rule D: the outcomes of a group's recent committed requests. It holds every one that was issued after the horizon.
 class ResultTable {
  public:
   ResultTable() = default;
+  // Omits the term ends among `results`.
   ResultTable(uint64_t horizon_unix_us, const std::vector<RequestResult>& results);
 
   void Add(const RequestResult& result);
@@ -21,8 +25,8 @@ class ResultTable {
   // Doubles `count`, up to 3 times, until that many of the newest results were issued over at least `period_us`.
   size_t ExtendCount(size_t count, uint64_t period_us) const;
   // Drops the oldest results while there are more than `max_count`, or they were issued before `oldest_unix_us`. Always
-  // keeps the newest. Returns whether it dropped any.
-  bool Trim(size_t max_count, uint64_t oldest_unix_us);
+  // keeps the newest. Returns whether it dropped any, and adds each that was the last of its term to `term_ends`.
+  bool Trim(size_t max_count, uint64_t oldest_unix_us, std::vector<LogPosition>& term_ends);
 
   // Only a primary looks requests up, so only it pays for the hash table. While the table is enabled, Register must be
   // called for each request that enters the log. A request's newest own entry stands for it, and otherwise the

@@ -12,7 +12,8 @@ TEST(ResultTableTest, FindsAWriteAfterTheEarlierReleaseOfItsBlobIsDropped) {
   ResultTable table(0, {{{1, 1}, kBlob, 0, StatusCode::kCancelled}, {{1, 2}, kBlob, 50, StatusCode::kOk}, kOtherWrite});
   table.EnableLookup();
   EXPECT_EQ(table.FindIndex(kBlob), 2U);
-  ASSERT_TRUE(table.Trim(2, 0));
+  std::vector<LogPosition> term_ends;
+  ASSERT_TRUE(table.Trim(2, 0, term_ends));
   EXPECT_EQ(table.FindIndex(kBlob), 2U);
 }
 
@@ -28,7 +29,8 @@ TEST(ResultTableTest, UntrackedIndexCoversASecondRelease) {
   ResultTable table(
       0, {{{1, 1}, kBlob, 0, StatusCode::kCancelled}, {{1, 2}, kBlob, 0, StatusCode::kCancelled}, kOtherWrite});
   table.EnableLookup();
-  ASSERT_TRUE(table.Trim(2, 0));
+  std::vector<LogPosition> term_ends;
+  ASSERT_TRUE(table.Trim(2, 0, term_ends));
   EXPECT_EQ(table.FindIndex(kBlob), std::nullopt);
   EXPECT_EQ(table.GetUntrackedIndex(), 2U);
 }

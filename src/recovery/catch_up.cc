@@ -40,6 +40,9 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.is_last = count == reply.records.size() && count < max_count;
   reply.records.resize(count);
   reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
+  // The releases without page series would take a term end for a result.
+  if (reply.is_last && !replica.context.network.AcceptsPageSeries(MakeNodePeer(request.header.sender.node)))
+    std::erase_if(reply.snapshot.results, IsTermEnd);
   if (reply.is_last) replica.log.ExtendRetention();
   return reply;
 }

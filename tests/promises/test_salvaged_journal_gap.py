@@ -163,7 +163,6 @@ def test_declare_lost_omits_puts_whose_truncation_is_in_a_lost_batch(start_clust
     assert_declare_lost_omits_truncated_puts(cluster)
 
 
-@mark_known_issue("the records that a rebuild erases are not listed as truncated", is_certain=False)
 def test_second_salvage_omits_puts_that_the_first_rebuild_erased(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     cluster.wait_until_clean()
@@ -173,6 +172,7 @@ def test_second_salvage_omits_puts_that_the_first_rebuild_erased(start_cluster):
     zero_batch_header(cluster, HOLDER)  # The restart in truncate_puts finds it.
     truncate_puts(cluster, HOLDER, OTHERS, [f"truncated/{index}" for index in range(16)])
     wait_until_voter(cluster, HOLDER)
+    wait_until((cluster.directory / f"node-{HOLDER}/data/truncated-entries").exists, "the truncation is saved", 20)
     apply_faults(cluster, "kill", HOLDER, *OTHERS)
     shutil.rmtree(cluster.directory / f"node-{HOLDER}/data/index")
     for path in list_segments(cluster, HOLDER)[1:]:

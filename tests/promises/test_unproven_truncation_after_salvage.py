@@ -8,6 +8,7 @@ import pytest
 from cluster.bulk_client import BulkClient
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.releases import requires_release
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults, send_signal
 from promises.markers import requires_rounds
@@ -15,8 +16,6 @@ from promises.stores import CAPACITY_BYTES, list_segments, read_segments
 from promises.test_salvaged_duplicate_indexes import move_primary
 from promises.test_salvaged_journal_gap import BATCH_MAGIC, HOLDER, OTHERS, declare_others_lost, zero_range
 from promises.test_truncated_entries_limits import read_value
-
-REASON = "the snapshot does not show whether the entry was committed"
 
 
 def write_other_key(cluster, is_expired):
@@ -40,12 +39,8 @@ def catch_up_and_salvage(cluster):
     declare_others_lost(cluster)
 
 
-@pytest.mark.parametrize(
-    "is_expired", [False, pytest.param(True, marks=[requires_rounds, mark_known_issue(REASON, is_certain=False)])]
-)
-@pytest.mark.parametrize("kind", ["put", "delete"])
-def test_salvage_omits_a_truncated_write_of_a_replaced_key(start_cluster, kind, is_expired):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+def truncate_write_of_replaced_key(cluster, kind):
+    """Only HOLDER has a put or delete of "victim", which a later term replaces. HOLDER stays down."""
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     with BulkClient(cluster, timeout_s=1) as client:
@@ -59,15 +54,37 @@ def test_salvage_omits_a_truncated_write_of_a_replaced_key(start_cluster, kind, 
     apply_faults(cluster, "restart", *OTHERS)
     assert read_value(cluster, "victim") == b"acknowledged-1"
     cluster.put_object("victim", b"acknowledged-2")
+
+
+@pytest.mark.parametrize("is_expired", [False, pytest.param(True, marks=requires_rounds)])
+@pytest.mark.parametrize("kind", ["put", "delete"])
+def test_salvage_omits_a_truncated_write_of_a_replaced_key(start_cluster, kind, is_expired):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    truncate_write_of_replaced_key(cluster, kind)
     write_other_key(cluster, is_expired)
     catch_up_and_salvage(cluster)
     value = read_value(cluster, "victim")
     assert_promise(value.startswith(b"acknowledged"), value)
 
 
-@pytest.mark.parametrize(
-    "is_expired", [False, pytest.param(True, marks=[requires_rounds, mark_known_issue(REASON, is_certain=False)])]
-)
+@requires_rounds
+@requires_release
+@mark_known_issue("release 0244dab keeps no term ends", is_certain=False)
+def test_salvage_omits_a_truncated_put_whose_term_expired_before_the_upgrade(start_cluster, select_release):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    truncate_write_of_replaced_key(cluster, "put")
+    write_other_key(cluster, is_expired=True)
+    time.sleep(15)  # A node trims its results once the oldest is 135 s old.
+    select_release("new")
+    for monitor in range(3):
+        cluster.apply_fault("stop", f"monitor:{monitor}")
+        cluster.apply_fault("restart", f"monitor:{monitor}")
+    catch_up_and_salvage(cluster)
+    value = read_value(cluster, "victim")
+    assert_promise(value.startswith(b"acknowledged"), value)
+
+
+@pytest.mark.parametrize("is_expired", [False, pytest.param(True, marks=requires_rounds)])
 def test_salvage_keeps_an_acknowledged_put_whose_tombstone_was_purged(start_cluster, is_expired):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES, eviction_delay_ms=2000)
     cluster.wait_until_clean()

@@ -8,6 +8,7 @@
 #include "consensus/copy_release.h"
 #include "consensus/group_table.h"
 #include "consensus/lineage.h"
+#include "consensus/term_ends.h"
 #include "node/data/lost_groups.h"
 #include "node/data/message_origin.h"
 #include "node/data/message_prefetch.h"
@@ -327,6 +328,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     KASKADE_COVER("data service: delete a group");
     group.Poll();  // Answers its held requests.
     ClearSkipMark(group.replica());
+    SaveTermEnds(context_.store, group_id, {});
     groups_.Remove(group_id);
     peers_.RemoveGroup(group_id);
     blob_fetcher_.CancelGroup(group_id);

@@ -153,6 +153,7 @@ Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index
     if (!damaged_instances_.contains(group->header.instance)) continue;
     spdlog::error("store: group {} may lack records, and counts again once it has been compared with a peer", id);
     group->header.snapshot.lineage = kDamagedLineage;
+    group->displaced_records.clear();  // Rule X would judge them by this copy's own results, which are incomplete.
   }
   return {};
 }

@@ -811,6 +811,31 @@ TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryWhoseResultMayHaveExpired) {
   EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
 }
 
+TEST_F(TruncatedTailSalvageTest, OmitsAReplacedEntryAfterTheEndOfItsTerm) {
+  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
+  store_->InstallSnapshot(
+      0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1, .results = {{.position = {1, 1}}}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+}
+
+TEST_F(TruncatedTailSalvageTest, KeepsAPutOfAnAbsentKeyBeforeTheEndOfItsTerm) {
+  store_->InstallSnapshot(
+      0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1, .results = {{.position = {1, 3}}}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("second"));
+}
+
+TEST_F(TruncatedTailSalvageTest, OmitsOnlyTheUncommittedRecordsThatARebuildDisplaced) {
+  store_->InstallSnapshot(0, {.applied = {1, 4}, .lineage = kDamagedLineage});
+  for (const LogEntry& entry : tail_) store_->InstallRecord(0, entry.record, /*replace_newer=*/false);
+  store_->EraseRecord(0, "second");
+  store_->InstallRecord(0, MakePut(1, "key", MakePayload(1, 100)).record, /*replace_newer=*/true);
+  ObjectRecord retry = tail_[2].record;
+  retry.position.term = 2;
+  store_->InstallRecord(0, retry, /*replace_newer=*/true);
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .results = {{.position = {1, 2}}}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("fourth", "key", "second"));
+}
+
 TEST_F(TruncatedTailSalvageTest, KeepsAPutWhoseRetryHasTheSameIndex) {
   ObjectRecord retry = tail_[2].record;
   retry.position.term = 2;

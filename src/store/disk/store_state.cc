@@ -50,28 +50,58 @@ void AddTruncatedEntries(StoreState& state, const GroupStorage& group, LogIndex 
   }
 }
 
+// Returns whether the entry of a request at `position` is committed in the history of `snapshot`, or nothing if its
+// term precedes all of `snapshot.results`. From their first term on, those include the last request of each term.
+std::optional<bool> IsRequestCommitted(const GroupSnapshot& snapshot, LogPosition position) {
+  if (position.term == snapshot.applied.term) return position.index <= snapshot.applied.index;
+  const auto later = std::ranges::partition_point(
+      snapshot.results, [&](const RequestResult& result) { return result.position.term <= position.term; });
+  if (later == snapshot.results.begin()) return std::nullopt;
+  const LogPosition term_end = std::prev(later)->position;
+  return term_end.term == position.term && term_end.index >= position.index;
+}
+
 // The same for the tail that `snapshot` drops, except the entries that may be committed and replaced. The catch-up has
 // installed the newest record of each key.
 void AddUncommittedEntries(StoreState& state, GroupStorage& group, const GroupSnapshot& snapshot) {
-  if (group.tail.empty() || snapshot.lineage == kNoLineage || snapshot.lineage == kDamagedLineage) return;
   bool is_truncated = false;  // Then all later entries are too.
   for (const TailEntry& entry : group.tail) {
     const RecordView record = entry.record->Parse();
-    const auto [term, index] = record.position;
+    const LogIndex index = record.position.index;
     if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) continue;
-    if (term == snapshot.applied.term && index <= snapshot.applied.index) continue;
-    const auto result = std::ranges::partition_point(
-        snapshot.results, [&](const RequestResult& other) { return other.position.index < record.position.index; });
-    if (result != snapshot.results.end() && result->position == record.position) continue;
+    const std::optional<bool> is_committed = IsRequestCommitted(snapshot, record.position);
+    if (is_committed == true) continue;
     const CachedRecord* current = group.records.Find(record.key);
     is_truncated |= current != nullptr ? current->index < index : index > snapshot.purge_horizon;
-    is_truncated |= entry.request != RequestId() && entry.issued_unix_us > snapshot.result_horizon_unix_us;
+    is_truncated |= entry.request != RequestId() &&
+                    (is_committed == false || entry.issued_unix_us > snapshot.result_horizon_unix_us);
     // A put without a record is either truncated or deleted.
     if (!is_truncated && (current != nullptr || record.kind != EntryKind::kPut)) continue;
     state.truncated_entries.AddEntry(state.sequence, group.header.id, *entry.record);
     // The record may be that entry or its retry.
     if (current != nullptr) state.truncated_entries.RemoveEntry(state.sequence, group.header.id, *current);
   }
+}
+
+// The same for the records that the rebuild of a damaged group has erased or replaced, since its salvage may have made
+// them of uncommitted entries.
+void AddUncommittedRecords(StoreState& state, GroupStorage& group, const GroupSnapshot& snapshot) {
+  for (const auto& [key, term] : std::exchange(group.displaced_records, {})) {
+    if (IsRequestCommitted(snapshot, {term, key.index}) != false) continue;
+    bool is_current = false;  // A retry with the same index has the same key.
+    const ScanQuery query{.kind = ScanQuery::Kind::kByIndex, .after_index = key.index - 1, .limit = 1};
+    group.records.Scan(query, [&](const RecordView& record) {
+      is_current = TruncatedEntries::MakeEntryKey(group.header.id, record) == key;
+      return false;
+    });
+    if (!is_current) state.truncated_entries.AddEntry(state.sequence, key);
+  }
+}
+
+void AddDisplacedRecord(GroupStorage& group, const RecordView& record) {
+  if (record.position.term == 0) return;  // A survivor, of which no snapshot can tell.
+  if (group.displaced_records.size() == TruncatedEntries::kMaxEntryCount) group.displaced_records.pop_front();
+  group.displaced_records.push_back({TruncatedEntries::MakeEntryKey(group.header.id, record), record.position.term});
 }
 
 }  // namespace
@@ -291,6 +321,7 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   has_kept_payloads |= current.missing && current.location != 0;
   if (!previous) return;
   RemoveLiveBytes(*previous);
+  if (group.IsDamaged() && !current.equals_predecessor) AddDisplacedRecord(group, previous->Parse());
   if (!previous->has_blob) return;
   const RecordView old = previous->Parse();
   const bool payload_lost = current.missing && !previous->missing;
@@ -308,7 +339,10 @@ void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index)
 }
 
 void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
-  AddUncommittedEntries(*this, group, snapshot);
+  if (snapshot.lineage != kNoLineage && snapshot.lineage != kDamagedLineage) {
+    AddUncommittedEntries(*this, group, snapshot);
+    AddUncommittedRecords(*this, group, snapshot);
+  }
   if (!snapshot.KeepsTailOf(group.header.snapshot)) TruncateTail(group, 0);
   TrimResults(group, std::numeric_limits<LogIndex>::max());
   const std::vector<RequestResult> results = std::exchange(snapshot.results, {});

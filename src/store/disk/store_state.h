@@ -33,6 +33,12 @@ struct UnclaimedPayload {
   uint32_t crc32c = 0;
 };
 
+// A record that another has replaced, or that was erased, while its group was damaged.
+struct DisplacedRecord {
+  TruncatedEntries::EntryKey key;
+  Epoch term = 0;
+};
+
 struct GroupStorage {
   GroupStorage(const RecordIndex& index, CacheTotals& totals, CheckpointedGroup group_header, RecordCounts counts,
                bool is_new)
@@ -50,6 +56,7 @@ struct GroupStorage {
   std::map<RequestId, uint64_t> unused_blobs;                    // Their sizes.
   std::multimap<LogIndex, UnclaimedPayload> unclaimed_payloads;  // Empty unless the group is damaged.
   Sequence first_unclaimed_release = 0;                          // A blob that was released before it is not unclaimed.
+  std::deque<DisplacedRecord> displaced_records;                 // The newest, until a snapshot ends the rebuild.
 
   // Since the last checkpoint started.
   std::deque<RequestResult> new_results;

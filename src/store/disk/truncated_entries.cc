@@ -24,11 +24,6 @@ struct SavedEntries {
   std::vector<SavedEntry> entries;
 };
 
-TruncatedEntries::EntryKey MakeEntryKey(GroupId group, const RecordView& record) {
-  const uint64_t seed = static_cast<uint64_t>(record.kind) << 32 | record.crc32c;
-  return {group, static_cast<uint32_t>(HashKey(record.key, seed)), record.position.index};
-}
-
 Status WriteEntries(StoreContext& context, const SavedEntries& saved) {
   const std::filesystem::path path = context.layout.truncated_entries();
   const std::filesystem::path temporary_path = path.string() + ".new";
@@ -39,6 +34,11 @@ Status WriteEntries(StoreContext& context, const SavedEntries& saved) {
 }
 
 }  // namespace
+
+TruncatedEntries::EntryKey TruncatedEntries::MakeEntryKey(GroupId group, const RecordView& record) {
+  const uint64_t seed = static_cast<uint64_t>(record.kind) << 32 | record.crc32c;
+  return {group, static_cast<uint32_t>(HashKey(record.key, seed)), record.position.index};
+}
 
 void TruncatedEntries::Load() {
   const std::filesystem::path path = context_.layout.truncated_entries();
@@ -59,8 +59,13 @@ void TruncatedEntries::FinishReplay(Sequence sequence) {
 }
 
 void TruncatedEntries::AddEntry(Sequence sequence, GroupId group, const CachedRecord& record) {
-  if (sequence <= loaded_sequence_ || (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete)) return;
-  entries_[MakeEntryKey(group, record.Parse())] = sequence;
+  if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) return;
+  AddEntry(sequence, MakeEntryKey(group, record.Parse()));
+}
+
+void TruncatedEntries::AddEntry(Sequence sequence, const EntryKey& key) {
+  if (sequence <= loaded_sequence_) return;
+  entries_[key] = sequence;
   if (entries_.size() > kMaxEntryCount) DropOldestEntries();
   MarkChanged();
 }

@@ -26,12 +26,15 @@ class TruncatedEntries {
 
   explicit TruncatedEntries(StoreContext& context) : context_(context) {}
 
+  static EntryKey MakeEntryKey(GroupId group, const RecordView& record);
+
   // Call these before and after the replay, which ends at `sequence`.
   void Load();
   void FinishReplay(Sequence sequence);
 
-  // Both are for the operation at `sequence`, and do nothing if the loaded file includes it.
+  // These are for the operation at `sequence`, and do nothing if the loaded file includes it.
   void AddEntry(Sequence sequence, GroupId group, const CachedRecord& record);
+  void AddEntry(Sequence sequence, const EntryKey& key);
   void RemoveEntry(Sequence sequence, GroupId group, const CachedRecord& record);
 
   bool Contains(GroupId group, const RecordView& record) const;

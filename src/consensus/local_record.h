@@ -1,0 +1,18 @@
+#pragma once
+
+// The records that a node keeps about its own copies, in kStopRecordGroup.
+
+#include <optional>
+#include <string>
+
+#include "store/store.h"
+
+namespace kaskade {
+
+// Returns the metadata of the record of `key`.
+std::optional<std::string> ReadLocalRecord(Store& store, const std::string& key);
+// Replaces the record in one mutation. Requires: no other key has `index`, which exceeds that of the stop record, 1.
+void WriteLocalRecord(Store& store, const std::string& key, LogIndex index, std::string metadata);
+void EraseLocalRecord(Store& store, const std::string& key);
+
+}  // namespace kaskade
