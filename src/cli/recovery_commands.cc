@@ -109,14 +109,15 @@ bool HasOutdatedRow(const LossAssessment& assessment, const ClusterMap& current_
 }
 
 // The inspection waits for nodes that are starting, and those answer only once a later map than `map` has registered
-// them. So this updates `map`, and repeats the assessment until it matches the nodes' states or the timeout passes.
+// them. So this updates `map`, and repeats the assessment until it matches the nodes' states.
 Result<LossAssessment> AssessLossOnCurrentMap(const AdminSession& session, const std::vector<NodeId>& lost_nodes,
                                               ClusterMap& map) {
+  constexpr int kMinAttemptCount = 3;  // A silent node makes an attempt take the whole timeout.
   const auto get_state = [](const NodeRecord& record) { return std::pair(record.incarnation, record.up); };
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
-  while (true) {
+  for (int attempt = 0; attempt < kMinAttemptCount || ReadSystemClock().now < deadline; ++attempt) {
     Result<LossAssessment> assessment = AssessLoss(session.client, map, lost_nodes, session.timeout);
-    if (ReadSystemClock().now >= deadline) return assessment;
+    if (!assessment.ok() && ReadSystemClock().now >= deadline) return assessment;
     Result<ClusterMap> current_map = session.GetMap();
     KASKADE_RETURN_IF_ERROR(current_map.status());
     if (std::ranges::equal(map.nodes, current_map->nodes, {}, get_state, get_state) &&
@@ -125,6 +126,7 @@ Result<LossAssessment> AssessLossOnCurrentMap(const AdminSession& session, const
     }
     map = *std::move(current_map);
   }
+  return MakeError(StatusCode::kUnavailable, "nodes or groups have changed during each inspection; try again");
 }
 
 // The map shows a failure only after its detection, and the operator may have taken long to confirm. So the members are
@@ -145,9 +147,10 @@ Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, co
 
 // Commits `assessment`, which is based on `map`. The monitors change the terms and targets of stopped groups too, and
 // then refuse it. If the voters and lineages are unchanged, it is confirmed with the members of the new rows and sent
-// again. It keeps its epoch, so that the monitors still refuse it after any member's boot.
+// again. It keeps its epoch, so that the monitors still refuse it after any member's boot. In a new term the group may
+// have served again, without a boot, so that needs `allows_new_terms`.
 Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::vector<NodeId>& lost_nodes,
-                        LossAssessment assessment) {
+                        LossAssessment assessment, bool allows_new_terms) {
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   while (true) {
     KASKADE_RETURN_IF_ERROR(ConfirmWithMembers(session, map, lost_nodes, assessment).AddContext("nothing was changed"));
@@ -157,7 +160,9 @@ Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::
     if (!current_map.ok() || !HasOutdatedRow(assessment, *current_map)) return reply;
     for (LostGroup& lost : assessment.groups) {
       const GroupRow& row = current_map->groups[lost.group];
-      if (row.voters != map.groups[lost.group].voters || row.lineage != map.groups[lost.group].lineage) return reply;
+      const GroupRow& assessed_row = map.groups[lost.group];
+      if (row.voters != assessed_row.voters || row.lineage != assessed_row.lineage) return reply;
+      if (row.term != assessed_row.term && !allows_new_terms) return reply;
       lost.row_version = row.version;
     }
     map = *std::move(current_map);
@@ -178,7 +183,9 @@ Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   }
   fmt::print(stderr, "{}\n", FormatLoss(*assessment));
   KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
-  const Result<json> reply = CommitLoss(session, *std::move(map), *nodes, *assessment);
+  // With --yes, the operator has confirmed no particular plan.
+  const Result<json> reply =
+      CommitLoss(session, *std::move(map), *nodes, *assessment, /*allows_new_terms=*/options.is_confirmed);
   KASKADE_RETURN_IF_ERROR(reply.status());
   result.update(*reply);
   session.PrintResult(result, fmt::format("{} groups restart", assessment->groups.size()));
