@@ -54,7 +54,7 @@ bool UploadOperation::AdvanceCandidate(Candidate& candidate) {
   } else if (!candidate.staged_size) {
     candidate.tag = CreateTag();
     SendForCandidate(candidate, node, MakeSizeQuery(MakeHeader(candidate.tag), blob_));
-  } else if (*candidate.staged_size >= window_offset_ && holders_.size() < holders_.capacity()) {
+  } else if (*candidate.staged_size >= window_offset_ && FreeHolderSlot()) {
     KASKADE_COVER("client_upload_gains_holder");
     holders_.push_back({.member = candidate.member,
                         .rank = ++last_rank_,
@@ -68,6 +68,16 @@ bool UploadOperation::AdvanceCandidate(Candidate& candidate) {
   }
   IsDue(candidate.next_send_time);
   return false;
+}
+
+// A former voter keeps its copy of the group for as long as it gets chunks or size queries (rule C).
+bool UploadOperation::FreeHolderSlot() {
+  if (holders_.size() < holders_.capacity()) return true;
+  const auto former_voter = std::ranges::find_if(
+      holders_, [&](const Holder& holder) { return !holder.complete && !Contains(GetRow().voters, holder.member); });
+  if (former_voter == holders_.end()) return false;
+  holders_.erase(former_voter);
+  return true;
 }
 
 void UploadOperation::CopyNextChunk(Candidate& candidate) {

@@ -132,6 +132,8 @@ class UploadOperation final : public TransferOperation {
   void AdvanceCandidates();
   // Returns whether `candidate` has become a holder.
   bool AdvanceCandidate(Candidate& candidate);
+  // Returns whether another holder fits, after dropping a former voter if necessary.
+  bool FreeHolderSlot();
   void CopyNextChunk(Candidate& candidate);
   NodeId ChooseSource(const Candidate& candidate) const;
   void LeaveSource(Candidate& candidate);

@@ -1,10 +1,12 @@
 #include "consensus/copy_release.h"
 
+#include <algorithm>
+
 namespace kaskade {
 namespace {
 
-// Well above the interval of a download's keep-alive reads.
-constexpr Duration kDownloadTimeout = 10s;
+// Well above the interval of the keep-alive requests of downloads and uploads.
+constexpr Duration kTransferTimeout = 10s;
 // A former member repeats its request in each sweep.
 constexpr int kFormerHolderSweepCount = 5;
 
@@ -18,8 +20,8 @@ void SendReleaseRequest(const Replica& replica, Member voter) {
 
 void RequestCopyRelease(const Replica& replica) {
   if (NamesNode(replica.row(), replica.context.self.node)) return;
-  // An open download may be reading a replaced version, which no new member has.
-  if (replica.context.clock.now < replica.download_time + kDownloadTimeout &&
+  // An open download may be reading a replaced version, which no new member has. Nor have they an upload's bytes yet.
+  if (replica.context.clock.now < std::max(replica.download_time, replica.upload_time) + kTransferTimeout &&
       replica.context.store.GetSpaceState() == SpaceState::kNormal) {
     return;
   }

@@ -7,7 +7,7 @@
 
 namespace kaskade {
 
-// Asks the primary for that confirmation, if the row of `replica` omits its node and no client is downloading from it.
+// Asks the primary for that confirmation, if the row of `replica` omits its node and no client transfers a blob there.
 void RequestCopyRelease(const Replica& replica);
 
 // Sends that request to the other voters too, if the row omits this node. They may have to pull payloads from it.

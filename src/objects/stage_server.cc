@@ -147,7 +147,10 @@ void StageServer::StageChunk(PeerId client, StageRequest&& request, bool is_inta
                      staging_bytes_ -= size + kChunkOverhead;
                      if (!status.ok() || !is_last) send_reply(ToReplyCode(status.code()));
                    });
-  if (!request.digest) return uploads_.RecordChunk(client, group, blob);
+  if (!request.digest) {
+    groups_.Find(group)->replica().upload_time = context_.clock.now;
+    return uploads_.RecordChunk(client, group, blob);
+  }
   uploads_.RecordLastChunk(group, blob);
   if (store.GetStagedSize(group, blob) < request.offset + size) return;
   // The journal's sync overlaps the write of the last chunk.

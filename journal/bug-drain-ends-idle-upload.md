@@ -1,0 +1,11 @@
+# A drain ended an upload that was between two chunks
+
+**Found by** an independent model tester of the clients. If all three voters of a group moved while a slow S3 put or a piped `put` waited for its input, it failed with 503 or code 4.
+
+**Cause.** A former member deleted its copy of the group, with the staged bytes, as soon as the new voters were complete. Only downloads postponed that. An idle client learns of the move from its next size query, up to 3 s later.
+
+**Fix.** A chunk or size query of an incomplete blob postpones the request for the release by 10 s, unless space is short. The client copies the bytes to the new voters, and each then replaces a former voter among the holders, so that the queries end.
+
+**Cost.** A former member with a running upload keeps the group about 10 s longer, or until the upload ends if its client is of an earlier release or reaches fewer than three voters.
+
+**Test.** `tests/s3/test_slow_put_during_drain.py`.
