@@ -158,6 +158,11 @@ void AdmissionControl::RecordOverload(const AdmissionTicket& ticket) {
   lane.span_reduction = static_cast<float>(options_.max_group_write_span - std::max(span / 2, min_span));
 }
 
+void AdmissionControl::RecordNoSpace(const AdmissionTicket& ticket) {
+  lanes_[ticket.lane_index_].span_reduction = 0;
+  RecordProgress(ticket);
+}
+
 void AdmissionControl::RecordProgress(const AdmissionTicket& ticket) {
   Lane& lane = lanes_[ticket.lane_index_];
   lane.progress_time = clock_.now;

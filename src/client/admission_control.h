@@ -91,6 +91,8 @@ class AdmissionControl {
   void Remove(AdmissionTicket& ticket, bool is_answered);
   // Records that the group of `ticket` serves its kind of request, although this one is not complete.
   void RecordProgress(const AdmissionTicket& ticket);
+  // Records that full disks refused a put. It runs for seconds, so its lane gets the whole span for the other writes.
+  void RecordNoSpace(const AdmissionTicket& ticket);
 
   // Records that a node refused the request or lost its connection. So it does not wait in the network.
   void RecordRefusal(AdmissionTicket& ticket);

@@ -236,7 +236,7 @@ void ClientContext::DispatchReply(NodeId sender, Reply&& reply) {
   if (operation == nullptr || cancelled_) return;
   if constexpr (std::is_same_v<std::decay_t<Reply>, WriteReply>) {
     // Deletes must not wait behind puts that full disks refuse.
-    if (reply.header.code == ReplyCode::kNoSpace && operation->IsSubmitted()) admission_.RecordProgress(*operation);
+    if (reply.header.code == ReplyCode::kNoSpace && operation->IsSubmitted()) admission_.RecordNoSpace(*operation);
     if (reply.header.code == ReplyCode::kOverloaded) admission_.RecordOverload(*operation);
   }
   AdmissionControl::RecordReply(*operation);

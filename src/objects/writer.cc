@@ -166,6 +166,7 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) {
   }
   if (HasSpace(SpaceState::kNormal)) {
     reserve_growth_bytes_ = 0;
+    if (log.uncommitted_bytes() > store.GetMaxUncommittedBytes()) return ReplyCode::kOverloaded;
   } else if (!AdmitToReserve(request)) {
     KASKADE_COVER("writer: no space");
     return ReplyCode::kNoSpace;

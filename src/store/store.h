@@ -170,6 +170,9 @@ class Store {
   virtual SpaceState GetSpaceState() const = 0;
   // May change with each mutation.
   virtual WriteLimit GetWriteLimit() const = 0;
+  // Each group's share of half of the file system's free space. A primary admits no put beyond it, since voters with
+  // the same space must store the uncommitted puts of all groups before they can commit a delete.
+  virtual uint64_t GetMaxUncommittedBytes() const { return UINT64_MAX; }
   // Whether tombstones may take space that objects need, so that purge horizons should advance as far as they can.
   virtual bool NeedsTombstonePurge() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;

@@ -222,6 +222,8 @@ class JournaledStore final : public DiskStore {
     return is_memory_full ? WriteLimit::kPaused : space_.GetWriteLimit();
   }
 
+  uint64_t GetMaxUncommittedBytes() const override { return space_.GetMaxUncommittedBytes(); }
+
   bool NeedsTombstonePurge() const override { return space_.NeedsTombstonePurge(); }
 
   StoreStatistics GetStatistics() const override {

@@ -125,6 +125,11 @@ uint64_t SpaceMonitor::GetDiskAvailableBytes() const {
   return SubtractOrZero(disk_available_bytes_, CountUnmeasuredBytes());
 }
 
+// Unlike the capacity, the end of the file system cannot be passed for an urgent put.
+uint64_t SpaceMonitor::GetMaxUncommittedBytes() const {
+  return SubtractOrZero(GetDiskAvailableBytes(), maintenance_bytes_) / 2 / std::max<size_t>(state_.groups.size(), 1);
+}
+
 uint64_t SpaceMonitor::GetToleratedGarbageBytes() const {
   const DiskStoreOptions& options = state_.context.options;
   if (options.segment_bytes != 0) return options.tolerated_garbage_bytes;
