@@ -10,8 +10,11 @@ refusal says nothing about the interrupted attempt, so the client retried until 
 The put then ends with code 6, and is never applied.
 
 **Failed attempts.** Two tests were changed to repeat or accept code 5 while they fill their cluster. Both are strict again.
+The first fix answered once two voters had the refusal. An independent model tester destroyed those two, and `declare-lost` applied the put from the former primary's tail. The primary now answers only once every
+member has the refusal and the row has no past member. By reading, that leaves a past member that was released during the put while it was down, if all voters are then destroyed, and a primary of 0244dab that has space again.
 
-**Cost.** A put with a lost attempt no longer waits for space beyond 4 s, like every other put. It takes one log entry. A primary of 0244dab refuses that entry for an inline put, which then waits as before.
+**Cost.** A put with a lost attempt no longer waits for space beyond 4 s, like every other put. It takes one log entry. It still waits, and ends with code 5, if it is a large put,
+if a member is down or behind, or if the primary runs 0244dab.
 
 **Tests.** `test_put_with_a_lost_attempt_is_refused_by_full_stores` and `test_full_file_systems_can_be_emptied_and_filled_again` in `tests/cluster/test_full_stores.py`,
-and `WriteTest.GroupSettlesInterruptedWriteOnFullDisks`.
+`tests/promises/test_settled_put_after_declare_lost.py`, and `WriteTest.GroupSettlesInterruptedWriteOnFullDisks`.

@@ -36,7 +36,9 @@ void WriteOperation::Advance() {
     // attempt, the group settles that. A holder of the payload that is down is awaited, since it may return.
     const bool lacks_space = refusal_->code() == StatusCode::kNoSpace;
     if (!MayHaveEffect() || (!lacks_space && refusal_->code() != StatusCode::kUnavailable)) return Fail(*refusal_);
-    if (lacks_space || (!std::exchange(was_holder_down_, false) && !KASKADE_PLANTED_BUG("client_retries_lost_blob"))) {
+    // A staged put waits for space: the group would take its blob for lost, and not wait for all members (rule X).
+    if (lacks_space ? request_.payload.has_value()
+                    : !std::exchange(was_holder_down_, false) && !KASKADE_PLANTED_BUG("client_retries_lost_blob")) {
       KASKADE_COVER("client_abandons_write");
       request_.abandon = true;
       abandon_cause_ = *refusal_;

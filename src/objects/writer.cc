@@ -119,6 +119,7 @@ bool Writer::HandleDuplicate(PeerId client, const WriteRequest& request) {
       ++replica_.context.counters.duplicate_writes;
       RepairFromRetry(replica_, request);
       const LogPosition position = is_committed ? results.GetResult(*index).position : log.GetPosition(*index);
+      if (DeferAbandonment(client, request, result, position.index)) return true;
       const bool may_be_committed = is_committed || *index < replicator_.first_index();
       std::unique_ptr<Acknowledger::PayloadCheck> check;
       if (request.kind == EntryKind::kPut && (may_be_committed || !request.payload)) {
@@ -266,8 +267,21 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Co
     }
   }
   const LogPosition position = AppendRequest(std::move(entry));
+  if (DeferAbandonment(client, request, result, position.index)) return;
   if (check) check->query.position = position;
   acknowledger_.AddWrite(client, request.header, position, result, std::move(check));
+}
+
+// A member that lacks the refusal may have an earlier attempt in its tail, which rule X would commit.
+bool Writer::DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const {
+  if (result != StatusCode::kUnavailable || !request.payload) return false;
+  const auto holds_refusal = [&](const Progress& progress) { return progress.durable_index >= index; };
+  if (replica_.log.durable_index() >= index && std::ranges::all_of(replicator_.members(), holds_refusal) &&
+      replica_.row().past_members.empty()) {
+    return false;
+  }
+  Refuse(client, request.header, ReplyCode::kInterrupted);
+  return true;
 }
 
 LogPosition Writer::AppendRequest(LogEntry entry) {

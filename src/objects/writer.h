@@ -55,6 +55,8 @@ class Writer {
   StatusCode EvaluateCondition(const WriteRequest& request) const;
   uint64_t ComputeModificationTime(const WriteRequest& request);
   void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
+  // Has the client repeat an abandoned inline put until every member holds its refusal at `index`. Returns whether so.
+  bool DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const;
   LogPosition AppendRequest(LogEntry entry);
   void Refuse(PeerId client, const RequestHeader& header, ReplyCode code) const;
 

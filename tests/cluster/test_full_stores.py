@@ -2,6 +2,7 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -41,13 +42,14 @@ def test_put_with_a_lost_attempt_is_refused_by_full_stores(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=8_000_000)
     with BulkClient(cluster, 30) as client:
         keys = fill_cluster(client, 20)
-        primary_pid = cluster.get_pid(f"node-{cluster.run_json('locate', 'late')['primary']}")
-        os.kill(primary_pid, signal.SIGSTOP)
-        try:
-            code = client.put_object(b"late", PAYLOAD)
-        finally:
-            os.kill(primary_pid, signal.SIGCONT)
-        assert_promise(code == NO_SPACE, client.library.kaskade_last_error())
+        primary = cluster.run_json("locate", "late")["primary"]
+        os.kill(cluster.get_pid(f"node-{primary}"), signal.SIGSTOP)
+        with ThreadPoolExecutor(1) as pool:
+            put = pool.submit(client.put_object, b"late", PAYLOAD)
+            cluster.wait_for_node(primary, up=False)
+            for action in ("kill", "restart"):
+                cluster.apply_fault(action, f"node:{primary}")
+        assert_promise(put.result() == NO_SPACE, put.result())
         delete_objects(client, keys)
         wait_for_promise(lambda: client.put_object(b"later", PAYLOAD) == OK, "the empty cluster takes no put")
     assert cluster.run("head", "late", check=False).returncode == 1

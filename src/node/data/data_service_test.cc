@@ -255,6 +255,8 @@ TEST(DataServiceTest, AbandonedWriteIsNotAppliedLaterAndAnAppliedOneStays) {
   ScriptedCluster cluster;
   WriteRequest late = cluster.MakePut("key", "late");
   late.abandon = true;
+  EXPECT_EQ(cluster.Write(0, late).header.code, ReplyCode::kInterrupted);  // No member holds the refusal yet.
+  cluster.RunFor(1s);
   EXPECT_EQ(cluster.Write(0, late).result, StatusCode::kUnavailable);
   late.abandon = false;
   EXPECT_EQ(cluster.Write(0, late).result, StatusCode::kUnavailable);
