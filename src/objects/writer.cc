@@ -221,7 +221,8 @@ std::optional<ObjectRecord> Writer::FindObject(std::string_view key) const {
 uint64_t Writer::ComputeModificationTime(const WriteRequest& request) {
   // Every write passes through the clock, or the key's next one would take it for one of an earlier interval.
   const bool is_monotonic = request.kind != EntryKind::kPut || RequiresMonotonicTime(request.metadata);
-  const std::optional<ObjectRecord> previous = is_monotonic ? FindRecord(request.key) : std::nullopt;
+  std::optional<ObjectRecord> previous = is_monotonic ? FindRecord(request.key) : std::nullopt;
+  if (is_monotonic && !previous) previous = replica_.context.store.FindPurgedTombstone(replica_.group, request.key);
   return modification_clock_.ComputeTime(replica_.context.clock, replica_.log.last().index + 1, previous);
 }
 

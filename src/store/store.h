@@ -192,6 +192,11 @@ class Store {
   // Returns the key's put or tombstone.
   virtual std::optional<StoredObject> Lookup(GroupId group, std::string_view key) = 0;
 
+  // Returns the index and the time of a tombstone of `key` that a shortage of space has purged, if it is still known.
+  virtual std::optional<ObjectRecord> FindPurgedTombstone(GroupId /*group*/, std::string_view /*key*/) const {
+    return std::nullopt;
+  }
+
   // Each scan returns fewer than `limit` records only if no more match.
   // Puts and tombstones with an index above `after_index`, in index order.
   virtual std::vector<ObjectRecord> ScanByIndex(GroupId group, LogIndex after_index, size_t limit) = 0;

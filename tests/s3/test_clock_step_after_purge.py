@@ -52,7 +52,7 @@ def check_next_time(s3, first_time):
     assert_promise(second_time >= first_time, f"Last-Modified went from {first_time} to {second_time}")
 
 
-@mark_known_issue("a shortage of space purges the tombstone that has the time of a key", is_certain=False)
+@mark_known_issue("a node that restarts or catches up lacks the times of purged tombstones", is_certain=False)
 @pytest.mark.parametrize("restarts_nodes", [False, True])
 def test_last_modified_does_not_decrease_after_a_tombstone_purge(
     start_cluster, tmp_path, preload_clock, restarts_nodes
@@ -83,5 +83,21 @@ def test_store_with_much_data_keeps_recent_tombstones_on_a_full_disk(start_clust
     time.sleep(5)  # Lets the purge horizon advance.
     apply_faults(cluster, "heal", 0, 1, 2)
     restart_nodes(cluster, preload_clock)
+    (tmp_path / "step").touch()
+    check_next_time(s3, first_time)
+
+
+def test_running_node_keeps_the_time_of_a_purged_tombstone(start_cluster, tmp_path, preload_clock):
+    with preload_clock():
+        cluster = start_cluster(nodes=3, groups=1, s3=True)
+    s3 = Endpoint.from_cluster(cluster).create_client()
+    first_time = put_and_delete_key(s3)
+    with BulkClient(cluster) as client:  # More entries than a store of this size keeps the tombstones of.
+        assert set(run_requests(lambda key: client.put_object(key, b""), make_keys(500, 16))) == {0}
+    cluster.wait_until_clean()
+    apply_faults(cluster, "fill-disk", 0, 1, 2)
+    time.sleep(5)  # Lets the purge horizon advance.
+    apply_faults(cluster, "heal", 0, 1, 2)
+    time.sleep(2)  # Lets a checkpoint purge the tombstone.
     (tmp_path / "step").touch()
     check_next_time(s3, first_time)

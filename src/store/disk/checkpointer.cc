@@ -166,6 +166,9 @@ void Checkpointer::PurgeTombstones(GroupStorage& group, const GroupChanges& chan
     group.records.AddFromIndex(tombstone);
     const CachedRecord* current = group.records.Find(tombstone->key());
     if (current == nullptr || current->kind != EntryKind::kDelete || current->index > horizon) continue;
+    if (current->index + kTombstoneRetention > header.snapshot.applied.index) {
+      purged_tombstones_.AddTombstone(header.id, current->key(), current->index, current->Parse().modified_unix_us);
+    }
     state_.EraseRecord(header.id, tombstone->key());
   }
 }

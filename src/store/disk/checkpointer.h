@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "store/disk/checkpoint_job.h"
+#include "store/disk/purged_tombstones.h"
 #include "store/disk/store_state.h"
 
 namespace kaskade {
@@ -30,6 +31,8 @@ class Checkpointer {
   bool IsIdle() const { return !running_ && state_.totals.change_count == 0; }
   // Whether a checkpoint would look for tombstones to purge.
   bool CanPurgeTombstones() const;
+  // Those that this process has purged within kTombstoneRetention entries.
+  const PurgedTombstones& GetPurgedTombstones() const { return purged_tombstones_; }
 
  private:
   bool HasChangesFor(uint64_t checkpoint_count) const;
@@ -46,6 +49,7 @@ class Checkpointer {
   bool running_ = false;
   std::atomic<uint64_t> unprocessed_change_count_ = 0;  // Of the running job, which lowers it.
   TimePoint start_time_;
+  PurgedTombstones purged_tombstones_;
 };
 
 }  // namespace kaskade

@@ -264,6 +264,10 @@ class JournaledStore final : public DiskStore {
     return StoredObject{record->Parse().ToRecord(), record->missing, record->location};
   }
 
+  std::optional<ObjectRecord> FindPurgedTombstone(GroupId group, std::string_view key) const override {
+    return checkpointer_.GetPurgedTombstones().FindTombstone(group, key);
+  }
+
   std::vector<ObjectRecord> ScanByIndex(GroupId group, LogIndex after_index, size_t limit) override {
     return Scan(group, {.kind = ScanQuery::Kind::kByIndex, .after_index = after_index, .limit = limit});
   }
