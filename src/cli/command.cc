@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <cstdio>
@@ -109,6 +110,12 @@ int CommandLine::Run(int argc, char** argv) {
   } catch (const CLI::CallForVersion& request) {
     if (root_.get_subcommands().empty()) return root_.exit(request);
     PrintError("kaskade: --version cannot be combined with a command");  // Code 0 would mean that it has run.
+    return static_cast<int>(StatusCode::kInvalidArgument);
+  } catch (const CLI::CallForHelp& request) {
+    // CLI11 reads a key such as "-hQ3" as "-h -Q3", and code 0 would mean that the command has run.
+    const auto is_help_flag = [](std::string_view argument) { return argument == "-h" || argument == "--help"; };
+    if (std::any_of(argv + 1, argv + argc, is_help_flag)) return root_.exit(request);
+    PrintError("kaskade: -h or --help must be a separate argument; write -- before a key that starts with -");
     return static_cast<int>(StatusCode::kInvalidArgument);
   } catch (const CLI::ParseError& error) {
     return root_.exit(error) == 0 ? 0 : static_cast<int>(StatusCode::kInvalidArgument);
