@@ -1,6 +1,9 @@
 #include "objects/upload_tracker.h"
 
+#include <algorithm>
+
 #include "base/instrumentation.h"
+#include "wire/connection_failures.h"
 #include "wire/stage_requests.h"
 
 namespace kaskade {
@@ -9,12 +12,17 @@ namespace {
 constexpr size_t kMaxEntryCount = 16384;  // Of each table. Beyond it, the store's timeout releases the blob.
 // A close is remembered for this many timeouts, which covers the chunks that other nodes still forward.
 constexpr int kCloseRetentionFactor = 4;
+// A reset may come from a partition, so it counts as a close only after this many timeouts: a client's default of 60 s.
+constexpr int kResetDelayFactor = 12;
 
 }  // namespace
 
 void UploadTracker::RecordDisconnect(PeerId client, const Status& cause) {
-  const bool is_closed = cause.code() == StatusCode::kIoError;
-  if (is_closed && close_times_.size() < kMaxEntryCount) close_times_[client] = context_.clock.now;
+  if (cause.code() != StatusCode::kIoError || close_times_.size() >= kMaxEntryCount) return;
+  TimePoint time = context_.clock.now;
+  if (IsConnectionReset(cause)) time += kResetDelayFactor * context_.options.abandoned_blob_timeout;
+  TimePoint& close_time = close_times_.try_emplace(client, time).first->second;
+  close_time = std::min(close_time, time);
 }
 
 void UploadTracker::RecordChunk(PeerId client, GroupId group, RequestId blob) {

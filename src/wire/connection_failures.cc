@@ -1,5 +1,8 @@
 #include "wire/connection_failures.h"
 
+#include <cerrno>
+#include <system_error>
+
 #include "base/log.h"
 
 namespace kaskade {
@@ -13,6 +16,11 @@ constexpr Duration kLineInterval = 1s;
 constexpr int kLineBurst = 10;
 
 }  // namespace
+
+// A connection reports its first error, so EPIPE means that the peer had closed in order before its reset.
+bool IsConnectionReset(const Status& cause) {
+  return cause.code() == StatusCode::kIoError && cause.message().ends_with(std::generic_category().message(ECONNRESET));
+}
 
 void RecentConnectionFailures::RecordFailure(PeerId peer, const Status& cause, TimePoint now) {
   std::erase_if(failures_, [peer](const Failure& failure) { return failure.peer == peer; });

@@ -12,6 +12,9 @@
 
 namespace kaskade {
 
+// Whether `cause`, from HandleDisconnect, is a TCP reset and not an orderly close. A firewall can send a reset too.
+bool IsConnectionReset(const Status& cause);
+
 // The latest failure of each of the last few peers that had one.
 class RecentConnectionFailures {
  public:
