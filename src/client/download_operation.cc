@@ -19,6 +19,8 @@ constexpr int kUnbudgetedTimeoutFactor = 8;
 constexpr size_t kMaxLateTagCount = 16;  // Of one piece.
 // How long all holders must lack a current version before it counts as lost. A failed read may pass.
 constexpr Duration kLossDelay = 4s;
+// How long the holders of a replaced version get to answer, and an outdated map to show those that have restarted.
+constexpr Duration kReplacementDelay = 10s;
 constexpr std::string_view kRestoreHint =
     "if its write has lost it, `kaskade restore-previous` restores the value before that write";
 
@@ -217,6 +219,14 @@ bool DownloadOperation::MayLateNodeHoldBlob() const {
          std::ranges::any_of(ListLiveHolders(), [&](Member holder) { return Contains(late_nodes_, holder.node); });
 }
 
+bool DownloadOperation::HasUnconfirmedHolder() const {
+  const auto is_unconfirmed = [&](const Member& holder) {
+    return !Contains(lacking_nodes_, holder.node) && context_.map.GetNode(holder.node).generation <= holder.generation;
+  };
+  return std::ranges::any_of(initial_holders_, is_unconfirmed) ||
+         std::ranges::any_of(ListLiveHolders(), is_unconfirmed);
+}
+
 void DownloadOperation::LeaveSource(bool is_lacking) {
   KASKADE_COVER("client_download_changes_source");
   std::erase(lacking_nodes_, source_);
@@ -301,9 +311,20 @@ void DownloadOperation::CheckVersion() {
               if (self->MayLateNodeHoldBlob()) return;
               // Bytes that arrived meanwhile show that some node still has the version.
               if (!is_replaced || !self->IsRunning() || (self->tried_nodes_.empty() && self->round_count_ == 0)) return;
-              KASKADE_COVER("client_download_finds_object_replaced");
-              self->Fail({StatusCode::kObjectChanged, "the object was replaced, and the old version is gone"});
+              self->HandleReplacement();
             });
+}
+
+// Unless the caller starts again, the error ends its transfer, so a holder that is restarting is awaited.
+void DownloadOperation::HandleReplacement() {
+  replacement_time_ = std::min(replacement_time_, context_.clock.now);
+  const bool can_restart = is_restartable_ || (done_ && !consumes_);
+  if (record_.blob && !can_restart && context_.clock.now < replacement_time_ + kReplacementDelay &&
+      HasUnconfirmedHolder()) {
+    return;
+  }
+  KASKADE_COVER("client_download_finds_object_replaced");
+  Fail({StatusCode::kObjectChanged, "the object was replaced, and the old version is gone"});
 }
 
 // Requires: a read has just found the version to be current, and so has updated the row.
@@ -333,10 +354,11 @@ void DownloadOperation::HandleReply(PayloadReply&& reply) {
     std::erase(late_nodes_, source_);
     const bool is_overloaded = reply.header.code == ReplyCode::kOverloaded;
     if (is_overloaded) late_nodes_.push_back(source_);
-    return LeaveSource(/*is_lacking=*/!is_overloaded);
+    const bool is_booting = reply.header.code == ReplyCode::kNotServing;
+    return LeaveSource(/*is_lacking=*/!is_overloaded && !is_booting);
   }
   lacking_nodes_.clear();
-  loss_time_ = kNever;
+  loss_time_ = replacement_time_ = kNever;
   ExtendDeadline();
   ExtendScopeDeadline();
   context_.transfer_resend_budget.RecordChunk(piece->range.length);

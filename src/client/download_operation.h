@@ -51,10 +51,13 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   bool IsSourceOverdue();
   bool HasSourceFailed();
   bool MayLateNodeHoldBlob() const;
+  // Whether a store that may have the blob has not answered that it lacks it.
+  bool HasUnconfirmedHolder() const;
   // `is_lacking` says that the source has answered that it has no intact copy.
   void LeaveSource(bool is_lacking = false);
   bool ChooseSource();
   void CheckVersion();
+  void HandleReplacement();
   void CheckForLostPayload();
   void SendRequests();
   void KeepBlobAlive();
@@ -75,11 +78,12 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   // Only these may have a version that is replaced before its group moves. They keep it while they are read.
   std::vector<Member> initial_holders_;
   NodeId source_;
-  std::vector<NodeId> tried_nodes_;    // In this round.
-  std::vector<NodeId> late_nodes_;     // Left since the last progress, although they may have the payload.
-  std::vector<NodeId> lacking_nodes_;  // By their latest answer since the last progress.
-  TimePoint loss_time_ = kNever;       // Since when all holders are lacking nodes.
-  uint32_t round_count_ = 0;           // Rounds over all holders since the last progress.
+  std::vector<NodeId> tried_nodes_;      // In this round.
+  std::vector<NodeId> late_nodes_;       // Left since the last progress, although they may have the payload.
+  std::vector<NodeId> lacking_nodes_;    // By their latest answer since the last progress.
+  TimePoint loss_time_ = kNever;         // Since when all holders are lacking nodes.
+  TimePoint replacement_time_ = kNever;  // When a read first found the object replaced, since the last progress.
+  uint32_t round_count_ = 0;             // Rounds over all holders since the last progress.
   TimePoint next_round_time_ = TimePoint::min();
   TimePoint progress_time_;
   TimePoint source_time_;  // Since when `source_` owes its next reply.

@@ -606,6 +606,22 @@ TEST_F(DownloadTest, ReportsALostPayloadOnlyIfEveryHolderLacksIt) {
   EXPECT_EQ(result_->code(), StatusCode::kUnavailable);
 }
 
+TEST_F(DownloadTest, ReplacedVersionIsGoneOnlyAfterADelayWhileAHolderBoots) {
+  using enum ReplyCode;
+  std::optional<Result<std::shared_ptr<Download>>> download;
+  client_->StartDownload("key", {}, StoreIn(download));
+  AnswerReads(record_, payload_.substr(0, kChunkSize));
+  const TimePoint start_time = clock_.now;
+  std::optional<Result<Bytes>> data;
+  while (!data || data->ok()) {
+    data.reset();
+    (*download.value())->Read(StoreIn(data));
+    while (!data) RefuseChunks({kPayloadMissing, kNotServing, kPayloadMissing}, MakeRecord(6, "newer"));
+  }
+  EXPECT_EQ(data->code(), StatusCode::kObjectChanged);
+  EXPECT_GE(clock_.now, start_time + 10s);
+}
+
 TEST_F(DownloadTest, ReplacedVersionIsNotGoneWhileAHolderIsOverloaded) {
   using enum ReplyCode;
   std::optional<Result<std::shared_ptr<Download>>> download;
