@@ -1,6 +1,6 @@
 # Overload of one client failed requests, or its process
 
-**Found by** the model testers of load in the previous round.
+**Found by** earlier model testers of load.
 
 **Symptom.** A backlog outlived an outage by up to a minute, a hot key ended in unknown outcomes, many large gets timed out on a limited link, and gets aborted a program with little address space.
 

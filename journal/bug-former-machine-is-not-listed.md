@@ -1,6 +1,6 @@
 # `rebuild-map` believed the proof file of a node's former machine
 
-**Found by** a model fixer, and in a second form by an independent model tester of the fixes for disk proofs. A write was on a destroyed node, and on one that had since returned to its former machine and disk. `rebuild-map` listed no group (P57).
+**Found by** a model developer, and in a second form by an independent model tester of the fixes for disk proofs. A write was on a destroyed node, and on one that had since returned to its former machine and disk. `rebuild-map` listed no group (P57).
 
 **Cause.** A proof file counted unless some store had seen an epoch that the map lacks. But only the destroyed node may have seen the boot on the other machine, and a map that is fetched from a node has no boot counts.
 

@@ -1,6 +1,6 @@
 # An isolated monitor answered for the cluster
 
-**Found by** a model fixer, from a test whose setup failed in most runs.
+**Found by** a model developer, from a test whose setup failed in most runs.
 
 **Symptom.** One monitor reached only the operator. `status` showed its outdated map with `THE MAP CANNOT CHANGE`, and `trust-disks` failed, although the other monitors led the cluster.
 

@@ -1,6 +1,6 @@
 # `ok-to-stop` approved the former member that served a group's last payloads
 
-**Found by** a model fixer, as a lead from [the same mistake in `declare-lost`](bug-last-payload-holder-is-not-listed.md).
+**Found by** a model developer, as a lead from [the same mistake in `declare-lost`](bug-last-payload-holder-is-not-listed.md).
 
 **Cause.** The command checked only the groups whose row names one of the nodes, and a row omits a former member.
 

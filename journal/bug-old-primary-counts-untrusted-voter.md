@@ -1,6 +1,6 @@
 # A primary of 0244dab peered with an upgraded voter whose disk had rolled back
 
-**Found by** a model fixer, from a tester's lead that such a voter serves beside an old one after a power loss. With a rollback and the other holder down, a get returned the value before an acknowledged put.
+**Found by** a model developer, from a tester's lead that such a voter serves beside an old one after a power loss. With a rollback and the other holder down, a get returned the value before an acknowledged put.
 
 **Cause.** An old primary waits for a voter that is down only if a restarted voter names it as a partner. Upgraded nodes keep no partners, so during an upgrade neither rule protected the write.
 

@@ -1,7 +1,7 @@
 # A completion took effect twice, or beside an abort
 
-**Found by** an independent model tester of the S3 gateway, an independent model tester of the other testers' untried leads and a model
-tester of the previous round. Two overlapping or repeated completions undid a put, two part lists both succeeded, and so did a completion
+**Found by** an independent model tester of the S3 gateway, an independent model tester of the other testers' untried leads and an earlier model
+tester. Two overlapping or repeated completions undid a put, two part lists both succeeded, and so did a completion
 and an abort.
 
 **Cause.** An upload whose object had been written, read and replaced looked like one whose object was never written, and was reopened.

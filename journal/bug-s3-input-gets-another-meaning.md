@@ -1,7 +1,7 @@
 # Input that was not understood got another meaning
 
-**Found by** an independent model tester of the S3 gateway, an independent model tester of the other testers' untried leads and a model
-tester of the previous round. A copy from `KEY?v=2` copied `KEY`. Conditions with RFC 850 or asctime dates were dropped. An unknown
+**Found by** an independent model tester of the S3 gateway, an independent model tester of the other testers' untried leads and an earlier model
+tester. A copy from `KEY?v=2` copied `KEY`. Conditions with RFC 850 or asctime dates were dropped. An unknown
 subresource returned the object, `aws-chunked` framing was stored, a copy ignored its checksum, an `If-Match` delete of an absent key
 succeeded, ListObjects did not encode `Prefix`, and quotes in `s3.keys` became part of the secret.
 

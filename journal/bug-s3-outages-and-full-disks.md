@@ -1,6 +1,6 @@
 # Outages, full disks and slow clients blocked the gateway
 
-**Found by** a model tester of the previous round and an independent model tester of the S3 gateway. Two dead holders of a bucket's record
+**Found by** an earlier model tester and an independent model tester of the S3 gateway. Two dead holders of a bucket's record
 stopped the whole bucket. Waiting requests and slow clients exhausted the gateway, a steady slow download was cut, a rolling restart failed
 slow uploads, deleted multipart objects never freed a full cluster, and `SlowDown` was missing from the metrics.
 

@@ -1,6 +1,6 @@
 # A copy onto itself undid a concurrent put
 
-**Found by** a model tester of the previous round. The old bytes returned after an acknowledged put or delete.
+**Found by** an earlier model tester. The old bytes returned after an acknowledged put or delete.
 
 **Cause.** The copy wrote unconditionally what it had read earlier.
 

@@ -1,7 +1,7 @@
 # The gateway mishandled signals
 
-**Found by** an independent model tester of the S3 gateway, an independent model tester of the other testers' untried leads and a model
-tester of the previous round. It accepted connections for 49 s after SIGTERM, crashed at shutdown now and then, and ended at SIGHUP.
+**Found by** an independent model tester of the S3 gateway, an independent model tester of the other testers' untried leads and an earlier model
+tester. It accepted connections for 49 s after SIGTERM, crashed at shutdown now and then, and ended at SIGHUP.
 
 **Cause.** The listener closed only after the sweeper's current page, which waited for an unavailable group. Background tasks outlived their
 handlers. SIGHUP had no handler.

@@ -1,6 +1,6 @@
 # The sweeper erased a bucket whose record was lost
 
-**Found by** a model tester of the previous round. One lost group took all objects of a bucket.
+**Found by** an earlier model tester. One lost group took all objects of a bucket.
 
 **Cause.** A missing record counted as a deletion.
 

@@ -1,6 +1,6 @@
 # Wrong clocks aborted uploads and caused stale reads
 
-**Found by** a model tester of the previous round and an independent model tester of the S3 gateway. A gateway whose clock was ahead aborted
+**Found by** an earlier model tester and an independent model tester of the S3 gateway. A gateway whose clock was ahead aborted
 every open upload, and returned an object of a deleted bucket. A node's wrong clock ended the grace period.
 
 **Cause.** The sweeper and reads compared the wall clocks of two machines.

@@ -15,7 +15,7 @@ each of which needs the epoch at once.
 | Option | Judgement |
 |---|---|
 | Connect two replicas only when one becomes primary | Not built. It saves a third of the connections, and adds a handshake to every failover. |
-| Fewer groups | The user has 20,000 |
+| Fewer groups | The target size has 20,000 |
 | Several groups on the same three nodes, in the same order | Built |
 
 With the same primary and successor, the reports, appends and syncs of those groups also share their system calls. One run each, on a disturbed host, with an earlier form of

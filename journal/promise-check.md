@@ -332,7 +332,7 @@ The check of the row's version stopped the release's 12 wrong plans in the secon
 |---|---|---|---|---|
 | 720 to 722, with the long outage and the upgrade tests | 241 passed, 2 failed (finding 3), 6 skipped for need of another release | 166 | 1,546,487 | 0 |
 
-The tables above have every promise of the brief and the README. They lacked those that `operations.md` makes for its commands. These checks
+The tables above have every promise of the README. They lacked those that `operations.md` makes for its commands. These checks
 are single scripts, without load:
 
 | Promise | Result |
@@ -376,7 +376,7 @@ outage right after a `pause` or `power-loss` has the same race, though it did no
 ## The repetition after the fixes for outdated maps
 
 By a reader who wrote neither the product nor the scenarios, at `b344819`, with `1e8a494` as the release. The tables above still have every promise of the
-brief, the README and the guarantees in `client.md`. `operations.md` gained two: the safety queries fail while etcd is unavailable or may have lost
+README and the guarantees in `client.md`. `operations.md` gained two: the safety queries fail while etcd is unavailable or may have lost
 epochs, and `declare-lost` fails if a member restarts before the confirmation.
 
 | Reproduction | Release | `b344819` |
