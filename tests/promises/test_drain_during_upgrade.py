@@ -10,9 +10,9 @@ from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.releases import requires_release
 
 
-def start_with_upgraded_monitors(deployment, select_release, group_count=48):
+def start_with_upgraded_monitors(deployment, select_release, group_count=48, monitor_release="new"):
     deployment.start_new_cluster(group_count=group_count)
-    select_release("new")
+    select_release(monitor_release)
     for index in range(3):
         deployment.stop_processes(f"monitor-{index}")
         deployment.start_monitor(index)
@@ -22,13 +22,18 @@ def start_with_upgraded_monitors(deployment, select_release, group_count=48):
 
 @requires_release
 @pytest.mark.parametrize(
-    "drained_nodes, is_one_down, timeout_s",
-    [((0, 1), False, 20), ((0, 1, 2), False, 20), ((0, 1, 2), True, 45)],
-    ids=["two", "three", "three_with_one_down"],
+    "monitor_release, drained_nodes, is_one_down, timeout_s",
+    [
+        pytest.param("old", (0, 1), False, 20, id="control_two"),
+        pytest.param("old", (0, 1, 2), False, 20, id="control_three"),
+        pytest.param("new", (0, 1), False, 20, id="two"),
+        pytest.param("new", (0, 1, 2), False, 20, id="three"),
+        pytest.param("new", (0, 1, 2), True, 45, id="three_with_one_down"),
+    ],
 )
-def test_drain_of_old_nodes_ends(select_release, drained_nodes, is_one_down, timeout_s):
+def test_drain_of_old_nodes_ends(select_release, monitor_release, drained_nodes, is_one_down, timeout_s):
     with Deployment() as deployment:
-        start_with_upgraded_monitors(deployment, select_release)
+        start_with_upgraded_monitors(deployment, select_release, monitor_release=monitor_release)
         if is_one_down:
             deployment.stop_processes("node-2", signal_number=signal.SIGKILL)
         first_epoch = deployment.run_json("drain", *(f"node:{node}" for node in drained_nodes))["epoch"]
