@@ -211,8 +211,12 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   void HandleHeartbeat(NodeId node, const Heartbeat& heartbeat) {
     if (!RecordHeartbeat(node, heartbeat)) return;
+    if (!nodes_[node].evidence.up) SendProbe(node);
+    EchoHeartbeat(node, heartbeat);
+  }
+
+  void EchoHeartbeat(NodeId node, const Heartbeat& heartbeat) {
     NodeState& state = nodes_[node];
-    if (!state.evidence.up) SendProbe(node);
     if (!is_echoing_ || GetTime() < state.next_echo_time) return;
     state.next_echo_time = GetTime() + options_.echo_timeout / 3;
     network_.SendDatagram(MakeNodePeer(node), heartbeat);
@@ -220,6 +224,9 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   void HandleProbeReply(NodeId node, const ProbeReply& reply) {
     if (!RecordHeartbeat(node, reply.heartbeat)) return;
+    // The node's datagrams may go to a former address of this monitor. A node of release 0244dab would take an echo as
+    // proof that they arrive.
+    if (AllowsBallots(map_.epoch)) EchoHeartbeat(node, reply.heartbeat);
     Evidence& evidence = nodes_[node].evidence;
     const std::optional<Duration> round_trip_time = evidence.probe.HandleReply(reply, GetTime());
     if (!round_trip_time) return;
