@@ -197,8 +197,8 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
   }
   if (command == "remove") {
     return [this, nodes = GetNodeList(request, "nodes")](EpochBuilder& builder) {
-      const Status status = CheckSafeToDestroy(view_, nodes);
-      return status.ok() ? RemoveNodes(builder, nodes) : Status(StatusCode::kConditionFailed, status.message());
+      KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view_, nodes));
+      return RemoveNodes(builder, nodes);
     };
   }
   if (command == "maintenance") {
