@@ -12,6 +12,9 @@
 beside a hung voter, since the command had checked their age with the other leader. A monitor that hears fewer than half of the nodes now counts as isolated too, the alert rules prefer another leader,
 and an approval carries the age of its own reports.
 
-**Cost.** While a monitor is down together with etcd or most nodes, each query takes a second longer. A leader that needs longer still loses, and the report then says that it may be outdated.
+**Beside nodes of 0244dab.** They forward no beacons, so a monitor that lacked the other monitors and only one node kept leading, and called that node's groups unavailable. A monitor that lacks another one now also
+counts as isolated while a node that is up is `silent`, which is the state that causes that report. If every leader lacks some node, none has a better view, and `status` names the silent nodes of one.
 
-**Tests.** `test_status_comes_from_the_monitor_that_reaches_etcd`, `tests/cluster/test_isolated_monitor_answers.py` and `test_ok_to_stop_by_isolated_monitor.py`.
+**Cost.** While a monitor is down together with etcd, most nodes or a node that is still marked up, each query takes a second longer. A leader that needs longer still loses, and the report then says that it may be outdated.
+
+**Tests.** `test_status_comes_from_the_monitor_that_reaches_etcd`, `tests/cluster/test_isolated_monitor_answers.py`, `test_partly_isolated_monitor_in_upgrade.py` and `test_ok_to_stop_by_isolated_monitor.py`.

@@ -164,6 +164,16 @@ bool AreMostNodesUnheard(const ClusterView& view) {
   return heard_count < unheard_count;
 }
 
+// The groups of such a node count as unavailable. No other monitor forwards its status, and nodes of release 0244dab
+// forward no beacon that would end one of two leaderships.
+bool IsAnyNodeSilent(const ClusterView& view) {
+  const std::vector<NodeRecord>& nodes = view.GetMap().nodes;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].up && view.reports.GetObservation(node).is_silent) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 MapStoreHealth AssessMapStore(const ClusterView& view) {
@@ -178,7 +188,7 @@ MapStoreHealth AssessMapStore(const ClusterView& view) {
 
 bool MayBeIsolated(const ClusterView& view) {
   return view.leadership.ListPeerEpochs().size() + 1 < view.options.monitor_count &&
-         (AssessMapStore(view).state != MapStoreState::kOk || AreMostNodesUnheard(view));
+         (AssessMapStore(view).state != MapStoreState::kOk || AreMostNodesUnheard(view) || IsAnyNodeSilent(view));
 }
 
 ClusterHealth SummarizeHealth(const ClusterView& view) {
@@ -286,7 +296,8 @@ json ExplainGroup(const ClusterView& view, GroupId group) {
 
 Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) {
   if (MayBeIsolated(view)) {
-    return MakeError(StatusCode::kUnavailable, "monitor {} hears fewer than half of the nodes", view.options.index);
+    return MakeError(StatusCode::kUnavailable, "monitor {} hears neither all monitors nor all nodes",
+                     view.options.index);
   }
   const ClusterMap& map = view.GetMap();
   const std::set<NodeId> stopped(nodes.begin(), nodes.end());

@@ -36,7 +36,8 @@ struct ClusterView {
 };
 
 MapStoreHealth AssessMapStore(const ClusterView& view);
-// Whether a monitor that this one does not hear may lead with a better view: this one lacks etcd, or most nodes.
+// Whether a monitor that this one does not hear may lead with a better view: this one lacks etcd, most nodes, or
+// a node that is up.
 bool MayBeIsolated(const ClusterView& view);
 ClusterHealth SummarizeHealth(const ClusterView& view);
 nlohmann::json DescribeCluster(const ClusterView& view);

@@ -6,7 +6,7 @@
 
 namespace kaskade {
 
-// Marks the reply of a monitor that lacks etcd or most nodes, and does not hear another monitor, which may lead too.
+// Marks the reply of a monitor that lacks etcd or some nodes, and does not hear another monitor, which may lead too.
 inline constexpr const char* kProvisionalField = "is_provisional";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterHealth, leader_index, epoch, node_count, up_node_count, group_count,

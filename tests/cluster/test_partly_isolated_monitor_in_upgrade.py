@@ -7,7 +7,7 @@ import pytest
 
 from cluster.deployment import MONITORS, NODES
 from cluster.harness import fetch_metrics
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 from cluster.test_lost_term_in_upgrade import LINKS, MixedDeployment
 from cluster.test_partial_partitions import SETTLING_TIME_S
@@ -15,9 +15,7 @@ from cluster.test_partial_partitions import SETTLING_TIME_S
 pytestmark = requires_release
 
 
-@pytest.mark.parametrize(
-    "cut_node_count", [0, pytest.param(1, marks=mark_known_issue("a second leader hears most nodes"))]
-)
+@pytest.mark.parametrize("cut_node_count", [0, 1])
 def test_serving_groups_are_not_reported_unavailable(network, select_release, cut_node_count):
     with MixedDeployment(network, select_release) as deployment:
         deployment.mark_links(network, {link: mark for mark, link in enumerate(LINKS, start=1)})

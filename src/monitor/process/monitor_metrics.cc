@@ -12,7 +12,7 @@ void WriteMonitorMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsW
     writer.AddGauge(fmt::format("kaskade_monitor_{}", name), help, static_cast<double>(value), labels);
   };
   add_gauge("leader", "1 if this monitor leads.", monitor.IsLeader() ? 1 : 0);
-  add_gauge("isolated", "1 if this monitor does not hear another one, and lacks etcd or most nodes.",
+  add_gauge("isolated", "1 if this monitor does not hear another one, and lacks etcd, most nodes or a node that is up.",
             monitor.MayBeIsolated() ? 1 : 0);
   add_gauge("epoch", "The newest epoch of the cluster map that this monitor has.", health.epoch);
   add_gauge("map_store_ok", "1 if etcd accepts writes and holds the newest epoch.", health.is_map_store_ok ? 1 : 0);
