@@ -1,15 +1,33 @@
-# A monitor that was cut off vouches for a restored etcd
+# A monitor that was cut off vouched for a restored etcd
 
-**Found by** an independent model tester of the [fix for proof files](bug-former-machine-is-not-listed.md). Still open.
+**Found by** an independent model tester of the [fix for proof files](bug-former-machine-is-not-listed.md).
 
 **Symptom.** Monitor 2 is cut off. Node 0 moves to another machine, and takes a write with node 1. Then node 1 fails, node 0 returns to its former machine and disk, the other monitors are replaced, and etcd is restored to
-the epoch of the cut. A get returns the old value. If etcd is then lost, `rebuild-map node:1` lists no group.
+the epoch of the cut. A get returned the old value. If etcd was then lost, `rebuild-map node:1` listed no group. The same happened if the other monitors stayed down, or if monitor 2 restarted.
 
-**Cause.** Monitor 2 finds its own epoch in etcd, so it stays verified, and its beacon verifies the others. Node 0 has a valid proof file.
+**Cause.** Node 0 has a valid proof file, and only the lost epochs record its boot elsewhere. Monitor 2 finds its own epoch in etcd, and took that for evidence that no boot was lost.
 
-**Failed attempt.** A monitor that lacked etcd, another monitor and most nodes at once asked for the witnesses again. The tests still failed, since their cut of 3 s fails no read of etcd. A shorter timeout would only need a shorter cut.
-It would also have to wait for every node, as two witnesses release this group. One dead node would then freeze the map after any outage of the whole network.
+**Fix.** No connection outlives a restore of etcd. After each new connection, a monitor therefore accepts a node's proof only once it has heard that node run, or every other monitor has replied that it knows no
+later epoch (`BootHistory`). A monitor that started without its backup cannot say so for the nodes that it has not heard. Otherwise the node discards its proof, and its groups wait for their absent voters by rule O.
+A boot with a proof also waits for one read of etcd, which reveals a new connection.
 
-All surviving state equals that of a cluster in which node 1 and the two monitors failed at the cut, and that cluster should serve. A fix needs evidence of node 0's move that survives all of this.
+| Rejected | Reason |
+|---|---|
+| Ask for the witnesses again after a monitor has lacked etcd, another monitor and most nodes at once | Built. A cut of 3 s fails no read, and a shorter timeout only needs a shorter cut. |
+| Ask for the witnesses again after each new connection while a monitor is absent | Two witnesses release this group. The loss of a site would also hold all moving groups. |
+| etcd's cluster ID and raft term | A restore can repeat both |
 
-**Tests.** `tests/cluster/test_restore_beside_stale_monitor.py`, expected to fail.
+**Cost.** If a monitor is absent or has lost its backup, a node that has been down since the leader's latest connection to etcd boots as after a power cut, and up to 2.7 s later. A read that times out opens a new connection too.
+The monitors have two new message types.
+
+**Still open.**
+
+| Case | Why |
+|---|---|
+| The other monitors return with backups from the time of the cut | All surviving state equals that of a planned stop after which one node stays away. That cluster must serve (`test_voters_with_a_proof_serve_without_the_third`), so no rule can satisfy both. |
+| Node 1 returns after nodes 0 and 2 have booted | `rebuild-map` lists the group, and after the confirmation keeps the older value. It knows only where each log ends, which does not show that those two have committed nothing that node 1 lacks. Nor does the map show where the histories forked, since the monitor that committed last continues without a skip. A fix needs a comparison of the logs themselves, and has not been built. |
+
+**Not tested.** An HTTP proxy in front of etcd can keep a monitor's connection through a restore. By reading, a monitor that has kept running also sets no holds (rule E) after such a restore,
+which matters for a group that was changing its voters at the cut, while all nodes that saw the change are silent.
+
+**Tests.** `tests/cluster/test_restore_beside_stale_monitor.py`, where both open cases are expected to fail, and `BootHistoryTest`.

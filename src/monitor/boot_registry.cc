@@ -38,9 +38,15 @@ Status ValidateBootRequest(const BootRequest& request) {
   return {};
 }
 
-BootRegistry::BootRegistry(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+BootRegistry::BootRegistry(const MonitorOptions& options, const Clock& clock, EpochLog& log, const BootHistory& history,
                            const SequenceTable& sequences, Network& network)
-    : options_(options), clock_(clock), state_(state), sequences_(sequences), network_(network) {}
+    : options_(options),
+      clock_(clock),
+      log_(log),
+      state_(log.GetState()),
+      history_(history),
+      sequences_(sequences),
+      network_(network) {}
 
 void BootRegistry::HandleRequest(BootRequest&& request) {
   if (const Status status = ValidateBootRequest(request); !status.ok()) {
@@ -49,7 +55,10 @@ void BootRegistry::HandleRequest(BootRequest&& request) {
   }
   const auto [entry, is_new] = waiting_.try_emplace(request.node);
   WaitingBoot& boot = entry->second;
-  if (is_new || boot.request.boot_nonce != request.boot_nonce) boot.first_time = clock_.now;
+  if (is_new || boot.request.boot_nonce != request.boot_nonce) {
+    boot.first_time = clock_.now;
+    if (GetDiskProofScope(request) != DiskProofScope::kNone) boot.read = log_.RequestRead();
+  }
   if (boot.first_time == clock_.now || boot.request.confirmed_incarnation != request.confirmed_incarnation) ++version_;
   boot.last_time = clock_.now;
   boot.request = std::move(request);
@@ -76,7 +85,8 @@ std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
       withheld_reply_expiry_ = clock_.now + options_.stalled_leader_timeout * 2 / 3;
     }
     const bool is_compatible = !AllowsBallots(state_.map.epoch) || network_.AcceptsExtensions(MakeNodePeer(node));
-    if (!is_finished && is_compatible && !IsUpElsewhere(boot)) admissible.push_back(boot.request);
+    if (!is_finished && is_compatible && !IsUpElsewhere(boot) && !AwaitsHistory(boot))
+      admissible.push_back(boot.request);
     entry = is_finished ? waiting_.erase(entry) : std::next(entry);
   }
   return admissible;
@@ -104,8 +114,9 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
   const auto stores = ledger.former_stores | std::views::reverse;
   const auto former = std::ranges::find(stores, request.store_id, &FormerStore::store_id);
   const bool is_known_store = is_same_store || former != stores.end();
-  const bool may_be_other_copy =
-      ledger.boot_nonce == kLostBootNonce || (is_known_store && PrecedesRunOfBoot(request, record.incarnation));
+  const bool may_lack_boot = history_.MayLackBoot(request.node) && !AwaitsHistory(boot);
+  const bool may_be_other_copy = ledger.boot_nonce == kLostBootNonce ||
+                                 (is_known_store && (may_lack_boot || PrecedesRunOfBoot(request, record.incarnation)));
   if (may_be_other_copy && GetDiskProofScope(request) != DiskProofScope::kNone) {
     return BootReply{.outcome = kDiscardProof};
   }
@@ -135,6 +146,14 @@ bool BootRegistry::IsUpElsewhere(const WaitingBoot& boot) const {
   const NodeRecord& record = state_.map.GetNode(boot.request.node);
   return record.up && record.address != boot.request.address &&
          clock_.now < std::max(boot.first_time, boot.status_time) + options_.status_expiry;
+}
+
+bool BootRegistry::AwaitsHistory(const WaitingBoot& boot) const {
+  const NodeId node = boot.request.node;
+  if (GetDiskProofScope(boot.request) == DiskProofScope::kNone || state_.map.GetNode(node).incarnation == 0)
+    return false;
+  return log_.GetSuccessfulRead() < boot.read ||
+         (history_.MayLackBoot(node) && history_.AwaitsReplies(boot.first_time));
 }
 
 bool BootRegistry::AreAllUpgraded() const {

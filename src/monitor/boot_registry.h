@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "map/map_limits.h"
+#include "monitor/boot_history.h"
 #include "monitor/options.h"
 #include "monitor/sequence_table.h"
 #include "monitor/state.h"
@@ -16,7 +17,7 @@ Status ValidateBootRequest(const BootRequest& request);
 // Judges BootRequests by rules B and O, and keeps those that wait for an epoch.
 class BootRegistry {
  public:
-  BootRegistry(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+  BootRegistry(const MonitorOptions& options, const Clock& clock, EpochLog& log, const BootHistory& history,
                const SequenceTable& sequences, Network& network);
 
   void HandleRequest(BootRequest&& request);
@@ -27,8 +28,8 @@ class BootRegistry {
   // the others that may be registered now, in node order. Requires: the state and the sequences are loaded.
   std::vector<BootRequest> EvaluateRequests(bool is_leader);
 
-  // Changes whenever a request with new content arrives.
-  uint64_t GetVersion() const { return version_; }
+  // Changes whenever a request with new content arrives, or the store has been read.
+  uint64_t GetVersion() const { return version_ + log_.GetSuccessfulRead(); }
   size_t CountRequests() const { return waiting_.size(); }
   bool HasRequest(NodeId node) const { return waiting_.contains(node); }
   // When the oldest and the newest of the waiting processes first asked. Requires: one is waiting.
@@ -45,15 +46,20 @@ class BootRegistry {
     TimePoint first_time;
     TimePoint last_time;
     TimePoint status_time;  // Of the latest NodeStatus under its ID.
+    uint64_t read = 0;      // If the request has a proof, a read of the store that began after its arrival.
   };
 
   // Returns the reply, or nothing if the request must wait or be registered.
   std::optional<BootReply> EvaluateRequest(const WaitingBoot& boot) const;
   bool IsUpElsewhere(const WaitingBoot& boot) const;
+  // Whether it is not known yet if the proof of `boot` counts.
+  bool AwaitsHistory(const WaitingBoot& boot) const;
 
   const MonitorOptions& options_;
   const Clock& clock_;
+  EpochLog& log_;
   const MonitorState& state_;
+  const BootHistory& history_;
   const SequenceTable& sequences_;
   Network& network_;
   std::map<NodeId, WaitingBoot> waiting_;

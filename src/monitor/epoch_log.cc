@@ -209,6 +209,8 @@ void EpochLog::HandleRead(Epoch known_epoch, Epoch newest_epoch_at_start, const 
   }
   if (!std::exchange(is_loaded_, true)) loaded_epoch_ = state_.map.epoch;
   store_head_ = range->head;
+  successful_read_ = finished_read_count_;
+  connection_id_ = range->connection_id;
   const bool is_behind = foreign_state_ || range->head < newest_epoch_at_start;
   if (is_behind && !is_store_behind_) {
     store_loss_time_ = clock_.now;

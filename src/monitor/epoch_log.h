@@ -64,6 +64,10 @@ class EpochLog {
   // Returns the number of a read of the store that starts after this call, as soon as possible.
   uint64_t RequestRead();
   bool HasFinishedRead(uint64_t read) const { return finished_read_count_ >= read; }
+  // Returns the number of the latest read that succeeded.
+  uint64_t GetSuccessfulRead() const { return successful_read_; }
+  // Returns the EpochRange::connection_id of that read.
+  uint64_t GetConnectionId() const { return connection_id_; }
 
   // Whether a read that began after an earlier call with `epoch` has ended below it. A client's epoch is no claim.
   bool CheckEpochIsAbsent(Epoch epoch);
@@ -109,6 +113,8 @@ class EpochLog {
   Epoch loaded_epoch_ = 0;     // The head of the store at the first read, or at its replacement.
   Epoch committed_epoch_ = 0;  // The newest that this process has committed.
   uint64_t finished_read_count_ = 0;
+  uint64_t successful_read_ = 0;
+  uint64_t connection_id_ = 0;
   size_t uncompacted_count_ = 0;
   TimePoint next_read_time_;
   TimePoint store_loss_time_;

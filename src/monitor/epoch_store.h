@@ -19,6 +19,7 @@ struct StoredEpoch {
 struct EpochRange {
   Epoch head = 0;                    // The newest epoch; 0 in an empty store.
   std::vector<StoredEpoch> records;  // In epoch order, through `head`. The first may be a snapshot.
+  uint64_t connection_id = 0;        // The store was not restored between two reads that have the same.
 };
 
 // The linearizable log of epochs that all monitors share. No call blocks. Each callback runs exactly once, on the

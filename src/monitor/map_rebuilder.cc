@@ -106,11 +106,13 @@ Status AdvanceState(Epoch epoch, const std::map<GroupId, std::vector<NodeId>>& r
 }  // namespace
 
 MapRebuilder::MapRebuilder(const Clock& clock, EpochLog& log, CandidateStates& candidates, MapVerifier& verifier,
-                           const ReportTable& reports, const SequenceTable& sequences, Network& network)
+                           const BootHistory& history, const ReportTable& reports, const SequenceTable& sequences,
+                           Network& network)
     : clock_(clock),
       log_(log),
       candidates_(candidates),
       verifier_(verifier),
+      history_(history),
       reports_(reports),
       sequences_(sequences),
       network_(network),
@@ -225,10 +227,14 @@ bool MapRebuilder::HasAllBoots(const ClusterMap& map) const {
          state.held_groups.empty() && candidates_.AreAllPeersAtEpoch(map.epoch);
 }
 
-std::set<NodeId> MapRebuilder::ListUnprovenNodes(bool ignores_proofs) const {
+std::set<NodeId> MapRebuilder::ListUnprovenNodes(const ClusterMap& map, bool is_map_outdated,
+                                                 bool has_destroyed_node) const {
+  const bool may_lack_any_boot = is_map_outdated || !HasAllBoots(map);
   std::set<NodeId> nodes;
   for (const auto& [node, boot] : boots_) {
-    if (IsBooting(node) && (ignores_proofs || GetDiskProofScope(boot.request) != DiskProofScope::kComplete))
+    // The lost epochs may include a boot on another machine, of which a proof file says nothing.
+    const bool ignores_proof = has_destroyed_node && (may_lack_any_boot || history_.MayLackBoot(node));
+    if (IsBooting(node) && (ignores_proof || GetDiskProofScope(boot.request) != DiskProofScope::kComplete))
       nodes.insert(node);
   }
   return nodes;
@@ -302,9 +308,8 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
   KASKADE_RETURN_IF_ERROR(ConfirmReports(request_time, plan.destroyed_nodes));  // Both ask in the same attempt.
   KASKADE_RETURN_IF_ERROR(incomplete_groups.status());
   plan.at_risk_groups = *std::move(incomplete_groups);
-  // The lost epochs may include a boot on another machine, of which a proof file says nothing.
-  const bool ignores_proofs = (is_map_outdated || !HasAllBoots(map)) && !plan.destroyed_nodes.empty();
-  AddGroupsOfLostPairs(lost_nodes, ListUnprovenNodes(ignores_proofs), is_map_outdated, plan);
+  AddGroupsOfLostPairs(lost_nodes, ListUnprovenNodes(map, is_map_outdated, !plan.destroyed_nodes.empty()),
+                       is_map_outdated, plan);
   if (is_running) AddStoppedGroups(plan);  // Otherwise RecoverVoters finds them.
   const std::vector<NodeId> old_nodes = ListOldBootingNodes(lost_nodes);
   if (is_running && !old_nodes.empty()) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "monitor/boot_history.h"
 #include "monitor/candidate_states.h"
 #include "monitor/epoch_log.h"
 #include "monitor/map_verifier.h"
@@ -29,7 +30,8 @@ struct RebuildPlan {
 class MapRebuilder {
  public:
   MapRebuilder(const Clock& clock, EpochLog& log, CandidateStates& candidates, MapVerifier& verifier,
-               const ReportTable& reports, const SequenceTable& sequences, Network& network);
+               const BootHistory& history, const ReportTable& reports, const SequenceTable& sequences,
+               Network& network);
 
   // Handles a node's answer to the MapRequest that PlanRebuild sends.
   void HandleUpdate(NodeId node, const MapUpdate& update);
@@ -72,7 +74,7 @@ class MapRebuilder {
   // Whether `map` is that of every monitor, and no silent node may know a later one.
   bool HasAllBoots(const ClusterMap& map) const;
   // Returns the booting nodes whose store may be an older copy, for all that the monitors still know.
-  std::set<NodeId> ListUnprovenNodes(bool ignores_proofs) const;
+  std::set<NodeId> ListUnprovenNodes(const ClusterMap& map, bool is_map_outdated, bool has_destroyed_node) const;
   // Returns the booting nodes of release 0244dab, other than `lost_nodes`. They cannot be made untrusted.
   std::vector<NodeId> ListOldBootingNodes(const std::set<NodeId>& lost_nodes) const;
   // Makes each booting store that `state` has not registered untrusted (rule O), so that its groups hear all voters.
@@ -101,6 +103,7 @@ class MapRebuilder {
   EpochLog& log_;
   CandidateStates& candidates_;
   MapVerifier& verifier_;
+  const BootHistory& history_;
   const ReportTable& reports_;
   const SequenceTable& sequences_;
   Network& network_;

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "liveness/failure_arbiter.h"
 #include "monitor/admin_service.h"
+#include "monitor/boot_history.h"
 #include "monitor/boot_registry.h"
 #include "monitor/candidate_states.h"
 #include "monitor/epoch_log.h"
@@ -59,12 +60,13 @@ class MonitorImpl final : public Monitor {
         status_relay_(options_, clock, GetMap(), reports_, *arbiter_, network),
         waiting_groups_(GetMap(), reports_),
         sequences_(options_, clock, GetMap(), *arbiter_, store),
-        boots_(options_, clock, GetState(), sequences_, network),
+        boot_history_(options_, clock, log_, *arbiter_, network),
+        boots_(options_, clock, log_, boot_history_, sequences_, network),
         verifier_(options_, clock, GetState(), network),
         eras_(options_, clock, GetState(), reports_, network),
         planner_(options_, clock, GetState(), reports_, *arbiter_, sequences_, verifier_, eras_, boots_),
         candidates_(options_, clock, log_, leadership_, network),
-        rebuilder_(clock, log_, candidates_, verifier_, reports_, sequences_, network),
+        rebuilder_(clock, log_, candidates_, verifier_, boot_history_, reports_, sequences_, network),
         admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_, probe_, sequences_, waiting_groups_,
                 eras_, *arbiter_},
                rebuilder_, network) {}
@@ -100,6 +102,7 @@ class MonitorImpl final : public Monitor {
   TimePoint Poll() override {
     arbiter_->SetDeferring(leadership_.MayOtherMonitorLead());
     TimePoint deadline = probe_.Poll();
+    if (log_.IsLoaded()) boot_history_.Poll();
     admin_.RunWaitingRequests();
     deadline = std::min({deadline, log_.Poll(), arbiter_->Poll()});
     if (log_.IsLoaded()) {
@@ -138,7 +141,9 @@ class MonitorImpl final : public Monitor {
   void SetBackup(const EpochRecord& snapshot) override {
     log_.HandleEpochClaim(snapshot.delta.epoch);
     candidates_.SetBackup(snapshot);
-    if (snapshot.delta.epoch != 0) verifier_.HandleBackup();
+    if (snapshot.delta.epoch == 0) return;
+    verifier_.HandleBackup();
+    boot_history_.HandleBackup();
   }
 
  private:
@@ -206,6 +211,10 @@ class MonitorImpl final : public Monitor {
       if (rebuilder_.IsRebuildNeeded()) candidates_.HandleStates(index, *states);
     } else if (const auto* notice = std::get_if<EpochNotice>(&message); notice != nullptr && log_.IsLoaded()) {
       log_.HandleNotice(*notice);
+    } else if (const auto* query = std::get_if<BootHistoryRequest>(&message)) {
+      boot_history_.HandleRequest(index, *query);
+    } else if (const auto* reply = std::get_if<BootHistoryReply>(&message)) {
+      boot_history_.HandleReply(index, *reply);
     } else if (const auto* request = std::get_if<StatusRelayRequest>(&message)) {
       status_relay_.HandleRequest(index, *request);
     } else if (const auto* relayed = std::get_if<RelayedStatus>(&message);
@@ -301,6 +310,7 @@ class MonitorImpl final : public Monitor {
   StatusRelay status_relay_;
   WaitingGroupTable waiting_groups_;
   SequenceTable sequences_;
+  BootHistory boot_history_;
   BootRegistry boots_;
   MapVerifier verifier_;
   EraPolicy eras_;

@@ -21,6 +21,7 @@ struct TestStoreContents {
   std::map<Epoch, std::string> records;  // The first may be a snapshot.
   std::map<uint32_t, std::string> sequences;
   size_t written_sequence_bytes = 0;
+  uint64_t connection_id = 0;
 };
 
 // A node without a data path. It boots, follows the map, and reports each group that it leads as clean.
@@ -198,7 +199,7 @@ class MonitorTestCluster {
     void Read(Epoch known_epoch, ReadCallback done) override {
       if (cluster_.is_store_hung) return;
       Schedule(kStoreDelay, [&store = cluster_.store, known_epoch, done](Monitor&) {
-        EpochRange range{store.head};
+        EpochRange range{.head = store.head, .connection_id = store.connection_id};
         for (auto record = store.records.upper_bound(known_epoch); record != store.records.end(); ++record) {
           range.records.push_back({record->first, record->second});
         }

@@ -65,6 +65,7 @@ constexpr Routes GetRoutes() {
     return kNodeToMonitor;
   if (kIsOneOf<T, BootReply, StatusRequest>) return kMonitorToNode;
   if (kIsOneOf<T, MonitorBeacon, EpochNotice, KnownStates, StatusRelayRequest, RelayedStatus>) return kMonitorToMonitor;
+  if (kIsOneOf<T, BootHistoryRequest, BootHistoryReply>) return kMonitorToMonitor;
   if (kIsOneOf<T, RelayedBeacon>) return kMonitorToNode | kNodeToMonitor;
   if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;
   if (kIsOneOf<T, FenceRequest>) return kAdminToNode;

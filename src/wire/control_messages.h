@@ -129,6 +129,17 @@ struct RelayedStatus {
   NodeStatus status;
 };
 
+// From a monitor that has connected to etcd, which may have been restored, to each other monitor.
+struct BootHistoryRequest {
+  uint64_t tag = 0;
+};
+
+struct BootHistoryReply {
+  uint64_t tag = 0;
+  Epoch newest_epoch = 0;
+  std::vector<NodeId> forgotten_nodes;  // A monitor that has lost its backup may have committed their latest boots.
+};
+
 // A monitor's answer to another monitor's MapRequest, for a rebuild. Each is an encoded snapshot.
 struct KnownStates {
   std::string current;

@@ -63,7 +63,9 @@ using Message = std::variant<
     // takeover_messages.h
     HandoverRequest,
     // group_messages.h, only where Network::AcceptsPageSeries
-    CatchUpSeriesRequest>;
+    CatchUpSeriesRequest,
+    // control_messages.h, only where Network::AcceptsExtensions
+    BootHistoryRequest, BootHistoryReply>;
 
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>

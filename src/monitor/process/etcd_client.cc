@@ -109,6 +109,9 @@ Result<nlohmann::json> EtcdClient::Post(const std::string& url, const std::strin
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, error.data());
   const CURLcode code = curl_easy_perform(curl);
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, nullptr);
+  long new_connection_count = 0;
+  curl_easy_getinfo(curl, CURLINFO_NUM_CONNECTS, &new_connection_count);
+  connection_count_ += new_connection_count;
   if (code != CURLE_OK) {
     return MakeError(StatusCode::kUnavailable, "{}", error[0] != '\0' ? error.data() : curl_easy_strerror(code));
   }

@@ -34,6 +34,8 @@ class EtcdClient {
   // Posts `request` to /v3/kv/`method`. A member that is slow or fails gets a short timeout and the request goes to the
   // next, so it may run several times. Fails with kUnavailable after some seconds, or at once with kNoSpace.
   Result<nlohmann::json> Call(const std::string& method, const nlohmann::json& request, Access access);
+  // Returns how many connections it has opened. None outlives its etcd process.
+  uint64_t GetConnectionCount() const { return connection_count_; }
 
  private:
   Result<nlohmann::json> Post(const std::string& url, const std::string& body, Access access, Duration timeout);
@@ -43,6 +45,7 @@ class EtcdClient {
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
   const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_;
   Duration typical_latency_{};
+  uint64_t connection_count_ = 0;
 };
 
 }  // namespace kaskade

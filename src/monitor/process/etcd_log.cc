@@ -172,7 +172,7 @@ Result<EpochRange> EtcdLog::Read(Epoch known_epoch) {
   // All later requests read at this revision, so that a compaction in between changes nothing.
   const std::string revision = response->at("header").at("revision");
   const std::string head = GetFirstValue(GetRangeResponse(*response, 0));
-  EpochRange range{.head = std::strtoull(head.c_str(), nullptr, 10)};
+  EpochRange range{.head = std::strtoull(head.c_str(), nullptr, 10), .connection_id = client_.GetConnectionCount()};
   if (!GetKeyValues(GetRangeResponse(*response, 0)).empty() &&
       (head != FormatEpoch(range.head) || range.head >= kMaxCounter)) {
     return MakeError(StatusCode::kCorrupted,
