@@ -474,7 +474,9 @@ Status MapRebuilder::CheckRunningNodesAgree(const Base& base, const ClusterMap& 
                      unaware_count, map.epoch, kRestartAdvice);
   }
   const auto unmarked_count = std::ranges::count_if(boots_, [&](const auto& boot) {
-    return IsBooting(boot.first) && !boot.second.known && !Contains(destroyed_nodes, boot.first);
+    // An empty store whose ID no map has says as little as a node that does not run.
+    return IsBooting(boot.first) && !boot.second.known && !Contains(destroyed_nodes, boot.first) &&
+           !map.GetNode(boot.first).address.empty();
   });
   if (unmarked_count <= 1) return {};
   return MakeError(StatusCode::kUnavailable, "{} restarted nodes may have seen a newer epoch than {}; {}",
