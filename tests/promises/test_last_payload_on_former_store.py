@@ -1,0 +1,38 @@
+"""P25: the only intact payload is on a disk that was not mounted at the latest start of its node."""
+
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.status_codes import CORRUPTED
+from promises.faults import apply_faults
+from promises.test_lost_write import LOST_VALUE, find_segments, get_voters
+
+
+@mark_known_issue("a client takes a store whose generation has ended for destroyed")
+def test_get_reports_no_loss_while_a_drained_node_is_down(start_cluster):
+    cluster = start_cluster(nodes=4, racks=4, groups=1)
+    cluster.put_object("key", LOST_VALUE)
+    cluster.wait_until_clean()
+    *damaged_nodes, holder = get_voters(cluster)
+    apply_faults(cluster, "kill", holder, *damaged_nodes)
+    for node in damaged_nodes:
+        for path in find_segments(cluster, node):
+            path.write_bytes(path.read_bytes().replace(LOST_VALUE, bytes(len(LOST_VALUE))))
+    apply_faults(cluster, "restart", *damaged_nodes)
+    cluster.wait_for_node(holder, up=False)
+    cluster.run("drain", f"node:{holder}")
+    wait_until(lambda: holder not in cluster.run_json("locate", "key")["targets"], "the group has another target")
+    data_directory = cluster.directory / f"node-{holder}/data"
+    unmounted_directory = data_directory.rename(data_directory.with_name("unmounted"))
+    data_directory.mkdir()
+    apply_faults(cluster, "restart", holder)
+    cluster.wait_for_node(holder, up=True, generation=2)
+    apply_faults(cluster, "kill", holder)
+    cluster.wait_for_node(holder, up=False)
+    result = cluster.run("get", "key", "-", "--timeout-s", 15, check=False)
+
+    data_directory.rename(data_directory.with_name("empty"))
+    unmounted_directory.rename(data_directory)
+    apply_faults(cluster, "restart", holder)
+    cluster.wait_for_node(holder, up=True, generation=3)
+    assert cluster.get_object("key") == LOST_VALUE
+    assert_promise(result.returncode != CORRUPTED, result.stderr)
