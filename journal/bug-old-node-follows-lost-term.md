@@ -46,9 +46,33 @@ can jump once unnoticed, but a voter that has reported would know of the first o
 **Cost.** The groups wait about 1 s longer. If two voters of some other group have failed since their report, they wait for those, for the upgrade of their old voters, or for `trust-disks`. The eras suffice for 15 such
 incidents in one upgrade. Before ballots, two histories come within 16 epochs with a probability of 2^-30 instead of 2^-35.
 
-**Limits.** The short skips of new leaders are not confined to an era. A lost history needs over 1,000 of them to cross half of one, all unnoticed by two running voters. A status shows an era
-up to one sync before it is durable, so both voters of a pair could forget it if one lost its disk and the other crashed within that sync.
-
 The model has only lost terms below the new ones, and the simulator's old release refuses lost rows, so neither shows this bug. The fixes only add holds and skips, and the second makes the model's assumption true.
 
 **Tests.** `tests/cluster/test_delayed_lost_term.py` and `OldVotersTest`.
+
+## Eras that were not durable
+
+**Found by** reading, and reproduced by a model fixer. The disks of two voters hang while the lost history enters four eras, and then lose power. The third voter's message is delayed as above. The new term was two eras below the lost one.
+
+**Cause.** A status shows an epoch before it is durable.
+
+**Fix.** A node of 0244dab reports only its durable sequence, and may have three syncs under way that lack the epoch. So an era counts as recorded once that sequence has grown four times since a status showed it.
+The leader commits an empty epoch after each such sync, so that an idle node makes the next.
+
+**Cost.** The held groups wait about 5 s longer. An old voter whose disk hangs keeps them held until it syncs, or until `trust-disks`.
+
+**Tests.** `test_eras_that_two_voters_forget_in_a_power_cut_hide_no_lost_term` and `OldVotersTest`.
+
+## Short skips that cross eras
+
+Still open. The short skips of new leaders are not confined to an era, and need no record by the voters. About 33,000 changes of the leader cross two eras. Two monitors that did not hear each other made 33 a second
+under a loop of operator commands. If two running voters hear no monitor for all that time, a lost term exceeds the two jumps after a restore.
+
+| Rejected | Reason |
+|---|---|
+| Refuse a skip that leaves an era which a pair of some group has not recorded | Every commit of a new leader skips. It could then commit neither the boot of those voters nor `declare-lost`, so the map would never change again. |
+| Shorter skips | They only raise the count, and make it likelier that two histories share an epoch |
+
+An era is finite and each new leader must skip, so any rule either crosses it or stops the monitors for good. The gap ends with the upgrade of the group's voters.
+
+**Test.** `test_many_changes_of_the_leader_hide_no_lost_term`, expected to fail.

@@ -131,9 +131,9 @@ bool EpochPlanner::HasRequestedWork() const {
 
 std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
   if (is_collecting_boots_) return std::nullopt;
-  const bool is_skip_awaited = epoch != GetFollowingEpoch(state_.map.epoch) && !eras_.ListWaitingNodes(epoch).empty();
+  const bool is_epoch_awaited = eras_.NeedsEpoch(epoch);
   const bool is_urgent = std::exchange(has_urgent_status_, false) || !arbiter_.GetFailedNodes().empty() ||
-                         !term_requests_.IsEmpty() || verifier_.HasUncommittedHolds() || is_skip_awaited;
+                         !term_requests_.IsEmpty() || verifier_.HasUncommittedHolds() || is_epoch_awaited;
   const bool has_return = std::ranges::any_of(returning_nodes_, [&](NodeId node) { return arbiter_.MayMarkUp(node); });
   const bool is_boot_due = (!admitted_boots_.empty() || has_return) && clock_.now >= next_boot_epoch_time_;
   // The serial baseline waits for these requests on its critical path, and must not be charged for the rate limit.
@@ -175,7 +175,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
   // No node returns in the epoch that starts ballots, so that epoch must not wait for a change.
   const bool starts_ballots = state_.map.epoch != 0 && AllowsBallots(epoch) && !AllowsBallots(state_.map.epoch) &&
                               !KASKADE_PLANTED_BUG("start_ballots_with_a_change");
-  if ((!builder->HasChanges() && !starts_ballots && !is_skip_awaited) || builder->GetNodes().empty()) builder.reset();
+  if ((!builder->HasChanges() && !starts_ballots && !is_epoch_awaited) || builder->GetNodes().empty()) builder.reset();
   return builder;
 }
 

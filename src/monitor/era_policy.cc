@@ -13,12 +13,54 @@ namespace {
 constexpr size_t kRequiredEraCount = 2;
 // The epochs from here to kFirstBallotEpoch are left to the skips of new leaders.
 constexpr Epoch kLastEraStart = kFirstBallotEpoch - 2 * kEraLength;
+// At a status, one sync may have ended unnoticed, one may run, and one may be queued without the mark.
+constexpr size_t kRequiredSyncCount = 4;
 
 }  // namespace
 
+void EraPolicy::HandleStatus(NodeId node) {
+  const NodeStatus* status = reports_.FindStatus(node);
+  if (status == nullptr || AllowsBallots(state_.map.epoch)) return;
+  MarkProgress& progress = progress_by_node_[node];
+  if (progress.incarnation != status->incarnation) progress = {.incarnation = status->incarnation};
+  const bool has_synced = status->durable_sequence > progress.durable_sequence;
+  if (has_synced && ++progress.sync_count >= kRequiredSyncCount)
+    progress.durable_era_start = progress.pending_era_start;
+  const Epoch era_start = GetEraStart(status->newest_row_version);
+  if (progress.pending_era_start == progress.durable_era_start && era_start > progress.pending_era_start) {
+    progress.pending_era_start = era_start;
+    progress.sync_count = 0;
+  } else if (!has_synced) {
+    return;
+  }
+  progress.durable_sequence = std::max(progress.durable_sequence, status->durable_sequence);
+  progress.map_epoch = state_.map.epoch;
+}
+
+const EraPolicy::MarkProgress* EraPolicy::FindProgress(NodeId node) const {
+  const auto progress = progress_by_node_.find(node);
+  return reports_.FindStatus(node) == nullptr || progress == progress_by_node_.end() ||
+                 progress->second.incarnation != state_.map.GetNode(node).incarnation
+             ? nullptr
+             : &progress->second;
+}
+
 bool EraPolicy::KeepsHolds(NodeId node, Epoch epoch) const {
-  return AwaitsEra(node, epoch) || (IsHeldOldNode(node) && reports_.FindStatus(node)->newest_row_version + kEraLength <
-                                                               GetEraStart(state_.map.epoch));
+  if (!IsHeldOldNode(node)) return false;
+  const MarkProgress* progress = FindProgress(node);
+  const Epoch durable_era_start = progress == nullptr ? 0 : progress->durable_era_start;
+  return AwaitsEra(node, epoch) || durable_era_start + kEraLength < GetEraStart(state_.map.epoch);
+}
+
+bool EraPolicy::KeepsAnyHold(Epoch epoch) const {
+  for (NodeId node = 0; node < state_.ledgers.size() && !state_.held_groups.empty(); ++node) {
+    if (KeepsHolds(node, epoch)) return true;
+  }
+  return false;
+}
+
+bool EraPolicy::NeedsEpoch(Epoch epoch) const {
+  return (epoch != GetFollowingEpoch(state_.map.epoch) || synced_epoch_ == state_.map.epoch) && KeepsAnyHold(epoch);
 }
 
 bool EraPolicy::IsHeldOldNode(NodeId node) const {
@@ -52,10 +94,11 @@ bool EraPolicy::CheckNextEraIsDue(Epoch epoch) {
   next_check_time_ = clock_.now + options_.witness_timeout / 4;
   const bool is_awaited = map.epoch < kLastEraStart && !ListWaitingNodes(epoch).empty();
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
-    if ((is_awaited || IsHeldOldNode(node)) && map.nodes[node].up && !HasRecordedEra(node) &&
-        !network_.IsCongested(MakeNodePeer(node))) {
+    if ((!is_awaited && !IsHeldOldNode(node)) || HasRecordedEra(node)) continue;
+    if (map.nodes[node].up && !network_.IsCongested(MakeNodePeer(node)))
       network_.Send(MakeNodePeer(node), StatusRequest{map.epoch});
-    }
+    const MarkProgress* progress = FindProgress(node);
+    if (progress != nullptr && progress->map_epoch == map.epoch) synced_epoch_ = map.epoch;
   }
   for (GroupId group = 0; is_awaited && group < map.groups.size(); ++group) {
     const auto is_witness = [&](Member voter) {
@@ -74,8 +117,8 @@ bool EraPolicy::ExceedsLostTerms(Epoch epoch) const {
 }
 
 bool EraPolicy::HasRecordedEra(NodeId node) const {
-  const NodeStatus* status = reports_.FindStatus(node);
-  return status != nullptr && status->newest_row_version >= GetEraStart(state_.map.epoch);
+  const MarkProgress* progress = FindProgress(node);
+  return progress != nullptr && progress->durable_era_start >= GetEraStart(state_.map.epoch);
 }
 
 }  // namespace kaskade

@@ -151,6 +151,7 @@ class OldVotersTest : public HeldOldTermTest {
  protected:
   OldVotersTest() {
     for (const Member voter : row_.voters) cluster_.old_peers.insert(MakeNodePeer(voter.node));
+    for (ScriptedNode& node : cluster_.nodes) node.syncs = true;
     cluster_.is_reachable = [&](PeerId from, PeerId) { return from != MakeNodePeer(silent_node_); };
     RestartMonitors();
   }
@@ -225,6 +226,20 @@ TEST_F(OldVotersTest, VoterThatRecordsNoEraKeepsItsHold) {
   cluster_.RunFor(2s);
   EXPECT_EQ(GetEraStart(map_.epoch), 2 * kEraLength);
   EXPECT_EQ(GetStatus().at("unreported_nodes"), json::array({row_.voters[1].node}));
+}
+
+TEST_F(OldVotersTest, VoterThatHasNotSyncedAnEraKeepsItsHold) {
+  cluster_.RunFor(5s);
+  cluster_.nodes[row_.voters[0].node].syncs = false;
+  cluster_.StartNode(std::exchange(silent_node_, kNoNode));
+  cluster_.RunFor(5s);
+  const Epoch epoch = map_.epoch;
+  cluster_.RunFor(5s);
+  EXPECT_TRUE(GetHeldGroups().contains(0));
+  EXPECT_EQ(map_.epoch, epoch);
+  cluster_.nodes[row_.voters[0].node].syncs = true;
+  cluster_.RunFor(2s);
+  EXPECT_TRUE(GetHeldGroups().empty());
 }
 
 TEST_F(HeldOldTermTest, FirstBootOfAVoterAfterASkipStartsATerm) {

@@ -174,6 +174,7 @@ class MonitorImpl final : public Monitor {
       if (!status->stopping && status->incarnation == GetMap().GetNode(node).incarnation) arbiter_->HandleStatus(node);
       sequences_.HandleStatus(node, *status);
       reports_.HandleStatus(node, std::move(*status));
+      eras_.HandleStatus(node);
       planner_.HandleStatus(node);
     } else if (auto* boot = std::get_if<BootRequest>(&message); boot != nullptr && boot->node == node) {
       log_.HandleNodeClaim(node, FindNewestEpoch(*boot));

@@ -31,6 +31,7 @@ struct ScriptedNode {
   bool is_running = false;
   bool reports_status = true;
   bool sends_heartbeats = true;
+  bool syncs = false;  // Its durable sequence grows with each tick.
   std::optional<BootReply> last_reply;
   Epoch map_epoch = 0;
   Epoch lost_epoch = 0;  // If not 0, its statuses claim this epoch until it restarts.
@@ -255,6 +256,7 @@ class MonitorTestCluster {
     ScriptedNode& scripted = nodes[node];
     const PeerId peer = MakeNodePeer(node);
     if (scripted.status.incarnation == 0) return SendToMonitors(peer, scripted.boot);
+    if (scripted.syncs) scripted.status.durable_sequence = ++scripted.boot.durable_sequence;
     SendToMonitors(peer, MapSubscription{scripted.map_epoch});
     if (scripted.sends_heartbeats) SendToMonitors(peer, MakeHeartbeat(scripted));
     if (scripted.reports_status && scripted.map_epoch == map.epoch) SendToMonitors(peer, MakeStatus(node));

@@ -1,19 +1,25 @@
 """A message with a lost term reaches a node of release 0244dab after its sender has exited and lost its disk."""
 
 import contextlib
+import itertools
 import shutil
 import signal
 import socket
+import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+from cluster.deployment import MONITORS, NODES
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.releases import requires_release
-from cluster.test_lost_term_in_upgrade import SERVERS, MixedDeployment, lose_a_term
+from cluster.test_lost_term_in_upgrade import SERVERS, MixedDeployment, lose_a_term, restore_monitors
+from promises.markers import requires_rounds
 
 pytestmark = requires_release
 
+ERA_LENGTH = 2**43
 PROXY_PORT = 9300
 FRAME_HEADER_SIZE = 8
 REPORT_TYPES = (16, 17)  # Report and ReportRequest.
@@ -65,38 +71,126 @@ def redirect_to_proxy(deployment, source, destination):
     )
 
 
+def assert_delayed_message_replaces_no_write(deployment, voters, lost_term):
+    primary, follower, witness = (f"node-{node}" for node in voters)
+    with contextlib.closing(DelayingProxy((deployment.host, deployment.ports[follower]))) as proxy:
+        redirect_to_proxy(deployment, witness, follower)
+        wait_until(proxy.has_report, "the witness sends the lost row")
+        deployment.stop_processes(witness, signal_number=signal.SIGKILL)
+        shutil.rmtree(deployment.directory / f"data-{voters[2]}")
+        deployment.cut_only(([witness], [follower]))
+        deployment.start_node(voters[2])
+        deployment.wait_for_node(voters[2], up=True, generation=2)
+        deployment.put_object("key", b"first")
+        new_term = deployment.get_row()["term"]
+        deployment.run("drain", f"node:{voters[2]}", "--timeout-s", 60)
+        wait_until(lambda: voters[2] not in deployment.get_row()["voters"], "the witness is replaced")
+        deployment.cut_only(([follower], SERVERS))
+        deployment.put_object("key", b"second")
+
+        entry_count = deployment.count_appended_entries(voters[1])
+        proxy.deliver_messages()
+        deadline = time.monotonic() + 2  # The follower appends nothing if the witness leads the lost term.
+        while deployment.count_appended_entries(voters[1]) == entry_count and time.monotonic() < deadline:
+            time.sleep(0.05)
+        deployment.cut_only(([follower], [name for name in SERVERS if name not in (primary, follower)]))
+        values = set()
+        deadline = time.monotonic() + 4
+        while b"first" not in values and time.monotonic() < deadline:
+            values.add(deployment.run("get", "key", "-", "--timeout-s", 2, check=False).stdout)
+        assert_promise(b"first" not in values, values)
+        assert_promise(new_term > lost_term, (new_term, lost_term))
+
+
 def test_a_delayed_message_with_a_lost_term_replaces_no_later_write(network, select_release):
     with MixedDeployment(network, select_release) as deployment:
         deployment.start_with_one_group()
         deployment.put_object("key", b"old")
         row = deployment.get_row()
         voters = sorted(row["voters"], key=lambda node: node != row["primary"])
-        primary, follower, witness = (f"node-{node}" for node in voters)
         lost_term = lose_a_term(deployment, voters)
-        with contextlib.closing(DelayingProxy((deployment.host, deployment.ports[follower]))) as proxy:
-            redirect_to_proxy(deployment, witness, follower)
-            wait_until(proxy.has_report, "the witness sends the lost row")
-            deployment.stop_processes(witness, signal_number=signal.SIGKILL)
-            shutil.rmtree(deployment.directory / f"data-{voters[2]}")
-            deployment.cut_only(([witness], [follower]))
-            deployment.start_node(voters[2])
-            deployment.wait_for_node(voters[2], up=True, generation=2)
-            deployment.put_object("key", b"first")
-            new_term = deployment.get_row()["term"]
-            deployment.run("drain", f"node:{voters[2]}", "--timeout-s", 60)
-            wait_until(lambda: voters[2] not in deployment.get_row()["voters"], "the witness is replaced")
-            deployment.cut_only(([follower], SERVERS))
-            deployment.put_object("key", b"second")
+        assert_delayed_message_replaces_no_write(deployment, voters, lost_term)
 
-            entry_count = deployment.count_appended_entries(voters[1])
-            proxy.deliver_messages()
-            deadline = time.monotonic() + 2  # The follower appends nothing if the witness leads the lost term.
-            while deployment.count_appended_entries(voters[1]) == entry_count and time.monotonic() < deadline:
-                time.sleep(0.05)
-            deployment.cut_only(([follower], [name for name in SERVERS if name not in (primary, follower)]))
-            values = set()
-            deadline = time.monotonic() + 4
-            while b"first" not in values and time.monotonic() < deadline:
-                values.add(deployment.run("get", "key", "-", "--timeout-s", 2, check=False).stdout)
-            assert_promise(b"first" not in values, values)
-            assert_promise(new_term > lost_term, (new_term, lost_term))
+
+class DeploymentWithFaultFiles(MixedDeployment):
+    def create(self, *arguments):
+        super().create(*arguments)
+        with self.config_path.open("a") as config:
+            config.write("\n[injection]\n")
+
+    def start_node(self, node, rack=None):
+        super().start_node(node, "--fault-file", self.directory / f"faults-{node}", rack=rack)
+
+    def set_sync_delay(self, node, delay_us):
+        with (self.directory / f"faults-{node}").open("r+b") as fault_file:
+            fault_file.write(struct.pack("=I", delay_us))  # FaultSwitches::sync_delay_us
+
+
+def enter_two_eras(deployment, witness):
+    """Restarts the monitors and `witness`. Returns whether the group gets a term two eras later within 12 s."""
+    era = deployment.run_json("status")["epoch"] // ERA_LENGTH
+    deployment.stop_processes(*MONITORS, witness, signal_number=signal.SIGKILL)
+    deployment.start_monitors()
+    deployment.start_node(NODES.index(witness))
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:
+        if deployment.get_row()["term"] // ERA_LENGTH >= era + 2:
+            return True
+        time.sleep(0.2)
+    return False
+
+
+def test_eras_that_two_voters_forget_in_a_power_cut_hide_no_lost_term(network, select_release):
+    with DeploymentWithFaultFiles(network, select_release) as deployment:
+        deployment.start_with_one_group()
+        deployment.put_object("key", b"old")
+        row = deployment.get_row()
+        voters = sorted(row["voters"], key=lambda node: node != row["primary"])
+        deployment.wait_for_backups()
+        deployment.copy_backups("map", "saved")
+        deployment.run_etcdctl("snapshot save etcd.snapshot")
+        for node in voters[:2]:
+            deployment.set_sync_delay(node, 600_000_000)
+            shutil.copytree(deployment.directory / f"data-{node}", deployment.directory / f"synced-{node}")
+        deployment.cut_only(([NODES[voters[2]]], [NODES[node] for node in voters[:2]]))
+        if not all(enter_two_eras(deployment, NODES[voters[2]]) for _ in range(2)):
+            return
+        row = deployment.get_row()
+        voters[:2] = sorted(voters[:2], key=lambda node: node == row["primary"])
+        time.sleep(0.3)  # The witness gets that map.
+        deployment.cut_only(([NODES[voters[2]]], SERVERS))
+        deployment.stop_processes(*(NODES[node] for node in voters[:2]), signal_number=signal.SIGKILL)
+        restore_monitors(deployment, voters)
+        for node in voters[:2]:
+            deployment.set_sync_delay(node, 0)
+            shutil.rmtree(deployment.directory / f"data-{node}")
+            (deployment.directory / f"synced-{node}").rename(deployment.directory / f"data-{node}")
+            deployment.start_node(node)
+        assert_delayed_message_replaces_no_write(deployment, voters, row["term"])
+
+
+def skip_two_eras_by_handovers(deployment, silent_nodes):
+    """Two monitors that do not hear each other commit in turn, and so skip 2^29 epochs on average with each commit."""
+    deployment.cut_only((silent_nodes, MONITORS), (MONITORS[:1], MONITORS[1:]))
+    rates = itertools.count(1000)
+
+    def commit_epochs(_):
+        while deployment.run_json("status")["epoch"] < 2 * ERA_LENGTH + 2**37:
+            for _ in range(50):
+                deployment.run("throttle", f"{next(rates)}MB", check=False)
+
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(commit_epochs, range(6)))
+
+
+@requires_rounds
+@mark_known_issue("the skips of new leaders cross eras that no pair of voters has recorded")
+def test_many_changes_of_the_leader_hide_no_lost_term(network, select_release):
+    """Takes about 20 minutes."""
+    with MixedDeployment(network, select_release) as deployment:
+        deployment.start_with_one_group()
+        deployment.put_object("key", b"old")
+        row = deployment.get_row()
+        voters = sorted(row["voters"], key=lambda node: node != row["primary"])
+        lost_term = lose_a_term(deployment, voters, skip_two_eras_by_handovers)
+        assert_delayed_message_replaces_no_write(deployment, voters, lost_term)

@@ -29,9 +29,9 @@ class MixedDeployment(PartitionedDeployment):
         self.select_release = select_release
         select_release("new")
 
-    def start_node(self, node, rack=None):
+    def start_node(self, node, *options, rack=None):
         self.select_release("old")
-        super().start_node(node, "--metrics-address", f"{self.host}:{9200 + node}", rack=rack)
+        super().start_node(node, "--metrics-address", f"{self.host}:{9200 + node}", *options, rack=rack)
         self.select_release("new")
 
     def start_with_one_group(self):
@@ -75,7 +75,12 @@ class MixedDeployment(PartitionedDeployment):
             shutil.copy(self.directory / f"{name}.{source_suffix}", self.directory / f"{name}.{destination_suffix}")
 
 
-def lose_a_term(deployment, voters):
+def skip_by_restarts(deployment, _silent_nodes):
+    for index in range(LOST_SKIP_COUNT):
+        deployment.hand_over_to_a_restarted_monitor(f"{index + 1}GB")
+
+
+def lose_a_term(deployment, voters, skip_epochs=skip_by_restarts):
     """Restores the monitors to a time before a term of which only the last of `voters` knows, and returns that term.
 
     That voter is cut off.
@@ -86,13 +91,17 @@ def lose_a_term(deployment, voters):
     deployment.run_etcdctl("snapshot save etcd.snapshot")
     term = deployment.get_row()["term"]
     deployment.cut_only(([primary, follower], MONITORS))
-    for index in range(LOST_SKIP_COUNT):
-        deployment.hand_over_to_a_restarted_monitor(f"{index + 1}GB")
+    skip_epochs(deployment, [primary, follower])
     deployment.cut_only(([primary], SERVERS), ([follower], [*MONITORS, witness]))
     wait_until(lambda: deployment.get_row()["term"] > term, "the failover")
     time.sleep(0.3)  # The witness gets that map.
     lost_term = deployment.get_row()["term"]
+    restore_monitors(deployment, voters)
+    return lost_term
 
+
+def restore_monitors(deployment, voters):
+    """Restores etcd and the backups, empties the nodes that are no `voters`, and cuts the last of `voters` off."""
     spare_nodes = [node for node in INITIAL_NODES if node not in voters]
     deployment.stop_processes(*MONITORS, *(NODES[node] for node in spare_nodes), signal_number=signal.SIGKILL)
     deployment.replace_etcd(restores_snapshot=True)
@@ -101,8 +110,7 @@ def lose_a_term(deployment, voters):
     for node in spare_nodes:  # They have seen the lost epochs too.
         shutil.rmtree(deployment.directory / f"data-{node}")
         deployment.start_node(node)
-    deployment.cut_only(([witness], SERVERS))
-    return lost_term
+    deployment.cut_only(([NODES[voters[2]]], SERVERS))
 
 
 def test_a_silent_voter_with_a_lost_term_replaces_no_later_write(network, select_release):
