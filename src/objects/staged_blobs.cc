@@ -5,6 +5,12 @@
 #include "base/instrumentation.h"
 
 namespace kaskade {
+namespace {
+
+// A request for a release is repeated after this fraction of `blob_expiry`.
+constexpr int kExpiryRepeatDivisor = 8;
+
+}  // namespace
 
 void StagedBlobs::HandleRequest(const BlobRequest& request) {
   // A refusal that this member has yet to apply, and that the primary has forgotten, could release the blob.
@@ -26,8 +32,22 @@ void StagedBlobs::HandleRequest(const BlobRequest& request) {
   });
 }
 
+// Chunks may arrive after the entries that use and replace their blob. No later entry would release it.
+void StagedBlobs::ExpireReplaced() {
+  if (expiry_times_.empty() || !replica_.HasHistory()) return;
+  const TimePoint repeat_time = replica_.now() + replica_.options().blob_expiry / kExpiryRepeatDivisor;
+  for (const RequestResult& result : replica_.log.results().results()) {
+    const auto blob = expiry_times_.find(result.request);
+    // Up to `repeat_time`, the release may already have been requested.
+    if (blob == expiry_times_.end() || blob->second <= repeat_time || result.result != StatusCode::kOk) continue;
+    const auto records = replica_.context.store.ScanByIndex(replica_.group, result.position.index - 1, 1);
+    if (records.empty() || records[0].position.index != result.position.index) blob->second = replica_.now();
+  }
+}
+
 void StagedBlobs::ExpireUnused(bool is_serving) {
   const GroupOptions& options = replica_.options();
+  if (is_serving) ExpireReplaced();
   std::map<RequestId, TimePoint> expiry_times;
   for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group)) {
     const auto known = expiry_times_.find(blob);
@@ -38,7 +58,8 @@ void StagedBlobs::ExpireUnused(bool is_serving) {
       const Member primary = replica_.row().primary;
       replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
       // The primary drops the request while its log is full.
-      expiry_time = replica_.now() + options.blob_expiry / (KASKADE_PLANTED_BUG("repeat_blob_expiry_late") ? 1 : 8);
+      const int divisor = KASKADE_PLANTED_BUG("repeat_blob_expiry_late") ? 1 : kExpiryRepeatDivisor;
+      expiry_time = replica_.now() + options.blob_expiry / divisor;
     }
     expiry_times.emplace(blob, expiry_time);
   }

@@ -19,6 +19,9 @@ class StagedBlobs {
   void Expire(RequestId blob) { expiry_times_[blob] = replica_.now(); }
 
  private:
+  // Expires the unused blobs whose put is applied and has been replaced.
+  void ExpireReplaced();
+
   Replica& replica_;
   std::map<RequestId, TimePoint> expiry_times_;
 };
