@@ -6,6 +6,7 @@
 The refusal of a booting node also counted as "lacks the payload". [bug-false-object-changed.md](bug-false-object-changed.md) had covered only late and overloaded holders.
 
 **Fix.** A download that cannot start again goes on asking until each holder has answered that it lacks the blob, or has a new store. It gives up on the others 10 s after a read has found the object replaced.
+The first version gave code 4 if the timeout passed before that, as a model review found. That gives code 10 too.
 
 **Rejected.** Waiting for the request's timeout would turn code 10, after which callers read the new version, into code 4 whenever a node is dead.
 

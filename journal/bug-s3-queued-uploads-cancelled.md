@@ -21,3 +21,4 @@ while a transfer moves. That workload rarely shows the second fix, so the second
 period: without the fix, 11 of its 12 slow puts failed.
 
 **Lead.** With links of 1 Mbit/s and a one-way delay of 150 ms, an overtaken put of 1 MiB still lost its memory. Its holders were probably silent for over 4 s.
+It showed in one run, and not in 9 runs of a similar workload.

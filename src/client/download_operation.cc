@@ -24,6 +24,10 @@ constexpr Duration kReplacementDelay = 10s;
 constexpr std::string_view kRestoreHint =
     "if its write has lost it, `kaskade restore-previous` restores the value before that write";
 
+Status MakeReplacementError() {
+  return {StatusCode::kObjectChanged, "the object was replaced, and the old version is gone"};
+}
+
 }  // namespace
 
 DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range,
@@ -70,6 +74,8 @@ void DownloadOperation::Abandon() {
 }
 
 void DownloadOperation::Fail(const Status& cause) {
+  // The timeout also ends the wait for the holders of a replaced version.
+  if (cause.code() == StatusCode::kUnavailable && replacement_time_ != kNever) return Fail(MakeReplacementError());
   Stop();
   error_ = cause.AddContext(fmt::format("download from group {}", group_));
   if (cause.code() == StatusCode::kUnavailable && ticket_.IsQueued() && pieces_.empty()) {
@@ -324,7 +330,7 @@ void DownloadOperation::HandleReplacement() {
     return;
   }
   KASKADE_COVER("client_download_finds_object_replaced");
-  Fail({StatusCode::kObjectChanged, "the object was replaced, and the old version is gone"});
+  Fail(MakeReplacementError());
 }
 
 // Requires: a read has just found the version to be current, and so has updated the row.

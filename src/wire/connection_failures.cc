@@ -19,7 +19,8 @@ constexpr int kLineBurst = 10;
 
 // A connection reports its first error, so EPIPE means that the peer had closed in order before its reset.
 bool IsConnectionReset(const Status& cause) {
-  return cause.code() == StatusCode::kIoError && cause.message().ends_with(std::generic_category().message(ECONNRESET));
+  const auto has_error = [&](int error) { return cause.message().ends_with(std::generic_category().message(error)); };
+  return cause.code() == StatusCode::kIoError && (has_error(ECONNRESET) || has_error(ECONNREFUSED));
 }
 
 void RecentConnectionFailures::RecordFailure(PeerId peer, const Status& cause, TimePoint now) {

@@ -12,7 +12,7 @@
 
 namespace kaskade {
 
-// Whether `cause`, from HandleDisconnect, is a TCP reset and not an orderly close. A firewall can send a reset too.
+// Whether `cause`, from HandleDisconnect, is a TCP reset or an ICMP rejection. A firewall can send both.
 bool IsConnectionReset(const Status& cause);
 
 // The latest failure of each of the last few peers that had one.

@@ -3,11 +3,14 @@
 import concurrent.futures
 import contextlib
 import os
+import signal
 import subprocess
+import time
 
 from cluster.harness import TIMEOUT_S, wait_until
 from cluster.known_issues import assert_promise
 from cluster.processes import kill_child
+from cluster.status_codes import OBJECT_CHANGED
 
 MIB = 1 << 20
 DATA = os.urandom(MIB) * 24  # More than a download reads ahead.
@@ -15,10 +18,10 @@ ROUND_COUNT = 3
 
 
 @contextlib.contextmanager
-def open_download_and_delete(cluster):
+def open_download_and_delete(cluster, *options):
     """Yields a running `get` whose first MiB has been read."""
     cluster.put_object("clip", DATA)
-    process = cluster.start_command("get", "clip", "-", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    process = cluster.start_command("get", "clip", "-", *options, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     try:
         assert process.stdout.read(MIB) == DATA[:MIB]
         cluster.run("rm", "clip")
@@ -61,3 +64,20 @@ def test_download_outlives_a_restart_of_all_nodes(start_cluster):
             cluster.apply_fault("restart", "all")
             check_remainder(process, remainder.result(), 2 * MIB)
         cluster.wait_until_clean()
+
+
+def test_version_is_reported_gone_within_a_short_timeout_beside_a_dead_holder(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+
+    def count_blobs():
+        return sum(path.is_file() for path in cluster.directory.glob("node-[01]/data/blobs/*/*"))
+
+    with open_download_and_delete(cluster, "--timeout-s=9") as process:
+        assert count_blobs()
+        time.sleep(2)  # Lets the command fill its pipe, so that no timeout runs during its pause.
+        process.send_signal(signal.SIGSTOP)
+        cluster.apply_fault("kill", "node:2")
+        wait_until(lambda: not count_blobs(), "the running nodes remove the version")
+        process.send_signal(signal.SIGCONT)
+        error_text = process.communicate(timeout=TIMEOUT_S)[1]
+    assert_promise(process.returncode == OBJECT_CHANGED, error_text)
