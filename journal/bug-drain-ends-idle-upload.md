@@ -8,4 +8,7 @@
 
 **Cost.** A former member with a running upload keeps the group about 10 s longer, or until the upload ends if its client is of an earlier release or reaches fewer than three voters.
 
-**Test.** `tests/s3/test_slow_put_during_drain.py`.
+**Open.** Two other model testers stopped the drained nodes as soon as `safe-to-destroy` succeeded. The upload then fails with code 4 at its timeout, and is not applied, unless it has copied its bytes by then.
+The monitors do not know of staged bytes, and the rows no longer name those nodes. No fix was tried; the second test is expected to fail.
+
+**Tests.** `tests/s3/test_slow_put_during_drain.py`.

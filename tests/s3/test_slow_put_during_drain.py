@@ -1,9 +1,11 @@
 """A slow put whose group moves to three other nodes between two of its chunks."""
 
 import contextlib
+from subprocess import PIPE
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.processes import kill_child
 from s3.endpoint import Endpoint, generate_bytes
 from s3.test_slow_transfers import PIECE_SIZE, list_staged_files, read_response, start_request
 
@@ -31,3 +33,24 @@ def test_slow_put_outlives_the_drain_of_its_voters(start_cluster):
         assert s3.get_object(Bucket="clips", Key="clip")["Body"].read() == data
         cluster.run("add", *voters)
         cluster.wait_until_clean()
+
+
+@mark_known_issue("safe-to-destroy ignores the staged bytes of unfinished uploads", is_certain=False)
+def test_paused_put_outlives_the_stop_of_its_drained_voters(start_cluster):
+    cluster = start_cluster(nodes=6, groups=1)
+    voters = [f"node:{node}" for node in cluster.run_json("locate", "key")["voters"]]
+    data = generate_bytes(14 * 2**20)
+    put = cluster.start_command("put", "key", "-", "--timeout-s", 20, stdin=PIPE, stderr=PIPE)
+    try:
+        put.stdin.write(data)
+        put.stdin.flush()
+        cluster.run("drain", *voters)
+        cluster.wait_until_clean()
+        wait_until(lambda: cluster.run("safe-to-destroy", *voters, check=False).returncode == 0, "safe-to-destroy")
+        for voter in voters:
+            cluster.apply_fault("stop", voter)
+        _, error = put.communicate(data)
+    finally:
+        kill_child(put)
+    assert_promise(put.returncode == 0, error)
+    assert cluster.get_object("key") == 2 * data
