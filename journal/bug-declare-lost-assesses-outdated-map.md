@@ -9,7 +9,7 @@ If both replaced disks registered that late, the command even exited with 0 and 
 The plan keeps its epoch, so a member's boot after the plan was shown still fails the command. Two tests now wait for the node states that the runbook requires.
 
 **Failed attempt.** An independent model tester found two faults in the first version. It accepted a new term after the prompt, and so discarded a put that the named nodes had acknowledged during a return without a boot.
-It also skipped the check of the map once a silent node had used up the timeout.
+It also skipped the check of the map once a silent node had used up the timeout. Another such tester noticed that a survivor could lose a payload during the prompt without failing the command; it now fails.
 
 **Cost.** One more query of the monitors. While nodes keep failing or booting, the assessment repeats for `--timeout-s`, but at least 3 times, and the command then fails.
 

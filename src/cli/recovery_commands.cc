@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <functional>
 #include <iostream>
 #include <memory>
 #include <ranges>
@@ -130,9 +131,9 @@ Result<LossAssessment> AssessLossOnCurrentMap(const AdminSession& session, const
 }
 
 // The map shows a failure only after its detection, and the operator may have taken long to confirm. So the members are
-// asked again, and must give the same `assessment`.
+// asked again, and must give the same `assessment`. If it `was_reviewed`, no best survivor may lack more payloads.
 Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
-                          const LossAssessment& assessment) {
+                          const LossAssessment& assessment, bool was_reviewed) {
   if (const std::optional<NodeId> node = session.client.FindRunningNode(lost_nodes)) {
     return MakeError(StatusCode::kConditionFailed, "node {} is marked down but answers, so it is not lost", *node);
   }
@@ -141,19 +142,28 @@ Status ConfirmWithMembers(const AdminSession& session, const ClusterMap& map, co
   current->epoch = assessment.epoch;
   const bool were_all_shown = std::ranges::includes(assessment.incomplete_groups, current->incomplete_groups, {},
                                                     &IncompleteGroup::group, &IncompleteGroup::group);
-  if (were_all_shown && MakeDeclareLostRequest(*current) == MakeDeclareLostRequest(assessment)) return {};
+  const auto get_missing_count = [](const LostGroup& lost) {
+    return lost.survivors.empty() ? 0 : lost.survivors[0].missing_count;
+  };
+  const bool lacks_no_more =
+      std::ranges::equal(current->groups, assessment.groups, std::less_equal(), get_missing_count, get_missing_count);
+  if (were_all_shown && (lacks_no_more || !was_reviewed) &&
+      MakeDeclareLostRequest(*current) == MakeDeclareLostRequest(assessment)) {
+    return {};
+  }
   return MakeError(StatusCode::kConditionFailed, "the surviving copies have changed since they were shown; try again");
 }
 
 // Commits `assessment`, which is based on `map`. The monitors change the terms and targets of stopped groups too, and
 // then refuse it. If the voters and lineages are unchanged, it is confirmed with the members of the new rows and sent
 // again. It keeps its epoch, so that the monitors still refuse it after any member's boot. In a new term the group may
-// have served again, without a boot, so that needs `allows_new_terms`.
+// have served again, without a boot, so an assessment that `was_reviewed` at the prompt is not sent then.
 Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::vector<NodeId>& lost_nodes,
-                        LossAssessment assessment, bool allows_new_terms) {
+                        LossAssessment assessment, bool was_reviewed) {
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   while (true) {
-    KASKADE_RETURN_IF_ERROR(ConfirmWithMembers(session, map, lost_nodes, assessment).AddContext("nothing was changed"));
+    KASKADE_RETURN_IF_ERROR(
+        ConfirmWithMembers(session, map, lost_nodes, assessment, was_reviewed).AddContext("nothing was changed"));
     Result<json> reply = session.CallMonitor(MakeDeclareLostRequest(assessment));
     if (reply.code() != StatusCode::kConditionFailed || ReadSystemClock().now >= deadline) return reply;
     Result<ClusterMap> current_map = session.GetMap();
@@ -162,7 +172,7 @@ Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::
       const GroupRow& row = current_map->groups[lost.group];
       const GroupRow& assessed_row = map.groups[lost.group];
       if (row.voters != assessed_row.voters || row.lineage != assessed_row.lineage) return reply;
-      if (row.term != assessed_row.term && !allows_new_terms) return reply;
+      if (row.term != assessed_row.term && was_reviewed) return reply;
       lost.row_version = row.version;
     }
     map = *std::move(current_map);
@@ -185,7 +195,7 @@ Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
   // With --yes, the operator has confirmed no particular plan.
   const Result<json> reply =
-      CommitLoss(session, *std::move(map), *nodes, *assessment, /*allows_new_terms=*/options.is_confirmed);
+      CommitLoss(session, *std::move(map), *nodes, *assessment, /*was_reviewed=*/!options.is_confirmed);
   KASKADE_RETURN_IF_ERROR(reply.status());
   result.update(*reply);
   session.PrintResult(result, fmt::format("{} groups restart", assessment->groups.size()));

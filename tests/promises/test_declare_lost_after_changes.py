@@ -1,13 +1,15 @@
 """The cluster changes while `declare-lost` inspects it, or waits for its confirmation."""
 
+import os
 import signal
 import time
 from subprocess import PIPE
 
 import pytest
 
+from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from promises.faults import apply_faults, send_signal
+from promises.faults import apply_faults, get_missing_counts, send_signal
 
 
 def pause_nodes(cluster, *nodes):
@@ -58,3 +60,19 @@ def test_declare_lost_reports_no_outdated_assessment(start_cluster, has_silent_n
         apply_faults(cluster, "restart", *(nodes[:-1] if has_silent_node else nodes))
         output, error = command.communicate()
     assert_promise(command.returncode != 0 or b" 0 groups cannot recover" not in output, (output, error))
+
+
+def test_declare_lost_refuses_a_plan_from_before_the_loss_of_a_payload(start_cluster):
+    cluster = start_cluster(nodes=5, racks=5, groups=1)
+    cluster.put_object("clip", os.urandom(2_000_000))
+    cluster.wait_until_clean()
+    survivor, *named_nodes = cluster.run_json("locate", "clip")["voters"]
+    pause_nodes(cluster, *named_nodes)
+    selectors = [f"node:{node}" for node in named_nodes]
+    with cluster.start_command("declare-lost", *selectors, stdin=PIPE, stdout=PIPE, stderr=PIPE, bufsize=0) as command:
+        assert b"1 groups cannot recover" in command.stderr.readline()
+        (blob_path,) = cluster.directory.glob(f"node-{survivor}/data/blobs/[0-9]*/*")
+        blob_path.unlink()
+        wait_until(lambda: get_missing_counts(cluster, 0).get(survivor), "the survivor lacks the payload")
+        _, error = command.communicate(b"lose data\n")
+    assert_promise(b"the surviving copies have changed" in error, (command.returncode, error))
