@@ -29,13 +29,15 @@ A second salvage also served the truncated puts that the first had made records,
 **Fix.** When a member drops the last result of a term, it saves that position as a *term end*, and a snapshot carries the term ends before its results. An entry of a request is committed exactly if its term has a result or a term end at or after its index.
 The rule also judges the records that a rebuild of a damaged group displaces. It never lists a key's current record, so it omits no version that the group still has.
 
+A fifth such tester showed that a truncated write which preceded all committed ones still had no proof (`tests/promises/test_first_write_truncated_before_salvage.py`). So the first trim of a group's results saves the term end (0, 1).
+
 | Rejected | Reason |
 |---|---|
 | Save the first index of each term at its no-op | It adds a lookup and a mutation to each failover. The results cover the first 120 s anyway. |
 | A new field in `GroupSnapshot` | It changes the journal, the checkpoint and the wire. A result with request ID 0 fits all three; earlier releases get none. |
 | Make a key unreadable if its salvaged entry has no proof | The last entries before a lost batch have none, and they may be the only copy of an acknowledged write |
 
-**Cost.** One record of up to about 1.5 KB for each group, written once for each term with writes, when its results expire. The last page of a catch-up reads it. A damaged group keeps up to 768 KiB in memory until its rebuild ends.
+**Cost.** One record of up to about 1.5 KB for each group, written at its first trim and once for each term with writes, when its results expire. The last page of a catch-up reads it. A damaged group keeps up to 768 KiB in memory until its rebuild ends.
 
 **Tests.** `TermEndsTest`, `TruncatedTailSalvageTest`, `test_second_salvage_omits_puts_that_the_first_rebuild_erased`, and `tests/promises/test_unproven_truncation_after_salvage.py`.
 
@@ -43,5 +45,5 @@ The rule also judges the records that a rebuild of a damaged group displaces. It
 
 If an earlier release dropped the entries, or the file is lost too, no salvage can tell: had those puts committed, only the lost bytes would differ. Omitting them would lose acknowledged writes in that case. `declare-lost` says that such a copy may show writes that never committed.
 The same holds for entries beyond the newest 32,768, while a full disk prevents the file's replacement, and for a record that a rebuild displaced before a restart of its node, or that has no term.
-An entry whose term precedes all term ends gets only the earlier, inexact proofs: its results expired on an earlier release, over 128 terms with writes have followed, or no earlier request of its group had committed.
+An entry whose term precedes all term ends gets only the earlier, inexact proofs: its results expired on an earlier release, or over 128 terms with writes have followed.
 The tests without the file, and with results that expired on 0244dab, are expected to fail.

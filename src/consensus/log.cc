@@ -306,10 +306,13 @@ size_t GroupLog::GetMaxResultCount() const {
 
 void GroupLog::TrimResults(uint64_t oldest_unix_us) {
   std::vector<LogPosition> new_term_ends;
+  const bool has_all_results = results_.horizon_unix_us() == 0;
   if (!results_.Trim(GetMaxResultCount(), oldest_unix_us, new_term_ends)) return;
   KASKADE_COVER("log: expire request results");
-  if (!new_term_ends.empty()) {
-    std::vector<LogPosition> term_ends = LoadTermEnds(context_.store, group_, new_term_ends.front());
+  if (has_all_results || !new_term_ends.empty()) {
+    const LogPosition first_result = new_term_ends.empty() ? results_.results().front().position : new_term_ends[0];
+    std::vector<LogPosition> term_ends = LoadTermEnds(context_.store, group_, first_result);
+    if (has_all_results && term_ends.empty() && first_result.index > kHistoryStart.index) term_ends = {kHistoryStart};
     term_ends.insert(term_ends.end(), new_term_ends.begin(), new_term_ends.end());
     SaveTermEnds(context_.store, group_, std::move(term_ends));
   }

@@ -13,6 +13,9 @@ namespace kaskade {
 // For each group. Beyond it, the oldest are dropped.
 inline constexpr size_t kMaxTermEndCount = 128;
 
+// The first term end of a group whose term ends are complete. Index 1 is a no-op, so it precedes every result.
+inline constexpr LogPosition kHistoryStart = {0, 1};
+
 // Returns the saved term ends of `group` that precede the term and the index of `first_result`, in order.
 std::vector<LogPosition> LoadTermEnds(Store& store, GroupId group, LogPosition first_result);
 // Replaces the saved ones. Requires: `term_ends` is in order, and omits no term that has a committed request.

@@ -15,7 +15,7 @@ class TermEndsTest : public testing::TestWithParam<bool> {};
 TEST_P(TermEndsTest, SnapshotHasTheLastRequestOfEachExpiredTerm) {
   ScriptedCluster cluster({.max_results = 2, .min_result_retention = {}});
   cluster.Crash(2);
-  std::vector<LogPosition> expected_ends;
+  std::vector<LogPosition> expected_ends = {kHistoryStart};
   for (const NodeId primary : {1, 0, 1}) {
     Put(cluster, "key", "first");
     expected_ends.push_back(cluster.Write(cluster.row().primary.node, cluster.MakePut("key", "last")).position);
