@@ -15,12 +15,28 @@ from cluster.test_lost_term_in_upgrade import MixedDeployment
 pytestmark = requires_release
 
 
+def find_key(deployment, voters):
+    keys = (f"key-{index}" for index in range(200))
+    return next((key for key in keys if set(deployment.run_json("locate", key)["voters"]) == voters), None)
+
+
+def place_groups_again(deployment):
+    deployment.stop_processes(*MONITORS, *NODES, signal_number=signal.SIGKILL)
+    deployment.replace_etcd(restores_snapshot=False)
+    for path in deployment.directory.glob("monitor-*.map"):
+        path.unlink()
+    for path in deployment.directory.glob("data-*"):
+        shutil.rmtree(path)
+    deployment.start_servers()
+    deployment.wait_until_clean()
+
+
 def start_with_object(deployment, voters):
-    """Returns the key of an object whose group has `voters`."""
+    """Returns the key of an object whose group has `voters`. The placement is random, and may have no such group."""
     deployment.start_new_cluster(group_count=48)
+    while (key := find_key(deployment, voters)) is None:
+        place_groups_again(deployment)
     deployment.wait_for_backups()
-    keys = (f"key-{index}" for index in range(1000))
-    key = next(key for key in keys if set(deployment.run_json("locate", key)["voters"]) == voters)
     deployment.put_object(key, b"value")
     deployment.wait_until_clean()
     return key
