@@ -33,13 +33,13 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No monitor leads, so the groups of a node that fails will not fail over.
+          summary: No monitor leads, so no node can start and no copy is replaced.
       - alert: KaskadeMapStoreUnreachable
         expr: kaskade_monitor_map_store{state!~"ok|no_space"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Monitor {{ $labels.instance }} finds etcd {{ $labels.state }}, so it cannot fail over. Run kaskade status."
+          summary: "Monitor {{ $labels.instance }} finds etcd {{ $labels.state }}, so it cannot change the map. Run kaskade status."
       - alert: KaskadeMapStoreOutOfSpace
         expr: max(kaskade_monitor_map_store{state="no_space"}) == 1
         labels: {severity: critical}
@@ -86,7 +86,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "etcd takes {{ $value | humanizeDuration }} for a commit, which every failover waits for."
+          summary: "etcd takes {{ $value | humanizeDuration }} for a commit, which every change of the map waits for."
       - alert: KaskadeGatewayErrors
         expr: sum(rate(kaskade_s3_requests_total{status=~"499|500|503"}[5m])) / sum(rate(kaskade_s3_requests_total[5m])) > 0.01
         for: 5m
