@@ -61,6 +61,8 @@ The leader commits an empty epoch after each such sync, so that an idle node mak
 
 **Cost.** The held groups wait about 5 s longer. An old voter whose disk hangs keeps them held until it syncs, or until `trust-disks`.
 
+**Not tested.** `trust-disks` and `declare-lost` end a hold without this count. By reading, a later restore of etcd and all backups, to a time before that command, can then leave a lost term above the two jumps.
+
 **Tests.** `test_eras_that_two_voters_forget_in_a_power_cut_hide_no_lost_term` and `OldVotersTest`.
 
 ## Short skips that cross eras

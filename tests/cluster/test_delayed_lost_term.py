@@ -19,6 +19,7 @@ from promises.markers import requires_rounds
 
 pytestmark = requires_release
 
+COMMAND_COUNT = 192  # Each waits a second for a leader that hears all nodes.
 ERA_LENGTH = 2**43
 PROXY_PORT = 9300
 FRAME_HEADER_SIZE = 8
@@ -176,17 +177,17 @@ def skip_two_eras_by_handovers(deployment, silent_nodes):
 
     def commit_epochs(_):
         while deployment.run_json("status")["epoch"] < 2 * ERA_LENGTH + 2**37:
-            for _ in range(50):
+            for _ in range(10):
                 deployment.run("throttle", f"{next(rates)}MB", check=False)
 
-    with ThreadPoolExecutor(6) as executor:
-        list(executor.map(commit_epochs, range(6)))
+    with ThreadPoolExecutor(COMMAND_COUNT) as executor:
+        list(executor.map(commit_epochs, range(COMMAND_COUNT)))
 
 
 @requires_rounds
 @mark_known_issue("the skips of new leaders cross eras that no pair of voters has recorded")
 def test_many_changes_of_the_leader_hide_no_lost_term(network, select_release):
-    """Takes about 20 minutes."""
+    """Takes about 30 minutes."""
     with MixedDeployment(network, select_release) as deployment:
         deployment.start_with_one_group()
         deployment.put_object("key", b"old")
