@@ -6,8 +6,11 @@
 
 **Cause.** Only chunks of a payload restarted the request timeout.
 
-**Fix.** So does each key that a batch has deleted. A batch has at most 1,000 keys, so it still ends.
+**Fix.** So does each key that a batch has deleted. That ends with its first error of status 500 or above.
+
+**Failed attempt.** Without that end, a model review saw a batch beside hung disks run for 7 to 8 timeouts: each timeout of 32 blocked keys freed tasks for a few healthy ones.
 
 **Cost.** A slow batch can outlast the read timeout of its client, which then gets no list of the deleted keys.
+Beside an unavailable group, a batch takes up to one timeout more than its first failing key.
 
-**Test.** `test_each_deleted_key_restarts_the_request_timeout` in `tests/s3/test_batch_delete_limits.py`.
+**Test.** `test_each_deleted_key_restarts_the_request_timeout` and `test_blocked_groups_do_not_multiply_the_request_timeout` in `tests/s3/test_batch_delete_limits.py`.

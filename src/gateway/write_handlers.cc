@@ -162,6 +162,8 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
   std::vector<std::optional<S3Error>> errors(objects.size());
   std::map<uint32_t, DeleteQueue> queues = co_await BuildDeleteQueues(context.storage, bucket, objects);
   RequestScope* scope = co_await CurrentScope();
+  // Each timeout of a blocked key frees a task for other keys, so their deletes would restart the timeout many times.
+  bool has_server_error = false;
   const auto delete_next_object = [&](size_t /*call_index*/) -> Task<> {
     DeleteQueue& queue =
         std::ranges::min_element(queues, {}, [](const auto& entry) { return entry.second.GetRank(); })->second;
@@ -169,9 +171,10 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
     ++queue.running_count;
     try {
       co_await DeleteListedObject(context, bucket, objects[index].children);
-      if (scope != nullptr) scope->RecordProgress();
+      if (scope != nullptr && !has_server_error) scope->RecordProgress();
     } catch (const S3Error& error) {
       errors[index] = error;
+      has_server_error |= error.code().http_status >= 500;
     }
     --queue.running_count;
   };

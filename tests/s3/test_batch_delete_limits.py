@@ -85,3 +85,15 @@ def test_batch_deletes_other_keys_beside_many_blocked_groups(start_cluster, max_
         for key in failed_keys:  # The control.
             assert endpoint.send_signed("DELETE", f"/clips/{key}", {})[0] == 204
     assert_promise(not failed_keys, f"{len(failed_keys)} of {len(unaffected_keys)} keys of healthy groups remain")
+
+
+def test_blocked_groups_do_not_multiply_the_request_timeout(start_cluster):
+    timeout_s = 5
+    cluster = start_cluster(nodes=6, groups=1024, s3=True)
+    create_objects(cluster, Endpoint.from_cluster(cluster), KEYS)
+    with run_gateway(cluster, f"--request-timeout-s={timeout_s}") as (endpoint, _):
+        delay_syncs(cluster, 60000)
+        start_time = time.monotonic()
+        assert delete_objects(endpoint, KEYS)
+        duration_s = time.monotonic() - start_time
+    assert_promise(duration_s < 5 * timeout_s, f"the response took {duration_s:.0f} s")
