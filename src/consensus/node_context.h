@@ -110,6 +110,7 @@ struct NodeContext {
   GroupHost& host;
   DataCounters counters;
   size_t running_catch_ups = 0;
+  size_t uncommitted_bytes = 0;       // Of the groups that this node leads.
   size_t pending_reads = 0;           // Prefetches and payload reads that requests have started in the store.
   Epoch snapshot_epoch = 0;           // The node has seen every map from this one on, and none skips epochs.
   RateLimiter stand_in_limiter{1ms};  // For GroupOptions::stand_in_page_interval.

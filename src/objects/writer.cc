@@ -1,6 +1,7 @@
 #include "objects/writer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
@@ -53,6 +54,8 @@ void Writer::HandleWrite(PeerId client, WriteRequest&& request) {
   if (request.kind == EntryKind::kPut && IsRetainedKey(request.key))
     return Refuse(client, request.header, ReplyCode::kInvalid);
   if (HandleDuplicate(client, request)) return;
+  // DeferAbandonment would withhold the refusal, so the put goes on waiting for space.
+  if (request.abandon && request.payload && !AreAllMembersFollowing()) request.abandon = false;
   if (const ReplyCode code = CheckAdmission(request); code != ReplyCode::kOk)
     return Refuse(client, request.header, code);
   if (request.kind == EntryKind::kPut && !request.payload && !request.abandon && !IsBlobReleased(request.request))
@@ -87,6 +90,7 @@ void Writer::HandleBlobExpiry(const BlobExpiry& expiry) {
 }
 
 TimePoint Writer::Poll() {
+  SetCountedBytes(replica_.log.uncommitted_bytes());
   TimePoint deadline = kNever;
   for (auto write = blob_writes_.begin(); write != blob_writes_.end();) {
     if (PollBlobWrite(write->second)) {
@@ -167,7 +171,9 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) {
   }
   if (HasSpace(SpaceState::kNormal)) {
     reserve_growth_bytes_ = 0;
-    if (log.uncommitted_bytes() > store.GetMaxUncommittedBytes()) return ReplyCode::kOverloaded;
+    const UncommittedLimits limits = store.GetUncommittedLimits();
+    if (log.uncommitted_bytes() > limits.group_bytes && replica_.context.uncommitted_bytes > limits.node_bytes)
+      return ReplyCode::kOverloaded;
   } else if (!AdmitToReserve(request)) {
     KASKADE_COVER("writer: no space");
     return ReplyCode::kNoSpace;
@@ -273,6 +279,15 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Co
   acknowledger_.AddWrite(client, request.header, position, result, std::move(check));
 }
 
+void Writer::SetCountedBytes(size_t bytes) {
+  replica_.context.uncommitted_bytes += bytes - std::exchange(counted_bytes_, bytes);
+}
+
+bool Writer::AreAllMembersFollowing() const {
+  const auto is_following = [&](const Progress& progress) { return replicator_.IsFollowing(progress); };
+  return std::ranges::all_of(replicator_.members(), is_following) && replica_.row().past_members.empty();
+}
+
 // A member that lacks the refusal may have an earlier attempt in its tail, which rule X would commit.
 bool Writer::DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const {
   if (result != StatusCode::kUnavailable || !request.payload) return false;
@@ -290,6 +305,7 @@ LogPosition Writer::AppendRequest(LogEntry entry) {
   const StatusCode result = entry.result;
   const LogPosition position = replicator_.Append(std::move(entry));
   replica_.log.results().Register(request, position.index, result);
+  SetCountedBytes(replica_.log.uncommitted_bytes());
   return position;
 }
 

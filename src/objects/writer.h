@@ -14,6 +14,9 @@ namespace kaskade {
 class Writer {
  public:
   Writer(Replica& replica, Replicator& replicator);
+  Writer(const Writer&) = delete;
+  Writer& operator=(const Writer&) = delete;
+  ~Writer() { SetCountedBytes(0); }
 
   // Requires: `request` is well formed and its payload is verified.
   void HandleWrite(PeerId client, WriteRequest&& request);
@@ -55,6 +58,9 @@ class Writer {
   StatusCode EvaluateCondition(const WriteRequest& request) const;
   uint64_t ComputeModificationTime(const WriteRequest& request);
   void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
+  // Updates this group's part of NodeContext::uncommitted_bytes.
+  void SetCountedBytes(size_t bytes);
+  bool AreAllMembersFollowing() const;
   // Has the client repeat an abandoned inline put until every member holds its refusal at `index`. Returns whether so.
   bool DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const;
   LogPosition AppendRequest(LogEntry entry);
@@ -70,6 +76,7 @@ class Writer {
   Acknowledger acknowledger_{replica_, replicator_};
   ModificationClock modification_clock_;
   std::map<RequestId, BlobWrite> blob_writes_;
+  size_t counted_bytes_ = 0;
   uint64_t reserve_growth_bytes_ = 0;  // Since the disks last had space.
 };
 

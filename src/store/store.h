@@ -74,6 +74,13 @@ struct StoreStatistics {
   uint64_t capacity_bytes = 0;   // The size of the file system, or a lower limit of the store.
 };
 
+// A primary admits no put while its uncommitted entries exceed both, since voters with the same free space must store
+// the uncommitted puts of all groups before they can commit a delete.
+struct UncommittedLimits {
+  uint64_t group_bytes = UINT64_MAX;
+  uint64_t node_bytes = UINT64_MAX;  // For all groups that the node leads.
+};
+
 // Which new records a store takes, so that the work that frees space can always finish. Each value refuses what the one
 // before it refuses. No-ops and the entries of a log adoption are exempt, since their number is bounded.
 enum class WriteLimit : uint8_t {
@@ -170,9 +177,7 @@ class Store {
   virtual SpaceState GetSpaceState() const = 0;
   // May change with each mutation.
   virtual WriteLimit GetWriteLimit() const = 0;
-  // Each group's share of half of the file system's free space. A primary admits no put beyond it, since voters with
-  // the same space must store the uncommitted puts of all groups before they can commit a delete.
-  virtual uint64_t GetMaxUncommittedBytes() const { return UINT64_MAX; }
+  virtual UncommittedLimits GetUncommittedLimits() const { return {}; }
   // Whether tombstones may take space that objects need, so that purge horizons should advance as far as they can.
   virtual bool NeedsTombstonePurge() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;

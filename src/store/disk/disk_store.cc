@@ -222,7 +222,7 @@ class JournaledStore final : public DiskStore {
     return is_memory_full ? WriteLimit::kPaused : space_.GetWriteLimit();
   }
 
-  uint64_t GetMaxUncommittedBytes() const override { return space_.GetMaxUncommittedBytes(); }
+  UncommittedLimits GetUncommittedLimits() const override { return space_.GetUncommittedLimits(); }
 
   bool NeedsTombstonePurge() const override { return space_.NeedsTombstonePurge(); }
 

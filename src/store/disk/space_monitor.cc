@@ -126,8 +126,9 @@ uint64_t SpaceMonitor::GetDiskAvailableBytes() const {
 }
 
 // Unlike the capacity, the end of the file system cannot be passed for an urgent put.
-uint64_t SpaceMonitor::GetMaxUncommittedBytes() const {
-  return SubtractOrZero(GetDiskAvailableBytes(), maintenance_bytes_) / 2 / std::max<size_t>(state_.groups.size(), 1);
+UncommittedLimits SpaceMonitor::GetUncommittedLimits() const {
+  const uint64_t free_bytes = SubtractOrZero(GetDiskAvailableBytes(), maintenance_bytes_);
+  return {.group_bytes = free_bytes / 2 / std::max<size_t>(state_.groups.size(), 1), .node_bytes = free_bytes / 8};
 }
 
 uint64_t SpaceMonitor::GetToleratedGarbageBytes() const {

@@ -54,8 +54,7 @@ class SpaceMonitor {
   uint64_t available_bytes() const { return available_bytes_; }
   // What the file system can still take, the reserve file included and whatever the configured capacity.
   uint64_t GetDiskAvailableBytes() const;
-  // See Store::GetMaxUncommittedBytes.
-  uint64_t GetMaxUncommittedBytes() const;
+  UncommittedLimits GetUncommittedLimits() const;
   // Garbage that is not worth collecting unless space is short, however little is live.
   uint64_t GetToleratedGarbageBytes() const;
   uint64_t reserve_bytes() const { return reserve_bytes_; }
