@@ -1,6 +1,6 @@
 # A test's cluster had no group on the nodes that it needed
 
-**Found by** a model fixer, in a repeated run of `tests/cluster/test_holds_of_old_nodes.py`.
+**Found by** a model developer, in a repeated run of `tests/cluster/test_holds_of_old_nodes.py`.
 
 **Cause.** Its setup looks for a group with three given voters. The first placement is random, and now and then has none.
 

@@ -52,7 +52,7 @@ The model has only lost terms below the new ones, and the simulator's old releas
 
 ## Eras that were not durable
 
-**Found by** reading, and reproduced by a model fixer. The disks of two voters hang while the lost history enters four eras, and then lose power. The third voter's message is delayed as above. The new term was two eras below the lost one.
+**Found by** reading, and reproduced by a model developer. The disks of two voters hang while the lost history enters four eras, and then lose power. The third voter's message is delayed as above. The new term was two eras below the lost one.
 
 **Cause.** A status shows an epoch before it is durable.
 
