@@ -78,6 +78,7 @@ void MemoryStore::RunBackgroundWork() {
       const ObjectRecord& record = object.stored.record;
       const MemoryPayload* payload = record.blob ? FindBlob(id, *record.blob) : &object.payload;
       if (payload != nullptr && payload->is_corrupt) DiscardPayload(id, &object, record.blob);
+      if (group.snapshot.lineage == kDamagedLineage) continue;
       if (record.kind == EntryKind::kDelete && record.position.index <= group.snapshot.purge_horizon && DrawFlag(0.7)) {
         purged_keys.push_back(key);
       }

@@ -28,6 +28,8 @@ bool Checkpointer::HasMaxChanges() const { return HasChangesFor(kMaxPendingCheck
 
 // A tombstone passes its time to the key's next put, so a recent one stays unless its space matters.
 LogIndex Checkpointer::GetPurgeLimit(const CheckpointedGroup& group) const {
+  // Its rebuild installs the source's tombstones, and then the source's horizon, which may be lower than its own.
+  if (group.snapshot.lineage == kDamagedLineage) return 0;
   const uint64_t entry_count = std::min(kTombstoneRetention, state_.max_kept_tombstones / state_.groups.size());
   return std::min(group.snapshot.purge_horizon, SubtractOrZero(group.snapshot.applied.index, entry_count));
 }
