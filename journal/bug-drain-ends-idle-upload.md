@@ -6,6 +6,8 @@
 
 **Fix.** A chunk or size query of an incomplete blob postpones the request for the release by 10 s, unless space is short. The client copies the bytes to the new voters, and each then replaces a former voter among the holders, so that the queries end.
 
+An independent model tester of that fix ended the upload directly after the move. The former members then deleted the complete blob while the new voters copied it. So a node's read of an unused blob postpones the release too (`tests/cluster/test_put_ending_after_drain.py`).
+
 **Cost.** A former member with a running upload keeps the group about 10 s longer, or until the upload ends if its client is of an earlier release or reaches fewer than three voters.
 
 **Open.** Two other model testers stopped the drained nodes as soon as `safe-to-destroy` succeeded. The upload then fails with code 4 at its timeout, and is not applied, unless it has copied its bytes by then.

@@ -118,7 +118,7 @@ class Replica {
   const GroupId group;
   GroupLog log;
   TimePoint download_time = TimePoint::min();  // Of the latest request of a client for a blob.
-  TimePoint upload_time = TimePoint::min();    // Of the latest chunk or size query of a blob that stays incomplete.
+  TimePoint upload_time = TimePoint::min();    // Of the latest request for a blob that no write has used yet.
   // Rule C: the nodes that the row omits and that still hold a copy, with the time at which that knowledge expires.
   std::map<NodeId, TimePoint> former_holders;
 

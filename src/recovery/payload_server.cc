@@ -99,8 +99,14 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   Group* const stored_group = groups_.Find(group_id);
   if (stored_group == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
   if (request.blob) {
-    if (sender.role != Role::kNode) stored_group->replica().download_time = context_.clock.now;
+    Replica& replica = stored_group->replica();
     Store& store = context_.store;
+    if (sender.role != Role::kNode) {
+      replica.download_time = context_.clock.now;
+    } else if (!NamesNode(replica.row(), context_.self.node) &&
+               Contains(store.ListUnusedBlobs(group_id), *request.blob)) {
+      replica.upload_time = context_.clock.now;  // A new voter copies it for a write.
+    }
     // Otherwise each pass over a lost blob would send its damaged blocks again.
     if (IsPacedRequest(sender, request) && !store.HasCompleteBlob(group_id, *request.blob) &&
         request.offset >= store.GetStagedSize(group_id, *request.blob))
