@@ -18,7 +18,8 @@ namespace {
 class EtcdLogTest : public testing::Test {
  protected:
   void SetUp() override {
-    std::string directory = testing::TempDir() + "kaskade-etcd-XXXXXX";
+    // In tmpfs, since a stalled sync of a shared disk would freeze all members at once.
+    std::string directory = "/dev/shm/kaskade-etcd-XXXXXX";
     ASSERT_NE(::mkdtemp(directory.data()), nullptr);
     std::random_device random;
     layout_.directory = directory;
