@@ -6,6 +6,9 @@
 
 **Fix.** A member asks for the release within two sweeps if it holds the successful result of the blob's put, and no record with that index. The release still goes through the log.
 
+**Follow-up.** Another such tester noticed by reading that a release has no timestamp, so it counted as old, and a very busy group could keep its results for under 10 s. A retry
+would then end with code 5, and never apply twice. Such a result no longer counts as old. Only `ResultTableTest.ReleaseWithoutTimestampDoesNotCoverAPeriod` shows this.
+
 **Not changed.** The store can still be marked full for those seconds, and then keeps the lower share until `add`. A blob whose result the group has already forgotten waits for its expiry.
 
 **Cost.** While a group has unused blobs, each sweep visits its results. The two entries of each release come earlier.

@@ -21,7 +21,8 @@ void ResultTable::Add(const RequestResult& result) {
 
 size_t ResultTable::ExtendCount(size_t count, uint64_t period_us) const {
   for (const size_t max_count = 8 * count; period_us != 0 && count < std::min(max_count, results_.size()); count *= 2) {
-    if (results_[results_.size() - count].issued_unix_us + period_us <= results_.back().issued_unix_us) break;
+    const uint64_t oldest_unix_us = results_[results_.size() - count].issued_unix_us;  // 0 for the release of a blob.
+    if (oldest_unix_us != 0 && oldest_unix_us + period_us <= results_.back().issued_unix_us) break;
   }
   return count;
 }
