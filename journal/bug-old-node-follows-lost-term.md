@@ -59,7 +59,7 @@ The model has only lost terms below the new ones, and the simulator's old releas
 **Fix.** A node of 0244dab reports only its durable sequence, and may have three syncs under way that lack the epoch. So an era counts as recorded once that sequence has grown four times since a status showed it.
 The leader commits an empty epoch after each such sync, so that an idle node makes the next.
 
-**Cost.** The held groups wait about 5 s longer. An old voter whose disk hangs keeps them held until it syncs, or until `trust-disks`.
+**Cost.** The held groups wait about 5 s longer. With a crash of the leader meanwhile, a model tester measured about 17 s in all, and 3 to 6 s before. An old voter whose disk hangs keeps them held until it syncs, or until `trust-disks`.
 
 **Not tested.** `trust-disks` and `declare-lost` end a hold without this count. By reading, a later restore of etcd and all backups, to a time before that command, can then leave a lost term above the two jumps.
 

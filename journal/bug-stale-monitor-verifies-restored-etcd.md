@@ -18,7 +18,18 @@ A boot with a proof also waits for one read of etcd, which reveals a new connect
 | etcd's cluster ID and raft term | A restore can repeat both |
 
 **Cost.** If a monitor is absent or has lost its backup, a node that has been down since the leader's latest connection to etcd boots as after a power cut, and up to 2.7 s later. A read that times out opens a new connection too.
-The monitors have two new message types.
+The monitors have two new message types. A model tester found that the groups of one absent voter, which served at once before, now wait for it or for `trust-disks` in these cases:
+
+- After a planned stop, one monitor stays away or starts 6 s after the nodes.
+- One monitor is replaced, and the others restart, while a second voter is stopped.
+- etcd pauses for 2.2 s while a monitor is down and a second voter is stopped.
+
+**Two repairs,** found by an independent model tester of that fix:
+
+| Symptom | Repair | Test |
+|---|---|---|
+| The new monitors wrote backups, all three restarted before the nodes booted, and the get returned the old value | A backup lists the nodes for which a lost backup leaves a doubt | `test_restart_of_replaced_monitors.py` |
+| With one monitor down, a node that only the leader could not reach never booted, since each repeated request made the standby wait for that monitor again | A standby keeps a request whose proof it would discard | `test_boot_beside_cut_leader.py` |
 
 **Still open.**
 

@@ -6,6 +6,13 @@
 
 namespace kaskade {
 
+void BootHistory::HandleStatus(NodeId node) {
+  // After a later connection, the status may have been delayed since before the restore.
+  if (heartbeat_start_time_ != TimePoint()) return;
+  unconfirmed_nodes_.erase(node);
+  forgotten_nodes_.erase(node);
+}
+
 void BootHistory::HandleRequest(uint64_t monitor_index, const BootHistoryRequest& request) {
   if (!had_groups_ || monitor_index >= options_.monitor_count) return;
   ConfirmRunningNodes();
@@ -66,7 +73,9 @@ void BootHistory::HandleConnection() {
 
 void BootHistory::ConfirmRunningNodes() {
   std::erase_if(unconfirmed_nodes_, [&](NodeId node) {
-    return log_.GetState().map.GetNode(node).incarnation.value() > connection_epoch_ ||
+    const NodeRecord& record = log_.GetState().map.GetNode(node);
+    const bool is_removed = record.incarnation != 0 && record.address.empty();
+    return is_removed || record.incarnation.value() > connection_epoch_ ||
            (clock_.now >= heartbeat_start_time_ && arbiter_.IsHeard(node));
   });
   std::erase_if(forgotten_nodes_, [&](NodeId node) { return !MayLackBoot(node); });

@@ -20,6 +20,11 @@ class BootHistory {
 
   // Call if the monitor starts with a backup, which stands for the epochs that its earlier processes have committed.
   void HandleBackup() { has_backup_ = true; }
+  // A backup keeps these, since it may have been written after the loss of an earlier one.
+  const std::set<NodeId>& GetForgottenNodes() const { return forgotten_nodes_; }
+  void SetForgottenNodes(const std::set<NodeId>& nodes) { unconfirmed_nodes_ = forgotten_nodes_ = nodes; }
+  // Call for each status of the incarnation that the map has for `node`.
+  void HandleStatus(NodeId node);
   void HandleRequest(uint64_t monitor_index, const BootHistoryRequest& request);
   void HandleReply(uint64_t monitor_index, const BootHistoryReply& reply);
 

@@ -73,7 +73,9 @@ std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     const auto& [node, boot] = *entry;
     std::optional<BootReply> reply = EvaluateRequest(boot);
-    const bool is_finished = reply || clock_.now > boot.last_time + options_.boot_request_expiry;
+    // A withheld kDiscardProof keeps its request, whose repetition would otherwise wait for the monitors again.
+    const bool keeps_request = !is_leader && reply && reply->outcome == BootReply::Outcome::kDiscardProof;
+    const bool is_finished = (reply && !keeps_request) || clock_.now > boot.last_time + options_.boot_request_expiry;
     // kRegistered and kConfirm are harmless from any monitor. Only the leader sends the other replies.
     if (reply && (is_leader || reply->outcome == BootReply::Outcome::kRegistered ||
                   reply->outcome == BootReply::Outcome::kConfirm)) {
@@ -82,10 +84,11 @@ std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
       network_.Send(MakeNodePeer(node), std::move(*reply));
     } else if (reply && reply->outcome != BootReply::Outcome::kRefused) {  // A refused node may restart forever.
       // Shorter than that timeout, so that only a repeated request makes a standby take over.
-      withheld_reply_expiry_ = clock_.now + options_.stalled_leader_timeout * 2 / 3;
+      const TimePoint request_time = keeps_request ? boot.last_time : clock_.now;
+      withheld_reply_expiry_ = std::max(withheld_reply_expiry_, request_time + options_.stalled_leader_timeout * 2 / 3);
     }
     const bool is_compatible = !AllowsBallots(state_.map.epoch) || network_.AcceptsExtensions(MakeNodePeer(node));
-    if (!is_finished && is_compatible && !IsUpElsewhere(boot) && !AwaitsHistory(boot))
+    if (!is_finished && !reply && is_compatible && !IsUpElsewhere(boot) && !AwaitsHistory(boot))
       admissible.push_back(boot.request);
     entry = is_finished ? waiting_.erase(entry) : std::next(entry);
   }

@@ -145,6 +145,8 @@ class MonitorImpl final : public Monitor {
     verifier_.HandleBackup();
     boot_history_.HandleBackup();
   }
+  const std::set<NodeId>& GetForgottenNodes() const override { return boot_history_.GetForgottenNodes(); }
+  void SetForgottenNodes(const std::set<NodeId>& nodes) override { boot_history_.SetForgottenNodes(nodes); }
 
  private:
   bool HasNewestEpoch() const { return !log_.IsStoreBehind() && log_.GetNewestEpoch() == GetMap().epoch; }
@@ -172,6 +174,7 @@ class MonitorImpl final : public Monitor {
       verifier_.HandleNodeClaim(node);
       boots_.HandleStatus(node);
       if (!status->stopping && status->incarnation == GetMap().GetNode(node).incarnation) arbiter_->HandleStatus(node);
+      if (status->incarnation == GetMap().GetNode(node).incarnation) boot_history_.HandleStatus(node);
       sequences_.HandleStatus(node, *status);
       reports_.HandleStatus(node, std::move(*status));
       eras_.HandleStatus(node);

@@ -60,6 +60,9 @@ class Monitor : public Actor {
   // Hands over a snapshot that was saved outside the store. Call it before the first Poll. The monitor uses it only if
   // the store turns out to end before it.
   virtual void SetBackup(const EpochRecord& snapshot) = 0;
+  // The nodes whose latest boots a monitor that has lost its backup may have committed. A backup must keep them.
+  virtual const std::set<NodeId>& GetForgottenNodes() const = 0;
+  virtual void SetForgottenNodes(const std::set<NodeId>& nodes) = 0;
 };
 
 }  // namespace kaskade

@@ -187,7 +187,7 @@ def skip_two_eras_by_handovers(deployment, silent_nodes):
 @requires_rounds
 @mark_known_issue("the skips of new leaders cross eras that no pair of voters has recorded")
 def test_many_changes_of_the_leader_hide_no_lost_term(network, select_release):
-    """Takes about 30 minutes."""
+    """Takes about 20 minutes."""
     with MixedDeployment(network, select_release) as deployment:
         deployment.start_with_one_group()
         deployment.put_object("key", b"old")

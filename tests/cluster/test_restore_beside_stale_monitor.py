@@ -1,5 +1,6 @@
 """P1, P2, P57, P58: a monitor that was cut off does not vouch for a restored etcd to monitors without a backup."""
 
+import contextlib
 import shutil
 import signal
 import time
@@ -7,7 +8,7 @@ import time
 import pytest
 
 from cluster.deployment import MONITORS
-from cluster.harness import wait_until
+from cluster.harness import fetch_metrics, wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
 
@@ -53,14 +54,20 @@ def restore_to_the_epoch_of_the_cut(deployment, network, other_monitors="replace
     return snapshot_epoch
 
 
+def has_detected_the_restore(deployment):
+    """A message that the cut has delayed may reveal the lost epochs to monitor 2, which need not lead."""
+    with contextlib.suppress(OSError):
+        return 'kaskade_monitor_map_store{state="behind"} 1' in fetch_metrics(f"{deployment.host}:9052")
+    return False
+
+
 def boot_the_older_copies(deployment, snapshot_epoch):
     for node in (0, 2):
         deployment.start_node(node)
 
     def have_booted():
         status = deployment.run_json("status")
-        # A message that the cut has delayed may reveal the lost epochs. No node boots then.
-        is_behind = status["map_store"] == "behind"
+        is_behind = status["map_store"] == "behind" or has_detected_the_restore(deployment)  # No node boots then.
         return is_behind or all(status["nodes"][node]["incarnation"] > snapshot_epoch for node in (0, 2))
 
     wait_until(have_booted, "nodes 0 and 2 boot")

@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <filesystem>
+#include <mutex>
+#include <set>
 #include <string>
 
 #include "base/worker_pool.h"
@@ -23,13 +25,15 @@ class MapBackup {
 
  private:
   bool IsWriteNeeded() const;
-  Status WriteSnapshot(const EpochRecord& snapshot);
+  Status WriteSnapshot(const EpochRecord& snapshot, const std::set<NodeId>& forgotten_nodes);
 
   const std::filesystem::path path_;
   const std::string cluster_id_;
   Monitor& monitor_;
   TimePoint next_write_time_;
   std::atomic<Epoch> saved_epoch_ = 0;
+  mutable std::mutex mutex_;
+  std::set<NodeId> saved_forgotten_nodes_;  // Guarded by `mutex_`.
   std::atomic<bool> is_writing_ = false;
   WorkerPool thread_{"map-backup", 1};
 };
