@@ -59,9 +59,11 @@ The model has only lost terms below the new ones, and the simulator's old releas
 **Fix.** A node of 0244dab reports only its durable sequence, and may have three syncs under way that lack the epoch. So an era counts as recorded once that sequence has grown four times since a status showed it.
 The leader commits an empty epoch after each such sync, so that an idle node makes the next.
 
-**Cost.** The held groups wait about 5 s longer. With a crash of the leader meanwhile, a model tester measured about 17 s in all, and 3 to 6 s before. An old voter whose disk hangs keeps them held until it syncs, or until `trust-disks`.
+**Cost.** The held groups wait about 5 s longer. With a crash of the leader meanwhile, a model tester measured about 17 s in all, and 3 to 6 s before. An old voter whose disk hangs keeps them held until it syncs. After the two jumps, `trust-disks` refuses while that voter answers.
 
-**Not tested.** `trust-disks` and `declare-lost` end a hold without this count. By reading, a later restore of etcd and all backups, to a time before that command, can then leave a lost term above the two jumps.
+**Still open.** `trust-disks` and `declare-lost` end a hold without this count. A later restore of etcd and all backups, to a time before that command, then leaves a lost term above the two jumps. A model tester
+reproduced that with `trust-disks`: one voter's disk hangs, one gets only heartbeats, and the command reaches neither. The new term was below the lost one in 8 of 8 runs, but no get returned an overwritten value.
+`tests/cluster/test_lost_term_after_trust_disks.py` is expected to fail. `declare-lost` was not tested, and no fix has been tried.
 
 **Tests.** `test_eras_that_two_voters_forget_in_a_power_cut_hide_no_lost_term` and `OldVotersTest`.
 

@@ -17,8 +17,11 @@ creation that is delayed past the end of the upgrade has state `kUnindexed`, and
 A timer: an idle old gateway leaves no trace for any time.
 
 **Cost.** Until the key is deleted, each bucket depends on one group, as in 0244dab. Every upgraded cluster that starts a gateway needs that
-step, and so does a new one with `takeover = false`. `KeyLocation` has a new field. An old gateway goes unnoticed if it has neither a
-bucket nor a sweep, and three voters have restarted again between the end of the nodes' upgrade and the first new gateway.
+step, and so does a new one with `takeover = false`. `KeyLocation` has a new field.
+
+**Still open.** An old gateway goes unnoticed if it has neither a bucket nor a sweep, and three voters have restarted again between the end of the
+nodes' upgrade and the first new gateway. A model tester reproduced that: a bucket that the old gateway has deleted takes a put. Without those
+restarts it does not. `tests/s3/test_undetected_old_gateway.py` is expected to fail. No fix has been tried.
 
 **Test.** `tests/s3/test_mixed_bucket_deletion.py`, `test_mixed_bucket_creation.py`, `test_mixed_bucket_listing.py`,
 `BucketTest.CreationThatOutlastsAnUpgradeReachesTheIndexBeforeItIsVisible`.

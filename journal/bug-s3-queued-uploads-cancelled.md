@@ -20,5 +20,6 @@ The first workload of `test_upload_queue.py` shows the first fix, with the defau
 while a transfer moves. That workload rarely shows the second fix, so the second one delays the network until every lookup outlasts the watchdog's
 period: without the fix, 11 of its 12 slow puts failed.
 
-**Lead.** With links of 1 Mbit/s and a one-way delay of 150 ms, an overtaken put of 1 MiB still lost its memory. Its holders were probably silent for over 4 s.
-It showed in one run, and not in 9 runs of a similar workload.
+**Still open.** With links of 1 Mbit/s and a one-way delay of 150 ms, overtaken puts of 1 MiB still lose their memory and get 503 or 500. A model tester reproduced that with 3 and with 6 concurrent puts.
+A single put succeeded, and so did 3 while memory was not scarce. Their holders are probably silent for over 4 s, which has not been confirmed.
+`tests/s3/test_upload_queue_on_slow_links.py` is expected to fail. No fix has been tried.

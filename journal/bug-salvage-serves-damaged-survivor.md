@@ -7,6 +7,9 @@
 **Fix.** The new operation 13 stores the writer's checksum with each survivor, and the salvage verifies it. A payload that fails is missing, and keeps its bytes.
 A checksum for each batch would need no new operation, but one damaged payload would cost up to 95 others.
 
-**Cost.** Up to 5 bytes for each survivor. Older survivors cannot be verified without their records, so they are unreadable if the index and both other copies are lost.
+**Cost.** Up to 5 bytes for each survivor.
+
+**Still open.** Older survivors cannot be verified without their records, so they are unreadable if the index and both other copies are lost. A model tester reproduced that with a payload that 0244dab had moved:
+`get` exits with 8, although the segment holds the intact bytes. `tests/promises/test_salvaged_old_survivors.py` is expected to fail. No fix has been tried.
 
 **Tests.** `tests/promises/test_salvaged_payloads.py`, `SurvivorSalvageTest`.

@@ -20,7 +20,8 @@ No fix has been tried: without a commit, a later write could use the freed blob.
 Another such tester found that the last condition also keeps the blob of a discarded entry, which only the end of the catch-up drops. That replica stays behind, which is less harmful than the loss;
 `tests/promises/test_truncated_blob_of_own_tail.py` is expected to fail.
 
-**Not changed.** By reading, expiry times are only in memory, so a node that restarts within every 5 minutes asks for no release.
+**Also open.** Expiry times are only in memory, so a node that restarts within every 5 minutes asks for no release. In one run by a model tester, a node that restarted every 3 minutes still had its unused blobs
+after 6 minutes, and one that kept running had none. `tests/promises/test_blob_expiry_with_restarts.py` is expected to fail. No fix has been tried.
 
 **Cost.** A full member stores one record beyond its write limit for each used blob that it holds.
 

@@ -79,8 +79,8 @@ def test_restored_nodes_keep_the_groups_that_moved_after_their_backup(start_clus
     assert_readable(cluster, objects)
 
 
-def leave_payloads_on_former_member(cluster):
-    """Returns that member, which runs. A low throttle remains."""
+def leave_payloads_on_former_member(cluster, restarts_member=True):
+    """Returns that member, which runs if `restarts_member`. A low throttle remains."""
     former_voter = move_group_from_dead_voter(cluster)
     cluster.run("throttle", 1000)  # The disks fail faster than their payloads are copied.
     for node in cluster.run_json("locate", "key")["voters"]:
@@ -89,8 +89,9 @@ def leave_payloads_on_former_member(cluster):
         wait_until(lambda: b"learner" not in cluster.run("locate", "key").stdout, "the promotion")
         wait_until(lambda: cluster.run("explain", 0).stdout.count(b", following node") == 2, "3 voters")
     assert cluster.run("wait-clean", "--timeout-s=1", check=False).returncode != 0, "the voters have every payload"
-    apply_faults(cluster, "restart", former_voter)
-    cluster.wait_for_node(former_voter, up=True)
+    if restarts_member:
+        apply_faults(cluster, "restart", former_voter)
+        cluster.wait_for_node(former_voter, up=True)
     return former_voter
 
 

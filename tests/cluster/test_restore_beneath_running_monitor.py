@@ -1,0 +1,164 @@
+"""P1, P2: etcd is restored to the epoch of a monitor that was cut off, and that does not restart."""
+
+import contextlib
+import ctypes
+import http.client
+import http.server
+import shutil
+import signal
+import ssl
+import threading
+import time
+
+import pytest
+
+from cluster import harness
+from cluster.deployment import MONITORS, NODES
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.test_delayed_lost_term import DeploymentWithFaultFiles
+from cluster.test_lost_term_in_upgrade import LINKS, SERVERS
+from cluster.test_partial_partitions import PartitionedDeployment
+from cluster.test_restore_beside_stale_monitor import (
+    assert_get_returns_no_replaced_value,
+    restore_to_the_epoch_of_the_cut,
+)
+from promises.markers import requires_rounds
+
+PROXY_PORT = 9378
+CONNECT_TIMEOUT_S = 0.02  # Below a monitor's own timeout, after which it would open a new connection.
+SYNC_DELAY_S = 2  # A primary aborts a voter change after 5 s.
+
+
+class EtcdProxyHandler(http.server.BaseHTTPRequestHandler):
+    """Forwards each request on a new connection, and answers 503 while etcd is unreachable."""
+
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_POST(self):
+        deployment = self.server.deployment
+        request = self.rfile.read(int(self.headers["Content-Length"]))
+        ctypes.CDLL(None).setfsgid(deployment.group_ids[MONITORS[2]])  # The firewall cuts this thread off with it.
+        upstream = http.client.HTTPConnection(deployment.host, deployment.ports["etcd"], timeout=CONNECT_TIMEOUT_S)
+        status, body = 503, b"etcd is unreachable"
+        with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(upstream):
+            if not deployment.is_etcd_healthy:
+                raise ConnectionError("etcd fails its health check")
+            upstream.connect()
+            upstream.sock.settimeout(1)
+            upstream.sock = self.server.tls_context.wrap_socket(upstream.sock, server_hostname=deployment.host)
+            upstream.request("POST", self.path, request)
+            response = upstream.getresponse()
+            status, body = response.status, response.read()
+        with contextlib.suppress(OSError):
+            self.send_response_only(status)
+            self.send_header("Content-Length", str(len(body)))
+            if not deployment.keeps_connections:
+                self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(body)
+
+
+class DeploymentWithEtcdProxy(PartitionedDeployment):
+    """Monitor 2 reaches etcd through an HTTP proxy on its own machine."""
+
+    def __init__(self, network, keeps_connections):
+        super().__init__()
+        self.network = network
+        self.keeps_connections = keeps_connections
+        self.is_etcd_healthy = True
+        self.proxy = None
+
+    def replace_etcd(self, restores_snapshot):
+        """The connections from before stay cut, since a retransmission would reveal the lost epochs."""
+        self.is_etcd_healthy = False
+        super().replace_etcd(restores_snapshot)
+        self.run_etcdctl("--dial-timeout=60s --command-timeout=60s get key")
+        self.is_etcd_healthy = True
+        self.network.load_firewall_rules(
+            "flush chain inet fault output\nadd rule inet fault output meta l4proto tcp ct mark 1 drop\n"
+        )
+
+    def __exit__(self, *exception):
+        super().__exit__(*exception)
+        if self.proxy:
+            self.proxy.shutdown()
+            self.proxy.server_close()
+
+    def start_monitor(self, index):
+        if index != 2:
+            return super().start_monitor(index)
+        self.proxy = http.server.ThreadingHTTPServer((self.host, PROXY_PORT), EtcdProxyHandler)
+        self.proxy.deployment = self
+        self.proxy.tls_context = ssl.create_default_context(cafile=self.directory / "ca.pem")
+        self.proxy.tls_context.load_cert_chain(self.directory / "tls.pem", self.directory / "tls.key")
+        threading.Thread(target=self.proxy.serve_forever, daemon=True).start()
+        config_path = self.directory / "proxied.toml"
+        config_path.touch(mode=0o600)
+        config_path.write_text(self.config_path.read_text().replace(self.etcd_url, f"http://{self.host}:{PROXY_PORT}"))
+        self.start_process(MONITORS[2], harness.BINARY, "-c", config_path, "monitor", "--index", index)
+
+
+@requires_rounds
+@pytest.mark.parametrize(
+    "keeps_connections",
+    [False, pytest.param(True, marks=mark_known_issue("the proxy hides the new connection", is_certain=False))],
+)
+def test_a_get_after_a_restore_behind_a_proxy_returns_no_replaced_value(network, keeps_connections):
+    with DeploymentWithEtcdProxy(network, keeps_connections) as deployment:
+        snapshot_epoch = restore_to_the_epoch_of_the_cut(deployment, network, "down")
+        assert_get_returns_no_replaced_value(deployment, snapshot_epoch)
+
+
+def lose_a_voter_change(deployment):
+    """Only the primary and a new voter, which are down, have the value "new". Monitor 2 is the only one that runs."""
+    deployment.mark_links(deployment.network, {link: mark for mark, link in enumerate(LINKS, start=1)})
+    deployment.create(1, 4)
+    deployment.start_etcd()
+    deployment.start_monitors()
+    for node in range(4):
+        deployment.start_node(node, rack=f"r{node}")
+    deployment.wait_until_clean()
+    deployment.put_object("key", b"old")
+    deployment.wait_until_clean()
+    row = deployment.get_row()
+    followers = sorted(set(row["voters"]) - {row["primary"]})
+    for node in followers:  # The voter change waits for one of their syncs.
+        deployment.set_sync_delay(node, SYNC_DELAY_S * 10**6)
+    deployment.run("drain", f"node:{followers[0]}")
+    time.sleep(SYNC_DELAY_S / 2)  # The learner catches up, and the primary marks the change as pending.
+    deployment.stop_processes("etcd", signal_number=signal.SIGKILL)
+    shutil.copytree(deployment.directory / "etcd/data", deployment.directory / "etcd/copy")
+    assert deployment.get_row()["voters"] == row["voters"]
+    deployment.processes[MONITORS[2]].send_signal(signal.SIGSTOP)
+    deployment.cut_only(([MONITORS[2]], SERVERS))
+    for node in followers:
+        deployment.set_sync_delay(node, 0)
+    time.sleep(SYNC_DELAY_S * 0.75)  # The followers acknowledge the mark.
+    survivors = [MONITORS[2], *(NODES[node] for node in followers)]
+    lost_servers = [name for name in deployment.processes if name not in survivors]
+    deployment.cut_only((survivors, lost_servers))
+    deployment.start_etcd()
+    wait_until(lambda: followers[0] not in deployment.get_row()["voters"], "the voter change", timeout_s=15)
+    deployment.put_object("key", b"new")
+    deployment.stop_processes("etcd", *lost_servers, signal_number=signal.SIGKILL)
+    shutil.rmtree(deployment.directory / "etcd/data")
+    (deployment.directory / "etcd/copy").rename(deployment.directory / "etcd/data")
+    deployment.start_etcd()
+    deployment.processes[MONITORS[2]].send_signal(signal.SIGCONT)
+
+
+@requires_rounds
+@pytest.mark.parametrize(
+    "restarts_monitor",
+    [True, pytest.param(False, marks=mark_known_issue("a running monitor holds no group", is_certain=False))],
+)
+def test_a_get_after_the_loss_of_a_voter_change_returns_no_replaced_value(network, restarts_monitor):
+    with DeploymentWithFaultFiles(network, select_release=lambda _: None) as deployment:
+        lose_a_voter_change(deployment)
+        if restarts_monitor:
+            deployment.stop_processes(MONITORS[2])
+            deployment.start_monitor(2)
+        value = deployment.run("get", "key", "-", "--timeout-s", 25, check=False).stdout
+        assert_promise(value != b"old", value)

@@ -1,0 +1,21 @@
+"""P25: a get reports no loss while the only payload is on a former member that is down."""
+
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.status_codes import CORRUPTED
+from promises.faults import apply_faults
+from promises.markers import requires_rounds
+from promises.test_former_members import leave_payloads_on_former_member, put_objects
+
+
+@requires_rounds
+@mark_known_issue("no node knows of the copy of a former member that is down")
+def test_get_reports_no_loss_while_the_former_member_is_down(start_cluster):
+    cluster = start_cluster(groups=1)
+    objects = put_objects(cluster, 3, 200_000)
+    former_voter = leave_payloads_on_former_member(cluster, restarts_member=False)
+    gets = [cluster.start_command("get", key, "/dev/null", "--timeout-s", 15) for key in objects]
+    exit_codes = [get.wait() for get in gets]
+    apply_faults(cluster, "restart", former_voter)
+    cluster.wait_for_node(former_voter, up=True)
+    assert {key: cluster.get_object(key) for key in objects} == objects
+    assert_promise(CORRUPTED not in exit_codes, exit_codes)

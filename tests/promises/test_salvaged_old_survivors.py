@@ -1,0 +1,38 @@
+"""P1, P53: a salvage has lost the record of an intact payload that the garbage collection of 0244dab has moved."""
+
+import os
+import shutil
+
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.releases import requires_release
+from promises.faults import apply_faults
+from promises.markers import requires_rounds
+from promises.stores import CAPACITY_BYTES, collect_segments, read_segments
+from promises.test_trust_disks_with_old_primary import upgrade_monitors
+
+pytestmark = requires_release
+
+
+@requires_rounds
+@mark_known_issue("a survivor of 0244dab has no checksum")
+def test_declare_lost_serves_an_intact_old_survivor(select_release, start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
+    value = os.urandom(4096)
+    cluster.put_object("key", value)
+    cluster.wait_until_clean()
+    collect_segments(cluster, 0, value)
+    upgrade_monitors(cluster, select_release)
+    for node in range(3):
+        apply_faults(cluster, "stop", node)
+        apply_faults(cluster, "restart", node)
+        cluster.wait_until_clean()
+    apply_faults(cluster, "kill", 0, 1, 2)
+    shutil.rmtree(cluster.directory / "node-0/data/index")
+    apply_faults(cluster, "wipe", 1, 2)
+    apply_faults(cluster, "restart", 0, 1, 2)
+    wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
+    result = cluster.run("get", "key", "-", "--timeout-s", 15, check=False)
+    assert value in read_segments(cluster, 0)
+    assert result.stdout in (value, b"")
+    assert_promise(result.stdout == value, result)
