@@ -9,7 +9,6 @@ from cluster.deployment import MONITORS, NODES, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.test_map_history import start_nodes
-from promises.markers import requires_rounds
 
 RESTORED_NODES = (0, 1, 2)
 LATE_NODES = (3, 4, 5)
@@ -50,7 +49,6 @@ def abandon_a_history(deployment):
     deployment.wait_until_clean()
 
 
-@requires_rounds
 @pytest.mark.parametrize(
     "loses_backups", [False, pytest.param(True, marks=mark_known_issue("a node's map lists no skipped epochs"))]
 )

@@ -3,11 +3,9 @@
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import CORRUPTED
 from promises.faults import apply_faults
-from promises.markers import requires_rounds
 from promises.test_former_members import leave_payloads_on_former_member, put_objects
 
 
-@requires_rounds
 @mark_known_issue("no node knows of the copy of a former member that is down")
 def test_get_reports_no_loss_while_the_former_member_is_down(start_cluster):
     cluster = start_cluster(groups=1)

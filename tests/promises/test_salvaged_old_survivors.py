@@ -7,14 +7,12 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.releases import requires_release
 from promises.faults import apply_faults
-from promises.markers import requires_rounds
 from promises.stores import CAPACITY_BYTES, collect_segments, read_segments
 from promises.test_trust_disks_with_old_primary import upgrade_monitors
 
 pytestmark = requires_release
 
 
-@requires_rounds
 @mark_known_issue("a survivor of 0244dab has no checksum")
 def test_declare_lost_serves_an_intact_old_survivor(select_release, start_cluster):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)

@@ -8,14 +8,12 @@ import pytest
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.releases import BINARIES, requires_release
 from promises.faults import apply_faults
-from promises.markers import requires_rounds
 from promises.test_trust_disks_with_old_primary import upgrade_monitors
 from s3.endpoint import get_outcome, run_gateway
 
 pytestmark = requires_release
 
 
-@requires_rounds
 @pytest.mark.parametrize(
     "restart_count", [1, pytest.param(2, marks=mark_known_issue("nothing in the cluster reveals the old gateway"))]
 )
