@@ -12,6 +12,6 @@ An independent model tester of that fix ended the upload directly after the move
 
 **Open.** Two other model testers stopped the drained nodes as soon as `safe-to-destroy` succeeded. The upload then fails with code 4 at its timeout, and is not applied, unless it has copied its bytes by then.
 The monitors do not know of staged bytes, and the rows no longer name those nodes. No fix was tried; the second test is expected to fail.
-Another found that only the former member that is being read keeps a complete blob beyond 10 s, and only until it restarts (`tests/cluster/test_put_after_drain_beside_restart.py`, expected to fail). In 1 of that tester's 9 runs without a fault all holders deleted it; the cause is unknown.
+Another found that only the former member that is being read keeps a complete blob beyond 10 s, and only until it restarts (`tests/cluster/test_put_after_drain_beside_restart.py`, expected to fail). In 1 of that tester's 9 runs without a fault all holders deleted it. That repeats if only one former voter completes the blob, probably because `StageServer::CopyChunk` postpones no release (`tests/cluster/test_put_after_drain_beside_slow_voter.py`, expected to fail).
 
 **Tests.** `tests/s3/test_slow_put_during_drain.py`.

@@ -7,7 +7,7 @@
 **Fix.** A member asks for the release within two sweeps if it holds the successful result of the blob's put, and no record with that index. The release still goes through the log.
 
 **Follow-up.** Another such tester noticed by reading that a release has no timestamp, so it counted as old, and a very busy group could keep its results for under 10 s. A retry
-would then end with code 5, and never apply twice. Such a result no longer counts as old. Only `ResultTableTest.ReleaseWithoutTimestampDoesNotCoverAPeriod` shows this.
+would then end with code 5, and never apply twice. Such a result no longer counts as old. `tests/promises/test_results_beside_blob_releases.py` shows this. A client whose clock is behind [has the same effect](bug-slow-clock-shortens-result-retention.md).
 
 **Not changed.** The store can still be marked full for those seconds, and then keeps the lower share until `add`. A blob whose result the group has already forgotten waits for its expiry.
 

@@ -46,4 +46,7 @@ Two more open cases were found by reading, and a model tester reproduced them on
 | An HTTP proxy in front of etcd answers 503 during the cut and the restore, before the monitor's timeout | The monitor keeps its connections, and so accepts the proofs | The proxy closes each connection |
 | The group was changing its voters at the cut, and all nodes that saw the result are down. No disk is restored. | A monitor that has kept running sets no holds (rule E), and gives the two former voters a new term | That monitor restarts |
 
+An independent model tester of the fix found a cost. A monitor that misses a node's boot keeps the doubt in its backup, so that node discards a valid proof after a later planned stop
+(`tests/cluster/test_outdated_doubt_in_backup.py`, expected to fail).
+
 **Tests.** `tests/cluster/test_restore_beside_stale_monitor.py`, where both open cases are expected to fail, and `BootHistoryTest`.
