@@ -9,10 +9,10 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 
 NODE_NAMES = [f"node-{node}" for node in range(3)]
-KNOWN_ISSUE = mark_known_issue("a backup's doubt about a node outlives a boot that its monitor has missed")
+REASON = "a backup's doubt about a node outlives a boot that its monitor has missed"
 
 
-@pytest.mark.parametrize("misses_boot", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("misses_boot", [False, pytest.param(True, marks=mark_known_issue(REASON))])
 def test_two_voters_serve_after_a_planned_stop(misses_boot):
     with Deployment() as deployment:
         deployment.create(group_count=1, node_count=3)

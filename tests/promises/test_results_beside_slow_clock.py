@@ -27,10 +27,10 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   return result;
 }
 """
-KNOWN_ISSUE = mark_known_issue("one old timestamp counts as the age of all earlier results", is_certain=False)
+REASON = "one old timestamp counts as the age of all earlier results"
 
 
-@pytest.mark.parametrize("clock_lag_s", [0, pytest.param(15, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("clock_lag_s", [0, pytest.param(15, marks=mark_known_issue(REASON, is_certain=False))])
 def test_retry_succeeds_beside_a_client_whose_clock_is_behind(start_cluster, request, tmp_path, clock_lag_s):
     library_path = compile_library(CLOCK_SOURCE % clock_lag_s, tmp_path / "clock.so")
     environment = os.environ | {"LD_PRELOAD": str(library_path)}
