@@ -14,6 +14,7 @@
 #include "map/quorum.h"
 #include "monitor/held_groups.h"
 #include "monitor/voter_changes.h"
+#include "wire/copy_progress.h"
 
 namespace kaskade {
 namespace {
@@ -38,11 +39,9 @@ Result<GroupInspection> FindWaitingCopy(const std::map<NodeId, InspectReply>& re
   if (reply == replies.end()) {
     return MakeError(StatusCode::kConditionFailed, "node {} does not answer, or is still starting", voter.node);
   }
-  // A crash would shorten a log that is not durable, and it might then no longer be the highest.
-  const auto is_unsynced = [](const Counter& gauge) { return gauge.name == kUnsyncedGroupsGauge && gauge.value != 0; };
   // Without ballots, a follower gets entries only from the primary, whose fence then suffices.
   const bool needs_fence = AllowsBallots(row.term) || voter == row.primary;
-  if (IsOldRelease(reply->second) ? needs_fence : std::ranges::any_of(reply->second.gauges, is_unsynced)) {
+  if (IsOldRelease(reply->second) ? needs_fence : HasUnsyncedGroup(reply->second)) {
     return MakeError(StatusCode::kConditionFailed, "node {} waits for its disk, or runs an older release", voter.node);
   }
   const auto copy = std::ranges::find(reply->second.groups, group, &GroupInspection::group);

@@ -34,6 +34,12 @@ inline GroupInspection ExtendToNewestRecord(GroupInspection copy, const InspectR
   return copy;
 }
 
+// Whether a requested group waits for a sync. A crash would then shorten its log, which might no longer be the highest.
+inline bool HasUnsyncedGroup(const InspectReply& reply) {
+  return std::ranges::any_of(
+      reply.gauges, [](const Counter& gauge) { return gauge.name == kUnsyncedGroupsGauge && gauge.value != 0; });
+}
+
 using GroupCopies = std::map<NodeId, GroupInspection>;
 
 // Adds the copies in the `reply` of `node`. An uncommitted entry without its payload may have been acknowledged, so it

@@ -77,9 +77,15 @@ std::vector<NodeId> MapEditor::RankSurvivors(GroupId group) const {
 void MapEditor::DeclareLost(const std::vector<Member>& lost) {
   std::map<GroupId, LineagePlan> plans;
   for (const GroupId group : cluster_.lost_groups) {
+    const std::vector<NodeId> survivors = RankSurvivors(group);
+    // Like the command, it waits until the best of several copies is durable.
+    if (survivors.size() > 1 &&
+        HasUnsyncedGroup(cluster_.nodes[survivors[0]].GetNode()->GetDataService()->Inspect({.groups = {group}}))) {
+      return;
+    }
     plans[group] = {.epoch = cluster_.GetMap().epoch,
                     .row_version = cluster_.GetMap().groups[group].version,
-                    .survivors = RankSurvivors(group)};
+                    .survivors = survivors};
   }
   EpochBuilder builder(cluster_.etcd.GetState());
   if (kaskade::DeclareLost(builder, lost, plans).ok()) Commit(builder);

@@ -18,6 +18,8 @@ namespace {
 using Replies = std::map<NodeId, InspectReply>;
 using Copies = GroupCopies;
 
+constexpr Duration kRetryInterval = 100ms;
+
 bool IsDamaged(const GroupInspection& copy) { return copy.lineage == kDamagedLineage; }
 
 // Whether too few voters have a history for `row` ever to peer, although their stores exist (rule O).
@@ -95,7 +97,6 @@ Status CheckAllHaveReplied(const std::map<NodeId, std::vector<GroupId>>& groups_
 // A node that is still starting refuses at once, so this asks again until all have answered or `timeout` has passed.
 Replies InspectAllNodes(AdminClient& client, const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                         Duration timeout) {
-  constexpr Duration kRetryInterval = 100ms;
   const TimePoint deadline = ReadSystemClock().now + timeout;
   Replies replies = client.InspectNodes(groups_by_node, timeout);
   while (replies.size() < groups_by_node.size() && ReadSystemClock().now + 2 * kRetryInterval < deadline) {
@@ -133,6 +134,29 @@ std::map<GroupId, Copies> CollectCopies(const Replies& replies) {
   return copies_by_group;
 }
 
+// The other survivors discard their logs, so the best one must be durable (rule X). The monitors refuse the plan if its
+// node has booted since the inspection.
+Status WaitForDurableSources(AdminClient& client, const std::vector<LostGroup>& groups, Duration timeout) {
+  std::map<NodeId, std::vector<GroupId>> groups_by_node;
+  for (const LostGroup& lost : groups) {
+    if (lost.survivors.size() > 1) groups_by_node[lost.survivors[0].member.node].push_back(lost.group);
+  }
+  const TimePoint deadline = ReadSystemClock().now + timeout;
+  while (!groups_by_node.empty()) {
+    const Replies replies = InspectAllNodes(client, groups_by_node, timeout);
+    KASKADE_RETURN_IF_ERROR(CheckAllHaveReplied(groups_by_node, replies));
+    std::erase_if(groups_by_node, [&](const auto& entry) { return !HasUnsyncedGroup(replies.at(entry.first)); });
+    if (groups_by_node.empty()) break;
+    if (ReadSystemClock().now >= deadline) {
+      return MakeError(StatusCode::kUnavailable,
+                       "node {} has a best copy but waits for its disk; try again, or stop it and declare it lost too",
+                       groups_by_node.begin()->first);
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  return {};
+}
+
 // Adds those of `groups` that must restart to `assessment`. Each has a flag for LostGroup::lacks_history. A former
 // member keeps its copy of a group that does not serve (rule C), so it asks nodes that the rows omit too.
 Status AssessRestarts(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
@@ -154,7 +178,7 @@ Status AssessRestarts(AdminClient& client, const ClusterMap& map, const std::vec
     lost->lacks_history = lacks_history;
     assessment.groups.push_back(*std::move(lost));
   }
-  return {};
+  return WaitForDurableSources(client, assessment.groups, timeout);
 }
 
 // Adds those of `groups` to `assessment` of which no surviving voter holds every object. It inspects the voters again,
