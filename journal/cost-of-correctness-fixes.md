@@ -51,3 +51,17 @@ Both workloads ran on 0244dab and on a12011a in the same way. No run had a viola
 | The same when it returns | 100, 38, 36 | 133, 45, 44 | +18% |
 
 From the map change to the first write, the p99 was at most 51 ms.
+
+## All fixes up to commit b2e1c10
+
+The same comparison. No run had a violation, a failed request or a false down mark.
+
+| Figure | 0244dab | b2e1c10 | Change of the median |
+|---|---|---|---|
+| Thousand operations a second | 671, 898, 900 | 750, 784, 773 | −14% |
+| Node CPU for each operation, µs | 28.3, 17.5, 16.0 | 20.1, 18.3, 18.6 | +6% |
+| Write stall when a node is killed, p99, ms | 48, 56, 56 | 30, 31, 32 | −45% |
+| The same when a rack loses power | 196, 193, 200 | 36, 37, 37 | −81% |
+| The same when it returns | 37, 34, 36 | 43, 55, 44 | +22% |
+
+The release ran faster than in the comparison before, and b2e1c10 about as fast as a12011a. From the map change to the first write, the p99 was at most 65 ms.
