@@ -114,6 +114,7 @@ void StageServer::CopyChunk(ForwardedStageRequest&& request) {
   };
   const GroupId group = request.stage.header.group;
   if (groups_.Find(group) == nullptr) return refuse(ReplyCode::kPayloadMissing);
+  groups_.Find(group)->replica().upload_time = context_.clock.now;
   if (staging_bytes_ >= kMaxStagingBytes) return refuse(ReplyCode::kOverloaded);
   KASKADE_COVER("stage server: copy a staged chunk");
   staging_bytes_ += request.copy_length + kChunkOverhead;

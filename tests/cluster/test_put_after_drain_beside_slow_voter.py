@@ -6,18 +6,17 @@ from subprocess import PIPE
 import pytest
 
 from cluster.harness import TIMEOUT_S, wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.processes import kill_child
 from promises.markers import requires_rounds
 from s3.test_slow_transfers import list_staged_files
 
 MIB = 1 << 20
 DATA = os.urandom(MIB) * 32
-REASON = "a former voter deletes a complete blob while the client has it copied to the new voters"
 
 
 @requires_rounds
-@pytest.mark.parametrize("slow_count", [0, pytest.param(2, marks=mark_known_issue(REASON, is_certain=False))])
+@pytest.mark.parametrize("slow_count", [0, 2])
 def test_put_that_ends_after_a_drain_succeeds_with_one_complete_holder(start_cluster, slow_count):
     cluster = start_cluster(nodes=6, groups=1)
     voters = cluster.run_json("locate", "key")["voters"]
