@@ -48,5 +48,7 @@ Two more open cases were found by reading, and a model tester reproduced them on
 
 An independent model tester of the fix found a cost. A monitor that misses a node's boot keeps the doubt in its backup, so that node discards a valid proof after a later planned stop
 (`tests/cluster/test_outdated_doubt_in_backup.py`, expected to fail).
+A fix was built and rejected: at the first load, end the doubt about each node whose incarnation is above the backup's epoch. That boot need not follow the doubt, since etcd may have been restored again, to a later snapshot
+that still lacks the node's last boot. A get then returned the old value in 9 of 18 runs, and in none of 18 without that change (`tests/cluster/test_second_restore.py`).
 
 **Tests.** `tests/cluster/test_restore_beside_stale_monitor.py`, where both open cases are expected to fail, and `BootHistoryTest`.
