@@ -1,6 +1,7 @@
 #include "base/cancellation.h"
 
 #include "client/client_fixture.h"
+#include "client/transfer_fixture.h"
 
 namespace kaskade {
 namespace {
@@ -105,6 +106,36 @@ TEST_F(UnavailableGroupTest, TrafficDoesNotGrowWithTheWaitingRequests) {
   ASSERT_THAT(statuses, SizeIs(kWriteCount));
   EXPECT_EQ(statuses.front().code(), StatusCode::kUnavailable);
   EXPECT_THAT(statuses.front().message(), HasSubstr("group 0 is unavailable"));
+}
+
+class BlobCommitTest : public UploadFixture {
+ protected:
+  void StartCommit() {
+    {
+      const CancellationScope::Activation activation(scope_.get());
+      StartPut();
+    }
+    StageUntilWrite();
+  }
+
+  const std::shared_ptr<CancellationScope> scope_ = std::make_shared<CancellationScope>();
+};
+
+TEST_F(BlobCommitTest, IsServedBeyondItsLeaseButNotIndefinitely) {
+  StartCommit();
+  StageFor(3s);
+  EXPECT_TRUE(scope_->IsBeingServed());
+  StageFor(1s);
+  EXPECT_FALSE(scope_->IsBeingServed());
+  EXPECT_FALSE(result_.has_value());
+}
+
+TEST_F(BlobCommitTest, IsNotServedWithoutAQuorum) {
+  StartCommit();
+  SetNodeUp(1, false);
+  SetNodeUp(2, false);
+  StageFor(1s);
+  EXPECT_FALSE(scope_->IsBeingServed());
 }
 
 }  // namespace

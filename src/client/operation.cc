@@ -45,6 +45,12 @@ void ClientOperation::Stop() { context_.StopOperation(*this); }
 
 bool ClientOperation::IsBeingServed() const { return IsSubmitted() && !context_.admission_.IsStalled(*this); }
 
+bool ClientOperation::IsVoterAnswering(Member voter, const GroupRow& row) const {
+  return context_.map_cache.IsReachable(voter, row) &&
+         (!context_.health.IsSuspect(voter.node) ||
+          context_.clock.now < context_.health.GetLastMessageTime(voter.node) + kMaxSilence);
+}
+
 void ClientOperation::Cancel(const Status& cause) {
   const CancellationScope::Activation activation(scope_.get());
   Fail(cause);

@@ -8,6 +8,7 @@
 #include "base/cancellation.h"
 #include "client/admission_control.h"
 #include "client/timer_wheel.h"
+#include "map/cluster_map.h"
 #include "wire/client_messages.h"
 
 namespace kaskade {
@@ -72,6 +73,12 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
   // Ends the delivery of events. The object lives on until the current event is handled.
   void Stop();
 
+  bool IsBeingServed() const override;
+  // Returns whether `voter` of `row` is reachable, and not a suspect that has been silent for kMaxSilence.
+  bool IsVoterAnswering(Member voter, const GroupRow& row) const;
+
+  static constexpr Duration kMaxSilence = 2s;  // A saturated link makes its node suspect for shorter times.
+
   ClientContext& context_;
   TimePoint deadline_;
 
@@ -82,7 +89,6 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
 
   // Calls Fail with the operation's scope active.
   void Cancel(const Status& cause) override;
-  bool IsBeingServed() const override;
 
   using WatcherHook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 

@@ -6,11 +6,7 @@ namespace kaskade {
 
 bool TransferOperation::IsBeingServed() const {
   if (!context_.map_cache.HasMap()) return false;
-  const auto is_serving = [&](Member voter) {
-    return context_.map_cache.IsReachable(voter, GetRow()) &&
-           (!context_.health.IsSuspect(voter.node) ||
-            context_.clock.now < context_.health.GetLastMessageTime(voter.node) + kMaxSilence);
-  };
+  const auto is_serving = [&](Member voter) { return IsVoterAnswering(voter, GetRow()); };
   return std::ranges::count_if(GetRow().voters, is_serving) >= 2;
 }
 

@@ -42,8 +42,6 @@ class TransferOperation : public ClientOperation {
 
   bool IsBeingServed() const override;
 
-  static constexpr Duration kMaxSilence = 2s;  // A saturated link makes its node suspect for shorter times.
-
   GroupId group_;
 
  private:

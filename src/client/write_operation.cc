@@ -72,6 +72,19 @@ void WriteOperation::ExtendDeadlineBehindChunks() {
   deadline_ = std::max(deadline_, send_time + context_.options.client.timeout);
 }
 
+// On a slow link the commit of a blob outlasts its lease, which stalls its lane although the group is available. So it
+// also counts as being served while two voters answer chunks, as its upload did.
+bool WriteOperation::IsBeingServed() const {
+  if (ClientOperation::IsBeingServed()) return true;
+  if (term_ == 0 || request_.blob_holders.empty()) return false;
+  const Duration timeout = kMaxSilence + (kHoldTimeoutFactor * context_.options.resend_interval);
+  const auto is_serving = [&](Member voter) {
+    return IsVoterAnswering(voter, GetRow()) &&
+           context_.clock.now < context_.health.ComputeTransferDeadline(voter.node, start_time_, timeout);
+  };
+  return std::ranges::count_if(GetRow().voters, is_serving) >= 2;
+}
+
 void WriteOperation::StartTerm() {
   term_ = GetRow().term;
   refusal_.reset();

@@ -48,6 +48,7 @@ class WriteOperation final : public ClientOperation {
 
   const GroupRow& GetRow() const { return context_.map.groups[request_.header.group]; }
   bool MayHaveEffect() const { return interrupted_ || !unanswered_attempts_.empty(); }
+  bool IsBeingServed() const override;
   Target& GetTarget(NodeId node);
   void ExtendDeadlineBehindChunks();
   void StartTerm();

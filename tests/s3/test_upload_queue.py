@@ -4,7 +4,10 @@ import collections
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from cluster.known_issues import assert_promise
+from promises.markers import requires_rounds
 from s3.endpoint import MIB, format_header, generate_bytes, run_gateway
 from s3.test_stuck_uploads import BUCKET, find_voters_by_key
 
@@ -36,7 +39,9 @@ def start_idle_upload(endpoint, connection):
     assert connection.recv(100).startswith(b"HTTP/1.1 100")
 
 
-def test_overtaken_uploads_keep_their_memory_during_the_bucket_lookup(start_cluster):
+# A commit takes about 14 times network_delay_ms, so with 250 it is well beyond the watchdog's margin of 2 s.
+@pytest.mark.parametrize("network_delay_ms", [150, pytest.param(250, marks=requires_rounds)])
+def test_overtaken_uploads_keep_their_memory_during_the_bucket_lookup(start_cluster, network_delay_ms):
     """Each slow put is served for seconds while later puts succeed, and then the watchdog sees it in its lookup."""
     cluster = start_cluster(nodes=6, racks=3, groups=48, s3=True)
     with contextlib.ExitStack() as stack:
@@ -47,7 +52,7 @@ def test_overtaken_uploads_keep_their_memory_during_the_bucket_lookup(start_clus
         for _ in range(5):  # Memory is scarce above 32 MiB, half of the share of uploads.
             start_idle_upload(endpoint, stack.enter_context(endpoint.connect()))
         for node in range(6):  # A lookup then lasts longer than the watchdog's period of 250 ms.
-            cluster.apply_fault("slow-network", f"node:{node}", network_delay_ms=150)
+            cluster.apply_fault("slow-network", f"node:{node}", network_delay_ms=network_delay_ms)
         for node in voters_by_key[slow_key]:
             cluster.apply_fault("limit-link", f"node:{node}", mbit_per_s=20)
         executor = stack.enter_context(ThreadPoolExecutor(12))
