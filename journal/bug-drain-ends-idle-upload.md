@@ -4,7 +4,7 @@
 
 **Cause.** A former member deleted its copy of the group, with the staged bytes, as soon as the new voters were complete. Only downloads postponed that. An idle client learns of the move from its next size query, up to 3 s later.
 
-**Fix.** A chunk or size query of an incomplete blob postpones the request for the release by 10 s, unless space is short. The client copies the bytes to the new voters, and each then replaces a former voter among the holders, so that the queries end.
+**Fix.** A chunk or size query of an incomplete blob postpones the release by 10 s, unless space is short. The client copies the bytes to the new voters, and each then replaces a former voter among the holders, so that the queries end.
 
 An independent model tester of that fix ended the upload directly after the move. The former members then deleted the complete blob while the new voters copied it. So a node's read of an unused blob postpones the release too (`tests/cluster/test_put_ending_after_drain.py`).
 

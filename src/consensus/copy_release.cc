@@ -20,12 +20,13 @@ void SendReleaseRequest(const Replica& replica, Member voter) {
 
 void RequestCopyRelease(const Replica& replica) {
   if (NamesNode(replica.row(), replica.context.self.node)) return;
-  // An open download may be reading a replaced version, which no new member has. Nor have they an upload's bytes yet.
-  if (replica.context.clock.now < std::max(replica.download_time, replica.upload_time) + kTransferTimeout &&
-      replica.context.store.GetSpaceState() == SpaceState::kNormal) {
-    return;
-  }
   SendReleaseRequest(replica, replica.row().primary);
+}
+
+bool IsCopyInUse(const Replica& replica) {
+  // An open download may be reading a replaced version, which no new member has. Nor have they an upload's bytes yet.
+  return replica.now() < std::max(replica.download_time, replica.upload_time) + kTransferTimeout &&
+         replica.context.store.GetSpaceState() == SpaceState::kNormal;
 }
 
 void AnnounceFormerCopy(const Replica& replica) {

@@ -7,8 +7,12 @@
 
 namespace kaskade {
 
-// Asks the primary for that confirmation, if the row of `replica` omits its node and no client transfers a blob there.
+// Asks the primary for that confirmation, if the row of `replica` omits its node. The primary knows of the copy only
+// from this request, so it is sent also while the copy is in use.
 void RequestCopyRelease(const Replica& replica);
+
+// Whether a blob transfer needs the copy, so that the node must ignore a confirmation.
+bool IsCopyInUse(const Replica& replica);
 
 // Sends that request to the other voters too, if the row omits this node. They may have to pull payloads from it.
 void AnnounceFormerCopy(const Replica& replica);

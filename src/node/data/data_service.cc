@@ -460,7 +460,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
     groups_.Wake(header.group);
     if (has_newer_row) UpdatePeers(header.group, *group);
     const bool is_release = std::holds_alternative<ReleaseReply>(message) && header.sender == group->row().primary;
-    if (is_release && header.row_version == group->row().version) DeleteOmittedGroup(header.group);
+    if (is_release && header.row_version == group->row().version && !IsCopyInUse(group->replica())) {
+      DeleteOmittedGroup(header.group);
+    }
   }
 
   // The sender follows none of this node's terms until one is above its own.
