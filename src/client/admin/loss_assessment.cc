@@ -149,7 +149,7 @@ Status WaitForDurableSources(AdminClient& client, const std::vector<LostGroup>& 
     if (groups_by_node.empty()) break;
     if (ReadSystemClock().now >= deadline) {
       return MakeError(StatusCode::kUnavailable,
-                       "node {} has a best copy but waits for its disk; try again, or stop it and declare it lost too",
+                       "node {} has a best copy but waits for its disk; free space there or restart it, and try again",
                        groups_by_node.begin()->first);
     }
     std::this_thread::sleep_for(kRetryInterval);
