@@ -40,7 +40,7 @@ void WriteOperation::Advance() {
     if (lacks_space ? request_.payload.has_value()
                     : !std::exchange(was_holder_down_, false) && !KASKADE_PLANTED_BUG("client_retries_lost_blob")) {
       KASKADE_COVER("client_abandons_write");
-      request_.abandon = true;
+      is_abandoned_ = true;
       abandon_cause_ = *refusal_;
     }
     refusal_deadline_ = kNever;
@@ -163,16 +163,33 @@ void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
   target.term = term_;
   target.send_time = context_.clock.now;
   ++target.attempt_count;
+  RecordPossibleHolders();
   unanswered_attempts_.push_back({.tag = target.tag, .node = node});
 
   const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline_ - context_.clock.now);
   request_.header.tag = target.tag;
   request_.header.row_version = GetRow().version;
   request_.hold = hold;
+  request_.abandon = is_abandoned_ && IsRefusalFinal(node);
   request_.timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX));
   if (receiver != node) return context_.network.Send(MakeNodePeer(receiver), RelayRequest{node, request_});
   context_.network.Send(MakeNodePeer(node), request_);
   if (!hold) context_.health.RecordWriteRequest(node, context_.write_hedge_delay.GetDelay());
+}
+
+void WriteOperation::RecordPossibleHolders() {
+  if (!MayHaveEffect()) possible_holders_.clear();
+  for (const NodeId node : ListMemberNodes(GetRow())) {
+    if (!Contains(possible_holders_, node)) possible_holders_.push_back(node);
+  }
+}
+
+// Rule X may commit an inline put from any log that has an attempt and lacks the refusal. A primary waits until the
+// members of its row have the refusal, unless it runs release 0244dab.
+bool WriteOperation::IsRefusalFinal(NodeId primary) const {
+  if (!request_.payload) return true;
+  return context_.network.AcceptsExtensions(MakeNodePeer(primary)) &&
+         std::ranges::all_of(possible_holders_, [&](NodeId node) { return NamesNode(GetRow(), node); });
 }
 
 void WriteOperation::HandleReply(WriteReply&& reply) {
@@ -184,6 +201,7 @@ void WriteOperation::HandleReply(WriteReply&& reply) {
   const bool is_latest = target.tag == reply.header.tag;
   if (reply.header.code == ReplyCode::kOk) {
     if (is_latest && !target.held) context_.write_hedge_delay.AddSample(context_.clock.now - target.send_time);
+    if (reply.result == StatusCode::kUnavailable && !IsRefusalFinal(target.node)) return Fail(abandon_cause_);
     return Finish(reply);
   }
   if (is_latest) {

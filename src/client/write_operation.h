@@ -55,6 +55,8 @@ class WriteOperation final : public ClientOperation {
   bool ResolveStaleTimestamp();
   void UpdateHedgeCount();
   void SendAttemptIfDue(NodeId node, bool hold);
+  void RecordPossibleHolders();
+  bool IsRefusalFinal(NodeId primary) const;
   void HandleRefusal(const WriteReply& reply, NodeId node);
   void Finish(const WriteReply& reply);
 
@@ -66,12 +68,15 @@ class WriteOperation final : public ClientOperation {
   size_t hedge_count_ = 0;  // How many voters after the primary get the write in this term.
   boost::container::small_vector<Target, kReplicaCount> targets_;
   boost::container::small_vector<Attempt, kReplicaCount> unanswered_attempts_;
+  // The members of the rows under which attempts were sent, since the first that may have had an effect.
+  boost::container::small_vector<NodeId, kReplicaCount> possible_holders_;
+  bool is_abandoned_ = false;
   bool was_holder_down_ = false;  // Since the refusals began. If not, the blob is gone for good.
   bool interrupted_ = false;
   bool has_link_drained_ = false;
   TimePoint refusal_deadline_ = kNever;  // Set by the first refusal that retries may not cure.
   std::optional<Status> refusal_;
-  Status abandon_cause_{StatusCode::kUnavailable, "abandoned"};  // The refusal that set `request_.abandon`.
+  Status abandon_cause_{StatusCode::kUnavailable, "abandoned"};  // The refusal that set `is_abandoned_`.
   TimePoint stale_deadline_ = kNever;  // Set while a kStaleRequest waits for the replies to other attempts.
 };
 
