@@ -180,11 +180,21 @@ class Recovery {
     return {};
   }
 
+  // FileSystem::Remove leaves a file after EIO. A later replay could reach it, so its batches are truncated instead.
+  Status DropSegment(SegmentId id) {
+    KASKADE_RETURN_IF_ERROR(file_system_.Remove(layout_.GetSegmentPath(id)));
+    if (id < GetSegment(end_) || id >= kFirstSurvivorSegment) return {};
+    const auto file = File::Open(layout_.GetSegmentPath(id));
+    if (!file.ok()) return file.code() == StatusCode::kNotFound ? Status() : file.status();
+    KASKADE_RETURN_IF_ERROR(file_system_.Resize(**file, 0));
+    return file_system_.Sync(**file);
+  }
+
   // Makes the segment files match the segment table, so that no dropped batch can come back later.
   Status TrimSegments() {
     const auto& segments = state_.segments.segments();
     for (const SegmentId id : segment_ids_) {
-      if (!segments.contains(id)) KASKADE_RETURN_IF_ERROR(file_system_.Remove(layout_.GetSegmentPath(id)));
+      if (!segments.contains(id)) KASKADE_RETURN_IF_ERROR(DropSegment(id));
     }
     for (const auto& [id, segment] : segments) {
       // The FileAuditor handles a file that is absent or too short.
