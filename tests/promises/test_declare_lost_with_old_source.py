@@ -3,18 +3,16 @@
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.markers import requires_rounds
 
 pytestmark = requires_release
 
-REASON = "declare-lost does not wait for the sync of a source of release 0244dab"
-
 
 @requires_rounds
-@pytest.mark.parametrize("loses_power", [False, pytest.param(True, marks=mark_known_issue(REASON))])
+@pytest.mark.parametrize("loses_power", [False, True])
 def test_declare_lost_keeps_a_write_beside_an_old_source(start_cluster, select_release, loses_power):
     cluster = start_cluster(nodes=4, racks=4, groups=1)
     cluster.put_object("clip", b"old")
@@ -45,6 +43,13 @@ def test_declare_lost_keeps_a_write_beside_an_old_source(start_cluster, select_r
     select_release("new")
     cluster.wait_for_node(source, up=True)
     if result.returncode != 0:
+        assert f"nodes {source}, whose release 0244dab".encode() in result.stderr
+        apply_faults(cluster, "heal", source)
+        for node in (source, former_voter):  # Either may now have the best log.
+            apply_faults(cluster, "kill", node)
+            cluster.wait_for_node(node, up=False)
+            apply_faults(cluster, "restart", node)
+            cluster.wait_for_node(node, up=True)
         cluster.run(*arguments, "--timeout-s", 60)
     value = cluster.run("get", "clip", "-", "--timeout-s", 60).stdout
     assert_promise(value == b"new", (value, result))

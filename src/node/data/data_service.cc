@@ -251,7 +251,12 @@ class DataServiceImpl final : public DataService, private GroupHost {
       reply.groups.push_back(group->Inspect());
       if (group->replica().log.FindDamagedAfter(0) != nullptr) reply.gauges.push_back({kDamagedTailGauge, group_id});
       const std::optional<LogPosition> newest = FindRecordPastLog(group->replica());
-      if (newest && !KASKADE_PLANTED_BUG("ignore_unfinished_catch_up")) AddNewestRecordGauges(reply, group_id, *newest);
+      if (newest && !KASKADE_PLANTED_BUG("ignore_unfinished_catch_up")) {
+        AddPositionGauges(reply, group_id, kNewestRecordGauges, *newest);
+      }
+      if (unsynced_count != 0 && group->replica().HasHistory()) {
+        AddPositionGauges(reply, group_id, kDurableEntryGauges, group->replica().log.GetDurablePosition());
+      }
     }
     return reply;
   }
