@@ -211,6 +211,7 @@ void EpochLog::HandleRead(Epoch known_epoch, Epoch newest_epoch_at_start, const 
   store_head_ = range->head;
   successful_read_ = finished_read_count_;
   connection_id_ = range->connection_id;
+  session_id_ = range->session_id;
   const bool is_behind = foreign_state_ || range->head < newest_epoch_at_start;
   if (is_behind && !is_store_behind_) {
     store_loss_time_ = clock_.now;

@@ -107,6 +107,36 @@ TEST_F(HeldGroupsTest, HoldsOnlyTheGroupsThatASilentVoterMayHaveMoved) {
   EXPECT_GT(map_.groups[0].term.value(), before.epoch);
 }
 
+TEST_F(HeldGroupsTest, ANewSessionCausesNoEpochIfAllMonitorsReply) {
+  const Epoch epoch = map_.epoch;
+  ++cluster_.store.session_id;
+  cluster_.RunFor(3s);
+  EXPECT_EQ(map_.epoch, epoch);
+}
+
+TEST_F(HeldGroupsTest, ANewSessionWithoutAMonitorHoldsNoSettledGroupForOneNode) {
+  cluster_.StopMonitor(0);
+  ++cluster_.store.session_id;
+  cluster_.RunFor(1s);
+  cluster_.KillNode(row_.primary.node);
+  cluster_.RunFor(3s);
+  EXPECT_TRUE(GetHeldGroups().empty());
+  EXPECT_EQ(cluster_.GetMonitor(1).CountGroups().serving, 30);
+}
+
+TEST_F(HeldGroupsTest, AStatusFromBeforeANewSessionEndsNoHold) {
+  EvictThirdVoter();
+  cluster_.StopMonitor(0);
+  cluster_.nodes[row_.primary.node].reports_status = false;
+  ++cluster_.store.session_id;
+  cluster_.RunFor(3s);
+  EXPECT_TRUE(GetHeldGroups().contains(0));
+  cluster_.StopMonitor(2);
+  cluster_.nodes[row_.primary.node].reports_status = true;
+  cluster_.RunFor(2s);
+  EXPECT_TRUE(GetHeldGroups().empty());
+}
+
 // An upgrade from release 0244dab is unfinished.
 class HeldOldTermTest : public HeldGroupsTest {
  protected:

@@ -21,6 +21,7 @@
 #include "monitor/release_gate.h"
 #include "monitor/report_table.h"
 #include "monitor/sequence_table.h"
+#include "monitor/session_verifier.h"
 #include "monitor/status_relay.h"
 #include "monitor/store_probe.h"
 #include "monitor/voter_recovery.h"
@@ -63,8 +64,9 @@ class MonitorImpl final : public Monitor {
         boot_history_(options_, clock, log_, *arbiter_, network),
         boots_(options_, clock, log_, boot_history_, sequences_, network),
         verifier_(options_, clock, GetState(), network),
+        session_(options_, clock, log_, boot_history_, reports_, network),
         eras_(options_, clock, GetState(), reports_, network),
-        planner_(options_, clock, GetState(), reports_, *arbiter_, sequences_, verifier_, eras_, boots_),
+        planner_(options_, clock, GetState(), reports_, *arbiter_, sequences_, verifier_, session_, eras_, boots_),
         candidates_(options_, clock, log_, leadership_, network),
         rebuilder_(clock, log_, candidates_, verifier_, boot_history_, reports_, sequences_, network),
         admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_, probe_, sequences_, waiting_groups_,
@@ -102,7 +104,10 @@ class MonitorImpl final : public Monitor {
   TimePoint Poll() override {
     arbiter_->SetDeferring(leadership_.MayOtherMonitorLead());
     TimePoint deadline = probe_.Poll();
-    if (log_.IsLoaded()) boot_history_.Poll();
+    if (log_.IsLoaded()) {
+      boot_history_.Poll();
+      session_.Poll();
+    }
     admin_.RunWaitingRequests();
     deadline = std::min({deadline, log_.Poll(), arbiter_->Poll()});
     if (log_.IsLoaded()) {
@@ -233,6 +238,7 @@ class MonitorImpl final : public Monitor {
     for (const auto& [node, changed] : record.delta.nodes) {
       if (!changed.address.empty()) network_.SetAddress(MakeNodePeer(node), changed.address);
     }
+    session_.HandleRecord();
     arbiter_->HandleMapChange();
     reports_.HandleDelta(record.delta);
     planner_.HandleDelta(record.delta);
@@ -286,6 +292,10 @@ class MonitorImpl final : public Monitor {
   }
 
   void CommitNextEpoch() {
+    if (!session_.IsVerified()) {
+      if (const auto holds = session_.PlanHolds()) log_.Commit(holds->MakeRecord(), [](const Status&) {});
+      return;
+    }
     Epoch epoch =
         log_.GetNextEpoch(!AllowsBallots(GetMap().epoch) && MayEnableBallots(options_, GetMap(), boots_, network_));
     if (eras_.CheckNextEraIsDue(epoch)) epoch = log_.SkipLostEpochs(GetEraStart(GetMap().epoch) + kEraLength);
@@ -317,6 +327,7 @@ class MonitorImpl final : public Monitor {
   BootHistory boot_history_;
   BootRegistry boots_;
   MapVerifier verifier_;
+  SessionVerifier session_;
   EraPolicy eras_;
   EpochPlanner planner_;
   CandidateStates candidates_;

@@ -15,7 +15,7 @@ import pytest
 from cluster import harness
 from cluster.deployment import MONITORS, NODES
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.test_delayed_lost_term import DeploymentWithFaultFiles
 from cluster.test_lost_term_in_upgrade import LINKS, SERVERS
 from cluster.test_partial_partitions import PartitionedDeployment
@@ -101,10 +101,7 @@ class DeploymentWithEtcdProxy(PartitionedDeployment):
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "keeps_connections",
-    [False, pytest.param(True, marks=mark_known_issue("the proxy hides the new connection", is_certain=False))],
-)
+@pytest.mark.parametrize("keeps_connections", [False, True])
 def test_a_get_after_a_restore_behind_a_proxy_returns_no_replaced_value(network, keeps_connections):
     with DeploymentWithEtcdProxy(network, keeps_connections) as deployment:
         snapshot_epoch = restore_to_the_epoch_of_the_cut(deployment, network, "down")
@@ -128,18 +125,18 @@ def lose_a_voter_change(deployment):
         deployment.set_sync_delay(node, SYNC_DELAY_S * 10**6)
     deployment.run("drain", f"node:{followers[0]}")
     time.sleep(SYNC_DELAY_S / 2)  # The learner catches up, and the primary marks the change as pending.
-    deployment.stop_processes("etcd", signal_number=signal.SIGKILL)
+    deployment.processes["etcd"].send_signal(signal.SIGSTOP)  # After a restart of etcd, the group would be held.
     shutil.copytree(deployment.directory / "etcd/data", deployment.directory / "etcd/copy")
+    deployment.processes["etcd"].send_signal(signal.SIGCONT)
     assert deployment.get_row()["voters"] == row["voters"]
     deployment.processes[MONITORS[2]].send_signal(signal.SIGSTOP)
-    deployment.cut_only(([MONITORS[2]], SERVERS))
+    deployment.cut_only(([MONITORS[2]], SERVERS), ([NODES[row["primary"]]], MONITORS))
     for node in followers:
         deployment.set_sync_delay(node, 0)
     time.sleep(SYNC_DELAY_S * 0.75)  # The followers acknowledge the mark.
     survivors = [MONITORS[2], *(NODES[node] for node in followers)]
-    lost_servers = [name for name in deployment.processes if name not in survivors]
+    lost_servers = [name for name in deployment.processes if name not in ("etcd", *survivors)]
     deployment.cut_only((survivors, lost_servers))
-    deployment.start_etcd()
     wait_until(lambda: followers[0] not in deployment.get_row()["voters"], "the voter change", timeout_s=15)
     deployment.put_object("key", b"new")
     deployment.stop_processes("etcd", *lost_servers, signal_number=signal.SIGKILL)
@@ -150,10 +147,7 @@ def lose_a_voter_change(deployment):
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "restarts_monitor",
-    [True, pytest.param(False, marks=mark_known_issue("a running monitor holds no group", is_certain=False))],
-)
+@pytest.mark.parametrize("restarts_monitor", [True, False])
 def test_a_get_after_the_loss_of_a_voter_change_returns_no_replaced_value(network, restarts_monitor):
     with DeploymentWithFaultFiles(network, select_release=lambda _: None) as deployment:
         lose_a_voter_change(deployment)
@@ -162,3 +156,16 @@ def test_a_get_after_the_loss_of_a_voter_change_returns_no_replaced_value(networ
             deployment.start_monitor(2)
         value = deployment.run("get", "key", "-", "--timeout-s", 25, check=False).stdout
         assert_promise(value != b"old", value)
+
+
+def test_failover_works_after_a_restart_of_etcd_beside_an_absent_monitor(network):
+    with PartitionedDeployment() as deployment:
+        deployment.start_with_isolable_monitor(network)
+        deployment.put_object("key", b"old")
+        deployment.wait_until_clean()
+        primary = deployment.run_json("locate", "key")["primary"]
+        deployment.stop_processes("etcd", MONITORS[0], NODES[primary], signal_number=signal.SIGKILL)
+        deployment.start_etcd()
+        wait_until(lambda: deployment.run_json("locate", "key")["primary"] != primary, "a new term")
+        wait_until(lambda: not deployment.run_json("status")["unreported_nodes"], "the end of all holds")
+        deployment.put_object("key", b"new")

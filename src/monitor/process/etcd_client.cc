@@ -64,19 +64,28 @@ Result<nlohmann::json> EtcdClient::Call(const std::string& method, const nlohman
     const size_t endpoint = (first_endpoint + attempt) % endpoints.size();
     if (attempt > 0 && endpoint == first_endpoint) std::this_thread::sleep_for(kRetryDelay);
     if (attempt >= kShortAttemptCount) timeout *= 2;
+    if (HasSessionEnded()) return MakeError(StatusCode::kUnavailable, "etcd was interrupted, and must be read again");
     const TimePoint start_time = ReadSystemClock().now;
     Result<nlohmann::json> response = Post(endpoints[endpoint] + "/v3/kv/" + method, body, access, timeout);
     if (response.ok()) {
       typical_latency_ += (ReadSystemClock().now - start_time - typical_latency_) / 8;
       if (attempt > 0) cluster_.preferred_endpoint = endpoint;
+      const nlohmann::json header = response->value("header", nlohmann::json::object());
+      session_id_ = cluster_.session.HandleResponse(header.value("cluster_id", ""), header.value("raft_term", ""),
+                                                    ReadSystemClock().now);
       return response;
     }
+    ++interruption_count_;
     const Status cause = response.status().AddContext("etcd at " + endpoints[endpoint]);
     if (cause.code() == StatusCode::kNoSpace) return cause;
     error = Status(StatusCode::kUnavailable, cause.message());
     if (response.code() == StatusCode::kInvalidArgument) break;
   }
   return error;
+}
+
+bool EtcdClient::HasSessionEnded() const {
+  return required_session_id_ && !cluster_.session.IsCurrent(*required_session_id_, ReadSystemClock().now);
 }
 
 Result<nlohmann::json> EtcdClient::Post(const std::string& url, const std::string& body, Access access,
@@ -111,7 +120,7 @@ Result<nlohmann::json> EtcdClient::Post(const std::string& url, const std::strin
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, nullptr);
   long new_connection_count = 0;
   curl_easy_getinfo(curl, CURLINFO_NUM_CONNECTS, &new_connection_count);
-  connection_count_ += new_connection_count;
+  interruption_count_ += new_connection_count;
   if (code != CURLE_OK) {
     return MakeError(StatusCode::kUnavailable, "{}", error[0] != '\0' ? error.data() : curl_easy_strerror(code));
   }

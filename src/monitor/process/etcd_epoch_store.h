@@ -46,6 +46,7 @@ class EtcdEpochStore final : public EpochStore {
   std::stop_source stop_source_;
   MetricHistogram commit_seconds_;
   uint64_t failed_commit_count_ = 0;
+  uint64_t session_id_ = 0;  // Of the latest read whose callback has run.
   Channel append_channel_;
   Channel read_channel_;
   Channel probe_channel_;
