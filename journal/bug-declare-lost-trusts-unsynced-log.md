@@ -22,7 +22,8 @@ Ranking by the durable end was rejected: it would drop a write that only the sou
 
 **Rejected.** Inferring the sync from the node's reply: its commit index counts entries that only other voters have synced, and even an entry of a term before its boot may have been fetched since.
 
-**Cost.** A restart of those nodes before the command. If one of them also restarts after the command while the other survivor runs 0244dab, the group stays in peering until that one is upgraded too. That case has no test.
+**Cost.** A restart of those nodes before the command. If one of them also restarts after the command while the other survivor runs 0244dab, the group stays in peering until that one is upgraded too.
+`test_group_serves_if_its_source_restarts_beside_an_old_survivor` shows that with a power loss, and is expected to fail. After a kill the group served in 4 of 4 runs. No fix has been tried.
 
 **Test.** `tests/promises/test_declare_lost_with_old_source.py`. It now upgrades the survivors after the refusal.
 

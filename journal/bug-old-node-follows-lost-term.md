@@ -59,7 +59,8 @@ The model has only lost terms below the new ones, and the simulator's old releas
 **Fix.** A node of 0244dab reports only its durable sequence, and may have three syncs under way that lack the epoch. So an era counts as recorded once that sequence has grown four times since a status showed it.
 The leader commits an empty epoch after each such sync, so that an idle node makes the next.
 
-**Cost.** The held groups wait about 5 s longer. With a crash of the leader meanwhile, a model tester measured about 17 s in all, and 3 to 6 s before. An old voter whose disk hangs keeps them held until it syncs. After the two jumps, `trust-disks` refuses while that voter answers.
+**Cost.** The held groups wait about 5 s longer. With a crash of the leader meanwhile, a model tester measured about 17 s in all, and 3 to 6 s before. An old voter whose disk hangs keeps them held until it syncs. After the two jumps, `trust-disks` refuses while that voter answers, and succeeds once it is stopped
+(`tests/cluster/test_trust_disks_beside_hung_old_voter.py`, expected to fail).
 
 **Still open.** `trust-disks` and `declare-lost` end a hold without this count. A later restore of etcd and all backups, to a time before that command, then leaves a lost term above the two jumps. A model tester
 reproduced that with `trust-disks`: one voter's disk hangs, one gets only heartbeats, and the command reaches neither. The new term was below the lost one in 8 of 8 runs, but no get returned an overwritten value.
