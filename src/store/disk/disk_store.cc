@@ -22,6 +22,7 @@
 #include "store/disk/segment_scrubber.h"
 #include "store/disk/space_monitor.h"
 #include "store/disk/spare_reclaimer.h"
+#include "store/disk/survivor_converter.h"
 #include "store/disk/sync_tracker.h"
 #include "store/disk/unclaimed_payloads.h"
 
@@ -355,11 +356,11 @@ class JournaledStore final : public DiskStore {
   void PollBackgroundWork(TimePoint now) {
     context_.has_background_event = false;
     space_.Poll(now);
-    flush_.background_deadline =
-        std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now),
-                  scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now),
-                  segment_scrubber_.Poll(now), auditor_.Poll(now), restorer_.Poll(now, space_.state()),
-                  PollCheckpointer(now), state_.truncated_entries.Poll(now, *state_.journal)});
+    flush_.background_deadline = std::min(
+        {blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now), scrubber_.Poll(now),
+         index_scrubber_.Poll(now), header_scrubber_.Poll(now), segment_scrubber_.Poll(now),
+         survivor_converter_.Poll(now), auditor_.Poll(now), restorer_.Poll(now, space_.state()), PollCheckpointer(now),
+         state_.truncated_entries.Poll(now, *state_.journal)});
     const bool is_idle = checkpointer_.IsIdle() && compactor_.IsIdle() && collector_.IsIdle();
     flush_.background_deadline = std::min(flush_.background_deadline, space_.ReportBackgroundWork(now, is_idle));
     ThrottleWrites();
@@ -436,6 +437,7 @@ class JournaledStore final : public DiskStore {
   IndexScrubber index_scrubber_{state_.index.directory(), space_};
   HeaderScrubber header_scrubber_{state_};
   SegmentScrubber segment_scrubber_{state_};
+  SurvivorConverter survivor_converter_{state_, space_};
   PayloadRestorer restorer_{state_, prefetcher_, blobs_};
   std::vector<StoredGroup> recovered_groups_;
   std::string encoding_buffer_;
