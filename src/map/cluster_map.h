@@ -26,7 +26,7 @@ bool Contains(const Range& range, const Value& value) {
 struct NodeRecord {
   std::string address;  // "host:port", for TCP and UDP. Empty if this ID is unused.
   std::string rack;
-  uint32_t weight = 0;
+  uint32_t weight = 0;          // 0 from when an operator gives up or removes its store until its next boot.
   uint32_t generation = 0;      // Of its store; starts at 1.
   Incarnation incarnation = 0;  // The epoch of its latest boot.
   bool up = false;
