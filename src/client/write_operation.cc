@@ -5,6 +5,7 @@
 
 #include "base/instrumentation.h"
 #include "base/status.h"
+#include "wire/stage_requests.h"
 
 namespace kaskade {
 namespace {
@@ -24,9 +25,12 @@ void WriteOperation::Advance() {
   if (term_ == 0) {
     request_.header.group = context_.map.GetGroupOfKey(request_.key);
     request_.issued_unix_us = context_.group_clocks.GetUnixMicroseconds(request_.header.group);
-    start_time_ = context_.clock.now;
+    query_time_ = start_time_ = context_.clock.now;
   }
-  if (!request_.blob_holders.empty()) ExtendDeadlineBehindChunks();
+  if (!request_.blob_holders.empty()) {
+    ExtendDeadlineBehindChunks();
+    QueryBlobCopies();
+  }
   if (stale_deadline_ != kNever && !ResolveStaleTimestamp()) return;
   if (IsDue(refusal_deadline_)) {
     // An attempt in flight is awaited, since its reply decides between "not applied" and an unknown outcome.
@@ -70,6 +74,47 @@ void WriteOperation::ExtendDeadlineBehindChunks() {
   has_link_drained_ = send_time < context_.clock.now - (kHoldTimeoutFactor * interval);
   if (has_link_drained_ || context_.map_cache.LacksQuorum(GetRow())) return;
   deadline_ = std::max(deadline_, send_time + context_.options.client.timeout);
+}
+
+// The write waits until 2 voters hold the blob. Size queries show the progress of the voters that copy it, and make the
+// holders that have left the group keep it meanwhile (rule C).
+void WriteOperation::QueryBlobCopies() {
+  const Duration interval = context_.options.resend_interval;
+  if (is_abandoned_ || !IsDue(query_time_ + interval)) return;
+  query_time_ = context_.clock.now;
+  IsDue(query_time_ + interval);
+  const GroupRow& row = GetRow();
+  const auto send_query = [&](NodeId node, uint64_t tag) {
+    if (context_.network.IsCongested(MakeNodePeer(node))) return;
+    const RequestHeader header{.tag = tag, .group = request_.header.group, .row_version = row.version};
+    context_.network.Send(MakeNodePeer(node), MakeSizeQuery(header, request_.request));
+  };
+  for (const NodeId holder : request_.blob_holders) {
+    if (context_.map.GetNode(holder).up && std::ranges::count(row.voters, holder, &Member::node) == 0) {
+      send_query(holder, 0);
+    }
+  }
+  for (const Member voter : row.voters) {
+    if (Contains(request_.blob_holders, voter.node) || !context_.map_cache.IsReachable(voter, row)) continue;
+    auto copy = std::ranges::find(blob_copies_, voter.node, &BlobCopy::node);
+    if (copy == blob_copies_.end()) copy = blob_copies_.insert(copy, {.node = voter.node, .tag = CreateTag()});
+    if (copy->staged_size != request_.digest.size) send_query(voter.node, copy->tag);
+  }
+}
+
+void WriteOperation::HandleReply(StageReply&& reply) {
+  const auto copy = std::ranges::find(blob_copies_, reply.header.tag, &BlobCopy::tag);
+  if (copy == blob_copies_.end() || reply.header.code != ReplyCode::kOk) return;
+  if (!copy->staged_size) copy->staged_size = reply.staged_size;
+  if (reply.staged_size <= *copy->staged_size) return;
+  copy->staged_size = reply.staged_size;
+  deadline_ = std::max(deadline_, context_.ComputeDeadline());
+  ExtendScopeDeadline();
+  // The primary reports the blob as missing also if the voters' requests for one chunk were only late.
+  if (refusal_ && refusal_->code() == StatusCode::kUnavailable && !is_abandoned_) {
+    refusal_.reset();
+    refusal_deadline_ = kNever;
+  }
 }
 
 // On a slow link the commit of a blob outlasts its lease, which stalls its lane although the group is available. So it

@@ -8,20 +8,20 @@ import pytest
 from cluster.harness import TIMEOUT_S, wait_until
 from cluster.known_issues import assert_promise
 from cluster.processes import kill_child
+from promises.markers import requires_rounds
 from s3.test_slow_transfers import list_staged_files
 
 MIB = 1 << 20
-DATA = os.urandom(MIB) * 32
 
 
-@pytest.mark.parametrize("is_link_slow", [False, True])
-def test_put_that_ends_after_a_drain_succeeds(start_cluster, is_link_slow):
-    cluster = start_cluster(nodes=6, groups=1)
+def assert_put_succeeds_after_drain(cluster, size_mib, timeout_s, is_link_slow):
+    data = os.urandom(MIB) * size_mib
     targets = [f"node:{node}" for node in cluster.run_json("locate", "key")["voters"]]
-    put = cluster.start_command("put", "key", "-", "--timeout-s", 110, stdin=PIPE, stderr=PIPE)
+    put = cluster.start_command("put", "key", "-", "--timeout-s", timeout_s, stdin=PIPE, stderr=PIPE)
     try:
-        put.stdin.write(DATA)
-        wait_until(lambda: sum(path.stat().st_size > 28 * MIB for path in list_staged_files(cluster)) >= 2, "staging")
+        put.stdin.write(data)
+        min_size = len(data) - 4 * MIB
+        wait_until(lambda: sum(path.stat().st_size > min_size for path in list_staged_files(cluster)) >= 2, "staging")
         if is_link_slow:
             cluster.apply_fault("limit-link", "all", mbit_per_s=30)
         cluster.run("drain", *targets)
@@ -31,4 +31,10 @@ def test_put_that_ends_after_a_drain_succeeds(start_cluster, is_link_slow):
     finally:
         kill_child(put)
     cluster.apply_fault("heal", "all")
-    assert cluster.get_object("key") == DATA
+    assert cluster.get_object("key") == data
+
+
+@pytest.mark.parametrize("is_link_slow", [False, pytest.param(True, marks=requires_rounds)])
+def test_put_that_ends_after_a_drain_succeeds(start_cluster, is_link_slow):
+    cluster = start_cluster(nodes=6, groups=1)
+    assert_put_succeeds_after_drain(cluster, size_mib=64, timeout_s=60, is_link_slow=is_link_slow)
