@@ -11,6 +11,9 @@ namespace {
 
 constexpr size_t kMaxWaitingCount = 8;
 constexpr uint64_t kMaxUnwrittenBytes = uint64_t{16} << 20;
+// The timeouts of a request, as multiples of `request_hold_time`.
+constexpr int kTimeoutFactor = 2;
+constexpr int kLongTimeoutFactor = 30;
 
 bool IsRecovery(const BlobSource& source) { return source.recovered_position != LogPosition{}; }
 bool IsPaced(const BlobSource& source) { return IsRecovery(source) && !source.is_urgent; }
@@ -131,7 +134,14 @@ TimePoint BlobFetcher::Poll() {
     const bool is_down = transfer.request_tag != 0 && !context_.map.GetNode(transfer.source.nodes.front()).up;
     if (is_down || context_.clock.now >= transfer.deadline) overdue.push_back(id);
   }
-  for (const TransferId id : overdue) SkipSource(id);
+  for (const TransferId id : overdue) {
+    Transfer& transfer = transfers_.at(id);
+    const NodeId node = transfer.source.nodes.front();
+    const TimePoint receive_time = context_.network.GetBulkProgress(MakeNodePeer(node)).receive_time;
+    if (!transfer.has_long_timeout && receive_time > context_.clock.now - context_.options.request_hold_time)
+      transfer.slow_nodes.push_back(node);
+    SkipSource(id);
+  }
   TimePoint deadline = SendWaitingRequests();
   for (const auto& [id, transfer] : transfers_) deadline = std::min(deadline, transfer.deadline);
   return deadline;
@@ -152,6 +162,9 @@ void BlobFetcher::Advance(TransferId id) {
       store.GetSpaceState() != SpaceState::kNormal)
     return Finish(id, false);
   transfer.request_offset = staged_size;
+  // The write of this blob would otherwise fail, as if no node held it.
+  if (source.nodes.empty() && !IsRecovery(source) && !std::exchange(transfer.has_long_timeout, true))
+    source.nodes = std::exchange(transfer.slow_nodes, {});
   if (source.nodes.empty()) {
     if (!IsRecovery(source)) return Finish(id, false);
     if (staged_size >= transfer.block_mode_end) {
@@ -179,7 +192,8 @@ void BlobFetcher::SendRequest(Transfer& transfer) {
   const uint32_t length = GetRequestLength(transfer);
   if (IsPaced(source)) transfer.lease = pacer_.StartPull(source.nodes.front(), length);
   transfer.request_tag = ++context_.last_tag;
-  transfer.deadline = context_.clock.now + 2 * context_.options.request_hold_time;
+  const int timeout_factor = transfer.has_long_timeout ? kLongTimeoutFactor : kTimeoutFactor;
+  transfer.deadline = context_.clock.now + timeout_factor * context_.options.request_hold_time;
   context_.network.Send(MakeNodePeer(source.nodes.front()),
                         PayloadRequest{.header = {transfer.request_tag, source.group},
                                        .position = IsPaced(source) ? source.recovered_position : LogPosition{},

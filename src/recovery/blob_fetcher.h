@@ -49,6 +49,8 @@ class BlobFetcher {
     TimePoint deadline = kNever;
     std::vector<NodeId> refusing_nodes;  // They lack the current range, but may have a part of it or a later one.
     uint64_t block_mode_end = 0;         // Below this offset, each request is for one block.
+    std::vector<NodeId> slow_nodes;      // Skipped at their timeout, although bytes were arriving from them.
+    bool has_long_timeout = false;       // Only such nodes were left, and they are `source.nodes` again.
   };
   using TransferId = uint64_t;
 

@@ -1,20 +1,14 @@
 """A put from a pipe ends just after its group has moved, and a former voter restarts during the copy (P27, P44)."""
 
-import os
 import time
-from subprocess import PIPE
 
 import pytest
 
-from cluster.harness import TIMEOUT_S, wait_until
-from cluster.known_issues import assert_promise
-from cluster.processes import kill_child
+from cluster.harness import wait_until
+from cluster.test_put_ending_after_drain import run_put_beyond_drain
 from promises.faults import apply_faults
 from promises.markers import requires_rounds
-from s3.test_slow_transfers import list_staged_files
 
-MIB = 1 << 20
-DATA = os.urandom(MIB) * 32
 CRASH_DELAY_S = 14  # A former voter deletes a blob that has had no request for 10 s. The copies take 27 s.
 
 
@@ -27,22 +21,10 @@ def test_put_that_ends_after_a_drain_outlives_crashes(start_cluster, crash_count
     def list_holders():
         return [node for node in voters if list(cluster.directory.glob(f"node-{node}/data/blobs/[0-9]*/*"))]
 
-    put = cluster.start_command("put", "key", "-", "--timeout-s", 110, stdin=PIPE, stderr=PIPE)
-    try:
-        put.stdin.write(DATA)
-        wait_until(lambda: sum(path.stat().st_size > 28 * MIB for path in list_staged_files(cluster)) >= 2, "staging")
-        cluster.apply_fault("limit-link", "all", mbit_per_s=30)
-        cluster.run("drain", *(f"node:{node}" for node in voters))
-        cluster.wait_until_clean()
-        put.stdin.close()
+    with run_put_beyond_drain(cluster, size_mib=32, timeout_s=110, mbit_per_s=30) as put:
         wait_until(lambda: len(list_holders()) >= 2 or put.poll() is not None, "two former voters have the blob")
         crash_time = time.monotonic() + CRASH_DELAY_S
         wait_until(lambda: len(list_holders()) <= 1 or time.monotonic() >= crash_time, "the time of the crash")
         for node in list_holders()[:crash_count]:
             apply_faults(cluster, "kill", node)
             apply_faults(cluster, "restart", node)
-        assert_promise(put.wait(timeout=TIMEOUT_S) == 0, put.stderr.read())
-    finally:
-        kill_child(put)
-    cluster.apply_fault("heal", "all")
-    assert cluster.get_object("key") == DATA
