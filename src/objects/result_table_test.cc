@@ -33,6 +33,14 @@ TEST(ResultTableTest, ReleaseWithoutTimestampDoesNotCoverAPeriod) {
   EXPECT_EQ(table.ExtendCount(10, 30), 40);
 }
 
+TEST(ResultTableTest, TimestampOfAClockThatIsBehindDoesNotCoverAPeriod) {
+  ResultTable table;
+  for (uint64_t index = 1; index <= 200; ++index) {
+    table.Add({{1, index}, {1, index}, index == 191 ? 100 : index, StatusCode::kOk});
+  }
+  EXPECT_EQ(table.ExtendCount(10, 30), 40);
+}
+
 TEST(ResultTableTest, UntrackedIndexCoversASecondRelease) {
   ResultTable table(
       0, {{{1, 1}, kBlob, 0, StatusCode::kCancelled}, {{1, 2}, kBlob, 0, StatusCode::kCancelled}, kOtherWrite});

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.preload import compile_library
 from promises.test_results_beside_blob_releases import (
@@ -27,10 +27,9 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   return result;
 }
 """
-REASON = "one old timestamp counts as the age of all earlier results"
 
 
-@pytest.mark.parametrize("clock_lag_s", [0, pytest.param(15, marks=mark_known_issue(REASON, is_certain=False))])
+@pytest.mark.parametrize("clock_lag_s", [0, 15])
 def test_retry_succeeds_beside_a_client_whose_clock_is_behind(start_cluster, request, tmp_path, clock_lag_s):
     library_path = compile_library(CLOCK_SOURCE % clock_lag_s, tmp_path / "clock.so")
     environment = os.environ | {"LD_PRELOAD": str(library_path)}
