@@ -307,7 +307,8 @@ size_t GroupLog::GetMaxRetainedBytes() const {
 }
 
 size_t GroupLog::GetMaxResultCount() const {
-  return results_.ExtendCount(context_.options.max_results, ToMicroseconds(context_.options.min_result_retention));
+  return results_.ExtendCount(context_.options.max_results, ToMicroseconds(context_.options.min_result_retention),
+                              context_.clock.unix_us);
 }
 
 void GroupLog::TrimResults(uint64_t oldest_unix_us) {

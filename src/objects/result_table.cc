@@ -20,10 +20,11 @@ void ResultTable::Add(const RequestResult& result) {
   horizons_unix_us_.push_back(newest_issued_unix_us_);
 }
 
-size_t ResultTable::ExtendCount(size_t count, uint64_t period_us) const {
+size_t ResultTable::ExtendCount(size_t count, uint64_t period_us, uint64_t now_unix_us) const {
   for (const size_t max_count = 8 * count; period_us != 0 && count < std::min(max_count, results_.size()); count *= 2) {
-    // A result's own timestamp may be that of a clock which is behind, and is 0 for the release of a blob.
-    if (horizons_unix_us_[results_.size() - count] + period_us <= results_.back().issued_unix_us) break;
+    // A single timestamp may be that of a clock which is behind or ahead, and is 0 for the release of a blob.
+    const uint64_t newest_unix_us = std::min(results_.back().issued_unix_us, now_unix_us);
+    if (horizons_unix_us_[results_.size() - count] + period_us <= newest_unix_us) break;
   }
   return count;
 }

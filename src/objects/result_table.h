@@ -22,9 +22,9 @@ class ResultTable {
 
   void Add(const RequestResult& result);
 
-  // Doubles `count`, up to 3 times, until a Trim to that count leaves the horizon at least `period_us` before the newest
-  // result.
-  size_t ExtendCount(size_t count, uint64_t period_us) const;
+  // Doubles `count`, up to 3 times, until a Trim to that count leaves the horizon at least `period_us` before both the
+  // newest result and `now_unix_us`.
+  size_t ExtendCount(size_t count, uint64_t period_us, uint64_t now_unix_us) const;
   // Drops the oldest results while there are more than `max_count`, or they were issued before `oldest_unix_us`. Always
   // keeps the newest. Returns whether it dropped any, and adds each that was the last of its term to `term_ends`.
   bool Trim(size_t max_count, uint64_t oldest_unix_us, std::vector<LogPosition>& term_ends);
