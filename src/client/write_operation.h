@@ -82,7 +82,7 @@ class WriteOperation final : public ClientOperation {
   boost::container::small_vector<NodeId, kReplicaCount> possible_holders_;
   bool is_abandoned_ = false;
   std::vector<BlobCopy> blob_copies_;
-  TimePoint query_time_;  // Of the latest size queries, or `start_time_`.
+  TimePoint query_time_;          // Of the latest size queries, or `start_time_`.
   bool was_holder_down_ = false;  // Since the refusals began. If not, the blob is gone for good.
   bool interrupted_ = false;
   bool has_link_drained_ = false;
