@@ -13,8 +13,11 @@ Before that, the client reduced each group to four running puts, and each then w
 
 **Rejected.** Counting payloads in the limit for urgent puts would keep the store alive, but leave the group unable to commit a delete.
 
-**Open.** A primary does not know the free space of its followers, and each group may always have one put. So the deadlock remains if the primary's file system has much more space than both others, and
-also with more groups than puts fit in the reserves.
+**Many groups.** Each group could always have one put, however small its share, so 512 groups still filled three equal file systems. A put that would exceed the share is now also refused while the node's uncommitted entries
+exceed a quarter of the free space. One stalled group stays near an eighth, so it still blocks no other. Many stalled groups can delay the others' puts, but only those larger than a share.
+
+**Open.** A primary does not know the free space of its followers, so the deadlock remains if its file system has much more space than both others. `AppendReply` has only the space state, and no room for a new field without a new message.
+No fix has been tried.
 
 **Cost.** On a nearly full file system, fewer puts are in flight. An older client keeps the reduction, so its puts on full disks may time out instead of being refused.
 

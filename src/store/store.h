@@ -74,9 +74,15 @@ struct StoreStatistics {
   uint64_t capacity_bytes = 0;   // The size of the file system, or a lower limit of the store.
 };
 
-// A primary admits no put while its uncommitted entries exceed both, since voters with the same free space must store
-// the uncommitted puts of all groups before they can commit a delete.
+// Bounds the uncommitted entries of a primary, since voters with the same free space must store the uncommitted puts of
+// all groups before they can commit a delete.
 struct UncommittedLimits {
+  bool AdmitsPut(uint64_t put_bytes, uint64_t group_uncommitted_bytes, uint64_t node_uncommitted_bytes) const {
+    if (node_uncommitted_bytes <= node_bytes || group_uncommitted_bytes + put_bytes <= group_bytes) return true;
+    // A put may pass `group_bytes`, so that a stalled group blocks no other. Twice `node_bytes` bounds those puts.
+    return group_uncommitted_bytes <= group_bytes && node_uncommitted_bytes / 2 <= node_bytes;
+  }
+
   uint64_t group_bytes = UINT64_MAX;
   uint64_t node_bytes = UINT64_MAX;  // For all groups that the node leads.
 };
