@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "map/ballot.h"
 
 namespace kaskade {
 namespace {
@@ -69,7 +70,7 @@ TimePoint Peering::Poll() {
   if (step_ == Step::kAdoptLog && AdoptLog()) EnterStep(Step::kRepairTail);
   if (step_ == Step::kRepairTail && RepairTail()) {
     // A primary of release 0244dab may hold a read lease, which no voter has renewed since its report.
-    lease_expiry_time_ = replica_.now() + std::chrono::microseconds(replica_.context.map.settings.read_lease_us);
+    lease_expiry_time_ = replica_.now() + std::chrono::microseconds(GetReadLeaseMicroseconds(replica_.context.map));
     EnterStep(Step::kQueryMissing);
   }
   if (step_ == Step::kQueryMissing && QueryMissing()) EnterStep(Step::kRecordAtMonitor);

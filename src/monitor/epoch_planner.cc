@@ -148,7 +148,6 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
 
   std::optional<EpochBuilder> builder(std::in_place, state_, epoch);
   if (state_.map.epoch == 0) builder->GetSettings() = options_.initial_settings;
-  if (AllowsBallots(epoch)) builder->GetSettings().read_lease_us = 0;
   node_policy_.ApplyFailures(*builder);
   const bool has_failure = state_.map.epoch != 0 && builder->HasChanges();
   UpdateHeldGroups(*builder);
