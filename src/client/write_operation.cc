@@ -72,7 +72,7 @@ void WriteOperation::ExtendDeadlineBehindChunks() {
     send_time = std::max(send_time, context_.health.GetLinkProgress(voter.node, start_time_).send_time);
   }
   has_link_drained_ = send_time < context_.clock.now - (kHoldTimeoutFactor * interval);
-  if (has_link_drained_ || context_.map_cache.LacksQuorum(GetRow())) return;
+  if (has_link_drained_ || context_.map_cache.LacksQuorum(GetRow()) || IsGroupNotServing()) return;
   deadline_ = std::max(deadline_, send_time + context_.options.client.timeout);
 }
 
@@ -121,7 +121,7 @@ void WriteOperation::HandleReply(StageReply&& reply) {
 // also counts as being served while two voters answer chunks, as its upload did.
 bool WriteOperation::IsBeingServed() const {
   if (ClientOperation::IsBeingServed()) return true;
-  if (term_ == 0 || request_.blob_holders.empty()) return false;
+  if (term_ == 0 || request_.blob_holders.empty() || IsGroupNotServing()) return false;
   const Duration timeout = kMaxSilence + (kHoldTimeoutFactor * context_.options.resend_interval);
   const auto is_serving = [&](Member voter) {
     return IsVoterAnswering(voter, GetRow()) &&
@@ -130,8 +130,14 @@ bool WriteOperation::IsBeingServed() const {
   return std::ranges::count_if(GetRow().voters, is_serving) >= 2;
 }
 
+bool WriteOperation::IsGroupNotServing() const {
+  const Duration reply_timeout = kHoldTimeoutFactor * context_.options.resend_interval;
+  return context_.clock.now < not_serving_time_ + context_.options.max_backoff + kMaxSilence + reply_timeout;
+}
+
 void WriteOperation::StartTerm() {
   term_ = GetRow().term;
+  not_serving_time_ = TimePoint::min();
   refusal_.reset();
   refusal_deadline_ = kNever;
   hedge_count_ = 0;
@@ -262,6 +268,8 @@ void WriteOperation::HandleRefusal(const WriteReply& reply, NodeId node) {
   Duration retry_period = context_.options.refusal_timeout;
   switch (reply.header.code) {
     case ReplyCode::kNotServing:
+      if (node == GetRow().primary.node) not_serving_time_ = now;
+      return;
     case ReplyCode::kOverloaded:
       return;
     case ReplyCode::kStaleRequest:

@@ -67,6 +67,8 @@ class WriteOperation final : public ClientOperation {
   void SendAttemptIfDue(NodeId node, bool hold);
   void RecordPossibleHolders();
   bool IsRefusalFinal(NodeId primary) const;
+  // Whether the primary has lately answered that the group does not serve. The write then waits for no link.
+  bool IsGroupNotServing() const;
   void HandleRefusal(const WriteReply& reply, NodeId node);
   void Finish(const WriteReply& reply);
 
@@ -88,6 +90,7 @@ class WriteOperation final : public ClientOperation {
   bool has_link_drained_ = false;
   TimePoint refusal_deadline_ = kNever;  // Set by the first refusal that retries may not cure.
   std::optional<Status> refusal_;
+  TimePoint not_serving_time_ = TimePoint::min();  // Of the latest kNotServing from the primary of `term_`.
   Status abandon_cause_{StatusCode::kUnavailable, "abandoned"};  // The refusal that set `is_abandoned_`.
   TimePoint stale_deadline_ = kNever;  // Set while a kStaleRequest waits for the replies to other attempts.
 };
