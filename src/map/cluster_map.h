@@ -79,7 +79,7 @@ struct ClusterSettings {
   uint64_t recovery_bytes_per_s = 0;   // Limit for what one node pulls; 0 leaves the rate to the node's pacing.
   bool maintenance = false;            // No data moves because of down nodes.
   // Set only by release 0244dab, whose primaries may hold a lease of this length. A new primary waits for that long.
-  // The monitors clear it once every node is upgraded.
+  // Once every node is upgraded, it is kUpgradeMark and no lease (map/ballot.h).
   uint32_t read_lease_us = 0;
 
   bool operator==(const ClusterSettings&) const = default;
