@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "consensus/divergence.h"
 #include "map/ballot.h"
 
 namespace kaskade {
@@ -132,6 +133,11 @@ bool Peering::AdoptLog() {
     const bool own_log_is_best =
         best == reports_.end() ||
         (KASKADE_PLANTED_BUG("adopt_longest_log") ? best->last.index <= log.last().index : best->last <= log.last());
+    if (replica_.HasHistory() && !own_log_is_best &&
+        (ContradictsCommits(log, best->tail_previous, best->tail) || ContradictsCommits(log, best->last))) {
+      MarkDiverged(replica_);
+      continue;
+    }
     if (replica_.HasHistory() && !own_log_is_best && log.Matches(best->tail_previous)) {
       KASKADE_COVER("peering: adopt another member's tail");
       if (!MergeTail(*best)) return false;

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "consensus/divergence.h"
 #include "map/retained_key.h"
 #include "objects/read.h"
 #include "recovery/skip_mark.h"
@@ -81,6 +82,9 @@ CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation
       previous_applied_(cursor_) {
   ++replica_.context.counters.catch_ups;
   if (!replica_.HasHistory()) StartRebuild();
+  // The last page proves only the requests of this log. The source may have records in place of the later no-ops.
+  if (MayHaveDiverged(replica_) && !replica_.IsVoter())
+    cursor_ = previous_applied_ = std::min(cursor_, GetLastRequest(replica_.log).index);
 }
 
 void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
@@ -116,6 +120,11 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
   counters.recovery_bytes += 1 + Encode(reply).size();  // MeasureMessage would first copy every record.
   counters.catch_up_records += reply.records.size();
 
+  if (MayHaveDiverged(replica_) && !VerifyHistory(reply)) {
+    MarkDiverged(replica_);
+    StartRebuild();
+    return false;
+  }
   if (IsRebuilding() && reply.after_index == 0) rebuild_start_index_ = reply.snapshot.applied.index;
   if (reply.snapshot.purge_horizon > std::max(reply.after_index, rebuild_start_index_) &&
       !KASKADE_PLANTED_BUG("ignore_purge_horizon")) {
@@ -182,6 +191,19 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
   }
   previous_applied_ = reply.snapshot.applied.index;
   return true;
+}
+
+bool CatchUp::VerifyHistory(const CatchUpReply& page) {
+  const GroupLog& log = replica_.log;
+  const auto contradicts_commits = [&](const ObjectRecord& record) { return ContradictsCommits(log, record.position); };
+  if (std::ranges::any_of(page.records, contradicts_commits) || ContradictsCommits(log, page.snapshot.applied))
+    return false;
+  const LogPosition last_request = GetLastRequest(log);
+  if (!page.is_last || last_request.index > page.snapshot.applied.index) return true;
+  const RequestPresence presence = FindRequestInHistory(page.snapshot, last_request);
+  // A voter never gives up its position without evidence.
+  needs_rebuild_ |= presence == RequestPresence::kUnknown && !replica_.IsVoter();
+  return presence != RequestPresence::kAbsent;
 }
 
 TimePoint CatchUp::Poll() {

@@ -38,6 +38,8 @@ class CatchUp {
   Duration GetRequestTimeout() const { return timeout_factor_ * 5 * replica_.options().resend_interval; }
   // Returns false unless the next page of this pass follows `reply`.
   bool InstallPage(const CatchUpReply& reply, const PackedPayloads& payloads);
+  // Returns false if `page` shows that the log has diverged. Requests a learner's rebuild if the last one cannot tell.
+  bool VerifyHistory(const CatchUpReply& page);
   void HandleTimeout();
   // Returns whether a request may be sent now. Takes one of the node's slots, unless the source is silent.
   bool TryStartRunning();

@@ -1,0 +1,31 @@
+# A returned store kept committed entries that its group lacked
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** etcd and two voters were restored from a backup, and the third was declared lost. It then returned with its newer disk and became a voter of a clean group. It acknowledged later puts
+without storing them, and served values from before the restore.
+
+**Cause.** The group had kept its lineage, since two voters remained. Within a lineage a member took every position up to its commit index as matching, whatever the term, and acknowledged that index. The same
+assumption was in peering, and in the catch-up, which copies only the records after that index.
+
+**Fix** (`src/consensus/divergence.h`). A log that does not end in the current term is checked against what it receives. One that has diverged counts as damaged, and is rebuilt.
+
+| Path | Evidence |
+|---|---|
+| An append, or the best report of a peering | Another term at a committed index. Every sequence of entries that passes the commit index shows its term. |
+| A catch-up | The last page lists the source's last request of each term, and the member's own last request must be among those or precede one in its term. A learner also copies the records after that request, since it may hold no-ops where the group has writes. |
+| A reply | The primary counts no index of its own term from a log that ends in another. That also covers a member of 0244dab, until the group has passed its index. |
+
+| Rejected | Why |
+|---|---|
+| A new lineage whenever a voter is given up beside untrusted ones | It leaves the other routes open, such as a former store that returns, and puts intact groups on one copy |
+| Give up the position, as behind the purge horizon | A voter that is the source of its lineage would adopt it again |
+| Rebuild every learner that has a log | Each node that returns after its eviction would compare all its records |
+
+**Cost.** A learner compares all its records if the source's list does not reach back to its last request: after 128 terms with writes, or if a node of 0244dab has dropped that request's result. No format or message changed.
+
+**Limits, by reading; none was reproduced on real processes.** A catch-up does not detect the divergence of a *voter* that lost only no-ops, or whose request the list does not reach. That needs a restore of the other voters and the return of
+a former store, since a declared node returns as a learner. Records that an unfinished catch-up had copied past the log before the restore are not checked. The model and the simulator have no fault that loses a committed
+entry within a lineage, so they show only that the checks do no harm.
+
+**Tests.** `tests/cluster/test_declared_node_ahead_of_group.py`, and `src/consensus/divergence_test.cc` for each role and gap.
