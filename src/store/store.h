@@ -15,7 +15,7 @@ namespace kaskade {
 
 struct StoreIdentity {
   uint64_t store_id = 0;    // Random.
-  uint64_t boot_count = 0;  // Raised durably by each open; by 2 if damage may have cost the store a synced mutation.
+  uint64_t boot_count = 0;  // Raised by each open; by 2 if damage may have cost the store a synced mutation.
 };
 
 // A key's applied record.

@@ -62,11 +62,21 @@ class NodeProcess final : private Actor {
     NotifyServiceReady();
     loop_->Run();
     const Status status = node_->GetExitStatus().value_or(Status());
-    if (status.ok() && node_->GetDataService() != nullptr) proof_file_.RemoveFile();
+    if (status.ok() && node_->GetDataService() != nullptr) FinishGracefulStop();
     return status;
   }
 
  private:
+  // The proof file stays until the stop record is durable. Peers see the disconnect without waiting for that.
+  void FinishGracefulStop() {
+    metrics_endpoint_.reset();
+    address_check_.reset();
+    address_server_.reset();
+    node_.reset();
+    transport_.reset();
+    if (store_->CloseJournal()) proof_file_.RemoveFile();
+  }
+
   template <typename T>
   static Status MoveValue(Result<T> result, T& value) {
     if (!result.ok()) return result.status();
@@ -115,7 +125,10 @@ class NodeProcess final : private Actor {
   TimePoint Poll() override {
     // The node registers in its first Poll.
     TimePoint node_deadline = address_check_->HasPassed() ? kNever : address_check_->Poll();
-    if (address_check_->HasPassed()) node_deadline = node_->Poll();
+    if (address_check_->HasPassed()) {
+      if (node_->GetDataService() == nullptr) store_->CountBoot();
+      node_deadline = node_->Poll();
+    }
     const TimePoint store_deadline = store_->Flush(loop_->GetClock().now);
     LogMapState();
     if (fault_switches_ && fault_switches_->accuse_peers) SendFalseFailureReport();

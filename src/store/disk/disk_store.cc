@@ -43,8 +43,7 @@ class JournaledStore final : public DiskStore {
       : context_(std::move(options), std::move(identity), std::move(post)) {}
 
   ~JournaledStore() override {
-    context_.closing = true;
-    if (state_.journal) state_.journal->Stop();
+    CloseJournal();
     context_.blob_writers.Stop();
     for (WorkerPool* pool : {&context_.collectors, &context_.pack_writers, &context_.remover, &context_.maintenance,
                              &context_.compactor, &context_.blob_readers, &context_.readers}) {
@@ -84,6 +83,13 @@ class JournaledStore final : public DiskStore {
   }
 
   StoreIdentity GetIdentity() const override { return identity_; }
+
+  void CountBoot() override { context_.RequireOk(state_.CountBootOnce()); }
+
+  bool CloseJournal() override {
+    context_.closing = true;
+    return state_.journal && state_.journal->Stop();
+  }
 
   void RenewStoreId() override {
     context_.DelaySync();
@@ -393,7 +399,7 @@ class JournaledStore final : public DiskStore {
 
   void CopyIdentity() {
     const IdentityRecord record = context_.identity->GetRecord();
-    identity_ = {record.store_id, record.boot_count};
+    identity_ = {record.store_id, record.boot_count + (state_.is_boot_counted ? 0 : 1)};
   }
 
   // The result is valid until the next call.

@@ -126,6 +126,11 @@ Status IdentityFile::RaiseFormatVersion(uint32_t version) {
   return status;
 }
 
+Status IdentityFile::WriteUnchangedRecord() {
+  const std::lock_guard lock(mutex_);
+  return WriteRecord();
+}
+
 Status IdentityFile::CountBoot() {
   const std::lock_guard lock(mutex_);
   ++record_.boot_count;

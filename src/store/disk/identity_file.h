@@ -38,6 +38,7 @@ class IdentityFile {
   IdentityRecord GetRecord() const;
   // Each change is durable on return.
   Status RaiseFormatVersion(uint32_t version);
+  Status WriteUnchangedRecord();
   Status CountBoot();
   Status RenewStoreId();
   Status SetIndexDamaged(bool damaged);

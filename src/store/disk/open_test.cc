@@ -14,6 +14,18 @@ using testing::HasSubstr;
 
 class OpenTest : public StoreFixture {};
 
+TEST_F(OpenTest, RepeatsAnUncountedBootOnlyWithoutAMutation) {
+  const auto open_and_get_boot_count = [&] {
+    EXPECT_TRUE(store_.Open(options_, /*counts_boot=*/false).ok());
+    return store_->GetIdentity().boot_count;
+  };
+  EXPECT_EQ(open_and_get_boot_count(), 1);
+  EXPECT_EQ(open_and_get_boot_count(), 1);
+  store_.AppendAndApply(0, MakeDelete(1, "key"));
+  EXPECT_EQ(store_->GetIdentity().boot_count, 1);
+  EXPECT_EQ(open_and_get_boot_count(), 2);
+}
+
 TEST_F(OpenTest, KeepsIdentityAndCountsBoots) {
   Reopen();
   const StoreIdentity first = store_->GetIdentity();

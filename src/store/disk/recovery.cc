@@ -28,7 +28,7 @@ class Recovery {
     LimitIndexSize();
     KASKADE_RETURN_IF_ERROR(LoadCheckpoint());
     state_.truncated_entries.Load();
-    KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
+    KASKADE_RETURN_IF_ERROR(context_.identity->WriteUnchangedRecord());  // Creates or repairs its copies.
     for (const auto& directory : {layout_.segments(), layout_.staging(), layout_.blobs()}) {
       KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(directory));
     }
@@ -92,6 +92,7 @@ class Recovery {
   }
 
   Status SalvageRecords(const ReplayedJournal& journal, const SyncMark& mark) {
+    KASKADE_RETURN_IF_ERROR(state_.CountBootOnce());
     bool has_lost_index = false;
     if (journal.has_lost_batches) {
       KeepAllSegments(mark);
