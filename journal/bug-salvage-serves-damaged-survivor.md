@@ -17,7 +17,10 @@ A checksum for each batch would need no new operation, but one damaged payload w
 Cold survivors were never moved again, so that lasted for the life of the store.
 
 **Fix.** After the upgrade, `SurvivorConverter` has garbage collection rewrite each survivor segment of 0244dab, which adds the checksums from the index. It converts one segment at a time, at the scrub's rate, and only while the store has
-twice the reserve and twice that segment free. It needs no saved state: the old segments have the lowest IDs, so a start reads one batch to find that none is left.
+twice the reserve, twice that segment and the size of its index free. It needs no saved state: the old segments have the lowest IDs, so a start reads one batch to find that none is left.
+
+**Regression.** The first version did not count the index. An independent model tester of it showed that 16-byte objects with 8,000 bytes of metadata added over 20 MB for a segment of 60 KB, so that a large put got the store marked full
+(`tests/promises/test_survivor_rewrite_with_large_records.py`).
 
 **Rejected.** A separate file of checksums would write less, but adds a format, and a second place that garbage collection must keep in step.
 

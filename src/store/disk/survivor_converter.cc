@@ -52,8 +52,11 @@ std::vector<SegmentId> SurvivorConverter::ListSurvivorSegments() const {
 }
 
 bool SurvivorConverter::HasSpaceForCopy(const Segment& segment) const {
+  // Each relocation writes its record again, so even a small segment can add half of the index until the next merge.
+  const uint64_t required_bytes =
+      2 * (space_.reserve_bytes() + segment.size) + space_.headroom_bytes() + state_.index.directory().file_bytes();
   return space_.state() == SpaceState::kNormal && !space_.IsShortOfInodes() &&
-         space_.available_bytes() >= 2 * (space_.reserve_bytes() + segment.size) + space_.headroom_bytes();
+         space_.available_bytes() >= required_bytes;
 }
 
 void SurvivorConverter::ConvertSegment(TimePoint now, SegmentId id, uint64_t segment_bytes) {
