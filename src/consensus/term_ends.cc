@@ -23,6 +23,21 @@ std::vector<LogPosition> LoadTermEnds(Store& store, GroupId group, LogPosition f
   return term_ends;
 }
 
+std::vector<LogPosition> ListLastRequests(Store& store, const StoredGroup& stored) {
+  const std::vector<RequestResult>& results = stored.snapshot.results;
+  std::vector<LogPosition> positions;
+  if (!results.empty()) positions = LoadTermEnds(store, stored.group, results.front().position);
+  const auto add_position = [&](LogPosition position) {
+    if (!positions.empty() && positions.back().term == position.term) positions.pop_back();
+    positions.push_back(position);
+  };
+  for (const RequestResult& result : results) add_position(result.position);
+  for (const LogEntry& entry : stored.tail) {
+    if (entry.request != RequestId{}) add_position(entry.record.position);
+  }
+  return positions;
+}
+
 void SaveTermEnds(Store& store, GroupId group, std::vector<LogPosition> term_ends) {
   if (term_ends.empty()) return EraseLocalRecord(store, MakeRecordKey(group));
   if (term_ends.size() > kMaxTermEndCount) term_ends.erase(term_ends.begin(), term_ends.end() - kMaxTermEndCount);

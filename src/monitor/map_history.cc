@@ -60,6 +60,11 @@ bool DescendsFrom(const MonitorState& state, Epoch epoch) {
   return MayDescendFrom(state, epoch) && epoch >= FindOldestKnownAncestor(state);
 }
 
+bool IsLostEpochClaim(const MonitorState& state, NodeId node, Epoch epoch) {
+  const bool is_unknown_node = epoch != 0 && epoch <= state.map.epoch && state.map.GetNode(node).generation == 0;
+  return state.IsSkipped(epoch) || (is_unknown_node && !DescendsFrom(state, epoch));
+}
+
 std::vector<EpochGap> MakeRebuiltGaps(std::vector<EpochGap> gaps, Epoch continued_epoch,
                                       const std::vector<Epoch>& merged_epochs, Epoch epoch) {
   gaps.push_back({continued_epoch + GetRunRadius(continued_epoch), epoch});

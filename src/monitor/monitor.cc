@@ -83,7 +83,8 @@ class MonitorImpl final : public Monitor {
       if (sender.role == Role::kNode) {
         log_.HandleNodeClaim(static_cast<NodeId>(sender.id), subscription->known_epoch);
         // A snapshot would make the node delete the groups that it received in the lost epochs.
-        if (GetState().IsSkipped(subscription->known_epoch)) return publisher_.HandleDisconnect(sender);
+        if (IsLostEpochClaim(GetState(), static_cast<NodeId>(sender.id), subscription->known_epoch))
+          return publisher_.HandleDisconnect(sender);
       }
       publisher_.HandleSubscription(sender, subscription->known_epoch);
     } else if (sender.role == Role::kNode) {

@@ -7,7 +7,7 @@ import pytest
 
 from cluster.deployment import MONITORS, NODES, Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.test_map_history import start_nodes
 
 RESTORED_NODES = (0, 1, 2)
@@ -49,9 +49,7 @@ def abandon_a_history(deployment):
     deployment.wait_until_clean()
 
 
-@pytest.mark.parametrize(
-    "loses_backups", [False, pytest.param(True, marks=mark_known_issue("a node's map lists no skipped epochs"))]
-)
+@pytest.mark.parametrize("loses_backups", [False, True])
 def test_late_nodes_of_an_abandoned_history_stop_the_monitors(loses_backups):
     with Deployment() as deployment:
         abandon_a_history(deployment)
@@ -73,3 +71,8 @@ def test_late_nodes_of_an_abandoned_history_stop_the_monitors(loses_backups):
             return status["map_store"] == "behind"
 
         wait_until(is_store_behind, "the monitors notice the lost epochs")
+        deployment.stop_processes(*NODES)
+        start_nodes(deployment)
+        assert deployment.run_json("rebuild-map", "--dry-run", "--timeout-s", 60)["groups"] == [0]
+        deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
+        assert deployment.get_object("key") == VALUE

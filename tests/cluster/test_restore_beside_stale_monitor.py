@@ -91,7 +91,6 @@ def test_a_get_after_the_restore_returns_no_replaced_value(network, other_monito
         assert_get_returns_no_replaced_value(deployment, snapshot_epoch)
 
 
-@mark_known_issue("the ends of the logs do not show that the restored history has committed nothing", is_certain=False)
 def test_a_rebuild_after_the_return_of_the_holder_keeps_its_write(network):
     with PartitionedDeployment() as deployment:
         snapshot_epoch = restore_to_the_epoch_of_the_cut(deployment, network)
