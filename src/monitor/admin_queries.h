@@ -30,7 +30,7 @@ struct ClusterView {
   StoreProbe& probe;
   const SequenceTable& sequences;
   const WaitingGroupTable& waiting_groups;
-  const EraPolicy& eras;
+  EraPolicy& eras;
   const FailureArbiter& arbiter;
 
   const ClusterMap& GetMap() const { return log.GetState().map; }

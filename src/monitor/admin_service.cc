@@ -252,7 +252,9 @@ Status AdminService::ValidateNodes(const json& request) const {
 EpochStore::DoneCallback AdminService::ApplyNextChange(EpochBuilder& builder) {
   const PendingRequest pending = std::move(changes_.front());
   changes_.pop_front();
-  if (const Status status = pending.change(builder); !status.ok() || !builder.HasChanges()) {
+  Status status = pending.change(builder);
+  if (status.ok()) status = view_.eras.KeepUnrecordedHolds(builder);
+  if (!status.ok() || !builder.HasChanges()) {
     SendReply(pending.caller, status);
     return {};
   }

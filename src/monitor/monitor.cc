@@ -14,6 +14,7 @@
 #include "monitor/epoch_log.h"
 #include "monitor/epoch_planner.h"
 #include "monitor/era_policy.h"
+#include "monitor/held_groups.h"
 #include "monitor/leadership.h"
 #include "monitor/map_history.h"
 #include "monitor/map_publisher.h"
@@ -299,6 +300,11 @@ class MonitorImpl final : public Monitor {
     }
     Epoch epoch =
         log_.GetNextEpoch(!AllowsBallots(GetMap().epoch) && MayEnableBallots(options_, GetMap(), boots_, network_));
+    if (eras_.SkipsIntoNextEra(epoch)) {
+      EpochBuilder holds(GetState(), epoch);
+      HoldGroups(holds, [](NodeId) { return true; }, [](const GroupRow&) { return true; });
+      return log_.Commit(holds.MakeRecord(), [](const Status&) {});
+    }
     if (eras_.CheckNextEraIsDue(epoch)) epoch = log_.SkipLostEpochs(GetEraStart(GetMap().epoch) + kEraLength);
     std::optional<EpochBuilder> builder = planner_.PlanEpoch(epoch);
     EpochStore::DoneCallback done = [this](const Status& status) {
