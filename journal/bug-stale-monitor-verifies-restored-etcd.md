@@ -31,12 +31,7 @@ The monitors have two new message types. A model tester found that the groups of
 | The new monitors wrote backups, all three restarted before the nodes booted, and the get returned the old value | A backup lists the nodes for which a lost backup leaves a doubt | `test_restart_of_replaced_monitors.py` |
 | With one monitor down, a node that only the leader could not reach never booted, since each repeated request made the standby wait for that monitor again | A standby keeps a request whose proof it would discard | `test_boot_beside_cut_leader.py` |
 
-**Still open.**
-
-| Case | Why |
-|---|---|
-| The other monitors return with backups from the time of the cut | All surviving state equals that of a planned stop after which one node stays away. That cluster must serve (`test_voters_with_a_proof_serve_without_the_third`), so no rule can satisfy both. |
-| Node 1 returns after nodes 0 and 2 have booted | `rebuild-map` lists the group, and after the confirmation keeps the older value. It knows only where each log ends, which does not show that those two have committed nothing that node 1 lacks. Nor does the map show where the histories forked, since the monitor that committed last continues without a skip. A fix needs a comparison of the logs themselves, and has not been built. |
+**Still open:** the other monitors return with backups from the time of the cut. [No rule can fix that](bug-restore-with-backups.md). The return of node 1 after the boot of the others has [its own fix](bug-rebuild-prefers-shorter-log.md).
 
 Two more cases, a proxy in front of etcd and a lost voter change, have [their own fix](bug-running-monitor-trusts-restored-etcd.md).
 
@@ -45,4 +40,4 @@ An independent model tester of the fix found a cost. A monitor that misses a nod
 A fix was built and rejected: at the first load, end the doubt about each node whose incarnation is above the backup's epoch. That boot need not follow the doubt, since etcd may have been restored again, to a later snapshot
 that still lacks the node's last boot. A get then returned the old value in 9 of 18 runs, and in none of 18 without that change (`tests/cluster/test_second_restore.py`).
 
-**Tests.** `tests/cluster/test_restore_beside_stale_monitor.py`, where both open cases are expected to fail, and `BootHistoryTest`.
+**Tests.** `tests/cluster/test_restore_beside_stale_monitor.py`, where the open case is expected to fail, and `BootHistoryTest`.

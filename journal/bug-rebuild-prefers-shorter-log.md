@@ -1,0 +1,15 @@
+# `rebuild-map` gave up a write although the other history had added nothing
+
+**Found by** an independent model tester, as an [open case of an earlier fix](bug-stale-monitor-verifies-restored-etcd.md).
+
+**Symptom.** etcd and one holder of a write are restored, two voters boot and wait, and then the other holder returns. `rebuild-map` listed the group, and after the confirmation kept the older value.
+
+**Cause.** It knew only where each log ends. That does not show whether the two voters have committed something that the holder lacks, so it always kept their log.
+
+**Fix.** A booting node lists the position of the last request of each term in its log, from its results, its term ends and its tail. A log that has the newest request of another has all of its requests.
+If a node with lost epochs has all requests of the chosen source and more, the group restarts from that node (`LogComparison`). The last entries would not do: the no-op of a term of the restored history is in no other log.
+
+**Cost.** One more round of messages in such a rebuild. The group is still listed. If both histories have requests of their own, no log has all writes, and the stored history is kept as before. So it is if the source has never had a request,
+if the common one is over 128 terms old, or if a node runs an earlier release.
+
+**Test.** `test_a_rebuild_after_the_return_of_the_holder_keeps_its_write`.
