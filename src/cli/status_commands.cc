@@ -210,7 +210,7 @@ std::string FormatMember(const ClusterMap& map, const GroupRow& row, NodeId node
 
 Status LocateKey(const AdminSession& session, const std::string& key) {
   KASKADE_RETURN_IF_ERROR(ValidateKey(key));
-  const Result<ClusterMap> map = session.GetMap();
+  const Result<ClusterMap> map = session.GetMap(/*allows_outdated_map=*/true);
   KASKADE_RETURN_IF_ERROR(map.status());
   if (map->groups.empty()) return MakeError(StatusCode::kUnavailable, "the groups are not placed yet");
   const GroupId group = map->GetGroupOfKey(key);

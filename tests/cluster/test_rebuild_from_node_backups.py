@@ -5,6 +5,7 @@ import signal
 import time
 
 from cluster.deployment import MONITORS, Deployment
+from cluster.status_codes import UNAVAILABLE
 
 NODE_IDS = range(3)
 KEYS = [f"key-{index}" for index in range(8)]
@@ -125,3 +126,16 @@ def test_rebuild_keeps_the_writes_on_a_replaced_disk():
         deployment.stop_processes("node-1")
         values = read_values(deployment)
         assert set(values) == {b"second"}, values
+
+
+def test_commands_name_the_cause_before_the_rebuild():
+    with Deployment() as deployment:
+        start_cluster(deployment)
+        deployment.stop_processes(*MONITORS)
+        deployment.replace_etcd(restores_snapshot=False)
+        deployment.start_monitors()
+        deployment.wait_until_store_is_behind()
+        for command in (["declare-lost"], ["drain", "node:0"], ["safe-to-destroy", "node:0"]):
+            result = deployment.run(*command, "--timeout-s=2", check=False)
+            assert result.returncode == UNAVAILABLE, (command, result.stderr)
+            assert b"the map cannot change now" in result.stderr, command
