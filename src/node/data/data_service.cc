@@ -217,7 +217,11 @@ class DataServiceImpl final : public DataService, private GroupHost {
   InspectReply Inspect(const InspectRequest& request) override {
     const DataCounters& counters = context_.counters;
     uint64_t missing_count = 0;
-    for (const GroupId group : groups_.ids()) missing_count += context_.store.GetMissingCount(group);
+    uint64_t upload_group_count = 0;
+    for (const GroupId group : groups_.ids()) {
+      missing_count += context_.store.GetMissingCount(group);
+      upload_group_count += HasRecentUpload(groups_.Find(group)->replica()) ? 1 : 0;
+    }
     InspectReply reply{.tag = request.tag,
                        .counters = {{"reads", counters.reads},
                                     {"payload_reads", counters.payload_reads},
@@ -240,6 +244,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
                                     {"verified_payload_bytes", counters.verified_payload_bytes}},
                        .gauges = {{"groups", groups_.ids().size()},
                                   {"missing_payloads", missing_count},
+                                  {kUploadGroupsGauge, upload_group_count},
                                   {"untrusted_groups", context_.disk_trust.CountUntrustedGroups()}}};
     std::set<GroupId> inspected_groups;
     const size_t unsynced_count = std::ranges::count_if(
