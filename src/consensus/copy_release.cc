@@ -47,7 +47,8 @@ void AnswerCopyRelease(Primary& primary, const ReleaseRequest& request) {
   const auto may_release = [&primary, node = request.header.sender.node] {
     return !NamesNode(primary.replica.row(), node) && primary.membership.AreTargetsComplete();
   };
-  if (!may_release()) return RecordFormerHolder(primary.replica, request);
+  RecordFormerHolder(primary.replica, request);  // It ignores the confirmation while a relayed download reads its copy.
+  if (!may_release()) return;
   primary.read_barriers.Add(0, /*confirm_term=*/true,
                             [&replica = primary.replica, may_release, sender = request.header.sender,
                              incarnation = request.header.sender_incarnation](bool is_confirmed) {

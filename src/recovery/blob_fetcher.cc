@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "objects/read.h"
 #include "store/chunk.h"
 
 namespace kaskade {
@@ -56,7 +57,9 @@ void BlobFetcher::HandleReply(PayloadReply&& reply) {
   Transfer& transfer = found->second;
   const BlobSource& source = transfer.source;
   const Chunk& chunk = reply.chunk;
-  const bool is_denial = reply.header.code == ReplyCode::kPayloadMissing;
+  const bool is_read_error = reply.header.code == ReplyCode::kInterrupted;
+  const bool is_denial = reply.header.code == ReplyCode::kPayloadMissing || is_read_error;
+  transfer.has_read_error |= is_read_error;
   if (const std::unique_ptr<PullLease> lease = std::move(transfer.lease))
     is_denial ? lease->HandleDenial(0, sizeof(PayloadRequest) + sizeof(PayloadReply))
               : lease->HandleReply(chunk.data.size());
@@ -79,6 +82,7 @@ void BlobFetcher::StageChunk(TransferId id, Chunk chunk) {
   Transfer& transfer = transfers_.at(id);
   BlobSource& source = transfer.source;
   std::ranges::copy(std::exchange(transfer.refusing_nodes, {}), std::back_inserter(source.nodes));
+  transfer.has_read_error = false;
   if (transfer.request_offset > context_.store.GetStagedSize(source.group, source.blob)) return Advance(id);
   // The completion need not wait for the write of the last chunk, and reports its error too.
   const bool is_last = transfer.request_offset + chunk.size() >= source.digest.size;
@@ -207,6 +211,7 @@ void BlobFetcher::ReadOwnBlock(TransferId id, uint32_t length) {
   context_.store.ReadBlob(transfer.source.group, transfer.source.blob, transfer.request_offset, length,
                           [this, id](Result<Chunk> chunk) {
                             if (!transfers_.contains(id)) return;
+                            transfers_.at(id).has_read_error |= IsReadError(chunk.code());
                             if (!chunk.ok() || chunk->data.empty()) return Finish(id, false);
                             StageChunk(id, *std::move(chunk));
                           });
@@ -231,7 +236,7 @@ std::function<void(Status)> BlobFetcher::MakeStoreCallback(TransferId id, bool c
 
 void BlobFetcher::Finish(TransferId id, bool held) {
   const auto transfer = transfers_.extract(id);
-  const BlobOutcome outcome{held, std::move(transfer.mapped().refusing_nodes)};
+  const BlobOutcome outcome{held, std::move(transfer.mapped().refusing_nodes), transfer.mapped().has_read_error};
   for (const Callback& callback : transfer.mapped().callbacks) callback(outcome);
 }
 

@@ -15,6 +15,7 @@ namespace kaskade {
 struct BlobOutcome {
   bool held = false;                  // The store holds the complete blob.
   std::vector<NodeId> denying_nodes;  // Otherwise, those that lack the range at which the copy ended.
+  bool has_read_error = false;        // One of those, or this node, has only failed to read that range.
 };
 
 // Copies blobs from other nodes, chunk by chunk, continuing from what is already staged. If no node can supply a
@@ -48,6 +49,7 @@ class BlobFetcher {
     uint64_t request_offset = 0;
     TimePoint deadline = kNever;
     std::vector<NodeId> refusing_nodes;  // They lack the current range, but may have a part of it or a later one.
+    bool has_read_error = false;         // In the current range.
     uint64_t block_mode_end = 0;         // Below this offset, each request is for one block.
     std::vector<NodeId> slow_nodes;      // Skipped at their timeout, although bytes were arriving from them.
     bool has_long_timeout = false;       // Only such nodes were left, and they are `source.nodes` again.

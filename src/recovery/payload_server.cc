@@ -12,11 +12,17 @@ constexpr size_t kMaxQueuedRecoveryRequests = 4096;
 constexpr size_t kMaxVerificationCount = 4;
 constexpr size_t kMaxRunningBatchCount = 64;  // Of inline payloads, which the store reads into one buffer each.
 
-// A client concludes from kPayloadMissing that the data is lost, so a read that has merely failed gets another code.
-ReplyCode ToReplyCode(StatusCode code, PeerId receiver) {
+// Whether `request` comes from a client, directly or through a PayloadRelay. A node's own request names no row.
+bool IsClientRead(PeerId sender, const PayloadRequest& request) {
+  return sender.role != Role::kNode || request.header.row_version != RowVersion{};
+}
+
+// The receiver concludes from kPayloadMissing that the data is lost, so a read that has merely failed gets another
+// code.
+ReplyCode ToReplyCode(StatusCode code, bool is_client_read) {
   if (code == StatusCode::kOk) return ReplyCode::kOk;
-  const bool may_be_intact = code == StatusCode::kUnavailable || code == StatusCode::kIoError;
-  return may_be_intact && receiver.role != Role::kNode ? ReplyCode::kOverloaded : ReplyCode::kPayloadMissing;
+  if (!IsReadError(code)) return ReplyCode::kPayloadMissing;
+  return is_client_read ? ReplyCode::kOverloaded : ReplyCode::kInterrupted;
 }
 
 bool IsPacedRequest(PeerId sender, const PayloadRequest& request) {
@@ -86,7 +92,7 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   const auto send_reply = [this, sender, request = request](Result<Chunk> chunk) {
     --context_.pending_reads;
     if (!chunk.ok() && IsPacedRequest(sender, request)) pacer_.RefundServedBytes(request.length);
-    const ReplyCode code = ToReplyCode(chunk.code(), sender);
+    const ReplyCode code = ToReplyCode(chunk.code(), IsClientRead(sender, request));
     if (code == ReplyCode::kPayloadMissing && sender.role != Role::kNode) return relay_.HandleMiss(sender, request);
     PayloadReply reply{groups_.MakeReplyHeader(request.header, code)};
     if (chunk.ok()) {
@@ -101,7 +107,7 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   if (request.blob) {
     Replica& replica = stored_group->replica();
     Store& store = context_.store;
-    if (sender.role != Role::kNode) {
+    if (IsClientRead(sender, request)) {
       replica.download_time = context_.clock.now;
     } else if (!NamesNode(replica.row(), context_.self.node) &&
                Contains(store.ListUnusedBlobs(group_id), *request.blob)) {
