@@ -19,3 +19,6 @@ only if the row still names all of them and the primary is upgraded. Otherwise t
 **Limit.** By reading, the client misses a member that joins, receives the entry and leaves again between two of its attempts.
 
 **Tests.** `tests/promises/test_settled_put_after_declare_lost.py`, `WriteTest.RefusalIsNotFinalOnceAMemberHasLeft` and `WriteTest.PrimaryOfTheOldReleaseSettlesNoInlinePut`.
+
+**A former store.** An independent model tester of the client's check found that it compared node IDs, so a store on an empty directory passed for the holder of the attempt. It now compares generations too,
+and such a put ends with code 5 (`tests/promises/test_settled_put_on_former_store.py`).

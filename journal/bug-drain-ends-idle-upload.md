@@ -13,7 +13,7 @@ All holders had also deleted the blob in 1 of that tester's 9 runs without a fau
 
 **Cost.** A former member with a running upload keeps the group about 10 s longer, or until the upload ends if its client is of an earlier release or reaches fewer than three voters.
 
-**Open.** Two other model testers stopped the drained nodes as soon as `safe-to-destroy` succeeded. The upload then fails with code 4 at its timeout, and is not applied, unless it has copied its bytes by then.
-The monitors do not know of staged bytes, and the rows no longer name those nodes. No fix was tried; the second test is expected to fail.
+**`safe-to-destroy`.** Two other model testers stopped the drained nodes as soon as it succeeded, and the upload failed with code 4. The monitors do not know of staged bytes, and the rows no longer name those nodes.
+The command now also asks the named nodes that are up for the new gauge `groups_with_uploads`, and waits until its timeout for that to be 0. That delays it by about 10 s after a large put, and by 2 s for a node that does not answer.
 
 **Tests.** `tests/s3/test_slow_put_during_drain.py`.

@@ -15,6 +15,17 @@ constexpr int kSecondHedgeFactor = 3;
 // Nodes hold a write for up to a second, so its reply is expected within this many resend intervals.
 constexpr int kHoldTimeoutFactor = 4;
 
+// Returns the stores that may take part in `row`, possibly with repetitions.
+std::vector<Member> ListMemberStores(const ClusterMap& map, const GroupRow& row) {
+  std::vector<Member> members;
+  members.reserve(2 * kReplicaCount);
+  members.insert(members.end(), row.voters.begin(), row.voters.end());
+  members.insert(members.end(), row.past_members.begin(), row.past_members.end());
+  for (const NodeId target : row.targets) members.push_back(map.GetMember(target));
+  if (row.stand_in != kNoNode) members.push_back(map.GetMember(row.stand_in));
+  return members;
+}
+
 }  // namespace
 
 WriteOperation::WriteOperation(ClientContext& context, TimePoint deadline, WriteRequest&& request,
@@ -230,8 +241,8 @@ void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
 
 void WriteOperation::RecordPossibleHolders() {
   if (!MayHaveEffect()) possible_holders_.clear();
-  for (const NodeId node : ListMemberNodes(GetRow())) {
-    if (!Contains(possible_holders_, node)) possible_holders_.push_back(node);
+  for (const Member member : ListMemberStores(context_.map, GetRow())) {
+    if (!Contains(possible_holders_, member)) possible_holders_.push_back(member);
   }
 }
 
@@ -239,8 +250,9 @@ void WriteOperation::RecordPossibleHolders() {
 // members of its row have the refusal, unless it runs release 0244dab.
 bool WriteOperation::IsRefusalFinal(NodeId primary) const {
   if (!request_.payload) return true;
+  const std::vector<Member> members = ListMemberStores(context_.map, GetRow());
   return context_.network.AcceptsExtensions(MakeNodePeer(primary)) &&
-         std::ranges::all_of(possible_holders_, [&](NodeId node) { return NamesNode(GetRow(), node); });
+         std::ranges::all_of(possible_holders_, [&](Member holder) { return Contains(members, holder); });
 }
 
 void WriteOperation::HandleReply(WriteReply&& reply) {

@@ -81,7 +81,7 @@ class WriteOperation final : public ClientOperation {
   boost::container::small_vector<Target, kReplicaCount> targets_;
   boost::container::small_vector<Attempt, kReplicaCount> unanswered_attempts_;
   // The members of the rows under which attempts were sent, since the first that may have had an effect.
-  boost::container::small_vector<NodeId, kReplicaCount> possible_holders_;
+  boost::container::small_vector<Member, kReplicaCount> possible_holders_;
   bool is_abandoned_ = false;
   std::vector<BlobCopy> blob_copies_;
   TimePoint query_time_;          // Of the latest size queries, or `start_time_`.
