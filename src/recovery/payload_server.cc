@@ -119,10 +119,14 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
       return store.ReadBlob(group_id, *request.blob, request.offset, request.length, send_reply);
     return store.ReadBlobUnverified(group_id, *request.blob, nullptr, request.offset, request.length, send_reply);
   }
-  RunWhenCached(context_.store, group_id, request.key, [this, request, send_reply] {
+  ReadInlineRange(request, send_reply);
+}
+
+void PayloadServer::ReadInlineRange(const PayloadRequest& request, Store::ReadCallback done) {
+  RunWhenCached(context_.store, request.header.group, request.key, [this, request, done = std::move(done)] {
     Group* group = groups_.Find(request.header.group);
-    if (group == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
-    ReadInlinePayload(group->replica(), request.key, request.position, request.offset, request.length, send_reply);
+    if (group == nullptr) return done(Status(StatusCode::kNotFound, {}));
+    ReadInlinePayload(group->replica(), request.key, request.position, request.offset, request.length, done);
   });
 }
 
@@ -150,8 +154,13 @@ void PayloadServer::SendInlinePayloads(PeerId sender, RecoveryRequest&& request)
     reply.payloads.push_back(entry != nullptr ? entry->payload : std::nullopt);
   }
   ++running_batch_count_;
-  auto send_reply = [this, sender, reply = std::move(reply)](const PackedPayloads& packed) mutable {
-    --running_batch_count_;
+  // Only a request for one object decides whether that is lost (PayloadRecovery::Pull).
+  std::optional<PayloadRequest> single_read;
+  if (request.objects.size() == 1) {
+    const ObjectReference& object = request.objects.front();
+    single_read = {.header = {.group = request.group}, .key = object.key, .position = object.position, .length = 1};
+  }
+  auto send_reply = [this, sender, single_read, reply = std::move(reply)](const PackedPayloads& packed) mutable {
     std::vector<Bytes> stored = packed.SplitChunk();
     uint64_t size = 0;
     for (size_t index = 0; index < stored.size(); ++index) {
@@ -161,7 +170,15 @@ void PayloadServer::SendInlinePayloads(PeerId sender, RecoveryRequest&& request)
       if (payload) size += payload->size();
     }
     pacer_.CountServedBytes(size);
-    context_.network.Send(sender, std::move(reply));
+    if (!single_read || reply.payloads.front()) {
+      --running_batch_count_;
+      return context_.network.Send(sender, std::move(reply));
+    }
+    ReadInlineRange(*single_read, [this, sender, reply](const Result<Chunk>& chunk) mutable {
+      --running_batch_count_;
+      if (chunk.ok() || IsReadError(chunk.code())) reply.payloads.clear();  // A refusal, and so no denial.
+      context_.network.Send(sender, std::move(reply));
+    });
   };
   context_.store.ReadPackedPayloads(request.group, std::move(request.objects), std::move(send_reply));
 }

@@ -229,7 +229,7 @@ class Store {
   // background scrub, yields kCorrupted, and one that cannot be read kUnavailable. Either becomes missing. The store
   // keeps its bytes until they are replaced, and clears the flag by itself if a later read finds them intact.
 
-  // Succeeds even if the record is replaced before the callback. Requires: `object` is a put that is not missing.
+  // Works even if the put `object` is replaced meanwhile. If it is missing, reads the kept bytes or yields kNotFound.
   virtual void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                            ReadCallback done) = 0;
   // Reads the inline payloads of those `objects` that are applied records here. Needs no prefetch. It may leave out the

@@ -2,16 +2,19 @@
 
 import time
 
+import pytest
+
 from cluster.known_issues import assert_promise
 from promises.faults import apply_faults
 from promises.test_lost_write import PREVIOUS_VALUE, get_voters, lose_write
 from promises.test_relayed_read_error import preload_failing_read
 
 
-def test_previous_blob_outlives_read_errors(start_cluster, monkeypatch, tmp_path):
-    trigger_path = preload_failing_read(monkeypatch, tmp_path, "blobs")
+@pytest.mark.parametrize(("size", "directory_name"), [(3_000_000, "blobs"), (100_000, "segments")])
+def test_previous_value_outlives_read_errors(start_cluster, monkeypatch, tmp_path, size, directory_name):
+    trigger_path = preload_failing_read(monkeypatch, tmp_path, directory_name)
     cluster = start_cluster(nodes=3, groups=1)
-    cluster.put_object("key", PREVIOUS_VALUE)
+    cluster.put_object("key", PREVIOUS_VALUE[:size])
     cluster.wait_until_clean()
     primary, holder, intact_node = get_voters(cluster)
     apply_faults(cluster, "pause", intact_node)
@@ -22,4 +25,4 @@ def test_previous_blob_outlives_read_errors(start_cluster, monkeypatch, tmp_path
     trigger_path.unlink()
     result = cluster.run("restore-previous", "key", check=False)
     assert_promise(result.returncode == 0, result.stderr)
-    assert cluster.get_object("key") == PREVIOUS_VALUE
+    assert cluster.get_object("key") == PREVIOUS_VALUE[:size]

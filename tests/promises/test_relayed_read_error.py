@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.faults import apply_faults
 from promises.preload import compile_library
 from promises.test_former_members import leave_payloads_on_former_member, put_objects
@@ -66,7 +66,6 @@ def test_get_waits_for_a_holder_whose_reads_fail(start_cluster, monkeypatch, tmp
     assert_get_outlives_read_errors(cluster, trigger_path, key, data)
 
 
-@mark_known_issue("a store does not record why an inline payload is missing", is_certain=False)
 def test_get_of_a_small_object_waits_while_all_reads_fail(start_cluster, monkeypatch, tmp_path):
     trigger_path = preload_failing_read(monkeypatch, tmp_path, "segments")
     cluster = start_cluster(nodes=3, groups=1)

@@ -305,7 +305,8 @@ class JournaledStore final : public DiskStore {
   void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                    ReadCallback done) override {
     const ObjectRecord& record = object.record;
-    KASKADE_CHECK(record.kind == EntryKind::kPut && !object.missing);
+    KASKADE_CHECK(record.kind == EntryKind::kPut);
+    if (object.missing && (record.blob || object.location == 0)) return done(Status(StatusCode::kNotFound, {}));
     if (record.blob)
       return blobs_.ReadBlob(group, *record.blob, &record, offset, length, BlobStore::Verifier::kStore,
                              std::move(done));
