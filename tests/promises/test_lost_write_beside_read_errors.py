@@ -12,9 +12,14 @@ from promises.test_relayed_read_error import preload_failing_read
 
 @pytest.mark.parametrize(("size", "directory_name"), [(3_000_000, "blobs"), (100_000, "segments")])
 def test_previous_value_outlives_read_errors(start_cluster, monkeypatch, tmp_path, size, directory_name):
-    trigger_path = preload_failing_read(monkeypatch, tmp_path, directory_name)
+    read_size = size if directory_name == "segments" else 0  # The replay of the journal must succeed.
+    trigger_path = preload_failing_read(monkeypatch, tmp_path, directory_name, read_size)
     cluster = start_cluster(nodes=3, groups=1)
     cluster.put_object("key", PREVIOUS_VALUE[:size])
+    for _ in range(2):  # After the second restart no log has the payload.
+        cluster.wait_until_clean()
+        apply_faults(cluster, "stop", 0, 1, 2)
+        cluster.apply_fault("restart", "all")
     cluster.wait_until_clean()
     primary, holder, intact_node = get_voters(cluster)
     apply_faults(cluster, "pause", intact_node)

@@ -11,7 +11,7 @@ from promises.faults import apply_faults
 from promises.preload import compile_library
 from promises.test_former_members import leave_payloads_on_former_member, put_objects
 
-# While the file TRIGGER exists, each read of a file in DIRECTORY fails.
+# While the file TRIGGER exists, a read in DIRECTORY fails, if it is of READ_SIZE bytes or that is 0.
 FAILING_READ_SOURCE = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -20,26 +20,28 @@ FAILING_READ_SOURCE = r"""
 #include <string.h>
 #include <sys/uio.h>
 #include <unistd.h>
-static int IsFailing(int descriptor) {
+static int IsFailing(int descriptor, size_t size) {
+  if (READ_SIZE != 0 && size != READ_SIZE) return 0;
   char link[64], path[4096] = {0};
   snprintf(link, sizeof(link), "/proc/self/fd/%d", descriptor);
   return access("TRIGGER", F_OK) == 0 && readlink(link, path, sizeof(path) - 1) > 0 && strstr(path, "/DIRECTORY/");
 }
 ssize_t preadv2(int descriptor, const struct iovec* vectors, int count, off_t offset, int flags) {
-  if (IsFailing(descriptor)) return errno = EIO, -1;
+  if (IsFailing(descriptor, vectors[0].iov_len)) return errno = EIO, -1;
   return ((__typeof__(&preadv2))dlsym(RTLD_NEXT, "preadv2"))(descriptor, vectors, count, offset, flags);
 }
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
-  if (IsFailing(descriptor)) return errno = EIO, -1;
+  if (IsFailing(descriptor, size)) return errno = EIO, -1;
   return ((__typeof__(&pread))dlsym(RTLD_NEXT, "pread"))(descriptor, buffer, size, offset);
 }
 """
 
 
-def preload_failing_read(monkeypatch, tmp_path, directory_name):
+def preload_failing_read(monkeypatch, tmp_path, directory_name, read_size=0):
     """Returns the path of the file TRIGGER for the processes that start from now on."""
     trigger_path = tmp_path / "trigger"
     source = FAILING_READ_SOURCE.replace("TRIGGER", str(trigger_path)).replace("DIRECTORY", directory_name)
+    source = source.replace("READ_SIZE", str(read_size))
     monkeypatch.setenv("LD_PRELOAD", str(compile_library(source, tmp_path / "failing_read.so")))
     return trigger_path
 
