@@ -9,8 +9,8 @@
 | An HTTP proxy answers 503 during the cut and the restore | The monitor detected a possible restore only by a new TCP connection, and so accepted the proof of an older disk |
 | A voter change was lost, and all nodes that saw it are down | Only a monitor that had restarted set holds, so this one gave the former voters a new term |
 
-**Fix.** A *session* with etcd ends when a response has another raft term or cluster ID, or after 2 s without one (`EtcdSession`). A restored data directory always elects a leader in a higher term. `snapshot restore` can repeat both values,
-which is why the timeout is needed.
+**Fix.** A *session* with etcd ends when a response has another cluster ID, or after 2 s without one (`EtcdSession`). A restore stops all members. During an election the others still answer
+serializable reads, which the monitor sends when its requests fail.
 
 - Proofs are questioned after each new session, connection or failed request.
 - No attempt of an append starts outside the session of the read on which its epoch was planned. Appends have their own connection, and the compare-and-swap succeeds on a restored etcd.
@@ -23,10 +23,17 @@ which is why the timeout is needed.
 | Holds in memory only | A monitor that restarts takes the map for verified from the other's beacon |
 | A watch as evidence of one etcd process | It is a connection again, and a buffering proxy never answers it |
 
-**Cost.** None while all monitors run and have their backups, except that an operator's command whose commit is in flight at an election of etcd can end with an unknown outcome. While a monitor is absent, an election or an interruption
-of etcd delays the next epoch by 0.5 s, and takes a few epochs for the holds. Takeovers continue. A group that is not settled and has a silent voter or learner then keeps its row until that node reports, or until `trust-disks`, as after a restart of all monitors.
+**Cost.** None while all monitors run and have their backups, except that an operator's command whose commit is in flight during an interruption of etcd can end with an unknown outcome. While a monitor is absent, an interruption
+of all members delays the next epoch by 0.5 s, and takes a few epochs for the holds. Takeovers continue. A group that is not settled and has a silent voter or learner then keeps its row until that node reports, or until `trust-disks`, as after a restart of all monitors.
 
-**What it assumes,** by reading only. A restore is not noticed if the cut, the lost epochs and a restore that repeats the term all fit into 2 s; proofs are then still questioned unless a proxy also hides it from every read.
+**Two repairs,** found by an independent model tester of the first version:
+
+| Symptom | Repair | Test |
+|---|---|---|
+| One machine failed with a node, a monitor and the leader of etcd. The new raft term ended the session, so groups of old nodes, and those with a stand-in, were held until `trust-disks`. | The term no longer counts, and the serializable reads were added | `test_holds_after_etcd_election.py` |
+| Replacement monitors took the restored map for verified from the stale monitor's beacon, and committed a term without holds | A monitor offers to lead only in a current session that it has verified | `test_new_monitor_after_restore.py` |
+
+**What it assumes,** by reading only. A restore is not noticed if the cut, the lost epochs and the restore all fit into 2 s, or if a member from before the restore keeps answering; proofs are then still questioned unless a proxy also hides it from every read.
 An append that was already sent can be delayed into the restored etcd. While a monitor of 0244dab is connected no holds are set, since it cannot read them.
 
 **Tests.** `tests/cluster/test_restore_beneath_running_monitor.py`, `HeldGroupsTest`, `EtcdSessionTest`. The setup of the lost voter change restarted etcd beside the absent monitor, which now holds the group before the change.

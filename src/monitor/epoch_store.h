@@ -52,6 +52,9 @@ class EpochStore {
   // Stores `value` under `monitor_index`, unless it is empty, and returns the values of all monitors. It does not
   // replace a stored value that no earlier call has returned, so a delayed call cannot undo a later one.
   virtual void ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) = 0;
+
+  // Whether the session of the latest read still lasts.
+  virtual bool IsSessionCurrent() const { return true; }
 };
 
 }  // namespace kaskade

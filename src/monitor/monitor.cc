@@ -51,6 +51,7 @@ class MonitorImpl final : public Monitor {
       : options_(options),
         clock_(clock),
         network_(network),
+        store_(store),
         log_(
             options_, clock, network, store, [this](const EpochRecord& record) { HandleRecord(record); },
             [this] { HandleReplacement(); }),
@@ -123,7 +124,9 @@ class MonitorImpl final : public Monitor {
     // The beacon interval is also the tick of all policy timers.
     status_relay_.Poll();
     leadership_.UpdateYielding(arbiter_->CompareHeardNodes());
-    const MonitorBeacon beacon = MakeBeacon(is_ready && !verifier_.HasUncommittedHolds());
+    // A monitor that has just started takes an offer to lead as proof that the map is verified.
+    const bool is_session_verified = session_.IsVerified() && store_.IsSessionCurrent();
+    const MonitorBeacon beacon = MakeBeacon(is_ready && !verifier_.HasUncommittedHolds() && is_session_verified);
     deadline = std::min(deadline, leadership_.SendBeacon(beacon, status_relay_.LacksDirectReports()));
     if (is_ready) planner_.EvaluateBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
@@ -322,6 +325,7 @@ class MonitorImpl final : public Monitor {
   const MonitorOptions options_;
   const Clock& clock_;
   Network& network_;
+  const EpochStore& store_;
   EpochLog log_;
   StoreProbe probe_;
   const std::unique_ptr<FailureArbiter> arbiter_;

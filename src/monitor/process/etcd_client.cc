@@ -70,9 +70,7 @@ Result<nlohmann::json> EtcdClient::Call(const std::string& method, const nlohman
     if (response.ok()) {
       typical_latency_ += (ReadSystemClock().now - start_time - typical_latency_) / 8;
       if (attempt > 0) cluster_.preferred_endpoint = endpoint;
-      const nlohmann::json header = response->value("header", nlohmann::json::object());
-      session_id_ = cluster_.session.HandleResponse(header.value("cluster_id", ""), header.value("raft_term", ""),
-                                                    ReadSystemClock().now);
+      UpdateSession(*response);
       return response;
     }
     ++interruption_count_;
@@ -80,8 +78,26 @@ Result<nlohmann::json> EtcdClient::Call(const std::string& method, const nlohman
     if (cause.code() == StatusCode::kNoSpace) return cause;
     error = Status(StatusCode::kUnavailable, cause.message());
     if (response.code() == StatusCode::kInvalidArgument) break;
+    KeepSessionAlive(endpoint + 1);
   }
   return error;
+}
+
+void EtcdClient::UpdateSession(const nlohmann::json& response) {
+  const nlohmann::json header = response.value("header", nlohmann::json::object());
+  session_id_ = cluster_.session.HandleResponse(header.value("cluster_id", ""), ReadSystemClock().now);
+}
+
+void EtcdClient::KeepSessionAlive(size_t first_endpoint) {
+  // A member answers a serializable read without a leader. The key, one zero byte, need not exist.
+  const std::string body = R"({"key":"AA==","serializable":true})";
+  const std::vector<std::string>& endpoints = cluster_.config.endpoints;
+  for (size_t step = 0; step < endpoints.size() && cluster_.session.NeedsKeepalive(ReadSystemClock().now); ++step) {
+    const Result<nlohmann::json> response =
+        Post(endpoints[(first_endpoint + step) % endpoints.size()] + "/v3/kv/range", body, Access::kRead,
+             std::max(2 * kMinAttemptTimeout, kLatencyFactor * typical_latency_));
+    if (response.ok()) UpdateSession(*response);
+  }
 }
 
 bool EtcdClient::HasSessionEnded() const {
