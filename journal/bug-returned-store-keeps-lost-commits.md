@@ -13,7 +13,7 @@ assumption was in peering, and in the catch-up, which copies only the records af
 | Path | Evidence |
 |---|---|
 | An append, or the best report of a peering | Another term at a committed index. Every sequence of entries that passes the commit index shows its term. |
-| A catch-up | The last page lists the source's last request of each term, and the member's own last request must be among those or precede one in its term. A learner also copies the records after that request, since it may hold no-ops where the group has writes. |
+| A catch-up | The last page lists the source's last request of each term, and the member's own last request must be among those or precede one in its term. A learner also copies the records after that request, since it may hold no-ops where the group has writes. It is rebuilt unless the list also proves the newest record that an earlier catch-up copied past its log; that case has only a unit test. |
 | A reply | The primary counts no index of its own term from a log that ends in another. That also covers a member of 0244dab, until the group has passed its index. |
 
 | Rejected | Why |
@@ -25,7 +25,7 @@ assumption was in peering, and in the catch-up, which copies only the records af
 **Cost.** A learner compares all its records if the source's list does not reach back to its last request: after 128 terms with writes, or if a node of 0244dab has dropped that request's result. No format or message changed.
 
 **Limits, by reading; none was reproduced on real processes.** A catch-up does not detect the divergence of a *voter* that lost only no-ops, or whose request the list does not reach. That needs a restore of the other voters and the return of
-a former store, since a declared node returns as a learner. Records that an unfinished catch-up had copied past the log before the restore are not checked. The model and the simulator have no fault that loses a committed
+a former store, since a declared node returns as a learner. The newest copied record can also hide an older, lost one if a catch-up is interrupted on both sides of the restore. The model and the simulator have no fault that loses a committed
 entry within a lineage, so they show only that the checks do no harm.
 
 **Tests.** `tests/cluster/test_declared_node_ahead_of_group.py`, and `src/consensus/divergence_test.cc` for each role and gap.

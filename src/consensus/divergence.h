@@ -23,7 +23,7 @@ LogPosition GetLastRequest(const GroupLog& log);
 enum class RequestPresence : uint8_t { kPresent, kAbsent, kUnknown };
 
 // Returns whether the history of `snapshot`, which has its results and term ends, includes the request at `position`.
-// Requires: `position.index <= snapshot.applied.index`.
+// That history ends at `snapshot.applied`.
 RequestPresence FindRequestInHistory(const GroupSnapshot& snapshot, LogPosition position);
 
 // Makes the copy a damaged one, which counts for nothing until it has been rebuilt and never starts a lineage again.

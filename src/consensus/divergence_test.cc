@@ -59,6 +59,24 @@ TEST_P(DivergenceTest, ReturnedStoreHoldsExactlyTheHistoryOfItsGroup) {
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
 }
 
+TEST_F(DivergenceTest, LearnerErasesALostRecordOfItsUnfinishedCatchUp) {
+  Put(cluster_, "shared", "value");
+  cluster_.RunFor(5s);
+  cluster_.Crash(1);
+  cluster_.CommitEpoch([](ClusterMap& map) { map.nodes[1].evicted = true; });
+  cluster_.RunFor(1s);
+  ASSERT_FALSE(Contains(cluster_.row().voters, Member{1, 1}));
+  const LogPosition lost_position = MakePosition(cluster_.row().term, 20);
+  cluster_.Appoint(0);
+  cluster_.RunFor(1s);
+  cluster_.Restart(1);
+  cluster_.GetStore(1).InstallRecord(0, {.position = lost_position, .kind = EntryKind::kPut, .key = "lost"},
+                                     /*replace_newer=*/false);
+  cluster_.RunFor(5s);
+  EXPECT_FALSE(cluster_.GetStore(1).Lookup(0, "lost"));
+  EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
+}
+
 INSTANTIATE_TEST_SUITE_P(Gaps, DivergenceTest,
                          testing::Combine(testing::Values(ReturnRole::kLearner, ReturnRole::kVoter,
                                                           ReturnRole::kPrimary),

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/instrumentation.h"
 #include "consensus/divergence.h"
+#include "consensus/lineage.h"
 #include "map/retained_key.h"
 #include "objects/read.h"
 #include "recovery/skip_mark.h"
@@ -82,9 +83,10 @@ CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation
       previous_applied_(cursor_) {
   ++replica_.context.counters.catch_ups;
   if (!replica_.HasHistory()) StartRebuild();
+  if (!MayHaveDiverged(replica_) || replica_.IsVoter()) return;
   // The last page proves only the requests of this log. The source may have records in place of the later no-ops.
-  if (MayHaveDiverged(replica_) && !replica_.IsVoter())
-    cursor_ = previous_applied_ = std::min(cursor_, GetLastRequest(replica_.log).index);
+  cursor_ = previous_applied_ = std::min(cursor_, GetLastRequest(replica_.log).index);
+  copied_position_ = FindRecordPastLog(replica_).value_or(LogPosition());
 }
 
 void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
@@ -199,7 +201,9 @@ bool CatchUp::VerifyHistory(const CatchUpReply& page) {
   if (std::ranges::any_of(page.records, contradicts_commits) || ContradictsCommits(log, page.snapshot.applied))
     return false;
   const LogPosition last_request = GetLastRequest(log);
-  if (!page.is_last || last_request.index > page.snapshot.applied.index) return true;
+  if (!page.is_last) return true;
+  needs_rebuild_ |= FindRequestInHistory(page.snapshot, copied_position_) != RequestPresence::kPresent;
+  if (last_request.index > page.snapshot.applied.index) return true;
   const RequestPresence presence = FindRequestInHistory(page.snapshot, last_request);
   // A voter never gives up its position without evidence.
   needs_rebuild_ |= presence == RequestPresence::kUnknown && !replica_.IsVoter();

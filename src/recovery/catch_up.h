@@ -91,6 +91,7 @@ class CatchUp {
   uint64_t expected_payload_bytes_ = replica_.options().min_recovery_request_bytes;  // Of the next page.
   LogIndex cursor_;
   LogIndex previous_applied_;
+  LogPosition copied_position_;  // How far an earlier catch-up of this learner has copied past its log, or index 0.
   // The entries that the source has applied meanwhile, less the records received. Pacing must not let it get away.
   uint64_t unpaced_record_count_ = 0;
   // In a rebuild, the source's applied index at the first page: no record that was copied is deleted before it.
