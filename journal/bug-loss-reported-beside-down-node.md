@@ -17,3 +17,8 @@ The node starts on an empty directory in both, so every process has the same sta
 for which P25 requires code 8, and `restore-previous` depends on it. Only a confirmation by an operator after each replacement of a disk could separate them. Nothing is deleted, and the get succeeds once the disk is back.
 
 **Tests.** `tests/promises/test_down_former_member.py` and `tests/promises/test_last_payload_on_former_store.py`, whose case with a running node is expected to fail.
+
+## Finds of an independent model tester of this fix
+
+- **Regression.** `add` of a node that was declared lost before the first placement made every leading monitor abort, since that placement counted a node with weight 0. It now omits such a node (`tests/cluster/test_lost_node_before_placement.py`).
+- **Gap.** If the former member crashed while etcd was paused, the map kept it up, the primary forgot it after 5 s, and a get exited with 8. A voter that lacks payloads now keeps a former holder until the map shows it as down (`tests/promises/test_down_former_member_without_etcd.py`).

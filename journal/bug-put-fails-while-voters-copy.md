@@ -16,3 +16,10 @@ The third cause was found by reading. Slowing the links for 8 s during the copy 
 **Limit.** A group with other writes detects duplicates for at most about 2 minutes (rule D), so a longer copy still ends with code 5, as docs/client.md describes for any write that is too old.
 
 **Tests.** In `tests/cluster`: `test_put_timeout_during_copy.py`, `test_put_after_drain_beside_restart.py`, `test_put_after_drain_on_slow_links.py`, and `test_put_ending_after_drain.py`, which has its finder's 64 MiB and 60 s again.
+
+## Finds of an independent model tester of this fix
+
+- A request with the timeout of 30 s outlived a quick restart of its source, which stalled the copy. A new incarnation of the source now ends it.
+- **Open.** If two new voters restart late in the copy, they start again from 0, which the client does not count as progress. No fix has been tried; it could reset a voter's highest size with its incarnation.
+
+Both are in `tests/cluster/test_put_after_drain_with_restarted_copy.py`. `tests/cluster/test_put_with_long_copy.py` shows the limit of 2 minutes, and is expected to fail.

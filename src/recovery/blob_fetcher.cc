@@ -135,8 +135,12 @@ TimePoint BlobFetcher::Poll() {
     if (context_.clock.now >= transfer.deadline && transfer.lease && transfer.lease->TryExtend()) {
       transfer.deadline = context_.clock.now + context_.options.request_hold_time;
     }
-    const bool is_down = transfer.request_tag != 0 && !context_.map.GetNode(transfer.source.nodes.front()).up;
-    if (is_down || context_.clock.now >= transfer.deadline) overdue.push_back(id);
+    const NodeRecord* source =
+        transfer.request_tag != 0 ? &context_.map.GetNode(transfer.source.nodes.front()) : nullptr;
+    const bool has_stopped =
+        source != nullptr &&
+        (!source->up || (transfer.has_long_timeout && source->incarnation != transfer.source_incarnation));
+    if (has_stopped || context_.clock.now >= transfer.deadline) overdue.push_back(id);
   }
   for (const TransferId id : overdue) {
     Transfer& transfer = transfers_.at(id);
@@ -196,6 +200,7 @@ void BlobFetcher::SendRequest(Transfer& transfer) {
   const uint32_t length = GetRequestLength(transfer);
   if (IsPaced(source)) transfer.lease = pacer_.StartPull(source.nodes.front(), length);
   transfer.request_tag = ++context_.last_tag;
+  transfer.source_incarnation = context_.map.GetNode(source.nodes.front()).incarnation;
   const int timeout_factor = transfer.has_long_timeout ? kLongTimeoutFactor : kTimeoutFactor;
   transfer.deadline = context_.clock.now + timeout_factor * context_.options.request_hold_time;
   context_.network.Send(MakeNodePeer(source.nodes.front()),

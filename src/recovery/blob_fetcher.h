@@ -44,8 +44,9 @@ class BlobFetcher {
   struct Transfer {
     BlobSource source;  // The front of `source.nodes` is the node in use.
     std::vector<Callback> callbacks;
-    uint64_t request_tag = 0;          // Of the request in flight, or 0.
-    std::unique_ptr<PullLease> lease;  // Of that request, if it is paced.
+    uint64_t request_tag = 0;            // Of the request in flight, or 0.
+    std::unique_ptr<PullLease> lease;    // Of that request, if it is paced.
+    Incarnation source_incarnation = 0;  // When that request was sent.
     uint64_t request_offset = 0;
     TimePoint deadline = kNever;
     std::vector<NodeId> refusing_nodes;  // They lack the current range, but may have a part of it or a later one.
