@@ -26,12 +26,14 @@ def stop_during_registration(cluster):
     stop_before_registration(cluster, delay_s=2)  # The node reaches that monitor meanwhile.
 
 
-def start_with_address_in_use(cluster):
-    host, port = re.findall(r"listening on ([\d.]+):(\d+)", cluster.read_log("node-0"))[0]
+def start_with_address_in_use(cluster, node=0, start_count=1):
+    name = f"node-{node}"
+    host, port = re.findall(r"listening on ([\d.]+):(\d+)", cluster.read_log(name))[0]
     with socket.create_server((host, int(port))):
-        run_kaskade("cluster", "fault", cluster.directory, "restart", "node:0", check=False)
-        wait_until(lambda: not cluster.is_running("node-0"), "node 0 exits")
-    assert "Address already in use" in cluster.read_log("node-0")
+        for _ in range(start_count):
+            run_kaskade("cluster", "fault", cluster.directory, "restart", f"node:{node}", check=False)
+            wait_until(lambda: not cluster.is_running(name), f"node {node} exits")
+    assert cluster.read_log(name).count("Address already in use") == start_count
 
 
 @pytest.mark.parametrize(

@@ -41,6 +41,7 @@ class NodeProcess final : private Actor {
     if (!options_.proof_file.empty() && !fault_switches_)
       KASKADE_RETURN_IF_ERROR(CheckProofFilePath(options_.proof_file, options_.data_directory));
     KASKADE_RETURN_IF_ERROR(OpenStore());
+    proof_file_.emplace(GetProofFilePath(), *store_);
     const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
                                                 .listen_address = options_.node.address,
                                                 .fault_switches = fault_switches_,
@@ -52,7 +53,7 @@ class NodeProcess final : private Actor {
     }
     options_.node.monitor_count = static_cast<uint32_t>(config_.monitors.size());
     options_.node.seed = GenerateRandomInteger();
-    node_ = Node::Create(options_.node, loop_->GetClock(), *store_, proof_file_, *transport_);
+    node_ = Node::Create(options_.node, loop_->GetClock(), *store_, *proof_file_, *transport_);
     address_server_.emplace(*transport_, loop_->GetClock(), node_->GetMap());
     address_check_.emplace(*transport_, loop_->GetClock(), options_.node.id, options_.node.address,
                            options_.node.monitor_count);
@@ -74,7 +75,7 @@ class NodeProcess final : private Actor {
     address_server_.reset();
     node_.reset();
     transport_.reset();
-    if (store_->CloseJournal()) proof_file_.RemoveFile();
+    if (store_->CloseJournal()) proof_file_->RemoveFile();
   }
 
   template <typename T>
@@ -82,6 +83,11 @@ class NodeProcess final : private Actor {
     if (!result.ok()) return result.status();
     value = *std::move(result);
     return {};
+  }
+
+  std::filesystem::path GetProofFilePath() const {
+    if (!options_.proof_file.empty()) return options_.proof_file;
+    return fmt::format("/dev/shm/kaskade-{}-node-{}.proof", config_.cluster_id, options_.node.id);
   }
 
   Status OpenStore() {
@@ -161,9 +167,6 @@ class NodeProcess final : private Actor {
 
   const Config& config_;
   NodeProcessOptions options_;
-  ProofFile proof_file_{options_.proof_file.empty()
-                            ? fmt::format("/dev/shm/kaskade-{}-node-{}.proof", config_.cluster_id, options_.node.id)
-                            : options_.proof_file};
   std::optional<bool> logged_up_;
   TimePoint next_accusation_time_;
   ConnectionFailureLog connection_log_;
@@ -173,6 +176,7 @@ class NodeProcess final : private Actor {
   std::unique_ptr<EventLoop> loop_;
   std::shared_ptr<FaultSwitches> fault_switches_;
   std::unique_ptr<DiskStore> store_;
+  std::optional<ProofFile> proof_file_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<Node> node_;
   std::optional<AddressCheckServer> address_server_;

@@ -53,6 +53,7 @@ class JournaledStore final : public DiskStore {
   }
 
   Status Recover() {
+    previous_boot_nonce_ = GetBootNonce();
     Result<std::vector<StoredGroup>> groups = RecoverStore(state_);
     if (groups.code() == StatusCode::kNoSpace) context_.ReleaseReserve();
     if (!groups.ok()) return groups.status();
@@ -85,6 +86,9 @@ class JournaledStore final : public DiskStore {
   StoreIdentity GetIdentity() const override { return identity_; }
 
   void CountBoot() override { context_.RequireOk(state_.CountBootOnce()); }
+
+  uint64_t GetPreviousBootNonce() const override { return previous_boot_nonce_; }
+  uint64_t GetBootNonce() const override { return context_.identity->GetRecord().boot_nonce; }
 
   bool CloseJournal() override {
     context_.closing = true;
@@ -429,6 +433,7 @@ class JournaledStore final : public DiskStore {
   FlushSchedule flush_;
   bool has_sync_request_ = false;
   StoreIdentity identity_;
+  uint64_t previous_boot_nonce_ = 0;
   StoreContext context_;
   StoreState state_{context_};
   SpaceMonitor space_{state_, [this] { return GetUsage(); }};

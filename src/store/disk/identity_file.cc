@@ -134,6 +134,7 @@ Status IdentityFile::WriteUnchangedRecord() {
 Status IdentityFile::CountBoot() {
   const std::lock_guard lock(mutex_);
   ++record_.boot_count;
+  record_.boot_nonce = GenerateRandomId();
   return WriteRecord();
 }
 

@@ -26,6 +26,23 @@ TEST_F(OpenTest, RepeatsAnUncountedBootOnlyWithoutAMutation) {
   EXPECT_EQ(open_and_get_boot_count(), 2);
 }
 
+TEST_F(OpenTest, CopiesWithEqualBootCountsHaveDifferentNonces) {
+  Reopen();
+  const uint64_t first_nonce = store_->GetBootNonce();
+  store_.Close();
+  const std::filesystem::path identity_path = Layout{options_.directory}.identity();
+  const std::filesystem::path copy_path = options_.directory / "identity-copy";
+  std::filesystem::copy_file(identity_path, copy_path);
+  Reopen();
+  const uint64_t second_nonce = store_->GetBootNonce();
+  store_.Close();
+  std::filesystem::rename(copy_path, identity_path);
+  Reopen();
+  EXPECT_EQ(store_->GetIdentity().boot_count, 2);
+  EXPECT_EQ(store_->GetPreviousBootNonce(), first_nonce);
+  EXPECT_NE(store_->GetBootNonce(), second_nonce);
+}
+
 TEST_F(OpenTest, KeepsIdentityAndCountsBoots) {
   Reopen();
   const StoreIdentity first = store_->GetIdentity();
