@@ -13,8 +13,12 @@ assumption was in peering, and in the catch-up, which copies only the records af
 | Path | Evidence |
 |---|---|
 | An append, or the best report of a peering | Another term at a committed index. Every sequence of entries that passes the commit index shows its term. |
-| A catch-up | The last page lists the source's last request of each term, and the member's own last request must be among those or precede one in its term. A learner also copies the records after that request, since it may hold no-ops where the group has writes. It is rebuilt unless the list also proves the newest record that an earlier catch-up copied past its log; that case has only a unit test. |
+| A catch-up | The last page lists the source's last request of each term, and the member's own last request must be among those or precede one in its term. A learner also copies the records after that request, since it may hold no-ops where the group has writes. |
 | A reply | The primary counts no index of its own term from a log that ends in another. That also covers a member of 0244dab, until the group has passed its index. |
+
+**A hole in that fix,** found by an independent model tester of it. A voter's log was a true prefix, but its unfinished catch-up had copied records of the lost history. Their higher indexes hid later puts, and spread to
+other voters. The newest such record now counts as a committed position in all three checks, and a peering primary requires it in the adopted log. That costs one scan of the index for each group after a boot or a catch-up.
+Two of that tester's leads are closed by reading, without a test: a diverged source that has run since before its lineage does not adopt it again, and a report's commit index commits no entry of a term after the end of its log.
 
 | Rejected | Why |
 |---|---|
@@ -28,4 +32,4 @@ assumption was in peering, and in the catch-up, which copies only the records af
 a former store, since a declared node returns as a learner. The newest copied record can also hide an older, lost one if a catch-up is interrupted on both sides of the restore. The model and the simulator have no fault that loses a committed
 entry within a lineage, so they show only that the checks do no harm.
 
-**Tests.** `tests/cluster/test_declared_node_ahead_of_group.py`, and `src/consensus/divergence_test.cc` for each role and gap.
+**Tests.** `tests/cluster/test_declared_node_ahead_of_group.py`, `tests/cluster/test_restore_beside_unfinished_catch_up.py`, and `src/consensus/divergence_test.cc` for each role and gap.

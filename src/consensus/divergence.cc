@@ -4,20 +4,37 @@
 
 #include <algorithm>
 
+#include "consensus/lineage.h"
+
 namespace kaskade {
 
 bool MayHaveDiverged(const Replica& replica) {
   return replica.HasHistory() && GetTerm(replica.log.last()) != replica.row().term;
 }
 
-bool ContradictsCommits(const GroupLog& log, LogPosition position) {
+std::optional<ObjectRecord> FindCopiedRecord(Replica& replica) {
+  if (!replica.may_have_copied_records || !replica.HasHistory()) return std::nullopt;
+  std::optional<ObjectRecord> record = FindNewestRecord(replica, replica.log.commit_index());
+  replica.may_have_copied_records = record.has_value();
+  return record;
+}
+
+bool ContradictsCommits(const GroupLog& log, const std::optional<ObjectRecord>& copied_record, LogPosition position) {
+  if (copied_record) {
+    const LogPosition copied = copied_record->position;
+    // Terms never decrease within a log, and two logs agree before a position that both hold.
+    if (position.index <= copied.index && position.term > copied.term) return true;
+    if (position.index >= copied.index && position.term < copied.term) return true;
+    if (position.index > copied.index && log.Contains(position) && !log.Matches(copied)) return true;
+  }
   if (position.index > log.commit_index()) return false;
   return position.index >= log.base().index ? !log.Contains(position) : position.term > log.base().term;
 }
 
-bool ContradictsCommits(const GroupLog& log, LogPosition previous, std::span<const LogEntry> entries) {
-  return ContradictsCommits(log, previous) || std::ranges::any_of(entries, [&](const LogEntry& entry) {
-           return ContradictsCommits(log, entry.record.position);
+bool ContradictsCommits(const GroupLog& log, const std::optional<ObjectRecord>& copied_record, LogPosition previous,
+                        std::span<const LogEntry> entries) {
+  return ContradictsCommits(log, copied_record, previous) || std::ranges::any_of(entries, [&](const LogEntry& entry) {
+           return ContradictsCommits(log, copied_record, entry.record.position);
          });
 }
 
@@ -40,6 +57,7 @@ void MarkDiverged(Replica& replica) {
   const LogPosition applied = log.GetPosition(log.commit_index());
   spdlog::warn("group {} has continued without the entries that this store committed through term {} index {}",
                replica.group, applied.term, applied.index);
+  replica.diverged_lineage = log.lineage();
   log.InstallSnapshot({.applied = applied, .lineage = kDamagedLineage});
   replica.ClearAcknowledgement();
 }

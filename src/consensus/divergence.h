@@ -3,6 +3,7 @@
 // Rule C. After a restore of older disks, a group can continue without a store that has committed later entries of the
 // same lineage. If that store returns, its log has diverged from the group's history below its own commit index.
 
+#include <optional>
 #include <span>
 
 #include "consensus/replica.h"
@@ -12,10 +13,14 @@ namespace kaskade {
 // Whether the log of `replica` may have diverged. An entry of the row's term proves all that precede it.
 bool MayHaveDiverged(const Replica& replica);
 
-// Whether no log can hold both `position` and the committed entries of `log`.
-bool ContradictsCommits(const GroupLog& log, LogPosition position);
+// Returns the newest record past the commit index. An unfinished catch-up has copied it, so it was committed too.
+std::optional<ObjectRecord> FindCopiedRecord(Replica& replica);
+
+// Whether no log can hold `position`, the committed entries of `log`, and its `copied_record`.
+bool ContradictsCommits(const GroupLog& log, const std::optional<ObjectRecord>& copied_record, LogPosition position);
 // Likewise for `previous` and the positions of `entries`.
-bool ContradictsCommits(const GroupLog& log, LogPosition previous, std::span<const LogEntry> entries);
+bool ContradictsCommits(const GroupLog& log, const std::optional<ObjectRecord>& copied_record, LogPosition previous,
+                        std::span<const LogEntry> entries);
 
 // Returns the position of the newest committed request of `log`, or index 0.
 LogPosition GetLastRequest(const GroupLog& log);

@@ -77,6 +77,24 @@ TEST_F(DivergenceTest, LearnerErasesALostRecordOfItsUnfinishedCatchUp) {
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
 }
 
+TEST_P(DivergenceTest, VoterErasesALostRecordOfItsUnfinishedCatchUp) {
+  const auto [role, lost_put_count, later_put_count] = GetParam();
+  if (role == ReturnRole::kLearner) return;
+  Put(cluster_, "shared", "value");
+  cluster_.RunFor(5s);
+  const LogPosition lost_position = MakePosition(cluster_.row().term, 3 + lost_put_count);
+  cluster_.GetStore(1).InstallRecord(0, {.position = lost_position, .kind = EntryKind::kPut, .key = "lost"},
+                                     /*replace_newer=*/false);
+  cluster_.StopGracefully(1);
+  if (later_put_count != 0) cluster_.Appoint(0);
+  for (int index = 0; index < later_put_count; ++index) Put(cluster_, "later " + std::to_string(index), "value");
+  cluster_.Restart(1);
+  cluster_.Appoint(role == ReturnRole::kPrimary ? 1 : 0);
+  cluster_.RunFor(5s);
+  EXPECT_FALSE(cluster_.GetStore(1).Lookup(0, "lost"));
+  EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
+}
+
 INSTANTIATE_TEST_SUITE_P(Gaps, DivergenceTest,
                          testing::Combine(testing::Values(ReturnRole::kLearner, ReturnRole::kVoter,
                                                           ReturnRole::kPrimary),

@@ -79,7 +79,9 @@ void Follower::HandleAppend(Append& append) {
   confirmation_ = std::max(confirmation_, append.confirmation);
   if (append.header.row_version == replica_.row().version) AcceptMark(append.pending_voters);
 
-  if (MayHaveDiverged(replica_) && ContradictsCommits(log, append.previous, append.entries)) {
+  // A running catch-up checks its own pages against that record.
+  const std::optional<ObjectRecord> copied_record = catch_up_ ? std::nullopt : FindCopiedRecord(replica_);
+  if (MayHaveDiverged(replica_) && ContradictsCommits(log, copied_record, append.previous, append.entries)) {
     catch_up_.reset();
     MarkDiverged(replica_);
   }

@@ -133,8 +133,10 @@ bool Peering::AdoptLog() {
     const bool own_log_is_best =
         best == reports_.end() ||
         (KASKADE_PLANTED_BUG("adopt_longest_log") ? best->last.index <= log.last().index : best->last <= log.last());
+    const std::optional<ObjectRecord> copied_record = FindCopiedRecord(replica_);
     if (replica_.HasHistory() && !own_log_is_best &&
-        (ContradictsCommits(log, best->tail_previous, best->tail) || ContradictsCommits(log, best->last))) {
+        (ContradictsCommits(log, copied_record, best->tail_previous, best->tail) ||
+         ContradictsCommits(log, copied_record, best->last))) {
       MarkDiverged(replica_);
       continue;
     }
@@ -143,6 +145,10 @@ bool Peering::AdoptLog() {
       if (!MergeTail(*best)) return false;
     }
     if (replica_.HasHistory() && (own_log_is_best || log.Matches(best->last))) {
+      if (copied_record && !log.Matches(copied_record->position)) {
+        MarkDiverged(replica_);
+        continue;
+      }
       CommitProvenEntries();
       return true;
     }
@@ -365,7 +371,10 @@ void Peering::CommitProvenEntries() {
   GroupLog& log = replica_.log;
   std::vector<LogPosition> acknowledged = {replica_.acknowledged()};
   for (const Report& report : reports_) {
-    log.CommitThrough(std::min(report.commit_index, log.last().index));
+    // The commit index of a diverged log says nothing about the entries of later terms.
+    const LogIndex commit_index = std::min(report.commit_index, log.last().index);
+    if (commit_index > log.commit_index() && log.GetPosition(commit_index).term <= report.last.term)
+      log.CommitThrough(commit_index);
     for (const LogPosition other : acknowledged) {
       const LogPosition shared = std::min(other, report.acknowledged);
       if (other.term != report.acknowledged.term || shared.index <= log.commit_index() || !log.Contains(shared))

@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "base/instrumentation.h"
 #include "consensus/divergence.h"
-#include "consensus/lineage.h"
 #include "map/retained_key.h"
 #include "objects/read.h"
 #include "recovery/skip_mark.h"
@@ -83,10 +82,10 @@ CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation
       previous_applied_(cursor_) {
   ++replica_.context.counters.catch_ups;
   if (!replica_.HasHistory()) StartRebuild();
-  if (!MayHaveDiverged(replica_) || replica_.IsVoter()) return;
+  if (!MayHaveDiverged(replica_)) return;
+  copied_record_ = FindCopiedRecord(replica_);
   // The last page proves only the requests of this log. The source may have records in place of the later no-ops.
-  cursor_ = previous_applied_ = std::min(cursor_, GetLastRequest(replica_.log).index);
-  copied_position_ = FindRecordPastLog(replica_).value_or(LogPosition());
+  if (!replica_.IsVoter()) cursor_ = previous_applied_ = std::min(cursor_, GetLastRequest(replica_.log).index);
 }
 
 void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
@@ -197,17 +196,22 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
 
 bool CatchUp::VerifyHistory(const CatchUpReply& page) {
   const GroupLog& log = replica_.log;
-  const auto contradicts_commits = [&](const ObjectRecord& record) { return ContradictsCommits(log, record.position); };
-  if (std::ranges::any_of(page.records, contradicts_commits) || ContradictsCommits(log, page.snapshot.applied))
+  const auto contradicts_commits = [&](LogPosition position) {
+    return ContradictsCommits(log, copied_record_, position);
+  };
+  if (std::ranges::any_of(page.records, contradicts_commits, &ObjectRecord::position) ||
+      contradicts_commits(page.snapshot.applied))
     return false;
-  const LogPosition last_request = GetLastRequest(log);
   if (!page.is_last) return true;
-  needs_rebuild_ |= FindRequestInHistory(page.snapshot, copied_position_) != RequestPresence::kPresent;
-  if (last_request.index > page.snapshot.applied.index) return true;
-  const RequestPresence presence = FindRequestInHistory(page.snapshot, last_request);
-  // A voter never gives up its position without evidence.
-  needs_rebuild_ |= presence == RequestPresence::kUnknown && !replica_.IsVoter();
-  return presence != RequestPresence::kAbsent;
+  const auto verify_position = [&](LogPosition position, bool is_request) {
+    if (position.index > page.snapshot.applied.index) return true;
+    const RequestPresence presence = FindRequestInHistory(page.snapshot, position);
+    // A voter never gives up its position without evidence.
+    needs_rebuild_ |= presence != RequestPresence::kPresent && !replica_.IsVoter();
+    return presence != RequestPresence::kAbsent || !is_request;
+  };
+  return verify_position(GetLastRequest(log), /*is_request=*/true) &&
+         (!copied_record_ || verify_position(copied_record_->position, !IsRetainedKey(copied_record_->key)));
 }
 
 TimePoint CatchUp::Poll() {
@@ -408,6 +412,7 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
       return true;
     }
   }
+  replica_.may_have_copied_records = true;
   if (payload.empty() || store.GetSpaceState() == SpaceState::kExhausted) {
     store.InstallRecord(replica_.group, record, IsRebuilding());
   } else {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -91,7 +92,7 @@ class CatchUp {
   uint64_t expected_payload_bytes_ = replica_.options().min_recovery_request_bytes;  // Of the next page.
   LogIndex cursor_;
   LogIndex previous_applied_;
-  LogPosition copied_position_;  // How far an earlier catch-up of this learner has copied past its log, or index 0.
+  std::optional<ObjectRecord> copied_record_;  // The newest of an earlier catch-up, if the log may have diverged.
   // The entries that the source has applied meanwhile, less the records received. Pacing must not let it get away.
   uint64_t unpaced_record_count_ = 0;
   // In a rebuild, the source's applied index at the first page: no record that was copied is deleted before it.
