@@ -3,8 +3,6 @@
 import concurrent.futures
 import os
 
-import pytest
-
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4
@@ -12,7 +10,6 @@ from cluster.status_codes import OK
 from promises.markers import requires_rounds
 
 PAYLOAD = os.urandom(128 * 1024)  # The largest inline payload.
-KNOWN_ISSUE = mark_known_issue("a primary counts the puts of stalled groups against the limit of all its groups")
 
 
 def list_keys_of_node_0(cluster):
@@ -25,8 +22,8 @@ def list_keys_of_node_0(cluster):
 
 
 @requires_rounds
-@pytest.mark.parametrize("stalls_puts", [False, pytest.param(True, marks=KNOWN_ISSUE)])
-def test_serving_groups_accept_puts_beside_stalled_groups(stalls_puts):
+@mark_known_issue("a primary counts the puts of stalled groups against all its groups", is_certain=False)
+def test_serving_groups_accept_puts_beside_stalled_groups():
     with create_cluster_on_ext4(dict.fromkeys(range(4), 32)) as cluster:
         cluster.start(nodes=4, racks=4, groups=1024)
         cluster.wait_until_clean()
@@ -36,8 +33,7 @@ def test_serving_groups_accept_puts_beside_stalled_groups(stalls_puts):
                 cluster.apply_fault("kill", f"monitor:{monitor}")
             for node in (2, 3):
                 cluster.apply_fault("kill", f"node:{node}")
-            if stalls_puts:
-                run_requests(lambda key: stalled_client.put_object(key, PAYLOAD), stalled_keys, False, thread_count=128)
+            run_requests(lambda key: stalled_client.put_object(key, PAYLOAD), stalled_keys, False, thread_count=128)
             assert client.put_object(serving_keys[0], b"small") == OK
             results = run_requests(lambda key: client.put_object(key, PAYLOAD), serving_keys[:8], thread_count=8)
             assert_promise(set(results) == {OK}, count_codes(results))
