@@ -14,6 +14,8 @@ namespace {
 constexpr int kSecondHedgeFactor = 3;
 // Nodes hold a write for up to a second, so its reply is expected within this many resend intervals.
 constexpr int kHoldTimeoutFactor = 4;
+// Fewer unacknowledged bytes on a bulk connection, such as those of size queries, do not delay a write.
+constexpr size_t kMinBacklogSize = 4096;
 
 // Returns the stores that may take part in `row`, possibly with repetitions.
 std::vector<Member> ListMemberStores(const ClusterMap& map, const GroupRow& row) {
@@ -74,13 +76,15 @@ void WriteOperation::Advance() {
   RefreshMapIfStuck(start_time_);
 }
 
-// On a slow link the last step of an upload may wait behind repeated chunks that are still on their way.
+// On a slow link the last step of an upload may wait behind repeated chunks that are still on their way. That
+// ends once no voter's connection has a moving backlog: later bytes are behind the write, whoever sends them.
 void WriteOperation::ExtendDeadlineBehindChunks() {
   const Duration interval = context_.options.resend_interval;
   if (has_link_drained_ || !IsDue(start_time_ + interval)) return;
   TimePoint send_time = TimePoint::min();
   for (const Member& voter : GetRow().voters) {
-    send_time = std::max(send_time, context_.health.GetLinkProgress(voter.node, start_time_).send_time);
+    const BulkProgress progress = context_.health.GetLinkProgress(voter.node, start_time_);
+    if (progress.unacknowledged_size >= kMinBacklogSize) send_time = std::max(send_time, progress.send_time);
   }
   has_link_drained_ = send_time < context_.clock.now - (kHoldTimeoutFactor * interval);
   if (has_link_drained_ || context_.map_cache.LacksQuorum(GetRow()) || IsGroupNotServing()) return;
@@ -119,6 +123,7 @@ void WriteOperation::HandleReply(StageReply&& reply) {
   if (!copy->staged_size) copy->staged_size = reply.staged_size;
   if (reply.staged_size <= *copy->staged_size) return;
   copy->staged_size = reply.staged_size;
+  copy->progress_time = context_.clock.now;
   deadline_ = std::max(deadline_, context_.ComputeDeadline());
   ExtendScopeDeadline();
   // The primary reports the blob as missing also if the voters' requests for one chunk were only late.
@@ -129,14 +134,18 @@ void WriteOperation::HandleReply(StageReply&& reply) {
 }
 
 // On a slow link the commit of a blob outlasts its lease, which stalls its lane although the group is available. So it
-// also counts as being served while two voters answer chunks, as its upload did.
+// also counts as being served while two voters answer chunks, as its upload did. A voter that lacks the blob must show
+// progress of its own copy, since it may answer size queries and other chunks although that copy never completes.
 bool WriteOperation::IsBeingServed() const {
   if (ClientOperation::IsBeingServed()) return true;
   if (term_ == 0 || request_.blob_holders.empty() || IsGroupNotServing()) return false;
   const Duration timeout = kMaxSilence + (kHoldTimeoutFactor * context_.options.resend_interval);
   const auto is_serving = [&](Member voter) {
-    return IsVoterAnswering(voter, GetRow()) &&
-           context_.clock.now < context_.health.ComputeTransferDeadline(voter.node, start_time_, timeout);
+    const auto copy = std::ranges::find(blob_copies_, voter.node, &BlobCopy::node);
+    const TimePoint deadline = copy != blob_copies_.end()
+                                   ? std::max(start_time_, copy->progress_time) + timeout
+                                   : context_.health.ComputeTransferDeadline(voter.node, start_time_, timeout);
+    return IsVoterAnswering(voter, GetRow()) && context_.clock.now < deadline;
   };
   return std::ranges::count_if(GetRow().voters, is_serving) >= 2;
 }

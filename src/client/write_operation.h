@@ -53,6 +53,8 @@ class WriteOperation final : public ClientOperation {
     NodeId node = kNoNode;
     uint64_t tag = 0;                     // Of all its size queries.
     std::optional<uint64_t> staged_size;  // The highest that it has reported.
+    // When `staged_size` last grew.
+    TimePoint progress_time = TimePoint::min();
   };
 
   const GroupRow& GetRow() const { return context_.map.groups[request_.header.group]; }
