@@ -10,11 +10,12 @@
 namespace kaskade {
 namespace {
 
-// A log that has an entry has all that precede it in any other log.
+// A log that has an entry has all that precede it in any other log. Term 0 stands for a log without requests.
 bool ExtendsLog(const std::vector<LogPosition>& last_requests, const std::vector<LogPosition>& prefix_requests) {
   if (last_requests.empty() || prefix_requests.empty()) return false;
   const LogPosition prefix_end = prefix_requests.back();
-  return last_requests.back() != prefix_end && std::ranges::any_of(last_requests, [&](LogPosition position) {
+  if (last_requests.back() == prefix_end) return false;
+  return prefix_end.term == 0 || std::ranges::any_of(last_requests, [&](LogPosition position) {
            return position.term == prefix_end.term && position.index >= prefix_end.index;
          });
 }

@@ -234,6 +234,7 @@ def test_many_changes_of_the_leader_hide_no_lost_term(network, select_release, s
         row = deployment.get_row()
         voters = sorted(row["voters"], key=lambda node: node != row["primary"])
         skip_two_eras(deployment, [NODES[node] for node in voters[:2]])
+        assert deployment.run_json("status")["epoch"] >= 2 * ERA_LENGTH
         deployment.cut_only(([NODES[voters[0]]], SERVERS), ([NODES[voters[1]]], [*MONITORS, NODES[voters[2]]]))
         deployment.wait_for_node(voters[0], up=False)
         time.sleep(2)  # A failover takes less.
