@@ -9,7 +9,10 @@
 **Fix.** A booting node lists the position of the last request of each term in its log, from its results, its term ends and its tail. A log that has the newest request of another has all of its requests.
 If a node with lost epochs has all requests of the chosen source and more, the group restarts from that node (`LogComparison`). The last entries would not do: the no-op of a term of the restored history is in no other log.
 
-**Cost.** One more round of messages in such a rebuild. The group is still listed. If both histories have requests of their own, no log has all writes, and the stored history is kept as before. So it is if the source has never had a request,
+**Cost.** One more round of messages in such a rebuild. The group is still listed. If both histories have requests of their own, no log has all writes, and the stored history is kept as before. So it is if the source lists no request although it may have had some,
 if the common one is over 128 terms old, or if a node runs an earlier release.
 
-**Test.** `test_a_rebuild_after_the_return_of_the_holder_keeps_its_write`.
+**Two gaps**, found by an independent model tester of this fix. An empty list meant both "unknown" and "no request", so nothing extended the log of a group that had never been written.
+A node now sends `kHistoryStart` if it has all results and none is a write. And a refused request, such as the delete of an absent key, counted as a write of the restored history. The list now ends at the last request that may have changed an object.
+
+**Tests.** `test_a_rebuild_after_the_return_of_the_holder_keeps_its_write` and `test_a_rebuild_after_a_failed_delete_keeps_the_write_of_the_holder`.

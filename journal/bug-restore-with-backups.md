@@ -14,6 +14,7 @@
 From that start on, every running process has the same disk, memory, clock and messages in both runs, since B is silent and the restore has erased all other traces. So any rule behaves alike in both. In run 1 one copy is lost and two are intact, so the group must
 serve, and the old value is the only one. In run 2 that answer is wrong. A longer wait does not help, since B may stay silent for any time. A third copy of each acknowledgement would not either, since C's disk may be restored too.
 Only state outside these machines, or an operator, can tell the runs apart.
+This shows a conflict with the promise to serve on two live voters, not that no fix exists: a group that always waits for the third voter or an operator answers correctly.
 
 | Attempt | Result |
 |---|---|
