@@ -10,6 +10,9 @@ A stop record needs none, since it is restored with the store. Within one start,
 
 **Rejected.** Removing the proof file before a start counts its boot. A copy that was started with another proof file, or before the proof's boot, would still match.
 
-**Cost.** The identity gains a field in its zero padding. A proof file of an earlier build does not count, so a node that crashes and is then upgraded boots once as after a power cut.
+**Cost.** The identity gains a field in its zero padding.
 
 **Tests.** `tests/promises/test_proof_after_restored_copy.py`, and `OpenTest.CopiesWithEqualBootCountsHaveDifferentNonces`.
+
+**Regression,** found by an independent model tester of this fix: the proof file of a build without nonces could not be decoded, so a node that crashed and was then upgraded booted as after a power cut.
+Such a file now has nonce 0, as its identity has, and the first counted boot replaces both (`tests/promises/test_proof_file_without_nonce.py`).

@@ -22,3 +22,4 @@ for which P25 requires code 8, and `restore-previous` depends on it. Only a conf
 
 - **Regression.** `add` of a node that was declared lost before the first placement made every leading monitor abort, since that placement counted a node with weight 0. It now omits such a node (`tests/cluster/test_lost_node_before_placement.py`).
 - **Gap.** If the former member crashed while etcd was paused, the map kept it up, the primary forgot it after 5 s, and a get exited with 8. A voter that lacks payloads now keeps a former holder until the map shows it as down (`tests/promises/test_down_former_member_without_etcd.py`).
+- **Regression of that,** found by the next tester. With two former holders, the relay always asked the one with the lower ID, and so waited for a crashed one beside a running one. It now asks silent holders last (`tests/promises/test_relay_beside_silent_former_member.py`).

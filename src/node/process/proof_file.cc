@@ -59,7 +59,9 @@ std::optional<DiskProof> ProofFile::LoadProof() {
   const Result<std::string> bytes = ReadFile(path_, kMaxFileSize);
   const Result<std::string> boot_id = ReadKernelBootId();
   if (!bytes.ok() || !boot_id.ok() || bytes->size() < sizeof(Sequence)) return std::nullopt;
-  std::optional<Contents> contents = Decode<Contents>(std::string_view(*bytes).substr(sizeof(Sequence)));
+  const std::string encoded = bytes->substr(sizeof(Sequence));
+  std::optional<Contents> contents = Decode<Contents>(encoded);
+  if (!contents) contents = Decode<Contents>(encoded + '\0');  // Without a nonce, as is the identity of that boot.
   if (!contents || contents->kernel_boot_id != *boot_id) return std::nullopt;
   if (contents->store_boot_nonce != store_.GetPreviousBootNonce()) return std::nullopt;
   std::memcpy(&contents->proof.sequence, bytes->data(), sizeof(Sequence));
