@@ -26,12 +26,13 @@ serializable reads, which the monitor sends when its requests fail.
 **Cost.** None while all monitors run and have their backups, except that an operator's command whose commit is in flight during an interruption of etcd can end with an unknown outcome. While a monitor is absent, an interruption
 of all members delays the next epoch by 0.5 s, and takes a few epochs for the holds. Takeovers continue. A group that is not settled and has a silent voter or learner then keeps its row until that node reports, or until `trust-disks`, as after a restart of all monitors.
 
-**Two repairs,** found by an independent model tester of the first version:
+**Repairs,** found by independent model testers of the first two versions:
 
 | Symptom | Repair | Test |
 |---|---|---|
 | One machine failed with a node, a monitor and the leader of etcd. The new raft term ended the session, so groups of old nodes, and those with a stand-in, were held until `trust-disks`. | The term no longer counts, and the serializable reads were added | `test_holds_after_etcd_election.py` |
 | Replacement monitors took the restored map for verified from the stale monitor's beacon, and committed a term without holds | A monitor offers to lead only in a current session that it has verified | `test_new_monitor_after_restore.py` |
+| With one monitor down, none offered to lead after an outage of etcd. The first one led although it did not reach etcd, so commands failed. | A monitor with a current, unverified session takes over after 1.5 s without an offer | `test_leader_without_etcd.py` |
 
 **What it assumes,** by reading only. A restore is not noticed if the cut, the lost epochs and the restore all fit into 2 s, or if a member from before the restore keeps answering; proofs are then still questioned unless a proxy also hides it from every read.
 An append that was already sent can be delayed into the restored etcd. While a monitor of 0244dab is connected no holds are set, since it cannot read them.

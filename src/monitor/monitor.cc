@@ -280,8 +280,10 @@ class MonitorImpl final : public Monitor {
   }
 
   void UpdateLeadership(bool is_ready) {
+    // Only a leader commits the holds that verify a session, and one that leads without an offer may not reach etcd.
+    const bool awaits_holds = !session_.IsVerified() && store_.IsSessionCurrent() && !leadership_.HasOtherCandidate();
     if (!is_ready || log_.IsStoreBehind() || leadership_.IsYielding() ||
-        !(planner_.HasRequestedWork() || arbiter_->HasReturningNode() || boots_.HasWithheldReply())) {
+        !(awaits_holds || planner_.HasRequestedWork() || arbiter_->HasReturningNode() || boots_.HasWithheldReply())) {
       stalled_since_.reset();
     } else if (!stalled_since_) {
       stalled_since_ = clock_.now;
