@@ -11,7 +11,7 @@ from promises.faults import apply_faults
 from promises.preload import compile_library
 from promises.test_former_members import leave_payloads_on_former_member, put_objects
 
-# While the file TRIGGER exists, a read in DIRECTORY fails, if it is of READ_SIZE bytes or that is 0.
+# While the file TRIGGER exists, a read of a path with PATH_PART fails, if it is of READ_SIZE bytes or that is 0.
 FAILING_READ_SOURCE = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -24,7 +24,7 @@ static int IsFailing(int descriptor, size_t size) {
   if (READ_SIZE != 0 && size != READ_SIZE) return 0;
   char link[64], path[4096] = {0};
   snprintf(link, sizeof(link), "/proc/self/fd/%d", descriptor);
-  return access("TRIGGER", F_OK) == 0 && readlink(link, path, sizeof(path) - 1) > 0 && strstr(path, "/DIRECTORY/");
+  return access("TRIGGER", F_OK) == 0 && readlink(link, path, sizeof(path) - 1) > 0 && strstr(path, "PATH_PART");
 }
 ssize_t preadv2(int descriptor, const struct iovec* vectors, int count, off_t offset, int flags) {
   if (IsFailing(descriptor, vectors[0].iov_len)) return errno = EIO, -1;
@@ -37,11 +37,11 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
 """
 
 
-def preload_failing_read(monkeypatch, tmp_path, directory_name, read_size=0):
+def preload_failing_read(monkeypatch, tmp_path, directory_name, read_size=0, file_name=""):
     """Returns the path of the file TRIGGER for the processes that start from now on."""
     trigger_path = tmp_path / "trigger"
-    source = FAILING_READ_SOURCE.replace("TRIGGER", str(trigger_path)).replace("DIRECTORY", directory_name)
-    source = source.replace("READ_SIZE", str(read_size))
+    source = FAILING_READ_SOURCE.replace("PATH_PART", f"/{directory_name}/{file_name}")
+    source = source.replace("READ_SIZE", str(read_size)).replace("TRIGGER", str(trigger_path))
     monkeypatch.setenv("LD_PRELOAD", str(compile_library(source, tmp_path / "failing_read.so")))
     return trigger_path
 

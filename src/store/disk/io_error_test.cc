@@ -138,6 +138,64 @@ TEST_F(IoErrorTest, PayloadsReturnAfterLongReadErrorAndRestart) {
   EXPECT_THAT(store_->ListUnusedBlobs(0), testing::IsEmpty());
 }
 
+class StartReadErrorTest : public IoErrorTest {
+ protected:
+  StartReadErrorTest() {
+    Reopen();
+    PutInline(50);
+    RunBackgroundWork();
+    PutInline(3);
+    store_id_ = store_->GetIdentity().store_id;
+    store_.Close();
+  }
+
+  void ExpectNoLoss() {
+    EXPECT_EQ(store_->GetIdentity().store_id, store_id_);
+    for (LogIndex key = 1; key <= last_index_; ++key) ExpectIntact(key);
+  }
+
+  uint64_t store_id_ = 0;
+};
+
+TEST_F(StartReadErrorTest, StartFailsWithoutLossWhileAllReadsInDirectoryFail) {
+  for (const fs::path& directory : {GetLayout().segments(), GetLayout().index()}) {
+    SCOPED_TRACE(directory);
+    {
+      const InjectedFileError error(FileAccess::kRead, directory, EIO);
+      EXPECT_EQ(store_.Open(options_).code(), StatusCode::kIoError);
+    }
+    Reopen();
+    ExpectNoLoss();
+    store_.Close();
+  }
+}
+
+TEST_F(StartReadErrorTest, StartRepeatsFailedReads) {
+  int failure_count = 6;  // The attempts of two reads.
+  const InjectedFileError error([&](FileAccess access, const fs::path& path) {
+    return access == FileAccess::kRead && IsWithin(path, GetLayout().segments()) && failure_count-- > 0 ? EIO : 0;
+  });
+  Reopen();
+  ExpectNoLoss();
+}
+
+TEST_F(StartReadErrorTest, StoreWithUnreadableSegmentStartsAsNewMemberAndKeepsTheFile) {
+  const fs::path path = ListFiles(GetLayout().segments()).back();
+  const std::string content = *ReadFile(path, 1 << 20);
+  options_.tolerated_garbage_bytes = 1;
+  {
+    const InjectedFileError error(FileAccess::kRead, path, EIO);
+    Reopen();
+  }
+  EXPECT_NE(store_->GetIdentity().store_id, store_id_);
+  ExpectIntact(1);
+  store_->DeleteGroup(0);
+  ASSERT_TRUE(store_.WaitUntil([&] { return !fs::exists(path); }, 1s));
+  last_index_ = 0;
+  PutInline(100);
+  EXPECT_TRUE(*ReadFile(GetLayout().damaged() / path.filename(), 1 << 20) == content);
+}
+
 TEST_F(IoErrorTest, UnreadableBlobOfUnappliedEntryStays) {
   Reopen();
   const LogEntry entry = StageBlob();
