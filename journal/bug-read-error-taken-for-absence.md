@@ -10,6 +10,7 @@
 | The get of an inline object exited with 8 while all three nodes had read errors, and the primary treated an inline previous value likewise | After one failed read the record was missing, and the node denied it without reading | The node reads the kept bytes again, and refuses instead of denying if that fails |
 
 **Cost.** If a write is lost and every copy of the previous value stays unreadable for good, the group waits until those disks are replaced or declared lost.
+An independent model tester showed that its other keys wait too (`test_permanent_read_errors.py`, expected to fail). No fix was tried, since giving up could discard the last copy.
 A node of an earlier release does not ask a copy that answers `kInterrupted` for single blocks.
 
 **Tests.** In `tests/promises`: `test_relayed_read_error.py`, `test_relayed_download_of_replaced_object.py` and `test_lost_write_beside_read_errors.py`.

@@ -34,8 +34,7 @@ of all members delays the next epoch by 0.5 s, and takes a few epochs for the ho
 | Replacement monitors took the restored map for verified from the stale monitor's beacon, and committed a term without holds | A monitor offers to lead only in a current session that it has verified | `test_new_monitor_after_restore.py` |
 | With one monitor down, none offered to lead after an outage of etcd. The first one led although it did not reach etcd, so commands failed. | A monitor with a current, unverified session takes over after 1.5 s without an offer | `test_leader_without_etcd.py` |
 
-**What it assumes,** by reading only. A restore is not noticed if the cut, the lost epochs and the restore all fit into 2 s, or if a member from before the restore keeps answering; proofs are then still questioned unless a proxy also hides it from every read.
-An append that was already sent can be delayed into the restored etcd. While a monitor of 0244dab is connected no holds are set, since it cannot read them.
+**Later finds:** [four ways past the holds](bug-undetected-etcd-restore.md), and what remains of them.
 
 **Tests.** `tests/cluster/test_restore_beneath_running_monitor.py`, `HeldGroupsTest`, `EtcdSessionTest`. The setup of the lost voter change restarted etcd beside the absent monitor, which now holds the group before the change.
 It now delays the change by cutting the primary off from the monitors, and still fails without the fix.

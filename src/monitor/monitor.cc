@@ -217,6 +217,7 @@ class MonitorImpl final : public Monitor {
     if (const auto* beacon = std::get_if<MonitorBeacon>(&message)) {
       leadership_.HandleBeacon(index, *beacon);
       log_.HandleEpochClaim(beacon->epoch);
+      session_.HandleBeacon(index, *beacon);
       // A monitor on an older map may not have noticed yet that the store was replaced.
       if (beacon->can_lead && log_.IsLoaded() && beacon->epoch >= GetMap().epoch) verifier_.MarkVerified();
     } else if (std::holds_alternative<MapRequest>(message)) {
@@ -300,7 +301,11 @@ class MonitorImpl final : public Monitor {
 
   void CommitNextEpoch() {
     if (!session_.IsVerified()) {
-      if (const auto holds = session_.PlanHolds()) log_.Commit(holds->MakeRecord(), [](const Status&) {});
+      if (const auto holds = session_.PlanHolds()) {
+        log_.Commit(holds->MakeRecord(), [this](const Status& status) {
+          if (status.ok()) session_.MarkVerified();
+        });
+      }
       return;
     }
     Epoch epoch =

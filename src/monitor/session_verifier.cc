@@ -13,7 +13,7 @@ void SessionVerifier::Poll() {
   // A commit in flight belongs to the previous session.
   if (session_id_ != log_.GetSessionId() && !log_.IsCommitting()) {
     if (session_id_) {
-      if (IsVerified()) reply_deadline_ = clock_.now + options_.witness_timeout / 2;
+      if (IsVerified()) reply_deadline_ = clock_.now + GetReplyTimeout();
       unverified_epoch_ = min_status_epoch_ = map.epoch;
     }
     session_id_ = log_.GetSessionId();
@@ -22,16 +22,21 @@ void SessionVerifier::Poll() {
   RequestStatuses();
 }
 
-// Each monitor has a new session after a restore, so any that commits has verified its own.
+// A record verifies nothing, since its append may have been delayed since before the restore.
 void SessionVerifier::HandleRecord() {
-  if (IsVerified()) return;
-  unverified_epoch_.reset();
-  min_status_epoch_ = log_.GetState().map.epoch;
+  if (!IsVerified()) min_status_epoch_ = log_.GetState().map.epoch;
+}
+
+// Each monitor has a new session after a restore, and offers to lead only once it has verified its own.
+void SessionVerifier::HandleBeacon(uint64_t monitor_index, const MonitorBeacon& beacon) {
+  if (monitor_index >= options_.monitor_count) return;
+  beacon_times_[monitor_index] = clock_.now;
+  if (beacon.can_lead && beacon.epoch == log_.GetState().map.epoch && beacon.epoch != unverified_epoch_) MarkVerified();
 }
 
 std::optional<EpochBuilder> SessionVerifier::PlanHolds() {
   if (clock_.now < reply_deadline_) return std::nullopt;
-  std::optional<EpochBuilder> builder(std::in_place, log_.GetState(), log_.SkipLostEpochs(*unverified_epoch_));
+  std::optional<EpochBuilder> builder(std::in_place, log_.GetState(), log_.SkipLostEpochs(log_.GetState().map.epoch));
   // A node of release 0244dab follows any higher term.
   const auto is_old = [&](Member voter) { return network_.LacksExtensions(MakeNodePeer(voter.node)); };
   if (!HasOldMonitor()) {
@@ -43,7 +48,7 @@ std::optional<EpochBuilder> SessionVerifier::PlanHolds() {
     spdlog::info("etcd may have been restored, and a monitor cannot rule that out; holding groups until nodes report");
     return builder;
   }
-  unverified_epoch_.reset();
+  MarkVerified();
   return std::nullopt;
 }
 
@@ -52,12 +57,13 @@ const NodeStatus* SessionVerifier::FindWitnessStatus(NodeId node) const {
   return status != nullptr && status->map_epoch >= min_status_epoch_ ? status : nullptr;
 }
 
-// A monitor of release 0244dab states its epoch only in its beacons, and cannot read a record with holds.
+// A monitor of release 0244dab states its epoch only in its beacons, and cannot read a record with holds. Its
+// connection can outlast it.
 bool SessionVerifier::HasOldMonitor() const {
-  for (uint32_t index = 0; index < options_.monitor_count; ++index) {
-    if (index != options_.index && network_.LacksExtensions(MakeMonitorPeer(index))) return true;
-  }
-  return false;
+  return std::ranges::any_of(beacon_times_, [&](const auto& entry) {
+    const auto& [index, beacon_time] = entry;
+    return clock_.now < beacon_time + GetReplyTimeout() && network_.LacksExtensions(MakeMonitorPeer(index));
+  });
 }
 
 void SessionVerifier::RequestStatuses() {

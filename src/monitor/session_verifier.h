@@ -4,6 +4,7 @@
 // sessions. Unless every other monitor replies that it knows no later epoch, the next epoch holds all groups. A status
 // that shows this epoch cannot have been delayed since before the restore, so only such a status ends a hold.
 
+#include <map>
 #include <optional>
 
 #include "monitor/boot_history.h"
@@ -22,6 +23,9 @@ class SessionVerifier {
   void Poll();
   // Call after the state has advanced by an epoch.
   void HandleRecord();
+  void HandleBeacon(uint64_t monitor_index, const MonitorBeacon& beacon);
+  // Call after the epoch of PlanHolds has been committed.
+  void MarkVerified() { unverified_epoch_.reset(); }
 
   // Whether the next epoch may be another than that of PlanHolds.
   bool IsVerified() const { return !unverified_epoch_; }
@@ -32,6 +36,7 @@ class SessionVerifier {
   const NodeStatus* FindWitnessStatus(NodeId node) const;
 
  private:
+  Duration GetReplyTimeout() const { return options_.witness_timeout / 2; }
   bool HasOldMonitor() const;
   void RequestStatuses();
 
@@ -45,6 +50,7 @@ class SessionVerifier {
   std::optional<Epoch>
       unverified_epoch_;  // Of the map at the start of the session; the store may have lost later ones.
   Epoch min_status_epoch_ = 0;
+  std::map<uint64_t, TimePoint> beacon_times_;  // Of the latest beacon, by monitor index.
   TimePoint reply_deadline_;
   TimePoint next_request_time_;
 };

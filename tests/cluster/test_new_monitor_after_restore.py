@@ -6,19 +6,17 @@ import pytest
 
 from cluster.deployment import MONITORS
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
-from cluster.test_delayed_lost_term import DeploymentWithFaultFiles
-from cluster.test_restore_beneath_running_monitor import lose_a_voter_change
+from cluster.test_restore_beneath_running_monitor import RestorableDeployment
 from promises.markers import requires_rounds
 
 WARM_UP_TIME_S = 6  # Longer than cold_start_quiet_time, after which a new monitor may lead.
 
 
-class DeploymentWithReplacedMonitors(DeploymentWithFaultFiles):
+class DeploymentWithReplacedMonitors(RestorableDeployment):
     """Starts the monitors `replaced_indexes` without their backups once etcd has been restored."""
 
     def __init__(self, network, replaced_indexes):
-        super().__init__(network, select_release=lambda _: None)
+        super().__init__(network)
         self.replaced_indexes = replaced_indexes
 
     def start_etcd(self, *options):
@@ -44,6 +42,5 @@ class DeploymentWithReplacedMonitors(DeploymentWithFaultFiles):
 @pytest.mark.parametrize("replaced_indexes", [(), (0, 1)], ids=["absent", "replaced"])
 def test_a_get_beside_replaced_monitors_returns_no_replaced_value(network, replaced_indexes):
     with DeploymentWithReplacedMonitors(network, replaced_indexes) as deployment:
-        lose_a_voter_change(deployment)
-        value = deployment.run("get", "key", "-", "--timeout-s", 25, check=False).stdout
-        assert_promise(value != b"old", value)
+        deployment.lose_a_voter_change()
+        deployment.assert_replaced_value_is_not_served()

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -25,6 +26,10 @@ constexpr Duration kRetryDelay = 10ms;
 size_t AppendResponse(const char* data, size_t size, size_t count, void* response) {
   static_cast<std::string*>(response)->append(data, size * count);
   return size * count;
+}
+
+std::string GetHeaderField(const nlohmann::json& response, const char* name) {
+  return response.value("header", nlohmann::json::object()).value(name, "");
 }
 
 }  // namespace
@@ -66,11 +71,14 @@ Result<nlohmann::json> EtcdClient::Call(const std::string& method, const nlohman
     if (attempt >= kShortAttemptCount) timeout *= 2;
     if (HasSessionEnded()) return MakeError(StatusCode::kUnavailable, "etcd was interrupted, and must be read again");
     const TimePoint start_time = ReadSystemClock().now;
+    const uint64_t min_revision = cluster_.session.GetRevision();
     Result<nlohmann::json> response = Post(endpoints[endpoint] + "/v3/kv/" + method, body, access, timeout);
     if (response.ok()) {
       typical_latency_ += (ReadSystemClock().now - start_time - typical_latency_) / 8;
       if (attempt > 0) cluster_.preferred_endpoint = endpoint;
-      UpdateSession(*response);
+      const uint64_t revision = std::strtoull(GetHeaderField(*response, "revision").c_str(), nullptr, 10);
+      session_id_ = cluster_.session.HandleResponse(GetHeaderField(*response, "cluster_id"), revision, min_revision,
+                                                    ReadSystemClock().now);
       return response;
     }
     ++interruption_count_;
@@ -83,20 +91,18 @@ Result<nlohmann::json> EtcdClient::Call(const std::string& method, const nlohman
   return error;
 }
 
-void EtcdClient::UpdateSession(const nlohmann::json& response) {
-  const nlohmann::json header = response.value("header", nlohmann::json::object());
-  session_id_ = cluster_.session.HandleResponse(header.value("cluster_id", ""), ReadSystemClock().now);
-}
-
 void EtcdClient::KeepSessionAlive(size_t first_endpoint) {
   // A member answers a serializable read without a leader. The key, one zero byte, need not exist.
   const std::string body = R"({"key":"AA==","serializable":true})";
   const std::vector<std::string>& endpoints = cluster_.config.endpoints;
+  size_t response_count = 0;
   for (size_t step = 0; step < endpoints.size() && cluster_.session.NeedsKeepalive(ReadSystemClock().now); ++step) {
     const Result<nlohmann::json> response =
         Post(endpoints[(first_endpoint + step) % endpoints.size()] + "/v3/kv/range", body, Access::kRead,
              std::max(2 * kMinAttemptTimeout, kLatencyFactor * typical_latency_));
-    if (response.ok()) UpdateSession(*response);
+    // A minority may keep answering while the other members are restored.
+    if (response.ok() && 2 * ++response_count >= endpoints.size())
+      cluster_.session.HandleKeepalive(GetHeaderField(*response, "cluster_id"), ReadSystemClock().now);
   }
 }
 

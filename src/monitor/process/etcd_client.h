@@ -46,7 +46,6 @@ class EtcdClient {
   uint64_t GetInterruptionCount() const { return interruption_count_; }
 
  private:
-  void UpdateSession(const nlohmann::json& response);
   void KeepSessionAlive(size_t first_endpoint);
   Result<nlohmann::json> Post(const std::string& url, const std::string& body, Access access, Duration timeout);
 

@@ -85,7 +85,7 @@ TEST_F(EtcdLogTest, AppendsOnlyAtTheHead) {
 TEST_F(EtcdLogTest, AppendsNothingAfterItsSessionHasEnded) {
   EtcdLog writer(cluster_, "test", {});
   writer.RequireSession(log_.Read(0)->session_id);
-  cluster_.session.HandleResponse("another cluster", ReadSystemClock().now);
+  cluster_.session.HandleResponse("another cluster", 0, 0, ReadSystemClock().now);
   EXPECT_EQ(writer.Append(0, MakeRecord(1, 10)).code(), StatusCode::kConditionFailed);
   ExpectRecords(0, {});
 }
