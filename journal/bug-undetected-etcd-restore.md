@@ -24,4 +24,6 @@
 **By reading only.** The revision is not noticed if other writers have raised it again before the monitor's next request, and is noticed too late if that request is an append. Behind a single endpoint, an isolated member extends the 2 s to 6 s.
 A delayed append that itself starts a term takes effect before the holds; two runs did not reproduce a loss from it.
 
+The revision also reveals some restores of etcd together with all backups, so `test_a_get_after_a_restore_with_the_backups_returns_no_replaced_value` now passes in some runs. That bug stays open.
+
 **Tests.** `tests/cluster/test_undetected_etcd_restore.py` and `EtcdSessionTest`. The simulator has one session per monitor, and does not cover this code.

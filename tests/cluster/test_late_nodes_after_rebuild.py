@@ -114,6 +114,7 @@ def test_a_removed_node_that_restarts_stops_no_monitor(loses_backups):
         deployment.stop_processes(*MONITORS)
         deployment.start_monitors()
         deployment.run("throttle", "1GB", "--timeout-s", 60)  # Commits a skip.
+        deployment.wait_until_clean()  # The nodes receive that epoch, so their maps omit the removed nodes.
         rebuild_map(deployment, loses_backups)
         start_nodes(deployment, LATE_NODES)
 
