@@ -45,6 +45,11 @@ def restore_nodes_0_and_2(deployment):
         copy_paused_store(deployment, node)
     for _ in range(10):
         put_objects(deployment, b"second")
+    restore_during_catch_up(deployment)
+
+
+def restore_during_catch_up(deployment):
+    """Interrupts a catch-up of the stopped node 1, and restores nodes 0 and 2 from their backups."""
     with BulkClient(deployment) as client:
         assert set(run_requests(lambda key: client.put_object(key, b"filler"), FILLER_KEYS)) == {OK}
     start_slow_catch_up(deployment)
