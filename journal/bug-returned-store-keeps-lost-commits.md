@@ -28,8 +28,14 @@ Two of that tester's leads are closed by reading, without a test: a diverged sou
 
 **Cost.** A learner compares all its records if the source's list does not reach back to its last request: after 128 terms with writes, or if a node of 0244dab has dropped that request's result. No format or message changed.
 
-**Limits, by reading; none was reproduced on real processes.** A catch-up does not detect the divergence of a *voter* that lost only no-ops, or whose request the list does not reach. That needs a restore of the other voters and the return of
-a former store, since a declared node returns as a learner. The newest copied record can also hide an older, lost one if a catch-up is interrupted on both sides of the restore. The model and the simulator have no fault that loses a committed
-entry within a lineage, so they show only that the checks do no harm.
+**Still open.** An independent model tester of these checks reproduced three cases on real processes (`tests/cluster/test_undetected_divergence.py`). Each needs a restore of two voters without a lost epoch, and none needs a former store.
+
+| Case | Cause | Result |
+|---|---|---|
+| 0244dab has dropped the results that precede the voter's last request | `VerifyHistory` accepts `kUnknown` for a voter | All 8 later puts gave way to lost values, in 3 of 3 runs. The route through 128 terms was not run. |
+| The voter lost only no-ops | A voter's catch-up starts at its commit index | 3 of 8 later puts returned their older value, in 2 of 2 runs |
+| A catch-up is interrupted on both sides of the restore | `FindCopiedRecord` returns only the newest record | The node keeps lost records without payloads, and `head` returns them, in 3 of 3 runs |
+
+The model and the simulator have no fault that loses a committed entry within a lineage, so they show only that the checks do no harm.
 
 **Tests.** `tests/cluster/test_declared_node_ahead_of_group.py`, `tests/cluster/test_restore_beside_unfinished_catch_up.py`, and `src/consensus/divergence_test.cc` for each role and gap.
