@@ -16,3 +16,12 @@ if the common one is over 128 terms old, or if a node runs an earlier release.
 A node now sends `kHistoryStart` if it has all results and none is a write. And a refused request, such as the delete of an absent key, counted as a write of the restored history. The list now ends at the last request that may have changed an object.
 
 **Tests.** `test_a_rebuild_after_the_return_of_the_holder_keeps_its_write` and `test_a_rebuild_after_a_failed_delete_keeps_the_write_of_the_holder`.
+
+## Open: a failed delete after the results have expired
+
+**Found by** an independent model tester of that fix. After about 135 s only the newest result is retained, and `ListLastRequests` counts it as a write, since it bounds the expired requests. A confirmed `rebuild-map` then keeps the restored log.
+
+**Failed attempt.** Judging that result by its own code passed the test. But if the restored group had also acknowledged a put in that term, `rebuild-map` then chose the late node's log, and discarded that newer put. The change was undone.
+A fix must store the position of the last expired request that changed an object, which adds to the disk format and the catch-up; it was not built.
+
+**Test.** `tests/cluster/test_failed_delete_after_result_expiry.py`, expected to fail.

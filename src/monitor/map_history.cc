@@ -63,8 +63,10 @@ bool DescendsFrom(const MonitorState& state, Epoch epoch) {
 bool IsLostEpochClaim(const MonitorState& state, NodeId node, Epoch epoch) {
   const NodeRecord& record = state.map.GetNode(node);
   // Another history may have reused the ID of a removed node. Release 0244dab records no gaps, so an `epoch` without
-  // ballots may be that of the removed store itself.
-  const bool is_unused_id = record.generation == 0 || (record.address.empty() && AllowsBallots(epoch));
+  // ballots may be that of the removed store itself, and counts only if the gaps up to the upgrade are lost too.
+  const bool has_lost_gaps = !state.gaps.empty() && AllowsBallots(state.gaps.front().before);
+  const bool is_unused_id =
+      record.generation == 0 || (record.address.empty() && (AllowsBallots(epoch) || has_lost_gaps));
   const bool is_unknown_node = epoch != 0 && epoch <= state.map.epoch && is_unused_id;
   return state.IsSkipped(epoch) || (is_unknown_node && !DescendsFrom(state, epoch));
 }
