@@ -18,7 +18,9 @@ void SessionVerifier::Poll() {
     }
     session_id_ = log_.GetSessionId();
   }
-  if (history_.AreAllEpochsConfirmed() || map.groups.empty()) unverified_epoch_.reset();
+  UpdateOldMonitors();
+  // A monitor of release 0244dab never confirms the epoch, and cannot read a record with holds.
+  if (history_.AreAllEpochsConfirmed() || map.groups.empty() || !old_monitors_.empty()) MarkVerified();
   RequestStatuses();
 }
 
@@ -30,7 +32,6 @@ void SessionVerifier::HandleRecord() {
 // Each monitor has a new session after a restore, and offers to lead only once it has verified its own.
 void SessionVerifier::HandleBeacon(uint64_t monitor_index, const MonitorBeacon& beacon) {
   if (monitor_index >= options_.monitor_count) return;
-  beacon_times_[monitor_index] = clock_.now;
   if (beacon.can_lead && beacon.epoch == log_.GetState().map.epoch && beacon.epoch != unverified_epoch_) MarkVerified();
 }
 
@@ -39,11 +40,9 @@ std::optional<EpochBuilder> SessionVerifier::PlanHolds() {
   std::optional<EpochBuilder> builder(std::in_place, log_.GetState(), log_.SkipLostEpochs(log_.GetState().map.epoch));
   // A node of release 0244dab follows any higher term.
   const auto is_old = [&](Member voter) { return network_.LacksExtensions(MakeNodePeer(voter.node)); };
-  if (!HasOldMonitor()) {
-    HoldGroups(
-        *builder, [&](NodeId node) { return history_.MayLackEpochOf(node); },
-        [&](const GroupRow& row) { return AllowsBallots(row.term) || std::ranges::none_of(row.voters, is_old); });
-  }
+  HoldGroups(
+      *builder, [&](NodeId node) { return history_.MayLackEpochOf(node); },
+      [&](const GroupRow& row) { return AllowsBallots(row.term) || std::ranges::none_of(row.voters, is_old); });
   if (builder->HasChanges()) {
     spdlog::info("etcd may have been restored, and a monitor cannot rule that out; holding groups until nodes report");
     return builder;
@@ -57,13 +56,14 @@ const NodeStatus* SessionVerifier::FindWitnessStatus(NodeId node) const {
   return status != nullptr && status->map_epoch >= min_status_epoch_ ? status : nullptr;
 }
 
-// A monitor of release 0244dab states its epoch only in its beacons, and cannot read a record with holds. Its
-// connection can outlast it.
-bool SessionVerifier::HasOldMonitor() const {
-  return std::ranges::any_of(beacon_times_, [&](const auto& entry) {
-    const auto& [index, beacon_time] = entry;
-    return clock_.now < beacon_time + GetReplyTimeout() && network_.LacksExtensions(MakeMonitorPeer(index));
-  });
+// A disconnected monitor keeps its entry: after a partition, the store can respond before that monitor reconnects.
+void SessionVerifier::UpdateOldMonitors() {
+  for (uint32_t index = 0; index < options_.monitor_count; ++index) {
+    if (index == options_.index) continue;
+    const PeerId peer = MakeMonitorPeer(index);
+    if (network_.AcceptsExtensions(peer)) old_monitors_.erase(index);
+    if (network_.LacksExtensions(peer)) old_monitors_.insert(index);
+  }
 }
 
 void SessionVerifier::RequestStatuses() {

@@ -4,8 +4,8 @@
 // sessions. Unless every other monitor replies that it knows no later epoch, the next epoch holds all groups. A status
 // that shows this epoch cannot have been delayed since before the restore, so only such a status ends a hold.
 
-#include <map>
 #include <optional>
+#include <set>
 
 #include "monitor/boot_history.h"
 #include "monitor/epoch_builder.h"
@@ -37,7 +37,7 @@ class SessionVerifier {
 
  private:
   Duration GetReplyTimeout() const { return options_.witness_timeout / 2; }
-  bool HasOldMonitor() const;
+  void UpdateOldMonitors();
   void RequestStatuses();
 
   const MonitorOptions& options_;
@@ -50,7 +50,7 @@ class SessionVerifier {
   std::optional<Epoch>
       unverified_epoch_;  // Of the map at the start of the session; the store may have lost later ones.
   Epoch min_status_epoch_ = 0;
-  std::map<uint64_t, TimePoint> beacon_times_;  // Of the latest beacon, by monitor index.
+  std::set<uint32_t> old_monitors_;  // Indexes of the monitors whose latest connection was of release 0244dab.
   TimePoint reply_deadline_;
   TimePoint next_request_time_;
 };

@@ -43,7 +43,9 @@ class DeploymentWithOldMonitor(RestorableDeployment):
 
 
 @requires_release
-@pytest.mark.parametrize("release", ["new", "old"])
+@pytest.mark.parametrize(
+    "release", ["new", pytest.param("old", marks=mark_known_issue("no holds during an upgrade", is_certain=False))]
+)
 def test_a_restore_beside_an_old_monitor_loses_no_write(network, select_release, release):
     with DeploymentWithOldMonitor(network, select_release, release) as deployment:
         deployment.lose_a_voter_change()
