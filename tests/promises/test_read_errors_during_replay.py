@@ -2,6 +2,7 @@
 
 from cluster.harness import run_kaskade
 from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory, keep_file_systems_full
 from promises.faults import apply_faults
 from promises.test_relayed_read_error import preload_failing_read
 
@@ -48,3 +49,29 @@ def test_node_with_an_unreadable_segment_is_repaired(start_cluster, monkeypatch,
     cluster.wait_for_node(0, up=True)
     cluster.wait_until_clean()
     assert cluster.get_object("key") == b"value"
+
+
+def assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, directory_name, unreadable_name):
+    with create_cluster_on_ext4({0: 64}) as cluster:
+        cluster.start(nodes=3, groups=1)
+        cluster.put_object("key", b"value")
+        cluster.wait_until_clean()
+        directory = get_data_directory(cluster, 0)
+        with keep_file_systems_full([directory]):
+            apply_faults(cluster, "kill", 0)
+            cluster.wait_for_node(0, up=False)
+            (directory / "reserve").unlink(missing_ok=True)
+            fill_file_system(directory)
+            preload_failing_read(monkeypatch, tmp_path, directory_name, file_name=unreadable_name).touch()
+            result = run_kaskade("cluster", "fault", cluster.directory, "restart", "node:0", check=False)
+            assert_promise(result.returncode == 0, result.stderr)
+            cluster.wait_for_node(0, up=True)
+
+
+def test_full_node_starts_with_an_unreadable_sync_mark(monkeypatch, tmp_path):
+    assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, "data", "sync-mark")
+
+
+@mark_known_issue("a start that skips unreadable batches needs free blocks")
+def test_full_node_starts_with_an_unreadable_segment(monkeypatch, tmp_path):
+    assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, "segments", FIRST_SEGMENT)

@@ -138,6 +138,21 @@ TEST_F(IoErrorTest, PayloadsReturnAfterLongReadErrorAndRestart) {
   EXPECT_THAT(store_->ListUnusedBlobs(0), testing::IsEmpty());
 }
 
+// Counts the syncs of `read-probe`, and has no space for that file while `is_full` is set.
+struct ProbeFileSystem : FileSystem {
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    if (is_full && file.path().filename() == "read-probe") return {StatusCode::kNoSpace, "no space for read-probe"};
+    return FileSystem::Write(file, offset, parts);
+  }
+  Status Sync(const File& file) override {
+    if (file.path().filename() == "read-probe") ++sync_count;
+    return FileSystem::Sync(file);
+  }
+
+  bool is_full = false;
+  int sync_count = 0;
+};
+
 class StartReadErrorTest : public IoErrorTest {
  protected:
   StartReadErrorTest() {
@@ -147,6 +162,7 @@ class StartReadErrorTest : public IoErrorTest {
     PutInline(3);
     store_id_ = store_->GetIdentity().store_id;
     store_.Close();
+    options_.file_system = probe_file_system_;
   }
 
   void ExpectNoLoss() {
@@ -155,6 +171,7 @@ class StartReadErrorTest : public IoErrorTest {
   }
 
   uint64_t store_id_ = 0;
+  std::shared_ptr<ProbeFileSystem> probe_file_system_ = std::make_shared<ProbeFileSystem>();
 };
 
 TEST_F(StartReadErrorTest, StartFailsWithoutLossWhileAllReadsInDirectoryFail) {
@@ -168,6 +185,16 @@ TEST_F(StartReadErrorTest, StartFailsWithoutLossWhileAllReadsInDirectoryFail) {
     ExpectNoLoss();
     store_.Close();
   }
+}
+
+TEST_F(StartReadErrorTest, StartOnFullDiskFailsWithoutLossWhileAllSegmentReadsFail) {
+  probe_file_system_->is_full = true;
+  {
+    const InjectedFileError error(FileAccess::kRead, GetLayout().segments(), EIO);
+    EXPECT_EQ(store_.Open(options_).code(), StatusCode::kNoSpace);
+  }
+  Reopen();
+  ExpectNoLoss();
 }
 
 TEST_F(StartReadErrorTest, StartRepeatsFailedReads) {
@@ -187,6 +214,7 @@ TEST_F(StartReadErrorTest, StoreWithUnreadableSegmentStartsAsNewMemberAndKeepsTh
     const InjectedFileError error(FileAccess::kRead, path, EIO);
     Reopen();
   }
+  EXPECT_EQ(probe_file_system_->sync_count, 1);
   EXPECT_NE(store_->GetIdentity().store_id, store_id_);
   ExpectIntact(1);
   store_->DeleteGroup(0);

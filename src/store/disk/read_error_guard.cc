@@ -1,9 +1,14 @@
 #include "store/disk/read_error_guard.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
 #include <thread>
 #include <utility>
 
 #include "base/status.h"
+#include "store/disk/injected_file_error.h"
 
 namespace kaskade {
 namespace {
@@ -11,8 +16,42 @@ namespace {
 constexpr Duration kRetryTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr size_t kProbeSize = 4096;
+constexpr int kMaxExistingBlockCount = 64;  // The reads of one call of CanReadExistingBlock.
 
 thread_local ReadErrorGuard* active_guard = nullptr;
+
+// Whether the device returns a block of any file in `directory`. It uses direct I/O, since an eviction could drop
+// pages that the start has yet to rewrite (RewriteJournal). Zeros do not count: a hole needs no read of the device.
+bool CanReadExistingBlock(const std::filesystem::path& directory) {
+  const auto paths = ListDirectory(directory);
+  if (!paths.ok()) return false;
+  int read_count = 0;
+  for (const std::filesystem::path& path : *paths) {
+    const auto file = File::Open(path);
+    if (!file.ok() || !((*file)->SetDirect(true) || IsInMemory(path))) continue;
+    for (uint64_t offset = 0; offset < (*file)->GetSize(); offset = std::max<uint64_t>(2 * offset, kProbeSize)) {
+      if (++read_count > kMaxExistingBlockCount) return false;
+      alignas(kProbeSize) std::array<char, kProbeSize> block{};
+      const ssize_t size = RunSystemCall(FileAccess::kRead, path, [&] {
+        return ::pread((*file)->descriptor(), block.data(), block.size(), static_cast<off_t>(offset));
+      });
+      if (size > 0 && std::ranges::any_of(block, [](char byte) { return byte != 0; })) return true;
+    }
+  }
+  return false;
+}
+
+// Returns a synced and unlinked file of kProbeSize bytes in `directory`.
+Result<std::shared_ptr<File>> CreateProbeFile(FileSystem& file_system, const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / "read-probe";
+  auto file = file_system.CreateFile(path);
+  if (!file.ok()) return file;
+  Status status = file_system.WriteBytes(**file, 0, std::string(kProbeSize, 'p'));
+  if (status.ok()) status = file_system.Sync(**file);
+  KASKADE_RETURN_IF_ERROR(file_system.Remove(path));
+  KASKADE_RETURN_IF_ERROR(status);
+  return file;
+}
 
 }  // namespace
 
@@ -52,17 +91,15 @@ Status ReadErrorGuard::RetryBetweenProbes(const std::filesystem::path& directory
 }
 
 Status ReadErrorGuard::ProbeDirectory(const std::filesystem::path& directory) {
-  FileSystem& file_system = context_.file_system;
-  const std::filesystem::path path = directory / "read-probe";
-  const auto file = file_system.CreateFile(path);
-  if (!file.ok()) return file.status();
-  std::string bytes(kProbeSize, 'p');
-  Status status = file_system.WriteBytes(**file, 0, bytes);
-  if (status.ok()) status = file_system.Sync(**file);
-  (*file)->EvictFromCache(0, 0);
-  if (status.ok()) status = (*file)->Read(0, bytes);
-  KASKADE_RETURN_IF_ERROR(file_system.Remove(path));
-  return status;
+  std::shared_ptr<File>& file = probe_files_[directory];
+  if (file == nullptr) {
+    const auto created = CreateProbeFile(context_.file_system, directory);
+    if (created.code() == StatusCode::kNoSpace && CanReadExistingBlock(directory)) return {};
+    if (!created.ok()) return created.status();
+    file = *created;
+  }
+  file->EvictFromCache(0, 0);
+  return file->ReadBytes(0, kProbeSize).status();
 }
 
 }  // namespace kaskade

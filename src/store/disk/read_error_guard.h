@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -19,7 +20,7 @@ class ReadErrorGuard {
   ~ReadErrorGuard();
 
   // Returns the final result of `read`, which has yielded the kUnavailable `error` for `file`. Under a guard it repeats
-  // `read`, and yields kUnavailable only if that fails between two successful reads of a new file in the same
+  // `read`, and yields kUnavailable only if that fails between two successful probes of the file's
   // directory. If one of those fails too, it yields kIoError.
   static Status RetryRead(const File& file, const Status& error, const std::function<Status()>& read);
 
@@ -31,12 +32,13 @@ class ReadErrorGuard {
 
  private:
   Status RetryBetweenProbes(const std::filesystem::path& directory, const std::function<Status()>& read);
-  // Writes a temporary file in `directory`, and reads it from the device.
+  // Reads a temporary file in `directory` from the device, or an existing file if there is no space for that.
   Status ProbeDirectory(const std::filesystem::path& directory);
 
   StoreContext& context_;
   std::optional<TimePoint> retry_deadline_;  // Shared by all reads, so that many bad sectors delay a start only once.
   Status status_;
+  std::map<std::filesystem::path, std::shared_ptr<File>> probe_files_;  // By directory, so that each is synced once.
   std::set<std::filesystem::path> unreadable_paths_;
 };
 
