@@ -19,6 +19,18 @@ std::optional<ObjectRecord> FindCopiedRecord(Replica& replica) {
   return record;
 }
 
+std::vector<ObjectRecord> ListCopiedTermEnds(const Replica& replica) {
+  constexpr size_t kMaxTermCount = 128;
+  std::vector<ObjectRecord> term_ends;
+  for (LogIndex cursor = replica.log.commit_index(); term_ends.size() < kMaxTermCount;) {
+    const std::vector<ObjectRecord> records = replica.context.store.ScanByIndex(replica.group, cursor, 1);
+    if (records.empty()) break;
+    term_ends.push_back(FindNewestRecord(replica, cursor, records.front().position.term).value_or(records.front()));
+    cursor = term_ends.back().position.index;
+  }
+  return term_ends;
+}
+
 bool ContradictsCommits(const GroupLog& log, const std::optional<ObjectRecord>& copied_record, LogPosition position) {
   if (copied_record) {
     const LogPosition copied = copied_record->position;

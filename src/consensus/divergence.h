@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "consensus/replica.h"
 
@@ -15,6 +16,9 @@ bool MayHaveDiverged(const Replica& replica);
 
 // Returns the newest record past the commit index. An unfinished catch-up has copied it, so it was committed too.
 std::optional<ObjectRecord> FindCopiedRecord(Replica& replica);
+
+// Returns the newest such record of each of the first 128 terms that have one. Each may be of a different catch-up.
+std::vector<ObjectRecord> ListCopiedTermEnds(const Replica& replica);
 
 // Whether no log can hold `position`, the committed entries of `log`, and its `copied_record`.
 bool ContradictsCommits(const GroupLog& log, const std::optional<ObjectRecord>& copied_record, LogPosition position);

@@ -7,14 +7,15 @@
 
 namespace kaskade {
 
-std::optional<ObjectRecord> FindNewestRecord(const Replica& replica, LogIndex after_index) {
+std::optional<ObjectRecord> FindNewestRecord(const Replica& replica, LogIndex after_index, uint64_t max_term) {
   std::optional<ObjectRecord> newest;
   // The step doubles while there are records, and halves when there are none.
   for (LogIndex step = 1; step != 0;) {
     const LogIndex cursor = (newest ? newest->position.index : after_index) + step - 1;
     const std::vector<ObjectRecord> records = replica.context.store.ScanByIndex(replica.group, cursor, 1);
-    if (!records.empty()) newest = records.front();
-    step = records.empty() ? step / 2 : step * 2;
+    const bool is_found = !records.empty() && records.front().position.term <= max_term;
+    if (is_found) newest = records.front();
+    step = is_found ? step * 2 : step / 2;
   }
   return newest;
 }

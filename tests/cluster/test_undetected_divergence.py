@@ -13,7 +13,7 @@ from cluster import harness
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import BINARIES, requires_release
 from cluster.status_codes import OK
 from cluster.test_rebuild_from_node_backups import KEYS, copy_paused_store, put_objects, restore_store, start_cluster
@@ -72,10 +72,7 @@ def wait_for_copied_records(deployment, record_count):
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "is_interrupted_again",
-    [False, pytest.param(True, marks=mark_known_issue("only the newest copied record is checked", is_certain=False))],
-)
+@pytest.mark.parametrize("is_interrupted_again", [False, True])
 def test_second_unfinished_catch_up_hides_no_lost_record(is_interrupted_again):
     with Deployment() as deployment:
         start_cluster(deployment, group_count=1)
@@ -115,9 +112,7 @@ def list_first_key(client):
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "pause_count", [0, pytest.param(6, marks=mark_known_issue("no-ops are not verified", is_certain=False))]
-)
+@pytest.mark.parametrize("pause_count", [0, 6])
 def test_voter_that_lost_only_no_ops_copies_later_puts(pause_count):
     with SnapshotDeployment() as deployment:
         start_cluster(deployment, group_count=1)
@@ -142,36 +137,54 @@ def test_voter_that_lost_only_no_ops_copies_later_puts(pause_count):
         assert_node_1_has_value(deployment, b"the third")
 
 
+def restore_old_cluster(deployment, monkeypatch):
+    """Starts 0244dab, and restores nodes 0 and 2 to a time before the puts of b"second", which node 1 keeps."""
+    monkeypatch.setattr(harness, "BINARY", BINARIES["old"])
+    start_cluster(deployment, group_count=1)
+    time.sleep(2)  # The monitors write their backups of the map.
+    for node in (0, 2):
+        copy_paused_store(deployment, node)
+    map_backups = {path: path.read_bytes() for path in deployment.directory.glob("monitor-*.map")}
+    deployment.run_etcdctl("snapshot save etcd.snapshot")
+    for _ in range(3):
+        put_objects(deployment, b"second")
+    time.sleep(COMMIT_NOTICE_DELAY_S)
+    deployment.stop_processes(*MONITORS, signal_number=signal.SIGKILL)
+    for path, content in map_backups.items():
+        path.write_bytes(content)
+    deployment.replace_etcd(restores_snapshot=True)
+    restore_backups(deployment)
+
+
+def upgrade_restored_cluster(deployment, monkeypatch):
+    monkeypatch.undo()
+    deployment.stop_processes(*MONITORS)
+    deployment.start_monitors()
+    for node in (0, 2):
+        deployment.stop_processes(f"node-{node}")
+        deployment.start_node(node)
+
+
 @requires_rounds
 @requires_release
-@pytest.mark.parametrize(
-    "filler_count",
-    [5000, pytest.param(25_000, marks=mark_known_issue("0244dab has dropped the results", is_certain=False))],
-)
+@pytest.mark.parametrize("filler_count", [5000, 25_000])
 def test_voter_erases_lost_puts_that_precede_all_results(monkeypatch, filler_count):
     with Deployment() as deployment:
-        monkeypatch.setattr(harness, "BINARY", BINARIES["old"])
-        start_cluster(deployment, group_count=1)
-        time.sleep(2)  # The monitors write their backups of the map.
-        for node in (0, 2):
-            copy_paused_store(deployment, node)
-        map_backups = {path: path.read_bytes() for path in deployment.directory.glob("monitor-*.map")}
-        deployment.run_etcdctl("snapshot save etcd.snapshot")
-        for _ in range(3):
-            put_objects(deployment, b"second")
-        time.sleep(COMMIT_NOTICE_DELAY_S)
-        deployment.stop_processes(*MONITORS, signal_number=signal.SIGKILL)
-        for path, content in map_backups.items():
-            path.write_bytes(content)
-        deployment.replace_etcd(restores_snapshot=True)
-        restore_backups(deployment)
+        restore_old_cluster(deployment, monkeypatch)
         put_objects(deployment, b"the third")
         with BulkClient(deployment) as client:
             put_fillers(client, make_keys(filler_count, 20), size=500)
-        monkeypatch.undo()
-        deployment.stop_processes(*MONITORS)
-        deployment.start_monitors()
-        for node in (0, 2):
-            deployment.stop_processes(f"node-{node}")
-            deployment.start_node(node)
+        upgrade_restored_cluster(deployment, monkeypatch)
         assert_node_1_has_value(deployment, b"the third")
+
+
+@requires_rounds
+@requires_release
+def test_voter_erases_lost_puts_if_later_ones_were_overwritten(monkeypatch):
+    with Deployment() as deployment:
+        restore_old_cluster(deployment, monkeypatch)
+        with BulkClient(deployment) as client:
+            put_fillers(client, [b"hot"] * 100)
+            put_fillers(client, make_keys(25_000, 20), size=500)
+        upgrade_restored_cluster(deployment, monkeypatch)
+        assert_node_1_has_value(deployment, b"first")
