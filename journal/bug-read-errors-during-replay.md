@@ -24,6 +24,9 @@ copies that it may hold of other groups. The bytes stay in `damaged/`, but nothi
 merges old batches into groups that have since changed, and was not attempted.
 
 A start that skips unreadable batches still needs free blocks, for `damaged/`, a new segment and a checkpoint. On a file system that stays full it exits; before the fix it waited for space
-(`test_full_node_starts_with_an_unreadable_segment`). A linked segment counts twice as used space until garbage collection removes it from `segments/`.
+(`test_full_node_starts_with_an_unreadable_segment`).
+
+A linked segment counts twice as used space until garbage collection removes it from `segments/` (P67), as an independent model tester of a node's start found. `FileAuditor` adds the size of every file in `damaged/`,
+whatever its link count. In `test_used_space_with_linked_segments.py`, which is expected to fail, a node with 30 MB of files reported 50 MB. No fix was tried, for lack of time.
 
 **Tests.** `tests/promises/test_read_errors_during_replay.py`, where `test_write_outlives_read_errors_in_one_segment` shows the open case, and `StartReadErrorTest`.

@@ -30,10 +30,11 @@ A monitor now remembers each monitor whose latest connection was of 0244dab, and
 - The restore fits into 2 s, and its copy has every revision that the monitor has seen. Cluster ID, revision and raft term then equal those after an election.
 - A monitor of 0244dab keeps running beside the stale one. It cannot read a record with holds, so setting them would disable it after each interruption of etcd in a rolling upgrade. That was not built.
 - That monitor has failed instead. The stale one cannot distinguish this from a partition.
+- A monitor that has not connected to an old one since its own start takes it for absent, since that list is only in memory. After an interruption of etcd it sets holds that the old one cannot read, and if it then fails, no group fails over (P19, P60).
+  A model found this by reading, and another reproduced it (`test_monitor_restart_during_upgrade.py`). No fix was tried, for lack of time.
 
 **By reading only.** The revision is not noticed if other writers have raised it again before the monitor's next request, and is noticed too late if that request is an append. Behind a single endpoint, an isolated member extends the 2 s to 6 s.
 A delayed append that itself starts a term takes effect before the holds; two runs did not reproduce a loss from it.
-A monitor that has not connected to an old one since its own start takes it for absent, and may set holds that it cannot read until its upgrade.
 
 The revision also reveals some restores of etcd together with all backups, so `test_a_get_after_a_restore_with_the_backups_returns_no_replaced_value` now passes in some runs. That bug stays open.
 
