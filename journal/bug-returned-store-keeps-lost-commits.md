@@ -54,3 +54,9 @@ tracks the newest 1,024 unlisted records.
 The model and the simulator have no fault that loses a committed entry within a lineage, so they show only that the checks do no harm.
 
 **Tests.** `tests/cluster/test_declared_node_ahead_of_group.py`, `tests/cluster/test_restore_beside_unfinished_catch_up.py`, and `src/consensus/divergence_test.cc` for each role and gap.
+
+## What the voter's comparison costs during the upgrade
+
+An independent model tester of that fix measured it on one group, on a loaded machine. With a million keys and one missed put, an upgraded node was clean after 14.6 s instead of 0.5 s.
+Its disk does not count meanwhile, so a failure of the primary in that time stopped the group in 2 of 3 runs. The fix stays, since acknowledged puts were lost without it; no cheaper proof was built.
+`tests/cluster/test_catch_up_from_old_source.py` is expected to fail.
