@@ -113,8 +113,7 @@ class ClientCoreImpl final : public ClientCore {
       const auto has_old_boot = [&](Member voter) {
         return !AllowsBallots(context_->map.GetNode(voter.node).incarnation.value());
       };
-      const bool was_upgraded = HasUpgradeMark(context_->map) || std::ranges::any_of(row.voters, has_old_boot);
-      done(KeyLocation{group, row.lineage, was_upgraded});
+      done(KeyLocation{group, row.lineage, std::ranges::any_of(row.voters, has_old_boot)});
     });
   }
 

@@ -15,7 +15,6 @@ struct Context {
   Storage& storage;
   BucketCatalog& buckets;
   MultipartStore& uploads;
-  RecentPuts* recent_puts = nullptr;
 };
 
 // bucket_handlers.cc

@@ -82,8 +82,7 @@ void BootHistory::ConfirmRunningNodes() {
 }
 
 void BootHistory::ApplyReplies() {
-  has_all_replies_ = silent_monitors_.empty();
-  if (has_all_replies_) unconfirmed_nodes_ = forgotten_nodes_;
+  if (silent_monitors_.empty()) unconfirmed_nodes_ = forgotten_nodes_;
 }
 
 }  // namespace kaskade

@@ -121,8 +121,7 @@ const Session* LinkTable::FindEstablishedSession(PeerId id, Channel channel) con
 
 BulkProgress LinkTable::GetBulkProgress(PeerId id) const {
   const Session* session = FindEstablishedSession(id, Channel::kBulk);
-  if (session == nullptr) return {};
-  return {session->GetDeliveryTime(), session->GetPartialFrameTime(), session->GetUnacknowledgedSize()};
+  return session != nullptr ? BulkProgress{session->GetDeliveryTime(), session->GetPartialFrameTime()} : BulkProgress();
 }
 
 TimePoint LinkTable::GetPartialMessageTime(PeerId id) const {

@@ -24,12 +24,11 @@ JournalWriter::JournalWriter(StoreContext& context, std::shared_ptr<File> sync_m
       sync_mark_(std::move(sync_mark)),
       written_{sequence, end} {}
 
-bool JournalWriter::Stop() {
+void JournalWriter::Stop() {
   const std::lock_guard lock(disk_access_->mutex);
-  if (std::exchange(disk_access_->is_stopped, true)) return !has_failed_;
+  if (std::exchange(disk_access_->is_stopped, true)) return;
   SubmitBatch(sequence_ > submitted_sequence_);
   FinishWork();
-  return !has_failed_;
 }
 
 void JournalWriter::Add(JournalOperation& operation, const Bytes& payload) {

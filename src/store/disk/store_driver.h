@@ -31,17 +31,15 @@ inline LogEntry MakeDelete(LogIndex index, std::string key) {
 // Owns a DiskStore and acts as its event loop.
 class StoreDriver {
  public:
-  Status Open(DiskStoreOptions options, bool counts_boot = true) {
+  Status Open(DiskStoreOptions options) {
     Close();
     auto store = DiskStore::Open(std::move(options), [this](std::function<void()> task) {
       const std::lock_guard lock(mutex_);
       tasks_.push_back(std::move(task));
       condition_.notify_one();
     });
-    if (!store.ok()) return store.status();
-    store_ = std::move(*store);
-    if (counts_boot) store_->CountBoot();
-    return {};
+    if (store.ok()) store_ = std::move(*store);
+    return store.status();
   }
   void Close() { store_.reset(); }
 
