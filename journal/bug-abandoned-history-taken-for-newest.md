@@ -24,9 +24,7 @@ or if one running node had it and no backup existed.
 
 **Cost.** One new message between monitors. A node that was named as destroyed, and returns with the epochs of a leader that no other machine saw, stops the monitors again.
 
-**Still open.** A rebuild from a node's map alone, or by release 0244dab, knows no older ranges. An abandoned history below it is then recognized only while a monitor or a backup holds it.
-A model tester reproduced the first case: three nodes with a write of that history join without a confirmation (P59). If the monitors have kept their state, the same nodes stop them.
-`tests/cluster/test_late_nodes_after_rebuild.py` is expected to fail. No fix has been tried.
+A rebuild from a node's map alone, or by release 0244dab, knows no older ranges. That has [its own fix](bug-late-nodes-join-after-rebuild.md).
 
 **Tests.** `ForkedMapTest` in `src/monitor/replaced_store_test.cc`; `test_the_backup_of_an_abandoned_history_is_named_and_not_continued`. The tester's script waited for an epoch above 2^34, which every epoch now is,
 so its abandoned history was the lower one. The test restores that trigger.

@@ -47,3 +47,19 @@ If an earlier release dropped the entries, or the file is lost too, no salvage c
 The same holds for entries beyond the newest 32,768, while a full disk prevents the file's replacement, and for a record that a rebuild displaced before a restart of its node, or that has no term.
 An entry whose term precedes all term ends gets only the earlier, inexact proofs: its results expired on an earlier release, or over 128 terms with writes have followed.
 The tests without the file, and with results that expired on 0244dab, are expected to fail.
+
+### Why no salvage can decide them
+
+A log learns that an entry is committed, or truncated, from an operation that follows the entry. Take two histories in which the node appends the same put. In one the put commits and is acknowledged; in the other a failover discards it.
+Let later writes be the same, and be overwritten or lost. Once the following operations, the index and `truncated-entries` are gone, and the other two disks too, the node holds the same bytes in both.
+Any rule then gives one answer for both. Serving the put is wrong in the second history. Omitting it, or failing its gets, loses the only copy of an acknowledged write in the first, which is worse and far more common: each lost batch follows such entries.
+So the salvage serves it, and `declare-lost` does nothing until the operator has confirmed that.
+
+The same holds at the catch-up, for an entry whose key has a later record and whose term has neither a result nor a term end. Release 0244dab has deleted the only record of which history took place.
+
+| Attempt | Result |
+|---|---|
+| List each such entry in `truncated-entries` (built, and run on real processes) | `test_salvage_omits_a_truncated_put_whose_term_expired_before_the_upgrade` passes. The same scenario with a put that had committed then gives "no such key", where the unchanged program returns an acknowledged value. Undone. |
+| Fail the gets of such a key (not built) | It avoids both answers, but an intact payload must then stay missing against every repair, a delete needs a record that no client wrote, and the group stays degraded. Each other key whose newest version is lost still gets an older one. |
+| Infer the term's end from the positions of other keys' records (not built) | It decides only while the records next to the failover have not been replaced, so the case stays. |
+| At the upgrade, have garbage collection rewrite all journal segments of 0244dab (not built) | It removes the puts that were discarded before the upgrade. But each live record there becomes a survivor, so a later loss of the index would cost all their terms and metadata. |

@@ -13,8 +13,7 @@ This also repairs what the planted bug `release_past_members_early` did, so that
 An independent model tester of the answers of commands then showed that under a throttle each `get` still exited with 8 for 48 s, since a client does not know that node. The primary now relays a client's read of a payload
 that it lacks to the former members, and says that it is missing only after each has denied it. For a blob no rate limit applies to that read.
 
-**What remains.** While the former member is down, no node knows of its copy, and a `get` exits with 8 instead of waiting (P25). A model tester reproduced that; the objects are readable once it returns.
-`tests/promises/test_down_former_member.py` is expected to fail. No fix has been tried.
+While the former member is down, no node knows of its copy: see [bug-loss-reported-beside-down-node.md](bug-loss-reported-beside-down-node.md).
 
 **Cost.** While such a node runs, a read of a payload that the primary lacks takes one more round trip.
 

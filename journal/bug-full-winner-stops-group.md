@@ -15,3 +15,10 @@ At first only the successor checked its catch-up. An independent model tester sh
 **Cost.** A new message, which is sent only once ballots are enabled, and so never to 0244dab. The group may wait for up to 3 s.
 
 **Tests.** `tests/promises/test_full_winner.py`, `tests/promises/test_hung_disk_without_monitors.py`, and the planted bug `keep_stuck_primary`.
+
+## Open: listings after a delay of the hung primary
+
+**Found by** a model developer: at a load average of about 90, the listing of `test_reads_continue_beside_a_hung_primary_and_a_full_voter` timed out in 2 of 102 runs, and it also does on a700a50.
+In one of those the primary had changed. A pause of the primary gives the same error in 3 of 3 runs: a takeover then starts a term that the hung and the full voter cannot commit. In the other the error named the first primary, and its cause is unknown.
+
+No fix was built, for the reason under "Rejected". `test_reads_continue_after_a_pause_of_the_hung_primary` is expected to fail.

@@ -14,8 +14,6 @@
 also after a start on an empty directory and a `replace`. Gets during and after the return succeeded. While the node ran on the empty directory, a get exited with 8, by the rule for members that are up, which this fix did not change:
 nothing tells that state from a replaced disk.
 
-**Still open.** If that node is drained, starts on an empty directory and stops again, a get also exits with 8. Nothing is deleted, and the get succeeds once the disk is back. The map shows this node exactly as one that was declared lost.
-Its released encoding has no room for the difference, and without this fix `restore-previous` never succeeds. The monitors could drop a declared member from its rows instead, but then nothing would fetch the last copy if that disk is found.
-`tests/promises/test_last_payload_on_former_store.py` is expected to fail.
+If that node was drained, started on an empty directory and stopped again, a get did exit with 8: see [bug-loss-reported-beside-down-node.md](bug-loss-reported-beside-down-node.md).
 
 **Test.** `tests/promises/test_restore_after_declare_lost.py`.

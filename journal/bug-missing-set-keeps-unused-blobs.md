@@ -12,3 +12,5 @@ An earlier build may have used such a blob after its refusal, so a replayed reco
 **Cost.** Such releases start a pass over all missing records, with pauses of 1 s to 1 minute.
 
 **Tests.** `SalvageTest.RefusalBesideManyMissingRecordsFreesOnlyABlobThatNoneUses`, and the case `large_missing_set` in `tests/promises/test_full_voter_with_unused_blobs.py`.
+The replay of an earlier build's journal has only `SalvageTest.ReplayKeepsABlobThatAnEarlierBuildUsedAfterItsRefusal`. Releases 0244dab and fda548c free such a blob at its refusal, so a test on real processes needs a build
+from between 5f65a20 and 8731111. By reading, that build must also hold a complete blob whose record stays missing for the 5 minutes of `blob_expiry`, beside over 1,024 other missing records.

@@ -59,24 +59,35 @@ The model has only lost terms below the new ones, and the simulator's old releas
 **Fix.** A node of 0244dab reports only its durable sequence, and may have three syncs under way that lack the epoch. So an era counts as recorded once that sequence has grown four times since a status showed it.
 The leader commits an empty epoch after each such sync, so that an idle node makes the next.
 
-**Cost.** The held groups wait about 5 s longer. With a crash of the leader meanwhile, a model tester measured about 17 s in all, and 3 to 6 s before. An old voter whose disk hangs keeps them held until it syncs. After the two jumps, `trust-disks` refuses while that voter answers.
-
-**Still open.** `trust-disks` and `declare-lost` end a hold without this count. A later restore of etcd and all backups, to a time before that command, then leaves a lost term above the two jumps. A model tester
-reproduced that with `trust-disks`: one voter's disk hangs, one gets only heartbeats, and the command reaches neither. The new term was below the lost one in 8 of 8 runs, but no get returned an overwritten value.
-`tests/cluster/test_lost_term_after_trust_disks.py` is expected to fail. `declare-lost` was not tested, and no fix has been tried.
+**Cost.** The held groups wait about 5 s longer. With a crash of the leader meanwhile, a model tester measured about 17 s in all, and 3 to 6 s before. An old voter whose disk hangs keeps them held until it syncs. After the two jumps, `trust-disks` refuses while that voter answers, and succeeds once it is stopped
+(`tests/cluster/test_trust_disks_beside_hung_old_voter.py`, expected to fail).
 
 **Tests.** `test_eras_that_two_voters_forget_in_a_power_cut_hide_no_lost_term` and `OldVotersTest`.
 
+## Holds that an operator ended
+
+**Found by** reading, and reproduced by a model tester. One voter's disk hangs, one gets only heartbeats, and `trust-disks` reaches neither. After a restore of etcd and all backups, the new term was below the lost one in 8 of 8 runs.
+
+**Cause.** A held voter counts as having recorded an era, but `trust-disks` and `declare-lost` ended its hold without that record. Only the command itself checked that no such voter answers.
+
+**Fix.** After any operator's change, the leader checks each group that it releases (`EraPolicy::KeepUnrecordedHolds`). Unless a pair of its voters has recorded the preceding era, the command waits while the leader causes those syncs.
+A group with fewer than two reporting voters could not serve anyway, and stays held.
+
+**Cost.** None before the second era, which only a restart of all monitors and a node during an upgrade starts. From then on the commands take up to 5 s longer, and fail while a needed voter reports with a hung disk.
+
+**Tests.** `UnrecordedEraTest`, and `tests/cluster/test_lost_term_after_trust_disks.py`. Its setup needed the term that is now refused, so it ends once that term has not come, and checks that the row's term is below the second era.
+
 ## Short skips that cross eras
 
-Still open. The short skips of new leaders are not confined to an era, and need no record by the voters. About 33,000 changes of the leader cross two eras. Two monitors that did not hear each other made 33 a second
-under a loop of operator commands. If two running voters hear no monitor for all that time, a lost term exceeds the two jumps after a restore.
+**Found by** reading. The short skips of new leaders are not confined to an era, and about 33,000 changes of the leader cross two. If two running voters heard no monitor for all that time, a lost term exceeded the two jumps after a restore.
 
 | Rejected | Reason |
 |---|---|
 | Refuse a skip that leaves an era which a pair of some group has not recorded | Every commit of a new leader skips. It could then commit neither the boot of those voters nor `declare-lost`, so the map would never change again. |
 | Shorter skips | They only raise the count, and make it likelier that two histories share an epoch |
 
-An era is finite and each new leader must skip, so any rule either crosses it or stops the monitors for good. The gap ends with the upgrade of the group's voters.
+**Fix.** Only terms must stay within one era of the record, not epochs. An epoch whose skip enters the second or a later era holds all groups, and a pair of voters ends each hold once it has recorded the preceding era.
 
-**Test.** `test_many_changes_of_the_leader_hide_no_lost_term`, expected to fail.
+**Cost.** Groups get no new term for a few seconds, once in about 16,000 changes of the leader without ballots.
+
+**Tests.** `OldVotersTest`, and `test_many_changes_of_the_leader_hide_no_lost_term`. That test needed the term that is now refused, so it checks that no term begins in the second era, and that the group then recovers.

@@ -13,8 +13,12 @@ Before that, the client reduced each group to four running puts, and each then w
 
 **Rejected.** Counting payloads in the limit for urgent puts would keep the store alive, but leave the group unable to commit a delete.
 
-**Open.** A primary does not know the free space of its followers, and each group may always have one put. So the deadlock remains if the primary's file system has much more space than both others, and
-also with more groups than puts fit in the reserves.
+**Many groups.** Each group could always have one put, however small its share, so 512 groups still filled three equal file systems. A put that would exceed the share is now also refused while the node's uncommitted entries
+exceed a quarter of the free space. One stalled group stays near an eighth, so it still blocks no other. Many stalled groups block the others' puts that are larger than a share, until their voters return.
+An independent model tester of this fix showed that regression (`tests/cluster/test_puts_beside_stalled_groups.py`). It stays open: no fix was attempted, and the deadlock of deletes was worse.
+
+**Open.** A primary does not know the free space of its followers, so the deadlock remains if its file system has much more space than both others. `AppendReply` has only the space state, and no room for a new field without a new message.
+No fix has been tried.
 
 **Cost.** On a nearly full file system, fewer puts are in flight. An older client keeps the reduction, so its puts on full disks may time out instead of being refused.
 

@@ -11,4 +11,5 @@ and the last page then set the source's horizon. The copy claimed tombstones tha
 
 **Cost.** A damaged group frees the space of its tombstones only as its rebuild erases them, or afterwards.
 
-**Test.** `tests/promises/test_purge_horizon_after_rebuild.py`.
+**Test.** `tests/promises/test_purge_horizon_after_rebuild.py`. At first it failed without the fix in only 4 of 8 runs: a checkpoint could follow the entry that it damages, and the start then
+replayed no damage. It now repeats that entry until no checkpoint follows, and failed without the fix in 16 of 16 runs.

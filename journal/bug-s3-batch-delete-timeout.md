@@ -13,4 +13,6 @@
 **Cost.** A slow batch can outlast the read timeout of its client, which then gets no list of the deleted keys.
 Beside an unavailable group, a batch takes up to one timeout more than its first failing key.
 
+The restart only delays a 503 or a 500. A disconnect and the deadline of SIGTERM still cancel the batch, since the watchdog checks those first.
+
 **Test.** `test_each_deleted_key_restarts_the_request_timeout` and `test_blocked_groups_do_not_multiply_the_request_timeout` in `tests/s3/test_batch_delete_limits.py`.

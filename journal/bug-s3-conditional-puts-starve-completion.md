@@ -17,8 +17,10 @@ that write. Waiting for the record's group: conditional puts would need one more
 
 **Cost.** One more read for each attempt of a conditional put, which takes 0.2 s if that group is unavailable.
 
-**Open.** A completion with `If-Match` can still lose against plain puts that keep writing the same ETag, since they read no intent record.
-`test_puts_with_one_etag_do_not_starve_a_conditional_completion` is expected to fail. So is `tests/s3/test_completion_on_slow_network.py`, by another independent
-model tester: a put takes a read of the record that lasts over 0.2 s for its absence.
+**Repeated puts.** A completion with `If-Match` still lost against plain puts that kept writing the same ETag, since they read no intent record. Now each gateway thread
+keeps the hashes of its last 1,024 or so pairs of key and MD5, and a put that repeats one waits as a conditional put does, at the same cost. Other plain puts read nothing more.
 
-**Tests.** `tests/s3/test_contended_completion.py`, `tests/s3/test_self_copy_beside_unavailable_intent.py`.
+**Slow networks.** Another independent model tester showed that a put took a read of the record that lasted over 0.2 s for its absence. The three timeouts of the record now grow
+with `Storage::GetReadLatency` above 100 ms, at most tenfold. On such a network the record of a dead gateway delays puts for up to 20 s.
+
+**Tests.** `tests/s3/test_completion_on_slow_network.py`, `tests/s3/test_contended_completion.py`, `tests/s3/test_self_copy_beside_unavailable_intent.py`.

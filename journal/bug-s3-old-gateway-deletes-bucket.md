@@ -19,9 +19,10 @@ A timer: an idle old gateway leaves no trace for any time.
 **Cost.** Until the key is deleted, each bucket depends on one group, as in 0244dab. Every upgraded cluster that starts a gateway needs that
 step, and so does a new one with `takeover = false`. `KeyLocation` has a new field.
 
-**Still open.** An old gateway goes unnoticed if it has neither a bucket nor a sweep, and three voters have restarted again between the end of the
-nodes' upgrade and the first new gateway. A model tester reproduced that: a bucket that the old gateway has deleted takes a put. Without those
-restarts it does not. `tests/s3/test_undetected_old_gateway.py` is expected to fail. No fix has been tried.
+**Second fix.** A model tester showed that an old gateway with neither a bucket nor a sweep went unnoticed if three voters restarted again between the end of the
+nodes' upgrade and the first new gateway. Now the epoch of the jump leaves a permanent mark in the map: `read_lease_us` becomes 1, and no longer stands for a lease.
+Clients of 0244dab could not decode a new field, and the epochs are random, so their range cannot carry the mark. The cost is that a cluster which starts its first gateway
+long after its upgrade also gets `.s3/upgrade`. A map that had jumped before this fix has no mark, so the test of the voters' boots stays.
 
-**Test.** `tests/s3/test_mixed_bucket_deletion.py`, `test_mixed_bucket_creation.py`, `test_mixed_bucket_listing.py`,
+**Test.** `tests/s3/test_undetected_old_gateway.py`, `tests/s3/test_mixed_bucket_deletion.py`, `test_mixed_bucket_creation.py`, `test_mixed_bucket_listing.py`,
 `BucketTest.CreationThatOutlastsAnUpgradeReachesTheIndexBeforeItIsVisible`.

@@ -9,7 +9,24 @@ A checksum for each batch would need no new operation, but one damaged payload w
 
 **Cost.** Up to 5 bytes for each survivor.
 
-**Still open.** Older survivors cannot be verified without their records, so they are unreadable if the index and both other copies are lost. A model tester reproduced that with a payload that 0244dab had moved:
-`get` exits with 8, although the segment holds the intact bytes. `tests/promises/test_salvaged_old_survivors.py` is expected to fail. No fix has been tried.
-
 **Tests.** `tests/promises/test_salvaged_payloads.py`, `SurvivorSalvageTest`.
+
+## Survivors of release 0244dab
+
+**Found by** an independent model tester. An older survivor cannot be verified without its record. With the index and both other copies lost, `get` exited with 8 although the segment held the intact bytes.
+Cold survivors were never moved again, so that lasted for the life of the store.
+
+**Fix.** After the upgrade, `SurvivorConverter` has garbage collection rewrite each survivor segment of 0244dab, which adds the checksums from the index. It converts one segment at a time, at the scrub's rate, and only while the store has
+twice the reserve, twice that segment and the size of its index free. It needs no saved state: the old segments have the lowest IDs, so a start reads one batch to find that none is left.
+
+**Regression.** The first version did not count the index. An independent model tester of it showed that 16-byte objects with 8,000 bytes of metadata added over 20 MB for a segment of 60 KB, so that a large put got the store marked full
+(`tests/promises/test_survivor_rewrite_with_large_records.py`).
+
+**Rejected.** A separate file of checksums would write less, but adds a format, and a second place that garbage collection must keep in step.
+
+**Cost.** Each live byte of an old survivor segment is read and written once more, within about a week. The store gets format 4 with the first one.
+
+**No fix is possible** if the index is lost before that rewrite. The record in the index then held the only checksum. A store with the intact payload, and one with a damaged payload whose writer had sent other bytes, have the same remaining files, so
+serving the first means serving damaged bytes from the second. The salvage refuses both, and keeps the bytes in the segment.
+
+**Test.** `tests/promises/test_salvaged_old_survivors.py`. The case that loses the index before the upgrade is expected to fail.

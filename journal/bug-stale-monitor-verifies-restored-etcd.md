@@ -31,24 +31,13 @@ The monitors have two new message types. A model tester found that the groups of
 | The new monitors wrote backups, all three restarted before the nodes booted, and the get returned the old value | A backup lists the nodes for which a lost backup leaves a doubt | `test_restart_of_replaced_monitors.py` |
 | With one monitor down, a node that only the leader could not reach never booted, since each repeated request made the standby wait for that monitor again | A standby keeps a request whose proof it would discard | `test_boot_beside_cut_leader.py` |
 
-**Still open.**
+**Still open:** the other monitors return with backups from the time of the cut. [No rule can fix that](bug-restore-with-backups.md). The return of node 1 after the boot of the others has [its own fix](bug-rebuild-prefers-shorter-log.md).
 
-| Case | Why |
-|---|---|
-| The other monitors return with backups from the time of the cut | All surviving state equals that of a planned stop after which one node stays away. That cluster must serve (`test_voters_with_a_proof_serve_without_the_third`), so no rule can satisfy both. |
-| Node 1 returns after nodes 0 and 2 have booted | `rebuild-map` lists the group, and after the confirmation keeps the older value. It knows only where each log ends, which does not show that those two have committed nothing that node 1 lacks. Nor does the map show where the histories forked, since the monitor that committed last continues without a skip. A fix needs a comparison of the logs themselves, and has not been built. |
-
-Two more open cases were found by reading, and a model tester reproduced them on real processes. A get returns the old value in both, and no fix has been tried.
-`tests/cluster/test_restore_beneath_running_monitor.py` has a test of each, which is expected to fail.
-
-| Case | Why | Passes if |
-|---|---|---|
-| An HTTP proxy in front of etcd answers 503 during the cut and the restore, before the monitor's timeout | The monitor keeps its connections, and so accepts the proofs | The proxy closes each connection |
-| The group was changing its voters at the cut, and all nodes that saw the result are down. No disk is restored. | A monitor that has kept running sets no holds (rule E), and gives the two former voters a new term | That monitor restarts |
+Two more cases, a proxy in front of etcd and a lost voter change, have [their own fix](bug-running-monitor-trusts-restored-etcd.md).
 
 An independent model tester of the fix found a cost. A monitor that misses a node's boot keeps the doubt in its backup, so that node discards a valid proof after a later planned stop
 (`tests/cluster/test_outdated_doubt_in_backup.py`, expected to fail).
 A fix was built and rejected: at the first load, end the doubt about each node whose incarnation is above the backup's epoch. That boot need not follow the doubt, since etcd may have been restored again, to a later snapshot
 that still lacks the node's last boot. A get then returned the old value in 9 of 18 runs, and in none of 18 without that change (`tests/cluster/test_second_restore.py`).
 
-**Tests.** `tests/cluster/test_restore_beside_stale_monitor.py`, where both open cases are expected to fail, and `BootHistoryTest`.
+**Tests.** `tests/cluster/test_restore_beside_stale_monitor.py`, where the open case is expected to fail, and `BootHistoryTest`.

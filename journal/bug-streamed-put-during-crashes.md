@@ -2,8 +2,12 @@
 
 **Found by** an independent model tester who followed earlier leads. The put gives code 4 and is not applied, although `wait-clean` succeeds between the crashes. It succeeds with 4 s after each restart.
 
-**Cause,** by reading. A crash empties `staging/`. `UploadOperation::HandleDisconnect` skips an idle holder, which is asked for its size only every 3 s, and `wait-clean` ignores uploads.
+**Cause.** A crash empties `staging/`. `UploadOperation::HandleDisconnect` skipped an idle holder, which was asked for its size only every 3 s, and `wait-clean` ignores uploads.
 
-**Open.** No fix has been tried yet. A size query after each disconnect would shorten the window to the time of the copy.
+**Fix.** After a disconnect the client asks that holder for its size every 100 ms until it answers, and then copies the bytes to it. The case failed 4 of 4 runs before, and passed 26 of 26 after.
 
-**Test.** `tests/cluster/test_streamed_put_during_crashes.py` is expected to fail.
+**Cost.** Ten small requests a second for each paused upload and holder, until the holder answers or is marked down.
+
+**Open.** The put still fails if the other two voters crash before that copy ends, as on links of 30 Mbit/s. Staged bytes are not durable, and the monitors do not know of them, so `wait-clean` cannot wait for it.
+
+**Test.** `tests/cluster/test_streamed_put_during_crashes.py`, whose case with slow links is expected to fail.

@@ -5,6 +5,7 @@ The node later stopped at exactly the sequence before the dropped batches, repla
 
 **Cause.** `RemoveTree` only warns on EIO, so `TrimSegments` goes on although the file remains.
 
-**Open.** No fix has been tried. The start could truncate and sync a dropped segment that still exists, or fail.
+**Fix.** The start truncates and syncs a dropped journal segment that still exists, if it is at or after the end of the journal. If that fails too, the node does not start.
+An earlier segment needs nothing, since no replay reaches it.
 
-**Test.** `tests/promises/test_unremovable_segment.py` is expected to fail in most runs.
+**Test.** `tests/promises/test_unremovable_segment.py`.

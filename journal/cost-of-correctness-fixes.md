@@ -65,3 +65,17 @@ The same comparison. No run had a violation, a failed request or a false down ma
 | The same when it returns | 37, 34, 36 | 43, 55, 44 | +22% |
 
 The release ran faster than in the comparison before, and b2e1c10 about as fast as a12011a. From the map change to the first write, the p99 was at most 65 ms.
+
+## All fixes up to commit 09b8a3f
+
+The same comparison. No run had a violation, a failed request or a false down mark.
+
+| Figure | 0244dab | 09b8a3f | Change of the median |
+|---|---|---|---|
+| Thousand operations a second | 673, 871, 927 | 748, 799, 823 | −8% |
+| Node CPU for each operation, µs | 28.1, 17.6, 15.8 | 20.1, 18.0, 17.5 | +2% |
+| Write stall when a node is killed, p99, ms | 48, 51, 49 | 44, 29, 30 | −39% |
+| The same when a rack loses power | 190, 189, 187 | 37, 35, 35 | −81% |
+| The same when it returns | 61, 33, 35 | 40, 42, 42 | +20% |
+
+From the map change to the first write, the p99 was at most 42 ms.

@@ -36,8 +36,11 @@ Result<nlohmann::json> AdminSession::CallMonitor(const nlohmann::json& request) 
   return client.CallMonitor(request, timeout);
 }
 
-Result<ClusterMap> AdminSession::GetMap() const {
-  const Result<ClusterHealth> health = client.GetHealth(timeout);
+Result<ClusterMap> AdminSession::GetMap(bool allows_outdated_map) const {
+  Result<ClusterHealth> health = client.GetHealth(timeout);
+  // A monitor refuses this request, with the cause, until its store is healthy.
+  if (health.ok() && !health->is_map_store_ok && !allows_outdated_map)
+    health = client.WaitForHealth([](const ClusterHealth&) { return true; }, timeout);
   KASKADE_RETURN_IF_ERROR(health.status());
   return client.WaitForMap(health->epoch, timeout);
 }

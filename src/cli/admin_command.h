@@ -19,8 +19,9 @@ struct AdminSession {
   bool prints_json = false;
 
   Result<nlohmann::json> CallMonitor(const nlohmann::json& request) const;
-  // Returns a map that is at least as new as the leading monitor's.
-  Result<ClusterMap> GetMap() const;
+  // Returns a map that is at least as new as the leading monitor's. Unless `allows_outdated_map`, it fails with the
+  // cause while the map cannot change.
+  Result<ClusterMap> GetMap(bool allows_outdated_map = false) const;
   // See SelectNodes.
   Result<std::vector<NodeId>> SelectNodes(const std::vector<std::string>& selectors) const;
   // Prints `result` if --json was given, and otherwise `text`.

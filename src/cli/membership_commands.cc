@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <map>
 #include <memory>
 #include <thread>
 
@@ -5,6 +7,7 @@
 #include "cli/admin_command.h"
 #include "consensus/options.h"
 #include "wire/admin_json.h"
+#include "wire/stage_messages.h"
 
 namespace kaskade {
 namespace {
@@ -20,6 +23,7 @@ struct NodeCommand {
   const char* request_field;
   const char* success_text;
   bool needs_fresh_reports = false;
+  bool waits_for_uploads = false;
 };
 
 constexpr auto kNodeCommands = std::to_array<NodeCommand>({
@@ -31,7 +35,7 @@ constexpr auto kNodeCommands = std::to_array<NodeCommand>({
     {"ok-to-stop", "Succeed only if every group would keep serving without these nodes", "ok-to-stop", "nodes",
      "ok to stop", true},
     {"safe-to-destroy", "Succeed only if no group needs the data of these nodes", "safe-to-destroy", "nodes",
-     "safe to destroy"},
+     "safe to destroy", false, true},
 });
 
 // Succeeds only with a reply that rests on reports from after this call. In a partition, another leader may answer
@@ -50,12 +54,43 @@ Result<json> CallWithFreshReports(const AdminSession& session, const json& reque
   return MakeError(StatusCode::kUnavailable, "the monitor that answers has no fresh reports of the nodes");
 }
 
+// The monitors do not know of the bytes that an unfinished put has staged. Repeats `request` until none of `nodes`
+// reports such bytes. A node that does not answer is taken to have none.
+Result<json> CallAfterUploads(const AdminSession& session, const json& request, const std::vector<NodeId>& nodes) {
+  constexpr Duration kInspectionTimeout = 2s;
+  constexpr Duration kPollInterval = 200ms;
+  const TimePoint deadline = ReadSystemClock().now + session.timeout;
+  const Result<ClusterMap> map = session.GetMap();
+  KASKADE_RETURN_IF_ERROR(map.status());
+  std::map<NodeId, std::vector<GroupId>> groups_by_node;
+  for (const NodeId node : nodes) {
+    if (map->GetNode(node).up) groups_by_node[node] = {};
+  }
+  const auto is_upload_count = [](const Counter& gauge) {
+    return gauge.name == kUploadGroupsGauge && gauge.value != 0;
+  };
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const bool is_last_attempt = ReadSystemClock().now >= deadline;
+    Result<json> result = session.CallMonitor(request);
+    KASKADE_RETURN_IF_ERROR(result.status());
+    const auto replies = session.client.InspectNodes(groups_by_node, std::min(session.timeout, kInspectionTimeout));
+    const auto holder = std::ranges::find_if(
+        replies, [&](const auto& reply) { return std::ranges::any_of(reply.second.gauges, is_upload_count); });
+    if (holder == replies.end()) return result;
+    if (is_last_attempt) {
+      return MakeError(StatusCode::kConditionFailed, "node {} may hold the bytes of an unfinished put; try again",
+                       holder->first);
+    }
+  }
+}
+
 Status RunNodeCommand(const AdminSession& session, const NodeCommand& command, const Selectors& selectors) {
   const Result<std::vector<NodeId>> nodes = session.SelectNodes(selectors);
   KASKADE_RETURN_IF_ERROR(nodes.status());
   const json request = {{"command", command.request_command}, {command.request_field, *nodes}};
-  Result<json> result =
-      command.needs_fresh_reports ? CallWithFreshReports(session, request) : session.CallMonitor(request);
+  Result<json> result = command.needs_fresh_reports ? CallWithFreshReports(session, request)
+                        : command.waits_for_uploads ? CallAfterUploads(session, request, *nodes)
+                                                    : session.CallMonitor(request);
   if (result.ok() && command.needs_fresh_reports) {
     // A voter counts as complete for this time after its disk has hung, so the first answer may miss recent writes.
     std::this_thread::sleep_for(GroupOptions().request_hold_time);

@@ -142,12 +142,13 @@ std::string FormatRecovery(const json& status, const ClusterHealth& health) {
 // The monitor counts a group as unavailable until its new primary reports, and nodes postpone their reports during a
 // failover. It counts a group as clean by reports from before the latest writes. So a reply to `request` for which
 // `needs_confirmation` holds is confirmed with new reports.
-Result<json> FetchConfirmedReply(const AdminSession& session, const json& request,
+Result<json> FetchConfirmedReply(const AdminSession& session, json request,
                                  const std::function<bool(const json&)>& needs_confirmation) {
   Result<json> reply = session.CallMonitor(request);
   if (!reply.ok() || !needs_confirmation(*reply) || !reply->value("is_map_store_ok", false)) return reply;
   // The reply is shown even if some nodes do not report.
   std::ignore = session.client.WaitForHealth([](const ClusterHealth&) { return true; }, kReportTimeout);
+  request["confirmed_epoch"] = reply->at("epoch");
   return session.CallMonitor(request);
 }
 
@@ -209,7 +210,7 @@ std::string FormatMember(const ClusterMap& map, const GroupRow& row, NodeId node
 
 Status LocateKey(const AdminSession& session, const std::string& key) {
   KASKADE_RETURN_IF_ERROR(ValidateKey(key));
-  const Result<ClusterMap> map = session.GetMap();
+  const Result<ClusterMap> map = session.GetMap(/*allows_outdated_map=*/true);
   KASKADE_RETURN_IF_ERROR(map.status());
   if (map->groups.empty()) return MakeError(StatusCode::kUnavailable, "the groups are not placed yet");
   const GroupId group = map->GetGroupOfKey(key);

@@ -32,6 +32,7 @@ struct TrustOptions {
 
 // What the leading monitor knows of the groups that wait.
 struct Waits {
+  bool operator==(const Waits&) const = default;
   bool IsEmpty() const { return groups.empty() && held_group_count == 0; }
   std::vector<NodeId> ListNodesWithHolds() const {
     std::vector<NodeId> nodes;
@@ -145,6 +146,7 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
 }
 
 // Repeats until nothing waits, since rows change meanwhile, and a held group can only wait once it has a primary.
+// The monitor may accept a release and keep a hold (EraPolicy), so a round without progress fails after the timeout.
 Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits waits) {
   const std::vector<NodeId> confirmed_nodes = waits.ListAbsentNodes();
   const bool has_confirmed_holds = waits.held_group_count != 0;
@@ -152,6 +154,7 @@ Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits wai
   std::set<GroupId> released_groups;
   Status status;
   while (!waits.IsEmpty()) {
+    const bool has_timed_out = ReadSystemClock().now >= deadline;
     if (!std::ranges::includes(confirmed_nodes, waits.ListAbsentNodes()) ||
         (!has_confirmed_holds && waits.held_group_count != 0)) {
       status = MakeError(StatusCode::kConditionFailed, "more groups wait than were shown; run the command again");
@@ -162,6 +165,14 @@ Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits wai
       std::this_thread::sleep_for(kRetryInterval);
     }
     Result<Waits> remaining = status.ok() ? FetchWaits(session) : Result<Waits>(status);
+    if (remaining.ok() && *remaining == waits) {
+      if (has_timed_out) {
+        remaining = MakeError(StatusCode::kUnavailable,
+                              "{} groups are still held and {} still wait; start the nodes {}, or see `kaskade status`",
+                              waits.held_group_count, waits.groups.size(), fmt::join(waits.ListAbsentNodes(), ", "));
+      }
+      std::this_thread::sleep_for(kRetryInterval);
+    }
     KASKADE_RETURN_IF_ERROR(remaining.status().AddContext(fmt::format("{} groups released", released_groups.size())));
     waits = *std::move(remaining);
   }

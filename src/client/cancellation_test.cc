@@ -130,6 +130,33 @@ TEST_F(BlobCommitTest, IsServedBeyondItsLeaseButNotIndefinitely) {
   EXPECT_FALSE(result_.has_value());
 }
 
+TEST_F(BlobCommitTest, IsServedOnlyWhileSizeQueriesShowProgress) {
+  silent_nodes_ = {1, 2};
+  StartCommit();
+  silent_nodes_.clear();
+  for (int count = 0; count < 10; ++count) {
+    for (const NodeId node : {1, 2}) staged_[node] += "chunk";
+    StageFor(1s);
+  }
+  EXPECT_TRUE(scope_->IsBeingServed());
+  StageFor(4s);
+  EXPECT_FALSE(scope_->IsBeingServed());
+}
+
+TEST_F(BlobCommitTest, ExtendsItsDeadlineOnlyUntilTheBacklogEnds) {
+  StartCommit();
+  const auto acknowledge_for = [&](Duration duration, size_t unacknowledged_size) {
+    for (const TimePoint end_time = clock_.now + duration; clock_.now < end_time; AdvanceTime(100ms)) {
+      network_.bulk_progress = {.send_time = clock_.now, .unacknowledged_size = unacknowledged_size};
+    }
+  };
+  acknowledge_for(2 * options_.client.timeout, 1 << 20);
+  acknowledge_for(1s, 100);
+  EXPECT_FALSE(result_.has_value());
+  acknowledge_for(options_.client.timeout, 1 << 20);
+  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
+}
+
 TEST_F(BlobCommitTest, IsNotServedWithoutAQuorum) {
   StartCommit();
   SetNodeUp(1, false);

@@ -113,7 +113,8 @@ class ClientCoreImpl final : public ClientCore {
       const auto has_old_boot = [&](Member voter) {
         return !AllowsBallots(context_->map.GetNode(voter.node).incarnation.value());
       };
-      done(KeyLocation{group, row.lineage, std::ranges::any_of(row.voters, has_old_boot)});
+      const bool was_upgraded = HasUpgradeMark(context_->map) || std::ranges::any_of(row.voters, has_old_boot);
+      done(KeyLocation{group, row.lineage, was_upgraded});
     });
   }
 

@@ -28,6 +28,14 @@ Status MakeReplacementError() {
   return {StatusCode::kObjectChanged, "the object was replaced, and the old version is gone"};
 }
 
+// Returns a node that is down and whose stores no operator has given up, or kNoNode. It may hold a copy of any group as
+// a former member (rule C), which no row shows, or on a store of an earlier generation.
+NodeId FindDownNodeWithStore(const ClusterMap& map) {
+  const auto record =
+      std::ranges::find_if(map.nodes, [](const NodeRecord& node) { return !node.up && node.weight != 0; });
+  return record == map.nodes.end() ? kNoNode : static_cast<NodeId>(record - map.nodes.begin());
+}
+
 }  // namespace
 
 DownloadOperation::DownloadOperation(ClientContext& context, ReadOutcome&& outcome, ByteRange range,
@@ -82,6 +90,9 @@ void DownloadOperation::Fail(const Status& cause) {
     error_ = error_.AddContext("overload: other transfers fill the client's window");
   } else if (cause.code() == StatusCode::kUnavailable && round_count_ > 0) {
     error_ = MakeError(cause.code(), "{}; no holder sent the data, and {}", error_.message(), kRestoreHint);
+    if (const NodeId node = FindDownNodeWithStore(context_.map); node != kNoNode) {
+      error_ = MakeError(cause.code(), "{}; node {} is down and may hold a copy", error_.message(), node);
+    }
   }
   pieces_.clear();
   if (done_) context_.DeferCallback(std::exchange(done_, nullptr), error_);
@@ -335,11 +346,12 @@ void DownloadOperation::HandleReplacement() {
 
 // Requires: a read has just found the version to be current, and so has updated the row.
 void DownloadOperation::CheckForLostPayload() {
-  const bool is_lost = std::ranges::all_of(ListHolders(), [&](const Member& holder) {
-    // The store of an ended generation never returns, and its member stays in the row while the group is incomplete.
+  const bool is_denied = std::ranges::all_of(ListHolders(), [&](const Member& holder) {
+    // A member that was declared lost stays in the row while the group is incomplete.
     const NodeRecord& node = context_.map.GetNode(holder.node);
     return node.up ? Contains(lacking_nodes_, holder.node) : node.generation > holder.generation;
   });
+  const bool is_lost = is_denied && FindDownNodeWithStore(context_.map) == kNoNode;
   loss_time_ = is_lost ? std::min(loss_time_, context_.clock.now) : kNever;
   if (!is_lost || context_.clock.now < loss_time_ + kLossDelay) return;
   Fail(MakeError(StatusCode::kCorrupted, "no node has an intact copy of the data; {}", kRestoreHint));

@@ -210,6 +210,18 @@ TEST_P(UploadTest, NeitherRepeatsNorTimesOutWhileBytesMove) {
   EXPECT_EQ(result_.value().code(), StatusCode::kUnavailable);
 }
 
+TEST_F(UploadFixture, PausedUploadRefillsEachHolderSoonAfterItsCrash) {
+  ASSERT_TRUE(WritePayload().ok());
+  StageFor(100ms);
+  for (NodeId node = 0; node < 3; ++node) {
+    staged_[node].clear();
+    Disconnect(node);
+    StageFor(options_.blob_keep_alive_interval / 4);
+    EXPECT_FALSE(staged_[node].empty());
+  }
+  ExpectCompleteUpload(2);
+}
+
 TEST_F(UploadFixture, GoesAroundASlowForwarderWithoutCredit) {
   options_.hedge_percent = 0;
   StartClient();

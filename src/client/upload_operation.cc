@@ -213,8 +213,10 @@ void UploadOperation::ReplaceFailedPrimary() {
 
 // While the caller pauses, this keeps the staged bytes from expiring, and finds a holder that has lost them.
 void UploadOperation::QueryIdleHolders() {
-  const Duration interval = context_.options.blob_keep_alive_interval;
+  const ClientCoreOptions& options = context_.options;
   for (Holder& holder : holders_) {
+    // After a crash the bytes must be copied to it before the other holders fail too.
+    const Duration interval = holder.may_have_restarted ? options.probe_interval : options.blob_keep_alive_interval;
     if (!IsIdle(holder) || holder.complete || !IsDue(std::max(holder.query_time, holder.progress_time) + interval))
       continue;
     SendSizeQuery(holder);
@@ -247,7 +249,8 @@ void UploadOperation::CompleteLeases() {
 }
 
 void UploadOperation::SendSizeQuery(Holder& holder) {
-  holder.query_tag = CreateTag();
+  // The interval of those queries may be shorter than a round trip.
+  if (holder.query_tag == 0 || !holder.may_have_restarted) holder.query_tag = CreateTag();
   holder.query_time = context_.clock.now;
   context_.network.Send(MakeNodePeer(holder.member.node), MakeSizeQuery(MakeHeader(holder.query_tag), blob_));
 }
@@ -395,8 +398,9 @@ void UploadOperation::HandleReply(StageReply&& reply) {
 bool UploadOperation::HandleDisconnect(NodeId node) {
   bool was_waiting = false;
   for (Holder& holder : holders_) {
-    if (holder.member.node != node || (holder.tag == 0 && holder.query_tag == 0) || holder.complete) continue;
-    Rewind(holder);
+    if (holder.member.node != node || holder.complete) continue;
+    holder.may_have_restarted = true;
+    if (holder.tag != 0 || holder.query_tag != 0) Rewind(holder);
     was_waiting = true;
   }
   for (Candidate& candidate : candidates_) {

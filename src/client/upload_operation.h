@@ -56,6 +56,7 @@ class UploadOperation final : public TransferOperation {
     bool complete = false;
     bool has_repeated_chunks = false;  // Then a quick reply may belong to a chunk that was sent long ago.
     bool is_full = false;              // Its latest reply was kNoSpace.
+    bool may_have_restarted = false;   // Its connection has closed since its latest reply to a size query.
     uint32_t failure_count = 0;        // Since its last progress.
     TimePoint progress_time;           // Of its last progress, or since when it has had chunks to acknowledge.
     TimePoint next_send_time = TimePoint::min();

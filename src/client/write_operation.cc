@@ -5,6 +5,7 @@
 
 #include "base/instrumentation.h"
 #include "base/status.h"
+#include "wire/stage_requests.h"
 
 namespace kaskade {
 namespace {
@@ -13,6 +14,19 @@ namespace {
 constexpr int kSecondHedgeFactor = 3;
 // Nodes hold a write for up to a second, so its reply is expected within this many resend intervals.
 constexpr int kHoldTimeoutFactor = 4;
+// Fewer unacknowledged bytes on a bulk connection, such as those of size queries, do not delay a write.
+constexpr size_t kMinBacklogSize = 4096;
+
+// Returns the stores that may take part in `row`, possibly with repetitions.
+std::vector<Member> ListMemberStores(const ClusterMap& map, const GroupRow& row) {
+  std::vector<Member> members;
+  members.reserve(2 * kReplicaCount);
+  members.insert(members.end(), row.voters.begin(), row.voters.end());
+  members.insert(members.end(), row.past_members.begin(), row.past_members.end());
+  for (const NodeId target : row.targets) members.push_back(map.GetMember(target));
+  if (row.stand_in != kNoNode) members.push_back(map.GetMember(row.stand_in));
+  return members;
+}
 
 }  // namespace
 
@@ -24,9 +38,12 @@ void WriteOperation::Advance() {
   if (term_ == 0) {
     request_.header.group = context_.map.GetGroupOfKey(request_.key);
     request_.issued_unix_us = context_.group_clocks.GetUnixMicroseconds(request_.header.group);
-    start_time_ = context_.clock.now;
+    query_time_ = start_time_ = context_.clock.now;
   }
-  if (!request_.blob_holders.empty()) ExtendDeadlineBehindChunks();
+  if (!request_.blob_holders.empty()) {
+    ExtendDeadlineBehindChunks();
+    QueryBlobCopies();
+  }
   if (stale_deadline_ != kNever && !ResolveStaleTimestamp()) return;
   if (IsDue(refusal_deadline_)) {
     // An attempt in flight is awaited, since its reply decides between "not applied" and an unknown outcome.
@@ -40,7 +57,7 @@ void WriteOperation::Advance() {
     if (lacks_space ? request_.payload.has_value()
                     : !std::exchange(was_holder_down_, false) && !KASKADE_PLANTED_BUG("client_retries_lost_blob")) {
       KASKADE_COVER("client_abandons_write");
-      request_.abandon = true;
+      is_abandoned_ = true;
       abandon_cause_ = *refusal_;
     }
     refusal_deadline_ = kNever;
@@ -59,34 +76,88 @@ void WriteOperation::Advance() {
   RefreshMapIfStuck(start_time_);
 }
 
-// On a slow link the last step of an upload may wait behind repeated chunks that are still on their way.
+// On a slow link the last step of an upload may wait behind repeated chunks that are still on their way. That
+// ends once no voter's connection has a moving backlog: later bytes are behind the write, whoever sends them.
 void WriteOperation::ExtendDeadlineBehindChunks() {
   const Duration interval = context_.options.resend_interval;
   if (has_link_drained_ || !IsDue(start_time_ + interval)) return;
   TimePoint send_time = TimePoint::min();
   for (const Member& voter : GetRow().voters) {
-    send_time = std::max(send_time, context_.health.GetLinkProgress(voter.node, start_time_).send_time);
+    const BulkProgress progress = context_.health.GetLinkProgress(voter.node, start_time_);
+    if (progress.unacknowledged_size >= kMinBacklogSize) send_time = std::max(send_time, progress.send_time);
   }
   has_link_drained_ = send_time < context_.clock.now - (kHoldTimeoutFactor * interval);
-  if (has_link_drained_ || context_.map_cache.LacksQuorum(GetRow())) return;
+  if (has_link_drained_ || context_.map_cache.LacksQuorum(GetRow()) || IsGroupNotServing()) return;
   deadline_ = std::max(deadline_, send_time + context_.options.client.timeout);
 }
 
+// The write waits until 2 voters hold the blob. Size queries show the progress of the voters that copy it, and make the
+// holders that have left the group keep it meanwhile (rule C).
+void WriteOperation::QueryBlobCopies() {
+  const Duration interval = context_.options.resend_interval;
+  if (is_abandoned_ || !IsDue(query_time_ + interval)) return;
+  query_time_ = context_.clock.now;
+  IsDue(query_time_ + interval);
+  const GroupRow& row = GetRow();
+  const auto send_query = [&](NodeId node, uint64_t tag) {
+    if (context_.network.IsCongested(MakeNodePeer(node))) return;
+    const RequestHeader header{.tag = tag, .group = request_.header.group, .row_version = row.version};
+    context_.network.Send(MakeNodePeer(node), MakeSizeQuery(header, request_.request));
+  };
+  for (const NodeId holder : request_.blob_holders) {
+    if (context_.map.GetNode(holder).up && std::ranges::count(row.voters, holder, &Member::node) == 0) {
+      send_query(holder, 0);
+    }
+  }
+  for (const Member voter : row.voters) {
+    if (Contains(request_.blob_holders, voter.node) || !context_.map_cache.IsReachable(voter, row)) continue;
+    auto copy = std::ranges::find(blob_copies_, voter.node, &BlobCopy::node);
+    if (copy == blob_copies_.end()) copy = blob_copies_.insert(copy, {.node = voter.node, .tag = CreateTag()});
+    if (copy->staged_size != request_.digest.size) send_query(voter.node, copy->tag);
+  }
+}
+
+void WriteOperation::HandleReply(StageReply&& reply) {
+  const auto copy = std::ranges::find(blob_copies_, reply.header.tag, &BlobCopy::tag);
+  if (copy == blob_copies_.end() || reply.header.code != ReplyCode::kOk) return;
+  if (!copy->staged_size) copy->staged_size = reply.staged_size;
+  if (reply.staged_size <= *copy->staged_size) return;
+  copy->staged_size = reply.staged_size;
+  copy->progress_time = context_.clock.now;
+  deadline_ = std::max(deadline_, context_.ComputeDeadline());
+  ExtendScopeDeadline();
+  // The primary reports the blob as missing also if the voters' requests for one chunk were only late.
+  if (refusal_ && refusal_->code() == StatusCode::kUnavailable && !is_abandoned_) {
+    refusal_.reset();
+    refusal_deadline_ = kNever;
+  }
+}
+
 // On a slow link the commit of a blob outlasts its lease, which stalls its lane although the group is available. So it
-// also counts as being served while two voters answer chunks, as its upload did.
+// also counts as being served while two voters answer chunks, as its upload did. A voter that lacks the blob must show
+// progress of its own copy, since it may answer size queries and other chunks although that copy never completes.
 bool WriteOperation::IsBeingServed() const {
   if (ClientOperation::IsBeingServed()) return true;
-  if (term_ == 0 || request_.blob_holders.empty()) return false;
+  if (term_ == 0 || request_.blob_holders.empty() || IsGroupNotServing()) return false;
   const Duration timeout = kMaxSilence + (kHoldTimeoutFactor * context_.options.resend_interval);
   const auto is_serving = [&](Member voter) {
-    return IsVoterAnswering(voter, GetRow()) &&
-           context_.clock.now < context_.health.ComputeTransferDeadline(voter.node, start_time_, timeout);
+    const auto copy = std::ranges::find(blob_copies_, voter.node, &BlobCopy::node);
+    const TimePoint deadline = copy != blob_copies_.end()
+                                   ? std::max(start_time_, copy->progress_time) + timeout
+                                   : context_.health.ComputeTransferDeadline(voter.node, start_time_, timeout);
+    return IsVoterAnswering(voter, GetRow()) && context_.clock.now < deadline;
   };
   return std::ranges::count_if(GetRow().voters, is_serving) >= 2;
 }
 
+bool WriteOperation::IsGroupNotServing() const {
+  const Duration reply_timeout = kHoldTimeoutFactor * context_.options.resend_interval;
+  return context_.clock.now < not_serving_time_ + context_.options.max_backoff + kMaxSilence + reply_timeout;
+}
+
 void WriteOperation::StartTerm() {
   term_ = GetRow().term;
+  not_serving_time_ = TimePoint::min();
   refusal_.reset();
   refusal_deadline_ = kNever;
   hedge_count_ = 0;
@@ -163,16 +234,34 @@ void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
   target.term = term_;
   target.send_time = context_.clock.now;
   ++target.attempt_count;
+  RecordPossibleHolders();
   unanswered_attempts_.push_back({.tag = target.tag, .node = node});
 
   const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline_ - context_.clock.now);
   request_.header.tag = target.tag;
   request_.header.row_version = GetRow().version;
   request_.hold = hold;
+  request_.abandon = is_abandoned_ && IsRefusalFinal(node);
   request_.timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX));
   if (receiver != node) return context_.network.Send(MakeNodePeer(receiver), RelayRequest{node, request_});
   context_.network.Send(MakeNodePeer(node), request_);
   if (!hold) context_.health.RecordWriteRequest(node, context_.write_hedge_delay.GetDelay());
+}
+
+void WriteOperation::RecordPossibleHolders() {
+  if (!MayHaveEffect()) possible_holders_.clear();
+  for (const Member member : ListMemberStores(context_.map, GetRow())) {
+    if (!Contains(possible_holders_, member)) possible_holders_.push_back(member);
+  }
+}
+
+// Rule X may commit an inline put from any log that has an attempt and lacks the refusal. A primary waits until the
+// members of its row have the refusal, unless it runs release 0244dab.
+bool WriteOperation::IsRefusalFinal(NodeId primary) const {
+  if (!request_.payload) return true;
+  const std::vector<Member> members = ListMemberStores(context_.map, GetRow());
+  return context_.network.AcceptsExtensions(MakeNodePeer(primary)) &&
+         std::ranges::all_of(possible_holders_, [&](Member holder) { return Contains(members, holder); });
 }
 
 void WriteOperation::HandleReply(WriteReply&& reply) {
@@ -184,6 +273,7 @@ void WriteOperation::HandleReply(WriteReply&& reply) {
   const bool is_latest = target.tag == reply.header.tag;
   if (reply.header.code == ReplyCode::kOk) {
     if (is_latest && !target.held) context_.write_hedge_delay.AddSample(context_.clock.now - target.send_time);
+    if (reply.result == StatusCode::kUnavailable && !IsRefusalFinal(target.node)) return Fail(abandon_cause_);
     return Finish(reply);
   }
   if (is_latest) {
@@ -199,6 +289,8 @@ void WriteOperation::HandleRefusal(const WriteReply& reply, NodeId node) {
   Duration retry_period = context_.options.refusal_timeout;
   switch (reply.header.code) {
     case ReplyCode::kNotServing:
+      if (node == GetRow().primary.node) not_serving_time_ = now;
+      return;
     case ReplyCode::kOverloaded:
       return;
     case ReplyCode::kStaleRequest:

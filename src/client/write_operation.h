@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <optional>
+#include <vector>
 
 #include "client/client_context.h"
 
@@ -18,6 +19,7 @@ class WriteOperation final : public ClientOperation {
   WriteOperation(ClientContext& context, TimePoint deadline, WriteRequest&& request, Callback<Result<Version>>&& done);
 
   void HandleReply(WriteReply&& reply) override;
+  void HandleReply(StageReply&& reply) override;
   bool HandleDisconnect(NodeId node) override;
   // The last step of an upload must not wait while its staged blob ages.
   std::optional<RequestDescription> DescribeRequest() const override {
@@ -46,15 +48,29 @@ class WriteOperation final : public ClientOperation {
     NodeId node = kNoNode;
   };
 
+  // A voter that has to copy the blob from another node.
+  struct BlobCopy {
+    NodeId node = kNoNode;
+    uint64_t tag = 0;                     // Of all its size queries.
+    std::optional<uint64_t> staged_size;  // The highest that it has reported.
+    // When `staged_size` last grew.
+    TimePoint progress_time = TimePoint::min();
+  };
+
   const GroupRow& GetRow() const { return context_.map.groups[request_.header.group]; }
   bool MayHaveEffect() const { return interrupted_ || !unanswered_attempts_.empty(); }
   bool IsBeingServed() const override;
   Target& GetTarget(NodeId node);
   void ExtendDeadlineBehindChunks();
+  void QueryBlobCopies();
   void StartTerm();
   bool ResolveStaleTimestamp();
   void UpdateHedgeCount();
   void SendAttemptIfDue(NodeId node, bool hold);
+  void RecordPossibleHolders();
+  bool IsRefusalFinal(NodeId primary) const;
+  // Whether the primary has lately answered that the group does not serve. The write then waits for no link.
+  bool IsGroupNotServing() const;
   void HandleRefusal(const WriteReply& reply, NodeId node);
   void Finish(const WriteReply& reply);
 
@@ -66,12 +82,18 @@ class WriteOperation final : public ClientOperation {
   size_t hedge_count_ = 0;  // How many voters after the primary get the write in this term.
   boost::container::small_vector<Target, kReplicaCount> targets_;
   boost::container::small_vector<Attempt, kReplicaCount> unanswered_attempts_;
+  // The members of the rows under which attempts were sent, since the first that may have had an effect.
+  boost::container::small_vector<Member, kReplicaCount> possible_holders_;
+  bool is_abandoned_ = false;
+  std::vector<BlobCopy> blob_copies_;
+  TimePoint query_time_;          // Of the latest size queries, or `start_time_`.
   bool was_holder_down_ = false;  // Since the refusals began. If not, the blob is gone for good.
   bool interrupted_ = false;
   bool has_link_drained_ = false;
   TimePoint refusal_deadline_ = kNever;  // Set by the first refusal that retries may not cure.
   std::optional<Status> refusal_;
-  Status abandon_cause_{StatusCode::kUnavailable, "abandoned"};  // The refusal that set `request_.abandon`.
+  TimePoint not_serving_time_ = TimePoint::min();  // Of the latest kNotServing from the primary of `term_`.
+  Status abandon_cause_{StatusCode::kUnavailable, "abandoned"};  // The refusal that set `is_abandoned_`.
   TimePoint stale_deadline_ = kNever;  // Set while a kStaleRequest waits for the replies to other attempts.
 };
 

@@ -205,7 +205,27 @@ TEST_F(WriteTest, GroupSettlesInterruptedWriteOnFullDisks) {
   }
 }
 
-// A primary of 0244dab refuses an abandoning attempt that has a payload.
+TEST_F(WriteTest, PrimaryOfTheOldReleaseSettlesNoInlinePut) {
+  const auto abandoning = RefuseUntilAbandoned(ReplyCode::kNoSpace);
+  ASSERT_TRUE(abandoning);
+  network_.old_peers = {MakeNodePeer(0), MakeNodePeer(1), MakeNodePeer(2)};
+  Deliver(abandoning->node, WriteReply{MakeHeader(abandoning->request.header.tag), StatusCode::kUnavailable});
+  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
+  EXPECT_FALSE(RefuseUntilAbandoned(ReplyCode::kNoSpace));
+}
+
+TEST_F(WriteTest, RefusalIsNotFinalOnceAMemberHasLeft) {
+  const auto abandoning = RefuseUntilAbandoned(ReplyCode::kNoSpace);
+  ASSERT_TRUE(abandoning);
+  GroupRow row = MakeRow(kEpoch + 1, 0);
+  row.voters.back() = MakeMember(3);
+  row.targets.back() = 3;
+  const ReplyHeader header = MakeHeader(abandoning->request.header.tag, ReplyCode::kOk, row);
+  Deliver(abandoning->node, WriteReply{header, StatusCode::kUnavailable});
+  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
+}
+
+// A primary refuses an abandoning attempt that has a payload while a member does not follow.
 TEST_F(WriteTest, UnsettledWriteOnFullDisksHasUnknownOutcome) {
   const TimePoint start_time = clock_.now;
   const auto abandoning = RefuseUntilAbandoned(ReplyCode::kNoSpace);

@@ -25,9 +25,11 @@ void RequestCopyRelease(const Replica& replica) {
 
 bool IsCopyInUse(const Replica& replica) {
   // An open download may be reading a replaced version, which no new member has. Nor have they an upload's bytes yet.
-  return replica.now() < std::max(replica.download_time, replica.upload_time) + kTransferTimeout &&
+  return (replica.now() < replica.download_time + kTransferTimeout || HasRecentUpload(replica)) &&
          replica.context.store.GetSpaceState() == SpaceState::kNormal;
 }
+
+bool HasRecentUpload(const Replica& replica) { return replica.now() < replica.upload_time + kTransferTimeout; }
 
 void AnnounceFormerCopy(const Replica& replica) {
   if (NamesNode(replica.row(), replica.context.self.node)) return;
@@ -45,7 +47,8 @@ void AnswerCopyRelease(Primary& primary, const ReleaseRequest& request) {
   const auto may_release = [&primary, node = request.header.sender.node] {
     return !NamesNode(primary.replica.row(), node) && primary.membership.AreTargetsComplete();
   };
-  if (!may_release()) return RecordFormerHolder(primary.replica, request);
+  RecordFormerHolder(primary.replica, request);  // It ignores the confirmation while a relayed download reads its copy.
+  if (!may_release()) return;
   primary.read_barriers.Add(0, /*confirm_term=*/true,
                             [&replica = primary.replica, may_release, sender = request.header.sender,
                              incarnation = request.header.sender_incarnation](bool is_confirmed) {

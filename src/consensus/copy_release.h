@@ -14,6 +14,9 @@ void RequestCopyRelease(const Replica& replica);
 // Whether a blob transfer needs the copy, so that the node must ignore a confirmation.
 bool IsCopyInUse(const Replica& replica);
 
+// Whether an unfinished put may have staged bytes in the copy.
+bool HasRecentUpload(const Replica& replica);
+
 // Sends that request to the other voters too, if the row omits this node. They may have to pull payloads from it.
 void AnnounceFormerCopy(const Replica& replica);
 

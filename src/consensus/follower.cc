@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "consensus/divergence.h"
 #include "consensus/report.h"
 #include "wire/message_validation.h"
 
@@ -78,6 +79,12 @@ void Follower::HandleAppend(Append& append) {
   confirmation_ = std::max(confirmation_, append.confirmation);
   if (append.header.row_version == replica_.row().version) AcceptMark(append.pending_voters);
 
+  // A running catch-up checks its own pages against that record.
+  const std::optional<ObjectRecord> copied_record = catch_up_ ? std::nullopt : FindCopiedRecord(replica_);
+  if (MayHaveDiverged(replica_) && ContradictsCommits(log, copied_record, append.previous, append.entries)) {
+    catch_up_.reset();
+    MarkDiverged(replica_);
+  }
   const bool matches = replica_.HasHistory() &&
                        (log.Matches(append.previous) ||
                         (KASKADE_PLANTED_BUG("skip_previous_term_check") && append.previous.index <= log.last().index));

@@ -169,7 +169,11 @@ void Group::Sweep() {
   fence_.Sweep(replica_);
   RequestCopyRelease(replica_);
   AnnounceFormerCopy(replica_);
-  std::erase_if(replica_.former_holders, [&](const auto& holder) { return replica_.now() >= holder.second; });
+  // Clients wait for a silent holder only once the map shows it as down, which needs the monitors and etcd.
+  const bool lacks_payloads = replica_.context.store.GetMissingCount(replica_.group) != 0;
+  std::erase_if(replica_.former_holders, [&](const auto& holder) {
+    return replica_.now() >= holder.second && !(lacks_payloads && replica_.context.map.GetNode(holder.first).up);
+  });
   if (follower_) follower_->Sweep();
   if (primary_) primary_->Sweep();
   if (!follower_) RequestHandoverIfStuck(replica_, /*lacks_space=*/peering_ && peering_->LacksSpace());

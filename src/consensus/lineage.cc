@@ -7,26 +7,24 @@
 
 namespace kaskade {
 
-namespace {
-
-std::optional<LogPosition> FindNewestRecord(const Replica& replica) {
-  std::optional<LogPosition> newest;
+std::optional<ObjectRecord> FindNewestRecord(const Replica& replica, LogIndex after_index, uint64_t max_term) {
+  std::optional<ObjectRecord> newest;
   // The step doubles while there are records, and halves when there are none.
   for (LogIndex step = 1; step != 0;) {
-    const LogIndex after_index = newest.value_or(replica.log.last()).index + step - 1;
-    const std::vector<ObjectRecord> records = replica.context.store.ScanByIndex(replica.group, after_index, 1);
-    if (!records.empty()) newest = records.front().position;
-    step = records.empty() ? step / 2 : step * 2;
+    const LogIndex cursor = (newest ? newest->position.index : after_index) + step - 1;
+    const std::vector<ObjectRecord> records = replica.context.store.ScanByIndex(replica.group, cursor, 1);
+    const bool is_found = !records.empty() && records.front().position.term <= max_term;
+    if (is_found) newest = records.front();
+    step = is_found ? step * 2 : step / 2;
   }
   return newest;
 }
 
-}  // namespace
-
 std::optional<LogPosition> FindRecordPastLog(const Replica& replica) {
-  const std::optional<LogPosition> newest = FindNewestRecord(replica);
+  const std::optional<ObjectRecord> newest = FindNewestRecord(replica, replica.log.last().index);
+  if (!newest) return std::nullopt;
   const std::optional<LogPosition> skipped = FindSkipMark(replica);
-  if (!newest || !skipped || skipped->index > newest->index) return newest;
+  if (!skipped || skipped->index > newest->position.index) return newest->position;
   const LogPosition reached{skipped->term, skipped->index - 1};
   return reached.index > replica.log.last().index ? std::optional(reached) : std::nullopt;
 }
@@ -48,13 +46,15 @@ namespace {
 bool MustAdoptLineage(const Replica& replica, bool is_known_unstarted) {
   const GroupRow& row = replica.row();
   if (replica.HasHistory() || row.lineage_source != replica.context.self || !replica.IsVoter()) return false;
+  if (replica.diverged_lineage == row.lineage) return false;
   // This process has run since before the lineage, so it would remember an adoption.
   if (replica.context.incarnation.value() <= row.lineage || KASKADE_PLANTED_BUG("adopt_lineage_again")) return true;
   return replica.log.lineage() != kDamagedLineage && is_known_unstarted;
 }
 
 LogIndex FindHighestIndex(const Replica& replica) {
-  return FindNewestRecord(replica).value_or(replica.log.last()).index;
+  const std::optional<ObjectRecord> newest = FindNewestRecord(replica, replica.log.last().index);
+  return (newest ? newest->position : replica.log.last()).index;
 }
 
 void AdoptLineage(Replica& replica) {

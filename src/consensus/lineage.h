@@ -8,6 +8,10 @@
 
 namespace kaskade {
 
+// Returns the record with the highest index, if that exceeds `after_index`.
+std::optional<ObjectRecord> FindNewestRecord(const Replica& replica, LogIndex after_index,
+                                             uint64_t max_term = UINT64_MAX);
+
 // Returns the position through which an unfinished catch-up has copied the records, if that is past the end of the log.
 std::optional<LogPosition> FindRecordPastLog(const Replica& replica);
 

@@ -37,6 +37,10 @@ GroupLog::GroupLog(NodeContext& context, StoredGroup stored) : context_(context)
   durable_commit_index_ = commit_index_;
 }
 
+LogPosition GroupLog::GetDurablePosition() const {
+  return durable_index_ < base_.index ? durable_base_ : GetPosition(std::min(durable_index_, last_.index));
+}
+
 bool GroupLog::Contains(LogPosition position) const {
   return position.index >= base_.index && position.index <= last().index && GetPosition(position.index) == position;
 }
@@ -198,6 +202,7 @@ void GroupLog::ReplaceLog(const GroupSnapshot& snapshot) {
   const bool extends_history = snapshot.lineage == lineage_;
   durable_index_ = extends_history ? std::min(durable_index_, commit_index_) : 0;
   if (!extends_history) durable_commit_index_ = 0;
+  durable_base_ = extends_history ? GetDurablePosition() : LogPosition();
   pending_syncs_.clear();
   LoadSnapshot(snapshot);
   needs_sync_ = true;
@@ -205,6 +210,7 @@ void GroupLog::ReplaceLog(const GroupSnapshot& snapshot) {
 
 void GroupLog::Trim(LogIndex retention_index) {
   while (base_.index < commit_index_ && (base_.index < retention_index || retained_bytes_ > GetMaxRetainedBytes())) {
+    if (base_.index <= durable_index_) durable_base_ = base_;
     base_ = entries_.front().record.position;
     retained_bytes_ -= EstimateSize(entries_.front());
     entries_.pop_front();
@@ -301,7 +307,8 @@ size_t GroupLog::GetMaxRetainedBytes() const {
 }
 
 size_t GroupLog::GetMaxResultCount() const {
-  return results_.ExtendCount(context_.options.max_results, ToMicroseconds(context_.options.min_result_retention));
+  return results_.ExtendCount(context_.options.max_results, ToMicroseconds(context_.options.min_result_retention),
+                              context_.clock.unix_us);
 }
 
 void GroupLog::TrimResults(uint64_t oldest_unix_us) {

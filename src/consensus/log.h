@@ -41,6 +41,8 @@ class GroupLog {
   LogPosition GetPosition(LogIndex index) const {
     return index == base_.index ? base_ : GetEntry(index).record.position;
   }
+  // Returns the position of `durable_index()`, or an earlier one if that index precedes the base.
+  LogPosition GetDurablePosition() const;
   // Whether `position` is the base or an entry in memory.
   bool Contains(LogPosition position) const;
   // Whether this log agrees, through `position`, with a log that holds `position` and every committed entry.
@@ -137,6 +139,7 @@ class GroupLog {
   LogIndex extended_retention_index_ = 0;
   TimePoint extended_retention_end_ = TimePoint::min();
   bool needs_sync_ = false;
+  LogPosition durable_base_;  // The latest former base that was durable when it was replaced.
 };
 
 // Whether `entries` have consecutive indexes after `previous`, and terms that never decrease.

@@ -7,6 +7,8 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "consensus/divergence.h"
+#include "map/ballot.h"
 
 namespace kaskade {
 namespace {
@@ -69,7 +71,7 @@ TimePoint Peering::Poll() {
   if (step_ == Step::kAdoptLog && AdoptLog()) EnterStep(Step::kRepairTail);
   if (step_ == Step::kRepairTail && RepairTail()) {
     // A primary of release 0244dab may hold a read lease, which no voter has renewed since its report.
-    lease_expiry_time_ = replica_.now() + std::chrono::microseconds(replica_.context.map.settings.read_lease_us);
+    lease_expiry_time_ = replica_.now() + std::chrono::microseconds(GetReadLeaseMicroseconds(replica_.context.map));
     EnterStep(Step::kQueryMissing);
   }
   if (step_ == Step::kQueryMissing && QueryMissing()) EnterStep(Step::kRecordAtMonitor);
@@ -131,11 +133,22 @@ bool Peering::AdoptLog() {
     const bool own_log_is_best =
         best == reports_.end() ||
         (KASKADE_PLANTED_BUG("adopt_longest_log") ? best->last.index <= log.last().index : best->last <= log.last());
+    const std::optional<ObjectRecord> copied_record = FindCopiedRecord(replica_);
+    if (replica_.HasHistory() && !own_log_is_best &&
+        (ContradictsCommits(log, copied_record, best->tail_previous, best->tail) ||
+         ContradictsCommits(log, copied_record, best->last))) {
+      MarkDiverged(replica_);
+      continue;
+    }
     if (replica_.HasHistory() && !own_log_is_best && log.Matches(best->tail_previous)) {
       KASKADE_COVER("peering: adopt another member's tail");
       if (!MergeTail(*best)) return false;
     }
     if (replica_.HasHistory() && (own_log_is_best || log.Matches(best->last))) {
+      if (copied_record && !log.Matches(copied_record->position)) {
+        MarkDiverged(replica_);
+        continue;
+      }
       CommitProvenEntries();
       return true;
     }
@@ -358,7 +371,10 @@ void Peering::CommitProvenEntries() {
   GroupLog& log = replica_.log;
   std::vector<LogPosition> acknowledged = {replica_.acknowledged()};
   for (const Report& report : reports_) {
-    log.CommitThrough(std::min(report.commit_index, log.last().index));
+    // The commit index of a diverged log says nothing about the entries of later terms.
+    const LogIndex commit_index = std::min(report.commit_index, log.last().index);
+    if (commit_index > log.commit_index() && log.GetPosition(commit_index).term <= report.last.term)
+      log.CommitThrough(commit_index);
     for (const LogPosition other : acknowledged) {
       const LogPosition shared = std::min(other, report.acknowledged);
       if (other.term != report.acknowledged.term || shared.index <= log.commit_index() || !log.Contains(shared))

@@ -11,6 +11,8 @@ Replica::Replica(NodeContext& node_context, StoredGroup stored, GroupRow row)
     : context(node_context), group(stored.group), log(node_context, std::move(stored)), row_(std::move(row)) {
   const Term last_term = GetTerm(log.last());
   if (GetBallot(last_term) != 0 && !KASKADE_PLANTED_BUG("boot_ignores_log_term")) promised_term_ = last_term;
+  // A write that began before the restart may still need such a blob.
+  if (!context.store.ListUnusedBlobs(group).empty()) upload_time = now();
 }
 
 bool Replica::IsAwaitingSync() const {

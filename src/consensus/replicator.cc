@@ -60,7 +60,9 @@ void Replicator::HandleReply(const AppendReply& reply) {
     KASKADE_COVER("replicator: a voter resumes without monitors");
     progress.live = progress.has_resumed = true;
   }
-  const LogIndex durable_index = std::min(reply.durable_index, replica_.log.last().index);
+  // A log that ends in another term holds no entry of this one, whatever index it has committed.
+  const LogIndex max_index = GetTerm(reply.last) == replica_.row().term ? replica_.log.last().index : first_index_ - 1;
+  const LogIndex durable_index = std::min(reply.durable_index, max_index);
   if (durable_index > progress.durable_index || reply.confirmation > progress.confirmation) {
     progress.overdue_since = replica_.now();
   }

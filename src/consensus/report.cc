@@ -22,7 +22,7 @@ Report MakeReport(const Replica& replica, const ReportRequest& request) {
           .tail = log.CopyEntriesAfter(tail_after),
           .tail_starts_at_base = tail_after == log.base().index,
           .round = request.round,
-          .remaining_lease_us = replica.context.map.settings.read_lease_us};
+          .remaining_lease_us = GetReadLeaseMicroseconds(replica.context.map)};
 }
 
 void SendReport(const Replica& replica, const ReportRequest& request) {

@@ -29,8 +29,14 @@ void ApplyChange(const BucketIndex::Change& change, BucketIndex::Contents& conte
 Task<BucketIndex::Contents> BucketIndex::Read(size_t quorum) {
   const auto result = std::make_shared<ReadResult>();
   TaskGroup reads(storage_);
-  for (size_t replica = 0; replica < kReplicaCount; ++replica) reads.Start(MergeReplica(replica, result));
+  for (size_t replica = 0; replica < kReplicaCount; ++replica) {
+    Task<> read = MergeReplica(replica, result);
+    read.SetScope(result->scope.get());
+    reads.Start(std::move(read));
+  }
   while (result->trusted_count < quorum && reads.GetRunningCount() != 0) co_await reads.WaitForEvent();
+  // Otherwise the reads of replicas in unavailable groups would be repeated until their own timeout.
+  result->scope->Cancel("the index has been read");
   result->merged.complete = result->trusted_count >= kReadQuorum;
   if (!result->merged.complete) reads.RethrowFailure();
   co_return result->merged;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "gateway/layout.h"
+#include "gateway/request_scope.h"
 #include "gateway/storage.h"
 
 namespace kaskade::gateway {
@@ -37,6 +38,7 @@ class BucketIndex {
 
  private:
   struct ReadResult {
+    std::shared_ptr<RequestScope> scope = std::make_shared<RequestScope>();  // Of the reads of the replicas.
     Contents merged;
     size_t trusted_count = 0;  // Of the replicas that are complete and have not lost an update since.
   };

@@ -15,6 +15,7 @@ struct Context {
   Storage& storage;
   BucketCatalog& buckets;
   MultipartStore& uploads;
+  RecentPuts* recent_puts = nullptr;
 };
 
 // bucket_handlers.cc

@@ -88,7 +88,8 @@ class HttpConnection final : public ByteSource {
   void CheckTimeout() {
     if (watchdog_ && !stream_.IsWaitingForPeer()) {
       if (worker_.GetTime() >= worker_.stop_deadline) watchdog_->GetScope().Cancel("the gateway is stopping");
-      watchdog_->CheckRequest(worker_.GetTime(), needs_client_ && stream_.HasPeerClosed());
+      watchdog_->CheckRequest(worker_.GetTime(), needs_client_ && stream_.HasPeerClosed(),
+                              worker_.handler->GetReadLatency());
     }
     if (is_sending_) ExtendSendTimeout();
     if (IsOverdue() || (idle_ && worker_.stop_deadline != kNever)) timed_out_ |= stream_.Cancel();

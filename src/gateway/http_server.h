@@ -23,6 +23,8 @@ class HttpHandler {
   virtual Task<HttpResponse> HandleRequest(const HttpRequest& request, ByteSource& body) = 0;
   // Returns the response to a request that could not be parsed, or for which there is no room.
   virtual HttpResponse RefuseRequest(const S3Error& error) = 0;
+  // See Storage::GetReadLatency.
+  virtual Duration GetReadLatency() const = 0;
 };
 
 struct HttpServerOptions {

@@ -117,7 +117,7 @@ Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Condition 
 
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                  const ContentSource& source, std::vector<Field> headers,
-                                 const WriteCondition& condition) {
+                                 const WriteCondition& condition, RecentPuts* recent_puts) {
   // Not the cache: the outcome of a write to a deleted bucket is unknown if another write replaces it there.
   const Bucket bucket = co_await buckets.GetCurrent(name.bucket);
   co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);  // Fails before the body is sent.
@@ -129,9 +129,11 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
   Metadata metadata = EncodeObjectRecord(record);
   if (condition.IsEmpty() || KASKADE_PLANTED_BUG("s3_conditional_put_supersedes"))
     metadata.try_emplace(kUnconditionalName);
+  const bool is_repeated =
+      recent_puts != nullptr && recent_puts->RecordPut(bucket.GetObjectKey(name.key), record.content.md5);
   for (int attempt = 0;; ++attempt) {
     co_await storage.WaitBeforeAttempt(attempt);
-    if (!condition.IsEmpty() && !condition.copied_version) {
+    if ((is_repeated || !condition.IsEmpty()) && !condition.copied_version) {
       co_await YieldToCompletion(storage, bucket.GetObjectKey(name.key));
     }
     const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "gateway/bucket_catalog.h"
+#include "gateway/completion_intent.h"
 #include "gateway/object_reader.h"
 
 namespace kaskade::gateway {
@@ -78,7 +79,7 @@ class ContentWriter {
 
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                  const ContentSource& source, std::vector<Field> headers,
-                                 const WriteCondition& condition);
+                                 const WriteCondition& condition, RecentPuts* recent_puts = nullptr);
 
 // Succeeds if the key is absent, unless `condition.if_match` is set. `bucket` must have been read during this request.
 Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,

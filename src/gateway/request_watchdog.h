@@ -18,6 +18,8 @@ class RequestWatchdog {
   static constexpr Duration kWaitThreshold = 500ms;
   // If a request succeeds that started this long after another's last progress, the other may be stuck.
   static constexpr Duration kOvertakeMargin = 2s;
+  // On a slow network, the commit of a payload and the lookup of its bucket outlast that margin.
+  static constexpr int kMaxReadLatenciesPerStep = 20;
 
   RequestWatchdog(const HttpServerOptions& options, ConnectionCounts& counts, MemoryBudget& budget, TimePoint now)
       : options_(options),
@@ -41,7 +43,7 @@ class RequestWatchdog {
   }
 
   // Call periodically, unless the request waits for its client.
-  void CheckRequest(TimePoint now, bool has_peer_closed) {
+  void CheckRequest(TimePoint now, bool has_peer_closed, Duration read_latency = Duration::zero()) {
     if (scope_->TakeProgress()) {
       progress_time_ = now;
       scope_->GetMemory().RecordProgress(now);
@@ -54,7 +56,8 @@ class RequestWatchdog {
     }
     // A request that is being served also has short steps that cannot tell, such as a shared lookup of its bucket.
     if (scope_->IsBeingServed()) served_time_ = now;
-    if (now >= std::max(progress_time_, served_time_) + kOvertakeMargin &&
+    const Duration service_timeout = std::max(kOvertakeMargin, kMaxReadLatenciesPerStep * read_latency);
+    if (now >= std::max(progress_time_, served_time_) + service_timeout &&
         scope_->GetMemory().IsScarceAndOvertaken(progress_time_ + kOvertakeMargin, now - kOvertakeMargin)) {
       return scope_->Cancel("requests for available groups need its memory");
     }

@@ -60,7 +60,7 @@ Task<HttpResponse> S3Service::HandleRequest(const HttpRequest& http, ByteSource&
     if (operation.IsWrite() && authentication.read_only) throw S3Error(kAccessDenied, "The access key is read-only.");
     RequestBody body(request, std::move(authentication), http_body);
     if (operation.IsWrite() && operation.body == Body::kNone) co_await body.VerifyEmpty();
-    Context context{request, {request.bucket, request.key}, body, storage_, buckets_, uploads_};
+    Context context{request, {request.bucket, request.key}, body, storage_, buckets_, uploads_, &recent_puts_};
     response = co_await RunHandler(operation, context);
     response.AddHeader("x-amz-request-id", GenerateRequestId());
   } catch (const S3Error& error) {

@@ -20,6 +20,7 @@ class S3Service final : public HttpHandler {
 
   Task<HttpResponse> HandleRequest(const HttpRequest& http, ByteSource& http_body) override;
   HttpResponse RefuseRequest(const S3Error& error) override;
+  Duration GetReadLatency() const override { return storage_.GetReadLatency(); }
 
  private:
   HttpResponse MakeErrorResponse(const S3Error& error);
@@ -28,6 +29,7 @@ class S3Service final : public HttpHandler {
   Storage storage_;
   BucketCatalog buckets_;
   MultipartStore uploads_;
+  RecentPuts recent_puts_;
   Authenticator authenticator_;
   const std::vector<std::string> domains_;
   RequestMetrics& metrics_;

@@ -77,7 +77,10 @@ void ThrowTooManyConflicts() {
 
 Task<std::optional<ObjectInfo>> Storage::Head(std::string key) {
   Completion<Result<ObjectInfo>> head(executor_, [&](auto done) { client_.Head(std::move(key), std::move(done)); });
-  co_return GetOptionalValue(co_await head);
+  const TimePoint start_time = executor_.ReadClock().now;
+  std::optional<ObjectInfo> info = GetOptionalValue(co_await head);
+  read_durations_.at(read_count_++ % read_durations_.size()) = executor_.ReadClock().now - start_time;
+  co_return info;
 }
 
 Task<std::optional<Object>> Storage::Get(std::string key) {

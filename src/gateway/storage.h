@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -37,6 +39,9 @@ class Storage {
   Storage(Client& client, Executor& executor) : client_(client), executor_(executor) {}
 
   Executor& GetExecutor() { return executor_; }
+  // Returns the unit of timeouts that must grow with the network's delay: the least duration of the latest calls of
+  // Head, which an outage of some groups does not raise, limited to the range from 100 ms to 1 s.
+  Duration GetReadLatency() const { return std::clamp<Duration>(std::ranges::min(read_durations_), 100ms, 1s); }
 
   Task<std::optional<ObjectInfo>> Head(std::string key);
   Task<std::optional<Object>> Get(std::string key);
@@ -70,6 +75,8 @@ class Storage {
  private:
   Client& client_;
   Executor& executor_;
+  std::array<Duration, 4> read_durations_{};
+  size_t read_count_ = 0;
 };
 
 }  // namespace kaskade::gateway

@@ -13,7 +13,7 @@ Task<bool> UpgradeDetector::IsUpgrading() {
   const bool has_swept = sweep && sweep->metadata.contains(kExtensionName);
   // An old gateway writes nothing before its first bucket or sweep, so then only the cluster's age reveals it.
   const KeyLocation location = co_await storage_.Locate(std::string(kUpgradeKey));
-  bool needs_key = !has_swept && (sweep || location.is_recently_upgraded);
+  bool needs_key = !has_swept && (sweep || location.was_upgraded);
   if (!sweep && !needs_key) needs_key = co_await HasOldBucket();
   if (needs_key) {
     co_await storage_.Put(std::string(kUpgradeKey), Bytes(), AddReclaimEntry(Metadata()), RequireVersion(std::nullopt));

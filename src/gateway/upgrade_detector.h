@@ -12,7 +12,7 @@ class UpgradeDetector {
   UpgradeDetector(Storage& storage, BucketIndex& index) : storage_(storage), index_(index) {}
 
   // Returns whether kUpgradeKey exists. Before the first sweep of this layout, it writes that key if the cluster was
-  // upgraded recently, or has a record of layout s3.v1. Sends no request once the upgrade has ended.
+  // upgraded, or has a record of layout s3.v1. Sends no request once the upgrade has ended.
   Task<bool> IsUpgrading();
   // Whether IsUpgrading has returned true within the last second. Only a hint.
   bool WasUpgrading() const { return storage_.GetExecutor().ReadClock().now < hint_end_time_; }

@@ -98,7 +98,8 @@ Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copi
     condition.copied_version.emplace(copy_source.reader->GetNativeKey(), copy_source.reader->GetObject().version);
   }
   std::vector<Field> headers = copies_headers ? record.headers : GetStoredHeaders(request);
-  co_return co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition);
+  co_return co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition,
+                                 context.recent_puts);
 }
 
 }  // namespace
@@ -106,8 +107,9 @@ Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copi
 Task<HttpResponse> HandlePutObject(Context& context) {
   const ContentSource source = GetBodySource(context);
   const WriteCondition condition = GetWriteCondition(context.request);
-  const WrittenContent written = co_await WriteObject(context.storage, context.buckets, context.name, source,
-                                                      GetStoredHeaders(context.request), condition);
+  const WrittenContent written =
+      co_await WriteObject(context.storage, context.buckets, context.name, source, GetStoredHeaders(context.request),
+                           condition, context.recent_puts);
   co_return MakeUploadResponse(written.content);
 }
 

@@ -16,6 +16,16 @@ inline constexpr uint64_t kMaxBallot = kEpochStride - 2;
 constexpr bool AllowsBallots(Epoch epoch) { return epoch >= kFirstBallotEpoch; }
 constexpr bool AllowsBallots(Term term) { return AllowsBallots(term.value()); }
 
+// With ballots no primary holds a read lease, so ClusterSettings::read_lease_us only marks a map that had earlier
+// epochs without them. Clients of release 0244dab could not decode a further field.
+inline constexpr uint32_t kUpgradeMark = 1;
+inline bool HasUpgradeMark(const ClusterMap& map) {
+  return AllowsBallots(map.epoch) && map.settings.read_lease_us == kUpgradeMark;
+}
+inline uint32_t GetReadLeaseMicroseconds(const ClusterMap& map) {
+  return AllowsBallots(map.epoch) ? 0 : map.settings.read_lease_us;
+}
+
 template <typename T>
 concept HasBallot = std::same_as<T, Term> || std::same_as<T, RowVersion>;
 

@@ -14,6 +14,7 @@ void RetireStore(EpochBuilder& builder, NodeId node) {
   NodeRecord& record = builder.EditNode(node);
   ++record.generation;
   record.incarnation = Incarnation(builder.GetEpoch());
+  record.weight = 0;
   record.slow = record.full = false;
   NodeLedger& ledger = builder.EditLedger(node);
   ledger = {.out_while_down = ledger.out_while_down, .is_joining = ledger.is_joining};

@@ -37,6 +37,17 @@ bool MayNeedFormerMember(const ReportTable& reports, GroupId group) {
   return reports.GetGroupState(group) == GroupState::kPeering || reports.LacksCompleteVoter(group);
 }
 
+// Whether `group` counts as unavailable only because a handoff after `confirmed_epoch` is not reported yet. After a
+// voter's failure or return, the new primary may be unable to serve, so only its report tells.
+bool IsInLaterHandoff(const ClusterView& view, GroupId group, std::optional<Epoch> confirmed_epoch) {
+  const GroupRow& row = view.GetMap().groups[group];
+  if (!confirmed_epoch || row.term.value() <= *confirmed_epoch || !view.reports.IsReportPending(group)) return false;
+  return std::ranges::all_of(row.voters, [&](Member voter) {
+    const NodeObservation& observation = view.reports.GetObservation(voter.node);
+    return observation.changed_epoch <= *confirmed_epoch && !(observation.is_silent && view.GetMap().IsLive(voter));
+  });
+}
+
 // A put needs space on the primary and on one other voter.
 size_t CountFullGroups(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
@@ -214,9 +225,18 @@ ClusterHealth SummarizeHealth(const ClusterView& view) {
   return health;
 }
 
-json DescribeCluster(const ClusterView& view) {
+json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epoch) {
   const ClusterMap& map = view.GetMap();
-  const ClusterHealth health = SummarizeHealth(view);
+  ClusterHealth health = SummarizeHealth(view);
+  std::vector<GroupId> first_unavailable_groups;
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    if (view.reports.GetGroupState(group) != GroupState::kPeering) continue;
+    if (IsInLaterHandoff(view, group, confirmed_epoch)) {
+      ++health.serving_group_count;
+    } else if (first_unavailable_groups.size() < kMaxListedIds) {
+      first_unavailable_groups.push_back(group);
+    }
+  }
   json result = health;
   result["serving"] = health.IsServing();
   const size_t full_group_count = CountFullGroups(view);
@@ -251,10 +271,7 @@ json DescribeCluster(const ClusterView& view) {
   for (uint32_t index = 0; index < view.options.monitor_count; ++index) {
     monitors.push_back({{"index", index}, {"up", view.leadership.IsAlive(index)}});
   }
-  json& unavailable = result["first_unavailable_groups"] = json::array();
-  for (GroupId group = 0; group < map.groups.size() && unavailable.size() < kMaxListedIds; ++group) {
-    if (view.reports.GetGroupState(group) == GroupState::kPeering) unavailable.push_back(group);
-  }
+  result["first_unavailable_groups"] = first_unavailable_groups;
   result["incomplete_group_count"] = view.reports.CountGroups().incomplete;
   json& incomplete = result["first_incomplete_groups"] = json::array();
   for (GroupId group = 0; group < map.groups.size() && incomplete.size() < kMaxListedIds; ++group) {
@@ -264,17 +281,21 @@ json DescribeCluster(const ClusterView& view) {
   return result;
 }
 
-json ExplainGroup(const ClusterView& view, GroupId group) {
+json ExplainGroup(const ClusterView& view, GroupId group, std::optional<Epoch> confirmed_epoch) {
   const ClusterMap& map = view.GetMap();
   const GroupRow& row = map.groups[group];
   std::vector<NodeId> absent_voters;
   for (const Member voter : row.voters) {
     if (!map.IsLive(voter)) absent_voters.push_back(voter.node);
   }
-  const GroupState state = view.reports.GetGroupState(group);
+  GroupState state = view.reports.GetGroupState(group);
   std::string reason = "it serves, and all 3 targets hold every object";
   if (state == GroupState::kPeering) reason = ExplainUnavailability(view, group, absent_voters);
   if (state == GroupState::kDegraded) reason = ExplainDegradation(view, group);
+  if (IsInLaterHandoff(view, group, confirmed_epoch)) {
+    state = GroupState::kDegraded;
+    reason = fmt::format("node {} has just taken over as its primary", row.primary.node);
+  }
   if (view.reports.MayLackObjects(group)) {
     reason += "; no live voter holds all its objects, so some may be unreadable";
   }

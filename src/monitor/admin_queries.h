@@ -3,6 +3,7 @@
 // The operator's commands that change nothing (docs/operations.md).
 
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <vector>
 
 #include "monitor/epoch_log.h"
@@ -29,7 +30,7 @@ struct ClusterView {
   StoreProbe& probe;
   const SequenceTable& sequences;
   const WaitingGroupTable& waiting_groups;
-  const EraPolicy& eras;
+  EraPolicy& eras;
   const FailureArbiter& arbiter;
 
   const ClusterMap& GetMap() const { return log.GetState().map; }
@@ -40,9 +41,11 @@ MapStoreHealth AssessMapStore(const ClusterView& view);
 // a node that is up.
 bool MayBeIsolated(const ClusterView& view);
 ClusterHealth SummarizeHealth(const ClusterView& view);
-nlohmann::json DescribeCluster(const ClusterView& view);
-// Requires: `group` exists.
-nlohmann::json ExplainGroup(const ClusterView& view, GroupId group);
+// The caller has waited for the nodes' reports on `confirmed_epoch`, if that is set. They cannot cover a later handoff,
+// so its group counts as degraded until the new primary reports.
+nlohmann::json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epoch);
+// Likewise. Requires: `group` exists.
+nlohmann::json ExplainGroup(const ClusterView& view, GroupId group, std::optional<Epoch> confirmed_epoch);
 
 // Fails with kConditionFailed unless each group of `nodes` keeps 2 voters with a complete copy and free space without
 // them.

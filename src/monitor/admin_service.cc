@@ -131,11 +131,13 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     health["clock_us"] = ToMicroseconds(view_.clock.now.time_since_epoch());
     return send_report(std::move(health));
   }
-  if (command == "status") return send_report(DescribeCluster(view_));
+  std::optional<Epoch> confirmed_epoch;
+  if (request.contains("confirmed_epoch")) confirmed_epoch = request.at("confirmed_epoch").get<Epoch>();
+  if (command == "status") return send_report(DescribeCluster(view_, confirmed_epoch));
   if (command == "explain") {
     const uint64_t group = request.at("group");
     const size_t group_count = view_.GetMap().groups.size();
-    if (group < group_count) return send_report(ExplainGroup(view_, static_cast<GroupId>(group)));
+    if (group < group_count) return send_report(ExplainGroup(view_, static_cast<GroupId>(group), confirmed_epoch));
     return SendReply(caller,
                      MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
   }
@@ -250,7 +252,9 @@ Status AdminService::ValidateNodes(const json& request) const {
 EpochStore::DoneCallback AdminService::ApplyNextChange(EpochBuilder& builder) {
   const PendingRequest pending = std::move(changes_.front());
   changes_.pop_front();
-  if (const Status status = pending.change(builder); !status.ok() || !builder.HasChanges()) {
+  Status status = pending.change(builder);
+  if (status.ok()) status = view_.eras.KeepUnrecordedHolds(builder);
+  if (!status.ok() || !builder.HasChanges()) {
     SendReply(pending.caller, status);
     return {};
   }

@@ -82,7 +82,8 @@ void BootHistory::ConfirmRunningNodes() {
 }
 
 void BootHistory::ApplyReplies() {
-  if (silent_monitors_.empty()) unconfirmed_nodes_ = forgotten_nodes_;
+  has_all_replies_ = silent_monitors_.empty();
+  if (has_all_replies_) unconfirmed_nodes_ = forgotten_nodes_;
 }
 
 }  // namespace kaskade

@@ -33,6 +33,9 @@ class BootHistory {
 
   // Whether the map may lack the latest boot of `node`, as of the latest successful read.
   bool MayLackBoot(NodeId node) const { return unconfirmed_nodes_.contains(node); }
+  // Whether `node` may know an epoch that the map lacks, as far as the replies of the other monitors show.
+  bool MayLackEpochOf(NodeId node) const { return !has_all_replies_ || forgotten_nodes_.contains(node); }
+  bool AreAllEpochsConfirmed() const { return has_all_replies_ && forgotten_nodes_.empty(); }
   // Whether a boot that has waited since `request_time` still waits for a monitor that may make MayLackBoot false.
   bool AwaitsReplies(TimePoint request_time) const;
 
@@ -57,6 +60,7 @@ class BootHistory {
   TimePoint
       heartbeat_start_time_;  // From then on, FailureArbiter::IsHeard rests on no heartbeat before the connection.
   TimePoint next_request_time_;
+  bool has_all_replies_ = false;  // To `tag_`.
   bool has_backup_ = false;
   bool had_groups_ = false;
 };

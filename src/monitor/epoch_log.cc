@@ -147,7 +147,11 @@ bool EpochLog::MayApply(const EpochRecord& record) const { return !IsInGap(recor
 void EpochLog::ApplyRecord(const EpochRecord& record) {
   if (!state_.ApplyRecord(record)) return;
   uncompacted_count_ = record.delta.base_epoch == 0 ? 1 : uncompacted_count_ + 1;
-  std::erase_if(lost_epoch_claims_, [&](const auto& claim) { return !state_.IsSkipped(claim.second); });
+  // A rebuild ends the claim of an unknown node that no longer reports.
+  std::erase_if(lost_epoch_claims_, [&](const auto& claim) {
+    return record.delta.base_epoch == 0 ? !state_.IsSkipped(claim.second)
+                                        : !IsLostEpochClaim(state_, claim.first, claim.second);
+  });
   for (const auto& [node, epoch] : std::exchange(early_claims_, {})) CheckNodeClaim(node, epoch);
   listener_(record);
 }
@@ -167,7 +171,7 @@ void EpochLog::HandleNodeClaim(NodeId node, Epoch epoch) {
 
 void EpochLog::CheckNodeClaim(NodeId node, Epoch epoch) {
   if (epoch > state_.map.epoch) early_claims_[node] = epoch;
-  if (!state_.IsSkipped(epoch) || lost_epoch_claims_.contains(node)) return;
+  if (!IsLostEpochClaim(state_, node, epoch) || lost_epoch_claims_.contains(node)) return;
   if (!IsStoreBehind()) store_loss_time_ = clock_.now;
   lost_epoch_claims_[node] = epoch;
   spdlog::error("node {} has seen epoch {}, which the map store has lost; run `kaskade rebuild-map`", node, epoch);
@@ -211,6 +215,7 @@ void EpochLog::HandleRead(Epoch known_epoch, Epoch newest_epoch_at_start, const 
   store_head_ = range->head;
   successful_read_ = finished_read_count_;
   connection_id_ = range->connection_id;
+  session_id_ = range->session_id;
   const bool is_behind = foreign_state_ || range->head < newest_epoch_at_start;
   if (is_behind && !is_store_behind_) {
     store_loss_time_ = clock_.now;

@@ -66,8 +66,9 @@ class EpochLog {
   bool HasFinishedRead(uint64_t read) const { return finished_read_count_ >= read; }
   // Returns the number of the latest read that succeeded.
   uint64_t GetSuccessfulRead() const { return successful_read_; }
-  // Returns the EpochRange::connection_id of that read.
+  // Returns the EpochRange::connection_id of that read, and its session_id.
   uint64_t GetConnectionId() const { return connection_id_; }
+  uint64_t GetSessionId() const { return session_id_; }
 
   // Whether a read that began after an earlier call with `epoch` has ended below it. A client's epoch is no claim.
   bool CheckEpochIsAbsent(Epoch epoch);
@@ -115,6 +116,7 @@ class EpochLog {
   uint64_t finished_read_count_ = 0;
   uint64_t successful_read_ = 0;
   uint64_t connection_id_ = 0;
+  uint64_t session_id_ = 0;
   size_t uncompacted_count_ = 0;
   TimePoint next_read_time_;
   TimePoint store_loss_time_;

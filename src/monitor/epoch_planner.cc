@@ -15,13 +15,15 @@ namespace kaskade {
 
 EpochPlanner::EpochPlanner(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
                            const ReportTable& reports, const FailureArbiter& arbiter, const SequenceTable& sequences,
-                           const MapVerifier& verifier, const EraPolicy& eras, BootRegistry& boots)
+                           const MapVerifier& verifier, const SessionVerifier& session, const EraPolicy& eras,
+                           BootRegistry& boots)
     : options_(options),
       clock_(clock),
       state_(state),
       reports_(reports),
       arbiter_(arbiter),
       verifier_(verifier),
+      session_(session),
       eras_(eras),
       boots_(boots),
       node_policy_(options, clock, reports, arbiter, sequences),
@@ -146,7 +148,6 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
 
   std::optional<EpochBuilder> builder(std::in_place, state_, epoch);
   if (state_.map.epoch == 0) builder->GetSettings() = options_.initial_settings;
-  if (AllowsBallots(epoch)) builder->GetSettings().read_lease_us = 0;
   node_policy_.ApplyFailures(*builder);
   const bool has_failure = state_.map.epoch != 0 && builder->HasChanges();
   UpdateHeldGroups(*builder);
@@ -155,7 +156,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
   if (is_boot_due && idle_primaries.empty()) {
     next_boot_epoch_time_ = clock_.now + options_.boot_epoch_interval;
     node_policy_.ApplyReturns(*builder);
-    TransferHolds(*builder, admitted_boots_, [&](NodeId node) { return reports_.FindStatus(node) == nullptr; });
+    TransferHolds(*builder, admitted_boots_, [&](NodeId node) { return session_.FindWitnessStatus(node) == nullptr; });
     node_policy_.ApplyBoots(*builder, admitted_boots_, is_cold_start_);
     RestartTermsWithoutBallots(*builder);
     PlaceInitialGroups(*builder, options_);
@@ -189,9 +190,8 @@ void EpochPlanner::FinishEpoch(EpochBuilder& builder) {
 void EpochPlanner::UpdateHeldGroups(EpochBuilder& builder) const {
   for (NodeId node = 0; node < state_.ledgers.size(); ++node) {
     if (state_.ledgers[node].held_groups.empty() || eras_.KeepsHolds(node, builder.GetEpoch())) continue;
-    if (const NodeStatus* status = reports_.FindStatus(node); status != nullptr && EndsHolds(state_, node, *status)) {
-      builder.EditLedger(node).ClearHolds();
-    }
+    const NodeStatus* status = session_.FindWitnessStatus(node);
+    if (status != nullptr && EndsHolds(state_, node, *status)) builder.EditLedger(node).ClearHolds();
   }
   for (const auto& [node, groups] : verifier_.GetUncommittedHolds()) {
     KASKADE_COVER("monitor: group held for a silent node");

@@ -9,6 +9,7 @@
 #include "monitor/era_policy.h"
 #include "monitor/map_verifier.h"
 #include "monitor/node_policy.h"
+#include "monitor/session_verifier.h"
 #include "monitor/term_requests.h"
 #include "monitor/voter_changes.h"
 
@@ -20,7 +21,7 @@ class EpochPlanner {
  public:
   EpochPlanner(const MonitorOptions& options, const Clock& clock, const MonitorState& state, const ReportTable& reports,
                const FailureArbiter& arbiter, const SequenceTable& sequences, const MapVerifier& verifier,
-               const EraPolicy& eras, BootRegistry& boots);
+               const SessionVerifier& session, const EraPolicy& eras, BootRegistry& boots);
 
   // Call once the state is loaded.
   void Start();
@@ -59,6 +60,7 @@ class EpochPlanner {
   const ReportTable& reports_;
   const FailureArbiter& arbiter_;
   const MapVerifier& verifier_;
+  const SessionVerifier& session_;
   const EraPolicy& eras_;
   BootRegistry& boots_;
   NodePolicy node_policy_;

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <span>
 
+#include "base/status.h"
 #include "map/ballot.h"
 #include "map/quorum.h"
+#include "monitor/held_groups.h"
 #include "monitor/map_history.h"
 
 namespace kaskade {
@@ -46,10 +48,32 @@ const EraPolicy::MarkProgress* EraPolicy::FindProgress(NodeId node) const {
 }
 
 bool EraPolicy::KeepsHolds(NodeId node, Epoch epoch) const {
-  if (!IsHeldOldNode(node)) return false;
-  const MarkProgress* progress = FindProgress(node);
-  const Epoch durable_era_start = progress == nullptr ? 0 : progress->durable_era_start;
-  return AwaitsEra(node, epoch) || durable_era_start + kEraLength < GetEraStart(state_.map.epoch);
+  return IsHeldOldNode(node) && (AwaitsEra(node, epoch) || !HasRecordedPrecedingEra(node));
+}
+
+bool EraPolicy::SkipsIntoNextEra(Epoch epoch) const {
+  const Epoch era_start = GetEraStart(epoch);
+  return !AllowsBallots(epoch) && era_start > std::max(GetEraStart(state_.map.epoch), kEraLength);
+}
+
+Status EraPolicy::KeepUnrecordedHolds(EpochBuilder& builder) {
+  if (AllowsBallots(state_.map.epoch)) return {};
+  const std::set<GroupId> held_groups = ListHeldGroups(builder.GetLedgers());
+  for (const GroupId group : state_.held_groups) {
+    const GroupRow& row = builder.GetRow(group);
+    const auto has_record = [&](Member voter) { return HasRecordedPrecedingEra(voter.node); };
+    if (held_groups.contains(group) || IsQuorum(std::ranges::count_if(row.voters, has_record))) continue;
+    const auto reports = [&](Member voter) { return builder.IsCurrent(voter) && reports_.FindStatus(voter.node); };
+    if (builder.IsRowEdited(group) || IsQuorum(std::ranges::count_if(row.voters, reports))) {
+      command_expiry_ = clock_.now + 2 * options_.admin_request_expiry;
+      return MakeError(StatusCode::kUnavailable, "waiting for 2 voters of group {} to sync epoch {}", group,
+                       state_.map.epoch);
+    }
+    for (const Member voter : row.voters) {
+      if (builder.IsCurrent(voter) && !reports(voter)) builder.EditLedger(voter.node).held_groups.push_back(group);
+    }
+  }
+  return {};
 }
 
 bool EraPolicy::KeepsAnyHold(Epoch epoch) const {
@@ -60,7 +84,8 @@ bool EraPolicy::KeepsAnyHold(Epoch epoch) const {
 }
 
 bool EraPolicy::NeedsEpoch(Epoch epoch) const {
-  return (epoch != GetFollowingEpoch(state_.map.epoch) || synced_epoch_ == state_.map.epoch) && KeepsAnyHold(epoch);
+  return (epoch != GetFollowingEpoch(state_.map.epoch) || synced_epoch_ == state_.map.epoch) &&
+         (clock_.now < command_expiry_ || KeepsAnyHold(epoch));
 }
 
 bool EraPolicy::IsHeldOldNode(NodeId node) const {
@@ -94,7 +119,7 @@ bool EraPolicy::CheckNextEraIsDue(Epoch epoch) {
   next_check_time_ = clock_.now + options_.witness_timeout / 4;
   const bool is_awaited = map.epoch < kLastEraStart && !ListWaitingNodes(epoch).empty();
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
-    if ((!is_awaited && !IsHeldOldNode(node)) || HasRecordedEra(node)) continue;
+    if ((!is_awaited && clock_.now >= command_expiry_ && !IsHeldOldNode(node)) || HasRecordedEra(node)) continue;
     if (map.nodes[node].up && !network_.IsCongested(MakeNodePeer(node)))
       network_.Send(MakeNodePeer(node), StatusRequest{map.epoch});
     const MarkProgress* progress = FindProgress(node);
@@ -119,6 +144,11 @@ bool EraPolicy::ExceedsLostTerms(Epoch epoch) const {
 bool EraPolicy::HasRecordedEra(NodeId node) const {
   const MarkProgress* progress = FindProgress(node);
   return progress != nullptr && progress->durable_era_start >= GetEraStart(state_.map.epoch);
+}
+
+bool EraPolicy::HasRecordedPrecedingEra(NodeId node) const {
+  const MarkProgress* progress = FindProgress(node);
+  return (progress == nullptr ? 0 : progress->durable_era_start) + kEraLength >= GetEraStart(state_.map.epoch);
 }
 
 }  // namespace kaskade

@@ -13,6 +13,7 @@
 #include <map>
 #include <vector>
 
+#include "monitor/epoch_builder.h"
 #include "monitor/report_table.h"
 #include "wire/network.h"
 
@@ -38,6 +39,13 @@ class EraPolicy {
   // Whether a hold waits for `epoch`, the next one, even if that changes nothing.
   bool NeedsEpoch(Epoch epoch) const;
 
+  // Whether the skip of a new leader takes `epoch`, the next one, into an era that needs a record. It must then hold
+  // all groups, and change nothing else.
+  bool SkipsIntoNextEra(Epoch epoch) const;
+  // Call after an operator's change. Keeps each group held that `builder` releases, unless a pair of its voters has
+  // recorded the preceding era. Fails with kUnavailable while voters that report may yet do so.
+  Status KeepUnrecordedHolds(EpochBuilder& builder);
+
  private:
   struct MarkProgress {
     Incarnation incarnation = 0;
@@ -55,6 +63,7 @@ class EraPolicy {
   bool IsHeldOldNode(NodeId node) const;
   bool ExceedsLostTerms(Epoch epoch) const;
   bool HasRecordedEra(NodeId node) const;
+  bool HasRecordedPrecedingEra(NodeId node) const;
 
   const MonitorOptions& options_;
   const Clock& clock_;
@@ -62,6 +71,7 @@ class EraPolicy {
   const ReportTable& reports_;
   Network& network_;
   TimePoint next_check_time_;
+  TimePoint command_expiry_;  // Until then an operator's command waits for nodes to record the era.
   std::map<NodeId, MarkProgress> progress_by_node_;
   Epoch synced_epoch_ = 0;  // A node that must sync again has nothing to sync until this epoch has a successor.
 };

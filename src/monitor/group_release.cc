@@ -19,10 +19,6 @@
 namespace kaskade {
 namespace {
 
-bool IsOldRelease(const InspectReply& reply) {
-  return std::ranges::find(reply.gauges, kUnsyncedGroupsGauge, &Counter::name) == reply.gauges.end();
-}
-
 // Whether `copy`, on a node of release 0244dab, durably has each committed entry of `other`, and has no damaged entry.
 // An entry that is committed although `other` lacks it is durable on both other voters. Only a boot finds damage.
 bool IsProvenSource(const ClusterMap& map, const GroupInspection& copy, const GroupInspection& other) {

@@ -1,6 +1,7 @@
 #include "monitor/held_groups.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <set>
 
@@ -61,6 +62,27 @@ std::set<NodeId> ListWitnesses(const ClusterMap& map) {
     }
   }
   return nodes;
+}
+
+void HoldGroups(EpochBuilder& builder, const std::function<bool(NodeId)>& is_silent,
+                const std::function<bool(const GroupRow&)>& accepts_pair) {
+  const MonitorState& base = builder.GetBase();
+  std::set<GroupId> unsettled_groups;  // They are already held for a node that no pair replaces.
+  for (const NodeLedger& ledger : base.ledgers) {
+    std::ranges::copy_if(ledger.held_groups, std::inserter(unsettled_groups, unsettled_groups.end()),
+                         [&](GroupId group) { return !Contains(ledger.settled_groups, group); });
+  }
+  for (GroupId group = 0; group < base.map.groups.size(); ++group) {
+    const GroupRow& row = base.map.groups[group];
+    const bool is_settled = IsSettled(base.map, row) && accepts_pair(row) && !unsettled_groups.contains(group);
+    for (const NodeId node : ListRequiredWitnesses(base.map, row)) {
+      if (!is_silent(node) || Contains(base.GetLedger(node).held_groups, group)) continue;
+      NodeLedger& ledger = builder.EditLedger(node);
+      ledger.held_groups.push_back(group);
+      if (is_settled) ledger.settled_groups.push_back(group);
+    }
+  }
+  ReleaseSettledGroups(builder);
 }
 
 uint64_t GetWitnessStoreId(const BootRequest& boot) {

@@ -29,6 +29,11 @@ std::vector<NodeId> ListRequiredWitnesses(const ClusterMap& map, const GroupRow&
 // Returns the nodes that may hold a group of `map`, or may have received one since.
 std::set<NodeId> ListWitnesses(const ClusterMap& map);
 
+// Holds each group for its required witnesses that are `is_silent`. A pair of voters ends the hold of a settled row
+// that `accepts_pair`.
+void HoldGroups(EpochBuilder& builder, const std::function<bool(NodeId)>& is_silent,
+                const std::function<bool(const GroupRow&)>& accepts_pair);
+
 // Returns the ID of the store that sent `boot`, or 0 if that store may have lost the newest epoch that it had seen.
 uint64_t GetWitnessStoreId(const BootRequest& boot);
 

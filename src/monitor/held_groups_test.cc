@@ -107,6 +107,36 @@ TEST_F(HeldGroupsTest, HoldsOnlyTheGroupsThatASilentVoterMayHaveMoved) {
   EXPECT_GT(map_.groups[0].term.value(), before.epoch);
 }
 
+TEST_F(HeldGroupsTest, ANewSessionCausesNoEpochIfAllMonitorsReply) {
+  const Epoch epoch = map_.epoch;
+  ++cluster_.store.session_id;
+  cluster_.RunFor(3s);
+  EXPECT_EQ(map_.epoch, epoch);
+}
+
+TEST_F(HeldGroupsTest, ANewSessionWithoutAMonitorHoldsNoSettledGroupForOneNode) {
+  cluster_.StopMonitor(0);
+  ++cluster_.store.session_id;
+  cluster_.RunFor(1s);
+  cluster_.KillNode(row_.primary.node);
+  cluster_.RunFor(3s);
+  EXPECT_TRUE(GetHeldGroups().empty());
+  EXPECT_EQ(cluster_.GetMonitor(1).CountGroups().serving, 30);
+}
+
+TEST_F(HeldGroupsTest, AStatusFromBeforeANewSessionEndsNoHold) {
+  EvictThirdVoter();
+  cluster_.StopMonitor(0);
+  cluster_.nodes[row_.primary.node].reports_status = false;
+  ++cluster_.store.session_id;
+  cluster_.RunFor(3s);
+  EXPECT_TRUE(GetHeldGroups().contains(0));
+  cluster_.StopMonitor(2);
+  cluster_.nodes[row_.primary.node].reports_status = true;
+  cluster_.RunFor(2s);
+  EXPECT_TRUE(GetHeldGroups().empty());
+}
+
 // An upgrade from release 0244dab is unfinished.
 class HeldOldTermTest : public HeldGroupsTest {
  protected:
@@ -239,6 +269,60 @@ TEST_F(OldVotersTest, VoterThatHasNotSyncedAnEraKeepsItsHold) {
   EXPECT_EQ(map_.epoch, epoch);
   cluster_.nodes[row_.voters[0].node].syncs = true;
   cluster_.RunFor(2s);
+  EXPECT_TRUE(GetHeldGroups().empty());
+}
+
+class UnrecordedEraTest : public OldVotersTest {
+ protected:
+  // Two eras pass. The monitors then restart, and only the third voter syncs.
+  UnrecordedEraTest() {
+    cluster_.RunFor(5s);
+    cluster_.nodes[row_.voters[0].node].syncs = false;
+    cluster_.StartNode(std::exchange(silent_node_, kNoNode));
+    cluster_.RunFor(5s);
+    cluster_.nodes[row_.voters[1].node].syncs = false;
+    RestartMonitors();
+    cluster_.RunFor(5s);
+    EXPECT_GE(GetEraStart(map_.epoch), 2 * kEraLength);
+  }
+
+  StatusCode TrustDisks() {
+    const json nodes = {row_.voters[0].node, row_.voters[1].node, row_.voters[2].node};
+    const json request = {
+        {"command", "trust-disks"}, {"epoch", map_.epoch}, {"nodes", nodes}, {"groups", json::array()}};
+    return cluster_.CallMonitor(request).code;
+  }
+};
+
+TEST_F(UnrecordedEraTest, TrustDisksWaitsUntilAPairHasSynced) {
+  EXPECT_EQ(TrustDisks(), StatusCode::kUnavailable);
+  cluster_.nodes[row_.voters[0].node].syncs = true;
+  EXPECT_EQ(TrustDisks(), StatusCode::kOk);
+  EXPECT_TRUE(GetHeldGroups().empty());
+}
+
+TEST_F(UnrecordedEraTest, TrustDisksKeepsTheHoldOfAGroupWithTwoSilentVoters) {
+  for (const size_t index : {0, 1}) cluster_.nodes[row_.voters[index].node].reports_status = false;
+  cluster_.RunFor(cluster_.options.status_expiry);
+  EXPECT_EQ(TrustDisks(), StatusCode::kOk);
+  EXPECT_TRUE(GetHeldGroups().contains(0));
+}
+
+TEST_F(OldVotersTest, SkipIntoAnEraHoldsAGroupUntilAPairHasRecordedThePrecedingOne) {
+  silent_node_ = kNoNode;
+  cluster_.RunFor(5s);
+  for (const size_t index : {0, 1}) cluster_.nodes[row_.voters[index].node].syncs = false;
+  const MonitorState& state = cluster_.GetMonitor(1).GetState();
+  const uint32_t leader_index = state.leader_index;
+  EpochRecord record = EpochBuilder(state, 2 * kEraLength - kMinEpochSkip / 2).MakeRecord();
+  record.leader_index = leader_index == 0 ? 2 : 0;
+  cluster_.store.head = record.delta.epoch;
+  cluster_.store.records[record.delta.epoch] = EncodeEpochRecord(record);
+  cluster_.RunFor(5s);
+  ASSERT_EQ(GetEraStart(map_.epoch), 2 * kEraLength);
+  EXPECT_TRUE(GetHeldGroups().contains(0));
+  cluster_.nodes[row_.voters[0].node].syncs = true;
+  cluster_.RunFor(5s);
   EXPECT_TRUE(GetHeldGroups().empty());
 }
 

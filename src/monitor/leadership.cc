@@ -52,9 +52,7 @@ void Leadership::UpdateYielding(std::strong_ordering heard_nodes) {
 }
 
 TimePoint Leadership::SendBeacon(MonitorBeacon own, bool lacks_reports) {
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
-    if (index != options_.index && IsCandidate(index)) other_offer_time_ = clock_.now;
-  }
+  if (HasOtherCandidate()) other_offer_time_ = clock_.now;
   // The delay grows with the index, so that only one of several such monitors offers to lead.
   const Duration offer_delay = options_.leader_timeout * static_cast<int>(options_.index + 1);
   if (IsYielding() || (lacks_reports && clock_.now < other_offer_time_ + offer_delay)) own.can_lead = false;
@@ -85,6 +83,13 @@ void Leadership::SendRelayedBeacon(uint32_t index, bool can_lead) {
 bool Leadership::IsCandidate(uint32_t index) const {
   if (IsAlive(index)) return CanLead(index);
   return index < relays_.size() && clock_.now < relays_[index].expiry && relays_[index].can_lead;
+}
+
+bool Leadership::HasOtherCandidate() const {
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (index != options_.index && IsCandidate(index)) return true;
+  }
+  return false;
 }
 
 bool Leadership::ShouldLead(uint32_t last_committer) const {

@@ -39,6 +39,8 @@ class Leadership {
   bool ShouldLead(uint32_t last_committer) const;
   // Whether monitor `index` has sent a beacon within the leader timeout.
   bool IsAlive(uint32_t index) const;
+  // Whether another monitor offers to lead, in a direct or a relayed beacon.
+  bool HasOtherCandidate() const;
   // Whether another monitor can lead, or this one hears no majority of the monitors and so cannot tell.
   bool MayOtherMonitorLead() const;
   // Returns the epoch in the latest beacon of each other monitor that is alive, by index.

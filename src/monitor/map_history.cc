@@ -60,6 +60,17 @@ bool DescendsFrom(const MonitorState& state, Epoch epoch) {
   return MayDescendFrom(state, epoch) && epoch >= FindOldestKnownAncestor(state);
 }
 
+bool IsLostEpochClaim(const MonitorState& state, NodeId node, Epoch epoch) {
+  const NodeRecord& record = state.map.GetNode(node);
+  // Another history may have reused the ID of a removed node. Release 0244dab records no gaps, so an `epoch` without
+  // ballots may be that of the removed store itself, and counts only if the gaps up to the upgrade are lost too.
+  const bool has_lost_gaps = !state.gaps.empty() && AllowsBallots(state.gaps.front().before);
+  const bool is_unused_id =
+      record.generation == 0 || (record.address.empty() && (AllowsBallots(epoch) || has_lost_gaps));
+  const bool is_unknown_node = epoch != 0 && epoch <= state.map.epoch && is_unused_id;
+  return state.IsSkipped(epoch) || (is_unknown_node && !DescendsFrom(state, epoch));
+}
+
 std::vector<EpochGap> MakeRebuiltGaps(std::vector<EpochGap> gaps, Epoch continued_epoch,
                                       const std::vector<Epoch>& merged_epochs, Epoch epoch) {
   gaps.push_back({continued_epoch + GetRunRadius(continued_epoch), epoch});

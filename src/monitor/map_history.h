@@ -28,6 +28,10 @@ bool MayDescendFrom(const MonitorState& state, Epoch epoch);
 // gaps are dropped, and a rebuild by release 0244dab or from a node's map keeps none.
 bool DescendsFrom(const MonitorState& state, Epoch epoch);
 
+// Whether `node` proves with `epoch`, the newest that it has seen, that `state` lacks epochs below its own. A node gets
+// no epoch before its first boot, so this is also known where the gaps of `state` are incomplete.
+bool IsLostEpochClaim(const MonitorState& state, NodeId node, Epoch epoch);
+
 // Returns the gaps of a state that is rebuilt at `epoch` from one with `gaps`. It descends from the epochs through
 // `continued_epoch` that are not in `gaps`, and from the run of each of `merged_epochs`.
 std::vector<EpochGap> MakeRebuiltGaps(std::vector<EpochGap> gaps, Epoch continued_epoch,

@@ -116,7 +116,8 @@ MapRebuilder::MapRebuilder(const Clock& clock, EpochLog& log, CandidateStates& c
       reports_(reports),
       sequences_(sequences),
       network_(network),
-      survey_(clock, network) {}
+      survey_(clock, network),
+      comparison_(network) {}
 
 void MapRebuilder::HandleUpdate(NodeId node, const MapUpdate& update) {
   if (!log_.IsStoreBehind() || node != map_source_) return;
@@ -173,11 +174,11 @@ MapRebuilder::Base MapRebuilder::ChooseBase(const std::vector<CandidateState>& c
   for (NodeId node = 0; node < node_count; ++node) epochs_by_node[node] = ListSeenEpochs(node);
   Base base{.state = *ChooseBaseState(candidates, epochs_by_node).state};
   for (const auto& claim : log_.GetLostEpochClaims()) {
-    if (base.state.IsSkipped(claim.second)) base.lost_epoch_claims.insert(claim);
+    if (IsLostEpochClaim(base.state, claim.first, claim.second)) base.lost_epoch_claims.insert(claim);
   }
   for (NodeId node = 0; node < node_count; ++node) {
     const Epoch epoch = epochs_by_node[node].empty() ? 0 : std::ranges::max(epochs_by_node[node]);
-    if (base.state.IsSkipped(epoch)) base.lost_epoch_claims.emplace(node, epoch);
+    if (IsLostEpochClaim(base.state, node, epoch)) base.lost_epoch_claims.emplace(node, epoch);
     base.newest_node_epoch = std::max(base.newest_node_epoch, epoch);
   }
   base.newest_epoch = log_.GetNewestEpoch();
@@ -340,6 +341,7 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
     Result<RecoveredVoters> result = RecoverVoters(stores, plan.state);
     KASKADE_RETURN_IF_ERROR(result.status());
     recovered = *std::move(result);
+    KASKADE_RETURN_IF_ERROR(comparison_.PreferLongerLogs(stores, plan.state, recovered));
     plan.at_risk_groups.merge(recovered.at_risk_groups);
   }
   // The plan accounts for all that any store did in these epochs, so they no longer prove a loss.

@@ -9,6 +9,7 @@
 #include "monitor/boot_history.h"
 #include "monitor/candidate_states.h"
 #include "monitor/epoch_log.h"
+#include "monitor/log_comparison.h"
 #include "monitor/map_verifier.h"
 #include "monitor/payload_survey.h"
 #include "monitor/report_table.h"
@@ -37,7 +38,10 @@ class MapRebuilder {
   void HandleUpdate(NodeId node, const MapUpdate& update);
   void HandleBootRequest(const BootRequest& request);
   void HandleKnownNodes(NodeId node, KnownNodes&& known);
-  void HandleInspection(NodeId node, const InspectReply& reply) { survey_.HandleReply(node, reply); }
+  void HandleInspection(NodeId node, const InspectReply& reply) {
+    survey_.HandleReply(node, reply);
+    comparison_.HandleReply(node, reply);
+  }
 
   // Whether the store has lost epochs, or may have.
   bool IsRebuildNeeded() const { return log_.IsStoreBehind() || !verifier_.IsVerified(); }
@@ -108,6 +112,7 @@ class MapRebuilder {
   const SequenceTable& sequences_;
   Network& network_;
   PayloadSurvey survey_;
+  LogComparison comparison_;
   NodeId map_source_ = kNoNode;  // The node that was last asked for its map.
   ClusterMap fetched_map_;
   std::map<NodeId, ReceivedBoot> boots_;  // The latest of each node while a rebuild is needed.

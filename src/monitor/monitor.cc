@@ -14,6 +14,7 @@
 #include "monitor/epoch_log.h"
 #include "monitor/epoch_planner.h"
 #include "monitor/era_policy.h"
+#include "monitor/held_groups.h"
 #include "monitor/leadership.h"
 #include "monitor/map_history.h"
 #include "monitor/map_publisher.h"
@@ -21,6 +22,7 @@
 #include "monitor/release_gate.h"
 #include "monitor/report_table.h"
 #include "monitor/sequence_table.h"
+#include "monitor/session_verifier.h"
 #include "monitor/status_relay.h"
 #include "monitor/store_probe.h"
 #include "monitor/voter_recovery.h"
@@ -49,6 +51,7 @@ class MonitorImpl final : public Monitor {
       : options_(options),
         clock_(clock),
         network_(network),
+        store_(store),
         log_(
             options_, clock, network, store, [this](const EpochRecord& record) { HandleRecord(record); },
             [this] { HandleReplacement(); }),
@@ -63,8 +66,9 @@ class MonitorImpl final : public Monitor {
         boot_history_(options_, clock, log_, *arbiter_, network),
         boots_(options_, clock, log_, boot_history_, sequences_, network),
         verifier_(options_, clock, GetState(), network),
+        session_(options_, clock, log_, boot_history_, reports_, network),
         eras_(options_, clock, GetState(), reports_, network),
-        planner_(options_, clock, GetState(), reports_, *arbiter_, sequences_, verifier_, eras_, boots_),
+        planner_(options_, clock, GetState(), reports_, *arbiter_, sequences_, verifier_, session_, eras_, boots_),
         candidates_(options_, clock, log_, leadership_, network),
         rebuilder_(clock, log_, candidates_, verifier_, boot_history_, reports_, sequences_, network),
         admin_({options_, clock, log_, reports_, leadership_, planner_, verifier_, probe_, sequences_, waiting_groups_,
@@ -81,7 +85,8 @@ class MonitorImpl final : public Monitor {
       if (sender.role == Role::kNode) {
         log_.HandleNodeClaim(static_cast<NodeId>(sender.id), subscription->known_epoch);
         // A snapshot would make the node delete the groups that it received in the lost epochs.
-        if (GetState().IsSkipped(subscription->known_epoch)) return publisher_.HandleDisconnect(sender);
+        if (IsLostEpochClaim(GetState(), static_cast<NodeId>(sender.id), subscription->known_epoch))
+          return publisher_.HandleDisconnect(sender);
       }
       publisher_.HandleSubscription(sender, subscription->known_epoch);
     } else if (sender.role == Role::kNode) {
@@ -102,7 +107,10 @@ class MonitorImpl final : public Monitor {
   TimePoint Poll() override {
     arbiter_->SetDeferring(leadership_.MayOtherMonitorLead());
     TimePoint deadline = probe_.Poll();
-    if (log_.IsLoaded()) boot_history_.Poll();
+    if (log_.IsLoaded()) {
+      boot_history_.Poll();
+      session_.Poll();
+    }
     admin_.RunWaitingRequests();
     deadline = std::min({deadline, log_.Poll(), arbiter_->Poll()});
     if (log_.IsLoaded()) {
@@ -116,7 +124,9 @@ class MonitorImpl final : public Monitor {
     // The beacon interval is also the tick of all policy timers.
     status_relay_.Poll();
     leadership_.UpdateYielding(arbiter_->CompareHeardNodes());
-    const MonitorBeacon beacon = MakeBeacon(is_ready && !verifier_.HasUncommittedHolds());
+    // A monitor that has just started takes an offer to lead as proof that the map is verified.
+    const bool is_session_verified = session_.IsVerified() && store_.IsSessionCurrent();
+    const MonitorBeacon beacon = MakeBeacon(is_ready && !verifier_.HasUncommittedHolds() && is_session_verified);
     deadline = std::min(deadline, leadership_.SendBeacon(beacon, status_relay_.LacksDirectReports()));
     if (is_ready) planner_.EvaluateBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
@@ -207,6 +217,7 @@ class MonitorImpl final : public Monitor {
     if (const auto* beacon = std::get_if<MonitorBeacon>(&message)) {
       leadership_.HandleBeacon(index, *beacon);
       log_.HandleEpochClaim(beacon->epoch);
+      session_.HandleBeacon(index, *beacon);
       // A monitor on an older map may not have noticed yet that the store was replaced.
       if (beacon->can_lead && log_.IsLoaded() && beacon->epoch >= GetMap().epoch) verifier_.MarkVerified();
     } else if (std::holds_alternative<MapRequest>(message)) {
@@ -233,6 +244,7 @@ class MonitorImpl final : public Monitor {
     for (const auto& [node, changed] : record.delta.nodes) {
       if (!changed.address.empty()) network_.SetAddress(MakeNodePeer(node), changed.address);
     }
+    session_.HandleRecord();
     arbiter_->HandleMapChange();
     reports_.HandleDelta(record.delta);
     planner_.HandleDelta(record.delta);
@@ -269,8 +281,10 @@ class MonitorImpl final : public Monitor {
   }
 
   void UpdateLeadership(bool is_ready) {
+    // Only a leader commits the holds that verify a session, and one that leads without an offer may not reach etcd.
+    const bool awaits_holds = !session_.IsVerified() && store_.IsSessionCurrent() && !leadership_.HasOtherCandidate();
     if (!is_ready || log_.IsStoreBehind() || leadership_.IsYielding() ||
-        !(planner_.HasRequestedWork() || arbiter_->HasReturningNode() || boots_.HasWithheldReply())) {
+        !(awaits_holds || planner_.HasRequestedWork() || arbiter_->HasReturningNode() || boots_.HasWithheldReply())) {
       stalled_since_.reset();
     } else if (!stalled_since_) {
       stalled_since_ = clock_.now;
@@ -286,8 +300,21 @@ class MonitorImpl final : public Monitor {
   }
 
   void CommitNextEpoch() {
+    if (!session_.IsVerified()) {
+      if (const auto holds = session_.PlanHolds()) {
+        log_.Commit(holds->MakeRecord(), [this](const Status& status) {
+          if (status.ok()) session_.MarkVerified();
+        });
+      }
+      return;
+    }
     Epoch epoch =
         log_.GetNextEpoch(!AllowsBallots(GetMap().epoch) && MayEnableBallots(options_, GetMap(), boots_, network_));
+    if (eras_.SkipsIntoNextEra(epoch)) {
+      EpochBuilder holds(GetState(), epoch);
+      HoldGroups(holds, [](NodeId) { return true; }, [](const GroupRow&) { return true; });
+      return log_.Commit(holds.MakeRecord(), [](const Status&) {});
+    }
     if (eras_.CheckNextEraIsDue(epoch)) epoch = log_.SkipLostEpochs(GetEraStart(GetMap().epoch) + kEraLength);
     std::optional<EpochBuilder> builder = planner_.PlanEpoch(epoch);
     EpochStore::DoneCallback done = [this](const Status& status) {
@@ -305,6 +332,7 @@ class MonitorImpl final : public Monitor {
   const MonitorOptions options_;
   const Clock& clock_;
   Network& network_;
+  const EpochStore& store_;
   EpochLog log_;
   StoreProbe probe_;
   const std::unique_ptr<FailureArbiter> arbiter_;
@@ -317,6 +345,7 @@ class MonitorImpl final : public Monitor {
   BootHistory boot_history_;
   BootRegistry boots_;
   MapVerifier verifier_;
+  SessionVerifier session_;
   EraPolicy eras_;
   EpochPlanner planner_;
   CandidateStates candidates_;

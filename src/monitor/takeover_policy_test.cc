@@ -94,12 +94,14 @@ TEST_P(UpgradePolicyTest, AllowsBallotsOnlyOnceEveryProcessKnowsThem) {
   cluster_.old_peers = {GetParam()};
   cluster_.StartAll();
   EXPECT_FALSE(AllowsBallots(map_.epoch));
-  EXPECT_NE(map_.settings.read_lease_us, 0);
+  EXPECT_EQ(GetReadLeaseMicroseconds(map_), 1000);
+  EXPECT_FALSE(HasUpgradeMark(map_));
 
   cluster_.old_peers.clear();
   cluster_.RunFor(3s);
   EXPECT_TRUE(std::ranges::all_of(map_.groups, AllowsTakeover));
-  EXPECT_EQ(map_.settings.read_lease_us, 0);
+  EXPECT_EQ(GetReadLeaseMicroseconds(map_), 0);
+  EXPECT_TRUE(HasUpgradeMark(map_));
   EXPECT_EQ(cluster_.store.records.rbegin()->second.front(), 3) << "release 0244dab must not read the map";
 
   cluster_.KillNode(5);

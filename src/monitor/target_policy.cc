@@ -87,7 +87,8 @@ void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options) {
   if (builder.GetGroupCount() > 0) return;
   std::vector<PlacementNode> nodes;
   for (const NodeRecord& record : builder.GetNodes()) {
-    nodes.push_back(record.in ? PlacementNode{record.rack, static_cast<double>(record.weight), true} : PlacementNode{});
+    const bool is_usable = record.in && record.weight != 0;  // `add` may name a node that was declared lost.
+    nodes.push_back(is_usable ? PlacementNode{record.rack, static_cast<double>(record.weight), true} : PlacementNode{});
   }
   const size_t node_count = std::ranges::count_if(nodes, &PlacementNode::may_receive);
   if (node_count < std::max<size_t>(options.initial_node_count, kReplicaCount)) return;

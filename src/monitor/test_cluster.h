@@ -21,6 +21,7 @@ struct TestStoreContents {
   std::map<Epoch, std::string> records;  // The first may be a snapshot.
   std::map<uint32_t, std::string> sequences;
   size_t written_sequence_bytes = 0;
+  uint64_t session_id = 0;
   uint64_t connection_id = 0;
 };
 
@@ -200,7 +201,9 @@ class MonitorTestCluster {
     void Read(Epoch known_epoch, ReadCallback done) override {
       if (cluster_.is_store_hung) return;
       Schedule(kStoreDelay, [&store = cluster_.store, known_epoch, done](Monitor&) {
-        EpochRange range{.head = store.head, .connection_id = store.connection_id};
+        EpochRange range{.head = store.head,
+                         .session_id = store.session_id,
+                         .connection_id = store.session_id + store.connection_id};
         for (auto record = store.records.upper_bound(known_epoch); record != store.records.end(); ++record) {
           range.records.push_back({record->first, record->second});
         }

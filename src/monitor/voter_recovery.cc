@@ -167,11 +167,15 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
     const bool has_lost_pair = !absent_voters.empty() && absent_voters.size() + damaged_voter_count >= 2;
     // The row is then of another history than the logs, or its source is gone.
     const bool has_lost_lineage =
-        !holders.empty() && holders[0].lineage < row.lineage && !Contains(survivors, row.lineage_source.node);
+        !holders.empty() && holders[0].lineage < row.lineage &&
+        !(state.map.IsCurrent(row.lineage_source) && Contains(survivors, row.lineage_source.node));
     const bool is_at_risk = holders.size() < 2 || has_diverged || source || has_lost_pair || has_lost_lineage;
-    // The highest log may then be the only one with a committed entry.
+    // A store cannot vote beside another one of its node.
+    const bool is_best_holder_excluded =
+        !holders.empty() && std::ranges::count(absent_voters, holders[0].member.node, &Member::node) > 0;
+    // No pair of the voters may then hold a committed entry of the highest log.
     const bool needs_restart =
-        is_at_risk || (stores.may_lack_second_copy &&
+        is_at_risk || ((stores.may_lack_second_copy || is_best_holder_excluded) &&
                        std::tie(holders[0].lineage, holders[0].last) != std::tie(holders[1].lineage, holders[1].last));
     if (!needs_restart) {
       RecoverRow(holders, absent_voters, row);

@@ -42,6 +42,15 @@ TEST_F(UnfinishedCopyTest, BecomesAPastMemberOfAnIntactGroup) {
   EXPECT_TRUE(Contains(state_.map.groups[0].past_members, Member{3, 1}));
 }
 
+TEST_F(UnfinishedCopyTest, GroupRestartsFromTheHighestLogOnAnotherStoreOfAVoter) {
+  for (const NodeId node : {0, 2}) AddStore(node, {1, 5});
+  AddStore(1, {1, 9});
+  stores_.boots[1].store_id = 2;
+  const Result<RecoveredVoters> recovered = RecoverVoters(stores_, state_);
+  EXPECT_EQ(recovered->restarted_groups.at(0).at(0), 1);
+  EXPECT_TRUE(recovered->at_risk_groups.empty());
+}
+
 // Node 0 appended an entry in lost term 7. Nodes 1 and 2 never stored that epoch, and continued term 1.
 class LostTermTest : public UnfinishedCopyTest {
  protected:

@@ -57,6 +57,8 @@ TimePoint Connection::GetDeliveryTime() const {
   return scheduler_.clock_.now - std::max(sample.acknowledgement_age, sample.sent_data_age - sample.round_trip);
 }
 
+size_t Connection::GetUnacknowledgedSize() const { return output_.size() + TakeTcpSample(socket_.get()).queued_size; }
+
 TimePoint Connection::GetPartialFrameTime() const {
   if (!reader_.IsInsideFrame()) return TimePoint::min();
   return scheduler_.clock_.now - TakeTcpSample(socket_.get()).received_data_age;

@@ -48,6 +48,8 @@ class Connection : public std::enable_shared_from_this<Connection>, private Desc
 
   // Returns when the peer last acknowledged bytes.
   TimePoint GetDeliveryTime() const;
+  // Returns the size of the output plus that of the written bytes that the peer has not acknowledged.
+  size_t GetUnacknowledgedSize() const;
   // Returns when bytes of the incomplete frame last arrived, or TimePoint::min() between frames.
   TimePoint GetPartialFrameTime() const;
 

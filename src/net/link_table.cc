@@ -121,7 +121,8 @@ const Session* LinkTable::FindEstablishedSession(PeerId id, Channel channel) con
 
 BulkProgress LinkTable::GetBulkProgress(PeerId id) const {
   const Session* session = FindEstablishedSession(id, Channel::kBulk);
-  return session != nullptr ? BulkProgress{session->GetDeliveryTime(), session->GetPartialFrameTime()} : BulkProgress();
+  if (session == nullptr) return {};
+  return {session->GetDeliveryTime(), session->GetPartialFrameTime(), session->GetUnacknowledgedSize()};
 }
 
 TimePoint LinkTable::GetPartialMessageTime(PeerId id) const {

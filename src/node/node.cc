@@ -6,9 +6,11 @@
 #include <utility>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "consensus/log.h"
+#include "consensus/term_ends.h"
 #include "liveness/failure_detector.h"
 #include "map/ballot.h"
 #include "node/epoch_mark.h"
@@ -29,8 +31,7 @@ StoredLog GetStoredLog(const StoredGroup& stored) {
   return {group, snapshot.lineage, tail.empty() ? snapshot.applied : tail.back().record.position};
 }
 
-InspectReply InspectStoredGroups(const InspectRequest& request, const std::vector<StoredGroup>& groups,
-                                 const Store& store) {
+InspectReply InspectStoredGroups(const InspectRequest& request, const std::vector<StoredGroup>& groups, Store& store) {
   InspectReply reply{.tag = request.tag};
   const std::set<GroupId> requested_groups(request.groups.begin(), request.groups.end());
   for (const StoredGroup& stored : groups) {
@@ -42,6 +43,7 @@ InspectReply InspectStoredGroups(const InspectRequest& request, const std::vecto
                             .last = log.last,
                             .commit_index = stored.snapshot.applied.index,
                             .missing_count = store.GetMissingCount(stored.group)});
+    if (!is_unfinished) reply.groups.back().description = Encode(ListLastRequests(store, stored));
     if (std::ranges::any_of(stored.tail, &LogEntry::LacksPayload))
       reply.gauges.push_back({kDamagedTailGauge, stored.group});
   }

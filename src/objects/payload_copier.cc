@@ -27,6 +27,7 @@ void PayloadCopier::StartStep() {
     progress->is_waiting = false;
     if (!chunk.ok() || chunk->data.empty()) {
       progress->state = State::kUnreadable;
+      progress->has_read_error = IsReadError(chunk.code());
       return;
     }
     progress->read_size += chunk->data.size();

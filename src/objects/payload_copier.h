@@ -20,6 +20,8 @@ class PayloadCopier {
   State Poll();
 
   std::optional<RequestId> target_blob() const { return target_blob_; }
+  // Whether Poll has returned kUnreadable for a payload that may be intact.
+  bool HasReadError() const { return progress_->has_read_error; }
   // Requires: Poll has returned kDone for an inline payload.
   Bytes GetInlinePayload() const { return progress_->chunk ? progress_->chunk->data : Bytes(); }
 
@@ -28,6 +30,7 @@ class PayloadCopier {
   struct Progress {
     State state = State::kRunning;
     bool is_waiting = false;
+    bool has_read_error = false;
     uint64_t read_size = 0;
     std::optional<Chunk> chunk;  // Read, but not yet staged.
   };

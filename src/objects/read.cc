@@ -108,7 +108,7 @@ void ReadInlinePayload(Replica& replica, std::string_view key, LogPosition posit
   }
   Store& store = replica.context.store;
   const std::optional<StoredObject> stored = store.Lookup(replica.group, key);
-  if (!stored || stored->missing || stored->record.position != position || stored->record.kind != EntryKind::kPut) {
+  if (!stored || stored->record.position != position || stored->record.kind != EntryKind::kPut) {
     return done(Status(StatusCode::kNotFound, {}));
   }
   store.ReadPayload(replica.group, *stored, offset, length, std::move(done));

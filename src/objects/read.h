@@ -22,4 +22,7 @@ const LogEntry* FindEntryWithPayload(const GroupLog& log, std::string_view key, 
 // Whether `record` has an inline payload with the size and the checksum of `payload`.
 bool IsInlinePayloadOf(const ObjectRecord& record, const Bytes& payload);
 
+// Whether a read that has failed with `code` leaves open that the payload is intact.
+inline bool IsReadError(StatusCode code) { return code == StatusCode::kUnavailable || code == StatusCode::kIoError; }
+
 }  // namespace kaskade

@@ -17,12 +17,14 @@ ResultTable::ResultTable(uint64_t horizon_unix_us, const std::vector<RequestResu
 void ResultTable::Add(const RequestResult& result) {
   results_.push_back(result);
   newest_issued_unix_us_ = std::max(newest_issued_unix_us_, result.issued_unix_us);
+  horizons_unix_us_.push_back(newest_issued_unix_us_);
 }
 
-size_t ResultTable::ExtendCount(size_t count, uint64_t period_us) const {
+size_t ResultTable::ExtendCount(size_t count, uint64_t period_us, uint64_t now_unix_us) const {
   for (const size_t max_count = 8 * count; period_us != 0 && count < std::min(max_count, results_.size()); count *= 2) {
-    const uint64_t oldest_unix_us = results_[results_.size() - count].issued_unix_us;  // 0 for the release of a blob.
-    if (oldest_unix_us != 0 && oldest_unix_us + period_us <= results_.back().issued_unix_us) break;
+    // A single timestamp may be that of a clock which is behind or ahead, and is 0 for the release of a blob.
+    const uint64_t newest_unix_us = std::min(results_.back().issued_unix_us, now_unix_us);
+    if (horizons_unix_us_[results_.size() - count] + period_us <= newest_unix_us) break;
   }
   return count;
 }
@@ -38,6 +40,7 @@ bool ResultTable::Trim(size_t max_count, uint64_t oldest_unix_us, std::vector<Lo
     }
     if (oldest.position.term != results_[1].position.term) term_ends.push_back(oldest.position);
     results_.pop_front();
+    horizons_unix_us_.pop_front();
   }
   return results_.size() != initial_count;
 }

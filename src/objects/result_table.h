@@ -22,8 +22,9 @@ class ResultTable {
 
   void Add(const RequestResult& result);
 
-  // Doubles `count`, up to 3 times, until that many of the newest results were issued over at least `period_us`.
-  size_t ExtendCount(size_t count, uint64_t period_us) const;
+  // Doubles `count`, up to 3 times, until a Trim to that count leaves the horizon at least `period_us` before both the
+  // newest result and `now_unix_us`.
+  size_t ExtendCount(size_t count, uint64_t period_us, uint64_t now_unix_us) const;
   // Drops the oldest results while there are more than `max_count`, or they were issued before `oldest_unix_us`. Always
   // keeps the newest. Returns whether it dropped any, and adds each that was the last of its term to `term_ends`.
   bool Trim(size_t max_count, uint64_t oldest_unix_us, std::vector<LogPosition>& term_ends);
@@ -53,6 +54,7 @@ class ResultTable {
 
  private:
   std::deque<RequestResult> results_;
+  std::deque<uint64_t> horizons_unix_us_;  // For each of `results_`, the horizon once it is dropped.
   std::optional<boost::unordered_flat_map<RequestId, LogIndex>> indexes_;
   LogIndex last_repeated_index_ = 0;  // Of the newest entry whose request ID an earlier entry stands for.
   uint64_t horizon_unix_us_ = 0;

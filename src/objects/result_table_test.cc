@@ -20,9 +20,9 @@ TEST(ResultTableTest, FindsAWriteAfterTheEarlierReleaseOfItsBlobIsDropped) {
 TEST(ResultTableTest, CountGrowsUpToEightfoldToCoverAPeriod) {
   ResultTable table;
   for (uint64_t index = 1; index <= 200; ++index) table.Add({{1, index}, {1, index}, index, StatusCode::kOk});
-  EXPECT_EQ(table.ExtendCount(10, 9), 10);
-  EXPECT_EQ(table.ExtendCount(10, 30), 40);
-  EXPECT_EQ(table.ExtendCount(10, 1000), 80);
+  EXPECT_EQ(table.ExtendCount(10, 9, 200), 10);
+  EXPECT_EQ(table.ExtendCount(10, 30, 200), 40);
+  EXPECT_EQ(table.ExtendCount(10, 1000, 200), 80);
 }
 
 TEST(ResultTableTest, ReleaseWithoutTimestampDoesNotCoverAPeriod) {
@@ -30,7 +30,23 @@ TEST(ResultTableTest, ReleaseWithoutTimestampDoesNotCoverAPeriod) {
   for (uint64_t index = 1; index <= 200; ++index) {
     table.Add({{1, index}, {1, index}, index == 191 ? 0 : index, StatusCode::kOk});
   }
-  EXPECT_EQ(table.ExtendCount(10, 30), 40);
+  EXPECT_EQ(table.ExtendCount(10, 30, 200), 40);
+}
+
+TEST(ResultTableTest, TimestampOfAClockThatIsBehindDoesNotCoverAPeriod) {
+  ResultTable table;
+  for (uint64_t index = 1; index <= 200; ++index) {
+    table.Add({{1, index}, {1, index}, index == 191 ? 100 : index, StatusCode::kOk});
+  }
+  EXPECT_EQ(table.ExtendCount(10, 30, 200), 40);
+}
+
+TEST(ResultTableTest, TimestampOfAClockThatIsAheadDoesNotCoverAPeriod) {
+  ResultTable table;
+  for (uint64_t index = 1; index <= 200; ++index) {
+    table.Add({{1, index}, {1, index}, index == 200 ? 300 : index, StatusCode::kOk});
+  }
+  EXPECT_EQ(table.ExtendCount(10, 30, 200), 40);
 }
 
 TEST(ResultTableTest, UntrackedIndexCoversASecondRelease) {

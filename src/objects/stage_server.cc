@@ -137,7 +137,10 @@ void StageServer::StageChunk(PeerId client, StageRequest&& request, bool is_inta
   };
   if (groups_.Find(group) == nullptr) return send_reply(ReplyCode::kNotServing);
   if (!is_intact) return send_reply(ReplyCode::kBadChecksum);
-  if (store.HasCompleteBlob(group, blob)) return send_reply(ReplyCode::kOk);
+  if (store.HasCompleteBlob(group, blob)) {
+    if (IsSizeQuery(request)) groups_.Find(group)->replica().upload_time = context_.clock.now;
+    return send_reply(ReplyCode::kOk);
+  }
   if (const ReplyCode code = CheckChunk(request); code != ReplyCode::kOk) return send_reply(code);
   if (IsSizeQuery(request) && store.GetStagedSize(group, blob) == 0) return send_reply(ReplyCode::kOk);
 

@@ -102,7 +102,9 @@ bool ValueRetainer::PollCopy(const ObjectRecord& record) {
       task.next_pull_time = retry_time;
       *task.pull = Pull::kRunning;
       context.host.PullPayload(replica_.group, value,
-                               [pull = task.pull](bool is_lost) { *pull = is_lost ? Pull::kLost : Pull::kNone; });
+                               [pull = task.pull, may_be_intact = task.copier->HasReadError()](bool is_lost) {
+                                 *pull = is_lost && !may_be_intact ? Pull::kLost : Pull::kNone;
+                               });
       break;
     case PayloadCopier::State::kDone:
       KASKADE_COVER("peering: retain the value before a lost write");

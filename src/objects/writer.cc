@@ -171,9 +171,10 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) {
   }
   if (HasSpace(SpaceState::kNormal)) {
     reserve_growth_bytes_ = 0;
-    const UncommittedLimits limits = store.GetUncommittedLimits();
-    if (log.uncommitted_bytes() > limits.group_bytes && replica_.context.uncommitted_bytes > limits.node_bytes)
+    if (!store.GetUncommittedLimits().AdmitsPut(request.digest.size, log.uncommitted_bytes(),
+                                                replica_.context.uncommitted_bytes)) {
       return ReplyCode::kOverloaded;
+    }
   } else if (!AdmitToReserve(request)) {
     KASKADE_COVER("writer: no space");
     return ReplyCode::kNoSpace;

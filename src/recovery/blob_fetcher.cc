@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/instrumentation.h"
+#include "objects/read.h"
 #include "store/chunk.h"
 
 namespace kaskade {
@@ -11,6 +12,9 @@ namespace {
 
 constexpr size_t kMaxWaitingCount = 8;
 constexpr uint64_t kMaxUnwrittenBytes = uint64_t{16} << 20;
+// The timeouts of a request, as multiples of `request_hold_time`.
+constexpr int kTimeoutFactor = 2;
+constexpr int kLongTimeoutFactor = 30;
 
 bool IsRecovery(const BlobSource& source) { return source.recovered_position != LogPosition{}; }
 bool IsPaced(const BlobSource& source) { return IsRecovery(source) && !source.is_urgent; }
@@ -53,7 +57,9 @@ void BlobFetcher::HandleReply(PayloadReply&& reply) {
   Transfer& transfer = found->second;
   const BlobSource& source = transfer.source;
   const Chunk& chunk = reply.chunk;
-  const bool is_denial = reply.header.code == ReplyCode::kPayloadMissing;
+  const bool is_read_error = reply.header.code == ReplyCode::kInterrupted;
+  const bool is_denial = reply.header.code == ReplyCode::kPayloadMissing || is_read_error;
+  transfer.has_read_error |= is_read_error;
   if (const std::unique_ptr<PullLease> lease = std::move(transfer.lease))
     is_denial ? lease->HandleDenial(0, sizeof(PayloadRequest) + sizeof(PayloadReply))
               : lease->HandleReply(chunk.data.size());
@@ -76,6 +82,7 @@ void BlobFetcher::StageChunk(TransferId id, Chunk chunk) {
   Transfer& transfer = transfers_.at(id);
   BlobSource& source = transfer.source;
   std::ranges::copy(std::exchange(transfer.refusing_nodes, {}), std::back_inserter(source.nodes));
+  transfer.has_read_error = false;
   if (transfer.request_offset > context_.store.GetStagedSize(source.group, source.blob)) return Advance(id);
   // The completion need not wait for the write of the last chunk, and reports its error too.
   const bool is_last = transfer.request_offset + chunk.size() >= source.digest.size;
@@ -128,10 +135,21 @@ TimePoint BlobFetcher::Poll() {
     if (context_.clock.now >= transfer.deadline && transfer.lease && transfer.lease->TryExtend()) {
       transfer.deadline = context_.clock.now + context_.options.request_hold_time;
     }
-    const bool is_down = transfer.request_tag != 0 && !context_.map.GetNode(transfer.source.nodes.front()).up;
-    if (is_down || context_.clock.now >= transfer.deadline) overdue.push_back(id);
+    const NodeRecord* source =
+        transfer.request_tag != 0 ? &context_.map.GetNode(transfer.source.nodes.front()) : nullptr;
+    const bool has_stopped =
+        source != nullptr &&
+        (!source->up || (transfer.has_long_timeout && source->incarnation != transfer.source_incarnation));
+    if (has_stopped || context_.clock.now >= transfer.deadline) overdue.push_back(id);
   }
-  for (const TransferId id : overdue) SkipSource(id);
+  for (const TransferId id : overdue) {
+    Transfer& transfer = transfers_.at(id);
+    const NodeId node = transfer.source.nodes.front();
+    const TimePoint receive_time = context_.network.GetBulkProgress(MakeNodePeer(node)).receive_time;
+    if (!transfer.has_long_timeout && receive_time > context_.clock.now - context_.options.request_hold_time)
+      transfer.slow_nodes.push_back(node);
+    SkipSource(id);
+  }
   TimePoint deadline = SendWaitingRequests();
   for (const auto& [id, transfer] : transfers_) deadline = std::min(deadline, transfer.deadline);
   return deadline;
@@ -152,6 +170,9 @@ void BlobFetcher::Advance(TransferId id) {
       store.GetSpaceState() != SpaceState::kNormal)
     return Finish(id, false);
   transfer.request_offset = staged_size;
+  // The write of this blob would otherwise fail, as if no node held it.
+  if (source.nodes.empty() && !IsRecovery(source) && !std::exchange(transfer.has_long_timeout, true))
+    source.nodes = std::exchange(transfer.slow_nodes, {});
   if (source.nodes.empty()) {
     if (!IsRecovery(source)) return Finish(id, false);
     if (staged_size >= transfer.block_mode_end) {
@@ -179,7 +200,9 @@ void BlobFetcher::SendRequest(Transfer& transfer) {
   const uint32_t length = GetRequestLength(transfer);
   if (IsPaced(source)) transfer.lease = pacer_.StartPull(source.nodes.front(), length);
   transfer.request_tag = ++context_.last_tag;
-  transfer.deadline = context_.clock.now + 2 * context_.options.request_hold_time;
+  transfer.source_incarnation = context_.map.GetNode(source.nodes.front()).incarnation;
+  const int timeout_factor = transfer.has_long_timeout ? kLongTimeoutFactor : kTimeoutFactor;
+  transfer.deadline = context_.clock.now + timeout_factor * context_.options.request_hold_time;
   context_.network.Send(MakeNodePeer(source.nodes.front()),
                         PayloadRequest{.header = {transfer.request_tag, source.group},
                                        .position = IsPaced(source) ? source.recovered_position : LogPosition{},
@@ -193,6 +216,7 @@ void BlobFetcher::ReadOwnBlock(TransferId id, uint32_t length) {
   context_.store.ReadBlob(transfer.source.group, transfer.source.blob, transfer.request_offset, length,
                           [this, id](Result<Chunk> chunk) {
                             if (!transfers_.contains(id)) return;
+                            transfers_.at(id).has_read_error |= IsReadError(chunk.code());
                             if (!chunk.ok() || chunk->data.empty()) return Finish(id, false);
                             StageChunk(id, *std::move(chunk));
                           });
@@ -217,7 +241,7 @@ std::function<void(Status)> BlobFetcher::MakeStoreCallback(TransferId id, bool c
 
 void BlobFetcher::Finish(TransferId id, bool held) {
   const auto transfer = transfers_.extract(id);
-  const BlobOutcome outcome{held, std::move(transfer.mapped().refusing_nodes)};
+  const BlobOutcome outcome{held, std::move(transfer.mapped().refusing_nodes), transfer.mapped().has_read_error};
   for (const Callback& callback : transfer.mapped().callbacks) callback(outcome);
 }
 

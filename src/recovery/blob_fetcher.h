@@ -15,6 +15,7 @@ namespace kaskade {
 struct BlobOutcome {
   bool held = false;                  // The store holds the complete blob.
   std::vector<NodeId> denying_nodes;  // Otherwise, those that lack the range at which the copy ended.
+  bool has_read_error = false;        // One of those, or this node, has only failed to read that range.
 };
 
 // Copies blobs from other nodes, chunk by chunk, continuing from what is already staged. If no node can supply a
@@ -43,12 +44,16 @@ class BlobFetcher {
   struct Transfer {
     BlobSource source;  // The front of `source.nodes` is the node in use.
     std::vector<Callback> callbacks;
-    uint64_t request_tag = 0;          // Of the request in flight, or 0.
-    std::unique_ptr<PullLease> lease;  // Of that request, if it is paced.
+    uint64_t request_tag = 0;            // Of the request in flight, or 0.
+    std::unique_ptr<PullLease> lease;    // Of that request, if it is paced.
+    Incarnation source_incarnation = 0;  // When that request was sent.
     uint64_t request_offset = 0;
     TimePoint deadline = kNever;
     std::vector<NodeId> refusing_nodes;  // They lack the current range, but may have a part of it or a later one.
+    bool has_read_error = false;         // In the current range.
     uint64_t block_mode_end = 0;         // Below this offset, each request is for one block.
+    std::vector<NodeId> slow_nodes;      // Skipped at their timeout, although bytes were arriving from them.
+    bool has_long_timeout = false;       // Only such nodes were left, and they are `source.nodes` again.
   };
   using TransferId = uint64_t;
 

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "consensus/divergence.h"
 #include "map/retained_key.h"
 #include "objects/read.h"
 #include "recovery/skip_mark.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kQueuePollInterval = 5ms;
 constexpr Duration kRefillPollInterval = 1ms;
 constexpr int kMaxTimeoutFactor = 8;
+constexpr size_t kMaxUnlistedRecords = 1024;
 constexpr Duration kMaxQueueingTime = 60s;  // The largest pages of 12 groups take 20 s at 10 Mbit/s.
 
 // Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
@@ -81,6 +83,17 @@ CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation
       previous_applied_(cursor_) {
   ++replica_.context.counters.catch_ups;
   if (!replica_.HasHistory()) StartRebuild();
+  if (!MayHaveDiverged(replica_)) return;
+  copied_record_ = FindCopiedRecord(replica_);
+  if (copied_record_) copied_term_ends_ = ListCopiedTermEnds(replica_);
+  // The last page proves only the requests of this log. The source may have records in place of the later no-ops.
+  RewindCursor(std::min(cursor_, GetLastRequest(replica_.log).index));
+}
+
+void CatchUp::RewindCursor(LogIndex index) {
+  if (replica_.IsVoter()) verify_only_index_ = replica_.log.commit_index();
+  cursor_ = previous_applied_ = index;
+  has_rewound_to_start_ = index == 0;
 }
 
 void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& payloads) {
@@ -116,8 +129,13 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
   counters.recovery_bytes += 1 + Encode(reply).size();  // MeasureMessage would first copy every record.
   counters.catch_up_records += reply.records.size();
 
+  if (MayHaveDiverged(replica_) && !VerifyHistory(reply)) {
+    MarkDiverged(replica_);
+    StartRebuild();
+    return false;
+  }
   if (IsRebuilding() && reply.after_index == 0) rebuild_start_index_ = reply.snapshot.applied.index;
-  if (reply.snapshot.purge_horizon > std::max(reply.after_index, rebuild_start_index_) &&
+  if (reply.snapshot.purge_horizon > std::max({reply.after_index, rebuild_start_index_, verify_only_index_}) &&
       !KASKADE_PLANTED_BUG("ignore_purge_horizon")) {
     KASKADE_COVER("catch-up: behind the purge horizon");
     needs_rebuild_ = true;
@@ -135,9 +153,11 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
     return false;
   }
   if (IsRebuilding() && !EraseUnlistedRecords(reply)) return false;
+  if (is_last_request_unproven_ && has_rewound_to_start_) CollectUnlistedRecords(reply);
   std::vector<Bytes> received = payloads.SplitChunk();
   received.resize(reply.records.size());
   for (size_t index = 0; index < received.size(); ++index) {
+    if (reply.records[index].position.index <= verify_only_index_) continue;
     if (!IsInlinePayloadOf(reply.records[index], received[index])) received[index] = {};
     counters.recovered_payload_bytes += received[index].size();
     const LogIndex previous_index = index == 0 ? reply.after_index : reply.records[index - 1].position.index;
@@ -150,7 +170,8 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
     if (has_skipped_records_ && reply.records[index].position.index <= reply.snapshot.applied.index)
       ApplyBlobRelease(reply.records[index]);
   }
-  if (!has_skipped_records_ && !reply.records.empty()) AdvanceSkipMark(replica_, reply.records.back().position);
+  if (!has_skipped_records_ && !reply.records.empty() && reply.records.back().position.index > verify_only_index_)
+    AdvanceSkipMark(replica_, reply.records.back().position);
   // The group waits for this primary, and the source already holds what does not fit here.
   if (urgent_ && has_skipped_records_)
     replica_.context.host.RequestTerm({replica_.group, replica_.row().term, source_.node});
@@ -159,7 +180,15 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
     return false;
   }
   if (reply.is_last && !has_skipped_records_) {
-    Finish(reply.snapshot);
+    // Only the source's older records can still show a divergence.
+    if (is_last_request_unproven_ && !has_rewound_to_start_ && !IsRebuilding()) {
+      RewindCursor(0);
+    } else if (HasUnlistedRecord()) {
+      MarkDiverged(replica_);
+      StartRebuild();
+    } else {
+      Finish(reply.snapshot);
+    }
     return false;
   }
   if (reply.is_last) {
@@ -182,6 +211,54 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
   }
   previous_applied_ = reply.snapshot.applied.index;
   return true;
+}
+
+bool CatchUp::VerifyHistory(const CatchUpReply& page) {
+  const GroupLog& log = replica_.log;
+  const auto contradicts_commits = [&](LogPosition position) {
+    return ContradictsCommits(log, copied_record_, position);
+  };
+  if (std::ranges::any_of(page.records, contradicts_commits, &ObjectRecord::position) ||
+      contradicts_commits(page.snapshot.applied))
+    return false;
+  if (!page.is_last) return true;
+  const auto verify_position = [&](LogPosition position, bool is_request) {
+    if (position.index > page.snapshot.applied.index) return true;
+    const RequestPresence presence = FindRequestInHistory(page.snapshot, position);
+    // A voter never gives up its position without evidence.
+    needs_rebuild_ |= presence != RequestPresence::kPresent && !replica_.IsVoter();
+    return presence != RequestPresence::kAbsent || !is_request;
+  };
+  const auto verify_record = [&](const ObjectRecord& record) {
+    return verify_position(record.position, !IsRetainedKey(record.key));
+  };
+  is_last_request_unproven_ = FindRequestInHistory(page.snapshot, GetLastRequest(log)) == RequestPresence::kUnknown;
+  return verify_position(GetLastRequest(log), /*is_request=*/true) &&
+         (!copied_record_ || verify_record(*copied_record_)) && std::ranges::all_of(copied_term_ends_, verify_record);
+}
+
+void CatchUp::CollectUnlistedRecords(const CatchUpReply& page) {
+  LogIndex end_index = std::min(verify_only_index_, page.snapshot.applied.index);
+  if (!page.is_last && !page.records.empty()) end_index = std::min(end_index, page.records.back().position.index);
+  if (page.after_index >= end_index) return;
+  const auto get_index = [](const ObjectRecord& record) { return record.position.index; };
+  for (const ObjectRecord& record : replica_.context.store.ScanByIndex(replica_.group, page.after_index,
+                                                                       page.records.size() + kMaxUnlistedRecords)) {
+    if (record.position.index > end_index) return;
+    const bool may_be_purged =
+        record.kind == EntryKind::kDelete && record.position.index <= page.snapshot.purge_horizon;
+    if (may_be_purged || IsSalvagedPosition(record.position, record.position)) continue;
+    if (std::ranges::binary_search(page.records, record.position.index, {}, get_index)) continue;
+    unlisted_records_.push_back({record.key, record.position});
+    if (unlisted_records_.size() > kMaxUnlistedRecords) unlisted_records_.pop_front();
+  }
+}
+
+bool CatchUp::HasUnlistedRecord() const {
+  return std::ranges::any_of(unlisted_records_, [&](const ObjectReference& record) {
+    const std::optional<StoredObject> stored = replica_.context.store.Lookup(replica_.group, record.key);
+    return stored && stored->record.position == record.position;
+  });
 }
 
 TimePoint CatchUp::Poll() {
@@ -295,8 +372,9 @@ void CatchUp::StartRebuild() {
     log.GiveUpPosition();
     replica_.ClearAcknowledgement();
   }
-  cursor_ = previous_applied_ = rebuild_start_index_ = 0;
+  cursor_ = previous_applied_ = rebuild_start_index_ = verify_only_index_ = 0;
   needs_rebuild_ = has_skipped_records_ = false;
+  unlisted_records_.clear();
 }
 
 bool CatchUp::HasSpaceForRecords() const {
@@ -382,6 +460,7 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
       return true;
     }
   }
+  replica_.may_have_copied_records = true;
   if (payload.empty() || store.GetSpaceState() == SpaceState::kExhausted) {
     store.InstallRecord(replica_.group, record, IsRebuilding());
   } else {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,6 +40,14 @@ class CatchUp {
   Duration GetRequestTimeout() const { return timeout_factor_ * 5 * replica_.options().resend_interval; }
   // Returns false unless the next page of this pass follows `reply`.
   bool InstallPage(const CatchUpReply& reply, const PackedPayloads& payloads);
+  // Returns false if `page` shows that the log has diverged. Requests a learner's rebuild if the last one cannot tell.
+  bool VerifyHistory(const CatchUpReply& page);
+  // Moves the cursor back to `index`. A voter verifies the records through its commit index, but installs none.
+  void RewindCursor(LogIndex index);
+  // Adds to `unlisted_records_` the records through `verify_only_index_` that `page` omits from its range of indexes.
+  void CollectUnlistedRecords(const CatchUpReply& page);
+  // Whether one of those is still stored. After a complete pass, the source's history then lacks it.
+  bool HasUnlistedRecord() const;
   void HandleTimeout();
   // Returns whether a request may be sent now. Takes one of the node's slots, unless the source is silent.
   bool TryStartRunning();
@@ -89,6 +99,12 @@ class CatchUp {
   uint64_t expected_payload_bytes_ = replica_.options().min_recovery_request_bytes;  // Of the next page.
   LogIndex cursor_;
   LogIndex previous_applied_;
+  std::optional<ObjectRecord> copied_record_;   // The newest of an earlier catch-up, if the log may have diverged.
+  std::vector<ObjectRecord> copied_term_ends_;  // Likewise the newest of each term.
+  LogIndex verify_only_index_ = 0;              // A voter installs no record through it. 0 in a rebuild.
+  bool is_last_request_unproven_ = false;       // The source's results do not reach back to that of this voter.
+  bool has_rewound_to_start_ = false;
+  std::deque<ObjectReference> unlisted_records_;  // The newest ones, up to kMaxUnlistedRecords.
   // The entries that the source has applied meanwhile, less the records received. Pacing must not let it get away.
   uint64_t unpaced_record_count_ = 0;
   // In a rebuild, the source's applied index at the first page: no record that was copied is deleted before it.

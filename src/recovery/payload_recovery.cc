@@ -264,7 +264,8 @@ void PayloadRecovery::SendBatch(Batch batch) {
     const Batch finished = std::move(batches_.extract(tag).mapped());
     if (!outcome.denying_nodes.empty()) MarkPassFailed(finished.group, true);
     if (outcome.held) Repair(finished.group, finished.records.front(), {});
-    if (finished.done) finished.done(outcome.held ? std::vector<NodeId>() : outcome.denying_nodes);
+    const bool may_be_intact = outcome.held || outcome.has_read_error;
+    if (finished.done) finished.done(may_be_intact ? std::vector<NodeId>() : outcome.denying_nodes);
   });
 }
 

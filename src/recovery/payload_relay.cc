@@ -1,6 +1,7 @@
 #include "recovery/payload_relay.h"
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 
 namespace kaskade {
@@ -20,19 +21,21 @@ bool AreSameBytes(const PayloadRequest& first, const PayloadRequest& second) {
 
 }  // namespace
 
-void PayloadRelay::HandleMiss(PeerId client, const PayloadRequest& request, NodeId first_node) {
+void PayloadRelay::HandleMiss(PeerId client, const PayloadRequest& request, HolderRank min_rank) {
   const Group* group = groups_.Find(request.header.group);
   if (group == nullptr || group->row().primary != context_.self)
     return Refuse(client, request.header, ReplyCode::kPayloadMissing);
-  const std::map<NodeId, TimePoint>& holders = group->replica().former_holders;
-  const auto holder = std::find_if(holders.lower_bound(first_node), holders.end(),
-                                   [&](const auto& entry) { return context_.map.GetNode(entry.first).up; });
-  if (holder == holders.end()) return Refuse(client, request.header, ReplyCode::kPayloadMissing);
+  const TimePoint now = context_.clock.now;
+  std::optional<HolderRank> holder;
+  for (const auto& [node, expiry_time] : group->replica().former_holders) {
+    const HolderRank rank{.is_silent = now >= expiry_time, .node = node};
+    if (context_.map.GetNode(node).up && rank >= min_rank && (!holder || rank < *holder)) holder = rank;
+  }
+  if (!holder) return Refuse(client, request.header, ReplyCode::kPayloadMissing);
 
   // The client repeats a request whose reply is queued on the holder's link, and each relay would lengthen that queue.
-  const TimePoint now = context_.clock.now;
   auto read = std::ranges::find_if(reads_, [&](const auto& entry) {
-    return entry.second.holder == holder->first && AreSameBytes(entry.second.request, request);
+    return entry.second.holder == *holder && AreSameBytes(entry.second.request, request);
   });
   if (read == reads_.end()) {
     if (reads_.size() >= kMaxPendingReadCount) {
@@ -41,7 +44,7 @@ void PayloadRelay::HandleMiss(PeerId client, const PayloadRequest& request, Node
       if (late == reads_.end()) return Refuse(client, request.header, ReplyCode::kOverloaded);
       reads_.erase(late);
     }
-    read = reads_.emplace(++context_.last_tag, PendingRead{request, holder->first, now, kFirstResendInterval}).first;
+    read = reads_.emplace(++context_.last_tag, PendingRead{request, *holder, now, kFirstResendInterval}).first;
   }
   PendingRead& pending = read->second;
   if (pending.readers.size() >= kMaxReaderCount) {
@@ -55,7 +58,7 @@ void PayloadRelay::HandleMiss(PeerId client, const PayloadRequest& request, Node
   PayloadRequest relayed = request;
   relayed.header.tag = read->first;
   if (relayed.blob) relayed.position = {};  // The holder then applies no rate limit.
-  context_.network.Send(MakeNodePeer(holder->first), std::move(relayed));
+  context_.network.Send(MakeNodePeer(holder->node), std::move(relayed));
 }
 
 bool PayloadRelay::HandleReply(PayloadReply& reply) {
@@ -65,7 +68,7 @@ bool PayloadRelay::HandleReply(PayloadReply& reply) {
   for (const auto& [client, header] : read.readers) {
     if (reply.header.code == ReplyCode::kPayloadMissing) {
       read.request.header = header;
-      HandleMiss(client, read.request, read.holder + 1);
+      HandleMiss(client, read.request, {read.holder.is_silent, read.holder.node + 1});
     } else {
       reply.header = groups_.MakeReplyHeader(header, reply.header.code);
       context_.network.Send(client, reply);

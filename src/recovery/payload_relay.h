@@ -12,9 +12,16 @@ class PayloadRelay {
  public:
   PayloadRelay(NodeContext& context, GroupTable& groups) : context_(context), groups_(groups) {}
 
-  // Answers `request`, whose payload this node lacks: with kPayloadMissing if all former members from `first_node` on
+  // The order in which former members are asked. One that has stopped announcing its copy may never answer.
+  struct HolderRank {
+    bool is_silent;
+    NodeId node;
+    auto operator<=>(const HolderRank&) const = default;
+  };
+
+  // Answers `request`, whose payload this node lacks: with kPayloadMissing if all former members from `min_rank` on
   // lack it too.
-  void HandleMiss(PeerId client, const PayloadRequest& request, NodeId first_node = 0);
+  void HandleMiss(PeerId client, const PayloadRequest& request, HolderRank min_rank = {});
   // Returns false, and leaves `reply` unchanged, if it answers no request of this object.
   bool HandleReply(PayloadReply& reply);
 
@@ -26,7 +33,7 @@ class PayloadRelay {
 
   struct PendingRead {
     PayloadRequest request;
-    NodeId holder = kNoNode;
+    HolderRank holder{};
     TimePoint resend_time;  // From then on a further request is relayed, and another read may displace this one.
     Duration resend_interval;
     // A client's repetition cannot be told from another download of the same bytes, so each request gets the reply.

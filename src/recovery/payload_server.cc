@@ -12,11 +12,17 @@ constexpr size_t kMaxQueuedRecoveryRequests = 4096;
 constexpr size_t kMaxVerificationCount = 4;
 constexpr size_t kMaxRunningBatchCount = 64;  // Of inline payloads, which the store reads into one buffer each.
 
-// A client concludes from kPayloadMissing that the data is lost, so a read that has merely failed gets another code.
-ReplyCode ToReplyCode(StatusCode code, PeerId receiver) {
+// Whether `request` comes from a client, directly or through a PayloadRelay. A node's own request names no row.
+bool IsClientRead(PeerId sender, const PayloadRequest& request) {
+  return sender.role != Role::kNode || request.header.row_version != RowVersion{};
+}
+
+// The receiver concludes from kPayloadMissing that the data is lost, so a read that has merely failed gets another
+// code.
+ReplyCode ToReplyCode(StatusCode code, bool is_client_read) {
   if (code == StatusCode::kOk) return ReplyCode::kOk;
-  const bool may_be_intact = code == StatusCode::kUnavailable || code == StatusCode::kIoError;
-  return may_be_intact && receiver.role != Role::kNode ? ReplyCode::kOverloaded : ReplyCode::kPayloadMissing;
+  if (!IsReadError(code)) return ReplyCode::kPayloadMissing;
+  return is_client_read ? ReplyCode::kOverloaded : ReplyCode::kInterrupted;
 }
 
 bool IsPacedRequest(PeerId sender, const PayloadRequest& request) {
@@ -86,7 +92,7 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   const auto send_reply = [this, sender, request = request](Result<Chunk> chunk) {
     --context_.pending_reads;
     if (!chunk.ok() && IsPacedRequest(sender, request)) pacer_.RefundServedBytes(request.length);
-    const ReplyCode code = ToReplyCode(chunk.code(), sender);
+    const ReplyCode code = ToReplyCode(chunk.code(), IsClientRead(sender, request));
     if (code == ReplyCode::kPayloadMissing && sender.role != Role::kNode) return relay_.HandleMiss(sender, request);
     PayloadReply reply{groups_.MakeReplyHeader(request.header, code)};
     if (chunk.ok()) {
@@ -101,7 +107,7 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
   if (request.blob) {
     Replica& replica = stored_group->replica();
     Store& store = context_.store;
-    if (sender.role != Role::kNode) {
+    if (IsClientRead(sender, request)) {
       replica.download_time = context_.clock.now;
     } else if (!NamesNode(replica.row(), context_.self.node) &&
                Contains(store.ListUnusedBlobs(group_id), *request.blob)) {
@@ -113,10 +119,14 @@ void PayloadServer::SendPayload(PeerId sender, const PayloadRequest& request) {
       return store.ReadBlob(group_id, *request.blob, request.offset, request.length, send_reply);
     return store.ReadBlobUnverified(group_id, *request.blob, nullptr, request.offset, request.length, send_reply);
   }
-  RunWhenCached(context_.store, group_id, request.key, [this, request, send_reply] {
+  ReadInlineRange(request, send_reply);
+}
+
+void PayloadServer::ReadInlineRange(const PayloadRequest& request, Store::ReadCallback done) {
+  RunWhenCached(context_.store, request.header.group, request.key, [this, request, done = std::move(done)] {
     Group* group = groups_.Find(request.header.group);
-    if (group == nullptr) return send_reply(Status(StatusCode::kNotFound, {}));
-    ReadInlinePayload(group->replica(), request.key, request.position, request.offset, request.length, send_reply);
+    if (group == nullptr) return done(Status(StatusCode::kNotFound, {}));
+    ReadInlinePayload(group->replica(), request.key, request.position, request.offset, request.length, done);
   });
 }
 
@@ -144,8 +154,13 @@ void PayloadServer::SendInlinePayloads(PeerId sender, RecoveryRequest&& request)
     reply.payloads.push_back(entry != nullptr ? entry->payload : std::nullopt);
   }
   ++running_batch_count_;
-  auto send_reply = [this, sender, reply = std::move(reply)](const PackedPayloads& packed) mutable {
-    --running_batch_count_;
+  // Only a request for one object decides whether that is lost (PayloadRecovery::Pull).
+  std::optional<PayloadRequest> single_read;
+  if (request.objects.size() == 1) {
+    const ObjectReference& object = request.objects.front();
+    single_read = {.header = {.group = request.group}, .key = object.key, .position = object.position, .length = 1};
+  }
+  auto send_reply = [this, sender, single_read, reply = std::move(reply)](const PackedPayloads& packed) mutable {
     std::vector<Bytes> stored = packed.SplitChunk();
     uint64_t size = 0;
     for (size_t index = 0; index < stored.size(); ++index) {
@@ -155,7 +170,15 @@ void PayloadServer::SendInlinePayloads(PeerId sender, RecoveryRequest&& request)
       if (payload) size += payload->size();
     }
     pacer_.CountServedBytes(size);
-    context_.network.Send(sender, std::move(reply));
+    if (!single_read || reply.payloads.front()) {
+      --running_batch_count_;
+      return context_.network.Send(sender, std::move(reply));
+    }
+    ReadInlineRange(*single_read, [this, sender, reply](const Result<Chunk>& chunk) mutable {
+      --running_batch_count_;
+      if (chunk.ok() || IsReadError(chunk.code())) reply.payloads.clear();  // A refusal, and so no denial.
+      context_.network.Send(sender, std::move(reply));
+    });
   };
   context_.store.ReadPackedPayloads(request.group, std::move(request.objects), std::move(send_reply));
 }

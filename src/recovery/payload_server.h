@@ -36,6 +36,7 @@ class PayloadServer {
   TimePoint ServeRecoveryQueue();
   void Refuse(const QueuedRequest& queued);
   void SendPayload(PeerId sender, const PayloadRequest& request);
+  void ReadInlineRange(const PayloadRequest& request, Store::ReadCallback done);
   void SendInlinePayloads(PeerId sender, RecoveryRequest&& request);
 
   NodeContext& context_;

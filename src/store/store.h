@@ -15,7 +15,7 @@ namespace kaskade {
 
 struct StoreIdentity {
   uint64_t store_id = 0;    // Random.
-  uint64_t boot_count = 0;  // Raised durably by each open; by 2 if damage may have cost the store a synced mutation.
+  uint64_t boot_count = 0;  // Raised by each open; by 2 if damage may have cost the store a synced mutation.
 };
 
 // A key's applied record.
@@ -74,9 +74,15 @@ struct StoreStatistics {
   uint64_t capacity_bytes = 0;   // The size of the file system, or a lower limit of the store.
 };
 
-// A primary admits no put while its uncommitted entries exceed both, since voters with the same free space must store
-// the uncommitted puts of all groups before they can commit a delete.
+// Bounds the uncommitted entries of a primary, since voters with the same free space must store the uncommitted puts of
+// all groups before they can commit a delete.
 struct UncommittedLimits {
+  bool AdmitsPut(uint64_t put_bytes, uint64_t group_uncommitted_bytes, uint64_t node_uncommitted_bytes) const {
+    if (node_uncommitted_bytes <= node_bytes || group_uncommitted_bytes + put_bytes <= group_bytes) return true;
+    // A put may pass `group_bytes`, so that a stalled group blocks no other. Twice `node_bytes` bounds those puts.
+    return group_uncommitted_bytes <= group_bytes && node_uncommitted_bytes / 2 <= node_bytes;
+  }
+
   uint64_t group_bytes = UINT64_MAX;
   uint64_t node_bytes = UINT64_MAX;  // For all groups that the node leads.
 };
@@ -223,7 +229,7 @@ class Store {
   // background scrub, yields kCorrupted, and one that cannot be read kUnavailable. Either becomes missing. The store
   // keeps its bytes until they are replaced, and clears the flag by itself if a later read finds them intact.
 
-  // Succeeds even if the record is replaced before the callback. Requires: `object` is a put that is not missing.
+  // Works even if the put `object` is replaced meanwhile. If it is missing, reads the kept bytes or yields kNotFound.
   virtual void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                            ReadCallback done) = 0;
   // Reads the inline payloads of those `objects` that are applied records here. Needs no prefetch. It may leave out the

@@ -109,7 +109,7 @@ struct PayloadRequest {
 };
 
 struct PayloadReply {
-  ReplyHeader header;  // kPayloadMissing if the node lacks that version.
+  ReplyHeader header;  // kPayloadMissing if the node lacks that version; to a node, kInterrupted if its read failed.
   Chunk chunk;
 };
 

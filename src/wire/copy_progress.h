@@ -14,24 +14,38 @@
 
 namespace kaskade {
 
-inline std::string MakeNewestRecordGaugeName(GroupId group, const char* field) {
-  return "group_" + std::to_string(group) + "_newest_record_" + field;
+inline constexpr const char* kNewestRecordGauges = "newest_record";
+// The last durable entry of a log with the lineage of its row. Only a reply that has an unsynced group carries them.
+inline constexpr const char* kDurableEntryGauges = "durable_entry";
+
+inline std::string MakePositionGaugeName(GroupId group, const char* name, const char* field) {
+  return "group_" + std::to_string(group) + "_" + name + "_" + field;
 }
 
-inline void AddNewestRecordGauges(InspectReply& reply, GroupId group, LogPosition position) {
-  reply.gauges.push_back({MakeNewestRecordGaugeName(group, "term"), position.term});
-  reply.gauges.push_back({MakeNewestRecordGaugeName(group, "index"), position.index});
+inline void AddPositionGauges(InspectReply& reply, GroupId group, const char* name, LogPosition position) {
+  reply.gauges.push_back({MakePositionGaugeName(group, name, "term"), position.term});
+  reply.gauges.push_back({MakePositionGaugeName(group, name, "index"), position.index});
+}
+
+// Returns the position (0, 0) if `reply` lacks those gauges.
+inline LogPosition ReadPositionGauges(const InspectReply& reply, GroupId group, const char* name) {
+  const auto get_gauge = [&](const char* field) -> uint64_t {
+    const auto gauge = std::ranges::find(reply.gauges, MakePositionGaugeName(group, name, field), &Counter::name);
+    return gauge == reply.gauges.end() ? 0 : gauge->value;
+  };
+  return {get_gauge("term"), get_gauge("index")};
 }
 
 // Returns `copy`, which is part of `reply`, with the position and lineage of its newest record if that is past its log.
 inline GroupInspection ExtendToNewestRecord(GroupInspection copy, const InspectReply& reply, const GroupRow& row) {
-  const auto get_gauge = [&](const char* field) -> uint64_t {
-    const auto gauge = std::ranges::find(reply.gauges, MakeNewestRecordGaugeName(copy.group, field), &Counter::name);
-    return gauge == reply.gauges.end() ? 0 : gauge->value;
-  };
-  copy.last = std::max(copy.last, LogPosition{get_gauge("term"), get_gauge("index")});
+  copy.last = std::max(copy.last, ReadPositionGauges(reply, copy.group, kNewestRecordGauges));
   if (copy.last.term >= row.lineage) copy.lineage = std::max(copy.lineage, row.lineage);
   return copy;
+}
+
+// Whether `reply`, to a request for at least one group, is from release 0244dab, which does not report its syncs.
+inline bool IsOldRelease(const InspectReply& reply) {
+  return std::ranges::find(reply.gauges, kUnsyncedGroupsGauge, &Counter::name) == reply.gauges.end();
 }
 
 // Whether a requested group waits for a sync. A crash would then shorten its log, which might no longer be the highest.

@@ -83,7 +83,8 @@ struct GroupInspection {
   LogIndex commit_index = 0;
   uint64_t missing_count = 0;
   std::vector<std::string> missing_keys;  // The first few.
-  std::string description;                // Its role, and on whom it waits.
+  // Its role, and on whom it waits. A node that is booting sends the encoded result of ListLastRequests instead.
+  std::string description;
 };
 
 // Needs the admin key.

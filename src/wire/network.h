@@ -46,6 +46,7 @@ struct ReceivedMessage {
 struct BulkProgress {
   TimePoint send_time = TimePoint::min();     // The peer has acknowledged them.
   TimePoint receive_time = TimePoint::min();  // Set only while a message is incomplete.
+  size_t unacknowledged_size = 0;             // Of the bytes queued for the peer, in the process and in the kernel.
 };
 
 inline constexpr size_t kMaxMessageBatchSize = 32;  // Of Actor::PrefetchMessages.

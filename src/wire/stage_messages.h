@@ -7,6 +7,9 @@
 
 namespace kaskade {
 
+// The gauge of an InspectReply that counts the groups in which an unfinished put may have staged bytes.
+inline constexpr const char* kUploadGroupsGauge = "groups_with_uploads";
+
 struct StageHop {
   NodeId node = 0;
   uint64_t tag = 0;  // Of that node's StageReply. With 0 the node only forwards the chunk.

@@ -24,6 +24,9 @@ class Deployment(Cluster):
         self.processes = {}
 
     def __exit__(self, *exception):
+        if exception[0] is not None:  # The logs are gone by the time that pytest makes its report.
+            print("exit codes:", {name: process.poll() for name, process in self.processes.items()})
+            print(self.read_log_tails())
         self.stop_processes(*self.processes, signal_number=signal.SIGKILL)
         super().__exit__(*exception)
 
@@ -49,13 +52,15 @@ class Deployment(Cluster):
         for name in names:
             self.processes.pop(name).wait()
 
-    def run_tool(self, command):
+    def run_tool(self, command, stdin=None):
         environment = {"PATH": os.environ["PATH"], "ETCDCTL_API": "3"}
-        return subprocess.run(command.split(), cwd=self.directory, env=environment, check=True, capture_output=True)
+        return subprocess.run(
+            command.split(), cwd=self.directory, env=environment, input=stdin, check=True, capture_output=True
+        )
 
-    def run_etcdctl(self, arguments):
+    def run_etcdctl(self, arguments, stdin=None):
         return self.run_tool(
-            f"etcdctl --endpoints={self.etcd_url} --cacert=ca.pem --cert=tls.pem --key=tls.key {arguments}"
+            f"etcdctl --endpoints={self.etcd_url} --cacert=ca.pem --cert=tls.pem --key=tls.key {arguments}", stdin
         )
 
     def create(self, group_count, node_count=len(INITIAL_NODES)):

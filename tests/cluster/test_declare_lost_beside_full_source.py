@@ -6,15 +6,13 @@ import pytest
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory, keep_file_systems_full, mount_tmpfs
 from cluster.status_codes import OK
 from promises.markers import requires_rounds
 
 GROUP_COUNT = 32
 FULL_NODE, LOST_NODES, STALE_NODE = 0, (1, 2), 4
-# The placement is random. The refusal needs a group that survives on both FULL_NODE and STALE_NODE.
-REASON = "one source that cannot sync makes declare-lost refuse all groups"
 
 
 def wait_for_eviction(cluster, node, group):
@@ -26,7 +24,7 @@ def wait_for_eviction(cluster, node, group):
 
 
 @requires_rounds
-@pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=mark_known_issue(REASON, is_certain=False))])
+@pytest.mark.parametrize("is_full", [False, True])
 def test_declare_lost_restarts_groups_beside_a_full_source(unstarted_cluster, is_full):
     cluster = unstarted_cluster
     with mount_tmpfs(get_data_directory(cluster, FULL_NODE), 64) as directory:

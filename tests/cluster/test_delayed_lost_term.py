@@ -8,11 +8,14 @@ import socket
 import struct
 import threading
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from cluster.deployment import MONITORS, NODES
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 from cluster.test_lost_term_in_upgrade import SERVERS, MixedDeployment, lose_a_term, restore_monitors
 from promises.markers import requires_rounds
@@ -184,14 +187,60 @@ def skip_two_eras_by_handovers(deployment, silent_nodes):
         list(executor.map(commit_epochs, range(COMMAND_COUNT)))
 
 
-@requires_rounds
-@mark_known_issue("the skips of new leaders cross eras that no pair of voters has recorded")
-def test_many_changes_of_the_leader_hide_no_lost_term(network, select_release):
-    """Takes about 20 minutes."""
+def encode_varints(*values):
+    output = bytearray()
+    for value in values:
+        while value >= 0x80:
+            output.append(value & 0x7F | 0x80)
+            value >>= 7
+        output.append(value)
+    return bytes(output)
+
+
+def compute_crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+def skip_two_eras_by_a_stored_epoch(deployment, silent_nodes):
+    """Stores one empty epoch (docs/formats.md) in place of all handovers but the last."""
+    deployment.cut_only((silent_nodes, MONITORS))
+    prefix = f"/kaskade/{tomllib.loads(deployment.config_path.read_text())['cluster_id']}"
+    epoch = 2 * ERA_LENGTH - 2**19
+    for name in MONITORS:
+        deployment.processes[name].send_signal(signal.SIGSTOP)
+    head = int(deployment.run_etcdctl(f"get --print-value-only {prefix}/head").stdout)
+    record = encode_varints(3, 0, head, epoch, 0, 0, 0, 0, 0, 0)
+    value = encode_varints(epoch, compute_crc32c(record), 0, 0, len(record)) + record
+    deployment.run_etcdctl(f"put {prefix}/epochs/{epoch:020}", stdin=value)
+    deployment.run_etcdctl(f"put {prefix}/head {epoch:020}")
+    for name in MONITORS:
+        deployment.processes[name].send_signal(signal.SIGCONT)
+    deployment.run("throttle", "1GB", "--timeout-s", 60)
+
+
+@pytest.mark.parametrize(
+    "skip_two_eras", [skip_two_eras_by_a_stored_epoch, pytest.param(skip_two_eras_by_handovers, marks=requires_rounds)]
+)
+def test_many_changes_of_the_leader_hide_no_lost_term(network, select_release, skip_two_eras):
+    """No term begins two eras after the one that a pair of voters has recorded. The handovers take over 20 minutes."""
     with MixedDeployment(network, select_release) as deployment:
         deployment.start_with_one_group()
         deployment.put_object("key", b"old")
         row = deployment.get_row()
         voters = sorted(row["voters"], key=lambda node: node != row["primary"])
-        lost_term = lose_a_term(deployment, voters, skip_two_eras_by_handovers)
-        assert_delayed_message_replaces_no_write(deployment, voters, lost_term)
+        skip_two_eras(deployment, [NODES[node] for node in voters[:2]])
+        assert deployment.run_json("status")["epoch"] >= 2 * ERA_LENGTH
+        deployment.cut_only(([NODES[voters[0]]], SERVERS), ([NODES[voters[1]]], [*MONITORS, NODES[voters[2]]]))
+        deployment.wait_for_node(voters[0], up=False)
+        time.sleep(2)  # A failover takes less.
+        term = deployment.get_row()["term"]
+        assert_promise(term < 2 * ERA_LENGTH, term)  # The terms after a restore are only known to be at least this.
+
+        deployment.cut_only()
+        wait_until(lambda: deployment.run_json("status")["held_group_count"] == 0, "the voters record the era")
+        deployment.put_object("key", b"new")

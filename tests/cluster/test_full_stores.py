@@ -13,6 +13,7 @@ from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, get_data_directory
 from cluster.processes import kill_child
 from cluster.status_codes import NO_SPACE, OK
+from promises.markers import requires_rounds
 
 
 def assert_no_node_was_full(cluster):
@@ -38,6 +39,13 @@ def test_full_file_systems_can_be_emptied_and_filled_again(key_size, payload_siz
                 )
 
 
+def assert_refused_put_stays_absent(cluster, client, stored_keys, put_code):
+    assert_promise(put_code == NO_SPACE, f"code {put_code}")
+    delete_objects(client, stored_keys)
+    wait_for_promise(lambda: client.put_object(b"later", PAYLOAD) == OK, "the empty cluster takes no put")
+    assert cluster.run("head", "late", check=False).returncode == 1
+
+
 def test_put_with_a_lost_attempt_is_refused_by_full_stores(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=8_000_000)
     with BulkClient(cluster, 30) as client:
@@ -49,10 +57,22 @@ def test_put_with_a_lost_attempt_is_refused_by_full_stores(start_cluster):
             cluster.wait_for_node(primary, up=False)
             for action in ("kill", "restart"):
                 cluster.apply_fault(action, f"node:{primary}")
-        assert_promise(put.result() == NO_SPACE, put.result())
-        delete_objects(client, keys)
-        wait_for_promise(lambda: client.put_object(b"later", PAYLOAD) == OK, "the empty cluster takes no put")
-    assert cluster.run("head", "late", check=False).returncode == 1
+        assert_refused_put_stays_absent(cluster, client, keys, put.result())
+
+
+@requires_rounds
+@mark_known_issue("the paused primary may hold the put, so the group cannot settle it")
+def test_put_with_a_lost_attempt_is_refused_beside_a_paused_primary(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=8_000_000)
+    with BulkClient(cluster, 30) as client:
+        keys = fill_cluster(client, 20)
+        primary_pid = cluster.get_pid(f"node-{cluster.run_json('locate', 'late')['primary']}")
+        os.kill(primary_pid, signal.SIGSTOP)
+        try:
+            code = client.put_object(b"late", PAYLOAD)
+        finally:
+            os.kill(primary_pid, signal.SIGCONT)
+        assert_refused_put_stays_absent(cluster, client, keys, code)
 
 
 def test_replica_that_fills_first_serves_again_after_deletes():

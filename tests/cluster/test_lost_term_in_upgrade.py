@@ -75,12 +75,12 @@ class MixedDeployment(PartitionedDeployment):
             shutil.copy(self.directory / f"{name}.{source_suffix}", self.directory / f"{name}.{destination_suffix}")
 
 
-def skip_by_restarts(deployment, _silent_nodes):
+def skip_by_restarts(deployment):
     for index in range(LOST_SKIP_COUNT):
         deployment.hand_over_to_a_restarted_monitor(f"{index + 1}GB")
 
 
-def lose_a_term(deployment, voters, skip_epochs=skip_by_restarts):
+def lose_a_term(deployment, voters):
     """Restores the monitors to a time before a term of which only the last of `voters` knows, and returns that term.
 
     That voter is cut off.
@@ -91,7 +91,7 @@ def lose_a_term(deployment, voters, skip_epochs=skip_by_restarts):
     deployment.run_etcdctl("snapshot save etcd.snapshot")
     term = deployment.get_row()["term"]
     deployment.cut_only(([primary, follower], MONITORS))
-    skip_epochs(deployment, [primary, follower])
+    skip_by_restarts(deployment)
     deployment.cut_only(([primary], SERVERS), ([follower], [*MONITORS, witness]))
     wait_until(lambda: deployment.get_row()["term"] > term, "the failover")
     time.sleep(0.3)  # The witness gets that map.

@@ -6,16 +6,14 @@ import pytest
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.full_stores import delete_objects
-from cluster.known_issues import mark_known_issue
 from cluster.mounts import create_cluster_on_ext4
 from cluster.status_codes import OK
 
 PAYLOAD = os.urandom(128 * 1024)  # The largest inline payload.
 GROUP_COUNT = 512
-REASON = "each group may always have one uncommitted put"
 
 
-@pytest.mark.parametrize("thread_count", [4, pytest.param(512, marks=mark_known_issue(REASON, is_certain=False))])
+@pytest.mark.parametrize("thread_count", [4, 512])
 def test_objects_can_be_deleted_after_a_burst_in_many_groups(thread_count):
     with create_cluster_on_ext4({0: 32, 1: 32, 2: 32}) as cluster:
         cluster.start(nodes=3, groups=GROUP_COUNT)

@@ -1,5 +1,6 @@
 """P57: a monitor that kept running, but missed a boot, does not let a proof file keep a group off the list."""
 
+import json
 import shutil
 import signal
 
@@ -31,8 +32,12 @@ def test_rebuild_by_a_monitor_that_missed_a_boot_lists_the_group(network):
         network.load_firewall_rules("flush chain inet fault input\n")
         for node in (0, 2):
             deployment.start_node(node)
-        loss = deployment.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
-        if not loss["groups"]:
+        result = deployment.run("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100, "--json", check=False)
+        loss = json.loads(result.stdout)
+        if "error" in loss:
+            # The kernel has retransmitted that boot from a killed process, so monitor 2 has detected the rollback.
+            assert "an empty or damaged store, among them 0" in loss["error"]
+        elif not loss["groups"]:
             deployment.run("rebuild-map", "node:1", "--yes", "--timeout-s", 100)
             value = deployment.get_object("key")
             assert_promise(value == b"new", (loss, value))

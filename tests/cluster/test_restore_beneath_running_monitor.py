@@ -15,7 +15,7 @@ import pytest
 from cluster import harness
 from cluster.deployment import MONITORS, NODES
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.test_delayed_lost_term import DeploymentWithFaultFiles
 from cluster.test_lost_term_in_upgrade import LINKS, SERVERS
 from cluster.test_partial_partitions import PartitionedDeployment
@@ -101,64 +101,111 @@ class DeploymentWithEtcdProxy(PartitionedDeployment):
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "keeps_connections",
-    [False, pytest.param(True, marks=mark_known_issue("the proxy hides the new connection", is_certain=False))],
-)
+@pytest.mark.parametrize("keeps_connections", [False, True])
 def test_a_get_after_a_restore_behind_a_proxy_returns_no_replaced_value(network, keeps_connections):
     with DeploymentWithEtcdProxy(network, keeps_connections) as deployment:
         snapshot_epoch = restore_to_the_epoch_of_the_cut(deployment, network, "down")
         assert_get_returns_no_replaced_value(deployment, snapshot_epoch)
 
 
-def lose_a_voter_change(deployment):
-    """Only the primary and a new voter, which are down, have the value "new". Monitor 2 is the only one that runs."""
-    deployment.mark_links(deployment.network, {link: mark for mark, link in enumerate(LINKS, start=1)})
-    deployment.create(1, 4)
-    deployment.start_etcd()
-    deployment.start_monitors()
-    for node in range(4):
-        deployment.start_node(node, rack=f"r{node}")
-    deployment.wait_until_clean()
-    deployment.put_object("key", b"old")
-    deployment.wait_until_clean()
-    row = deployment.get_row()
-    followers = sorted(set(row["voters"]) - {row["primary"]})
-    for node in followers:  # The voter change waits for one of their syncs.
-        deployment.set_sync_delay(node, SYNC_DELAY_S * 10**6)
-    deployment.run("drain", f"node:{followers[0]}")
-    time.sleep(SYNC_DELAY_S / 2)  # The learner catches up, and the primary marks the change as pending.
-    deployment.stop_processes("etcd", signal_number=signal.SIGKILL)
-    shutil.copytree(deployment.directory / "etcd/data", deployment.directory / "etcd/copy")
-    assert deployment.get_row()["voters"] == row["voters"]
-    deployment.processes[MONITORS[2]].send_signal(signal.SIGSTOP)
-    deployment.cut_only(([MONITORS[2]], SERVERS))
-    for node in followers:
-        deployment.set_sync_delay(node, 0)
-    time.sleep(SYNC_DELAY_S * 0.75)  # The followers acknowledge the mark.
-    survivors = [MONITORS[2], *(NODES[node] for node in followers)]
-    lost_servers = [name for name in deployment.processes if name not in survivors]
-    deployment.cut_only((survivors, lost_servers))
-    deployment.start_etcd()
-    wait_until(lambda: followers[0] not in deployment.get_row()["voters"], "the voter change", timeout_s=15)
-    deployment.put_object("key", b"new")
-    deployment.stop_processes("etcd", *lost_servers, signal_number=signal.SIGKILL)
-    shutil.rmtree(deployment.directory / "etcd/data")
-    (deployment.directory / "etcd/copy").rename(deployment.directory / "etcd/data")
-    deployment.start_etcd()
-    deployment.processes[MONITORS[2]].send_signal(signal.SIGCONT)
+class RestorableDeployment(DeploymentWithFaultFiles):
+    """Loses a voter change of its only group in a restore of etcd."""
+
+    etcd_names = ("etcd",)  # The members that are restored.
+    stale_monitors = (MONITORS[2],)  # They miss the change, and keep running.
+
+    def __init__(self, network):
+        super().__init__(network, select_release=lambda _: None)
+
+    def signal_processes(self, signal_number, *names):
+        for name in names:
+            self.processes[name].send_signal(signal_number)
+
+    def copy_etcd_data(self):
+        for name in self.etcd_names:
+            shutil.rmtree(self.directory / name / "copy", ignore_errors=True)
+            self.signal_processes(signal.SIGSTOP, name)  # After a restart of etcd, the group would be held.
+            shutil.copytree(self.directory / name / "data", self.directory / name / "copy")
+            self.signal_processes(signal.SIGCONT, name)
+
+    def start_voter_change(self):
+        """Copies the data of etcd while the change waits for a sync of a follower."""
+        self.mark_links(self.network, {link: mark for mark, link in enumerate(LINKS, start=1)})
+        self.create(1, 4)
+        self.start_etcd()
+        self.start_monitors()
+        for node in range(4):
+            self.start_node(node, rack=f"r{node}")
+        self.wait_until_clean()
+        self.put_object("key", b"old")
+        self.wait_until_clean()
+        self.row = self.get_row()
+        self.followers = sorted(set(self.row["voters"]) - {self.row["primary"]})
+        for node in self.followers:
+            self.set_sync_delay(node, SYNC_DELAY_S * 10**6)
+        self.run("drain", f"node:{self.followers[0]}")
+        time.sleep(SYNC_DELAY_S / 2)  # The learner catches up, and the primary marks the change as pending.
+        self.copy_etcd_data()
+        assert self.get_row()["voters"] == self.row["voters"]
+
+    def clear_sync_delays(self):
+        for node in self.followers:
+            self.set_sync_delay(node, 0)
+
+    def delay_voter_change(self):
+        self.cut_only((self.stale_monitors, SERVERS), ([NODES[self.row["primary"]]], MONITORS))
+        self.clear_sync_delays()
+        time.sleep(SYNC_DELAY_S * 0.75)  # The followers acknowledge the mark.
+
+    def finish_voter_change(self, paused_monitors=()):
+        """Hides the change from `stale_monitors` and the followers, puts "new", and kills all that know of either."""
+        survivors = [*self.stale_monitors, *(NODES[node] for node in self.followers)]
+        lost_servers = [name for name in SERVERS if name in self.processes and name not in survivors]
+        self.cut_only((survivors, lost_servers))
+        self.signal_processes(signal.SIGCONT, *paused_monitors)
+        wait_until(lambda: self.followers[0] not in self.get_row()["voters"], "the voter change", timeout_s=15)
+        self.put_object("key", b"new")
+        self.stop_processes(*self.etcd_names, *lost_servers, signal_number=signal.SIGKILL)
+
+    def restore_etcd(self):
+        for name in self.etcd_names:
+            shutil.rmtree(self.directory / name / "data")
+            (self.directory / name / "copy").rename(self.directory / name / "data")
+        self.start_etcd()
+
+    def lose_a_voter_change(self):
+        """Only the primary and a new voter, which are down, have the value "new". Only `stale_monitors` run."""
+        self.start_voter_change()
+        self.signal_processes(signal.SIGSTOP, *self.stale_monitors)
+        self.delay_voter_change()
+        self.finish_voter_change()
+        self.restore_etcd()
+        self.signal_processes(signal.SIGCONT, *self.stale_monitors)
+
+    def assert_replaced_value_is_not_served(self):
+        value = self.run("get", "key", "-", "--timeout-s", 25, check=False).stdout
+        assert_promise(value != b"old", value)
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "restarts_monitor",
-    [True, pytest.param(False, marks=mark_known_issue("a running monitor holds no group", is_certain=False))],
-)
+@pytest.mark.parametrize("restarts_monitor", [True, False])
 def test_a_get_after_the_loss_of_a_voter_change_returns_no_replaced_value(network, restarts_monitor):
-    with DeploymentWithFaultFiles(network, select_release=lambda _: None) as deployment:
-        lose_a_voter_change(deployment)
+    with RestorableDeployment(network) as deployment:
+        deployment.lose_a_voter_change()
         if restarts_monitor:
             deployment.stop_processes(MONITORS[2])
             deployment.start_monitor(2)
-        value = deployment.run("get", "key", "-", "--timeout-s", 25, check=False).stdout
-        assert_promise(value != b"old", value)
+        deployment.assert_replaced_value_is_not_served()
+
+
+def test_failover_works_after_a_restart_of_etcd_beside_an_absent_monitor(network):
+    with PartitionedDeployment() as deployment:
+        deployment.start_with_isolable_monitor(network)
+        deployment.put_object("key", b"old")
+        deployment.wait_until_clean()
+        primary = deployment.run_json("locate", "key")["primary"]
+        deployment.stop_processes("etcd", MONITORS[0], NODES[primary], signal_number=signal.SIGKILL)
+        deployment.start_etcd()
+        wait_until(lambda: deployment.run_json("locate", "key")["primary"] != primary, "a new term")
+        wait_until(lambda: not deployment.run_json("status")["unreported_nodes"], "the end of all holds")
+        deployment.put_object("key", b"new")

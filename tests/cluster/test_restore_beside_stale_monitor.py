@@ -13,13 +13,14 @@ from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
 
 
-def restore_to_the_epoch_of_the_cut(deployment, network, other_monitors="replaced"):
+def restore_to_the_epoch_of_the_cut(deployment, network, other_monitors="replaced", has_old_value=True):
     """Only node 1, which is down, and a destroyed machine of node 0 have the value "new".
 
     Starts no node. Returns the epoch of the snapshot.
     """
     deployment.start_with_isolable_monitor(network)
-    deployment.put_object("key", b"old")
+    if has_old_value:
+        deployment.put_object("key", b"old")
     deployment.wait_until_clean()
     deployment.stop_processes("node-0", "node-2", signal_number=signal.SIGKILL)
     shutil.copytree(deployment.directory / "data-0", deployment.directory / "copy-0")
@@ -91,22 +92,38 @@ def test_a_get_after_the_restore_returns_no_replaced_value(network, other_monito
         assert_get_returns_no_replaced_value(deployment, snapshot_epoch)
 
 
-@mark_known_issue("the ends of the logs do not show that the restored history has committed nothing", is_certain=False)
-def test_a_rebuild_after_the_return_of_the_holder_keeps_its_write(network):
+def assert_rebuild_keeps_the_write_of_the_holder(deployment):
+    deployment.start_node(1)
+    deployment.wait_until_store_is_behind()
+    deployment.stop_processes("node-0", "node-1", "node-2")
+    for node in range(3):
+        deployment.start_node(node)
+    assert deployment.run_json("rebuild-map", "--dry-run", "--timeout-s", 60)["groups"] == [0]
+    deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
+    result = deployment.run("get", "key", "-", check=False)
+    assert_promise(result.stdout == b"new", result)
+
+
+def restore_and_boot_the_older_copies(deployment, network, has_old_value=True):
+    snapshot_epoch = restore_to_the_epoch_of_the_cut(deployment, network, has_old_value=has_old_value)
+    deployment.stop_processes(MONITORS[2])
+    deployment.start_monitor(2)
+    boot_the_older_copies(deployment, snapshot_epoch)
+
+
+@pytest.mark.parametrize("has_old_value", [True, False])
+def test_a_rebuild_after_the_return_of_the_holder_keeps_its_write(network, has_old_value):
     with PartitionedDeployment() as deployment:
-        snapshot_epoch = restore_to_the_epoch_of_the_cut(deployment, network)
-        deployment.stop_processes(MONITORS[2])
-        deployment.start_monitor(2)
-        boot_the_older_copies(deployment, snapshot_epoch)
-        deployment.start_node(1)
-        deployment.wait_until_store_is_behind()
-        deployment.stop_processes("node-0", "node-1", "node-2")
-        for node in range(3):
-            deployment.start_node(node)
-        assert deployment.run_json("rebuild-map", "--dry-run", "--timeout-s", 60)["groups"] == [0]
-        deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
-        value = deployment.get_object("key")
-        assert_promise(value == b"new", value)
+        restore_and_boot_the_older_copies(deployment, network, has_old_value)
+        assert_rebuild_keeps_the_write_of_the_holder(deployment)
+
+
+def test_a_rebuild_after_a_failed_delete_keeps_the_write_of_the_holder(network):
+    with PartitionedDeployment() as deployment:
+        restore_and_boot_the_older_copies(deployment, network)
+        deployment.run("trust-disks", "--yes", check=False)
+        deployment.run("rm", "absent-key", "--timeout-s", 5, check=False)
+        assert_rebuild_keeps_the_write_of_the_holder(deployment)
 
 
 @mark_known_issue("a monitor takes a restored backup for its latest", is_certain=False)

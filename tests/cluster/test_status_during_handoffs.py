@@ -1,10 +1,9 @@
 """Primaries move to their preferred nodes after a drain. No process fails, and every group serves."""
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 
 
-@mark_known_issue("the reply that confirms one handoff can show the next one", is_certain=False)
 def test_status_lists_no_unavailable_group_during_handoffs(start_cluster):
     cluster = start_cluster(groups=256)
     cluster.wait_until_clean()

@@ -33,6 +33,7 @@ def test_intact_object_is_not_reported_as_lost_while_nodes_cannot_open_files(sta
         for _ in range(20):
             assert client.put_object(b"other", PAYLOAD[:3 << 20]) == 0
             assert get_object(client, b"other")[0] == 0
+        cluster.wait_until_clean()  # A put is acknowledged while the third voter may still write it.
         for pid in pids:
             resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
         code, result = get_object(client, b"key")

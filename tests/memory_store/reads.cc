@@ -100,7 +100,8 @@ void MemoryStore::ReadPackedPayloads(GroupId group, std::vector<ObjectReference>
 
 void MemoryStore::ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                               ReadCallback done) {
-  KASKADE_CHECK(object.record.kind == EntryKind::kPut && !object.missing);
+  KASKADE_CHECK(object.record.kind == EntryKind::kPut);
+  if (object.missing) return done(Status(StatusCode::kNotFound, {}));
   const MemoryObject* current = GetGroup(group).FindObject(object.record.key);
   if (current == nullptr || current->stored.location != object.location || current->stored.missing) {
     const auto replaced = replaced_payloads_.find(object.location);

@@ -23,6 +23,10 @@ def read_segments(cluster, node):
     return b"".join(path.read_bytes() for path in list_segments(cluster, node))
 
 
+def list_manifests(cluster, node):
+    return set(cluster.directory.glob(f"node-{node}/data/index/*.manifest"))
+
+
 def remove_truncated_entries(cluster, node):
     """Leaves the journal as the only evidence of truncations, as in a store that release 0244dab wrote."""
     (cluster.directory / f"node-{node}/data/truncated-entries").unlink(missing_ok=True)
@@ -40,12 +44,9 @@ def collect_segments(cluster, node, *payloads):
             survivors = b"".join(path.read_bytes() for path in list_segments(cluster, node) if path.name >= "8")
             return all(payload in survivors for payload in payloads)
 
-    def list_manifests():
-        return set(cluster.directory.glob(f"node-{node}/data/index/*.manifest"))
-
     def are_segments_removed():
-        manifests = list_manifests()
-        wait_until(lambda: are_payloads_moved() and list_manifests() - manifests, "a checkpoint follows the move")
+        manifests = list_manifests(cluster, node)
+        wait_until(lambda: are_payloads_moved() and list_manifests(cluster, node) - manifests, "the next checkpoint")
         for action in ("stop", "restart"):  # A collected segment stays as a spare until a start.
             cluster.apply_fault(action, f"node:{node}")
         return not any(path.exists() for path in paths)

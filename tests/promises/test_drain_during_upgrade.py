@@ -1,11 +1,12 @@
 """Upgraded monitors finish a drain of nodes that still run 0244dab, whose primaries ignore racks."""
 
+import re
 import signal
 import time
 
 import pytest
 
-from cluster.deployment import Deployment
+from cluster.deployment import MONITORS, Deployment
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.releases import requires_release
 
@@ -42,14 +43,21 @@ def test_drain_of_old_nodes_ends(select_release, monitor_release, drained_nodes,
         assert_promise(result.returncode == 0, (result.stderr, f"{epoch_count} epochs"))
 
 
+def read_logged_epochs(deployment):
+    """The difference of two epochs is no count of commits, since a new leader skips many."""
+    epochs = {epoch for name in MONITORS for epoch in re.findall(r"epoch (\d+) by monitor", deployment.read_log(name))}
+    assert epochs, "the monitors log no epoch"
+    return epochs
+
+
 def count_epochs_of_blocked_drain(deployment):
     """Pauses node 5, drains three others, and returns the number of epochs in 8 s."""
     deployment.processes["node-5"].send_signal(signal.SIGSTOP)
     deployment.run("drain", "node:0", "node:1", "node:2")
     time.sleep(8)
-    first_epoch = deployment.run_json("status")["epoch"]
+    earlier_epochs = read_logged_epochs(deployment)
     time.sleep(8)
-    return deployment.run_json("status")["epoch"] - first_epoch
+    return len(read_logged_epochs(deployment) - earlier_epochs)
 
 
 @requires_release

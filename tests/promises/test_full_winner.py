@@ -5,11 +5,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import OK
 from promises.clients import NativeClient
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.history import Outcome
+from promises.markers import requires_rounds
 
 
 def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
@@ -39,8 +40,7 @@ def test_primary_pauses_beside_a_full_successor_without_monitors(start_cluster):
     assert_promise(all(reply.outcome is Outcome.OK for reply in replies), replies)
 
 
-def test_reads_continue_beside_a_hung_primary_and_a_full_voter(start_cluster):
-    """The other two voters cannot commit a first entry, so the primary must not hand the group over."""
+def assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary):
     cluster = start_cluster(nodes=3, groups=1)
     cluster.wait_until_clean()
     row = cluster.run_json("locate", "key")
@@ -57,8 +57,23 @@ def test_reads_continue_beside_a_hung_primary_and_a_full_voter(start_cluster):
         cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60_000)
         time.sleep(0.5)  # The node reads its injected faults periodically.
         client.put("key", "value:100", None)  # Starts a sync. It cannot commit.
+        if pauses_primary:
+            apply_faults(cluster, "pause", primary)
+            client.list_objects("unchanged", 10)  # Requests a takeover.
+            apply_faults(cluster, "resume", primary)
         time.sleep(3)
         replies = [client.get("unchanged") for _ in range(2)]
         listing_reply, _ = client.list_objects("unchanged", 10)
     replies.append(listing_reply)
     assert_promise(all(reply.outcome is Outcome.OK for reply in replies), [reply.detail[:90] for reply in replies])
+
+
+def test_reads_continue_beside_a_hung_primary_and_a_full_voter(start_cluster):
+    """The other two voters cannot commit a first entry, so the primary must not hand the group over."""
+    assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary=False)
+
+
+@requires_rounds
+@mark_known_issue("a takeover starts a term that cannot commit", is_certain=False)
+def test_reads_continue_after_a_pause_of_the_hung_primary(start_cluster):
+    assert_reads_continue_beside_a_hung_primary(start_cluster, pauses_primary=True)

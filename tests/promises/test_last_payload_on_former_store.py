@@ -1,14 +1,18 @@
 """P25: the only intact payload is on a disk that was not mounted at the latest start of its node."""
 
+import pytest
+
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import CORRUPTED
 from promises.faults import apply_faults
 from promises.test_lost_write import LOST_VALUE, find_segments, get_voters
 
+REASON = "a node that runs on an empty directory cannot be told from one whose disk was replaced"
 
-@mark_known_issue("a client takes a store whose generation has ended for destroyed")
-def test_get_reports_no_loss_while_a_drained_node_is_down(start_cluster):
+
+@pytest.mark.parametrize("is_node_up", [False, pytest.param(True, marks=mark_known_issue(REASON))])
+def test_get_reports_no_loss_while_the_disk_is_not_mounted(start_cluster, is_node_up):
     cluster = start_cluster(nodes=4, racks=4, groups=1)
     cluster.put_object("key", LOST_VALUE)
     cluster.wait_until_clean()
@@ -26,10 +30,13 @@ def test_get_reports_no_loss_while_a_drained_node_is_down(start_cluster):
     data_directory.mkdir()
     apply_faults(cluster, "restart", holder)
     cluster.wait_for_node(holder, up=True, generation=2)
-    apply_faults(cluster, "kill", holder)
-    cluster.wait_for_node(holder, up=False)
+    if not is_node_up:
+        apply_faults(cluster, "kill", holder)
+        cluster.wait_for_node(holder, up=False)
     result = cluster.run("get", "key", "-", "--timeout-s", 15, check=False)
 
+    if is_node_up:
+        apply_faults(cluster, "kill", holder)
     data_directory.rename(data_directory.with_name("empty"))
     unmounted_directory.rename(data_directory)
     apply_faults(cluster, "restart", holder)

@@ -46,9 +46,9 @@ def test_older_value_is_served_if_the_primary_recorded_that_the_write_stalled(st
     assert cluster.get_object("key") == b"acknowledged"
 
 
-@pytest.mark.parametrize("size", [100, 3_000_000])
-def test_operator_restores_the_value_before_a_write_of_unknown_outcome(start_cluster, size):
-    cluster = start_cluster(nodes=3, groups=1)
+@pytest.mark.parametrize(("size", "group_count"), [(100, 1), (3_000_000, 1), (100, 8)])
+def test_operator_restores_the_value_before_a_write_of_unknown_outcome(start_cluster, size, group_count):
+    cluster = start_cluster(nodes=3, groups=group_count)
     value = random.Random(size).randbytes(size)
     cluster.run("put", "key", "-", "-m", "type=clip", stdin=value)
     cluster.wait_until_clean()
@@ -66,6 +66,16 @@ def test_operator_restores_the_value_before_a_write_of_unknown_outcome(start_clu
     assert cluster.get_object("key") == value
     assert cluster.run_json("head", "key")["metadata"] == {"type": "clip"}
     cluster.wait_until_clean()
+
+
+def test_restore_previous_needs_only_the_group_of_its_key(start_cluster):
+    cluster = start_cluster(nodes=6, groups=32)
+    cluster.put_object("key", b"value")
+    cluster.wait_until_clean()
+    apply_faults(cluster, "kill", *set(range(6)).difference(get_voters(cluster)))
+    assert cluster.run("ls", "--timeout-s", 1, check=False).returncode == UNAVAILABLE
+    result = cluster.run("restore-previous", "key", check=False)
+    assert result.returncode == CONDITION_FAILED, result.stderr
 
 
 def damage_uncommitted_put(cluster):

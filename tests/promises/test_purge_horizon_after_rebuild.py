@@ -1,6 +1,7 @@
 """A damaged copy is rebuilt from a source whose purge horizon is lower than its own."""
 
 import contextlib
+import os
 import struct
 
 from cluster.bulk_client import BulkClient, make_keys, run_requests
@@ -8,8 +9,8 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults
-from promises.stores import list_segments, read_segments
-from promises.test_salvaged_duplicate_indexes import MARKER, zero_batch_header
+from promises.stores import list_manifests, list_segments, read_segments
+from promises.test_salvaged_duplicate_indexes import zero_batch_header
 from promises.test_salvaged_journal_gap import BATCH_MAGIC
 
 KEYS = make_keys(3000, 2000, b"deleted/")  # Their tombstones cause several checkpoints during the rebuild.
@@ -56,10 +57,18 @@ def damage_journal(cluster, client, node):
         with contextlib.suppress(FileNotFoundError):
             return value in read_segments(cluster, node)
 
-    for value in (MARKER, b"entry after the gap"):
-        wait_until(lambda: append_entry(value), "the primary appends an entry")
+    def append_entries_after_last_checkpoint():
+        """Returns the first entry's payload, and leaves `node` paused. A start replays no entry before a checkpoint."""
+        apply_faults(cluster, "resume", node)
+        manifests, payload = list_manifests(cluster, node), os.urandom(16)
+        for value in (payload, os.urandom(16)):
+            wait_until(lambda: append_entry(value), "the primary appends an entry")
+        apply_faults(cluster, "pause", node)
+        return list_manifests(cluster, node) <= manifests and payload
+
+    payload = wait_until(append_entries_after_last_checkpoint, "no checkpoint follows the entries")
     apply_faults(cluster, "kill", node)
-    zero_batch_header(cluster, node)
+    zero_batch_header(cluster, node, payload)
 
 
 def test_deleted_keys_stay_absent_after_the_rebuild_of_a_damaged_copy(start_cluster):

@@ -1,4 +1,4 @@
-"""P9: a client whose clock is behind does not make a busy group drop the recent results of other clients."""
+"""P9: a client whose clock is wrong does not make a busy group drop the recent results of other clients."""
 
 import os
 import signal
@@ -7,7 +7,7 @@ import time
 import pytest
 
 from cluster.bulk_client import BulkClient
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.preload import compile_library
 from promises.test_results_beside_blob_releases import (
@@ -27,11 +27,10 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   return result;
 }
 """
-REASON = "one old timestamp counts as the age of all earlier results"
 
 
-@pytest.mark.parametrize("clock_lag_s", [0, pytest.param(15, marks=mark_known_issue(REASON, is_certain=False))])
-def test_retry_succeeds_beside_a_client_whose_clock_is_behind(start_cluster, request, tmp_path, clock_lag_s):
+@pytest.mark.parametrize("clock_lag_s", [0, 15, -15])
+def test_retry_succeeds_beside_a_client_whose_clock_is_wrong(start_cluster, request, tmp_path, clock_lag_s):
     library_path = compile_library(CLOCK_SOURCE % clock_lag_s, tmp_path / "clock.so")
     environment = os.environ | {"LD_PRELOAD": str(library_path)}
     cluster = start_cluster(nodes=3, groups=1)
@@ -43,6 +42,7 @@ def test_retry_succeeds_beside_a_client_whose_clock_is_behind(start_cluster, req
         for _ in range(40):
             assert cluster.start_command("put", "key", os.devnull, env=environment).wait() == OK
         put_objects(client, MAX_RESULT_COUNT + 512, 1)
+        assert cluster.start_command("put", "key", os.devnull, env=environment).wait() == OK
         if time.monotonic() > deadline:
             pytest.skip(f"the puts took over {MIN_RETENTION_S} s, so the group may drop earlier results")
     put.send_signal(signal.SIGCONT)

@@ -16,10 +16,10 @@ from promises.stores import list_segments, read_segments, remove_truncated_entri
 MARKER = b"payload-of-the-damaged-batch"
 
 
-def zero_batch_header(cluster, node):
-    (path,) = [path for path in list_segments(cluster, node) if MARKER in path.read_bytes()]
+def zero_batch_header(cluster, node, payload=MARKER):
+    (path,) = [path for path in list_segments(cluster, node) if payload in path.read_bytes()]
     with path.open("r+b") as file:
-        file.seek(path.read_bytes().index(MARKER) - 32)
+        file.seek(path.read_bytes().index(payload) - 32)
         file.write(bytes(32))
 
 

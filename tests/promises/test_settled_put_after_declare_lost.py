@@ -1,48 +1,99 @@
-"""The two voters that committed the refusal of a put are destroyed, and the former primary still holds that put."""
+"""The voters that committed the refusal of a put are destroyed, and the former primary still holds that put."""
 
+import contextlib
 import signal
+import time
 
 import pytest
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.status_codes import NO_SPACE, NOT_FOUND, OUTCOME_UNKNOWN
+from cluster.releases import requires_release
+from cluster.status_codes import NO_SPACE, NOT_FOUND, OK, OUTCOME_UNKNOWN
 from promises.faults import apply_faults, send_signal
+from promises.test_lost_write import get_voters
 from promises.test_salvaged_journal_gap import read_segments
+from promises.test_trust_disks_with_old_primary import upgrade_monitors
 
 KEY = "refused-key"
+
+
+@contextlib.contextmanager
+def interrupt_put(cluster, tmp_path, timeout_s=20):
+    """Kills all voters once only the primary has appended a put. Yields its paused client, and the former voters."""
+    cluster.put_object("clip", b"value")
+    cluster.wait_until_clean()
+    primary, *followers = get_voters(cluster)
+    (tmp_path / "value").write_bytes(b"refused value")
+    send_signal(cluster, signal.SIGSTOP, *followers)
+    with cluster.start_command("put", KEY, tmp_path / "value", "--timeout-s", timeout_s) as put:
+        wait_until(lambda: KEY.encode() in read_segments(cluster, primary), "the primary appends the put")
+        put.send_signal(signal.SIGSTOP)  # Its retry must arrive after the disks have filled.
+        try:
+            apply_faults(cluster, "kill", primary, *followers)
+            yield put, primary, followers
+        finally:
+            put.send_signal(signal.SIGCONT)
+
+
+def fill_disks(cluster, nodes):
+    apply_faults(cluster, "fill-disk", *nodes)
+    for node in nodes:
+        cluster.wait_for_node(node, up=True, full=True)
+
+
+def assert_result_outlives_declare_lost(cluster, put_code, destroyed_nodes):
+    apply_faults(cluster, "kill", *destroyed_nodes)
+    apply_faults(cluster, "wipe", *destroyed_nodes)
+    cluster.apply_fault("restart", "all")
+    wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
+    result = cluster.run("get", KEY, "-", check=False)
+    assert_promise(put_code != NO_SPACE or result.returncode == NOT_FOUND, (put_code, result.stdout))
 
 
 @pytest.mark.parametrize("has_primary_caught_up", [True, False])
 def test_declare_lost_omits_a_put_that_full_disks_refused(start_cluster, tmp_path, has_primary_caught_up):
     cluster = start_cluster(nodes=3, groups=1)
-    cluster.put_object("clip", b"value")
-    cluster.wait_until_clean()
-    primary = cluster.run_json("locate", KEY)["primary"]
-    followers = [node for node in range(3) if node != primary]
-    (tmp_path / "value").write_bytes(b"refused value")
-    send_signal(cluster, signal.SIGSTOP, *followers)
-    with cluster.start_command("put", KEY, tmp_path / "value", "--timeout-s", 20) as put:
-        wait_until(lambda: KEY.encode() in read_segments(cluster, primary), "the primary appends the put")
-        put.send_signal(signal.SIGSTOP)  # Its retry must arrive after the disks have filled.
-        try:
-            apply_faults(cluster, "kill", primary, *followers)
-            apply_faults(cluster, "restart", *followers)
-            apply_faults(cluster, "fill-disk", *followers)
-            for node in followers:
-                cluster.wait_for_node(node, up=True, full=True)
-        finally:
-            put.send_signal(signal.SIGCONT)
-        put_code = put.wait()
-    assert put_code in (NO_SPACE, OUTCOME_UNKNOWN)
+    with interrupt_put(cluster, tmp_path) as (put, primary, followers):
+        apply_faults(cluster, "restart", *followers)
+        fill_disks(cluster, followers)
+    assert put.returncode in (NO_SPACE, OUTCOME_UNKNOWN)
     assert cluster.run("head", KEY, check=False).returncode == NOT_FOUND
     if has_primary_caught_up:
         apply_faults(cluster, "restart", primary)
         apply_faults(cluster, "heal", *followers)
         cluster.wait_until_clean()
-    apply_faults(cluster, "kill", *followers)
-    apply_faults(cluster, "wipe", *followers)
-    cluster.apply_fault("restart", "all")
-    wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
-    result = cluster.run("get", KEY, "-", check=False)
-    assert_promise(put_code == OUTCOME_UNKNOWN or result.returncode == NOT_FOUND, (put_code, result.stdout))
+    assert_result_outlives_declare_lost(cluster, put.returncode, followers)
+
+
+def test_declare_lost_omits_a_refused_put_of_a_released_member(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=4, racks=4, groups=1)
+    with interrupt_put(cluster, tmp_path) as (put, primary, followers):
+        apply_faults(cluster, "restart", *followers)
+        cluster.run("drain", f"node:{primary}")
+
+        def is_primary_released():
+            row = cluster.run_json("locate", KEY)
+            return len(row["voters"]) == 3 and primary not in row["voters"] + row["past_members"]
+
+        wait_until(is_primary_released, f"the row does not name node {primary}")
+        voters = get_voters(cluster)
+        fill_disks(cluster, voters)
+    assert put.returncode in (NO_SPACE, OUTCOME_UNKNOWN)
+    assert_result_outlives_declare_lost(cluster, put.returncode, voters)
+
+
+@requires_release
+def test_declare_lost_omits_a_put_that_an_old_primary_refused(start_cluster, select_release, tmp_path):
+    cluster = start_cluster(nodes=3, groups=1)
+    upgrade_monitors(cluster, select_release)
+    with interrupt_put(cluster, tmp_path, timeout_s=30) as (put, _, followers):
+        select_release("old")
+        apply_faults(cluster, "restart", *followers)
+        select_release("new")
+        fill_disks(cluster, followers)
+        put.send_signal(signal.SIGCONT)
+        time.sleep(7)  # The client abandons the put after 4 s of refusals.
+        apply_faults(cluster, "heal", *followers)
+    assert put.returncode in (OK, NO_SPACE, OUTCOME_UNKNOWN)
+    assert_result_outlives_declare_lost(cluster, put.returncode, followers)

@@ -7,7 +7,7 @@ import struct
 
 from cluster.bulk_client import BulkClient
 from cluster.harness import run_kaskade, wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults, send_signal
 from promises.preload import compile_library
@@ -62,7 +62,6 @@ def tear_first_segment(cluster, primary, others):
     os.truncate(path, max(offset for offset, _, _ in list_batches(path) if offset < value_offset))
 
 
-@mark_known_issue("TrimSegments goes on after a failed removal", is_certain=False)
 def test_a_dropped_segment_is_not_replayed(start_cluster, monkeypatch, tmp_path):
     """The defect shows only if the journal ends exactly before the first sequence of the dropped segment."""
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=2**27)

@@ -2,7 +2,7 @@
 
 import hashlib
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from s3.endpoint import Endpoint, run_gateway, start_upload
 from s3.test_overlapping_requests import repeat_in_background
 
@@ -10,7 +10,6 @@ TARGET = "/clips/clip"
 CONDITION = {"If-Match": f'"{hashlib.md5(b"put").hexdigest()}"'}
 
 
-@mark_known_issue("a put waits only 0.2 s for its read of the intent record", is_certain=False)
 def test_conditional_puts_do_not_starve_a_completion(start_cluster):
     cluster = start_cluster(nodes=3, groups=4, s3=True, sync_delay_ms=5, network_delay_ms=120)
     writer = Endpoint.from_cluster(cluster)

@@ -6,7 +6,7 @@ import hashlib
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from s3.endpoint import get_outcome, run_gateway, start_upload
 from s3.test_overlapping_requests import repeat_in_background
 
@@ -46,7 +46,6 @@ def test_continuous_writes_do_not_starve_a_completion(s3_cluster, endpoint, s3, 
     complete_beside_writes(s3_cluster, s3, bucket, put_key)
 
 
-@mark_known_issue("puts without a condition do not wait for an intent record", is_certain=False)
 def test_puts_with_one_etag_do_not_starve_a_conditional_completion(s3_cluster, endpoint, s3, bucket):
     put_key = functools.partial(endpoint.send_signed, "PUT", f"/{bucket}/clip", {}, b"put")
     complete_beside_writes(s3_cluster, s3, bucket, put_key, expected_etag=f'"{hashlib.md5(b"put").hexdigest()}"')

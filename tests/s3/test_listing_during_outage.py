@@ -5,7 +5,11 @@ import re
 import signal
 import subprocess
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import combinations
+
+import pytest
 
 from cluster.harness import wait_until
 from cluster.status_codes import UNAVAILABLE
@@ -49,17 +53,29 @@ def test_listings_and_delete_bucket_outlast_an_outage(start_cluster):
     assert b"is unavailable; its primary is node" in expired.stderr
 
 
-def test_answered_list_buckets_leaves_no_listing_running(start_cluster):
+def get_voters(cluster, key):
+    return cluster.run_json("locate", key)["voters"]
+
+
+def find_pair_with_most_index_replicas(cluster):
+    """Returns two nodes whose failure leaves a read quorum of the index of buckets, which is 4 of 9 replicas."""
+    voter_lists = [sorted(get_voters(cluster, f".s3/i/{replica}")) for replica in range(9)]
+    counts = Counter(pair for voters in voter_lists for pair in combinations(voters, 2))
+    return next(pair for pair, count in counts.most_common() if count <= 5)
+
+
+@pytest.mark.parametrize(("hits_index", "request_count"), [(False, 400), (True, 1600)])
+def test_answered_list_buckets_leaves_no_listing_running(start_cluster, hits_index, request_count):
     cluster = start_cluster(nodes=9, groups=256, s3=True)
     endpoint = Endpoint.from_cluster(cluster)
     endpoint.create_client().create_bucket(Bucket="clips")
     cluster.wait_until_clean()
-    voters = cluster.run_json("locate", "key")["voters"][:2]
+    voters = find_pair_with_most_index_replicas(cluster) if hits_index else get_voters(cluster, "key")[:2]
     apply_faults(cluster, "kill", *voters)
     for node in voters:
         cluster.wait_for_node(node, up=False)
     with ThreadPoolExecutor(100) as executor:
-        assert set(executor.map(lambda _: endpoint.send_signed("GET", "/", {})[0], range(400))) == {200}
+        assert set(executor.map(lambda _: endpoint.send_signed("GET", "/", {})[0], range(request_count))) == {200}
 
     def is_idle():
         first_size = count_sent_bytes(cluster.get_pid("gateway"))

@@ -4,7 +4,7 @@ import contextlib
 from subprocess import PIPE
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.processes import kill_child
 from s3.endpoint import Endpoint, generate_bytes
 from s3.test_slow_transfers import PIECE_SIZE, list_staged_files, read_response, start_request
@@ -35,7 +35,6 @@ def test_slow_put_outlives_the_drain_of_its_voters(start_cluster):
         cluster.wait_until_clean()
 
 
-@mark_known_issue("safe-to-destroy ignores the staged bytes of unfinished uploads", is_certain=False)
 def test_paused_put_outlives_the_stop_of_its_drained_voters(start_cluster):
     cluster = start_cluster(nodes=6, groups=1)
     voters = [f"node:{node}" for node in cluster.run_json("locate", "key")["voters"]]

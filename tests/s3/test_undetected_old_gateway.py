@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import BINARIES, requires_release
 from promises.faults import apply_faults
 from promises.test_trust_disks_with_old_primary import upgrade_monitors
@@ -14,9 +14,7 @@ from s3.endpoint import get_outcome, run_gateway
 pytestmark = requires_release
 
 
-@pytest.mark.parametrize(
-    "restart_count", [1, pytest.param(2, marks=mark_known_issue("nothing in the cluster reveals the old gateway"))]
-)
+@pytest.mark.parametrize("restart_count", [1, 2])
 def test_bucket_that_an_old_gateway_deletes_takes_no_put(select_release, start_cluster, monkeypatch, restart_count):
     cluster = start_cluster(nodes=3, groups=6, s3=True)
     os.kill(cluster.get_pid("gateway"), signal.SIGKILL)  # It would sweep after a minute.

@@ -40,7 +40,7 @@ def start_idle_upload(endpoint, connection):
 
 
 # A commit takes about 14 times network_delay_ms, so with 250 it is well beyond the watchdog's margin of 2 s.
-@pytest.mark.parametrize("network_delay_ms", [150, pytest.param(250, marks=requires_rounds)])
+@pytest.mark.parametrize("network_delay_ms", [150, *(pytest.param(ms, marks=requires_rounds) for ms in (250, 600))])
 def test_overtaken_uploads_keep_their_memory_during_the_bucket_lookup(start_cluster, network_delay_ms):
     """Each slow put is served for seconds while later puts succeed, and then the watchdog sees it in its lookup."""
     cluster = start_cluster(nodes=6, racks=3, groups=48, s3=True)

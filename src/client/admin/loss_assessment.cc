@@ -1,5 +1,7 @@
 #include "client/admin/loss_assessment.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
@@ -134,8 +136,29 @@ std::map<GroupId, Copies> CollectCopies(const Replies& replies) {
   return copies_by_group;
 }
 
-// The other survivors discard their logs, so the best one must be durable (rule X). The monitors refuse the plan if its
-// node has booted since the inspection.
+// Fails if one of the `replies` of the best survivors cannot show that its logs are durable.
+Status CheckSourcesReportSyncs(const Replies& replies) {
+  std::vector<NodeId> old_nodes;
+  for (const auto& [node, reply] : replies) {
+    if (IsOldRelease(reply)) old_nodes.push_back(node);
+  }
+  if (old_nodes.empty()) return {};
+  return MakeError(StatusCode::kUnavailable,
+                   "the best copies of some groups are on the nodes {}, whose release 0244dab cannot confirm that they "
+                   "are durable; upgrade those nodes, and try again",
+                   fmt::join(old_nodes, ", "));
+}
+
+// Whether the best survivor of `lost`, whose node sent `reply`, would still be the best one after a power loss.
+bool IsSourceDurable(const LostGroup& lost, const InspectReply& reply) {
+  if (!HasUnsyncedGroup(reply)) return true;
+  const LogPosition durable_position = ReadPositionGauges(reply, lost.group, kDurableEntryGauges);
+  return std::ranges::all_of(lost.survivors | std::views::drop(1),
+                             [&](const GroupInspection& other) { return other.last <= durable_position; });
+}
+
+// The other survivors discard their logs, so the best one must be durable as far as those reach (rule X). The monitors
+// refuse the plan if its node has booted since the inspection.
 Status WaitForDurableSources(AdminClient& client, const std::vector<LostGroup>& groups, Duration timeout) {
   std::map<NodeId, std::vector<GroupId>> groups_by_node;
   for (const LostGroup& lost : groups) {
@@ -145,7 +168,14 @@ Status WaitForDurableSources(AdminClient& client, const std::vector<LostGroup>& 
   while (!groups_by_node.empty()) {
     const Replies replies = InspectAllNodes(client, groups_by_node, timeout);
     KASKADE_RETURN_IF_ERROR(CheckAllHaveReplied(groups_by_node, replies));
-    std::erase_if(groups_by_node, [&](const auto& entry) { return !HasUnsyncedGroup(replies.at(entry.first)); });
+    KASKADE_RETURN_IF_ERROR(CheckSourcesReportSyncs(replies));
+    for (auto& [node, node_groups] : groups_by_node) {
+      const InspectReply& reply = replies.at(node);
+      std::erase_if(node_groups, [&](GroupId group) {
+        return IsSourceDurable(*std::ranges::find(groups, group, &LostGroup::group), reply);
+      });
+    }
+    std::erase_if(groups_by_node, [](const auto& entry) { return entry.second.empty(); });
     if (groups_by_node.empty()) break;
     if (ReadSystemClock().now >= deadline) {
       return MakeError(StatusCode::kUnavailable,

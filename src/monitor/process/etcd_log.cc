@@ -121,6 +121,7 @@ Result<json> EtcdLog::PutValues(const KeyValues& key_values, const json& transac
 }
 
 Status EtcdLog::Append(Epoch expected_head, const StoredEpoch& record) {
+  if (client_.HasSessionEnded()) return MakeError(StatusCode::kConditionFailed, "etcd must be read again first");
   const Result<std::string> value = PackValue(record);
   KASKADE_RETURN_IF_ERROR(value.status());
   const std::string head_key = prefix_ + "head";
@@ -172,7 +173,9 @@ Result<EpochRange> EtcdLog::Read(Epoch known_epoch) {
   // All later requests read at this revision, so that a compaction in between changes nothing.
   const std::string revision = response->at("header").at("revision");
   const std::string head = GetFirstValue(GetRangeResponse(*response, 0));
-  EpochRange range{.head = std::strtoull(head.c_str(), nullptr, 10), .connection_id = client_.GetConnectionCount()};
+  EpochRange range{.head = std::strtoull(head.c_str(), nullptr, 10),
+                   .session_id = client_.GetSessionId(),
+                   .connection_id = client_.GetSessionId() + client_.GetInterruptionCount()};
   if (!GetKeyValues(GetRangeResponse(*response, 0)).empty() &&
       (head != FormatEpoch(range.head) || range.head >= kMaxCounter)) {
     return MakeError(StatusCode::kCorrupted,

@@ -82,6 +82,14 @@ TEST_F(EtcdLogTest, AppendsOnlyAtTheHead) {
   EXPECT_EQ(EtcdLog(cluster_, "other", {}).Read(0)->head, 0);
 }
 
+TEST_F(EtcdLogTest, AppendsNothingAfterItsSessionHasEnded) {
+  EtcdLog writer(cluster_, "test", {});
+  writer.RequireSession(log_.Read(0)->session_id);
+  cluster_.session.HandleResponse("another cluster", 0, 0, ReadSystemClock().now);
+  EXPECT_EQ(writer.Append(0, MakeRecord(1, 10)).code(), StatusCode::kConditionFailed);
+  ExpectRecords(0, {});
+}
+
 TEST_F(EtcdLogTest, StoresValuesAndHistoriesPastEtcdsLimits) {
   std::vector<StoredEpoch> records;
   for (Epoch epoch = 1; epoch <= 30; ++epoch) {

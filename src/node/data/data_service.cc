@@ -217,7 +217,11 @@ class DataServiceImpl final : public DataService, private GroupHost {
   InspectReply Inspect(const InspectRequest& request) override {
     const DataCounters& counters = context_.counters;
     uint64_t missing_count = 0;
-    for (const GroupId group : groups_.ids()) missing_count += context_.store.GetMissingCount(group);
+    uint64_t upload_group_count = 0;
+    for (const GroupId group : groups_.ids()) {
+      missing_count += context_.store.GetMissingCount(group);
+      upload_group_count += HasRecentUpload(groups_.Find(group)->replica()) ? 1 : 0;
+    }
     InspectReply reply{.tag = request.tag,
                        .counters = {{"reads", counters.reads},
                                     {"payload_reads", counters.payload_reads},
@@ -240,6 +244,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
                                     {"verified_payload_bytes", counters.verified_payload_bytes}},
                        .gauges = {{"groups", groups_.ids().size()},
                                   {"missing_payloads", missing_count},
+                                  {kUploadGroupsGauge, upload_group_count},
                                   {"untrusted_groups", context_.disk_trust.CountUntrustedGroups()}}};
     std::set<GroupId> inspected_groups;
     const size_t unsynced_count = std::ranges::count_if(
@@ -251,7 +256,12 @@ class DataServiceImpl final : public DataService, private GroupHost {
       reply.groups.push_back(group->Inspect());
       if (group->replica().log.FindDamagedAfter(0) != nullptr) reply.gauges.push_back({kDamagedTailGauge, group_id});
       const std::optional<LogPosition> newest = FindRecordPastLog(group->replica());
-      if (newest && !KASKADE_PLANTED_BUG("ignore_unfinished_catch_up")) AddNewestRecordGauges(reply, group_id, *newest);
+      if (newest && !KASKADE_PLANTED_BUG("ignore_unfinished_catch_up")) {
+        AddPositionGauges(reply, group_id, kNewestRecordGauges, *newest);
+      }
+      if (unsynced_count != 0 && group->replica().HasHistory()) {
+        AddPositionGauges(reply, group_id, kDurableEntryGauges, group->replica().log.GetDurablePosition());
+      }
     }
     return reply;
   }

@@ -41,6 +41,7 @@ class NodeProcess final : private Actor {
     if (!options_.proof_file.empty() && !fault_switches_)
       KASKADE_RETURN_IF_ERROR(CheckProofFilePath(options_.proof_file, options_.data_directory));
     KASKADE_RETURN_IF_ERROR(OpenStore());
+    proof_file_.emplace(GetProofFilePath(), *store_);
     const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
                                                 .listen_address = options_.node.address,
                                                 .fault_switches = fault_switches_,
@@ -52,7 +53,7 @@ class NodeProcess final : private Actor {
     }
     options_.node.monitor_count = static_cast<uint32_t>(config_.monitors.size());
     options_.node.seed = GenerateRandomInteger();
-    node_ = Node::Create(options_.node, loop_->GetClock(), *store_, proof_file_, *transport_);
+    node_ = Node::Create(options_.node, loop_->GetClock(), *store_, *proof_file_, *transport_);
     address_server_.emplace(*transport_, loop_->GetClock(), node_->GetMap());
     address_check_.emplace(*transport_, loop_->GetClock(), options_.node.id, options_.node.address,
                            options_.node.monitor_count);
@@ -62,16 +63,31 @@ class NodeProcess final : private Actor {
     NotifyServiceReady();
     loop_->Run();
     const Status status = node_->GetExitStatus().value_or(Status());
-    if (status.ok() && node_->GetDataService() != nullptr) proof_file_.RemoveFile();
+    if (status.ok() && node_->GetDataService() != nullptr) FinishGracefulStop();
     return status;
   }
 
  private:
+  // The proof file stays until the stop record is durable. Peers see the disconnect without waiting for that.
+  void FinishGracefulStop() {
+    metrics_endpoint_.reset();
+    address_check_.reset();
+    address_server_.reset();
+    node_.reset();
+    transport_.reset();
+    if (store_->CloseJournal()) proof_file_->RemoveFile();
+  }
+
   template <typename T>
   static Status MoveValue(Result<T> result, T& value) {
     if (!result.ok()) return result.status();
     value = *std::move(result);
     return {};
+  }
+
+  std::filesystem::path GetProofFilePath() const {
+    if (!options_.proof_file.empty()) return options_.proof_file;
+    return fmt::format("/dev/shm/kaskade-{}-node-{}.proof", config_.cluster_id, options_.node.id);
   }
 
   Status OpenStore() {
@@ -115,7 +131,10 @@ class NodeProcess final : private Actor {
   TimePoint Poll() override {
     // The node registers in its first Poll.
     TimePoint node_deadline = address_check_->HasPassed() ? kNever : address_check_->Poll();
-    if (address_check_->HasPassed()) node_deadline = node_->Poll();
+    if (address_check_->HasPassed()) {
+      if (node_->GetDataService() == nullptr) store_->CountBoot();
+      node_deadline = node_->Poll();
+    }
     const TimePoint store_deadline = store_->Flush(loop_->GetClock().now);
     LogMapState();
     if (fault_switches_ && fault_switches_->accuse_peers) SendFalseFailureReport();
@@ -148,9 +167,6 @@ class NodeProcess final : private Actor {
 
   const Config& config_;
   NodeProcessOptions options_;
-  ProofFile proof_file_{options_.proof_file.empty()
-                            ? fmt::format("/dev/shm/kaskade-{}-node-{}.proof", config_.cluster_id, options_.node.id)
-                            : options_.proof_file};
   std::optional<bool> logged_up_;
   TimePoint next_accusation_time_;
   ConnectionFailureLog connection_log_;
@@ -160,6 +176,7 @@ class NodeProcess final : private Actor {
   std::unique_ptr<EventLoop> loop_;
   std::shared_ptr<FaultSwitches> fault_switches_;
   std::unique_ptr<DiskStore> store_;
+  std::optional<ProofFile> proof_file_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<Node> node_;
   std::optional<AddressCheckServer> address_server_;

@@ -27,6 +27,7 @@ constexpr size_t kMaxFileSize = size_t{16} << 20;
 struct Contents {
   std::string kernel_boot_id;
   DiskProof proof;
+  uint64_t store_boot_nonce = 0;
 };
 
 Result<std::string> ReadKernelBootId() { return ReadFile("/proc/sys/kernel/random/boot_id", 64); }
@@ -58,8 +59,11 @@ std::optional<DiskProof> ProofFile::LoadProof() {
   const Result<std::string> bytes = ReadFile(path_, kMaxFileSize);
   const Result<std::string> boot_id = ReadKernelBootId();
   if (!bytes.ok() || !boot_id.ok() || bytes->size() < sizeof(Sequence)) return std::nullopt;
-  std::optional<Contents> contents = Decode<Contents>(std::string_view(*bytes).substr(sizeof(Sequence)));
+  const std::string encoded = bytes->substr(sizeof(Sequence));
+  std::optional<Contents> contents = Decode<Contents>(encoded);
+  if (!contents) contents = Decode<Contents>(encoded + '\0');  // Without a nonce, as is the identity of that boot.
   if (!contents || contents->kernel_boot_id != *boot_id) return std::nullopt;
+  if (contents->store_boot_nonce != store_.GetPreviousBootNonce()) return std::nullopt;
   std::memcpy(&contents->proof.sequence, bytes->data(), sizeof(Sequence));
   return std::move(contents->proof);
 }
@@ -75,18 +79,23 @@ void ProofFile::SaveSequence(Sequence sequence) {
   if (mapped_sequence_) std::atomic_ref(*mapped_sequence_).store(sequence, std::memory_order_release);
 }
 
-void ProofFile::RemoveFile() { ::unlink(path_.c_str()); }
+void ProofFile::RemoveFile() {
+  struct stat attributes{};
+  if (::lstat(path_.c_str(), &attributes) == 0 && attributes.st_ino == mapped_inode_) ::unlink(path_.c_str());
+}
 
 // The new file is mapped before it replaces the old one, so that the file at `path_` never misses a sequence.
 Status ProofFile::ReplaceMappedFile(const DiskProof& proof) {
   const Result<std::string> boot_id = ReadKernelBootId();
   if (!boot_id.ok()) return boot_id.status();
-  const std::string bytes =
-      std::string(reinterpret_cast<const char*>(&proof.sequence), sizeof(Sequence)) + Encode(Contents{*boot_id, proof});
+  const std::string bytes = std::string(reinterpret_cast<const char*>(&proof.sequence), sizeof(Sequence)) +
+                            Encode(Contents{*boot_id, proof, store_.GetBootNonce()});
   const std::string new_path = path_.string() + ".new";
   ::unlink(new_path.c_str());
   const FileDescriptor file(::open(new_path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file.is_open() || ::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
+  struct stat attributes{};
+  if (!file.is_open() || ::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
+      ::fstat(file.get(), &attributes) != 0) {
     return MakeErrnoError("cannot write proof file {}", new_path);
   }
   void* const memory = ::mmap(nullptr, sizeof(Sequence), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
@@ -95,6 +104,7 @@ Status ProofFile::ReplaceMappedFile(const DiskProof& proof) {
                                     [](Sequence* sequence) { ::munmap(sequence, sizeof(Sequence)); });
   if (::rename(new_path.c_str(), path_.c_str()) != 0) return MakeErrnoError("cannot rename proof file {}", new_path);
   mapped_sequence_ = std::move(mapping);
+  mapped_inode_ = attributes.st_ino;
   return {};
 }
 

@@ -438,7 +438,7 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
     status = {StatusCode::kCancelled, "the blob was released while it was being completed"};
   }
   if (status.ok()) {
-    ++completion_count_;
+    completion_counts_[GetCompletionSlot(key.second)] = ++completion_count_;
     staged_blobs_.erase(key);
   } else {
     DropStagedBlob(key);

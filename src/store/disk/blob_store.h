@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -66,8 +67,15 @@ class BlobStore {
   uint64_t unwritten_bytes() const { return unwritten_bytes_; }
 
   uint64_t completion_count() const { return completion_count_; }
+  // False only if `blob` has not been completed since `completion_count()` was `earlier_count`.
+  bool MayHaveCompleted(RequestId blob, uint64_t earlier_count) const {
+    return completion_counts_[GetCompletionSlot(blob)] > earlier_count;
+  }
 
  private:
+  static constexpr size_t kCompletionSlotCount = 4096;
+  static size_t GetCompletionSlot(RequestId blob) { return (blob.client + blob.sequence) % kCompletionSlotCount; }
+
   // The check of a resumed blob's first `size` bytes against its block checksums.
   struct Verification {
     uint64_t size = 0;
@@ -134,6 +142,7 @@ class BlobStore {
   TimePoint next_poll_time_;
   std::mutex directory_mutex_;  // A directory must not be used until its creator has made it durable.
   uint64_t completion_count_ = 0;
+  std::array<uint64_t, kCompletionSlotCount> completion_counts_{};  // After the latest completion in each slot.
 };
 
 }  // namespace kaskade

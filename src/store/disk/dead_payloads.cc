@@ -26,6 +26,7 @@ Status DeallocateRange(FileSystem& file_system, const File& file, Location start
 // Without `keeps_batches`, the holes also cover headers and operations, as damage would.
 Status DeallocateInSegment(StoreState& state, SegmentId id, bool keeps_batches) {
   StoreContext& context = state.context;
+  if (GetFileSize(context.layout.GetDamagedSegmentPath(id)).ok()) return {};
   const auto file = File::OpenRequired(context.layout.GetSegmentPath(id));
   if (!file.ok()) return file.status();
   const Location end = MakeLocation(id, state.segments.segments().at(id).size);

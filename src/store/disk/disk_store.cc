@@ -22,6 +22,7 @@
 #include "store/disk/segment_scrubber.h"
 #include "store/disk/space_monitor.h"
 #include "store/disk/spare_reclaimer.h"
+#include "store/disk/survivor_converter.h"
 #include "store/disk/sync_tracker.h"
 #include "store/disk/unclaimed_payloads.h"
 
@@ -42,8 +43,7 @@ class JournaledStore final : public DiskStore {
       : context_(std::move(options), std::move(identity), std::move(post)) {}
 
   ~JournaledStore() override {
-    context_.closing = true;
-    if (state_.journal) state_.journal->Stop();
+    CloseJournal();
     context_.blob_writers.Stop();
     for (WorkerPool* pool : {&context_.collectors, &context_.pack_writers, &context_.remover, &context_.maintenance,
                              &context_.compactor, &context_.blob_readers, &context_.readers}) {
@@ -53,6 +53,7 @@ class JournaledStore final : public DiskStore {
   }
 
   Status Recover() {
+    previous_boot_nonce_ = GetBootNonce();
     Result<std::vector<StoredGroup>> groups = RecoverStore(state_);
     if (groups.code() == StatusCode::kNoSpace) context_.ReleaseReserve();
     if (!groups.ok()) return groups.status();
@@ -83,6 +84,16 @@ class JournaledStore final : public DiskStore {
   }
 
   StoreIdentity GetIdentity() const override { return identity_; }
+
+  void CountBoot() override { context_.RequireOk(state_.CountBootOnce()); }
+
+  uint64_t GetPreviousBootNonce() const override { return previous_boot_nonce_; }
+  uint64_t GetBootNonce() const override { return context_.identity->GetRecord().boot_nonce; }
+
+  bool CloseJournal() override {
+    context_.closing = true;
+    return state_.journal && state_.journal->Stop();
+  }
 
   void RenewStoreId() override {
     context_.DelaySync();
@@ -298,7 +309,8 @@ class JournaledStore final : public DiskStore {
   void ReadPayload(GroupId group, const StoredObject& object, uint64_t offset, uint32_t length,
                    ReadCallback done) override {
     const ObjectRecord& record = object.record;
-    KASKADE_CHECK(record.kind == EntryKind::kPut && !object.missing);
+    KASKADE_CHECK(record.kind == EntryKind::kPut);
+    if (object.missing && (record.blob || object.location == 0)) return done(Status(StatusCode::kNotFound, {}));
     if (record.blob)
       return blobs_.ReadBlob(group, *record.blob, &record, offset, length, BlobStore::Verifier::kStore,
                              std::move(done));
@@ -355,11 +367,11 @@ class JournaledStore final : public DiskStore {
   void PollBackgroundWork(TimePoint now) {
     context_.has_background_event = false;
     space_.Poll(now);
-    flush_.background_deadline =
-        std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now),
-                  scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now),
-                  segment_scrubber_.Poll(now), auditor_.Poll(now), restorer_.Poll(now, space_.state()),
-                  PollCheckpointer(now), state_.truncated_entries.Poll(now, *state_.journal)});
+    flush_.background_deadline = std::min(
+        {blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now), scrubber_.Poll(now),
+         index_scrubber_.Poll(now), header_scrubber_.Poll(now), segment_scrubber_.Poll(now),
+         survivor_converter_.Poll(now), auditor_.Poll(now), restorer_.Poll(now, space_.state()), PollCheckpointer(now),
+         state_.truncated_entries.Poll(now, *state_.journal)});
     const bool is_idle = checkpointer_.IsIdle() && compactor_.IsIdle() && collector_.IsIdle();
     flush_.background_deadline = std::min(flush_.background_deadline, space_.ReportBackgroundWork(now, is_idle));
     ThrottleWrites();
@@ -392,7 +404,7 @@ class JournaledStore final : public DiskStore {
 
   void CopyIdentity() {
     const IdentityRecord record = context_.identity->GetRecord();
-    identity_ = {record.store_id, record.boot_count};
+    identity_ = {record.store_id, record.boot_count + (state_.is_boot_counted ? 0 : 1)};
   }
 
   // The result is valid until the next call.
@@ -421,6 +433,7 @@ class JournaledStore final : public DiskStore {
   FlushSchedule flush_;
   bool has_sync_request_ = false;
   StoreIdentity identity_;
+  uint64_t previous_boot_nonce_ = 0;
   StoreContext context_;
   StoreState state_{context_};
   SpaceMonitor space_{state_, [this] { return GetUsage(); }};
@@ -436,6 +449,7 @@ class JournaledStore final : public DiskStore {
   IndexScrubber index_scrubber_{state_.index.directory(), space_};
   HeaderScrubber header_scrubber_{state_};
   SegmentScrubber segment_scrubber_{state_};
+  SurvivorConverter survivor_converter_{state_, space_};
   PayloadRestorer restorer_{state_, prefetcher_, blobs_};
   std::vector<StoredGroup> recovered_groups_;
   std::string encoding_buffer_;

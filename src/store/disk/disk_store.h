@@ -73,6 +73,16 @@ class DiskStore : public Store {
   // either a consistent older state or kDamagedLineage.
   static Result<std::unique_ptr<DiskStore>> Open(DiskStoreOptions options, const PostFunction& post);
 
+  // Makes the boot count of GetIdentity durable, as the first mutation does. Call it before another process learns of
+  // that count. Until then the next Open has the same count, so a failed start voids no proof (rule O).
+  virtual void CountBoot() = 0;
+  // The `boot_nonce` that Open found in the identity. It identifies the boot that last changed this copy of the store.
+  virtual uint64_t GetPreviousBootNonce() const = 0;
+  // The `boot_nonce` that the next Open finds. Requires: CountBoot has been called.
+  virtual uint64_t GetBootNonce() const = 0;
+  // Returns whether all mutations are durable, which a full disk can prevent. Only the destructor may follow.
+  virtual bool CloseJournal() = 0;
+
   // Writes the mutations since the last call as one batch, and starts a requested sync and due background work. The
   // driver calls it after each batch of events, after polling the node. Returns when it must be called again at the
   // latest.

@@ -16,6 +16,7 @@
 #include "base/check.h"
 #include "base/status.h"
 #include "store/disk/injected_file_error.h"
+#include "store/disk/read_error_guard.h"
 #include "store/disk/substitute_paths.h"
 
 namespace kaskade {
@@ -78,7 +79,7 @@ std::shared_ptr<File> MakeFile(const fs::path& path, FileDescriptor descriptor) 
 
 // Repeats `read_part`, a system call that takes an offset and a size, until it has transferred the range.
 template <typename SystemCall>
-Status ReadRange(const File& file, uint64_t offset, size_t size, const SystemCall& read_part) {
+Status TryReadRange(const File& file, uint64_t offset, size_t size, const SystemCall& read_part) {
   for (int failure_count = 0; size > 0;) {
     const ssize_t result =
         RunSystemCall(FileAccess::kRead, file.path(), [&] { return read_part(static_cast<off_t>(offset), size); });
@@ -91,6 +92,14 @@ Status ReadRange(const File& file, uint64_t offset, size_t size, const SystemCal
     }
   }
   return {};
+}
+
+template <typename SystemCall>
+Status ReadRange(const File& file, uint64_t offset, size_t size, const SystemCall& read_part) {
+  const auto read = [&] { return TryReadRange(file, offset, size, read_part); };
+  Status status = read();
+  if (status.code() != StatusCode::kUnavailable) return status;
+  return ReadErrorGuard::RetryRead(file, status, read);
 }
 
 // Returns an errno, or 0.
@@ -308,6 +317,14 @@ Status FileSystem::CreateDirectory(const std::filesystem::path& path) {
   });
   if (error == 0) return SyncDirectory(path.has_parent_path() ? path.parent_path() : ".");
   return error == EEXIST ? Status() : MakeFileError("create", path, error);
+}
+
+Status FileSystem::CreateLink(const std::filesystem::path& target, const std::filesystem::path& link) {
+  const int error = CreateEntry(link, /*is_replaced=*/false, [&] {
+    return CallWithPath(ResolvePath(link), [&](const char* path) { return ::link(ResolvePath(target).c_str(), path); });
+  });
+  if (error == 0 || error == EEXIST) return SyncDirectory(link.parent_path());
+  return error == EPERM || error == EXDEV ? Status() : MakeFileError("create", link, error);
 }
 
 Status FileSystem::RemoveEntries(const std::filesystem::path& directory,

@@ -103,6 +103,8 @@ class FileSystem {
   }
   // Creates the directory and its parents durably, unless they exist.
   Status CreateDirectory(const std::filesystem::path& path);
+  // Creates the hard link `link` to `target` durably, unless it exists or the file system has no hard links.
+  Status CreateLink(const std::filesystem::path& target, const std::filesystem::path& link);
   // Removes the entries of `directory` for which `should_remove` returns true.
   Status RemoveEntries(const std::filesystem::path& directory,
                        const std::function<bool(const std::filesystem::path&)>& should_remove);

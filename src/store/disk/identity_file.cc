@@ -32,6 +32,18 @@ Result<std::shared_ptr<File>> OpenAndLock(FileSystem& file_system, const Layout&
                    layout.directory.string());
 }
 
+// Yields kIoError if the device cannot read a copy of the identity, which may then be intact.
+Status CheckCopiesAreReadable(const Layout& layout) {
+  for (const auto& path : {layout.identity(), layout.identity_backup()}) {
+    const auto file = File::Open(path);
+    const Status status = file.ok() ? (*file)->ReadBytes(0, kCopyCount * kCopySize).status() : file.status();
+    if (status.code() != StatusCode::kUnavailable) continue;
+    return MakeError(StatusCode::kIoError, "{}; the store may be intact, so check the device and start the node again",
+                     status.message());
+  }
+  return {};
+}
+
 }  // namespace
 
 Status MakeFormat1Error(const std::filesystem::path& path) {
@@ -95,6 +107,7 @@ Result<std::unique_ptr<IdentityFile>> IdentityFile::Open(FileSystem& file_system
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory / ".."));
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory));
   }
+  if (record.code() == StatusCode::kCorrupted) KASKADE_RETURN_IF_ERROR(CheckCopiesAreReadable(layout));
   if (!record.ok()) return record.status();
   if (record->cluster_id != cluster_id) {
     return MakeError(StatusCode::kPermissionDenied, "data directory {} belongs to cluster {}, not to cluster {}",
@@ -126,9 +139,15 @@ Status IdentityFile::RaiseFormatVersion(uint32_t version) {
   return status;
 }
 
+Status IdentityFile::WriteUnchangedRecord() {
+  const std::lock_guard lock(mutex_);
+  return WriteRecord();
+}
+
 Status IdentityFile::CountBoot() {
   const std::lock_guard lock(mutex_);
   ++record_.boot_count;
+  record_.boot_nonce = GenerateRandomId();
   return WriteRecord();
 }
 

@@ -24,6 +24,8 @@ struct IdentityRecord {
   uint64_t boot_count = 0;
   uint64_t journal_salt = 0;  // Part of each batch header's checksum, so that no payload can imitate a header.
   bool index_damaged = false;
+  // Random for each `boot_count`, which copies of a store can reach independently. 0 if an older release wrote it.
+  uint64_t boot_nonce = 0;
 };
 
 // Holds the directory's lock and its identity. Thread-safe.
@@ -38,6 +40,7 @@ class IdentityFile {
   IdentityRecord GetRecord() const;
   // Each change is durable on return.
   Status RaiseFormatVersion(uint32_t version);
+  Status WriteUnchangedRecord();
   Status CountBoot();
   Status RenewStoreId();
   Status SetIndexDamaged(bool damaged);

@@ -138,6 +138,92 @@ TEST_F(IoErrorTest, PayloadsReturnAfterLongReadErrorAndRestart) {
   EXPECT_THAT(store_->ListUnusedBlobs(0), testing::IsEmpty());
 }
 
+// Counts the syncs of `read-probe`, and has no space for that file while `is_full` is set.
+struct ProbeFileSystem : FileSystem {
+  Status Write(const File& file, uint64_t offset, std::span<const std::string_view> parts) override {
+    if (is_full && file.path().filename() == "read-probe") return {StatusCode::kNoSpace, "no space for read-probe"};
+    return FileSystem::Write(file, offset, parts);
+  }
+  Status Sync(const File& file) override {
+    if (file.path().filename() == "read-probe") ++sync_count;
+    return FileSystem::Sync(file);
+  }
+
+  bool is_full = false;
+  int sync_count = 0;
+};
+
+class StartReadErrorTest : public IoErrorTest {
+ protected:
+  StartReadErrorTest() {
+    Reopen();
+    PutInline(50);
+    RunBackgroundWork();
+    PutInline(3);
+    store_id_ = store_->GetIdentity().store_id;
+    store_.Close();
+    options_.file_system = probe_file_system_;
+  }
+
+  void ExpectNoLoss() {
+    EXPECT_EQ(store_->GetIdentity().store_id, store_id_);
+    for (LogIndex key = 1; key <= last_index_; ++key) ExpectIntact(key);
+  }
+
+  uint64_t store_id_ = 0;
+  std::shared_ptr<ProbeFileSystem> probe_file_system_ = std::make_shared<ProbeFileSystem>();
+};
+
+TEST_F(StartReadErrorTest, StartFailsWithoutLossWhileAllReadsInDirectoryFail) {
+  for (const fs::path& directory : {GetLayout().segments(), GetLayout().index()}) {
+    SCOPED_TRACE(directory);
+    {
+      const InjectedFileError error(FileAccess::kRead, directory, EIO);
+      EXPECT_EQ(store_.Open(options_).code(), StatusCode::kIoError);
+    }
+    Reopen();
+    ExpectNoLoss();
+    store_.Close();
+  }
+}
+
+TEST_F(StartReadErrorTest, StartOnFullDiskFailsWithoutLossWhileAllSegmentReadsFail) {
+  probe_file_system_->is_full = true;
+  {
+    const InjectedFileError error(FileAccess::kRead, GetLayout().segments(), EIO);
+    EXPECT_EQ(store_.Open(options_).code(), StatusCode::kNoSpace);
+  }
+  Reopen();
+  ExpectNoLoss();
+}
+
+TEST_F(StartReadErrorTest, StartRepeatsFailedReads) {
+  int failure_count = 6;  // The attempts of two reads.
+  const InjectedFileError error([&](FileAccess access, const fs::path& path) {
+    return access == FileAccess::kRead && IsWithin(path, GetLayout().segments()) && failure_count-- > 0 ? EIO : 0;
+  });
+  Reopen();
+  ExpectNoLoss();
+}
+
+TEST_F(StartReadErrorTest, StoreWithUnreadableSegmentStartsAsNewMemberAndKeepsTheFile) {
+  const fs::path path = ListFiles(GetLayout().segments()).back();
+  const std::string content = *ReadFile(path, 1 << 20);
+  options_.tolerated_garbage_bytes = 1;
+  {
+    const InjectedFileError error(FileAccess::kRead, path, EIO);
+    Reopen();
+  }
+  EXPECT_EQ(probe_file_system_->sync_count, 1);
+  EXPECT_NE(store_->GetIdentity().store_id, store_id_);
+  ExpectIntact(1);
+  store_->DeleteGroup(0);
+  ASSERT_TRUE(store_.WaitUntil([&] { return !fs::exists(path); }, 1s));
+  last_index_ = 0;
+  PutInline(100);
+  EXPECT_TRUE(*ReadFile(GetLayout().damaged() / path.filename(), 1 << 20) == content);
+}
+
 TEST_F(IoErrorTest, UnreadableBlobOfUnappliedEntryStays) {
   Reopen();
   const LogEntry entry = StageBlob();

@@ -67,6 +67,8 @@ class JournalReplay {
   Status OpenSegment() {
     if (file_ && file_segment_ == GetSegment(position_)) return {};
     const auto file = File::OpenRequired(context_.layout.GetSegmentPath(GetSegment(position_)));
+    // A failed lookup is no evidence of a lost batch.
+    if (file.code() == StatusCode::kUnavailable) return {StatusCode::kIoError, file.status().message()};
     if (!file.ok()) return file.status();
     file_ = *file;
     file_segment_ = GetSegment(position_);

@@ -24,11 +24,12 @@ JournalWriter::JournalWriter(StoreContext& context, std::shared_ptr<File> sync_m
       sync_mark_(std::move(sync_mark)),
       written_{sequence, end} {}
 
-void JournalWriter::Stop() {
+bool JournalWriter::Stop() {
   const std::lock_guard lock(disk_access_->mutex);
-  if (std::exchange(disk_access_->is_stopped, true)) return;
+  if (std::exchange(disk_access_->is_stopped, true)) return !has_failed_;
   SubmitBatch(sequence_ > submitted_sequence_);
   FinishWork();
+  return !has_failed_;
 }
 
 void JournalWriter::Add(JournalOperation& operation, const Bytes& payload) {

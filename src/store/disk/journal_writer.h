@@ -22,8 +22,8 @@ class JournalWriter {
   JournalWriter(StoreContext& context, std::shared_ptr<File> sync_mark, Location end, Sequence sequence);
   ~JournalWriter() { Stop(); }
 
-  // Makes all operations durable. Later tasks are dropped.
-  void Stop();
+  // Makes all operations durable. Later tasks are dropped. Returns false if a full disk has prevented that.
+  bool Stop();
 
   // Gives `operation` the next sequence and sets its payload's location.
   void Add(JournalOperation& operation, const Bytes& payload);

@@ -23,6 +23,10 @@ std::filesystem::path Layout::GetSegmentPath(SegmentId segment) const {
   return segments() / fmt::format("{:08x}", segment);
 }
 
+std::filesystem::path Layout::GetDamagedSegmentPath(SegmentId segment) const {
+  return damaged() / GetSegmentPath(segment).filename();
+}
+
 std::filesystem::path Layout::GetBlobDirectory(GroupInstance instance) const {
   return blobs() / fmt::format("{:016x}", instance);
 }

@@ -59,6 +59,8 @@ struct Layout {
 
   std::filesystem::path GetInodeReservePath(size_t number) const;
   std::filesystem::path GetSegmentPath(SegmentId segment) const;
+  // The hard link to a segment that a salvage could not read. While it exists, the file must not be modified.
+  std::filesystem::path GetDamagedSegmentPath(SegmentId segment) const;
   std::filesystem::path GetBlobDirectory(GroupInstance instance) const;
   std::filesystem::path GetBlobPath(GroupInstance instance, RequestId blob) const;
   std::filesystem::path GetPackPath(PackId pack) const;

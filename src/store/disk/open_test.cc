@@ -14,6 +14,35 @@ using testing::HasSubstr;
 
 class OpenTest : public StoreFixture {};
 
+TEST_F(OpenTest, RepeatsAnUncountedBootOnlyWithoutAMutation) {
+  const auto open_and_get_boot_count = [&] {
+    EXPECT_TRUE(store_.Open(options_, /*counts_boot=*/false).ok());
+    return store_->GetIdentity().boot_count;
+  };
+  EXPECT_EQ(open_and_get_boot_count(), 1);
+  EXPECT_EQ(open_and_get_boot_count(), 1);
+  store_.AppendAndApply(0, MakeDelete(1, "key"));
+  EXPECT_EQ(store_->GetIdentity().boot_count, 1);
+  EXPECT_EQ(open_and_get_boot_count(), 2);
+}
+
+TEST_F(OpenTest, CopiesWithEqualBootCountsHaveDifferentNonces) {
+  Reopen();
+  const uint64_t first_nonce = store_->GetBootNonce();
+  store_.Close();
+  const std::filesystem::path identity_path = Layout{options_.directory}.identity();
+  const std::filesystem::path copy_path = options_.directory / "identity-copy";
+  std::filesystem::copy_file(identity_path, copy_path);
+  Reopen();
+  const uint64_t second_nonce = store_->GetBootNonce();
+  store_.Close();
+  std::filesystem::rename(copy_path, identity_path);
+  Reopen();
+  EXPECT_EQ(store_->GetIdentity().boot_count, 2);
+  EXPECT_EQ(store_->GetPreviousBootNonce(), first_nonce);
+  EXPECT_NE(store_->GetBootNonce(), second_nonce);
+}
+
 TEST_F(OpenTest, KeepsIdentityAndCountsBoots) {
   Reopen();
   const StoreIdentity first = store_->GetIdentity();

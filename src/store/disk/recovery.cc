@@ -9,6 +9,7 @@
 #include "store/disk/checkpointer.h"
 #include "store/disk/dead_payloads.h"
 #include "store/disk/pack_store.h"
+#include "store/disk/read_error_guard.h"
 #include "store/disk/record_salvage.h"
 #include "store/disk/sync_mark.h"
 #include "store/disk/unclaimed_payloads.h"
@@ -23,12 +24,19 @@ class Recovery {
       : state_(state), context_(state.context), layout_(context_.layout), file_system_(context_.file_system) {}
 
   Result<std::vector<StoredGroup>> Run() {
+    Result<std::vector<StoredGroup>> groups = RecoverGroups();
+    KASKADE_RETURN_IF_ERROR(read_guard_.status());
+    return groups;
+  }
+
+ private:
+  Result<std::vector<StoredGroup>> RecoverGroups() {
     const Result<std::vector<BlobKey>> rebuilt_blobs = context_.packs->Load();
     if (!rebuilt_blobs.ok()) return rebuilt_blobs.status();
     LimitIndexSize();
     KASKADE_RETURN_IF_ERROR(LoadCheckpoint());
     state_.truncated_entries.Load();
-    KASKADE_RETURN_IF_ERROR(context_.identity->CountBoot());
+    KASKADE_RETURN_IF_ERROR(context_.identity->WriteUnchangedRecord());  // Creates or repairs its copies.
     for (const auto& directory : {layout_.segments(), layout_.staging(), layout_.blobs()}) {
       KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(directory));
     }
@@ -42,6 +50,7 @@ class Recovery {
     const Location start = index_.checkpoint.journal_end;
     const Result<ReplayedJournal> journal = ReplayJournal(state_, start, mark, segment_ids_);
     if (!journal.ok()) return journal.status();
+    KASKADE_RETURN_IF_ERROR(read_guard_.status());
     end_ = journal->end;
     KASKADE_RETURN_IF_ERROR(state_.unknown_blobs.Load());
     const bool needs_salvage = index_.is_salvaged || journal->has_lost_batches;
@@ -74,7 +83,6 @@ class Recovery {
     return groups;
   }
 
- private:
   // A salvage writes the lost entries, and the intact ones of each damaged file, before it frees those files.
   void LimitIndexSize() {
     const DiskSpace disk = file_system_.GetSpace(layout_.directory);
@@ -92,6 +100,7 @@ class Recovery {
   }
 
   Status SalvageRecords(const ReplayedJournal& journal, const SyncMark& mark) {
+    KASKADE_RETURN_IF_ERROR(state_.CountBootOnce());
     bool has_lost_index = false;
     if (journal.has_lost_batches) {
       KeepAllSegments(mark);
@@ -101,9 +110,22 @@ class Recovery {
       has_lost_index = index_.checkpoint.sequence == 0 && (has_survivors || !index_files->empty());
     }
     KASKADE_RETURN_IF_ERROR(salvage_.Finish(journal, has_lost_index));
+    KASKADE_RETURN_IF_ERROR(read_guard_.status());
+    if (journal.has_lost_batches) KASKADE_RETURN_IF_ERROR(LinkUnreadableSegments());
     state_.damage_suspected = true;
     has_lost_state_ = journal.has_lost_batches || salvage_.has_damaged_groups();
     return has_lost_state_ ? ReportLoss(journal) : Status();
+  }
+
+  // Their skipped batches may be intact last copies, which garbage collection would delete once the error has ended.
+  Status LinkUnreadableSegments() {
+    for (const SegmentId id : segment_ids_) {
+      const std::filesystem::path path = layout_.GetSegmentPath(id);
+      if (!read_guard_.unreadable_paths().contains(path)) continue;
+      KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(layout_.damaged()));
+      KASKADE_RETURN_IF_ERROR(file_system_.CreateLink(path, layout_.GetDamagedSegmentPath(id)));
+    }
+    return {};
   }
 
   // The durable sequence does not show the loss, and a proof of an intact disk holds only for the next boot count.
@@ -180,11 +202,21 @@ class Recovery {
     return {};
   }
 
+  // FileSystem::Remove leaves a file after EIO. A later replay could reach it, so its batches are truncated instead.
+  Status DropSegment(SegmentId id) {
+    KASKADE_RETURN_IF_ERROR(file_system_.Remove(layout_.GetSegmentPath(id)));
+    if (id < GetSegment(end_) || id >= kFirstSurvivorSegment) return {};
+    const auto file = File::Open(layout_.GetSegmentPath(id));
+    if (!file.ok()) return file.code() == StatusCode::kNotFound ? Status() : file.status();
+    KASKADE_RETURN_IF_ERROR(file_system_.Resize(**file, 0));
+    return file_system_.Sync(**file);
+  }
+
   // Makes the segment files match the segment table, so that no dropped batch can come back later.
   Status TrimSegments() {
     const auto& segments = state_.segments.segments();
     for (const SegmentId id : segment_ids_) {
-      if (!segments.contains(id)) KASKADE_RETURN_IF_ERROR(file_system_.Remove(layout_.GetSegmentPath(id)));
+      if (!segments.contains(id)) KASKADE_RETURN_IF_ERROR(DropSegment(id));
     }
     for (const auto& [id, segment] : segments) {
       // The FileAuditor handles a file that is absent or too short.
@@ -240,6 +272,7 @@ class Recovery {
   StoreContext& context_;
   const Layout& layout_;
   FileSystem& file_system_;
+  ReadErrorGuard read_guard_{context_};
   std::vector<SegmentId> segment_ids_;
   LoadedIndex index_;
   RecordSalvage salvage_{state_};

@@ -165,8 +165,11 @@ void Scrubber::FinishStep(TimePoint start_time, const StepResult& result) {
                                                           follows_damage_ || state_.damage_suspected,
                                                           result.charged_bytes, result.duration);
   // A repair may have replaced a blob since it was read, so the step is repeated.
-  const auto is_blob = [](const RecordPointer& suspect) { return suspect->Parse().blob.has_value(); };
-  if (blobs_.completion_count() != completion_count_ && std::ranges::any_of(result.suspects, is_blob)) return;
+  const auto may_be_repaired = [this](const RecordPointer& suspect) {
+    const std::optional<RequestId> blob = suspect->Parse().blob;
+    return blob && blobs_.MayHaveCompleted(*blob, completion_count_);
+  };
+  if (std::ranges::any_of(result.suspects, may_be_repaired)) return;
   state_.scrub_cursor = result.cursor;
   GroupStorage* group = state_.FindInstance(result.cursor.instance);
   if (group == nullptr || result.group_finished) AdvanceToNextGroup(result.cursor.instance);

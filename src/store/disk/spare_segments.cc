@@ -8,6 +8,7 @@ Status SpareSegments::Add(SegmentId segment) {
   const std::filesystem::path path = layout_.GetSegmentPath(segment);
   const Result<uint64_t> size = GetFileSize(path);
   if (!size.ok() || *size == 0 || bytes_ + *size > max_bytes_) return file_system_.Remove(path);
+  if (GetFileSize(layout_.GetDamagedSegmentPath(segment)).ok()) return file_system_.Remove(path);
   AddFile({path, *size});
   return {};
 }

@@ -18,8 +18,8 @@ class SpareSegments {
  public:
   SpareSegments(FileSystem& file_system, const Layout& layout) : file_system_(file_system), layout_(layout) {}
 
-  // Keeps the file of `segment`, or deletes it if it exceeds `max_bytes`. Requires: no committed checkpoint lists
-  // `segment`, and no read of it is pending.
+  // Keeps the file of `segment`, or deletes it if it exceeds `max_bytes` or has a link in `damaged/`.
+  // Requires: no committed checkpoint lists `segment`, and no read of it is pending.
   Status Add(SegmentId segment);
   // Renames a spare, if there is one, to the new `segment`. The caller syncs the directory.
   Status Reuse(SegmentId segment);

@@ -31,15 +31,17 @@ inline LogEntry MakeDelete(LogIndex index, std::string key) {
 // Owns a DiskStore and acts as its event loop.
 class StoreDriver {
  public:
-  Status Open(DiskStoreOptions options) {
+  Status Open(DiskStoreOptions options, bool counts_boot = true) {
     Close();
     auto store = DiskStore::Open(std::move(options), [this](std::function<void()> task) {
       const std::lock_guard lock(mutex_);
       tasks_.push_back(std::move(task));
       condition_.notify_one();
     });
-    if (store.ok()) store_ = std::move(*store);
-    return store.status();
+    if (!store.ok()) return store.status();
+    store_ = std::move(*store);
+    if (counts_boot) store_->CountBoot();
+    return {};
   }
   void Close() { store_.reset(); }
 

@@ -147,7 +147,13 @@ void StoreState::LoadCheckpoint(const Checkpoint& checkpoint) {
   }
 }
 
+Status StoreState::CountBootOnce() {
+  return std::exchange(is_boot_counted, true) ? Status() : context.identity->CountBoot();
+}
+
 void StoreState::Commit(JournalOperation operation, const Bytes& payload) {
+  // Otherwise repeated starts could raise the sequence of a rolled-back store to that of a proof (rule O).
+  if (!is_boot_counted) context.RequireOk(CountBootOnce());
   journal->Add(operation, payload);
   segments.Extend(journal->end());
   Execute(operation);

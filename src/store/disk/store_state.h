@@ -122,6 +122,8 @@ class StoreState {
   uint64_t CountFreeingBytes() const { return segments.collected_bytes() + removing_segment_bytes; }
   // What the uncommitted changes and the entries of the tails will add to the index.
   uint64_t CountPendingIndexBytes() const;
+  // Raises the boot count on disk, unless `is_boot_counted`.
+  Status CountBootOnce();
 
   StoreContext& context;
   RecordIndex index;
@@ -129,6 +131,7 @@ class StoreState {
   CacheTotals totals;
   boost::unordered_flat_map<GroupId, std::unique_ptr<GroupStorage>> groups;
   Sequence sequence = 0;
+  bool is_boot_counted = false;
   // The unclaimed part of each segment's live bytes. A checkpoint omits it, since each start counts it again.
   std::map<SegmentId, uint64_t> unclaimed_bytes;
   TruncatedEntries truncated_entries{context};

@@ -1,0 +1,77 @@
+"""P1, P4: read errors that end after a start do not cost the intact batches of its journal."""
+
+from cluster.harness import run_kaskade
+from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory, keep_file_systems_full
+from promises.faults import apply_faults
+from promises.test_relayed_read_error import preload_failing_read
+
+FIRST_SEGMENT = "00000001"
+
+
+def assert_write_outlives_read_errors(cluster, trigger_path):
+    cluster.put_object("key", b"old value")
+    cluster.wait_until_clean()
+    *holders, stale_node = cluster.run_json("explain", 0)["targets"]
+    apply_faults(cluster, "kill", stale_node)
+    cluster.put_object("key", b"new value")
+    apply_faults(cluster, "kill", *holders)
+    trigger_path.touch()
+    for node in holders:  # A start may also fail while the reads do.
+        run_kaskade("cluster", "fault", cluster.directory, "restart", f"node:{node}", check=False)
+    trigger_path.unlink()
+    cluster.apply_fault("restart", "all")
+    for node in range(3):
+        cluster.wait_for_node(node, up=True)
+    result = cluster.run("get", "key", "-", "--timeout-s", 20, check=False)
+    assert_promise(result.stdout == b"new value", (result.returncode, result.stdout, result.stderr))
+
+
+def test_write_outlives_read_errors_during_the_replay(start_cluster, monkeypatch, tmp_path):
+    trigger_path = preload_failing_read(monkeypatch, tmp_path, "segments")
+    assert_write_outlives_read_errors(start_cluster(nodes=3, groups=1), trigger_path)
+
+
+@mark_known_issue("a start takes a persistent read error in one file for a bad sector, and drops the batches")
+def test_write_outlives_read_errors_in_one_segment(start_cluster, monkeypatch, tmp_path):
+    trigger_path = preload_failing_read(monkeypatch, tmp_path, "segments", file_name=FIRST_SEGMENT)
+    assert_write_outlives_read_errors(start_cluster(nodes=3, groups=1), trigger_path)
+
+
+def test_node_with_an_unreadable_segment_is_repaired(start_cluster, monkeypatch, tmp_path):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("key", b"value")
+    cluster.wait_until_clean()
+    apply_faults(cluster, "kill", 0)
+    cluster.wait_for_node(0, up=False)
+    preload_failing_read(monkeypatch, tmp_path, "segments", file_name=FIRST_SEGMENT).touch()
+    apply_faults(cluster, "restart", 0)
+    cluster.wait_for_node(0, up=True)
+    cluster.wait_until_clean()
+    assert cluster.get_object("key") == b"value"
+
+
+def assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, directory_name, unreadable_name):
+    with create_cluster_on_ext4({0: 64}) as cluster:
+        cluster.start(nodes=3, groups=1)
+        cluster.put_object("key", b"value")
+        cluster.wait_until_clean()
+        directory = get_data_directory(cluster, 0)
+        with keep_file_systems_full([directory]):
+            apply_faults(cluster, "kill", 0)
+            cluster.wait_for_node(0, up=False)
+            (directory / "reserve").unlink(missing_ok=True)
+            fill_file_system(directory)
+            preload_failing_read(monkeypatch, tmp_path, directory_name, file_name=unreadable_name).touch()
+            result = run_kaskade("cluster", "fault", cluster.directory, "restart", "node:0", check=False)
+            assert_promise(result.returncode == 0, result.stderr)
+            cluster.wait_for_node(0, up=True)
+
+
+def test_full_node_starts_with_an_unreadable_sync_mark(monkeypatch, tmp_path):
+    assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, "data", "sync-mark")
+
+
+@mark_known_issue("a start that skips unreadable batches needs free blocks")
+def test_full_node_starts_with_an_unreadable_segment(monkeypatch, tmp_path):
+    assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, "segments", FIRST_SEGMENT)
