@@ -18,15 +18,24 @@ If batches are skipped, each unreadable segment gets a hard link in `damaged/`, 
 - The probe needed a free block, so a node with one bad sector never started on a file system that another program kept full. Without space, the probe is now a direct read of a nonzero block of
   an existing file in the same directory. A readable file in another directory would not do: errors in all of `segments/` would drop batches again.
 - Each failed read synced two new files, so 2 MiB of bad sectors and syncs of 4 ms made a start take 28 s. A start now writes one probe file for each directory, and evicts it before each read.
+- A linked segment counted twice as used space (P67): a node with 30 MB of files reported 50 MB. `FileAuditor` now skips a file in `damaged/` while it is also in `segments/`.
 
-**Still open.** An error that spares new files, outlasts the 2 s and ends later cannot be told from a bad sector. Refusing every such start would keep a node with one bad sector down for good, with the last
-copies that it may hold of other groups. The bytes stay in `damaged/`, but nothing replays them: the store has used their sequences again, and reported under a new ID. That would need a second salvage which
-merges old batches into groups that have since changed, and was not attempted.
+**An error that spares new files,** outlasts the 2 s and ends later looks like a bad sector to the node. If all holders of a write started during one, their group needed `declare-lost`, which discarded the write (P1).
 
-A start that skips unreadable batches still needs free blocks, for `damaged/`, a new segment and a checkpoint. On a file system that stays full it exits; before the fix it waited for space
+The node now decides by what the salvage would cost. Before it drops batches or damages a group after a read error, it inspects the other voters of all its groups (`CheckOtherVotersHaveHistory`).
+If a blocking set of them has complete copies in each, those hold every committed write, and the start goes on. Otherwise it fails before it changes anything. Two such nodes cannot approve each other, since neither answers.
+
+| Rejected | Why |
+|---|---|
+| Refuse every such start | One bad sector in a healthy cluster would need an operator (P18) |
+| Replay the segment from `damaged/` once it is readable | The copy is damaged and of a new member by then, so `declare-lost` prefers the stale voter's whole log |
+| Undo the salvage at a later start | It would discard what the new store has acknowledged in other groups |
+| Let `declare-lost` refuse while that segment is readable | Nothing could bring the write back, so the group would stay down for good |
+
+Its cost: a node with a real bad sector in its journal or index does not start while no monitor answers, or another voter of one of its groups is down or incomplete. Its other groups lack it meanwhile.
+If that lasts, as with bad sectors on two voters, the operator starts it with `--discard-unreadable-data`.
+
+**Still open.** A start that skips unreadable batches still needs free blocks, for `damaged/`, a new segment and a checkpoint. On a file system that stays full it exits; before the fix it waited for space
 (`test_full_node_starts_with_an_unreadable_segment`).
 
-A linked segment counts twice as used space until garbage collection removes it from `segments/` (P67), as an independent model tester of a node's start found. `FileAuditor` adds the size of every file in `damaged/`,
-whatever its link count. In `test_used_space_with_linked_segments.py`, which is expected to fail, a node with 30 MB of files reported 50 MB. No fix was tried, for lack of time.
-
-**Tests.** `tests/promises/test_read_errors_during_replay.py`, where `test_write_outlives_read_errors_in_one_segment` shows the open case, and `StartReadErrorTest`.
+**Tests.** `test_read_errors_during_replay.py` and `test_used_space_with_linked_segments.py` in `tests/promises`, and `StartReadErrorTest`.

@@ -1,6 +1,11 @@
 """P1, P4: read errors that end after a start do not cost the intact batches of its journal."""
 
-from cluster.harness import run_kaskade
+import signal
+
+import pytest
+
+from cluster.deployment import Deployment
+from cluster.harness import TIMEOUT_S, run_kaskade
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory, keep_file_systems_full
 from promises.faults import apply_faults
@@ -32,14 +37,14 @@ def test_write_outlives_read_errors_during_the_replay(start_cluster, monkeypatch
     assert_write_outlives_read_errors(start_cluster(nodes=3, groups=1), trigger_path)
 
 
-@mark_known_issue("a start takes a persistent read error in one file for a bad sector, and drops the batches")
 def test_write_outlives_read_errors_in_one_segment(start_cluster, monkeypatch, tmp_path):
     trigger_path = preload_failing_read(monkeypatch, tmp_path, "segments", file_name=FIRST_SEGMENT)
     assert_write_outlives_read_errors(start_cluster(nodes=3, groups=1), trigger_path)
 
 
-def test_node_with_an_unreadable_segment_is_repaired(start_cluster, monkeypatch, tmp_path):
-    cluster = start_cluster(nodes=3, groups=1)
+@pytest.mark.parametrize("group_count", [1, 16])
+def test_node_with_an_unreadable_segment_is_repaired(start_cluster, monkeypatch, tmp_path, group_count):
+    cluster = start_cluster(nodes=3, groups=group_count)
     cluster.put_object("key", b"value")
     cluster.wait_until_clean()
     apply_faults(cluster, "kill", 0)
@@ -49,6 +54,29 @@ def test_node_with_an_unreadable_segment_is_repaired(start_cluster, monkeypatch,
     cluster.wait_for_node(0, up=True)
     cluster.wait_until_clean()
     assert cluster.get_object("key") == b"value"
+
+
+def test_node_discards_unreadable_batches_beside_a_down_voter_only_on_request(monkeypatch, tmp_path):
+    with Deployment() as deployment:
+        deployment.create(group_count=1, node_count=3)
+        deployment.start_etcd()
+        deployment.start_monitors()
+        for node in range(3):
+            deployment.start_node(node)
+        deployment.wait_until_clean()
+        deployment.put_object("key", b"value")
+        deployment.wait_until_clean()
+        deployment.stop_processes("node-0", "node-1", signal_number=signal.SIGKILL)
+        deployment.wait_for_node(0, up=False)
+        preload_failing_read(monkeypatch, tmp_path, "data-0/segments", file_name=FIRST_SEGMENT).touch()
+        deployment.start_node(0)
+        assert deployment.processes["node-0"].wait(TIMEOUT_S) != 0
+        assert "--discard-unreadable-data" in deployment.read_log("node-0")
+        deployment.start_node(0, "--discard-unreadable-data")
+        deployment.wait_for_node(0, up=True, generation=2)
+        deployment.start_node(1)
+        deployment.wait_until_clean()
+        assert deployment.get_object("key") == b"value"
 
 
 def assert_node_starts_on_a_full_file_system(monkeypatch, tmp_path, directory_name, unreadable_name):

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.mounts import create_cluster_on_ext4, get_data_directory
 from promises import test_relayed_read_error
 from promises.faults import apply_faults
@@ -28,10 +28,7 @@ def count_file_bytes(directory):
 
 
 @requires_rounds
-@pytest.mark.parametrize(
-    "has_read_errors",
-    [False, pytest.param(True, marks=mark_known_issue("both links of a segment are counted", is_certain=False))],
-)
+@pytest.mark.parametrize("has_read_errors", [False, True])
 def test_a_linked_segment_counts_once(monkeypatch, tmp_path, has_read_errors):
     with create_cluster_on_ext4({0: 64}) as cluster:
         cluster.start(nodes=3, groups=1)

@@ -38,6 +38,11 @@ struct LossAssessment {
 Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
                                   Duration timeout);
 
+// Succeeds if, in each group that has a store of `node` as a voter, a blocking set of other voters answers with an
+// undamaged copy that lacks no payload. Those hold every committed write. It waits up to `timeout` for the map, and
+// again for the nodes.
+Status CheckOtherVotersHaveHistory(AdminClient& client, NodeId node, Duration timeout);
+
 // Returns the admin request that carries out `assessment`.
 nlohmann::json MakeDeclareLostRequest(const LossAssessment& assessment);
 

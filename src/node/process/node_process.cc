@@ -99,6 +99,7 @@ class NodeProcess final : private Actor {
     if (config_.injection) store_options.sync_delay = std::chrono::microseconds(config_.injection->sync_delay_us);
     store_options.scrub_period = std::chrono::hours(options_.scrub_period_hours);
     store_options.on_failure = RestartAfterIndexDamage;
+    store_options.check_salvage = options_.check_salvage;
     store_options.post_blocking = [this](std::function<void()> task) { loop_->PostBlocking(std::move(task)); };
     const auto post = [this](std::function<void()> task) { loop_->Post(std::move(task)); };
     return MoveValue(DiskStore::Open(std::move(store_options), post), store_);

@@ -4,7 +4,8 @@
 add_executable(kaskade-node main.cc)
 set_target_properties(kaskade-node PROPERTIES POSITION_INDEPENDENT_CODE OFF)
 target_link_libraries(kaskade-node PRIVATE kaskade_base kaskade_map kaskade_wire kaskade_net kaskade_liveness
-                      kaskade_replication kaskade_data kaskade_node kaskade_node_process kaskade_command_line)
+                      kaskade_replication kaskade_data kaskade_node kaskade_node_process kaskade_command_line
+                      kaskade_admin)
 target_link_options(kaskade-node PRIVATE -no-pie -Wl,-z,max-page-size=2097152 -Wl,-z,separate-loadable-segments)
 # A private copy of the C++ library spares each wake-up the page walks for a shared one. Its operator new would hide
 # that of a sanitizer.

@@ -6,7 +6,9 @@
 #include <memory>
 
 #include "base/log.h"
+#include "base/status.h"
 #include "cli/command.h"
+#include "client/admin/loss_assessment.h"
 #include "monitor/boot_registry.h"
 #include "node/process/node_process.h"
 
@@ -28,16 +30,36 @@ void MapCodeOnHugePages() {
   ::madvise(start, kHugePageSize, MADV_COLLAPSE);
 }
 
+// Succeeds if the other voters hold every committed write of the groups of `node`.
+Status CheckSalvage(const Config& config, NodeId node) {
+  constexpr Duration kTimeout = 10s;
+  const Result<std::unique_ptr<AdminClient>> client = AdminClient::Create(config);
+  const Status status = client.ok() ? CheckOtherVotersHaveHistory(**client, node, kTimeout) : client.status();
+  if (status.ok()) return {};
+  return MakeError(status.code(),
+                   "{}; start this node again once the file is readable or the other nodes are up, or with "
+                   "--discard-unreadable-data if neither will happen",
+                   status.message());
+}
+
+Status RunNode(CommandLine& command_line, NodeProcessOptions options, bool discards_unreadable_data) {
+  const Result<std::string> path = command_line.GetConfigPath();
+  if (!path.ok()) return path.status();
+  const Result<Config> config = LoadConfig(*path);
+  if (!config.ok()) return config.status();
+  SetUpLogging(fmt::format("node-{}", options.node.id));
+  if (!discards_unreadable_data) {
+    options.check_salvage = [&config, node = options.node.id] { return CheckSalvage(*config, node); };
+  }
+  return RunNodeProcess(*config, std::move(options));
+}
+
 void AddNodeCommand(CommandLine& command_line) {
   const auto options = std::make_shared<NodeProcessOptions>();
+  const auto discards_unreadable_data = std::make_shared<bool>();
   CLI::App& command = command_line.AddCommand(command_line.GetRoot(), "node", "Run a storage node until SIGTERM",
-                                              [&command_line, options]() -> Status {
-                                                const Result<std::string> path = command_line.GetConfigPath();
-                                                if (!path.ok()) return path.status();
-                                                const Result<Config> config = LoadConfig(*path);
-                                                if (!config.ok()) return config.status();
-                                                SetUpLogging(fmt::format("node-{}", options->node.id));
-                                                return RunNodeProcess(*config, *options);
+                                              [&command_line, options, discards_unreadable_data] {
+                                                return RunNode(command_line, *options, *discards_unreadable_data);
                                               });
   command.add_option("--id", options->node.id, "The node's number, unique in the cluster; keep them small")
       ->required()
@@ -59,6 +81,9 @@ void AddNodeCommand(CommandLine& command_line) {
   command.add_option(
       "--proof-file", options->proof_file,
       "A file in tmpfs, outside --data, that proves the disk intact after a crash (default: in /dev/shm)");
+  command.add_flag(
+      "--discard-unreadable-data", *discards_unreadable_data,
+      "Start without the unreadable parts of its journal and index, even if no other node has their writes");
   command.add_option("--fault-file", options->fault_file, "For tests: the file through which faults are injected");
 }
 

@@ -34,6 +34,10 @@ struct DiskStoreOptions {
   // Called on any thread. If it returns or is empty, the store logs `message` and exits with status 1.
   std::function<void(StoreFailure failure, const std::string& message)> on_failure;
 
+  // Called by Open before a salvage drops journal batches or index entries after a read error, which may be transient.
+  // If it returns an error, Open fails and drops nothing. If it is empty, the salvage runs.
+  std::function<Status()> check_salvage;
+
   // Runs the journal's writes and syncs off the node's thread, one at a time and in order. Called on any thread. If it
   // is empty, the store starts a thread for them.
   std::function<void(std::function<void()>)> post_blocking;
@@ -69,8 +73,8 @@ class DiskStore : public Store {
   using PostFunction = std::function<void(std::function<void()>)>;
 
   // Recovers or creates the store. Fails if the directory is in use, belongs to another cluster or node, or has a newer
-  // format. Damage is no error. If it may have cost a synced mutation, the boot count rises by 2, and each group has
-  // either a consistent older state or kDamagedLineage.
+  // format. Damage is no error, except by `check_salvage`. If it may have cost a synced mutation, the boot count rises
+  // by 2, and each group has either a consistent older state or kDamagedLineage.
   static Result<std::unique_ptr<DiskStore>> Open(DiskStoreOptions options, const PostFunction& post);
 
   // Makes the boot count of GetIdentity durable, as the first mutation does. Call it before another process learns of

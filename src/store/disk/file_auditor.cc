@@ -14,13 +14,14 @@ constexpr Duration kMinPause = 1s;
 constexpr Duration kMaxPause = 1h;
 constexpr int kPausePerPassTime = 200;
 
-// Skips what it cannot read.
-uint64_t SumFileSizes(const std::filesystem::path& directory) {
+// Skips what it cannot read, and the hard links to files in `segments/`, which the segment table counts.
+uint64_t SumDamagedFileSizes(const Layout& layout) {
   uint64_t bytes = 0;
   std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
+  for (std::filesystem::recursive_directory_iterator entry(layout.damaged(), error), end; !error && entry != end;
        entry.increment(error)) {
     std::error_code size_error;
+    if (std::filesystem::equivalent(*entry, layout.segments() / entry->path().filename(), size_error)) continue;
     if (const uint64_t size = entry->file_size(size_error); !size_error) bytes += size;
   }
   return bytes;
@@ -90,7 +91,7 @@ FileAuditor::Inventory FileAuditor::TakeInventory() const {
 
 FileAuditor::Inventory FileAuditor::FindMismatches(Inventory expected, bool reads_inodes) const {
   const StoreContext& context = state_.context;
-  Inventory mismatches{.damaged_bytes = expected.damaged_bytes + SumFileSizes(context.layout.damaged()) +
+  Inventory mismatches{.damaged_bytes = expected.damaged_bytes + SumDamagedFileSizes(context.layout) +
                                         context.packs->GetTotals(kUnknownInstance).bytes};
   for (const auto& [id, expected_size] : expected.segment_sizes) {
     const Result<uint64_t> size = GetFileSize(context.layout.GetSegmentPath(id));

@@ -197,6 +197,23 @@ TEST_F(StartReadErrorTest, StartOnFullDiskFailsWithoutLossWhileAllSegmentReadsFa
   ExpectNoLoss();
 }
 
+TEST_F(StartReadErrorTest, RefusedSalvageDropsNothing) {
+  options_.check_salvage = [] { return Status(StatusCode::kUnavailable, "refused"); };
+  const fs::path segment_path = ListFiles(GetLayout().segments()).back();
+  for (const bool is_index : {false, true}) {
+    SCOPED_TRACE(is_index);
+    {
+      const InjectedFileError error([&](FileAccess access, const fs::path& path) {
+        return access == FileAccess::kRead && (is_index ? path.extension() == ".run" : path == segment_path) ? EIO : 0;
+      });
+      EXPECT_THAT(store_.Open(options_).message(), testing::HasSubstr("refused"));
+    }
+    Reopen();
+    ExpectNoLoss();
+    store_.Close();
+  }
+}
+
 TEST_F(StartReadErrorTest, StartRepeatsFailedReads) {
   int failure_count = 6;  // The attempts of two reads.
   const InjectedFileError error([&](FileAccess access, const fs::path& path) {

@@ -51,6 +51,7 @@ class Recovery {
     const Result<ReplayedJournal> journal = ReplayJournal(state_, start, mark, segment_ids_);
     if (!journal.ok()) return journal.status();
     KASKADE_RETURN_IF_ERROR(read_guard_.status());
+    KASKADE_RETURN_IF_ERROR(CheckSalvageAfterReadErrors(*journal));
     end_ = journal->end;
     KASKADE_RETURN_IF_ERROR(state_.unknown_blobs.Load());
     const bool needs_salvage = index_.is_salvaged || journal->has_lost_batches;
@@ -97,6 +98,16 @@ class Recovery {
     if (index_.is_salvaged) return salvage_.LoadCheckpoint(index_);
     state_.LoadCheckpoint(index_.checkpoint);
     return {};
+  }
+
+  // A salvage cannot be undone once the read errors have ended.
+  Status CheckSalvageAfterReadErrors(const ReplayedJournal& journal) const {
+    const bool loses_state = journal.has_lost_batches || salvage_.has_damaged_groups();
+    if (!loses_state || read_guard_.unreadable_paths().empty() || !context_.options.check_salvage) return {};
+    const Status status = context_.options.check_salvage();
+    if (status.ok()) return {};
+    return MakeError(StatusCode::kIoError, "cannot read {}, which may hold the last copy of a write: {}",
+                     read_guard_.unreadable_paths().begin()->string(), status.message());
   }
 
   Status SalvageRecords(const ReplayedJournal& journal, const SyncMark& mark) {
