@@ -15,7 +15,9 @@ Before that, the client reduced each group to four running puts, and each then w
 
 **Many groups.** Each group could always have one put, however small its share, so 512 groups still filled three equal file systems. A put that would exceed the share is now also refused while the node's uncommitted entries
 exceed a quarter of the free space. One stalled group stays near an eighth, so it still blocks no other. Many stalled groups block the others' puts that are larger than a share, until their voters return.
-An independent model tester of this fix showed that regression (`tests/cluster/test_puts_beside_stalled_groups.py`). It stays open: no fix was attempted, and the deadlock of deletes was worse.
+An independent model tester of this fix showed that regression (`tests/cluster/test_puts_beside_stalled_groups.py`). It stays open, since the deadlock of deletes was worse.
+One attempt refused such a put at an eighth of the free space if all other voters of its group were disconnected or overdue. The test passed twice with killed voters, but failed twice with paused ones, probably because a burst reaches the
+quarter before any reply is overdue. It was dropped, since it covers only crashes and would also refuse the puts of a merely slow group.
 
 **Open.** A primary does not know the free space of its followers, so the deadlock remains if its file system has much more space than both others. `AppendReply` has only the space state, and no room for a new field without a new message.
 No fix has been tried.

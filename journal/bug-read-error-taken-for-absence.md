@@ -14,6 +14,6 @@ An independent model tester showed that its other keys wait too (`test_permanent
 A node of an earlier release does not ask a copy that answers `kInterrupted` for single blocks.
 
 **Still open.** An independent model tester of the read-error and drain fixes made an inline object permanently unreadable on all three nodes. Its get gives code 4 at the timeout instead of code 8 (P25), because since cc2a0f1
-a node cannot distinguish that from an error that ends. No fix was tried: a time limit would bring back the false code 8. `tests/promises/test_unreadable_inline_object.py` is expected to fail.
+a node cannot distinguish that from an error that ends. No fix was tried: a time limit would bring back the false code 8, and so would code 8 at the client's own timeout, after which an application may discard an intact object. `tests/promises/test_unreadable_inline_object.py` is expected to fail.
 
 **Tests.** In `tests/promises`: `test_relayed_read_error.py`, `test_relayed_download_of_replaced_object.py` and `test_lost_write_beside_read_errors.py`.

@@ -31,7 +31,8 @@ A monitor now remembers each monitor whose latest connection was of 0244dab, and
 - A monitor of 0244dab keeps running beside the stale one. It cannot read a record with holds, so setting them would disable it after each interruption of etcd in a rolling upgrade. That was not built.
 - That monitor has failed instead. The stale one cannot distinguish this from a partition.
 - A monitor that has not connected to an old one since its own start takes it for absent, since that list is only in memory. After an interruption of etcd it sets holds that the old one cannot read, and if it then fails, no group fails over (P19, P60).
-  A model found this by reading, and another reproduced it (`test_monitor_restart_during_upgrade.py`). No fix was tried, for lack of time.
+  A model found this by reading, and another reproduced it (`test_monitor_restart_during_upgrade.py`). Two fixes were rejected without being built: to store the list, and to take an unheard monitor for an old one
+  until the epochs reach 2^48. Both suppress the holds after a restart, so the lost write of the previous case would outlast that restart, which now ends it.
 
 **By reading only.** The revision is not noticed if other writers have raised it again before the monitor's next request, and is noticed too late if that request is an append. Behind a single endpoint, an isolated member extends the 2 s to 6 s.
 A delayed append that itself starts a term takes effect before the holds; two runs did not reproduce a loss from it.
