@@ -32,16 +32,21 @@ Result<std::shared_ptr<File>> OpenAndLock(FileSystem& file_system, const Layout&
                    layout.directory.string());
 }
 
-// Yields kIoError if the device cannot read a copy of the identity, which may then be intact.
-Status CheckCopiesAreReadable(const Layout& layout) {
-  for (const auto& path : {layout.identity(), layout.identity_backup()}) {
-    const auto file = File::Open(path);
-    const Status status = file.ok() ? (*file)->ReadBytes(0, kCopyCount * kCopySize).status() : file.status();
-    if (status.code() != StatusCode::kUnavailable) continue;
-    return MakeError(StatusCode::kIoError, "{}; the store may be intact, so check the device and start the node again",
-                     status.message());
-  }
-  return {};
+Status MakeReadError(const Status& cause) {
+  return MakeError(StatusCode::kIoError, "{}; the store may be intact, so check the device and start the node again",
+                   cause.message());
+}
+
+bool LacksValidCopy(const Result<IdentityRecord>& record) {
+  return record.code() == StatusCode::kCorrupted || record.code() == StatusCode::kIoError;
+}
+
+// Like ReadIdentity. A backup that does not exist counts as damaged.
+Result<IdentityRecord> ReadBackup(const Layout& layout) {
+  const auto file = File::Open(layout.identity_backup());
+  if (file.ok()) return ReadIdentity(**file);
+  if (file.code() == StatusCode::kUnavailable) return MakeReadError(file.status());
+  return Status(StatusCode::kCorrupted, file.status().message());
 }
 
 }  // namespace
@@ -53,9 +58,11 @@ Status MakeFormat1Error(const std::filesystem::path& path) {
 }
 
 Result<IdentityRecord> ReadIdentity(const File& file) {
+  Status read_error;
   for (size_t copy = 0; copy < kCopyCount; ++copy) {
     const auto block = ReadSealedBlock(file, copy * kCopySize, kCopySize);
-    if (!block || !block->starts_with(kIdentityMagic)) continue;
+    if (block.code() == StatusCode::kUnavailable) read_error = MakeReadError(block.status());
+    if (!block.ok() || !block->starts_with(kIdentityMagic)) continue;
     Decoder decoder(std::string_view(*block).substr(kIdentityMagic.size()));
     uint32_t version = 0;
     Decoder(decoder.remaining()).Read(version);
@@ -69,6 +76,7 @@ Result<IdentityRecord> ReadIdentity(const File& file) {
     decoder.Read(record);
     if (decoder.ok()) return record;
   }
+  KASKADE_RETURN_IF_ERROR(read_error);
   return MakeError(
       StatusCode::kCorrupted,
       "{} is damaged, so the owner of the data is unknown; erase the directory to start with an empty store",
@@ -90,9 +98,8 @@ Result<std::unique_ptr<IdentityFile>> IdentityFile::Open(FileSystem& file_system
 
   Result<IdentityRecord> record = ReadIdentity(**file);
   bool uses_backup = false;
-  if (const auto backup = File::Open(layout.identity_backup());
-      backup.ok() && record.code() == StatusCode::kCorrupted) {
-    Result<IdentityRecord> backup_record = ReadIdentity(**backup);
+  if (LacksValidCopy(record)) {
+    Result<IdentityRecord> backup_record = ReadBackup(layout);
     uses_backup = backup_record.code() != StatusCode::kCorrupted;
     if (uses_backup) record = std::move(backup_record);
   }
@@ -107,7 +114,6 @@ Result<std::unique_ptr<IdentityFile>> IdentityFile::Open(FileSystem& file_system
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory / ".."));
     KASKADE_RETURN_IF_ERROR(file_system.SyncDirectory(layout.directory));
   }
-  if (record.code() == StatusCode::kCorrupted) KASKADE_RETURN_IF_ERROR(CheckCopiesAreReadable(layout));
   if (!record.ok()) return record.status();
   if (record->cluster_id != cluster_id) {
     return MakeError(StatusCode::kPermissionDenied, "data directory {} belongs to cluster {}, not to cluster {}",
@@ -198,7 +204,7 @@ Status IdentityFile::WriteBackup(const std::string& block) {
 // Overwrites in place, which works on a full disk. A damaged copy goes first, so that a valid one exists at all times.
 Status IdentityFile::WriteCopies(const std::string& block) {
   std::array<uint64_t, kCopyCount> offsets = {0, kCopySize};
-  if (!ReadSealedBlock(*file_, kCopySize, kCopySize)) std::ranges::reverse(offsets);
+  if (!ReadSealedBlock(*file_, kCopySize, kCopySize).ok()) std::ranges::reverse(offsets);
   for (const uint64_t offset : offsets) {
     KASKADE_RETURN_IF_ERROR(file_system_.WriteBytes(*file_, offset, block));
     KASKADE_RETURN_IF_ERROR(file_system_.Sync(*file_));

@@ -61,7 +61,8 @@ class IdentityFile {
 
 // The refusal of a directory whose `path` has disk format 1.
 Status MakeFormat1Error(const std::filesystem::path& path);
-// Reads the identity without locking the directory.
+// Reads the identity without locking the directory. Without a valid copy, it yields kIoError if the device cannot read
+// a copy, which may then be intact, and kCorrupted otherwise.
 Result<IdentityRecord> ReadIdentity(const File& file);
 
 }  // namespace kaskade

@@ -110,8 +110,9 @@ TimePoint Scrubber::Poll(TimePoint now) {
 
 void Scrubber::LoadCursor() {
   const auto file = File::Open(state_.context.layout.scrub_cursor());
-  const auto block = file.ok() ? ReadSealedBlock(**file, 0, kCursorFileBytes) : std::nullopt;
-  if (block) Decoder(*block).Read(state_.scrub_cursor);
+  if (!file.ok()) return;
+  if (const auto block = ReadSealedBlock(**file, 0, kCursorFileBytes); block.ok())
+    Decoder(*block).Read(state_.scrub_cursor);
 }
 
 // An idle store writes no checkpoint. If this write fails, a start only repeats a part of the pass.

@@ -1,6 +1,7 @@
 #include "store/disk/sealed_block.h"
 
 #include "base/checksum.h"
+#include "base/status.h"
 
 namespace kaskade {
 
@@ -10,10 +11,12 @@ std::string SealBlock(std::string content, size_t block_size) {
   return content.append(reinterpret_cast<const char*>(&crc), sizeof(crc));
 }
 
-std::optional<std::string> ReadSealedBlock(const File& file, uint64_t offset, size_t block_size) {
+Result<std::string> ReadSealedBlock(const File& file, uint64_t offset, size_t block_size) {
   std::string block(block_size, '\0');
-  if (!file.Read(offset, block).ok() || SealBlock(block, block_size) != block) return std::nullopt;
-  return block;
+  KASKADE_RETURN_IF_ERROR(file.Read(offset, block));
+  if (SealBlock(block, block_size) == block) return block;
+  return MakeError(StatusCode::kCorrupted, "the block at offset {} of {} has a wrong checksum", offset,
+                   file.path().string());
 }
 
 }  // namespace kaskade

@@ -15,7 +15,7 @@ Status WriteSyncMark(FileSystem& file_system, const File& file, const SyncMark& 
 
 SyncMark ReadSyncMark(const File& file) {
   SyncMark mark;
-  if (const auto block = ReadSealedBlock(file, 0, kSyncMarkSize)) Decoder(*block).Read(mark);
+  if (const auto block = ReadSealedBlock(file, 0, kSyncMarkSize); block.ok()) Decoder(*block).Read(mark);
   return mark;
 }
 
