@@ -9,3 +9,7 @@ The node later stopped at exactly the sequence before the dropped batches, repla
 An earlier segment needs nothing, since no replay reaches it.
 
 **Test.** `tests/promises/test_unremovable_segment.py`.
+
+**The test once hung.** Its emulated power loss cut the journal at the first large put. If that put shared a batch with the put before it, it was synced, so the node rightly reported lost operations,
+salvaged its store and continued in a new segment. The test then waited for ever for the torn segment to grow. After such a salvage, a restart and the replacement of both other disks, every value was intact.
+A preloaded library now blocks the syncs, so the cut is exactly at the synced size, and each put must reach the torn segment.
