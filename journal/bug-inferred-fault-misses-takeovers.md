@@ -6,3 +6,6 @@
 report left out the peerings, and the stall with them.
 
 **Fix.** The fault is dated from the first epoch of the preceding 10 s that took a primary from the node. The test is unchanged.
+
+**A second cause, in the test.** With three clusters on one core, 1 of 28 runs again had no peering. The monitor's log shows five new terms 0.6 s before the pause, and none for the node's groups after it:
+false takeovers had evidently left it only followers, so the report was right. The test now reads whether the node leads a group just before the pause, and requires a peering if it does.

@@ -221,6 +221,8 @@ def test_several_generators_report_a_fault_from_outside(cluster, tmp_path, fault
     with ThreadPoolExecutor(3) as executor:
         processes = list(executor.map(start_generator, range(3)))
     time.sleep(1)
+    # On an overloaded machine, false takeovers can leave the node only followers, whose pause starts no term.
+    is_primary = cluster.get_node_status(2)["primary_count"] > 0
     cluster.apply_fault("pause", "node:2")
     assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0], (tmp_path / "log-0").read_text()
     assert "requests/s, 0 failed" in (tmp_path / "log-1").read_text()
@@ -230,7 +232,8 @@ def test_several_generators_report_a_fault_from_outside(cluster, tmp_path, fault
     assert_no_errors(report)
     assert report["generators"] == 3 and report["checked_requests"] > 4000
     fault = next(fault for fault in report["faults"] if fault["target"] == "node:2")
-    assert fault["affected_groups"] >= 12 and fault["peered_groups"] > 0 and fault["write_stall_ms"]["max"] > 0
+    assert fault["affected_groups"] >= 12 and fault["write_stall_ms"]["max"] > 0
+    assert fault["peered_groups"] > 0 or not is_primary
     assert max(stalls["write_stall_ms"]["max"] for stalls in fault["generators"]) == fault["write_stall_ms"]["max"]
     if fault_source == "external":  # Each generator sends its share of the probes, 300 for each group.
         assert all(stalls["write_stall_ms"]["p50"] > 0 for stalls in fault["generators"])
