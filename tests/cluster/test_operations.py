@@ -1,5 +1,6 @@
 """The operator's commands, each on a running cluster, most of them under verified load."""
 
+import collections
 import json
 import time
 
@@ -19,6 +20,21 @@ def cluster(start_cluster):
 def get_replicas(cluster):
     """Returns the (group, node) pairs of all voters."""
     return {(group, node) for group in range(GROUP_COUNT) for node in cluster.run_json("explain", group)["voters"]}
+
+
+def count_forced_moves(replicas, drained_nodes):
+    """Returns how many replicas of other nodes must move too, so that each rack gets its share after a drain.
+
+    A rack takes only the drained replicas of groups that it lacks, and the random placement may have too few of those.
+    """
+    min_replica_count = len(replicas) // (8 - len(drained_nodes))
+    drained_groups = {group for group, node in replicas if node in drained_nodes}
+    forced_count = 0
+    for rack in range(4):
+        rack_nodes = {rack, rack + 4} - drained_nodes
+        rack_groups = {group for group, node in replicas if node in rack_nodes}
+        forced_count += max(0, min_replica_count * len(rack_nodes) - len(rack_groups | drained_groups))
+    return forced_count
 
 
 def wait_until_down(cluster, *nodes):
@@ -95,7 +111,9 @@ def test_drain_and_remove(cluster, target, nodes):
         cluster.wait_until_clean()
         after = get_replicas(cluster)
         assert not any(node in nodes for _, node in after)
-        assert len(after - before) <= 1.2 * sum(node in nodes for _, node in before)
+        replica_counts = collections.Counter(node for _, node in after).values()
+        assert max(replica_counts) - min(replica_counts) <= 1
+        assert len(after - before) - count_forced_moves(before, nodes) <= 1.2 * sum(node in nodes for _, node in before)
         cluster.run("safe-to-destroy", target)
         assert_refused(cluster, "remove", target, message="stop it first")
         cluster.apply_fault("stop", target)
