@@ -176,10 +176,11 @@ def test_eras_that_two_voters_forget_in_a_power_cut_hide_no_lost_term(network, s
 def skip_two_eras_by_handovers(deployment, silent_nodes):
     """Two monitors that do not hear each other commit in turn, and so skip 2^29 epochs on average with each commit."""
     deployment.cut_only((silent_nodes, MONITORS), (MONITORS[:1], MONITORS[1:]))
-    rates = itertools.count(1000)
+    rates, deadline = itertools.count(1000), time.monotonic() + 2 * 3600
 
     def commit_epochs(_):
         while deployment.run_json("status")["epoch"] < 2 * ERA_LENGTH + 2**37:
+            assert time.monotonic() < deadline, "timeout: the monitors do not skip two eras"
             for _ in range(10):
                 deployment.run("throttle", f"{next(rates)}MB", check=False)
 

@@ -4,6 +4,7 @@ Every scan by index continues after the last index of its page, and a catch-up p
 """
 
 import random
+import time
 
 import pytest
 
@@ -56,7 +57,10 @@ def list_keys(cluster):
 
 
 def move_primary(cluster, node):
+    """Restarts each primary until `node` succeeds it. If `node` has flapped, that can take its whole probation."""
+    deadline = time.monotonic() + 600
     while (primary := cluster.run_json("locate", "key")["primary"]) != node:
+        assert time.monotonic() < deadline, f"timeout: node {node} is not the primary"
         apply_faults(cluster, "stop", primary)
         apply_faults(cluster, "restart", primary)
         cluster.wait_until_clean()
