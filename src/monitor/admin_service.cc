@@ -36,6 +36,11 @@ std::optional<TimePoint> FindDeadline(const std::string& request) {
   }
 }
 
+// Whether the program of 0244dab made the plans of a declare-lost `request`. It ranks kDamagedLineage highest.
+bool HasOldPlan(const json& request) {
+  return std::ranges::any_of(request.at("groups"), [](const json& plan) { return !plan.contains("lacks_history"); });
+}
+
 }  // namespace
 
 AdminService::AdminService(const ClusterView& view, MapRebuilder& rebuilder, Network& network)
@@ -142,6 +147,10 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
                      MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
   }
   if (command == "rebuild-map") return RebuildMap(caller, request);
+  if (command == "declare-lost" && HasOldPlan(request)) {
+    return SendReply(caller, Status(StatusCode::kInvalidArgument,
+                                    "declare-lost of release 0244dab can prefer a damaged copy; upgrade this program"));
+  }
   Change change = ParseChange(command, request);
   if (!change && command != "ok-to-stop" && command != "safe-to-destroy")
     return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
@@ -228,7 +237,7 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
   std::map<GroupId, LineagePlan> plans;
   for (const json& plan : request.at("groups"))
     plans[plan.at("group")] = {request.at("epoch"), RowVersion(plan.at("row_version").get<uint64_t>()),
-                               plan.at("survivors"), plan.value("lacks_history", false)};
+                               plan.at("survivors"), plan.at("lacks_history")};
   return [this, lost, plans](EpochBuilder& builder) {
     KASKADE_RETURN_IF_ERROR(DeclareLost(builder, lost, plans));
     return ReleaseRestartedGroups(builder, view_.eras.ListWaitingNodes(builder.GetEpoch()));

@@ -246,8 +246,10 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kConditionFailed);
   for (GroupId group = 0; group < map_.groups.size(); ++group) {
     const GroupRow& planned = map_.groups[group];
-    request["groups"].push_back(
-        {{"group", group}, {"row_version", planned.version.value()}, {"survivors", {planned.primary.node}}});
+    request["groups"].push_back({{"group", group},
+                                 {"row_version", planned.version.value()},
+                                 {"survivors", {planned.primary.node}},
+                                 {"lacks_history", false}});
   }
   request["epoch"] = map_.nodes[row.voters[2].node].incarnation.value() - 1;
   EXPECT_EQ(cluster_.CallMonitor(request).code, StatusCode::kConditionFailed);
@@ -273,8 +275,10 @@ TEST_F(PolicyTest, DeclareLostRestartsExactlyTheGroupsWithoutABlockingSet) {
   cluster_.RunFor(1s);
   request.update({{"epoch", map_.epoch}, {"nodes", {first_restart.lineage_source.node}}, {"groups", json::array()}});
   for (GroupId group = 0; group < map_.groups.size(); ++group) {
-    request["groups"].push_back(
-        {{"group", group}, {"row_version", map_.groups[group].version.value()}, {"survivors", json::array()}});
+    request["groups"].push_back({{"group", group},
+                                 {"row_version", map_.groups[group].version.value()},
+                                 {"survivors", json::array()},
+                                 {"lacks_history", false}});
   }
   ASSERT_EQ(cluster_.CallMonitor(request).code, StatusCode::kOk);
   EXPECT_GT(GetRow().lineage, first_restart.lineage);

@@ -1,0 +1,48 @@
+"""P1, P53: `declare-lost` of release 0244dab does not make an upgraded cluster erase an intact copy."""
+
+import os
+
+import pytest
+
+from cluster.harness import wait_until
+from cluster.known_issues import assert_promise
+from cluster.releases import requires_release
+from promises.faults import apply_faults
+from promises.stores import list_segments
+
+pytestmark = requires_release
+
+
+def zero_sector(cluster, node, payload):
+    """Zeroes 4 KiB with the record of `payload` and its first bytes."""
+    (path,) = [path for path in list_segments(cluster, node) if payload in path.read_bytes()]
+    with path.open("r+b") as file:
+        file.seek(path.read_bytes().index(payload) - 4000)
+        file.write(bytes(4096))
+
+
+@pytest.mark.parametrize("command_release", ["new", "old"])
+def test_declare_lost_keeps_the_intact_copy(start_cluster, select_release, command_release):
+    select_release("new")
+    cluster = start_cluster(nodes=3, groups=1)
+    values = {"first": os.urandom(50_000), "damaged": os.urandom(50_000), "last": os.urandom(500)}
+    for key, value in values.items():
+        cluster.put_object(key, value)
+        cluster.wait_until_clean()
+    apply_faults(cluster, "kill", 0, 2, 1)  # A primary that kept running would rebuild the damaged copy.
+    zero_sector(cluster, 0, values["damaged"])
+    apply_faults(cluster, "wipe", 2)
+    apply_faults(cluster, "restart", 0, 2, 1)  # Node 1 is intact, and holds every object.
+    for node in (0, 2):
+        cluster.wait_for_node(node, up=True, generation=2)
+    wait_until(lambda: cluster.run("declare-lost", "--dry-run", check=False).returncode == 0, "all nodes answer")
+
+    select_release(command_release)
+    result = cluster.run("declare-lost", "--yes", check=False)
+    select_release("new")
+    if result.returncode != 0:  # The monitors may refuse the old command.
+        result = cluster.run("declare-lost", "--yes")
+    cluster.run("wait-clean", "--timeout-s", 30, check=False)
+    results = {key: cluster.run("get", key, "-", "--timeout-s", 10, check=False) for key in values}
+    errors = {key: reply.stderr for key, reply in results.items() if reply.stdout != values[key]}
+    assert_promise(not errors, (errors, result.stderr))
