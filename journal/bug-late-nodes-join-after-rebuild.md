@@ -18,6 +18,7 @@ They now count only if the map also lacks the range that the upgrade skipped, as
 
 **Cost.** The map does not say when a node was removed, so its own old disk looks like a late node. If that disk restarts after a rebuild without backups, or by reading after thousands of changes of the leader, the monitors stop until `rebuild-map`.
 `test_a_removed_node_that_restarts_stops_no_monitor` is expected to fail for the first case. Storing the epoch of the removal would tell the two apart; it changes the map, and was not built.
+Ignoring the claim of a removed ID whose store holds no group was considered by reading, and rejected: a drained node keeps its copies for a while after `wait-clean`, and an empty late node may be the only witness that is present (P59).
 
 **Limits.** By reading, a late node is still missed if the continued history has given its ID to another machine, where it counts as a replaced disk, or if it has a removed ID and the rebuild preceded the end of the upgrade.
 

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "map/ballot.h"
 #include "monitor/held_groups.h"
+#include "monitor/map_history.h"
 #include "monitor/voter_changes.h"
 
 namespace kaskade {
@@ -113,6 +114,19 @@ bool HasDivergedAbove(const std::vector<Holder>& holders, const ClusterMap& map)
   });
 }
 
+// Whether `map` is only outdated, as a backup is: its own leader committed every later epoch that a holder has seen,
+// and restarted no lineage in `row`. A term of those epochs fences older ones until a voter boots, and that voter
+// records the epoch of its boot before any entry. So the logs have one history, unless a store is an older copy.
+bool HasSingleHistory(const std::vector<Holder>& holders, const GroupRow& row, const ClusterMap& map,
+                      const SurvivingStores& stores) {
+  if (stores.may_lack_second_copy || !stores.lost_epoch_claims.empty()) return false;
+  return std::ranges::all_of(holders, [&](const Holder& holder) {
+    return holder.lineage <= row.lineage && !IsInGap(stores.gaps, holder.lineage) &&
+           !IsInGap(stores.gaps, RoundDownToEpoch(GetTerm(holder.last))) &&
+           (holder.newest_epoch <= map.epoch || AreInSameRun(map.epoch, holder.newest_epoch));
+  });
+}
+
 }  // namespace
 
 Epoch FindNewestEpoch(const BootRequest& boot) {
@@ -156,12 +170,13 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
       if (!state.map.IsLive(voter)) absent_voters.push_back(voter);
     }
     // A held group has had no term since the store lost its epochs.
-    const bool has_diverged = !state.held_groups.contains(group) && (HasDiverged(holders, stores.lost_epoch_claims) ||
-                                                                     HasDivergedAbove(holders, stored_nodes));
+    const bool may_have_forked = !state.held_groups.contains(group) &&
+                                 !(absent_voters.empty() && HasSingleHistory(holders, row, state.map, stores));
+    const bool has_diverged =
+        may_have_forked && (HasDiverged(holders, stores.lost_epoch_claims) || HasDivergedAbove(holders, stored_nodes));
     const std::optional<NodeId> source =
-        state.held_groups.contains(group)
-            ? std::nullopt
-            : FindSourceBesideLostTerm(holders, absent_voters.size(), row, state.map, stores);
+        may_have_forked ? FindSourceBesideLostTerm(holders, absent_voters.size(), row, state.map, stores)
+                        : std::nullopt;
     std::ranges::stable_partition(survivors, [&](NodeId node) { return node == source; });
     // Any two voters may be the only ones with a write.
     const bool has_lost_pair = !absent_voters.empty() && absent_voters.size() + damaged_voter_count >= 2;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "monitor/map_history.h"
+
 namespace kaskade {
 namespace {
 
@@ -71,7 +73,7 @@ TEST_F(LostTermTest, DoesNotReplaceLaterCommitsOfAnOlderTerm) {
 
 TEST_F(LostTermTest, DoesNotReplaceThemFromAboveTheStoredEpochs) {
   stores_.lost_epoch_claims.clear();
-  AddStore(0, {107, 5});
+  AddStore(0, {107 + kMinEpochSkip, 5});
   state_.map.nodes[0].up = true;
   const Result<RecoveredVoters> recovered = RecoverVoters(stores_, state_);
   EXPECT_EQ(recovered->restarted_groups.at(0).at(0), 2);
@@ -81,13 +83,40 @@ TEST_F(LostTermTest, DoesNotReplaceThemFromAboveTheStoredEpochs) {
 TEST_F(LostTermTest, IsKeptIfItMayHaveCommittedUnderNewVoters) {
   stores_.lost_epoch_claims.clear();
   state_.map.groups[0].targets[2] = 3;
-  for (const NodeId node : {0, 3}) AddStore(node, {107, 15});
+  for (const NodeId node : {0, 3}) AddStore(node, {107 + kMinEpochSkip, 15});
   EXPECT_EQ(RecoverVoters(stores_, state_)->restarted_groups.at(0).at(0), 0);
 }
 
 TEST_F(LostTermTest, DoesNotMatterOnceItsHolderHasALaterTerm) {
   AddStore(0, {95, 11});
   EXPECT_TRUE(RecoverVoters(stores_, state_)->restarted_groups.empty());
+}
+
+// Node 0 appended an entry in the term that follows the map's epoch. Nodes 1 and 2 lost their unsynced epoch marks.
+class OutdatedMapTest : public UnfinishedCopyTest {
+ protected:
+  OutdatedMapTest() {
+    for (NodeRecord& record : state_.map.nodes) record.up = true;
+    AddStore(0, {101, 11});
+    for (const NodeId node : {1, 2}) AddStore(node, {1, 10});
+  }
+};
+
+TEST_F(OutdatedMapTest, RestartsNoGroup) { EXPECT_TRUE(RecoverVoters(stores_, state_)->restarted_groups.empty()); }
+
+TEST_F(OutdatedMapTest, RestartsNoGroupIfTheMapHasTheWitnessDown) {
+  state_.map.nodes[0].up = false;
+  EXPECT_TRUE(RecoverVoters(stores_, state_)->restarted_groups.empty());
+}
+
+TEST_F(OutdatedMapTest, ListsTheGroupBesideALostStore) {
+  stores_.may_lack_second_copy = true;
+  EXPECT_TRUE(RecoverVoters(stores_, state_)->at_risk_groups.contains(0));
+}
+
+TEST_F(OutdatedMapTest, ListsTheGroupIfItsLineageWasRestarted) {
+  stores_.boots[0].logs[0].lineage = 101;
+  EXPECT_TRUE(RecoverVoters(stores_, state_)->at_risk_groups.contains(0));
 }
 
 }  // namespace
