@@ -9,3 +9,5 @@ report left out the peerings, and the stall with them.
 
 **A second cause, in the test.** With three clusters on one core, 1 of 28 runs again had no peering. The monitor's log shows five new terms 0.6 s before the pause, and none for the node's groups after it:
 false takeovers had evidently left it only followers, so the report was right. The test now reads whether the node leads a group just before the pause, and requires a peering if it does.
+
+**A third, also in the test.** In 1% of the random placements (991 of 100,000 seeds), one of the three generators probes none of the paused node's groups, and has no stall. The test now pauses a node that all three probe.

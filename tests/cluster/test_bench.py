@@ -1,5 +1,6 @@
 """`kaskade bench`, `bench-merge` and `bench-plot`."""
 
+import collections
 import json
 import re
 import signal
@@ -208,9 +209,20 @@ def test_unwritable_report_is_refused_before_the_run(unstarted_cluster, tmp_path
     assert unstarted_cluster.list_process_names() == []
 
 
+def find_node_probed_by_all(cluster, generator_count):
+    """A generator probes the groups whose ID modulo `generator_count` is its index. A node may have none of those."""
+    generators_by_node = collections.defaultdict(set)
+    for group in range(cluster.run_json("status")["group_count"]):
+        for node in cluster.run_json("explain", group)["voters"]:
+            generators_by_node[node].add(group % generator_count)
+    return min(node for node, generators in generators_by_node.items() if len(generators) == generator_count)
+
+
 @pytest.mark.parametrize("fault_source", ["external", "map"])
 def test_several_generators_report_a_fault_from_outside(cluster, tmp_path, fault_source):
-    declared_faults = [(1, "pause", "node:2")] if fault_source == "external" else []
+    node = find_node_probed_by_all(cluster, generator_count=3)
+    target = f"node:{node}"
+    declared_faults = [(1, "pause", target)] if fault_source == "external" else []
     path = write_workload(tmp_path, make_workload(5, declared_faults, ops_per_s=900))
     records = [tmp_path / f"record-{index}" for index in range(3)]
     common = ["-c", cluster.config_path, "bench", path, "--generators=3", "--run-id=5", "--faults", fault_source]
@@ -222,8 +234,8 @@ def test_several_generators_report_a_fault_from_outside(cluster, tmp_path, fault
         processes = list(executor.map(start_generator, range(3)))
     time.sleep(1)
     # On an overloaded machine, false takeovers can leave the node only followers, whose pause starts no term.
-    is_primary = cluster.get_node_status(2)["primary_count"] > 0
-    cluster.apply_fault("pause", "node:2")
+    is_primary = cluster.get_node_status(node)["primary_count"] > 0
+    cluster.apply_fault("pause", target)
     assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0], (tmp_path / "log-0").read_text()
     assert "requests/s, 0 failed" in (tmp_path / "log-1").read_text()
 
@@ -231,7 +243,7 @@ def test_several_generators_report_a_fault_from_outside(cluster, tmp_path, fault
     report = json.loads((tmp_path / "report.json").read_text())
     assert_no_errors(report)
     assert report["generators"] == 3 and report["checked_requests"] > 4000
-    fault = next(fault for fault in report["faults"] if fault["target"] == "node:2")
+    fault = next(fault for fault in report["faults"] if fault["target"] == target)
     assert fault["affected_groups"] >= 12 and fault["write_stall_ms"]["max"] > 0
     assert fault["peered_groups"] > 0 or not is_primary
     assert max(stalls["write_stall_ms"]["max"] for stalls in fault["generators"]) == fault["write_stall_ms"]["max"]
