@@ -22,8 +22,11 @@ If batches are skipped, each unreadable segment gets a hard link in `damaged/`, 
 
 **An error that spares new files,** outlasts the 2 s and ends later looks like a bad sector to the node. If all holders of a write started during one, their group needed `declare-lost`, which discarded the write (P1).
 
-The node now decides by what the salvage would cost. Before it drops batches or damages a group after a read error, it inspects the other voters of all its groups (`CheckOtherVotersHaveHistory`).
+The node now decides by what the salvage would cost. Before it drops batches or damages a group after a read error, it inspects the other voters of every group (`CheckOtherVotersHaveHistory`).
 If a blocking set of them has complete copies in each, those hold every committed write, and the start goes on. Otherwise it fails before it changes anything. Two such nodes cannot approve each other, since neither answers.
+
+The first version checked only the groups in which the node was a voter. An independent model tester of a node's start showed that a former member with the last inline payloads of a group then dropped them, and gets
+failed with code 8 for good (`test_start_of_a_former_member_fails_while_the_voters_lack_payloads`). The row may omit such a member, and the lost batches may include the creation of its copy, so every group is checked.
 
 | Rejected | Why |
 |---|---|
@@ -32,8 +35,8 @@ If a blocking set of them has complete copies in each, those hold every committe
 | Undo the salvage at a later start | It would discard what the new store has acknowledged in other groups |
 | Let `declare-lost` refuse while that segment is readable | Nothing could bring the write back, so the group would stay down for good |
 
-Its cost: a node with a real bad sector in its journal or index does not start while no monitor answers, or another voter of one of its groups is down or incomplete. Its other groups lack it meanwhile.
-If that lasts, as with bad sectors on two voters, the operator starts it with `--discard-unreadable-data`.
+Its cost: a node with a real bad sector in its journal or index does not start while no monitor answers, another voter of one of its groups is down or incomplete, or two voters of any other group are. Its groups lack it meanwhile.
+If that lasts, as with bad sectors on two voters or an object without any payload, the operator starts it with `--discard-unreadable-data`.
 
 **Still open.** A start that skips unreadable batches still needs free blocks, for `damaged/`, a new segment and a checkpoint. On a file system that stays full it exits; before the fix it waited for space
 (`test_full_node_starts_with_an_unreadable_segment`).

@@ -79,16 +79,21 @@ def test_restored_nodes_keep_the_groups_that_moved_after_their_backup(start_clus
     assert_readable(cluster, objects)
 
 
-def leave_payloads_on_former_member(cluster, restarts_member=True):
-    """Returns that member, which runs if `restarts_member`. A low throttle remains."""
-    former_voter = move_group_from_dead_voter(cluster)
+def replace_disks_without_payloads(cluster, nodes):
+    """Makes each of `nodes` a voter that lacks payloads. A low throttle remains."""
     cluster.run("throttle", 1000)  # The disks fail faster than their payloads are copied.
-    for node in cluster.run_json("locate", "key")["voters"]:
+    for node in nodes:
         cluster.replace_disk(node)
         cluster.wait_for_node(node, up=True, generation=2)
         wait_until(lambda: b"learner" not in cluster.run("locate", "key").stdout, "the promotion")
         wait_until(lambda: cluster.run("explain", 0).stdout.count(b", following node") == 2, "3 voters")
     assert cluster.run("wait-clean", "--timeout-s=1", check=False).returncode != 0, "the voters have every payload"
+
+
+def leave_payloads_on_former_member(cluster, restarts_member=True):
+    """Returns that member, which runs if `restarts_member`. A low throttle remains."""
+    former_voter = move_group_from_dead_voter(cluster)
+    replace_disks_without_payloads(cluster, cluster.run_json("locate", "key")["voters"])
     if restarts_member:
         apply_faults(cluster, "restart", former_voter)
         cluster.wait_for_node(former_voter, up=True)

@@ -5,10 +5,16 @@ import signal
 import pytest
 
 from cluster.deployment import Deployment
-from cluster.harness import TIMEOUT_S, run_kaskade
+from cluster.harness import TIMEOUT_S, run_kaskade, wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, fill_file_system, get_data_directory, keep_file_systems_full
 from promises.faults import apply_faults
+from promises.test_former_members import (
+    assert_readable,
+    leave_payloads_on_former_member,
+    put_objects,
+    replace_disks_without_payloads,
+)
 from promises.test_relayed_read_error import preload_failing_read
 
 FIRST_SEGMENT = "00000001"
@@ -42,9 +48,40 @@ def test_write_outlives_read_errors_in_one_segment(start_cluster, monkeypatch, t
     assert_write_outlives_read_errors(start_cluster(nodes=3, groups=1), trigger_path)
 
 
-@pytest.mark.parametrize("group_count", [1, 16])
-def test_node_with_an_unreadable_segment_is_repaired(start_cluster, monkeypatch, tmp_path, group_count):
-    cluster = start_cluster(nodes=3, groups=group_count)
+def assert_last_payloads_outlive_read_errors(cluster, monkeypatch, tmp_path, holder, objects):
+    """`holder` is a stopped node with the only payloads of `objects`."""
+    trigger_path = preload_failing_read(monkeypatch, tmp_path, "segments", file_name=FIRST_SEGMENT)
+    trigger_path.touch()
+    run_kaskade("cluster", "fault", cluster.directory, "restart", f"node:{holder}", check=False)
+    wait_until(lambda: not cluster.is_running(f"node-{holder}"), "the start fails")
+    assert "may hold the last copy of a write" in cluster.read_log(f"node-{holder}")
+    trigger_path.unlink()
+    apply_faults(cluster, "restart", holder)
+    cluster.wait_for_node(holder, up=True)
+    cluster.run("throttle", 0)
+    cluster.wait_until_clean()
+    assert_readable(cluster, objects)
+
+
+def test_start_fails_while_the_other_voters_lack_payloads(start_cluster, monkeypatch, tmp_path):
+    cluster = start_cluster(nodes=3, groups=1)
+    objects = put_objects(cluster, 3, 100_000)
+    replace_disks_without_payloads(cluster, [1, 2])
+    apply_faults(cluster, "kill", 0)
+    cluster.wait_for_node(0, up=False)
+    assert_last_payloads_outlive_read_errors(cluster, monkeypatch, tmp_path, 0, objects)
+
+
+def test_start_of_a_former_member_fails_while_the_voters_lack_payloads(start_cluster, monkeypatch, tmp_path):
+    cluster = start_cluster(groups=1)
+    objects = put_objects(cluster, 3, 100_000)
+    former_voter = leave_payloads_on_former_member(cluster, restarts_member=False)
+    assert_last_payloads_outlive_read_errors(cluster, monkeypatch, tmp_path, former_voter, objects)
+
+
+@pytest.mark.parametrize("node_count, group_count", [(3, 1), (3, 16), (6, 16)])
+def test_node_with_an_unreadable_segment_is_repaired(start_cluster, monkeypatch, tmp_path, node_count, group_count):
+    cluster = start_cluster(nodes=node_count, groups=group_count)
     cluster.put_object("key", b"value")
     cluster.wait_until_clean()
     apply_faults(cluster, "kill", 0)

@@ -280,18 +280,14 @@ Status CheckOtherVotersHaveHistory(AdminClient& client, NodeId node, Duration ti
   const Result<ClusterMap> map = client.WaitForMap(1, timeout);
   if (!map.ok()) return map.status();
   if (map->groups.empty()) return MakeError(StatusCode::kUnavailable, "the map of epoch {} has no groups", map->epoch);
-  std::vector<GroupId> groups;
   std::map<NodeId, std::vector<GroupId>> groups_by_node;
   for (GroupId group = 0; group < map->groups.size(); ++group) {
-    const GroupRow& row = map->groups[group];
-    if (std::ranges::count(row.voters, node, &Member::node) == 0) continue;
-    groups.push_back(group);
-    for (const Member voter : row.voters) {
+    for (const Member voter : map->groups[group].voters) {
       if (voter.node != node && map->IsLive(voter)) groups_by_node[voter.node].push_back(group);
     }
   }
   std::map<GroupId, Copies> copies_by_group = CollectCopies(InspectAllNodes(client, groups_by_node, timeout));
-  for (const GroupId group : groups) {
+  for (GroupId group = 0; group < map->groups.size(); ++group) {
     const GroupRow& row = map->groups[group];
     const auto has_history = [&](const GroupInspection& copy) {
       return Contains(row.voters, copy.member) && copy.lineage == row.lineage && copy.missing_count == 0;

@@ -38,9 +38,9 @@ struct LossAssessment {
 Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
                                   Duration timeout);
 
-// Succeeds if, in each group that has a store of `node` as a voter, a blocking set of other voters answers with an
-// undamaged copy that lacks no payload. Those hold every committed write. It waits up to `timeout` for the map, and
-// again for the nodes.
+// Succeeds if, in every group, a blocking set of voters other than `node` answers with an undamaged copy that lacks no
+// payload. Those hold every committed write. No group is exempt: a former member may hold the last payloads of a group
+// whose row omits it (rule C). It waits up to `timeout` for the map, and again for the nodes.
 Status CheckOtherVotersHaveHistory(AdminClient& client, NodeId node, Duration timeout);
 
 // Returns the admin request that carries out `assessment`.

@@ -30,7 +30,7 @@ void MapCodeOnHugePages() {
   ::madvise(start, kHugePageSize, MADV_COLLAPSE);
 }
 
-// Succeeds if the other voters hold every committed write of the groups of `node`.
+// Succeeds if voters other than `node` hold every committed write.
 Status CheckSalvage(const Config& config, NodeId node) {
   constexpr Duration kTimeout = 10s;
   const Result<std::unique_ptr<AdminClient>> client = AdminClient::Create(config);
