@@ -6,8 +6,11 @@
 **Cause.** The command ranks the surviving copies, and the monitor accepts its order. An upgraded node reports a salvaged copy with `kDamagedLineage`, 2^64-2, which the old
 command takes for the newest lineage. It also lacks every other check that the command has gained since.
 
-**Fix.** An upgraded monitor refuses a plan without `lacks_history`, which only the old command sends, and says to upgrade the program.
+**Failed attempt.** The monitor refused a plan without `lacks_history`, which only the old command sends. The same tester then showed that the old command sends no plan if it misses a
+loss: it printed "0 groups", and gave up the node with a group's last payloads. By reading, it also found that the old `rebuild-map` confirms `abandoned_maps` without printing them.
 
-**Cost.** An operator needs the new program to restart a group once an upgraded monitor leads.
+**Fix.** The monitor notes the caller's release, which the handshake shows, when the request arrives. It refuses every `declare-lost` of 0244dab, and a `rebuild-map` of 0244dab that would abandon a history.
 
-**Test.** `tests/promises/test_declare_lost_by_old_command.py`.
+**Cost.** An operator needs the new program for these commands once an upgraded monitor leads.
+
+**Tests.** `tests/promises/test_declare_lost_by_old_command.py`, and `test_rebuild_map_of_the_old_release_abandons_no_history` in `tests/cluster/test_map_history.py`.

@@ -36,9 +36,8 @@ std::optional<TimePoint> FindDeadline(const std::string& request) {
   }
 }
 
-// Whether the program of 0244dab made the plans of a declare-lost `request`. It ranks kDamagedLineage highest.
-bool HasOldPlan(const json& request) {
-  return std::ranges::any_of(request.at("groups"), [](const json& plan) { return !plan.contains("lacks_history"); });
+Status MakeOldProgramError(std::string_view defect) {
+  return MakeError(StatusCode::kInvalidArgument, "the program of release 0244dab {}; upgrade it", defect);
 }
 
 }  // namespace
@@ -48,7 +47,7 @@ AdminService::AdminService(const ClusterView& view, MapRebuilder& rebuilder, Net
 
 void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader) {
   const std::optional<TimePoint> deadline = FindDeadline(request.json);
-  PendingRequest pending{.caller = {sender, request.tag},
+  PendingRequest pending{.caller = {sender, request.tag, network_.LacksExtensions(sender)},
                          .json = request.json,
                          .expiry = deadline.value_or(view_.clock.now + view_.options.admin_request_expiry),
                          .is_attempt = deadline.has_value()};
@@ -147,10 +146,8 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
                      MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
   }
   if (command == "rebuild-map") return RebuildMap(caller, request);
-  if (command == "declare-lost" && HasOldPlan(request)) {
-    return SendReply(caller, Status(StatusCode::kInvalidArgument,
-                                    "declare-lost of release 0244dab can prefer a damaged copy; upgrade this program"));
-  }
+  if (command == "declare-lost" && caller.is_old_release)
+    return SendReply(caller, MakeOldProgramError("can omit a loss, and prefer a damaged copy to an intact one"));
   Change change = ParseChange(command, request);
   if (!change && command != "ok-to-stop" && command != "safe-to-destroy")
     return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
@@ -181,6 +178,8 @@ void AdminService::RebuildMap(Caller caller, const json& request) {
   const Result<RebuildPlan> plan =
       rebuilder_.PlanRebuild(request.value("destroyed", std::vector<std::string>()), rebuild_request_time_);
   if (!plan.ok()) return SendReply(caller, plan.status());
+  if (caller.is_old_release && !plan->abandoned_epochs.empty())
+    return SendReply(caller, MakeOldProgramError("cannot show which of the map's histories would be abandoned"));
   json loss = {{"nodes", plan->destroyed_nodes}, {"groups", plan->at_risk_groups}};
   for (const auto& [epoch, source] : plan->abandoned_epochs) {
     loss["continued_epoch"] = plan->continued_epoch;

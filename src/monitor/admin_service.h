@@ -37,6 +37,7 @@ class AdminService {
   struct Caller {
     PeerId peer;
     uint64_t tag = 0;
+    bool is_old_release = false;
 
     bool operator==(const Caller&) const = default;
   };

@@ -8,6 +8,8 @@ import pytest
 from cluster.deployment import INITIAL_NODES, MONITORS, NODES, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
+from cluster.releases import requires_release
+from promises.markers import requires_rounds
 
 OBJECTS = {f"key-{index}": f"value {index}".encode() for index in range(40)}
 
@@ -90,7 +92,7 @@ def test_rebuild_map_stores_the_map_at_once_after_etcd_is_emptied(deployment):
     assert_promise(f"/epochs/{epoch:020}" in keys, keys)
 
 
-def test_the_backup_of_an_abandoned_history_is_named_and_not_continued(deployment):
+def start_monitor_with_abandoned_history(deployment):
     """All machines but that of monitor 2 are restored. The abandoned history has the higher epochs."""
     deployment.stop_processes(*NODES)
     for node in INITIAL_NODES:
@@ -124,7 +126,21 @@ def test_the_backup_of_an_abandoned_history_is_named_and_not_continued(deploymen
     put_objects(deployment)
     deployment.start_monitor(2)
     deployment.wait_until_store_is_behind()
+    return abandoned_epoch
 
+
+@requires_rounds
+@requires_release
+def test_rebuild_map_of_the_old_release_abandons_no_history(deployment, request):
+    """That program does not print `abandoned_maps`, so its operator would confirm a loss of 0 nodes and 0 groups."""
+    start_monitor_with_abandoned_history(deployment)
+    request.getfixturevalue("select_release")
+    result = deployment.run("rebuild-map", "--yes", check=False)
+    assert_promise(result.returncode != 0 and b"upgrade it" in result.stderr, result)
+
+
+def test_the_backup_of_an_abandoned_history_is_named_and_not_continued(deployment):
+    abandoned_epoch = start_monitor_with_abandoned_history(deployment)
     result = deployment.run("rebuild-map", check=False)
     assert_promise(result.returncode != 0 and b"not confirmed" in result.stderr, result)
     loss = deployment.run_json("rebuild-map", "--dry-run")

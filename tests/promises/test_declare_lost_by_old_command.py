@@ -1,4 +1,4 @@
-"""P1, P53: `declare-lost` of release 0244dab does not make an upgraded cluster erase an intact copy."""
+"""P1, P53: `declare-lost` of release 0244dab neither erases an intact copy in an upgraded cluster nor omits a loss."""
 
 import os
 
@@ -8,7 +8,9 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 from promises.faults import apply_faults
+from promises.markers import requires_rounds
 from promises.stores import list_segments
+from promises.test_former_members import leave_payloads_on_former_member, put_objects
 
 pytestmark = requires_release
 
@@ -46,3 +48,20 @@ def test_declare_lost_keeps_the_intact_copy(start_cluster, select_release, comma
     results = {key: cluster.run("get", key, "-", "--timeout-s", 10, check=False) for key in values}
     errors = {key: reply.stderr for key, reply in results.items() if reply.stdout != values[key]}
     assert_promise(not errors, (errors, result.stderr))
+
+
+@requires_rounds
+@pytest.mark.parametrize("command_release", ["new", "old"])
+def test_a_loss_in_a_serving_group_is_listed_or_refused(start_cluster, select_release, command_release):
+    select_release("new")
+    cluster = start_cluster(groups=1)
+    [key] = put_objects(cluster, 1, 2_000_000)
+    holder = leave_payloads_on_former_member(cluster)
+    for action in ("kill", "wipe"):
+        cluster.apply_fault(action, f"node:{holder}")
+    cluster.wait_for_node(holder, up=False)
+    select_release(command_release)
+    result = cluster.run("declare-lost", f"node:{holder}", "--yes", check=False)
+    select_release("new")
+    assert cluster.run("get", key, "-", "--timeout-s", 3, check=False).returncode != 0
+    assert_promise(result.returncode != 0 or b"group 0:" in result.stderr, result.stderr)
