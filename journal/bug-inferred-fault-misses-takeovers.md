@@ -8,6 +8,6 @@ report left out the peerings, and the stall with them.
 **Fix.** The fault is dated from the first epoch of the preceding 10 s that took a primary from the node. The test is unchanged.
 
 **A second cause, in the test.** With three clusters on one core, 1 of 28 runs again had no peering. The monitor's log shows five new terms 0.6 s before the pause, and none for the node's groups after it:
-false takeovers had evidently left it only followers, so the report was right. The test now reads whether the node leads a group just before the pause, and requires a peering if it does.
+false takeovers had evidently left it only followers, so the report was right. The test now pauses the node only if it leads a group, and otherwise starts another run of the generators, up to 5. It always requires a peering.
 
 **A third, also in the test.** In 1% of the random placements (991 of 100,000 seeds), one of the three generators probes none of the paused node's groups, and has no stall. The test now pauses a node that all three probe.

@@ -209,32 +209,43 @@ def test_unwritable_report_is_refused_before_the_run(unstarted_cluster, tmp_path
     assert unstarted_cluster.list_process_names() == []
 
 
-def find_node_probed_by_all(cluster, generator_count):
+def find_primary_probed_by_all(cluster, generator_count):
     """A generator probes the groups whose ID modulo `generator_count` is its index. A node may have none of those."""
     generators_by_node = collections.defaultdict(set)
     for group in range(cluster.run_json("status")["group_count"]):
         for node in cluster.run_json("explain", group)["voters"]:
             generators_by_node[node].add(group % generator_count)
-    return min(node for node, generators in generators_by_node.items() if len(generators) == generator_count)
+    statuses = cluster.get_nodes()
+    nodes = [node for node, generators in generators_by_node.items() if len(generators) == generator_count]
+    return max(nodes, key=lambda node: statuses[node]["primary_count"])
+
+
+def start_generators(directory, arguments, records):
+    def start_generator(index):
+        return start_bench(directory / f"log-{index}", *arguments, "--generator", index, "--record", records[index])
+
+    with ThreadPoolExecutor(len(records)) as executor:
+        return list(executor.map(start_generator, range(len(records))))
 
 
 @pytest.mark.parametrize("fault_source", ["external", "map"])
 def test_several_generators_report_a_fault_from_outside(cluster, tmp_path, fault_source):
-    node = find_node_probed_by_all(cluster, generator_count=3)
-    target = f"node:{node}"
-    declared_faults = [(1, "pause", target)] if fault_source == "external" else []
-    path = write_workload(tmp_path, make_workload(5, declared_faults, ops_per_s=900))
     records = [tmp_path / f"record-{index}" for index in range(3)]
-    common = ["-c", cluster.config_path, "bench", path, "--generators=3", "--run-id=5", "--faults", fault_source]
-
-    def start_generator(index):
-        return start_bench(tmp_path / f"log-{index}", *common, "--generator", index, "--record", records[index])
-
-    with ThreadPoolExecutor(3) as executor:
-        processes = list(executor.map(start_generator, range(3)))
-    time.sleep(1)
     # On an overloaded machine, false takeovers can leave the node only followers, whose pause starts no term.
-    is_primary = cluster.get_node_status(node)["primary_count"] > 0
+    for run_id in range(5, 10):
+        node = find_primary_probed_by_all(cluster, generator_count=3)
+        target = f"node:{node}"
+        declared_faults = [(1, "pause", target)] if fault_source == "external" else []
+        path = write_workload(tmp_path, make_workload(5, declared_faults, ops_per_s=900))
+        common = ["-c", cluster.config_path, "bench", path, "--generators=3"]
+        common += ["--run-id", run_id, "--faults", fault_source]
+        processes = start_generators(tmp_path, common, records)
+        time.sleep(1)
+        if cluster.get_node_status(node)["primary_count"] > 0:
+            break
+        assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0], (tmp_path / "log-0").read_text()
+    else:
+        pytest.fail("in each run, the node lost all its primaries before the pause")
     cluster.apply_fault("pause", target)
     assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0], (tmp_path / "log-0").read_text()
     assert "requests/s, 0 failed" in (tmp_path / "log-1").read_text()
@@ -244,8 +255,7 @@ def test_several_generators_report_a_fault_from_outside(cluster, tmp_path, fault
     assert_no_errors(report)
     assert report["generators"] == 3 and report["checked_requests"] > 4000
     fault = next(fault for fault in report["faults"] if fault["target"] == target)
-    assert fault["affected_groups"] >= 12 and fault["write_stall_ms"]["max"] > 0
-    assert fault["peered_groups"] > 0 or not is_primary
+    assert fault["affected_groups"] >= 12 and fault["peered_groups"] > 0 and fault["write_stall_ms"]["max"] > 0
     assert max(stalls["write_stall_ms"]["max"] for stalls in fault["generators"]) == fault["write_stall_ms"]["max"]
     if fault_source == "external":  # Each generator sends its share of the probes, 300 for each group.
         assert all(stalls["write_stall_ms"]["p50"] > 0 for stalls in fault["generators"])
