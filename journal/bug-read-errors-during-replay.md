@@ -23,10 +23,22 @@ If batches are skipped, each unreadable segment gets a hard link in `damaged/`, 
 **An error that spares new files,** outlasts the 2 s and ends later looks like a bad sector to the node. If all holders of a write started during one, their group needed `declare-lost`, which discarded the write (P1).
 
 The node now decides by what the salvage would cost. Before it drops batches or damages a group after a read error, it inspects the other voters of every group (`CheckOtherVotersHaveHistory`).
-If a blocking set of them has complete copies in each, those hold every committed write, and the start goes on. Otherwise it fails before it changes anything. Two such nodes cannot approve each other, since neither answers.
+If a blocking set of them has complete copies in each, those hold every committed write, and the start goes on. Otherwise it fails before it drops anything. Two such nodes cannot approve each other, since neither answers.
 
 The first version checked only the groups in which the node was a voter. An independent model tester of a node's start showed that a former member with the last inline payloads of a group then dropped them, and gets
 failed with code 8 for good (`test_start_of_a_former_member_fails_while_the_voters_lack_payloads`). The row may omit such a member, and the lost batches may include the creation of its copy, so every group is checked.
+
+The same tester found two regressions with an unreadable index (`test_unreadable_index_at_start.py`):
+
+- Each refused start left its copies of the damaged run files, so a restart loop filled the disk and the node never started again. A salvage now first removes the run files that are newer than the manifest.
+- Two nodes with bad index sectors waited for each other, and all groups were down. Without lost batches the node knows its damaged groups and the end of each log. It now checks only those,
+  and one complete voter whose log reaches as far suffices.
+
+It also found a lost write (`test_unopenable_index.py`): EIO from `open` of a run file counted as damage but not as a read error, so all three nodes dropped the file unchecked. `ReadErrorGuard` now records it.
+
+**Open regression.** The two nodes still wait for each other if both are ahead of the third voter, even where their damaged groups differ. They also do after a power cut of a cluster of three, where the monitors
+boot no node until a second one registers, and a node that has not booted shows its logs only to monitors. `--discard-unreadable-data` ends both. A fix needs nodes that answer these inspections earlier, for which there was no time.
+Comparing only the checkpoint's position is unsafe: if both copies of one group become damaged, `declare-lost` prefers the stale voter's whole log.
 
 | Rejected | Why |
 |---|---|

@@ -276,24 +276,31 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
   return assessment;
 }
 
-Status CheckOtherVotersHaveHistory(AdminClient& client, NodeId node, Duration timeout) {
+Status CheckOtherVotersHaveHistory(AdminClient& client, NodeId node, const std::map<GroupId, LogPosition>& log_ends,
+                                   Duration timeout) {
   const Result<ClusterMap> map = client.WaitForMap(1, timeout);
   if (!map.ok()) return map.status();
   if (map->groups.empty()) return MakeError(StatusCode::kUnavailable, "the map of epoch {} has no groups", map->epoch);
+  std::vector<GroupId> groups;
   std::map<NodeId, std::vector<GroupId>> groups_by_node;
   for (GroupId group = 0; group < map->groups.size(); ++group) {
+    if (!log_ends.empty() && !log_ends.contains(group)) continue;
+    groups.push_back(group);
     for (const Member voter : map->groups[group].voters) {
       if (voter.node != node && map->IsLive(voter)) groups_by_node[voter.node].push_back(group);
     }
   }
   std::map<GroupId, Copies> copies_by_group = CollectCopies(InspectAllNodes(client, groups_by_node, timeout));
-  for (GroupId group = 0; group < map->groups.size(); ++group) {
+  for (const GroupId group : groups) {
     const GroupRow& row = map->groups[group];
-    const auto has_history = [&](const GroupInspection& copy) {
-      return Contains(row.voters, copy.member) && copy.lineage == row.lineage && copy.missing_count == 0;
-    };
-    const size_t count = std::ranges::count_if(std::views::values(copies_by_group[group]), has_history);
-    if (IsBlockingSet(count, row)) continue;
+    size_t count = 0;
+    bool has_whole_log = false;
+    for (const GroupInspection& copy : std::views::values(copies_by_group[group])) {
+      if (!Contains(row.voters, copy.member) || copy.lineage != row.lineage || copy.missing_count > 0) continue;
+      ++count;
+      has_whole_log |= !log_ends.empty() && copy.last >= log_ends.at(group);
+    }
+    if (has_whole_log || IsBlockingSet(count, row)) continue;
     return MakeError(StatusCode::kUnavailable, "group {} needs {} other voters with a complete copy, and {} answer",
                      group, GetBlockingSetSize(row), count);
   }

@@ -2,6 +2,7 @@
 
 // The operator's side of rule X: finds the groups that cannot recover by themselves, and their best surviving copies.
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <vector>
 
@@ -38,10 +39,12 @@ struct LossAssessment {
 Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
                                   Duration timeout);
 
-// Succeeds if, in every group, a blocking set of voters other than `node` answers with an undamaged copy that lacks no
-// payload. Those hold every committed write. No group is exempt: a former member may hold the last payloads of a group
-// whose row omits it (rule C). It waits up to `timeout` for the map, and again for the nodes.
-Status CheckOtherVotersHaveHistory(AdminClient& client, NodeId node, Duration timeout);
+// Succeeds if voters other than `node` answer with undamaged copies that lack no payload, and hold every committed
+// write that `node` may lose. Each group in `log_ends` needs a blocking set of them, or one whose log reaches that
+// position. If `log_ends` is empty, every group needs a blocking set, since a former member may hold the last payloads
+// of a group whose row omits it (rule C). It waits up to `timeout` for the map, and again for the nodes.
+Status CheckOtherVotersHaveHistory(AdminClient& client, NodeId node, const std::map<GroupId, LogPosition>& log_ends,
+                                   Duration timeout);
 
 // Returns the admin request that carries out `assessment`.
 nlohmann::json MakeDeclareLostRequest(const LossAssessment& assessment);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <string>
 
 #include "base/config/config.h"
@@ -19,7 +20,7 @@ struct NodeProcessOptions {
   std::string metrics_address;       // Empty serves no metrics.
   uint32_t client_memory_mb = 512;   // TransportOptions::client_memory_bytes, in MiB.
   uint32_t scrub_period_hours = 7 * 24;
-  std::function<Status()> check_salvage;  // See DiskStoreOptions.
+  std::function<Status(const std::map<GroupId, LogPosition>&)> check_salvage;  // See DiskStoreOptions.
 };
 
 // Runs a storage node on real sockets and a real disk, until SIGTERM or SIGINT stops it or it cannot continue. Call it

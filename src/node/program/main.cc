@@ -3,6 +3,7 @@
 #include <linux/mman.h>
 #include <sys/mman.h>
 
+#include <map>
 #include <memory>
 
 #include "base/log.h"
@@ -30,11 +31,11 @@ void MapCodeOnHugePages() {
   ::madvise(start, kHugePageSize, MADV_COLLAPSE);
 }
 
-// Succeeds if voters other than `node` hold every committed write.
-Status CheckSalvage(const Config& config, NodeId node) {
+// Succeeds if voters other than `node` hold every committed write that its salvage may lose.
+Status CheckSalvage(const Config& config, NodeId node, const std::map<GroupId, LogPosition>& log_ends) {
   constexpr Duration kTimeout = 10s;
   const Result<std::unique_ptr<AdminClient>> client = AdminClient::Create(config);
-  const Status status = client.ok() ? CheckOtherVotersHaveHistory(**client, node, kTimeout) : client.status();
+  const Status status = client.ok() ? CheckOtherVotersHaveHistory(**client, node, log_ends, kTimeout) : client.status();
   if (status.ok()) return {};
   return MakeError(status.code(),
                    "{}; start this node again once the file is readable or the other nodes are up, or with "
@@ -49,7 +50,9 @@ Status RunNode(CommandLine& command_line, NodeProcessOptions options, bool disca
   if (!config.ok()) return config.status();
   SetUpLogging(fmt::format("node-{}", options.node.id));
   if (!discards_unreadable_data) {
-    options.check_salvage = [&config, node = options.node.id] { return CheckSalvage(*config, node); };
+    options.check_salvage = [&config, node = options.node.id](const auto& log_ends) {
+      return CheckSalvage(*config, node, log_ends);
+    };
   }
   return RunNodeProcess(*config, std::move(options));
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,8 +36,9 @@ struct DiskStoreOptions {
   std::function<void(StoreFailure failure, const std::string& message)> on_failure;
 
   // Called by Open before a salvage drops journal batches or index entries after a read error, which may be transient.
-  // If it returns an error, Open fails and drops nothing. If it is empty, the salvage runs.
-  std::function<Status()> check_salvage;
+  // If it returns an error, Open fails and drops nothing. If it is empty, the salvage runs. `log_ends` has an
+  // upper bound for the positions in each group that would be damaged. It is empty if any group may lose writes.
+  std::function<Status(const std::map<GroupId, LogPosition>& log_ends)> check_salvage;
 
   // Runs the journal's writes and syncs off the node's thread, one at a time and in order. Called on any thread. If it
   // is empty, the store starts a thread for them.

@@ -136,6 +136,7 @@ Status RemoveTree(const fs::path& actual_path) {
 Result<std::shared_ptr<File>> File::Open(const std::filesystem::path& path) {
   FileDescriptor descriptor;
   const int error = CallWithExistingPath(path, MakeOpenCall(descriptor, O_RDWR));
+  if (error == EIO) ReadErrorGuard::RecordFailedOpen(path);
   if (error != 0) return MakeLookupError("open", path, error);
   return MakeFile(path, std::move(descriptor));
 }

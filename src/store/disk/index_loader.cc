@@ -129,8 +129,22 @@ Status ReadResultChunks(const RecordIndex& index, LoadedIndex& loaded) {
   return {};
 }
 
+// Removes the run files with a higher ID than `manifest`, the newest one, which therefore names none of them. Each
+// start that ends before it commits its salvage leaves such files.
+Status RemoveUncommittedRuns(const IndexDirectory& directory, const Manifest& manifest) {
+  const auto paths = ListDirectory(directory.context().layout.index());
+  if (!paths.ok()) return paths.status();
+  const std::filesystem::path limit = directory.GetFilePath(manifest.id);  // The names have a fixed width.
+  for (const std::filesystem::path& path : *paths) {
+    if (path.extension() == ".run" && path > limit)
+      KASKADE_RETURN_IF_ERROR(directory.context().file_system.Remove(path));
+  }
+  return {};
+}
+
 Result<LoadedIndex> LoadVersion(RecordIndex& index, const ManifestBackup& saved, bool verifies_blocks) {
   IndexDirectory& directory = index.directory();
+  if (verifies_blocks) KASKADE_RETURN_IF_ERROR(RemoveUncommittedRuns(directory, saved.manifest));
   LoadedIndex loaded;
   IndexVersion version{.id = saved.manifest.id, .dropped_instances = saved.manifest.dropped_instances};
   bool has_checkpoint = false;

@@ -36,7 +36,7 @@ struct LoadedIndex {
   bool is_salvaged = false;
 };
 
-// The index is empty if both copies of its manifest or checkpoint are lost. Changes no existing file.
+// The index is empty if both copies of its manifest or checkpoint are lost. Changes no file that the manifest names.
 Result<LoadedIndex> LoadIndex(RecordIndex& index);
 
 }  // namespace kaskade

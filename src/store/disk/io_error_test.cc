@@ -198,7 +198,7 @@ TEST_F(StartReadErrorTest, StartOnFullDiskFailsWithoutLossWhileAllSegmentReadsFa
 }
 
 TEST_F(StartReadErrorTest, RefusedSalvageDropsNothing) {
-  options_.check_salvage = [] { return Status(StatusCode::kUnavailable, "refused"); };
+  options_.check_salvage = [](const auto& /*log_ends*/) { return Status(StatusCode::kUnavailable, "refused"); };
   const fs::path segment_path = ListFiles(GetLayout().segments()).back();
   for (const bool is_index : {false, true}) {
     SCOPED_TRACE(is_index);
@@ -212,6 +212,22 @@ TEST_F(StartReadErrorTest, RefusedSalvageDropsNothing) {
     ExpectNoLoss();
     store_.Close();
   }
+}
+
+TEST_F(StartReadErrorTest, SalvageRemovesUncommittedRunsAndReportsLogEnds) {
+  const fs::path uncommitted_path = GetLayout().index() / "00000000ffffffff.run";
+  ASSERT_TRUE(FileSystem().CreateFile(uncommitted_path).ok());
+  std::map<GroupId, LogPosition> reported_ends;
+  options_.check_salvage = [&](const std::map<GroupId, LogPosition>& log_ends) {
+    reported_ends = log_ends;
+    return Status(StatusCode::kUnavailable, "refused");
+  };
+  const InjectedFileError error([](FileAccess access, const fs::path& path) {
+    return access == FileAccess::kRead && path.extension() == ".run" ? EIO : 0;
+  });
+  EXPECT_FALSE(store_.Open(options_).ok());
+  EXPECT_FALSE(fs::exists(uncommitted_path));
+  EXPECT_EQ(reported_ends[0].index, last_index_);
 }
 
 TEST_F(StartReadErrorTest, StartRepeatsFailedReads) {

@@ -73,6 +73,11 @@ Status ReadErrorGuard::RetryRead(const File& file, const Status& error, const st
   return guard->status_.ok() ? status : Status(StatusCode::kIoError, guard->status_.message());
 }
 
+void ReadErrorGuard::RecordFailedOpen(const std::filesystem::path& path) {
+  if (active_guard == nullptr || path.parent_path() != active_guard->context_.layout.index()) return;
+  active_guard->unreadable_paths_.insert(path);
+}
+
 Status ReadErrorGuard::RetryBetweenProbes(const std::filesystem::path& directory, const std::function<Status()>& read) {
   if (!retry_deadline_) retry_deadline_ = std::chrono::steady_clock::now() + kRetryTimeout;
   for (; std::chrono::steady_clock::now() < *retry_deadline_; std::this_thread::sleep_for(kRetryInterval)) {

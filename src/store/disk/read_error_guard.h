@@ -23,11 +23,13 @@ class ReadErrorGuard {
   // `read`, and yields kUnavailable only if that fails between two successful probes of the file's
   // directory. If one of those fails too, it yields kIoError.
   static Status RetryRead(const File& file, const Status& error, const std::function<Status()>& read);
+  // Under a guard, adds `path` to unreadable_paths if it is a file of the index, which a salvage would drop.
+  static void RecordFailedOpen(const std::filesystem::path& path);
 
   // An error once a read has failed without evidence of a bad sector. Some readers ignore errors, so the start must
   // check this before it commits what they returned.
   const Status& status() const { return status_; }
-  // The files with a read error that counts as a bad sector.
+  // The files with a read error that counts as a bad sector, and those of RecordFailedOpen.
   const std::set<std::filesystem::path>& unreadable_paths() const { return unreadable_paths_; }
 
  private:

@@ -129,6 +129,20 @@ Status RecordSalvage::CountLiveBytes() {
   return {};
 }
 
+std::map<GroupId, LogPosition> RecordSalvage::ListDamagedLogEnds() const {
+  std::map<GroupId, LogPosition> log_ends;
+  for (const auto& [id, group] : state_.groups) {
+    if (!damaged_instances_.contains(group->header.instance)) continue;
+    const GroupSnapshot& snapshot = group->header.snapshot;
+    const LogPosition last = group->tail.empty() ? snapshot.applied : group->tail.back().record->Parse().position;
+    // The records of a catch-up or a rebuild are past the end of the log.
+    const bool is_whole_log = snapshot.lineage != kNoLineage && snapshot.lineage != kDamagedLineage &&
+                              group->records.counts().max_index <= last.index;
+    log_ends[id] = is_whole_log ? last : LogPosition{UINT64_MAX, UINT64_MAX};
+  }
+  return log_ends;
+}
+
 Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index) {
   if (journal.has_lost_batches) KASKADE_RETURN_IF_ERROR(MoveUnknownBlobs());
   if (journal.has_lost_batches || has_damaged_groups()) KASKADE_RETURN_IF_ERROR(CollectTruncations(journal));

@@ -25,6 +25,8 @@ class RecordSalvage {
   Status Finish(const ReplayedJournal& journal, bool has_lost_index);
 
   bool has_damaged_groups() const { return !damaged_instances_.empty(); }
+  // Returns an upper bound for the positions in each group that LoadCheckpoint found damaged. Call it before Finish.
+  std::map<GroupId, LogPosition> ListDamagedLogEnds() const;
 
  private:
   std::vector<RecordPointer> CollectRecords(GroupInstance instance) const;

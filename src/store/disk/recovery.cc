@@ -102,9 +102,10 @@ class Recovery {
 
   // A salvage cannot be undone once the read errors have ended.
   Status CheckSalvageAfterReadErrors(const ReplayedJournal& journal) const {
-    const bool loses_state = journal.has_lost_batches || salvage_.has_damaged_groups();
-    if (!loses_state || read_guard_.unreadable_paths().empty() || !context_.options.check_salvage) return {};
-    const Status status = context_.options.check_salvage();
+    if (read_guard_.unreadable_paths().empty() || !context_.options.check_salvage) return {};
+    if (!journal.has_lost_batches && !salvage_.has_damaged_groups()) return {};
+    const Status status = context_.options.check_salvage(journal.has_lost_batches ? std::map<GroupId, LogPosition>()
+                                                                                  : salvage_.ListDamagedLogEnds());
     if (status.ok()) return {};
     return MakeError(StatusCode::kIoError, "cannot read {}, which may hold the last copy of a write: {}",
                      read_guard_.unreadable_paths().begin()->string(), status.message());
