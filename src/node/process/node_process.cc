@@ -1,5 +1,6 @@
 #include "node/process/node_process.h"
 
+#include <algorithm>
 #include <csignal>
 #include <memory>
 #include <optional>
@@ -87,7 +88,9 @@ class NodeProcess final : private Actor {
 
   std::filesystem::path GetProofFilePath() const {
     if (!options_.proof_file.empty()) return options_.proof_file;
-    return fmt::format("/dev/shm/kaskade-{}-node-{}.proof", config_.cluster_id, options_.node.id);
+    std::string file_name = fmt::format("kaskade-{}-node-{}.proof", config_.cluster_id, options_.node.id);
+    std::ranges::replace(file_name, '/', '_');
+    return "/dev/shm/" + file_name;
   }
 
   Status OpenStore() {
