@@ -37,7 +37,7 @@ The same tester found two regressions with an unreadable index (`test_unreadable
 It also found a lost write (`test_unopenable_index.py`): EIO from `open` of a run file counted as damage but not as a read error, so all three nodes dropped the file unchecked. `ReadErrorGuard` now records it.
 
 **Open regression.** The two nodes still wait for each other if both are ahead of the third voter, even where their damaged groups differ. They also do after a power cut of a cluster of three, where the monitors
-boot no node until a second one registers, and a node that has not booted shows its logs only to monitors. `--discard-unreadable-data` ends both. A fix needs nodes that answer these inspections earlier, for which there was no time.
+boot no node until a second one registers, and a node that has not booted shows its logs only to monitors. If no monitor has its map backup, the monitors wait for every node, so one such node suffices. `--discard-unreadable-data` ends all three. A fix needs nodes that answer these inspections earlier, for which there was no time.
 Comparing only the checkpoint's position is unsafe: if both copies of one group become damaged, `declare-lost` prefers the stale voter's whole log.
 
 | Rejected | Why |

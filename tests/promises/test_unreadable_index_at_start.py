@@ -146,3 +146,15 @@ def test_nodes_with_different_damaged_groups_start_beside_a_stale_voter(start_cl
     objects = leave_writes_on_two_stopped_nodes(cluster)
     preload_bad_sectors(monkeypatch, tmp_path, cluster, {0: 0.15, 1: 0.6})
     assert_nodes_start(cluster, objects)
+
+
+@requires_rounds
+@mark_known_issue("monitors without a backup boot no node until all have registered", is_certain=False)
+def test_node_with_bad_index_sectors_starts_beside_monitors_without_backups(start_cluster, monkeypatch, tmp_path):
+    cluster = start_cluster_with_index(start_cluster)
+    objects = put_objects(cluster, 20, 100)
+    cluster.apply_fault("power-loss", "all")
+    for path in cluster.directory.glob("monitor-*/map-backup"):
+        path.unlink()
+    preload_bad_sectors(monkeypatch, tmp_path, cluster, {0: 0.6})
+    assert_nodes_start(cluster, objects)
