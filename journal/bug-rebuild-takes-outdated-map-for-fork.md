@@ -15,7 +15,11 @@ The former checks still apply beside an absent voter, a lost or regressed store,
 | Let the test wait for the backups, or pass `--yes` | The operator would still have to confirm a loss where there is none |
 | Compare the requests of the logs | It needs one more round before the voters are derived, and says nothing once results have expired |
 
-**Cost.** None. If the leader also changed within the last second before the cut, the group is still listed, since its epochs look like those of a fork.
+**Regression.** The first version also accepted any epoch below the map's. An independent tester of `rebuild-map` showed that this lost a write without asking: a map that was fetched from a node lists no gaps,
+so a second history with lower epochs passed for its ancestor (`tests/cluster/test_rebuild_after_two_etcd_losses.py`, `outdated_node`). Requiring some gaps is not enough, since an earlier rebuild from a node's map leaves them incomplete.
+Every holder's newest epoch must now be in the map's run. One leader commits a run, and a store's newest epoch never falls, so no holder has served in a later history, and a lower one stops at that epoch's claim.
+
+**Cost.** None. If the leader also changed within the last second before the cut, or since a holder went down, the group is still listed, since its epochs look like those of a fork.
 
 **Tests.** `tests/promises/test_power_cut_during_handoff.py` and `OutdatedMapTest`. Two cases of `LostTermTest` describe a fork with
 epochs that were 7 apart, which no two leaders produce; they now use the least skip, with the same expectations.

@@ -114,16 +114,17 @@ bool HasDivergedAbove(const std::vector<Holder>& holders, const ClusterMap& map)
   });
 }
 
-// Whether `map` is only outdated, as a backup is: its own leader committed every later epoch that a holder has seen,
-// and restarted no lineage in `row`. A term of those epochs fences older ones until a voter boots, and that voter
+// Whether `map` is only outdated, as a backup is: its own leader committed the newest epoch of every holder, and
+// restarted no lineage in `row`. A term of those epochs fences older ones until a voter boots, and that voter
 // records the epoch of its boot before any entry. So the logs have one history, unless a store is an older copy.
+// An epoch of an earlier run may be of another history, since `stores.gaps` can be incomplete.
 bool HasSingleHistory(const std::vector<Holder>& holders, const GroupRow& row, const ClusterMap& map,
                       const SurvivingStores& stores) {
   if (stores.may_lack_second_copy || !stores.lost_epoch_claims.empty()) return false;
   return std::ranges::all_of(holders, [&](const Holder& holder) {
     return holder.lineage <= row.lineage && !IsInGap(stores.gaps, holder.lineage) &&
            !IsInGap(stores.gaps, RoundDownToEpoch(GetTerm(holder.last))) &&
-           (holder.newest_epoch <= map.epoch || AreInSameRun(map.epoch, holder.newest_epoch));
+           AreInSameRun(map.epoch, holder.newest_epoch);
   });
 }
 

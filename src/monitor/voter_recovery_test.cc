@@ -114,6 +114,12 @@ TEST_F(OutdatedMapTest, ListsTheGroupBesideALostStore) {
   EXPECT_TRUE(RecoverVoters(stores_, state_)->at_risk_groups.contains(0));
 }
 
+TEST_F(OutdatedMapTest, ListsTheGroupIfThePairIsOfAnotherRun) {
+  state_.map.epoch = 4 * kMinEpochSkip;
+  AddStore(0, {state_.map.epoch + 1, 11});
+  EXPECT_TRUE(RecoverVoters(stores_, state_)->at_risk_groups.contains(0));
+}
+
 TEST_F(OutdatedMapTest, ListsTheGroupIfItsLineageWasRestarted) {
   stores_.boots[0].logs[0].lineage = 101;
   EXPECT_TRUE(RecoverVoters(stores_, state_)->at_risk_groups.contains(0));
