@@ -22,6 +22,9 @@ struct Holder {
   Epoch newest_epoch = 0;  // That its store has seen.
 };
 
+// Returns the epoch of the lineage or of the last term of `holder`, whichever is higher.
+Epoch GetLastEpoch(const Holder& holder) { return std::max(holder.lineage, RoundDownToEpoch(GetTerm(holder.last))); }
+
 // Gives the store of `boot` the generation that its boot will have, so that rows can name it.
 void RegisterStore(const BootRequest& boot, MonitorState& state) {
   state.map.nodes.resize(std::max<size_t>(state.map.nodes.size(), boot.node + 1));
@@ -80,9 +83,7 @@ std::optional<NodeId> FindSourceBesideLostTerm(const std::vector<Holder>& holder
                                                const GroupRow& row, const ClusterMap& map,
                                                const SurvivingStores& stores) {
   const auto is_lost = [&](Epoch epoch) { return epoch > map.epoch || IsInGap(stores.gaps, epoch); };
-  const auto has_lost_term = [&](const Holder& holder) {
-    return is_lost(std::max(holder.lineage, RoundDownToEpoch(GetTerm(holder.last))));
-  };
+  const auto has_lost_term = [&](const Holder& holder) { return is_lost(GetLastEpoch(holder)); };
   const size_t unaware_count = std::ranges::count_if(holders, [&](const Holder& holder) {
     return Contains(row.voters, holder.member) && !has_lost_term(holder) && !is_lost(holder.newest_epoch) &&
            !stores.lost_epoch_claims.contains(holder.member.node);
@@ -95,6 +96,30 @@ std::optional<NodeId> FindSourceBesideLostTerm(const std::vector<Holder>& holder
   const bool may_have_committed =
       holders[0].last.term > map.epoch && !IsSettled(map, row) && std::ranges::count_if(holders, has_lost_term) >= 2;
   return (may_have_committed ? holders[0] : *std::ranges::find_if_not(holders, has_lost_term)).member.node;
+}
+
+// Whether `map` provably descends from `epoch`. Outside the range that `gaps` covers, only its own run is known.
+bool IsKnownAncestor(Epoch epoch, const ClusterMap& map, const std::vector<EpochGap>& gaps) {
+  const bool is_covered = !gaps.empty() && gaps.front().before <= epoch && epoch <= gaps.back().after;
+  return epoch <= map.epoch && !IsInGap(gaps, epoch) && (is_covered || AreInSameRun(epoch, map.epoch));
+}
+
+// If a pair of stores may never have seen the run in which the highest log ends, and one has an epoch that is no known
+// ancestor of `map`, returns the holder from which the group must restart. That pair may be of another history.
+std::optional<NodeId> FindSourceBesideUnknownRun(const std::vector<Holder>& holders, size_t lost_voter_count,
+                                                 const ClusterMap& map, const SurvivingStores& stores) {
+  if (holders.empty()) return std::nullopt;
+  const Epoch highest_epoch = GetLastEpoch(holders[0]);
+  const auto is_earlier_run = [&](Epoch epoch) { return epoch < highest_epoch && !AreInSameRun(epoch, highest_epoch); };
+  const size_t unaware_count = std::ranges::count_if(holders, is_earlier_run, &Holder::newest_epoch);
+  const bool has_unknown_run = std::ranges::any_of(holders, [&](const Holder& holder) {
+    return is_earlier_run(holder.newest_epoch) && !IsKnownAncestor(holder.newest_epoch, map, stores.gaps);
+  });
+  if (!has_unknown_run || unaware_count + lost_voter_count < 2) return std::nullopt;
+  // Without a lost store, each committed entry is on two holders. If there is only one history, the second log has all.
+  const bool may_have_committed = lost_voter_count > 0 || stores.may_lack_second_copy ||
+                                  holders[1].lineage != holders[0].lineage || !is_earlier_run(GetLastEpoch(holders[1]));
+  return holders[may_have_committed ? 0 : 1].member.node;
 }
 
 // Whether the ends of two logs prove that the first is a prefix of the second.
@@ -175,12 +200,14 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
                                  !(absent_voters.empty() && HasSingleHistory(holders, row, state.map, stores));
     const bool has_diverged =
         may_have_forked && (HasDiverged(holders, stores.lost_epoch_claims) || HasDivergedAbove(holders, stored_nodes));
-    const std::optional<NodeId> source =
-        may_have_forked ? FindSourceBesideLostTerm(holders, absent_voters.size(), row, state.map, stores)
-                        : std::nullopt;
+    std::optional<NodeId> source = may_have_forked
+                                       ? FindSourceBesideLostTerm(holders, absent_voters.size(), row, state.map, stores)
+                                       : std::nullopt;
+    const size_t lost_voter_count = absent_voters.size() + damaged_voter_count;
+    if (!source && !has_diverged) source = FindSourceBesideUnknownRun(holders, lost_voter_count, state.map, stores);
     std::ranges::stable_partition(survivors, [&](NodeId node) { return node == source; });
     // Any two voters may be the only ones with a write.
-    const bool has_lost_pair = !absent_voters.empty() && absent_voters.size() + damaged_voter_count >= 2;
+    const bool has_lost_pair = !absent_voters.empty() && lost_voter_count >= 2;
     // The row is then of another history than the logs, or its source is gone.
     const bool has_lost_lineage =
         !holders.empty() && holders[0].lineage < row.lineage &&

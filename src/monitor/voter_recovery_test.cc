@@ -125,5 +125,56 @@ TEST_F(OutdatedMapTest, ListsTheGroupIfItsLineageWasRestarted) {
   EXPECT_TRUE(RecoverVoters(stores_, state_)->at_risk_groups.contains(0));
 }
 
+// The log of node 0 ends in a later run than any that nodes 1 and 2 have seen.
+class UnknownRunTest : public UnfinishedCopyTest {
+ protected:
+  static constexpr Epoch kPairEpoch = 2 * kMinEpochSkip;
+  static constexpr Epoch kHighestEpoch = 4 * kMinEpochSkip;
+
+  UnknownRunTest() {
+    AddStore(0, {kHighestEpoch, 5});
+    for (const NodeId node : {1, 2}) AddStore(node, {kPairEpoch, 10});
+  }
+
+  void ExpectListedRestartFrom(NodeId source) {
+    const Result<RecoveredVoters> recovered = RecoverVoters(stores_, state_);
+    ASSERT_TRUE(recovered->at_risk_groups.contains(0));
+    EXPECT_EQ(recovered->restarted_groups.at(0).at(0), source);
+  }
+};
+
+TEST_F(UnknownRunTest, ListsTheGroupIfBothRunsAreAboveTheMap) { ExpectListedRestartFrom(1); }
+
+TEST_F(UnknownRunTest, ListsTheGroupIfThePairContinuesTheRunOfTheMap) {
+  state_.map.epoch = kPairEpoch - 1;
+  ExpectListedRestartFrom(1);
+}
+
+TEST_F(UnknownRunTest, ListsTheGroupIfTheMapHasNoGaps) {
+  state_.map.epoch = kHighestEpoch;
+  ExpectListedRestartFrom(1);
+}
+
+TEST_F(UnknownRunTest, KeepsTheHighestLogIfTwoStoresHaveItsRun) {
+  AddStore(3, {kHighestEpoch, 4});
+  ExpectListedRestartFrom(0);
+}
+
+TEST_F(UnknownRunTest, KeepsTheHighestLogBesideALostStore) {
+  stores_.may_lack_second_copy = true;
+  ExpectListedRestartFrom(0);
+}
+
+TEST_F(UnknownRunTest, RestartsNoGroupIfTheMapDescendsFromThePair) {
+  state_.map.epoch = kHighestEpoch;
+  stores_.gaps = {{.before = kPairEpoch, .after = kHighestEpoch}};
+  EXPECT_TRUE(RecoverVoters(stores_, state_)->restarted_groups.empty());
+}
+
+TEST_F(UnknownRunTest, RestartsNoGroupBesideOneOutdatedVoter) {
+  AddStore(1, {kHighestEpoch, 5});
+  EXPECT_TRUE(RecoverVoters(stores_, state_)->restarted_groups.empty());
+}
+
 }  // namespace
 }  // namespace kaskade

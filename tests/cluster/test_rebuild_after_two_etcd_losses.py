@@ -8,6 +8,7 @@ import pytest
 
 from cluster.deployment import MONITORS, NODES
 from cluster.harness import wait_until
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.test_late_nodes_after_rebuild import remove_backups
 from cluster.test_map_history import start_nodes
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
@@ -89,25 +90,37 @@ def start_from_the_map_of_the_drained_node(deployment, network):
     deployment.stop_processes(*NODES[:4])
 
 
-@pytest.mark.parametrize("map_source", ["later_snapshot", "outdated_node"])
+def start_after_both_losses(deployment, network, map_source):
+    links = [(NODES[DRAINED_NODE], name) for name in (*MONITORS, *NODES[:3])]
+    deployment.start_with_marked_links(network, links, group_count=1, node_count=3)
+    save_all_but_node_0(deployment)
+    first_epoch = run_first_history(deployment, network, is_map_outdated=map_source == "outdated_node")
+    second_epoch = run_second_history(deployment)
+    if second_epoch > first_epoch:
+        pytest.skip("the random skip of the second history exceeds those of the first")
+    remove_backups(deployment)
+    if map_source.endswith("node"):
+        start_from_the_map_of_the_drained_node(deployment, network)
+    else:
+        deployment.stop_processes(NODES[DRAINED_NODE], signal_number=signal.SIGKILL)
+        if map_source == "later_snapshot":
+            (deployment.directory / "later.snapshot").rename(deployment.directory / "etcd.snapshot")
+        deployment.replace_etcd(restores_snapshot=True)
+        deployment.start_monitors()
+    start_nodes(deployment, range(4))
+
+
+@pytest.mark.parametrize("map_source", ["later_snapshot", "outdated_node", "current_node", "same_snapshot"])
 def test_rebuild_lists_a_group_with_two_histories(network, map_source):
     with PartitionedDeployment() as deployment:
-        links = [(NODES[DRAINED_NODE], name) for name in (*MONITORS, *NODES[:3])]
-        deployment.start_with_marked_links(network, links, group_count=1, node_count=3)
-        save_all_but_node_0(deployment)
-        first_epoch = run_first_history(deployment, network, is_map_outdated=map_source == "outdated_node")
-        second_epoch = run_second_history(deployment)
-        if second_epoch > first_epoch:
-            pytest.skip("the random skip of the second history exceeds those of the first")
-        remove_backups(deployment)
-        if map_source.endswith("node"):
-            start_from_the_map_of_the_drained_node(deployment, network)
-        else:
-            deployment.stop_processes(NODES[DRAINED_NODE], signal_number=signal.SIGKILL)
-            if map_source == "later_snapshot":
-                (deployment.directory / "later.snapshot").rename(deployment.directory / "etcd.snapshot")
-            deployment.replace_etcd(restores_snapshot=True)
-            deployment.start_monitors()
-        start_nodes(deployment, range(4))
-        plan = deployment.run_json("rebuild-map", "--dry-run", "--timeout-s", 60)
-        assert plan["groups"] == [0]
+        start_after_both_losses(deployment, network, map_source)
+        assert deployment.run_json("rebuild-map", "--dry-run", "--timeout-s", 60)["groups"] == [0]
+
+
+@mark_known_issue("the next boot of the lineage source counts as a rollback", is_certain=False)
+def test_group_serves_after_a_restart_from_a_restored_disk(network):
+    with PartitionedDeployment() as deployment:
+        start_after_both_losses(deployment, network, "later_snapshot")
+        deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
+        result = deployment.run("get", "key", "-", "--timeout-s", 30, check=False)
+        assert_promise(result.stdout == VALUE, result)
