@@ -1,16 +1,19 @@
 # `rebuild-map` took two unknown runs for one history
 
-**Found by** an independent tester of `rebuild-map`. A node is down with a term that has no write. etcd, the backups and the two other disks are restored, and that pair acknowledges a put in lower epochs.
+**Found by** an independent model tester of `rebuild-map`. A node is down with a term that has no write. etcd, the backups and the two other disks are restored, and that pair acknowledges a put in lower epochs.
 etcd and the backups are then lost again. `rebuild-map` listed no group, and a get returned the older value, whether the map came from the first snapshot or from a node.
 
 **Cause.** A fork was only recognized from the map: by an epoch in its gaps, or by a term above it beside a pair below it. Two runs above the map, or below a node's map, which has no gaps, passed for one history, and the highest term won.
 
 **Fix.** `FindSourceBesideUnknownRun` compares the stores with each other. If a pair may never have seen the run in which the highest log ends, and the map does not prove that it descends from the epoch of each, the group is listed.
-It restarts from the second log if only the first has that run and no store is lost. That loses nothing if there was only one history, since each committed entry is on two stores. Otherwise it restarts from the highest log.
+It restarts from the highest log.
 
-**Cost.** Without a backup that covers their epochs, a group is also listed if two of its holders, or one beside a lost voter, were down since before the leading monitor changed.
+**Failed attempt.** The first version restarted from the second log if only the first had that run and no store was lost, since each committed entry is on two stores. But an outdated map does not know
+every restored or replaced disk. A second independent model tester lost a write that way in three cases, 3 of 3 runs each, which the code before the fix had kept (`tests/cluster/test_rebuild_beside_outdated_pair.py`).
 
-**Limits.** The command asks, but a confirmed rebuild can keep the history without the write, for example if the map counts one restored disk as a lost voter.
+**Cost.** Without a backup that covers their epochs, a group is also listed if two of its holders, or one beside a lost voter, were down since before the leading monitor changed. Two former voters suffice, although nothing is lost then; that false alarm is a known issue.
+
+**Still a lost write.** The command asks, but a confirmed rebuild keeps the highest log, which in a real fork can be the history without the write.
 
 **Open.** If the map is of the first history and has later boots of the restored disks, the rebuild restarts the group from one of them, and that node's next boot counts as a rollback. The group then serves nothing.
 `declare-lost` restarts it from the highest term, and warns that writes are lost. No fix was attempted, for lack of time: the ledger would have to accept a disk that it otherwise rejects, which needs the model.

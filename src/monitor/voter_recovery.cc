@@ -116,10 +116,8 @@ std::optional<NodeId> FindSourceBesideUnknownRun(const std::vector<Holder>& hold
     return is_earlier_run(holder.newest_epoch) && !IsKnownAncestor(holder.newest_epoch, map, stores.gaps);
   });
   if (!has_unknown_run || unaware_count + lost_voter_count < 2) return std::nullopt;
-  // Without a lost store, each committed entry is on two holders. If there is only one history, the second log has all.
-  const bool may_have_committed = lost_voter_count > 0 || stores.may_lack_second_copy ||
-                                  holders[1].lineage != holders[0].lineage || !is_earlier_run(GetLastEpoch(holders[1]));
-  return holders[may_have_committed ? 0 : 1].member.node;
+  // `map` is outdated, so a store that it does not count as lost may have held the second copy of the highest log.
+  return holders[0].member.node;
 }
 
 // Whether the ends of two logs prove that the first is a prefix of the second.

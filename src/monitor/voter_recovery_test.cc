@@ -136,33 +136,33 @@ class UnknownRunTest : public UnfinishedCopyTest {
     for (const NodeId node : {1, 2}) AddStore(node, {kPairEpoch, 10});
   }
 
-  void ExpectListedRestartFrom(NodeId source) {
+  void ExpectListedRestartFromHighestLog() {
     const Result<RecoveredVoters> recovered = RecoverVoters(stores_, state_);
     ASSERT_TRUE(recovered->at_risk_groups.contains(0));
-    EXPECT_EQ(recovered->restarted_groups.at(0).at(0), source);
+    EXPECT_EQ(recovered->restarted_groups.at(0).at(0), 0);
   }
 };
 
-TEST_F(UnknownRunTest, ListsTheGroupIfBothRunsAreAboveTheMap) { ExpectListedRestartFrom(1); }
+TEST_F(UnknownRunTest, ListsTheGroupIfBothRunsAreAboveTheMap) { ExpectListedRestartFromHighestLog(); }
 
 TEST_F(UnknownRunTest, ListsTheGroupIfThePairContinuesTheRunOfTheMap) {
   state_.map.epoch = kPairEpoch - 1;
-  ExpectListedRestartFrom(1);
+  ExpectListedRestartFromHighestLog();
 }
 
 TEST_F(UnknownRunTest, ListsTheGroupIfTheMapHasNoGaps) {
   state_.map.epoch = kHighestEpoch;
-  ExpectListedRestartFrom(1);
+  ExpectListedRestartFromHighestLog();
 }
 
 TEST_F(UnknownRunTest, KeepsTheHighestLogIfTwoStoresHaveItsRun) {
   AddStore(3, {kHighestEpoch, 4});
-  ExpectListedRestartFrom(0);
+  ExpectListedRestartFromHighestLog();
 }
 
 TEST_F(UnknownRunTest, KeepsTheHighestLogBesideALostStore) {
   stores_.may_lack_second_copy = true;
-  ExpectListedRestartFrom(0);
+  ExpectListedRestartFromHighestLog();
 }
 
 TEST_F(UnknownRunTest, RestartsNoGroupIfTheMapDescendsFromThePair) {

@@ -117,10 +117,20 @@ def test_rebuild_lists_a_group_with_two_histories(network, map_source):
         assert deployment.run_json("rebuild-map", "--dry-run", "--timeout-s", 60)["groups"] == [0]
 
 
-@mark_known_issue("the next boot of the lineage source counts as a rollback", is_certain=False)
-def test_group_serves_after_a_restart_from_a_restored_disk(network):
+def assert_confirmed_rebuild_serves_the_write(network, map_source):
     with PartitionedDeployment() as deployment:
-        start_after_both_losses(deployment, network, "later_snapshot")
+        start_after_both_losses(deployment, network, map_source)
         deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
         result = deployment.run("get", "key", "-", "--timeout-s", 30, check=False)
         assert_promise(result.stdout == VALUE, result)
+
+
+@mark_known_issue("a fork restarts from its highest log", is_certain=False)
+@pytest.mark.parametrize("map_source", ["same_snapshot", "current_node"])
+def test_confirmed_rebuild_keeps_the_history_with_the_write(network, map_source):
+    assert_confirmed_rebuild_serves_the_write(network, map_source)
+
+
+@mark_known_issue("the next boot of the lineage source counts as a rollback", is_certain=False)
+def test_group_serves_after_a_restart_from_a_restored_disk(network):
+    assert_confirmed_rebuild_serves_the_write(network, "later_snapshot")
