@@ -1,5 +1,6 @@
 """A write that loses its only payload does not destroy the acknowledged value before it."""
 
+import contextlib
 import random
 
 import pytest
@@ -7,15 +8,22 @@ import pytest
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import CONDITION_FAILED, UNAVAILABLE
-from promises.faults import apply_faults
+from promises.clients import NativeClient, create_payload
+from promises.faults import apply_faults, apply_monitor_faults
+from promises.history import Outcome
 from promises.stores import list_segments
 
 LOST_VALUE = random.Random(1).randbytes(4096)
 PREVIOUS_VALUE = random.Random(2).randbytes(3_000_000)
 
 
-def find_segments(cluster, node):
-    return [path for path in list_segments(cluster, node) if LOST_VALUE in path.read_bytes()]
+def find_segments(cluster, node, payload=LOST_VALUE):
+    return [path for path in list_segments(cluster, node) if payload in path.read_bytes()]
+
+
+def zero_payload(segments, payload):
+    for path in segments:
+        path.write_bytes(path.read_bytes().replace(payload, bytes(len(payload))))
 
 
 def get_voters(cluster):
@@ -29,8 +37,7 @@ def lose_write(cluster, damaged_node, wiped_node, restarted_nodes=(0, 1, 2)):
     assert cluster.run("put", "key", "-", "--timeout-s", 1.5, stdin=LOST_VALUE, check=False).returncode != 0
     segments = wait_until(lambda: find_segments(cluster, damaged_node), f"node {damaged_node} has written the put")
     apply_faults(cluster, "kill", 0, 1, 2)
-    for path in segments:
-        path.write_bytes(path.read_bytes().replace(LOST_VALUE, bytes(len(LOST_VALUE))))
+    zero_payload(segments, LOST_VALUE)
     apply_faults(cluster, "wipe", wiped_node)
     apply_faults(cluster, "restart", *restarted_nodes)
 
@@ -44,6 +51,29 @@ def test_older_value_is_served_if_the_primary_recorded_that_the_write_stalled(st
     lose_write(cluster, damaged_node=primary, wiped_node=followers[0])
     cluster.wait_until_clean()
     assert cluster.get_object("key") == b"acknowledged"
+
+
+def test_primary_that_boots_from_a_rolled_back_disk_keeps_a_damaged_entry(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("key", b"older")
+    cluster.put_object("other", b"other value")
+    cluster.wait_until_clean()
+    primary, holder, stale_node = get_voters(cluster)
+    with contextlib.closing(NativeClient(cluster.config_path, 60_000)) as client:
+        apply_monitor_faults(cluster, "kill")
+        apply_faults(cluster, "snapshot", primary)
+        apply_faults(cluster, "kill", stale_node)
+        assert client.put("key", "newer:4096", None).outcome is Outcome.OK
+    apply_faults(cluster, "kill", holder, primary)
+    payload = create_payload("newer:4096")
+    zero_payload(find_segments(cluster, holder, payload), payload)
+    apply_faults(cluster, "rollback", primary)
+    # The nodes start first, so that the epoch of their boots appoints `primary`.
+    apply_faults(cluster, "restart", 0, 1, 2)
+    apply_monitor_faults(cluster, "restart")
+    assert cluster.get_object("other") == b"other value"
+    result = cluster.run("get", "key", "-", "--timeout-s", 2, check=False)
+    assert result.returncode == UNAVAILABLE, f"get returned {result.stdout!r}"
 
 
 @pytest.mark.parametrize(("size", "group_count"), [(100, 1), (3_000_000, 1), (100, 8)])

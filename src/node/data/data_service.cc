@@ -51,6 +51,16 @@ uint64_t GetBulkReplyTag(const Message& message) {
   return reply != nullptr ? reply->header.tag : 0;
 }
 
+// Returns the IDs of `stored_groups` and of the groups whose row in `map` names `node`. An ID may occur twice.
+std::vector<GroupId> ListBootGroups(const ClusterMap& map, NodeId node, const std::vector<StoredGroup>& stored_groups) {
+  std::vector<GroupId> group_ids(stored_groups.size());
+  std::ranges::transform(stored_groups, group_ids.begin(), &StoredGroup::group);
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    if (NamesNode(map.groups[group], node)) group_ids.push_back(group);
+  }
+  return group_ids;
+}
+
 class DataServiceImpl final : public DataService, private GroupHost {
  public:
   DataServiceImpl(const GroupOptions& options, Member self, Incarnation incarnation, const Clock& clock,
@@ -60,6 +70,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
         control_plane_(control_plane),
         next_sweep_time_(clock.now) {
     MarkLostGroups(map, self.node, store, recovered_groups);
+    // A group that this node leads starts its peering in its constructor, which reads `disk_trust`.
+    disk_trust.Start(ListBootGroups(map, self.node, recovered_groups));
     for (StoredGroup& stored : recovered_groups) {
       // A map without this group cannot say that its data may go.
       if (stored.group >= map.groups.size()) {
@@ -70,9 +82,6 @@ class DataServiceImpl final : public DataService, private GroupHost {
       }
     }
     for (GroupId group = 0; group < map.groups.size(); ++group) ApplyMapRow(group);
-    std::vector<GroupId> group_ids = groups_.ids();
-    for (const StoredGroup& stored : unmapped_groups_) group_ids.push_back(stored.group);
-    disk_trust.Start(group_ids);
   }
 
   void HandleMapDelta(const MapDelta& delta) override {
