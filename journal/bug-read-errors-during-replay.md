@@ -53,4 +53,12 @@ If that lasts, as with bad sectors on two voters or an object without any payloa
 **Still open.** A start that skips unreadable batches still needs free blocks, for `damaged/`, a new segment and a checkpoint. On a file system that stays full it exits; before the fix it waited for space
 (`test_full_node_starts_with_an_unreadable_segment`).
 
+**Unverified leads**, from reading only:
+
+- A node that restarts itself keeps its arguments, so `--discard-unreadable-data` also skips the check for later read errors.
+- The check accepts the map of any monitor, so a stale one may name former voters.
+- `InspectAllNodes` keeps only the replies to its last attempt, which has the shortest timeout, so slow links may cause refusals.
+
+See also [bug-unlocated-payloads.md](bug-unlocated-payloads.md) and [bug-start-beside-lost-object.md](bug-start-beside-lost-object.md).
+
 **Tests.** `test_read_errors_during_replay.py` and `test_used_space_with_linked_segments.py` in `tests/promises`, and `StartReadErrorTest`.

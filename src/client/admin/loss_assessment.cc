@@ -294,13 +294,24 @@ Status CheckOtherVotersHaveHistory(AdminClient& client, NodeId node, const std::
   for (const GroupId group : groups) {
     const GroupRow& row = map->groups[group];
     size_t count = 0;
+    size_t incomplete_count = 0;
     bool has_whole_log = false;
     for (const GroupInspection& copy : std::views::values(copies_by_group[group])) {
-      if (!Contains(row.voters, copy.member) || copy.lineage != row.lineage || copy.missing_count > 0) continue;
+      if (!Contains(row.voters, copy.member) || copy.lineage != row.lineage) continue;
+      if (copy.missing_count > 0) {
+        ++incomplete_count;
+        continue;
+      }
       ++count;
       has_whole_log |= !log_ends.empty() && copy.last >= log_ends.at(group);
     }
     if (has_whole_log || IsBlockingSet(count, row)) continue;
+    if (incomplete_count > 0) {
+      return MakeError(StatusCode::kUnavailable,
+                       "group {} needs {} other voters with a complete copy, but {} of the {} that answer lack "
+                       "payloads, which lasts until those are copied or the lost objects are removed",
+                       group, GetBlockingSetSize(row), incomplete_count, count + incomplete_count);
+    }
     return MakeError(StatusCode::kUnavailable, "group {} needs {} other voters with a complete copy, and {} answer",
                      group, GetBlockingSetSize(row), count);
   }

@@ -37,10 +37,11 @@ Status CheckSalvage(const Config& config, NodeId node, const std::map<GroupId, L
   const Result<std::unique_ptr<AdminClient>> client = AdminClient::Create(config);
   const Status status = client.ok() ? CheckOtherVotersHaveHistory(**client, node, log_ends, kTimeout) : client.status();
   if (status.ok()) return {};
-  return MakeError(status.code(),
-                   "{}; start this node again once the file is readable or the other nodes are up, or with "
-                   "--discard-unreadable-data if neither will happen",
-                   status.message());
+  return MakeError(
+      status.code(),
+      "{}; start this node again once the file is readable or the other nodes are up and complete, or with "
+      "--discard-unreadable-data if neither will happen",
+      status.message());
 }
 
 Status RunNode(CommandLine& command_line, NodeProcessOptions options, bool discards_unreadable_data) {

@@ -25,6 +25,7 @@ class RecordSalvage {
   Status Finish(const ReplayedJournal& journal, bool has_lost_index);
 
   bool has_damaged_groups() const { return !damaged_instances_.empty(); }
+  bool has_unlocated_payloads() const { return has_unlocated_payloads_; }
   // Returns an upper bound for the positions in each group that LoadCheckpoint found damaged. Call it before Finish.
   std::map<GroupId, LogPosition> ListDamagedLogEnds() const;
 

@@ -102,13 +102,27 @@ class Recovery {
 
   // A salvage cannot be undone once the read errors have ended.
   Status CheckSalvageAfterReadErrors(const ReplayedJournal& journal) const {
-    if (read_guard_.unreadable_paths().empty() || !context_.options.check_salvage) return {};
+    if (read_guard_.unreadable_paths().empty()) return {};
     if (!journal.has_lost_batches && !salvage_.has_damaged_groups()) return {};
-    const Status status = context_.options.check_salvage(journal.has_lost_batches ? std::map<GroupId, LogPosition>()
-                                                                                  : salvage_.ListDamagedLogEnds());
+    return CheckSalvage(*read_guard_.unreadable_paths().begin(),
+                        journal.has_lost_batches ? std::map<GroupId, LogPosition>() : salvage_.ListDamagedLogEnds());
+  }
+
+  // A payload whose location the index has lost is found only by the salvage's scan, which skips unreadable batches.
+  Status CheckUnlocatedPayloadsAfterReadErrors() const {
+    if (!salvage_.has_unlocated_payloads()) return {};
+    for (const std::filesystem::path& path : read_guard_.unreadable_paths()) {
+      if (path.parent_path() == layout_.segments()) return CheckSalvage(path, /*log_ends=*/{});
+    }
+    return {};
+  }
+
+  Status CheckSalvage(const std::filesystem::path& unreadable_path,
+                      const std::map<GroupId, LogPosition>& log_ends) const {
+    const Status status = context_.options.check_salvage ? context_.options.check_salvage(log_ends) : Status();
     if (status.ok()) return {};
     return MakeError(StatusCode::kIoError, "cannot read {}, which may hold the last copy of a write: {}",
-                     read_guard_.unreadable_paths().begin()->string(), status.message());
+                     unreadable_path.string(), status.message());
   }
 
   Status SalvageRecords(const ReplayedJournal& journal, const SyncMark& mark) {
@@ -123,6 +137,7 @@ class Recovery {
     }
     KASKADE_RETURN_IF_ERROR(salvage_.Finish(journal, has_lost_index));
     KASKADE_RETURN_IF_ERROR(read_guard_.status());
+    KASKADE_RETURN_IF_ERROR(CheckUnlocatedPayloadsAfterReadErrors());
     if (journal.has_lost_batches) KASKADE_RETURN_IF_ERROR(LinkUnreadableSegments());
     state_.damage_suspected = true;
     has_lost_state_ = journal.has_lost_batches || salvage_.has_damaged_groups();
