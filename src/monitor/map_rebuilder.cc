@@ -326,7 +326,8 @@ Result<RebuildPlan> MapRebuilder::PlanRebuild(const std::vector<std::string>& de
     KASKADE_COVER("monitor: map rebuilt from the stores");
     SurvivingStores stores{.may_lack_second_copy = !lost_nodes.empty() || !old_nodes.empty(),
                            .lost_epoch_claims = base.lost_epoch_claims,
-                           .gaps = base.state.gaps};
+                           .gaps = base.state.gaps,
+                           .lost_nodes = lost_nodes};
     for (const auto& [node, boot] : boots_) {
       if (IsBooting(node) && !Contains(plan.destroyed_nodes, node)) stores.boots.emplace(node, boot.request);
     }

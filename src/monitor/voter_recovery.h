@@ -14,6 +14,7 @@ struct SurvivingStores {
   bool may_lack_second_copy = false;          // A store is destroyed, or may be an older copy that its node trusts.
   std::map<NodeId, Epoch> lost_epoch_claims;  // As EpochLog::GetLostEpochClaims.
   std::vector<EpochGap> gaps;                 // Those of the stored state, which hold the lost epochs.
+  std::set<NodeId> lost_nodes;  // Destroyed, emptied or rolled back. A rolled-back store cannot start a lineage.
 };
 
 struct RecoveredVoters {
