@@ -35,11 +35,11 @@ def copy_store_before_its_last_boot(deployment):
     deployment.restart_node(RESTORED_NODE)
 
 
-def fetch_map_from_running_nodes(deployment):
+def fetch_map_from_running_nodes(deployment, restores_snapshot=False):
     """Loses etcd and the map backups, and stops all nodes once rebuild-map asks for their restart."""
     deployment.stop_processes(*MONITORS, signal_number=signal.SIGKILL)
     remove_backups(deployment)
-    deployment.replace_etcd(restores_snapshot=False)
+    deployment.replace_etcd(restores_snapshot)
     deployment.start_monitors()
     start_nodes(deployment, OUTDATED_NODES)
 
@@ -61,6 +61,32 @@ def test_group_serves_beside_a_restored_disk_with_an_equal_log(restores_disk):
         deployment.restart_node(deployment.run_json("locate", "key")["primary"])
         copy_store_before_its_last_boot(deployment)
         fetch_map_from_running_nodes(deployment)
+        if restores_disk:
+            restore_store(deployment, RESTORED_NODE)
+        start_nodes(deployment, (0, 1, 2, 4, 5))
+        deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
+        result = deployment.run("get", "key", "-", "--timeout-s", 20, check=False)
+        assert_promise(result.stdout == b"new", result)
+
+
+@pytest.mark.parametrize("restores_disk", [False, True])
+def test_group_serves_if_the_restored_disk_is_the_only_voter_of_the_snapshot(restores_disk):
+    with Deployment() as deployment:
+        start_and_save_snapshot(deployment)
+        for node in OUTDATED_NODES:
+            replace_stopped_node(deployment, node, node + 3)
+        restart_monitors(deployment)
+        primary = deployment.run_json("locate", "key")["primary"]
+        deployment.processes[NODES[primary]].send_signal(signal.SIGSTOP)  # Starts a term without a boot.
+        deployment.wait_for_node(primary, up=False)
+        deployment.processes[NODES[primary]].send_signal(signal.SIGCONT)
+        deployment.put_object("key", b"new")
+        deployment.wait_until_clean()
+        time.sleep(2)  # The node syncs its log.
+        copy_paused_store(deployment, RESTORED_NODE)
+        deployment.run("throttle", "2GB")  # The epoch mark raises the durable sequence.
+        time.sleep(2.5)  # The epoch marks lag by 1 s.
+        fetch_map_from_running_nodes(deployment, restores_snapshot=True)
         if restores_disk:
             restore_store(deployment, RESTORED_NODE)
         start_nodes(deployment, (0, 1, 2, 4, 5))
