@@ -15,4 +15,8 @@ epoch than its boot. The same record decides whether the primary retains the pre
 
 **Cost.** If the entry was never acknowledged, its key is now unreadable until a retry, an overwrite or `restore-previous`, as it already was under any other primary.
 
+**Open.** An independent model tester of this fix found that it widens an outage. If an untrusted primary lacks the blob of an uncommitted overwrite, peering must retain the previous value,
+and on three exhausted disks it waits for space, although both followers hold the blob. That took a second untrusted voter before; now the primary suffices (8 of 8 runs, 0 of 7 before).
+Nothing is lost, so the fix stays. No repair was attempted (`tests/promises/test_absent_blob_on_full_disks.py`).
+
 **Test.** `test_primary_that_boots_from_a_rolled_back_disk_keeps_a_damaged_entry` in `tests/promises/test_lost_write.py`.
