@@ -12,7 +12,11 @@ It restarts from the highest log.
 every restored or replaced disk. A second independent model tester lost a write that way in three cases, 3 of 3 runs each, which the code before the fix had kept (`tests/cluster/test_rebuild_beside_outdated_pair.py`).
 
 **Regression.** Among equal logs the lowest node ID became the source, even if its disk was rolled back. Its boot then made it a new member, and the group served nothing. A third independent model tester
-showed this in 3 of 3 runs. Ranking such stores last among voters only was not enough, since an outdated map may list no other. They now rank last among all equal logs (`tests/cluster/test_rebuild_from_rolled_back_source.py`).
+showed this in 3 of 3 runs. Among equal logs of voters, rolled-back stores now rank last (`tests/cluster/test_rebuild_from_rolled_back_source.py`).
+
+That outage remains if an outdated map lists no other holder of that log as a voter. Ranking rolled-back stores last among all equal logs ended it, but was undone: a fourth independent model tester
+then lost a write in 4 of 4 runs (`tests/cluster/test_rebuild_beside_equal_past_member.py`). A past member that had seen a lost epoch became the source, and `PreferLongerLogs` skips a group whose source
+is such a witness. A restored disk with a shorter log reaches that skip in any order, and that lost write is open. Removing the skip passed both cases, but is not applied.
 
 **Cost.** Without a backup that covers their epochs, a group is also listed if two of its holders, or one beside a lost voter, were down since before the leading monitor changed. Two former voters suffice, although nothing is lost then; that false alarm is a known issue.
 

@@ -24,3 +24,6 @@ for the little space that is left:
 A sweeper that skips its record on full disks was designed, and not built. In one run of the first test's setup without any gateway, the 36th delete
 timed out too. So the sweeper only hastens a limit of the store, and every gateway would sweep at once. An abort could delete its upload's
 record instead of rewriting it, but DeleteBucket has no such form, and both would meet that limit.
+
+**The marked test failed a run of CI.** `test_sweep_beside_filled_followers.py` took a node's ENOSPC for a failed setup, but its own filler races with the nodes' writes. It still passes only without such an
+error, which now counts as part of the expected failure.

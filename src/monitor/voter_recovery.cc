@@ -180,8 +180,8 @@ Result<RecoveredVoters> RecoverVoters(const SurvivingStores& stores, MonitorStat
     GroupRow& row = state.map.groups[group];
     std::vector<Holder>& holders = holders_by_group[group];
     std::ranges::stable_sort(holders, std::greater(), [&](const Holder& holder) {
-      return std::tuple(holder.lineage, holder.last, !stores.lost_nodes.contains(holder.member.node),
-                        Contains(row.voters, holder.member));
+      return std::tuple(holder.lineage, holder.last, Contains(row.voters, holder.member),
+                        !stores.lost_nodes.contains(holder.member.node));
     });
     std::vector<NodeId> survivors(holders.size());
     std::ranges::transform(holders, survivors.begin(), [](const Holder& holder) { return holder.member.node; });

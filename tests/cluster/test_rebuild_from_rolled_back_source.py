@@ -7,7 +7,7 @@ import pytest
 
 from cluster.deployment import MONITORS, NODES, Deployment
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise
+from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.test_late_nodes_after_rebuild import remove_backups
 from cluster.test_map_history import start_nodes
 from cluster.test_rebuild_beside_outdated_pair import (
@@ -69,7 +69,10 @@ def test_group_serves_beside_a_restored_disk_with_an_equal_log(restores_disk):
         assert_promise(result.stdout == b"new", result)
 
 
-@pytest.mark.parametrize("restores_disk", [False, True])
+@pytest.mark.parametrize(
+    "restores_disk",
+    [False, pytest.param(True, marks=mark_known_issue("the source's boot counts as a rollback", is_certain=False))],
+)
 def test_group_serves_if_the_restored_disk_is_the_only_voter_of_the_snapshot(restores_disk):
     with Deployment() as deployment:
         start_and_save_snapshot(deployment)

@@ -35,5 +35,5 @@ def test_deletes_succeed():
             if codes[-1]:
                 break
         explanation = cluster.run("explain", 0).stdout.decode()
-        assert not any("cannot write" in cluster.read_log(f"node-{node}") for node in NODES), "a node got ENOSPC"
-    assert_promise(set(codes) == {0}, (codes, explanation))
+        has_failed_write = any("cannot write" in cluster.read_log(f"node-{node}") for node in NODES)
+    assert_promise(set(codes) == {0} and not has_failed_write, (codes, has_failed_write, explanation))
