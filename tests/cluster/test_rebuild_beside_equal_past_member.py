@@ -1,4 +1,4 @@
-"""P1, P57: the log of a past member reaches as far as that of a restored disk, and an intact voter has a later write."""
+"""P1, P57: a past member has all of the log of a restored disk, and an intact voter has a later write."""
 
 import signal
 import time
