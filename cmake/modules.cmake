@@ -11,21 +11,27 @@ endfunction()
 add_custom_target(unit_tests)
 add_custom_target(fuzzers)
 
+# The headers in tests/support.
+add_library(kaskade_test_support INTERFACE)
+target_include_directories(kaskade_test_support INTERFACE ${PROJECT_SOURCE_DIR}/tests)
+
 # Builds the .cc files of the current directory and of DIRECTORIES as the static library kaskade_<name>, linked to the
-# other arguments, except for these files, which also link to the targets after TEST_DEPENDS:
-#   *_test.cc       together become the GoogleTest program <name>_test. A slow one runs as the parallel shards 0 to
-#                   LAST_TEST_SHARD.
-#   *_fuzzer.cc     each become a libFuzzer program in the preset "fuzz"; *_fuzzer.dict and the files in
-#                   *_fuzzer.corpus/ are used if they exist.
-#   *_benchmark.cc  each become a program with its own main function.
+# other arguments. These files become programs instead, which also link to the targets after TEST_DEPENDS:
+#   *_test.cc                     together become the GoogleTest program <name>_test. A slow one runs as the parallel
+#                                 shards 0 to LAST_TEST_SHARD.
+#   tests/fuzzers/<name>/*.cc     each become a libFuzzer program in the preset "fuzz"; PROGRAM.dict and the files in
+#                                 PROGRAM.corpus/ are used if they exist.
+#   tests/benchmarks/<name>/*.cc  each become a program with its own main function.
 function(kaskade_add_module name)
   cmake_parse_arguments(MODULE "" "LAST_TEST_SHARD" "DIRECTORIES;TEST_DEPENDS" ${ARGN})
   list(TRANSFORM MODULE_DIRECTORIES APPEND /*.cc)
+  list(APPEND MODULE_TEST_DEPENDS kaskade_test_support)
   file(GLOB sources CONFIGURE_DEPENDS *.cc ${MODULE_DIRECTORIES})
-  foreach(kind test fuzzer benchmark)
-    set(${kind}_sources ${sources})
-    list(FILTER ${kind}_sources INCLUDE REGEX "_${kind}\\.cc$")
-    list(FILTER sources EXCLUDE REGEX "_${kind}\\.cc$")
+  set(test_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+  foreach(kind fuzzer benchmark)
+    file(GLOB ${kind}_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${kind}s/${name}/*.cc)
   endforeach()
   add_library(kaskade_${name} STATIC ${sources})
   # Include paths start below src/, tools/ or tests/, whichever holds the module.
@@ -69,17 +75,18 @@ function(kaskade_add_fuzzer source)
     target_link_libraries(${program} PRIVATE ${ARGN})
     return()
   endif()
+  get_filename_component(directory ${source} DIRECTORY)
   add_executable(${program} ${source})
   target_link_libraries(${program} PRIVATE ${ARGN})
   target_link_options(${program} PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers ${program})
   set(arguments -seed=1 -max_total_time=15 ${CMAKE_CURRENT_BINARY_DIR}/${program}.corpus)
   file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/${program}.corpus)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${program}.corpus)
-    list(APPEND arguments ${CMAKE_CURRENT_SOURCE_DIR}/${program}.corpus)
+  if(EXISTS ${directory}/${program}.corpus)
+    list(APPEND arguments ${directory}/${program}.corpus)
   endif()
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${program}.dict)
-    list(APPEND arguments -dict=${CMAKE_CURRENT_SOURCE_DIR}/${program}.dict)
+  if(EXISTS ${directory}/${program}.dict)
+    list(APPEND arguments -dict=${directory}/${program}.dict)
   endif()
   add_test(NAME ${program} COMMAND ${program} ${arguments})
   set_tests_properties(${program} PROPERTIES LABELS fuzz)

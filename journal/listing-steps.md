@@ -36,7 +36,7 @@ copies only the records that the reply needs, and stops where it would wait for 
 Short steps do not bound the share of a node's time. So while a node has other client traffic, listings get an eighth of it, by estimated costs.
 
 A client asks for each group separately once a node has refused, or been silent to pings, for 0.5 s, and failed with the group's number after 2.5 s. It now
-[waits for its timeout](bug-listing-fails-before-its-timeout.md).
+[waits for its timeout](bugs/listing-fails-before-its-timeout.md).
 
 ## Takeovers
 

@@ -40,7 +40,7 @@ A lost epoch at most 256 epochs ahead of a node's new map was accepted, and the 
 | Longer skips for every leader | 2^44 epochs each would last for 256 leaders |
 | A long skip only where a restore can go unnoticed, and a window of 16 | Chosen: 2^-40. That is a leader which has seen no commit since it loaded the store, `rebuild-map`, and the jump to ballots. |
 
-A long skip takes at most 1/128 of the numbers left below 2^61, so it shrinks by a factor of e in 256 restarts of all monitors, and ends at the short skip. Before the jump to ballots it has 2^35 values, since it stays within an [era](bug-old-node-follows-lost-term.md#a-delayed-message).
+A long skip takes at most 1/128 of the numbers left below 2^61, so it shrinks by a factor of e in 256 restarts of all monitors, and ends at the short skip. Before the jump to ballots it has 2^35 values, since it stays within an [era](bugs/old-node-follows-lost-term.md#a-delayed-message).
 It costs one or two more bytes for each encoded term. This is 2^24 times more likely than a collision of two given 64-bit IDs.
 
 ## Terms without ballots
@@ -57,6 +57,6 @@ has no admission evidence, so the third case was open during the upgrade from 02
 | Hold the group, and appoint the restarted voter in the epoch before its boot | Chosen. No primary resumes a term from before its boot, in either release, so nothing commits. |
 
 The model then showed that the hold is not enough: P can report to the monitors, and hear of the lost term from V only afterwards. So the first boot of a voter after any skip also starts a term, which is above
-the lost one unless the lost history had a long skip too. In that case a current node defers P's row. A node of 0244dab [does not](bug-old-node-follows-lost-term.md).
+the lost one unless the lost history had a long skip too. In that case a current node defers P's row. A node of 0244dab [does not](bugs/old-node-follows-lost-term.md).
 
 The price: if all monitors and a voter restart during an upgrade while another voter is absent, their common groups wait for it, or for `trust-disks`.

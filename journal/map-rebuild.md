@@ -122,7 +122,7 @@ With the old rule (`trust_majority_without_backup`), 20 of 17,831 seeds fail.
 | Without a backup, every node | Chosen. It costs an operator's `rebuild-map` only if all monitors lose their files while a node is dead |
 
 Reading the code for this found a second way in: a monitor saved the unverified map as its backup after a second, so one more restart lowered the requirement to
-a majority. Only a verified map is saved now. The new schedules found bugs 19 and 20 of `bugs-simulator.md`.
+a majority. Only a verified map is saved now. The new schedules found bugs 19 and 20 of `bugs/simulator.md`.
 
 What remains: backups that go back together with etcd while every witness is unreachable, or witnesses whose disks are lost too.
 
@@ -149,9 +149,9 @@ drains move groups afterwards. With the old rule, 3 of 15,000 runs with a restor
 `tests/cluster/test_map_rebuild.py` runs all of this on real processes: an empty or restored etcd under verified load, with and
 without the monitors; a stopped cluster; groups that moved to unknown nodes; named, wiped and wrongly named nodes; the refusal
 during the first 3 s; a snapshot with no backup and no new term; and a late witness after everything else went back.
-`src/monitor/replication_test.cc` restores one snapshot 20 times without any witness and checks that no epoch repeats.
+`src/monitor/epochs/replication_test.cc` restores one snapshot 20 times without any witness and checks that no epoch repeats.
 
 The simulator runs the skips, the marks and the wait for witnesses under all its faults. One run in 20 also restores
-an old snapshot and rebuilds the map, which found bug 15 of `bugs-simulator.md`.
+an old snapshot and rebuilds the map, which found bug 15 of `bugs/simulator.md`.
 
 Larger epochs broke one thing that no test noticed: the benchmark kept 32 bits of a write's term. A search for narrowing found it.

@@ -43,7 +43,7 @@ Real processes, 3 nodes (`tests/promises/test_rollback.py`). "Before" is the sam
 
 The cost in availability is one more case in which a group waits: it ran for over a second on 2 voters, or over 2.5 s without monitors,
 its voters then crashed, and one of those does not return. A power cut, also one that is staggered by under a second, and a shutdown of one
-node after the other do not wait (`src/consensus/rollback_test.cc`). Monitors that lose power 3 s before the nodes do cause the wait.
+node after the other do not wait (`src/replication/election/rollback_test.cc`). Monitors that lose power 3 s before the nodes do cause the wait.
 
 The cost in work is one sync on each peer of a failed node, 1 to 2 s after the failure, and one datagram a second for each node. It is below the
 noise of 4 alternating runs with 36 nodes, 8 ms syncs and 3,000 requests a second on 8 cores. The machine slowed down from run to run,

@@ -13,4 +13,4 @@ It still compares every applied entry with those of its lineage, at the end of t
 
 Node 0 reports incarnation 33772177874406400 to monitor 1. That history of the map is abandoned. The node restarts and gets incarnation 29936258629988352 in the other history.
 `ReportTable::HandleStatus` drops a status with a lower incarnation as a reordered message, so the monitor ignores the node for good, and `rebuild-map` keeps saying that it has not reported.
-Nothing is lost, and the table is in memory only. This is one more place where a higher number from an abandoned history counts as newer. It is [fixed](bug-status-of-abandoned-history.md).
+Nothing is lost, and the table is in memory only. This is one more place where a higher number from an abandoned history counts as newer. It is [fixed](bugs/status-of-abandoned-history.md).

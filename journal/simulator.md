@@ -1,6 +1,6 @@
 # The simulator's design
 
-Times are from a loaded machine. The bugs that it found are in `bugs-simulator.md`.
+Times are from a loaded machine. The bugs that it found are in `bugs/simulator.md`.
 
 ## Problem
 

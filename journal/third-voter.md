@@ -9,7 +9,7 @@ the stall grows with the group.
 ## Design
 
 A voter with a missing set already votes without its payloads, so the protocol needs nothing new. The monitor names a
-`stand_in` in the row (`src/monitor/stand_in_policy.cc`), the primary treats it as a learner, and payload recovery skips it.
+`stand_in` in the row (`src/monitor/placement/stand_in_policy.cc`), the primary treats it as a learner, and payload recovery skips it.
 
 - Rejected: making the stand-in a target, with a flag. The row would forget where the group belongs, and every test for
   "clean" and for releasing past members would need an exception. With the targets unchanged, none does.

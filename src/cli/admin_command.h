@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "admin/admin_client.h"
 #include "cli/command.h"
-#include "client/admin/admin_client.h"
 
 namespace kaskade {
 

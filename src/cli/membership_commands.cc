@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 #include "cli/admin_command.h"
-#include "consensus/options.h"
+#include "replication/options.h"
 #include "wire/admin_json.h"
 #include "wire/stage_messages.h"
 

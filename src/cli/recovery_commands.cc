@@ -5,10 +5,10 @@
 #include <memory>
 #include <ranges>
 
+#include "admin/loss_assessment.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
-#include "client/admin/loss_assessment.h"
 #include "map/node_selection.h"
 #include "wire/admin_json.h"
 

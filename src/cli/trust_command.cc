@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 #include "cli/admin_command.h"
-#include "monitor/group_release.h"
+#include "monitor/admin/group_release.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {

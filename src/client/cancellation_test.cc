@@ -1,7 +1,7 @@
 #include "base/cancellation.h"
 
-#include "client/client_fixture.h"
-#include "client/transfer_fixture.h"
+#include "support/client/client_fixture.h"
+#include "support/client/transfer_fixture.h"
 
 namespace kaskade {
 namespace {

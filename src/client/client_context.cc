@@ -7,8 +7,8 @@
 #include "base/instrumentation.h"
 #include "base/prefetch.h"
 #include "base/status.h"
-#include "client/read_operation.h"
-#include "client/write_operation.h"
+#include "client/operations/read_operation.h"
+#include "client/operations/write_operation.h"
 
 namespace kaskade {
 namespace {

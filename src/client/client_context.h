@@ -7,16 +7,16 @@
 #include <vector>
 
 #include "base/rate_limiter.h"
-#include "client/adaptive_delay.h"
 #include "client/core_options.h"
-#include "client/group_clocks.h"
-#include "client/hot_group_tracker.h"
-#include "client/map_cache.h"
-#include "client/node_health.h"
-#include "client/operation.h"
+#include "client/flow_control/transfer_resend_budget.h"
+#include "client/operations/operation.h"
 #include "client/random.h"
+#include "client/routing/adaptive_delay.h"
+#include "client/routing/group_clocks.h"
+#include "client/routing/hot_group_tracker.h"
+#include "client/routing/map_cache.h"
+#include "client/routing/node_health.h"
 #include "client/timer_wheel.h"
-#include "client/transfer_resend_budget.h"
 #include "wire/connection_failures.h"
 
 namespace kaskade {

@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
-#include "client/client_memory.h"
 #include "client/core_options.h"
+#include "client/flow_control/client_memory.h"
 #include "kaskade/client.h"
 #include "wire/network.h"
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <utility>
 
-#include "client/download_operation.h"
-#include "client/upload_operation.h"
+#include "client/operations/download_operation.h"
+#include "client/operations/upload_operation.h"
 
 namespace kaskade {
 

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "gateway/key_listing.h"
-#include "gateway/test_cluster.h"
+#include "gateway/buckets/key_listing.h"
+#include "support/gateway/test_cluster.h"
 
 namespace kaskade::gateway {
 namespace {

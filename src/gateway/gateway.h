@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "gateway/http_server.h"
-#include "gateway/sweeper.h"
+#include "gateway/http/http_server.h"
+#include "gateway/multipart/sweeper.h"
 
 namespace kaskade::gateway {
 

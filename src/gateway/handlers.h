@@ -2,7 +2,7 @@
 
 // One function for each S3 operation. They throw S3Error.
 
-#include "gateway/multipart.h"
+#include "gateway/multipart/multipart.h"
 #include "gateway/request_body.h"
 
 namespace kaskade::gateway {

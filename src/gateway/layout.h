@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "gateway/digest.h"
-#include "gateway/http.h"
+#include "gateway/http/http.h"
+#include "gateway/objects/digest.h"
 #include "gateway/s3_error.h"
 #include "kaskade/object.h"
 

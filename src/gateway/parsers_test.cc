@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "gateway/aws_chunked.h"
-#include "gateway/date.h"
-#include "gateway/http_parser.h"
+#include "gateway/auth/aws_chunked.h"
+#include "gateway/http/date.h"
+#include "gateway/http/http_parser.h"
 #include "gateway/operations.h"
 #include "gateway/xml.h"
 

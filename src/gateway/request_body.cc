@@ -1,7 +1,7 @@
 #include "gateway/request_body.h"
 
 #include "base/base64.h"
-#include "gateway/memory_budget.h"
+#include "gateway/runtime/memory_budget.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"
 #include "gateway/xml.h"

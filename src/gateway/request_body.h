@@ -5,10 +5,10 @@
 #include <string>
 #include <string_view>
 
-#include "gateway/aws_chunked.h"
+#include "gateway/auth/aws_chunked.h"
+#include "gateway/auth/signature.h"
 #include "gateway/layout.h"
 #include "gateway/s3_request.h"
-#include "gateway/signature.h"
 
 namespace kaskade::gateway {
 

@@ -1,6 +1,6 @@
 #include "gateway/responses.h"
 
-#include "gateway/date.h"
+#include "gateway/http/date.h"
 
 namespace kaskade::gateway {
 

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "gateway/http.h"
+#include "gateway/http/http.h"
 #include "kaskade/client.h"
 
 namespace kaskade::gateway {

@@ -3,9 +3,9 @@
 #include "base/clock.h"
 #include "base/instrumentation.h"
 #include "base/log.h"
-#include "gateway/date.h"
+#include "gateway/http/date.h"
 #include "gateway/operations.h"
-#include "gateway/request_scope.h"
+#include "gateway/runtime/request_scope.h"
 #include "gateway/xml.h"
 
 namespace kaskade::gateway {

@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "gateway/http_server.h"
-#include "gateway/multipart.h"
+#include "gateway/auth/signature.h"
+#include "gateway/http/http_server.h"
+#include "gateway/multipart/multipart.h"
 #include "gateway/request_metrics.h"
-#include "gateway/signature.h"
 
 namespace kaskade::gateway {
 

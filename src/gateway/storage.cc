@@ -1,7 +1,7 @@
 #include "gateway/storage.h"
 
 #include "base/instrumentation.h"
-#include "gateway/request_scope.h"
+#include "gateway/runtime/request_scope.h"
 #include "gateway/s3_error.h"
 
 namespace kaskade::gateway {

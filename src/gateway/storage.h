@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "gateway/task.h"
+#include "gateway/runtime/task.h"
 #include "kaskade/client.h"
 
 namespace kaskade::gateway {

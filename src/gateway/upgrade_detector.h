@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/bucket_index.h"
+#include "gateway/buckets/bucket_index.h"
 
 namespace kaskade::gateway {
 

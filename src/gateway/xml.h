@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "gateway/http.h"
+#include "gateway/http/http.h"
 
 namespace kaskade::gateway {
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "liveness/observers.h"
-#include "liveness/test_cluster.h"
+#include "support/liveness/test_cluster.h"
 
 namespace kaskade {
 namespace {

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "liveness/failure_arbiter.h"
-#include "monitor/epoch_log.h"
+#include "monitor/epochs/epoch_log.h"
 
 namespace kaskade {
 

@@ -8,7 +8,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "map/ballot.h"
-#include "monitor/map_history.h"
+#include "monitor/epochs/map_history.h"
 #include "monitor/voter_recovery.h"
 
 namespace kaskade {

@@ -1,7 +1,7 @@
 #include "monitor/candidate_states.h"
 
 #include "base/status.h"
-#include "monitor/record_validation.h"
+#include "monitor/epochs/record_validation.h"
 
 namespace kaskade {
 namespace {

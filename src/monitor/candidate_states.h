@@ -4,9 +4,9 @@
 #include <map>
 #include <vector>
 
-#include "monitor/epoch_log.h"
-#include "monitor/leadership.h"
-#include "monitor/map_history.h"
+#include "monitor/epochs/epoch_log.h"
+#include "monitor/epochs/leadership.h"
+#include "monitor/epochs/map_history.h"
 
 namespace kaskade {
 

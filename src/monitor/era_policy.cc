@@ -6,8 +6,8 @@
 #include "base/status.h"
 #include "map/ballot.h"
 #include "map/quorum.h"
+#include "monitor/epochs/map_history.h"
 #include "monitor/held_groups.h"
-#include "monitor/map_history.h"
 
 namespace kaskade {
 namespace {

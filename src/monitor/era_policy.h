@@ -13,7 +13,7 @@
 #include <map>
 #include <vector>
 
-#include "monitor/epoch_builder.h"
+#include "monitor/epochs/epoch_builder.h"
 #include "monitor/report_table.h"
 #include "wire/network.h"
 

@@ -2,7 +2,7 @@
 
 // Rule O: a store that its node has left, such as a disk that was not mounted, keeps its memberships for its return.
 
-#include "monitor/epoch_builder.h"
+#include "monitor/epochs/epoch_builder.h"
 
 namespace kaskade {
 

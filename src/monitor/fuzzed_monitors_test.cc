@@ -1,4 +1,4 @@
-#include "monitor/fuzzed_monitors.h"
+#include "support/monitor/fuzzed_monitors.h"
 
 #include <gtest/gtest.h>
 

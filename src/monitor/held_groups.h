@@ -8,7 +8,7 @@
 #include <set>
 #include <vector>
 
-#include "monitor/epoch_builder.h"
+#include "monitor/epochs/epoch_builder.h"
 #include "wire/control_messages.h"
 
 namespace kaskade {

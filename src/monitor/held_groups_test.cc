@@ -4,8 +4,8 @@
 
 #include <gtest/gtest.h>
 
-#include "monitor/map_history.h"
-#include "monitor/test_cluster.h"
+#include "monitor/epochs/map_history.h"
+#include "support/monitor/test_cluster.h"
 
 namespace kaskade {
 namespace {

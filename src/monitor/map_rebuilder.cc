@@ -8,12 +8,12 @@
 #include "base/status.h"
 #include "map/node_selection.h"
 #include "map/quorum.h"
-#include "monitor/admin_changes.h"
+#include "monitor/admin/admin_changes.h"
 #include "monitor/boot_registry.h"
 #include "monitor/held_groups.h"
 #include "monitor/id_list.h"
-#include "monitor/mass_failure.h"
-#include "monitor/voter_changes.h"
+#include "monitor/placement/mass_failure.h"
+#include "monitor/placement/voter_changes.h"
 #include "monitor/voter_recovery.h"
 
 namespace kaskade {

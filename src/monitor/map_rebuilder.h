@@ -8,7 +8,7 @@
 
 #include "monitor/boot_history.h"
 #include "monitor/candidate_states.h"
-#include "monitor/epoch_log.h"
+#include "monitor/epochs/epoch_log.h"
 #include "monitor/log_comparison.h"
 #include "monitor/map_verifier.h"
 #include "monitor/payload_survey.h"

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "map/cluster_map.h"
-#include "monitor/epoch_store.h"
+#include "monitor/epochs/epoch_store.h"
 #include "monitor/options.h"
 #include "monitor/state.h"
 #include "wire/network.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "monitor/test_cluster.h"
+#include "support/monitor/test_cluster.h"
 
 namespace kaskade {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "liveness/failure_arbiter.h"
-#include "monitor/epoch_store.h"
+#include "monitor/epochs/epoch_store.h"
 #include "monitor/options.h"
 
 namespace kaskade {

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "monitor/boot_history.h"
-#include "monitor/epoch_builder.h"
+#include "monitor/epochs/epoch_builder.h"
 #include "monitor/report_table.h"
 
 namespace kaskade {

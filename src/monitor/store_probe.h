@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "monitor/epoch_log.h"
+#include "monitor/epochs/epoch_log.h"
 
 namespace kaskade {
 

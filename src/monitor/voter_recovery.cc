@@ -8,9 +8,9 @@
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "map/ballot.h"
+#include "monitor/epochs/map_history.h"
 #include "monitor/held_groups.h"
-#include "monitor/map_history.h"
-#include "monitor/voter_changes.h"
+#include "monitor/placement/voter_changes.h"
 
 namespace kaskade {
 namespace {

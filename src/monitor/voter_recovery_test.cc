@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "monitor/map_history.h"
+#include "monitor/epochs/map_history.h"
 
 namespace kaskade {
 namespace {

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "net/test_address.h"
+#include "support/net/test_address.h"
 
 namespace kaskade {
 namespace {

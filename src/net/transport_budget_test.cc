@@ -1,8 +1,8 @@
 // Back pressure, and the limits on memory, time and descriptors.
 
 #include "base/checksum.h"
-#include "base/scoped_descriptor_limit.h"
-#include "net/transport_fixture.h"
+#include "support/base/scoped_descriptor_limit.h"
+#include "support/net/transport_fixture.h"
 
 namespace kaskade {
 namespace {

@@ -1,6 +1,6 @@
 // Authentication, roles and malformed input.
 
-#include "net/transport_fixture.h"
+#include "support/net/transport_fixture.h"
 
 namespace kaskade {
 namespace {

@@ -1,7 +1,7 @@
 // Injected delays, link limits and isolation.
 
 #include "base/checksum.h"
-#include "net/transport_fixture.h"
+#include "support/net/transport_fixture.h"
 
 namespace kaskade {
 namespace {

@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 
 #include "base/checksum.h"
-#include "net/transport_fixture.h"
+#include "support/net/transport_fixture.h"
 
 namespace kaskade {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/fuzzed_cluster.h"
+#include "support/node/fuzzed_cluster.h"
 
 #include <gtest/gtest.h>
 

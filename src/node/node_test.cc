@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
-#include "consensus/volatile_proof_memory.h"
 #include "memory_store/memory_store.h"
+#include "support/replication/volatile_proof_memory.h"
 
 namespace kaskade {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "base/types.h"
-#include "consensus/options.h"
 #include "liveness/options.h"
+#include "replication/options.h"
 
 namespace kaskade {
 

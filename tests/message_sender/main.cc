@@ -11,8 +11,8 @@
 #include "map/map_limits.h"
 #include "net/message_rules.h"
 #include "net/transport.h"
+#include "support/wire/message_generator.h"
 #include "wire/message_codec.h"
-#include "wire/message_generator.h"
 
 namespace kaskade {
 namespace {

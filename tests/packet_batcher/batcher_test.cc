@@ -8,7 +8,7 @@
 #include <cstring>
 
 #include "net/socket.h"
-#include "net/test_address.h"
+#include "support/net/test_address.h"
 
 namespace kaskade {
 namespace {

@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "monitor/epoch_builder.h"
-#include "monitor/epoch_store.h"
+#include "monitor/epochs/epoch_builder.h"
+#include "monitor/epochs/epoch_store.h"
 #include "monitor/state.h"
 #include "simulation/environment.h"
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "map/rack_rule.h"
-#include "monitor/admin_changes.h"
+#include "monitor/admin/admin_changes.h"
 #include "monitor/held_groups.h"
-#include "monitor/voter_changes.h"
+#include "monitor/placement/voter_changes.h"
 #include "wire/copy_progress.h"
 
 namespace kaskade::simulation {

@@ -2,10 +2,10 @@
 
 #include <memory>
 
-#include "consensus/volatile_proof_memory.h"
 #include "memory_store/memory_store.h"
 #include "node/node.h"
 #include "simulation/process.h"
+#include "support/replication/volatile_proof_memory.h"
 
 namespace kaskade::simulation {
 

@@ -1,6 +1,6 @@
 #include "simulation/read_prober.h"
 
-#include "client/pair_read.h"
+#include "client/operations/pair_read.h"
 #include "map/retained_key.h"
 #include "simulation/describe.h"
 

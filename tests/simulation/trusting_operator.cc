@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "monitor/group_release.h"
+#include "monitor/admin/group_release.h"
 #include "simulation/describe.h"
 
 namespace kaskade::simulation {

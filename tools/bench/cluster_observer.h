@@ -7,10 +7,10 @@
 #include <thread>
 #include <vector>
 
+#include "admin/admin_client.h"
 #include "bench/fault_state.h"
 #include "bench/prober.h"
 #include "bench/run_record.h"
-#include "client/admin/admin_client.h"
 
 namespace kaskade {
 

@@ -8,8 +8,8 @@
 #include "base/status.h"
 #include "base/text.h"
 #include "bench/payload.h"
-#include "gateway/date.h"
-#include "gateway/signature.h"
+#include "gateway/auth/signature.h"
+#include "gateway/http/date.h"
 
 namespace kaskade {
 namespace {

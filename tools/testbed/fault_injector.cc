@@ -6,7 +6,7 @@
 #include "base/fault_switches.h"
 #include "base/file.h"
 #include "base/status.h"
-#include "store/disk/fault_injection.h"
+#include "store/files/fault_injection.h"
 #include "testbed/directory_ownership.h"
 
 namespace kaskade {

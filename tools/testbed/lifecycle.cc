@@ -9,7 +9,7 @@
 #include "base/fault_switches.h"
 #include "base/status.h"
 #include "net/socket.h"
-#include "store/disk/fault_injection.h"
+#include "store/files/fault_injection.h"
 #include "testbed/core_partition.h"
 #include "testbed/directory_ownership.h"
 

@@ -7,12 +7,12 @@
 #include <csignal>
 #include <random>
 
+#include "admin/admin_client.h"
 #include "base/config/config.h"
 #include "base/config/s3_credentials.h"
 #include "base/file.h"
 #include "base/random.h"
 #include "base/status.h"
-#include "client/admin/admin_client.h"
 #include "net/socket.h"
 #include "testbed/directory_ownership.h"
 #include "testbed/fault_injector.h"

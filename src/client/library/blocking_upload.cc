@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 #include "client/object_codec.h"
-#include "client/restart_limit.h"
+#include "client/operations/restart_limit.h"
 #include "kaskade/blocking.h"
 
 namespace kaskade {

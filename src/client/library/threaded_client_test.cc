@@ -13,8 +13,8 @@
 
 #include "base/checksum.h"
 #include "kaskade/blocking.h"
-#include "net/test_address.h"
 #include "net/transport.h"
+#include "support/net/test_address.h"
 
 namespace kaskade {
 namespace {

@@ -5,7 +5,7 @@
 #include <stop_token>
 
 #include "base/worker_pool.h"
-#include "monitor/epoch_store.h"
+#include "monitor/epochs/epoch_store.h"
 #include "monitor/process/etcd_log.h"
 #include "net/metrics/metrics.h"
 

@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "monitor/epoch_store.h"
+#include "monitor/epochs/epoch_store.h"
 #include "monitor/process/etcd_client.h"
 
 namespace kaskade {

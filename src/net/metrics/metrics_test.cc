@@ -6,7 +6,7 @@
 
 #include "net/metrics/metrics_endpoint.h"
 #include "net/socket.h"
-#include "net/test_address.h"
+#include "support/net/test_address.h"
 
 namespace kaskade {
 namespace {

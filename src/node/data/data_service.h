@@ -3,11 +3,11 @@
 #include <memory>
 #include <vector>
 
-#include "consensus/disk_trust.h"
-#include "consensus/options.h"
 #include "map/cluster_map.h"
 #include "node/data/control_plane.h"
 #include "node/data/takeover_starter.h"
+#include "replication/election/disk_trust.h"
+#include "replication/options.h"
 #include "store/store.h"
 #include "wire/network.h"
 

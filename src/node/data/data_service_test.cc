@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "node/data/scripted_cluster.h"
+#include "support/node/scripted_cluster.h"
 
 namespace kaskade {
 namespace {

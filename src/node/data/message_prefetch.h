@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "consensus/group_table.h"
+#include "replication/group_table.h"
 
 namespace kaskade {
 

@@ -6,8 +6,8 @@
 #include <memory>
 #include <optional>
 
-#include "consensus/disk_trust.h"
 #include "kaskade/status.h"
+#include "replication/election/disk_trust.h"
 #include "store/disk/disk_store.h"
 
 namespace kaskade {

@@ -6,10 +6,10 @@
 #include <map>
 #include <memory>
 
+#include "admin/loss_assessment.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/command.h"
-#include "client/admin/loss_assessment.h"
 #include "monitor/boot_registry.h"
 #include "node/process/node_process.h"
 

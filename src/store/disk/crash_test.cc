@@ -8,11 +8,11 @@
 #include "base/codec.h"
 #include "base/file.h"
 #include "base/status.h"
-#include "store/disk/fault_injection.h"
-#include "store/disk/identity_file.h"
-#include "store/disk/index_manifest.h"
-#include "store/disk/random_workload.h"
-#include "store/disk/sync_tracker.h"
+#include "store/files/fault_injection.h"
+#include "store/files/identity_file.h"
+#include "store/index/index_manifest.h"
+#include "store/journal/sync_tracker.h"
+#include "support/store/random_workload.h"
 
 namespace kaskade {
 namespace {

@@ -5,8 +5,8 @@
 #include <atomic>
 
 #include "base/status.h"
-#include "store/disk/fault_injection.h"
-#include "store/disk/random_workload.h"
+#include "store/files/fault_injection.h"
+#include "support/store/random_workload.h"
 
 namespace kaskade {
 namespace {

@@ -1,7 +1,7 @@
 // The store under a low RLIMIT_NOFILE. A failed open would end the process.
 
-#include "base/scoped_descriptor_limit.h"
-#include "store/disk/store_fixture.h"
+#include "support/base/scoped_descriptor_limit.h"
+#include "support/store/store_fixture.h"
 
 namespace kaskade {
 namespace {

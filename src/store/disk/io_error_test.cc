@@ -7,9 +7,9 @@
 
 #include "base/file.h"
 #include "base/status.h"
-#include "store/disk/injected_file_error.h"
-#include "store/disk/store_fixture.h"
-#include "store/disk/substitute_paths.h"
+#include "store/files/injected_file_error.h"
+#include "store/files/substitute_paths.h"
+#include "support/store/store_fixture.h"
 
 namespace kaskade {
 namespace {

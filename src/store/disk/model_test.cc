@@ -1,6 +1,6 @@
 // Compares the disk store with the reference model under random operations and clean restarts.
 
-#include "store/disk/random_workload.h"
+#include "support/store/random_workload.h"
 
 namespace kaskade {
 namespace {

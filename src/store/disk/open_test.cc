@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "store/disk/identity_file.h"
-#include "store/disk/sealed_block.h"
-#include "store/disk/store_fixture.h"
+#include "store/files/identity_file.h"
+#include "store/index/sealed_block.h"
+#include "support/store/store_fixture.h"
 
 namespace kaskade {
 namespace {

@@ -5,15 +5,15 @@
 #include <algorithm>
 
 #include "base/status.h"
-#include "store/disk/blob_recovery.h"
-#include "store/disk/checkpointer.h"
-#include "store/disk/dead_payloads.h"
-#include "store/disk/pack_store.h"
-#include "store/disk/read_error_guard.h"
-#include "store/disk/record_salvage.h"
-#include "store/disk/sync_mark.h"
-#include "store/disk/unclaimed_payloads.h"
+#include "store/blob/blob_recovery.h"
+#include "store/blob/pack_store.h"
+#include "store/index/checkpointer.h"
+#include "store/journal/sync_mark.h"
 #include "store/loss_mark.h"
+#include "store/salvage/read_error_guard.h"
+#include "store/salvage/record_salvage.h"
+#include "store/salvage/unclaimed_payloads.h"
+#include "store/space/dead_payloads.h"
 
 namespace kaskade {
 namespace {

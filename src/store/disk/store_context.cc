@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "store/disk/pack_store.h"
+#include "store/blob/pack_store.h"
 
 namespace kaskade {
 

@@ -6,11 +6,11 @@
 
 #include "base/worker_pool.h"
 #include "store/disk/disk_store.h"
-#include "store/disk/file_system.h"
-#include "store/disk/identity_file.h"
-#include "store/disk/layout.h"
-#include "store/disk/ordered_pool.h"
-#include "store/disk/spare_segments.h"
+#include "store/files/file_system.h"
+#include "store/files/identity_file.h"
+#include "store/files/layout.h"
+#include "store/files/ordered_pool.h"
+#include "store/journal/spare_segments.h"
 
 namespace kaskade {
 

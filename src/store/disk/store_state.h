@@ -8,12 +8,12 @@
 #include <set>
 #include <vector>
 
-#include "store/disk/checkpoint_format.h"
-#include "store/disk/journal_writer.h"
-#include "store/disk/record_table.h"
-#include "store/disk/segment_table.h"
-#include "store/disk/truncated_entries.h"
-#include "store/disk/unknown_blobs.h"
+#include "store/blob/unknown_blobs.h"
+#include "store/index/checkpoint_format.h"
+#include "store/index/record_table.h"
+#include "store/journal/journal_writer.h"
+#include "store/journal/segment_table.h"
+#include "store/salvage/truncated_entries.h"
 
 namespace kaskade {
 

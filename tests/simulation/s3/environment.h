@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "gateway/task.h"
+#include "gateway/runtime/task.h"
 #include "simulation/event_queue.h"
 #include "simulation/random.h"
 #include "simulation/s3/scenario.h"

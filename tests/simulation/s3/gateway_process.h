@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
+#include "gateway/multipart/sweeper.h"
 #include "gateway/s3_service.h"
-#include "gateway/sweeper.h"
 #include "simulation/s3/cluster_model.h"
 
 namespace kaskade::simulation::s3 {

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "gateway/digest.h"
 #include "gateway/layout.h"
+#include "gateway/objects/digest.h"
 
 namespace kaskade::simulation::s3 {
 

@@ -6,9 +6,9 @@
 
 #include "base/base64.h"
 #include "base/text.h"
-#include "gateway/date.h"
-#include "gateway/digest.h"
-#include "gateway/signature.h"
+#include "gateway/auth/signature.h"
+#include "gateway/http/date.h"
+#include "gateway/objects/digest.h"
 #include "simulation/s3/gateway_process.h"
 
 namespace kaskade::simulation::s3 {

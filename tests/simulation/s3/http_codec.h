@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "gateway/http.h"
+#include "gateway/http/http.h"
 #include "simulation/s3/request.h"
 
 namespace kaskade::simulation::s3 {

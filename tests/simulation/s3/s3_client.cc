@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "gateway/fake_client.h"
-#include "gateway/request_scope.h"
+#include "gateway/runtime/request_scope.h"
 #include "gateway/s3_error.h"
 #include "simulation/s3/http_codec.h"
+#include "support/gateway/fake_client.h"
 
 namespace kaskade::simulation::s3 {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "gateway/sweeper.h"
+#include "gateway/multipart/sweeper.h"
 #include "simulation/s3/request.h"
 
 namespace kaskade::simulation::s3 {

@@ -1,6 +1,6 @@
 #include "simulation/s3/workload.h"
 
-#include "gateway/object_writer.h"
+#include "gateway/objects/object_writer.h"
 
 namespace kaskade::simulation::s3 {
 namespace {

@@ -1,0 +1,16 @@
+# Late blobs of replaced objects filled a voter
+
+**Found by** an independent model tester of the core. A follower paused for a second while puts overwrote objects of 250 KB. With 1.5 MB live, it then held 24 MB, and stayed full for 5 minutes.
+
+**Cause.** The chunks arrived after the entries that used and replaced their blobs, or a catch-up skipped those entries. Only the expiry released such a blob.
+
+**Fix.** A member asks for the release within two sweeps if it holds the successful result of the blob's put, and no record with that index. The release still goes through the log.
+
+**Follow-up.** Another such tester noticed by reading that a release has no timestamp, so it counted as old, and a very busy group could keep its results for under 10 s. A retry
+would then end with code 5, and never apply twice. Such a result no longer counts as old. `tests/promises/test_results_beside_blob_releases.py` shows this. A client whose clock is behind [has the same effect](slow-clock-shortens-result-retention.md).
+
+**Not changed.** The store can still be marked full for those seconds, and then keeps the lower share until `add`. A blob whose result the group has already forgotten waits for its expiry.
+
+**Cost.** While a group has unused blobs, each sweep visits its results. The two entries of each release come earlier.
+
+**Test.** `tests/promises/test_late_blobs_of_replaced_objects.py`.

@@ -1,0 +1,342 @@
+#include "client/flow_control/admission_control.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+namespace {
+
+constexpr uint32_t kBytesPerCostUnit = 16 * 1024;
+constexpr size_t kOperationSize = 1536;  // About that of a read with its key and callback.
+constexpr float kSpanGrowth = 0.0625;    // In each round trip.
+constexpr int kMaxLeaseFactor = 12;
+constexpr uint32_t kMaxProbesPerLane = 4;
+// A request counts as new for this many times `backlog_age`, so that a short stall does not put it behind the whole
+// backlog of an earlier overload.
+constexpr int kRecentAgeFactor = 10;
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(const Clock& clock, const ClientCoreOptions& options, ClientMemory& memory)
+    : clock_(clock),
+      options_(options),
+      memory_(memory),
+      window_(options, std::clamp<size_t>(memory.max_window_size / kBytesPerCostUnit, 1, options.max_running_requests)),
+      transfer_windows_{{{clock, options, memory.max_window_size}, {clock, options, memory.max_window_size}}},
+      credit_percent_(size_t{100} * options.hedge_burst),
+      update_time_(clock.now) {}
+
+void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription& request) {
+  UpdateWindow();
+  ticket.lane_index_ = 2 * request.group + static_cast<uint32_t>(request.kind);
+  ticket.payload_size_ = static_cast<uint32_t>(request.payload_size);
+  ticket.is_urgent_ = request.is_urgent;
+  ticket.arrival_time_ = clock_.now;
+  if (ticket.lane_index_ >= lanes_.size()) lanes_.resize(std::max<size_t>(ticket.lane_index_ + 1, 2 * lanes_.size()));
+  if (request.lacks_quorum) StallLane(ticket.lane_index_);
+  if (request.is_urgent) return StartLease(ticket, IsStalled(ticket) ? Share::kProbe : Share::kNew);
+  if (!AcceptsNewRequest(ticket.lane_index_)) return QueueInLane(ticket);
+  demand_.arrived_cost += EstimateCost(ticket);
+  // The share of old requests is reserved, since a new one can take a freed slot before the next call of AdmitNext.
+  const size_t old_cost = std::max(GetCost(Share::kBacklog) + GetCost(Share::kLane), GetReservedCost());
+  if (GetCost(Share::kNew) + old_cost < window_.GetLimit() && window_.MayStartRequest(clock_.now))
+    return StartLease(ticket, Share::kNew);
+  MarkQueued(ticket);
+  ticket.is_in_lane_ = false;
+  queue_.push_back(ticket);
+  ++queue_growth_;
+  demand_.has_overflowed = true;
+}
+
+AdmissionTicket* AdmissionControl::AdmitNext() {
+  UpdateWindow();
+  if (queued_count_ == 0) return nullptr;
+  if (2 * GetCost(Share::kProbe) < window_.GetLimit() && FindReadyLane(kStalledLane) != nullptr) {
+    return &AdmitFromLane(kStalledLane);
+  }
+  if (GetCost(Share::kLane) < std::max<size_t>(window_.GetLimit(), options_.max_group_write_span) &&
+      FindReadyLane(kResumingLane) != nullptr) {
+    return &AdmitFromLane(kResumingLane);
+  }
+  while (GetRunningCost() < window_.GetLimit() && window_.MayStartRequest(clock_.now)) {
+    Lane* lane = FindReadyLane(kServingLane);
+    Share share = Share::kNew;
+    AdmissionTicket* ticket = ChooseFromQueue(share, lane);
+    if (ticket == nullptr) return lane != nullptr ? &AdmitFromLane(kServingLane) : nullptr;
+    Detach(*ticket);
+    if (AcceptsNewRequest(ticket->lane_index_)) {
+      if (share == Share::kBacklog && IsBacklogBehindPace()) {
+        backlog_pacer_.ChargeCost(clock_.now, window_.GetMaxBacklogInterval() * EstimateCost(*ticket));
+      }
+      StartLease(*ticket, share);
+      return ticket;
+    }
+    QueueInLane(*ticket);
+  }
+  return nullptr;
+}
+
+// Returns null if it is the turn of `ready_lane`, or if no request of the common queue may start.
+AdmissionTicket* AdmissionControl::ChooseFromQueue(Share& share, const Lane* ready_lane) {
+  if (queue_.empty() || (ready_lane != nullptr && !ready_lane->suspended.empty())) return nullptr;
+  const bool may_drain =
+      HasBacklog() && (GetCost(Share::kBacklog) < window_.GetBacklogLimit() || IsBacklogBehindPace());
+  const bool is_reserve_used = GetCost(Share::kBacklog) + GetCost(Share::kLane) >= GetReservedCost();
+  const bool has_new = queue_.back().arrival_time_ > clock_.now - kRecentAgeFactor * options_.backlog_age;
+  if (has_new && (is_reserve_used || (!may_drain && ready_lane == nullptr))) return &queue_.back();
+  if (!may_drain) return nullptr;
+  if (ready_lane != nullptr && ready_lane->unsent.front().arrival_time_ <= queue_.front().arrival_time_) return nullptr;
+  share = Share::kBacklog;
+  return &queue_.front();
+}
+
+AdmissionTicket& AdmissionControl::AdmitFromLane(LaneClass lane_class) {
+  Lane& lane = lanes_[ready_lanes_[lane_class].front()];
+  // Probes alternate, so that requests that are stuck for reasons of their own cannot keep a lane stalled.
+  lane.probes_with_unsent = lane.is_stalled && !lane.probes_with_unsent;
+  AdmissionTicket& ticket = lane.probes_with_unsent && !lane.unsent.empty() ? lane.unsent.back()
+                            : lane.suspended.empty()                        ? lane.unsent.front()
+                                                                            : lane.suspended.front();
+  ready_lanes_[lane_class].pop_front();
+  lane.is_listed[lane_class] = false;
+  Detach(ticket);
+  StartLease(ticket, lane.is_stalled ? Share::kProbe : Share::kLane);
+  ListIfReady(ticket.lane_index_);
+  return ticket;
+}
+
+void AdmissionControl::ExtendOrEndLease(AdmissionTicket& ticket) {
+  // While other requests are slow too, an old one probably waits in the network, which it still loads.
+  if (window_.IsSlow() && ticket.share_ != Share::kProbe && !ticket.was_refused_ &&
+      clock_.now < ticket.lease_start_ + kMaxLeaseFactor * options_.resend_interval) {
+    ticket.lease_end_ = clock_.now + options_.resend_interval;
+    return;
+  }
+  Detach(ticket);
+  QueueInLane(ticket);
+  if (lanes_[ticket.lane_index_].progress_time < ticket.lease_start_) StallLane(ticket.lane_index_);
+}
+
+void AdmissionControl::StallLane(uint32_t lane_index) {
+  Lane& lane = lanes_[lane_index];
+  if (std::exchange(lane.is_stalled, true)) return;
+  KASKADE_COVER("client_lane_stalls");
+  while (!lane.running.empty()) {
+    AdmissionTicket& other = lane.running.front();
+    Detach(other);
+    QueueInLane(other);
+  }
+  ListIfReady(lane_index);
+}
+
+void AdmissionControl::Remove(AdmissionTicket& ticket, bool is_answered) {
+  if (!ticket.IsSubmitted()) return;
+  Detach(ticket);
+  if (!is_answered || !ticket.WasAdmitted()) return ListIfReady(ticket.lane_index_);
+  if (!ticket.is_urgent_) window_.AddSample(ticket.GetKind(), ticket.cost_, ticket.send_time_, clock_.now);
+  float& reduction = lanes_[ticket.lane_index_].span_reduction;
+  reduction = std::max(reduction - (kSpanGrowth * static_cast<float>(ticket.cost_)), 0.0F);
+  RecordProgress(ticket);
+}
+
+void AdmissionControl::RecordRefusal(AdmissionTicket& ticket) {
+  if (std::exchange(ticket.was_refused_, true) || !ticket.IsQueued() || !ticket.WasAdmitted()) return;
+  // A late refusal changes the position of a suspended request, and the class of its lane.
+  Detach(ticket);
+  QueueInLane(ticket);
+}
+
+// The span halves once in each round trip. Refused writes would otherwise take most of the primary's time.
+void AdmissionControl::RecordOverload(const AdmissionTicket& ticket) {
+  if (ticket.state_ != AdmissionTicket::State::kRunning) return;
+  Lane& lane = lanes_[ticket.lane_index_];
+  if (lane.started_cost - ticket.sequence_ > lane.started_cost - lane.reduction_sequence) return;
+  lane.reduction_sequence = lane.started_cost;
+  const uint32_t span = std::min(GetMaxWriteSpan(lane), GetWriteSpan(ticket.lane_index_, lane));
+  const uint32_t min_span = std::min(options_.min_running_requests, options_.max_group_write_span);
+  lane.span_reduction = static_cast<float>(options_.max_group_write_span - std::max(span / 2, min_span));
+}
+
+void AdmissionControl::RecordNoSpace(const AdmissionTicket& ticket) {
+  lanes_[ticket.lane_index_].span_reduction = 0;
+  RecordProgress(ticket);
+}
+
+void AdmissionControl::RecordProgress(const AdmissionTicket& ticket) {
+  Lane& lane = lanes_[ticket.lane_index_];
+  lane.progress_time = clock_.now;
+  lane.is_stalled = false;
+  ListIfReady(ticket.lane_index_);
+}
+
+// During congestion, hedges leave some credit for the messages without which a request cannot complete.
+bool AdmissionControl::TryHedge(const AdmissionTicket& ticket) {
+  const size_t reserved_count = IsCongested() ? std::min(options_.min_running_requests, options_.hedge_burst) / 2 : 0;
+  return credit_percent_ >= 100 * reserved_count && TrySpendCredit(ticket);
+}
+
+bool AdmissionControl::TrySend(AdmissionTicket& ticket) {
+  if (std::exchange(ticket.has_reply_, false)) return true;
+  if (!window_.IsCongested() || clock_.now < ticket.first_send_time_ + options_.resend_interval) return true;
+  if (!TrySpendCredit(ticket)) return false;
+  // The wait for credit is no latency of the cluster. Counting it would prolong the congestion that caused it.
+  ticket.send_time_ = clock_.now;
+  return true;
+}
+
+bool AdmissionControl::TrySpendCredit(const AdmissionTicket& ticket) {
+  const size_t price = size_t{100} * std::min(ticket.cost_, options_.hedge_burst);
+  if (credit_percent_ < price) return false;
+  credit_percent_ -= price;
+  return true;
+}
+
+AdmissionTicket* AdmissionControl::FindExcessRequest() {
+  memory_.queued_requests->ReplaceCharge(std::exchange(charged_size_, queued_size_), queued_size_);
+  if (queued_count_ == 0 || (queued_count_ <= options_.max_queued_requests && !memory_.queued_requests->IsExceeded())) {
+    return nullptr;
+  }
+  TicketList& tickets = queue_.empty() ? lanes_[last_queued_lane_index_].unsent : queue_;
+  return tickets.empty() ? nullptr : &tickets.front();
+}
+
+void AdmissionControl::RecordReadSize(size_t size) {
+  constexpr uint32_t kMaxSampleCount = 256;
+  read_size_count_ = std::min(read_size_count_ + 1, kMaxSampleCount);
+  mean_read_size_ += (static_cast<double>(size) - mean_read_size_) / read_size_count_;
+}
+
+uint32_t AdmissionControl::EstimateCost(const AdmissionTicket& ticket) const {
+  const uint32_t limit = ticket.GetKind() == RequestKind::kRead ? static_cast<uint32_t>(mean_read_size_) : UINT32_MAX;
+  return 1 + std::min(ticket.payload_size_, limit) / kBytesPerCostUnit;
+}
+
+bool AdmissionControl::HasBacklog() const {
+  return !queue_.empty() && queue_.front().arrival_time_ + options_.backlog_age <= clock_.now;
+}
+
+bool AdmissionControl::IsBacklogBehindPace() const {
+  return window_.GetMaxBacklogInterval() != Duration::max() && backlog_pacer_.GetAdmissionTime() <= clock_.now;
+}
+
+TimePoint AdmissionControl::GetNextTime() const {
+  TimePoint time = std::min(transfer_windows_[0].GetNextTime(), transfer_windows_[1].GetNextTime());
+  if (!window_.MayStartRequest(clock_.now)) time = std::min(time, window_.GetNextStartTime());
+  if (queue_.empty()) return time;
+  const TimePoint pace_time = backlog_pacer_.GetAdmissionTime();
+  return std::min({time, pace_time > clock_.now ? pace_time : kNever, clock_.now + options_.backlog_age / 2});
+}
+
+size_t AdmissionControl::GetReservedCost() const {
+  const size_t quarter = (window_.GetLimit() + 3) / 4;
+  if (!ready_lanes_[kServingLane].empty()) return quarter;
+  return HasBacklog() ? std::min(quarter, window_.GetBacklogLimit()) : 0;
+}
+
+// The writes of a group form a sliding window, so that none is overtaken by more than the group remembers (rule D).
+uint32_t AdmissionControl::GetWriteSpan(uint32_t lane_index, const Lane& lane) {
+  if (lane.running.empty() || static_cast<RequestKind>(lane_index % 2) == RequestKind::kRead) return 0;
+  return lane.started_cost - lane.running.front().sequence_;
+}
+
+bool AdmissionControl::HasRoom(uint32_t lane_index) const {
+  const Lane& lane = lanes_[lane_index];
+  if (lane.is_stalled) return lane.running_count < kMaxProbesPerLane;
+  // A write that was sent overtakes no other by being sent again.
+  return lane.HasRefusedWrite() || GetWriteSpan(lane_index, lane) < GetMaxWriteSpan(lane);
+}
+
+// A new request may pass those that its lane has queued, unless it would take the room that they wait for.
+bool AdmissionControl::AcceptsNewRequest(uint32_t lane_index) const {
+  const Lane& lane = lanes_[lane_index];
+  if (lane.is_stalled || !HasRoom(lane_index)) return false;
+  if (static_cast<RequestKind>(lane_index % 2) == RequestKind::kRead) return true;
+  return lane.suspended.empty() && (lane.unsent.empty() || 4 * GetWriteSpan(lane_index, lane) < GetMaxWriteSpan(lane));
+}
+
+AdmissionControl::LaneClass AdmissionControl::GetLaneClass(uint32_t lane_index) const {
+  const Lane& lane = lanes_[lane_index];
+  if (lane.is_stalled) return kStalledLane;
+  return lane.HasRefusedWrite() ? kResumingLane : kServingLane;
+}
+
+void AdmissionControl::ListIfReady(uint32_t lane_index) {
+  Lane& lane = lanes_[lane_index];
+  if (!lane.HasQueuedRequests() || !HasRoom(lane_index)) return;
+  const LaneClass lane_class = GetLaneClass(lane_index);
+  if (!std::exchange(lane.is_listed[lane_class], true)) ready_lanes_[lane_class].push_back(lane_index);
+}
+
+// The result is the first of its list.
+AdmissionControl::Lane* AdmissionControl::FindReadyLane(LaneClass lane_class) {
+  for (std::deque<uint32_t>& indexes = ready_lanes_[lane_class]; !indexes.empty(); indexes.pop_front()) {
+    const uint32_t index = indexes.front();
+    Lane& lane = lanes_[index];
+    if (GetLaneClass(index) == lane_class && lane.HasQueuedRequests() && HasRoom(index)) return &lane;
+    lane.is_listed[lane_class] = false;
+  }
+  return nullptr;
+}
+
+size_t AdmissionControl::EstimateMemory(const AdmissionTicket& ticket) {
+  return kOperationSize + (ticket.GetKind() == RequestKind::kWrite ? ticket.payload_size_ : 0);
+}
+
+void AdmissionControl::MarkQueued(AdmissionTicket& ticket) {
+  ticket.state_ = AdmissionTicket::State::kQueued;
+  ++queued_count_;
+  queued_size_ += EstimateMemory(ticket);
+}
+
+void AdmissionControl::QueueInLane(AdmissionTicket& ticket) {
+  Lane& lane = lanes_[ticket.lane_index_];
+  TicketList& tickets = ticket.WasAdmitted() ? lane.suspended : lane.unsent;
+  tickets.insert(ticket.IsRefusedWrite() ? tickets.begin() : tickets.end(), ticket);
+  MarkQueued(ticket);
+  last_queued_lane_index_ = ticket.lane_index_;
+  ListIfReady(ticket.lane_index_);
+}
+
+void AdmissionControl::StartLease(AdmissionTicket& ticket, Share share) {
+  Lane& lane = lanes_[ticket.lane_index_];
+  ticket.state_ = AdmissionTicket::State::kRunning;
+  ticket.share_ = share;
+  ticket.cost_ = EstimateCost(ticket);
+  ticket.was_refused_ = false;
+  ticket.lease_start_ = clock_.now;
+  ResetSendTime(ticket);
+  ticket.lease_end_ = clock_.now + window_.GetLeaseTime();
+  window_.RecordStart(clock_.now);
+  ticket.sequence_ = lane.started_cost;
+  lane.started_cost += ticket.cost_;
+  lane.running.push_back(ticket);
+  ++lane.running_count;
+  running_costs_[static_cast<size_t>(share)] += ticket.cost_;
+  credit_percent_ =
+      std::min(credit_percent_ + size_t{options_.hedge_percent} * ticket.cost_, size_t{100} * options_.hedge_burst);
+}
+
+void AdmissionControl::Detach(AdmissionTicket& ticket) {
+  ticket.hook_.unlink();
+  if (std::exchange(ticket.state_, AdmissionTicket::State::kUnsubmitted) == AdmissionTicket::State::kQueued) {
+    --queued_count_;
+    queued_size_ -= EstimateMemory(ticket);
+    if (!std::exchange(ticket.is_in_lane_, true)) --queue_growth_;
+    return;
+  }
+  --lanes_[ticket.lane_index_].running_count;
+  running_costs_[static_cast<size_t>(ticket.share_)] -= ticket.cost_;
+}
+
+void AdmissionControl::UpdateWindow() {
+  if (window_.IsCongested()) window_.StartDrainIfDue(clock_);
+  if (clock_.now < update_time_ + options_.backlog_age) return;
+  demand_.running_cost = GetRunningCost();
+  if (!queue_.empty()) demand_.backlog_wait = std::max<Duration>(clock_.now - queue_.front().arrival_time_, 1ns);
+  demand_.has_backlog_grown = std::exchange(queue_growth_, 0) > 0;
+  window_.UpdateLimits(clock_.now - std::exchange(update_time_, clock_.now), std::exchange(demand_, {}));
+  if (window_.IsCongested()) credit_percent_ = std::min(credit_percent_, 100 * window_.GetLimit());
+}
+
+}  // namespace kaskade

@@ -1,0 +1,47 @@
+#include "client/operations/transfer_operation.h"
+
+#include <algorithm>
+
+namespace kaskade {
+
+bool TransferOperation::IsBeingServed() const {
+  if (!context_.map_cache.HasMap()) return false;
+  const auto is_serving = [&](Member voter) { return IsVoterAnswering(voter, GetRow()); };
+  return std::ranges::count_if(GetRow().voters, is_serving) >= 2;
+}
+
+bool TransferOperation::IsPingDue(TimePoint wait_time) {
+  const Duration delay = context_.read_hedge_delay.GetDelay();
+  if (!IsDue(std::max(wait_time + delay, next_ping_time_))) return false;
+  next_ping_time_ = context_.clock.now + std::clamp((context_.clock.now - wait_time) / 2, delay, delay + 1s);
+  IsDue(next_ping_time_);
+  return true;
+}
+
+// A node that has just sent a message is not silent. It may still be slow, which a rare ping shows.
+void TransferOperation::PingNode(NodeId node) {
+  NodeHealth& health = context_.health;
+  if (context_.clock.now - context_.read_hedge_delay.GetDelay() < health.GetLastMessageTime(node)) {
+    return health.StartPingCheck(node);
+  }
+  health.ProbeNode(node, GetRow());
+}
+
+bool TransferOperation::HasNodeFailed(NodeId node) {
+  return IsDue(context_.health.GetFailureTime(node)) && context_.health.ProbeNode(node, GetRow());
+}
+
+bool TransferOperation::IsResponsive(NodeId node) const {
+  const TimePoint now = context_.clock.now;
+  const TimePoint failure_time = context_.health.GetFailureTime(node);
+  if (failure_time == kNever) return true;
+  return now < failure_time &&
+         context_.health.GetLastMessageTime(node) > now - 2 * context_.read_hedge_delay.GetDelay();
+}
+
+void TransferOperation::RecordChunkTime(TimePoint wait_time) {
+  const Duration time = std::min(context_.clock.now - wait_time, context_.options.resend_interval);
+  chunk_time_ = std::max(time, chunk_time_ * 7 / 8);
+}
+
+}  // namespace kaskade

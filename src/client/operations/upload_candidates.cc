@@ -1,0 +1,186 @@
+// How an UploadOperation gains holders after its first chunks are gone (journal/surviving-uploads.md).
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/instrumentation.h"
+#include "client/operations/upload_operation.h"
+#include "wire/stage_requests.h"
+
+namespace kaskade {
+namespace {
+
+// A request of a candidate is overdue after this many resend intervals.
+constexpr int kTimeoutFactor = 4;
+// After repeated failures, copies go through the client for this many resend intervals.
+constexpr int kDirectFactor = 32;
+
+}  // namespace
+
+void UploadOperation::AdvanceCandidates() {
+  if (window_offset_ == 0 && std::ranges::none_of(holders_, &Holder::staged_size)) return candidates_.clear();
+  const GroupRow& row = GetRow();
+  const auto is_eligible = [&](const Member& member) {
+    return Contains(row.voters, member) && context_.map_cache.IsReachable(member, row) &&
+           std::ranges::find(holders_, member, &Holder::member) == holders_.end();
+  };
+  std::erase_if(candidates_, [&](const Candidate& candidate) { return !is_eligible(candidate.member); });
+  for (const Member& voter : row.voters) {
+    if (is_eligible(voter) && std::ranges::find(candidates_, voter, &Candidate::member) == candidates_.end()) {
+      candidates_.push_back({.member = voter});
+    }
+  }
+  // Nodes copy a complete blob from each other.
+  if (std::ranges::any_of(holders_, &Holder::complete) && !IsAwaitingSecondHolder()) return;
+  for (auto candidate = candidates_.begin(); candidate != candidates_.end();) {
+    candidate = AdvanceCandidate(*candidate) ? candidates_.erase(candidate) : candidate + 1;
+  }
+}
+
+bool UploadOperation::AdvanceCandidate(Candidate& candidate) {
+  const NodeId node = candidate.member.node;
+  const auto is_source = [&](const Holder& holder) { return holder.member.node == candidate.awaited_node; };
+  if (candidate.tag != 0 && candidate.awaited_node != node && std::ranges::none_of(holders_, is_source)) {
+    LeaveSource(candidate);
+  }
+  if (!IsDue(candidate.next_send_time)) return false;
+  if (candidate.tag != 0) {
+    const BulkProgress progress = context_.health.GetLinkProgress(candidate.awaited_node, candidate.send_time);
+    if (IsLinkMoving(std::max(progress.send_time, progress.receive_time), context_.options.resend_interval))
+      return false;
+    RecordFailure(candidate);
+  } else if (context_.health.CheckSuspect(node, GetRow()) && holders_.size() > 1) {
+    candidate.next_send_time = context_.clock.now + context_.options.probe_interval;
+  } else if (!candidate.staged_size) {
+    candidate.tag = CreateTag();
+    SendForCandidate(candidate, node, MakeSizeQuery(MakeHeader(candidate.tag), blob_));
+  } else if (*candidate.staged_size >= window_offset_ && FreeHolderSlot()) {
+    KASKADE_COVER("client_upload_gains_holder");
+    holders_.push_back({.member = candidate.member,
+                        .rank = ++last_rank_,
+                        .staged_size = window_offset_,
+                        .progress_time = context_.clock.now});
+    return true;
+  } else if (*candidate.staged_size < window_offset_ && !holders_.empty()) {
+    CopyNextChunk(candidate);
+  } else {
+    candidate.next_send_time = context_.clock.now + context_.options.resend_interval;
+  }
+  IsDue(candidate.next_send_time);
+  return false;
+}
+
+// A former voter keeps its copy of the group for as long as it gets chunks or size queries (rule C).
+bool UploadOperation::FreeHolderSlot() {
+  if (holders_.size() < holders_.capacity()) return true;
+  const auto former_voter = std::ranges::find_if(
+      holders_, [&](const Holder& holder) { return !holder.complete && !Contains(GetRow().voters, holder.member); });
+  if (former_voter == holders_.end()) return false;
+  holders_.erase(former_voter);
+  return true;
+}
+
+void UploadOperation::CopyNextChunk(Candidate& candidate) {
+  const NodeId node = candidate.member.node;
+  const NodeId source = ChooseSource(candidate);
+  const uint64_t offset = *candidate.staged_size;
+  const auto length = static_cast<uint32_t>(std::min<uint64_t>(context_.options.chunk_size, window_offset_ - offset));
+  candidate.tag = CreateTag();
+  if (AcceptsForwarding(source) && AcceptsForwarding(node) && context_.clock.now >= candidate.direct_end_time) {
+    return SendForCandidate(candidate, source,
+                            ForwardedStageRequest{.stage = {.header = MakeHeader(0), .blob = blob_, .offset = offset},
+                                                  .hops = {{node, candidate.tag}},
+                                                  .copy_length = length});
+  }
+  KASKADE_COVER("client_upload_copies_chunk");
+  SendForCandidate(
+      candidate, source,
+      PayloadRequest{.header = MakeHeader(candidate.tag), .blob = blob_, .offset = offset, .length = length});
+}
+
+NodeId UploadOperation::ChooseSource(const Candidate& candidate) const {
+  for (size_t count = 0; count < holders_.size(); ++count) {
+    const Member source = holders_[(candidate.failure_count + count) % holders_.size()].member;
+    if (context_.map.IsLive(source) && !context_.health.IsSuspect(source.node)) return source.node;
+  }
+  return holders_[candidate.failure_count % holders_.size()].member.node;
+}
+
+// That is no failure of `candidate`, so the window goes on waiting for it.
+void UploadOperation::LeaveSource(Candidate& candidate) {
+  candidate.tag = 0;
+  candidate.next_send_time = context_.clock.now + context_.options.probe_interval;
+}
+
+void UploadOperation::SendForCandidate(Candidate& candidate, NodeId node, Message request) {
+  candidate.awaited_node = node;
+  candidate.send_time = context_.clock.now;
+  // The timeout grows, so that a slow link works too.
+  const int factor = kTimeoutFactor << std::min(candidate.failure_count, 2U);
+  candidate.next_send_time = context_.clock.now + factor * context_.options.resend_interval;
+  context_.network.Send(MakeNodePeer(node), std::move(request));
+}
+
+void UploadOperation::HandleReply(PayloadReply&& reply) {
+  const auto candidate = std::ranges::find(candidates_, reply.header.tag, &Candidate::tag);
+  if (reply.header.tag == 0 || candidate == candidates_.end() || !candidate->staged_size) return;
+  if (reply.header.code == ReplyCode::kPayloadMissing) {
+    // The source may have lost its bytes, and these replies postpone its timeout.
+    for (Holder& holder : holders_) {
+      if (holder.member.node == candidate->awaited_node && !IsIdle(holder)) Rewind(holder);
+    }
+  }
+  const Chunk& chunk = reply.chunk;
+  if (reply.header.code != ReplyCode::kOk || chunk.data.empty() || ComputeCrc32c(chunk.data.view()) != chunk.crc32c) {
+    return RecordFailure(*candidate);
+  }
+  candidate->tag = CreateTag();
+  SendForCandidate(*candidate, candidate->member.node,
+                   StageRequest{.header = MakeHeader(candidate->tag),
+                                .blob = blob_,
+                                .offset = *candidate->staged_size,
+                                .chunk = std::move(reply.chunk)});
+}
+
+void UploadOperation::HandleCandidateReply(const StageReply& reply) {
+  const auto candidate = std::ranges::find(candidates_, reply.header.tag, &Candidate::tag);
+  if (candidate == candidates_.end()) return;
+  if (reply.header.row) context_.map_cache.LearnRow(group_, *reply.header.row);
+  if (reply.header.code != ReplyCode::kOk) return RecordFailure(*candidate);
+  if (candidate->staged_size) {
+    if (reply.staged_size <= *candidate->staged_size) return RecordFailure(*candidate);
+    candidate->failure_count = 0;
+    if (holders_.size() == 1) RecordProgress();  // The window waits for this copy.
+  }
+  candidate->staged_size = reply.staged_size;
+  candidate->tag = 0;
+  candidate->next_send_time = TimePoint::min();
+}
+
+void UploadOperation::RecordFailure(Candidate& candidate) {
+  // The holders may not reach a node that answers the client.
+  if (candidate.staged_size && candidate.failure_count > 0) {
+    candidate.direct_end_time = context_.clock.now + kDirectFactor * context_.options.resend_interval;
+  }
+  candidate = {.member = candidate.member,
+               .failure_count = candidate.failure_count + 1,
+               .next_send_time = context_.ComputeResendTime(candidate.failure_count),
+               .direct_end_time = candidate.direct_end_time};
+}
+
+bool UploadOperation::IsAwaitingCandidate() const {
+  return holders_.size() == 1 && std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
+           return candidate.failure_count == 0 && !context_.health.IsSuspect(candidate.member.node);
+         });
+}
+
+// A target that is restarting may still have the bytes.
+bool UploadOperation::AreStagedBytesLost() const {
+  if (!holders_.empty() || window_offset_ == 0) return false;
+  return is_replayable_ || std::ranges::all_of(GetRow().targets, [&](NodeId target) {
+           const auto candidate = std::ranges::find(candidates_, context_.map.GetMember(target), &Candidate::member);
+           return candidate != candidates_.end() && candidate->staged_size.value_or(window_offset_) < window_offset_;
+         });
+}
+
+}  // namespace kaskade

@@ -1,0 +1,155 @@
+#include "client/routing/map_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/instrumentation.h"
+#include "base/status.h"
+#include "map/map_limits.h"
+
+namespace kaskade {
+namespace {
+
+constexpr uint32_t kRefreshesPerMonitorRequest = 4;
+// A snapshot may be large, so a monitor gets this many refresh intervals to send it.
+constexpr int kSnapshotTimeoutFactor = 20;
+// One monitor is asked first, and the others after this time or its failure.
+constexpr Duration kSnapshotHedgeDelay = 20ms;
+
+// Returns the epoch of the version or the term that `other` would add to `row`, or 0 if it adds at most a ballot.
+Epoch FindAddedEpoch(const GroupRow& row, const GroupRow& other) {
+  if (RoundDownToEpoch(other.version) > RoundDownToEpoch(row.version)) return RoundDownToEpoch(other.version);
+  return RoundDownToEpoch(other.term) > RoundDownToEpoch(row.term) ? RoundDownToEpoch(other.term) : 0;
+}
+
+}  // namespace
+
+MapCache::MapCache(const Clock& clock, Network& network, const ClientCoreOptions& options, ClusterMap& map,
+                   NodeHealth& health, ClientRandom& random)
+    : clock_(clock),
+      network_(network),
+      options_(options),
+      map_(map),
+      health_(health),
+      random_(random),
+      monitors_(options.monitor_count, {.next_request_time = clock.now + kSnapshotHedgeDelay}) {
+  monitors_[random.DrawIndex(monitors_.size())].next_request_time = clock.now;
+}
+
+Status MapCache::GetBootstrapStatus(bool is_expired) const {
+  if (HasMap()) return {};
+  const size_t rejection_count = std::ranges::count_if(monitors_, &MonitorState::rejected);
+  std::vector<std::string> causes;
+  for (size_t index = 0; index < monitors_.size(); ++index) {
+    const std::string& cause = monitors_[index].cause;
+    causes.push_back(cause.empty() ? fmt::format("monitor {}: no reply yet", index) : cause);
+  }
+  // A minority may have the wrong key itself, so its rejection counts only if no other monitor answers in time.
+  const bool is_rejected =
+      2 * rejection_count > monitors_.size() ||
+      (is_expired && rejection_count > 0 && std::ranges::none_of(monitors_, &MonitorState::accepted));
+  return MakeError(is_rejected ? StatusCode::kPermissionDenied : StatusCode::kUnavailable,
+                   "cannot get the cluster map from the monitors: {}", fmt::join(causes, "; "));
+}
+
+void MapCache::HandleUpdate(PeerId sender, MapUpdate&& update) {
+  for (MapDelta& delta : DecodeDeltas(update)) {
+    ApplyDelta(delta, delta.base_epoch == 0 && sender == asked_monitor_);
+  }
+  if (sender == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
+  if (!HasMap() && sender.role == Role::kMonitor && sender.id < monitors_.size()) {
+    monitors_[sender.id] = {.next_request_time = clock_.now + options_.map_refresh_interval,
+                            .accepted = true,
+                            .cause = fmt::format("monitor {}: the groups are not placed yet", sender.id)};
+  }
+}
+
+void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
+  if (is_correction && delta.epoch != 0 && IsValidDelta(map_, delta)) map_.epoch = 0;
+  if (delta.epoch <= map_.epoch || (delta.base_epoch != 0 && delta.base_epoch != map_.epoch)) return;
+  for (RowChange& change : delta.rows) {
+    if (change.group >= map_.groups.size()) continue;
+    const Epoch added_epoch = FindAddedEpoch(change.row, map_.groups[change.group]);
+    unconfirmed_epochs_.erase(change.group);
+    if (added_epoch != 0 && is_correction) continue;
+    if (added_epoch != 0) unconfirmed_epochs_[change.group] = added_epoch;
+    MergeRow(change.row, map_.groups[change.group]);
+  }
+  const size_t node_count = map_.nodes.size();
+  if (!map_.ApplyDelta(delta)) return;
+  // Pending requests may still name the nodes of a lost epoch.
+  map_.nodes.resize(std::max(node_count, map_.nodes.size()));
+  changed_ = true;
+  for (const NodeChange& change : delta.nodes) {
+    if (!change.record.up) health_.RecordDownMark(change.node);
+    if (change.record.address.empty()) continue;
+    network_.SetAddress(MakeNodePeer(change.node), change.record.address);
+    if (options_.client.connect_eagerly && change.record.up) network_.Connect(MakeNodePeer(change.node));
+  }
+}
+
+void MapCache::HandleDisconnect(PeerId peer, const Status& cause) {
+  if (peer == MakeNodePeer(fetch_node_)) fetch_node_ = kNoNode;
+  if (HasMap() || peer.role != Role::kMonitor || peer.id >= monitors_.size()) return;
+  const bool rejected = cause.code() == StatusCode::kPermissionDenied;
+  if (!std::exchange(has_lost_monitor_, true)) {
+    for (MonitorState& monitor : monitors_) monitor.next_request_time = clock_.now;
+  }
+  monitors_[peer.id] = {
+      .next_request_time = clock_.now + options_.map_refresh_interval, .rejected = rejected, .cause = cause.message()};
+  changed_ = true;
+}
+
+void MapCache::LearnRow(GroupId group, const GroupRow& row) {
+  if (group >= map_.groups.size() || !AddsToRow(map_.groups[group], row)) return;
+  KASKADE_COVER("client_learns_row_from_reply");
+  if (const Epoch epoch = FindAddedEpoch(map_.groups[group], row); epoch != 0) unconfirmed_epochs_[group] = epoch;
+  MergeRow(map_.groups[group], row);
+  changed_ = true;
+}
+
+void MapCache::LearnEpoch(NodeId node, Epoch epoch) {
+  if (epoch <= map_.epoch || (fetch_node_ != kNoNode && clock_.now < fetch_expiry_time_)) return;
+  fetch_node_ = node;
+  fetch_expiry_time_ = clock_.now + options_.map_refresh_interval;
+  network_.Send(MakeNodePeer(node), MapRequest{.known_epoch = map_.epoch});
+}
+
+void MapCache::RequestRefresh() {
+  if (clock_.now < next_refresh_time_ || !HasMap()) return;
+  next_refresh_time_ = clock_.now + options_.map_refresh_interval;
+  const MapRequest request{.known_epoch = map_.epoch};
+  bool asked_node = false;
+  const size_t first = random_.DrawIndex(map_.nodes.size());
+  for (size_t step = 0; step < map_.nodes.size() && !asked_node; ++step) {
+    const auto node = static_cast<NodeId>((first + step) % map_.nodes.size());
+    asked_node = map_.nodes[node].up && !health_.IsSuspect(node);
+    if (asked_node) network_.Send(MakeNodePeer(node), request);
+  }
+  if (!asked_node || ++refresh_count_ % kRefreshesPerMonitorRequest == 0) AskMonitor();
+}
+
+void MapCache::AskMonitor() {
+  KASKADE_COVER("client_refreshes_map_from_monitor");
+  asked_monitor_ = MakeMonitorPeer(random_.DrawIndex(monitors_.size()));
+  network_.Send(*asked_monitor_, MapRequest{.known_epoch = map_.epoch});
+  if (unconfirmed_epochs_.empty()) return;
+  // The map confirms the other rows as it advances, until only lost ones remain.
+  network_.Send(*asked_monitor_, MapRequest{.known_epoch = unconfirmed_epochs_.begin()->second});
+}
+
+TimePoint MapCache::Poll() {
+  if (HasMap()) return kNever;
+  TimePoint next_time = kNever;
+  for (uint32_t index = 0; index < monitors_.size(); ++index) {
+    TimePoint& request_time = monitors_[index].next_request_time;
+    if (clock_.now >= request_time) {
+      network_.Send(MakeMonitorPeer(index), MapRequest{.known_epoch = map_.epoch});
+      request_time = clock_.now + kSnapshotTimeoutFactor * options_.map_refresh_interval;
+    }
+    next_time = std::min(next_time, request_time);
+  }
+  return next_time;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "client/core_options.h"
+#include "client/random.h"
+#include "client/routing/node_health.h"
+#include "map/ballot.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+// Keeps the client's copy of the cluster map current. The first map comes from a monitor, later deltas from nodes. A
+// row that a reply carried may be newer than the map's epoch. After a restore of etcd, such a row or the whole map may
+// be of a lost epoch; a monitor that is asked about that epoch answers with a snapshot, which replaces it.
+class MapCache {
+ public:
+  // Writes to `map`, which must start empty.
+  MapCache(const Clock& clock, Network& network, const ClientCoreOptions& options, ClusterMap& map, NodeHealth& health,
+           ClientRandom& random);
+
+  bool HasMap() const { return !map_.groups.empty(); }
+
+  // Before the first map: kPermissionDenied once a majority of the monitors has rejected the client, otherwise
+  // kUnavailable. The message has each monitor's latest cause.
+  Status GetBootstrapStatus(bool is_expired) const;
+
+  // Whether requests to `member` of `row` make sense. Node records older than `row` say nothing against it.
+  bool IsReachable(Member member, const GroupRow& row) const {
+    return map_.IsLive(member) ||
+           (RoundDownToEpoch(row.version) > map_.epoch && !map_.GetNode(member.node).address.empty());
+  }
+  bool LacksQuorum(const GroupRow& row) const {
+    return std::ranges::count_if(row.voters, [&](Member voter) { return IsReachable(voter, row); }) < 2;
+  }
+
+  void HandleUpdate(PeerId sender, MapUpdate&& update);
+  void HandleDisconnect(PeerId peer, const Status& cause);
+  // Merges `row` into the one held.
+  void LearnRow(GroupId group, const GroupRow& row);
+  // Records that `node` has the map of `epoch`, and fetches it if it is newer.
+  void LearnEpoch(NodeId node, Epoch epoch);
+
+  // For stuck requests: asks some node, and every few times a monitor, for a newer map. Rate-limited.
+  void RequestRefresh();
+
+  // Returns whether anything changed since the last call.
+  bool TakeChanged() { return std::exchange(changed_, false); }
+
+  // Asks the monitors until there is a map. Returns when to call it again.
+  TimePoint Poll();
+
+ private:
+  struct MonitorState {
+    TimePoint next_request_time = TimePoint::min();
+    bool accepted = false;
+    bool rejected = false;
+    std::string cause;  // Why it has sent no map; empty while it is silent.
+  };
+
+  // With `is_correction`, `delta` is a snapshot that replaces even a newer map and newer rows.
+  void ApplyDelta(MapDelta& delta, bool is_correction);
+  void AskMonitor();
+
+  const Clock& clock_;
+  Network& network_;
+  const ClientCoreOptions& options_;
+  ClusterMap& map_;
+  NodeHealth& health_;
+  ClientRandom& random_;
+
+  std::vector<MonitorState> monitors_;
+  std::map<GroupId, Epoch> unconfirmed_epochs_;  // Of the rows that have a version or a term which no map has shown.
+  std::optional<PeerId> asked_monitor_;          // The one that RequestRefresh asked last.
+  NodeId fetch_node_ = kNoNode;                  // The node that was last asked for a delta, until it answers.
+  TimePoint fetch_expiry_time_ = TimePoint::min();
+  TimePoint next_refresh_time_ = TimePoint::min();
+  uint32_t refresh_count_ = 0;
+  bool has_lost_monitor_ = false;
+  bool changed_ = false;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <bitset>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/buckets/bucket_index.h"
+#include "gateway/upgrade_detector.h"
+
+namespace kaskade::gateway {
+
+struct Bucket : BucketIdentity {
+  BucketRecord record;
+  // Of the primary record. Unset if this was read from a copy, which implies that `record.deleting` is false.
+  std::optional<Version> version;
+  BucketState state = BucketState::kAdopted;
+  bool is_suspect = false;  // It was read from a copy whose revocation may have been lost.
+};
+
+// The native objects of a bucket (journal/s3-bucket-copies.md). Not thread-safe. Throws S3Error.
+//
+// The primary record decides every change, by compare-and-swap. Requests read any one of its copies. The invariant: if
+// a copy holds the record, then no deletion has got past RevokeCopies. So a copy proves that the bucket exists, and
+// that any deletion will see every object written so far. A record that is older than a loss in its group proves
+// nothing by itself.
+class BucketRecords {
+ public:
+  // What the lookups of one bucket share.
+  struct LookupState {
+    size_t next_copy = 0;
+    std::bitset<kBucketCopyCount> unanswered_copies;  // Not asked again, so an unavailable group delays one lookup.
+    bool publishing = false;
+  };
+
+  explicit BucketRecords(Storage& storage) : storage_(storage), index_(storage), upgrade_detector_(storage, index_) {}
+
+  BucketIndex& GetIndex() { return index_; }
+  UpgradeDetector& GetUpgradeDetector() { return upgrade_detector_; }
+
+  // Reads a copy, or the primary record if no copy answers with the bucket. Linearizable.
+  Task<std::optional<Bucket>> Lookup(std::string name, std::shared_ptr<LookupState> state);
+  // Reads the primary record, and restores it from a copy or the index if it was lost. It may be in state kCreating.
+  Task<std::optional<Bucket>> ReadPrimary(std::string name);
+  // Writes `bucket` if its primary record still has `bucket.version`, or is absent if that is unset.
+  Task<std::optional<Version>> WritePrimary(const Bucket& bucket);
+  // If `bucket` is in state kCreating, adds it to the index, and then makes it exist. Also ends state kUnindexed.
+  Task<> FinishCreation(Bucket bucket);
+  // Adds `bucket` to the index, and writes its missing copies. Waits for most of them. Does nothing during an
+  // upgrade.
+  Task<> Publish(BucketIdentity bucket);
+
+  // The steps of a deletion, after `record.deleting` is set. CommitDeletion returns false if the record has changed.
+  Task<> RevokeCopies(std::string name);
+  // With `is_upgrading` it deletes the record, and the caller writes the tombstone.
+  Task<bool> CommitDeletion(const Bucket& bucket, bool is_upgrading);
+  // If the primary record says "deleted", moves that proof to the bucket's tombstone, which frees the name.
+  Task<> FinishDeletion(std::string name);
+  Task<> WriteTombstone(BucketIdentity bucket);
+  // Whether the tombstone or the primary record of `bucket` says that it is deleted. A missing record may have been
+  // lost.
+  Task<bool> IsDeleted(const BucketIdentity& bucket);
+
+  // Returns the bucket that the native object of a primary record or a copy holds, if any.
+  static std::optional<Bucket> DecodeBucket(std::string name, const ObjectInfo& info);
+
+ private:
+  struct LookupResult {
+    std::optional<Bucket> bucket;
+    std::vector<Bucket> suspect_copies;
+    bool decided = false;
+    bool lacks_copy = false;
+    size_t intact_group_count = 0;  // Of the answers, those from groups that have never lost data.
+    std::exception_ptr failure;     // Of the read of the primary record.
+  };
+
+  Task<std::optional<Bucket>> ReadAnyRecord(std::string name, std::shared_ptr<LookupState> state);
+  Task<> ReadCopy(std::string name, size_t copy, std::shared_ptr<LookupResult> result);
+  Task<> ReadCopyAndLineage(std::string name, size_t copy, std::shared_ptr<LookupResult> result);
+  Task<> LookupCopy(std::string name, size_t copy, std::shared_ptr<LookupState> state,
+                    std::shared_ptr<LookupResult> result);
+  Task<> LookupPrimary(std::string name, std::shared_ptr<LookupResult> result);
+  Task<std::optional<Bucket>> FindSurvivingCopy(std::string name);
+  // Whether `bucket`, whose primary record may have been rolled back, has a tombstone or a successor.
+  Task<bool> HasEnded(const Bucket& bucket);
+  // Returns the bucket that the index names, if the group of its primary record has lost data and it has no tombstone.
+  Task<std::optional<Bucket>> FindLostBucket(std::string name);
+  Task<> AddToIndex(const BucketIdentity& bucket);
+  Task<> Republish(BucketIdentity bucket, std::shared_ptr<LookupState> state);
+  Task<> WriteCopy(BucketIdentity indexed, size_t copy);
+
+  Storage& storage_;
+  BucketIndex index_;
+  UpgradeDetector upgrade_detector_;
+};
+
+}  // namespace kaskade::gateway

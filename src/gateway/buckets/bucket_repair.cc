@@ -1,0 +1,89 @@
+#include "gateway/buckets/bucket_repair.h"
+
+namespace kaskade::gateway {
+namespace {
+
+// What the listings show of one name.
+struct ListedBucket {
+  bool IsIntact() const {
+    const auto is_current = [&](const ObjectInfo& info) {
+      const std::optional<Bucket> copy = BucketRecords::DecodeBucket(name, info);
+      return copy && copy->id == primary->id;
+    };
+    return primary && !primary->record.deleting && primary->state == BucketState::kAdopted &&
+           copies.size() == kBucketCopyCount && std::ranges::all_of(copies, is_current);
+  }
+
+  std::string name;
+  std::optional<Bucket> primary;
+  std::vector<ObjectInfo> copies;
+};
+
+// A group that was rolled back can bring back a copy of a deleted bucket.
+Task<> DeleteIfObsolete(Storage& storage, BucketRecords& records, const ObjectInfo& info) {
+  const std::optional<Bucket> bucket = BucketRecords::DecodeBucket(ExtractBucketName(info.key), info);
+  bool is_obsolete = !bucket;  // The placeholder of a copy.
+  if (bucket) is_obsolete = co_await records.IsDeleted(*bucket);
+  if (is_obsolete) co_await storage.Delete(info.key, RequireVersion(info.version));
+}
+
+Task<> RepairBucket(Storage& storage, BucketRecords& records, const ListedBucket& listed) {
+  co_await records.FinishDeletion(listed.name);
+  for (const ObjectInfo& info : listed.copies) co_await DeleteIfObsolete(storage, records, info);
+  std::optional<Bucket> bucket = co_await records.ReadPrimary(listed.name);
+  if (!bucket) co_return;
+  const bool deleted = co_await records.IsDeleted(*bucket);
+  if (deleted) {
+    co_await storage.Delete(GetBucketKey(listed.name), RequireVersion(bucket->version));
+    co_return;
+  }
+  for (const ObjectInfo& info : listed.copies) {
+    const std::optional<Bucket> copy = BucketRecords::DecodeBucket(listed.name, info);
+    if (copy && copy->id != bucket->id) co_await storage.Delete(info.key, RequireVersion(info.version));
+  }
+  co_await records.FinishCreation(*bucket);
+  // The gateway of this deletion may have died. If not, it starts again.
+  if (std::exchange(bucket->record.deleting, false)) co_await records.WritePrimary(*bucket);
+  co_await records.Publish(*bucket);
+}
+
+Task<> RepairIndex(Storage& storage, BucketRecords& records, BucketIndex::Contents listed) {
+  const BucketIndex::Contents contents = co_await records.GetIndex().Read(BucketIndex::kReplicaCount);
+  std::vector<BucketIdentity> unlisted;
+  std::ranges::set_difference(contents.buckets, listed.buckets, std::back_inserter(unlisted));
+  BucketIndex::Change change{std::move(listed)};
+  const auto check_entry = [&](size_t index) -> Task<> {
+    const bool deleted = co_await records.IsDeleted(unlisted[index]);
+    if (deleted) change.removed.insert(unlisted[index]);
+    if (!deleted) co_await records.ReadPrimary(unlisted[index].name);  // Restores a bucket that has lost every record.
+  };
+  co_await RunConcurrently(storage.GetExecutor(), unlisted.size(), check_entry);
+  co_await records.GetIndex().Update(change);
+}
+
+}  // namespace
+
+Task<> RepairBuckets(Storage& storage, BucketRecords& records) {
+  const std::vector<ObjectInfo> primaries = co_await storage.ListAll(std::string(kBucketPrefix));
+  const std::vector<ObjectInfo> copies = co_await storage.ListAll(std::string(kBucketCopyPrefix));
+  std::map<std::string, ListedBucket> by_name;
+  BucketIndex::Contents contents{.complete = true};
+  for (const ObjectInfo& info : primaries) {
+    const std::string name = ExtractBucketName(info.key);
+    const ListedBucket& listed = by_name[name] = {name, BucketRecords::DecodeBucket(name, info)};
+    if (listed.primary) contents.buckets.insert(*listed.primary);
+  }
+  for (const ObjectInfo& info : copies) {
+    const std::string name = ExtractBucketName(info.key);
+    by_name.try_emplace(name, ListedBucket{name}).first->second.copies.push_back(info);
+  }
+  std::vector<ListedBucket> damaged;
+  for (auto& item : by_name) {
+    if (!item.second.IsIntact()) damaged.push_back(std::move(item.second));
+  }
+  co_await RepairIndex(storage, records, std::move(contents));
+  const auto repair_bucket = [&](size_t index) { return RepairBucket(storage, records, damaged[index]); };
+  co_await RunConcurrently(storage.GetExecutor(), damaged.size(), repair_bucket);
+}
+
+}  // namespace kaskade::gateway

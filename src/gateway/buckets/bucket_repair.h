@@ -1,0 +1,11 @@
+#pragma once
+
+#include "gateway/buckets/bucket_records.h"
+
+namespace kaskade::gateway {
+
+// Brings the primary records, the copies and the index of all buckets into agreement, after requests that were
+// interrupted and groups that were lost. Safe beside any request. Throws S3Error. Requires: no upgrade is running.
+Task<> RepairBuckets(Storage& storage, BucketRecords& records);
+
+}  // namespace kaskade::gateway

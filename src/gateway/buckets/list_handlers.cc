@@ -1,0 +1,183 @@
+#include "gateway/buckets/key_listing.h"
+#include "gateway/handlers.h"
+#include "gateway/http/date.h"
+#include "gateway/request_options.h"
+#include "gateway/responses.h"
+
+namespace kaskade::gateway {
+namespace {
+
+// What the four listings of a bucket have in common.
+class Listing {
+ public:
+  Listing(Context& context, std::string_view root_name, std::string_view page_size_name)
+      : xml(root_name), context_(context) {
+    const S3Request& request = context.request;
+    url_encoded_ = request.FindParameter("encoding-type") == "url";
+    query.prefix = request.FindParameter("prefix").value_or("");
+    query.delimiter = request.FindParameter("delimiter").value_or("");
+    query.max_count = GetPageSize(request, page_size_name);
+  }
+
+  Task<> ReadObjects() {
+    query.is_hidden = IsPlaceholder;
+    query.buckets = &context_.buckets;
+    for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+      const Bucket bucket = co_await context_.buckets.GetCached(context_.name.bucket);
+      query.native_prefix = bucket.GetObjectKey("");
+      page = co_await ListKeys(context_.storage, query);
+      // A listed object may be that of a put that is racing with the bucket's deletion.
+      Task<bool> check = page.entries.empty() ? context_.buckets.Exists(bucket) : context_.buckets.Retain(bucket);
+      const bool exists = co_await check;
+      if (exists) co_return;
+    }
+    ThrowTooManyConflicts();
+  }
+
+  void AddKey(std::string_view name, std::string_view key) {
+    xml.Add(name, url_encoded_ ? EncodeUri(key, UriComponent::kPath) : key);
+  }
+
+  // Adds the elements of an object, and leaves its element open.
+  void OpenObject(std::string_view name, const std::string& key, const ObjectInfo& info, bool with_owner) {
+    const StoredObject object = HasRecord(info) ? StoredObject::Decode(info) : StoredObject();
+    xml.Open(name);
+    AddKey("Key", key);
+    xml.Add("LastModified", FormatIsoDate(object.modified_unix_us)).Add("ETag", object.GetEtag());
+    xml.AddNumber("Size", object.record.content.size).Add("StorageClass", "STANDARD");
+    if (with_owner) AddOwner(xml);
+  }
+
+  void AddContents(bool with_owner) {
+    xml.Add("Name", context_.name.bucket).AddNumber("MaxKeys", query.max_count);
+    for (const KeyEntry& entry : page.entries) {
+      if (!entry.info) continue;
+      OpenObject("Contents", entry.key, *entry.info, with_owner);
+      xml.Close();
+    }
+  }
+
+  HttpResponse Finish() {
+    if (!query.delimiter.empty()) AddKey("Delimiter", query.delimiter);
+    if (url_encoded_) xml.Add("EncodingType", "url");
+    xml.AddBoolean("IsTruncated", page.truncated);
+    for (const KeyEntry& entry : page.entries) {
+      if (entry.info) continue;
+      xml.Open("CommonPrefixes");
+      AddKey("Prefix", entry.key);
+      xml.Close();
+    }
+    return xml.Finish();
+  }
+
+  KeyQuery query;
+  KeyPage page;
+  XmlWriter xml;
+
+ private:
+  Context& context_;
+  bool url_encoded_ = false;
+};
+
+}  // namespace
+
+Task<HttpResponse> HandleListObjects(Context& context) {
+  Listing listing(context, "ListBucketResult", "max-keys");
+  listing.query.marker = context.request.FindParameter("marker").value_or("");
+  co_await listing.ReadObjects();
+  listing.AddKey("Prefix", listing.query.prefix);
+  listing.AddKey("Marker", listing.query.marker);
+  if (listing.page.truncated) listing.AddKey("NextMarker", listing.page.entries.back().key);
+  listing.AddContents(true);
+  co_return listing.Finish();
+}
+
+Task<HttpResponse> HandleListObjectsV2(Context& context) {
+  const S3Request& request = context.request;
+  Listing listing(context, "ListBucketResult", "max-keys");
+  if (const auto start_after = request.FindParameter("start-after")) {
+    listing.query.marker = *start_after;
+    listing.AddKey("StartAfter", *start_after);
+  }
+  if (const auto token = request.FindParameter("continuation-token")) {
+    const std::optional<std::string> marker = DecodeHex(*token);
+    if (!marker) throw S3Error(kInvalidArgument, "The continuation token is not valid.");
+    if (!marker->empty()) listing.query.marker = *marker;
+    listing.xml.Add("ContinuationToken", *token);
+  }
+  co_await listing.ReadObjects();
+  listing.AddKey("Prefix", listing.query.prefix);
+  listing.xml.AddNumber("KeyCount", listing.page.entries.size());
+  if (listing.page.truncated) listing.xml.Add("NextContinuationToken", EncodeHex(listing.page.entries.back().key));
+  listing.AddContents(ConvertToLowercase(request.FindParameter("fetch-owner").value_or("")) == "true");
+  co_return listing.Finish();
+}
+
+Task<HttpResponse> HandleListObjectVersions(Context& context) {
+  Listing listing(context, "ListVersionsResult", "max-keys");
+  listing.query.marker = context.request.FindParameter("key-marker").value_or("");
+  const std::string_view version_marker = context.request.FindParameter("version-id-marker").value_or("");
+  if (!version_marker.empty()) ValidateVersionId(version_marker);
+  co_await listing.ReadObjects();
+  listing.AddKey("Prefix", listing.query.prefix);
+  listing.AddKey("KeyMarker", listing.query.marker);
+  listing.xml.Add("VersionIdMarker", version_marker).Add("Name", context.name.bucket);
+  listing.xml.AddNumber("MaxKeys", listing.query.max_count);
+  if (listing.page.truncated) {
+    listing.AddKey("NextKeyMarker", listing.page.entries.back().key);
+    listing.xml.Add("NextVersionIdMarker", "null");
+  }
+  for (const KeyEntry& entry : listing.page.entries) {
+    if (!entry.info) continue;
+    listing.OpenObject("Version", entry.key, *entry.info, true);
+    listing.xml.Add("VersionId", "null").AddBoolean("IsLatest", true).Close();
+  }
+  co_return listing.Finish();
+}
+
+Task<HttpResponse> HandleListMultipartUploads(Context& context) {
+  Listing listing(context, "ListMultipartUploadsResult", "max-uploads");
+  const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
+  const std::string_view id_marker = context.request.FindParameter("upload-id-marker").value_or("");
+  KeyQuery& query = listing.query;
+  query.native_prefix = bucket.GetUploadIndexPrefix();
+  query.marker = context.request.FindParameter("key-marker").value_or("");
+  const auto is_active = [&](std::string upload_id) -> Task<bool> {
+    const std::optional<StoredUpload> upload = co_await context.uploads.Find(std::move(upload_id));
+    co_return upload && upload->record.IsActive();
+  };
+  listing.page = co_await ListUploadKeys(context.storage, query, std::string(id_marker), is_active);
+
+  // An index entry can outlive its upload.
+  const std::vector<KeyEntry>& entries = listing.page.entries;
+  std::vector<std::optional<UploadRecord>> uploads(entries.size());
+  const auto read_upload = [&](size_t index) -> Task<> {
+    const std::optional<ObjectInfo>& info = entries[index].info;
+    if (!info) co_return;
+    const std::optional<StoredUpload> upload = co_await context.uploads.Find(ExtractUploadId(info->key));
+    if (upload && upload->record.IsActive()) uploads[index] = upload->record;
+  };
+  co_await RunConcurrently(context.storage.GetExecutor(), entries.size(), read_upload);
+
+  XmlWriter& xml = listing.xml;
+  xml.Add("Bucket", bucket.name).Add("UploadIdMarker", id_marker).AddNumber("MaxUploads", query.max_count);
+  listing.AddKey("Prefix", query.prefix);
+  listing.AddKey("KeyMarker", query.marker);
+  if (listing.page.truncated) {
+    const KeyEntry& last = entries.back();
+    listing.AddKey("NextKeyMarker", last.key);
+    xml.Add("NextUploadIdMarker", last.info ? ExtractUploadId(last.info->key) : "");
+  }
+  for (const std::optional<UploadRecord>& upload : uploads) {
+    if (!upload) continue;
+    xml.Open("Upload");
+    listing.AddKey("Key", upload->key);
+    AddOwner(xml, "Initiator");
+    AddOwner(xml);
+    xml.Add("UploadId", upload->object.upload_id).Add("StorageClass", "STANDARD");
+    xml.Add("Initiated", FormatIsoDate(upload->created_unix_us)).Close();
+  }
+  co_return listing.Finish();
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,40 @@
+#include "gateway/http/date.h"
+
+#include <fmt/chrono.h>
+
+#include <ctime>
+
+namespace kaskade::gateway {
+namespace {
+
+std::tm ConvertToUtc(uint64_t unix_us) {
+  return fmt::gmtime(static_cast<std::time_t>(unix_us / kMicrosecondsPerSecond));
+}
+
+}  // namespace
+
+std::string FormatHttpDate(uint64_t unix_us) {
+  return fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", ConvertToUtc(unix_us));
+}
+
+std::string FormatIsoDate(uint64_t unix_us) { return fmt::format("{:%Y-%m-%dT%H:%M:%S}.000Z", ConvertToUtc(unix_us)); }
+
+std::string FormatCompactDate(uint64_t unix_us) { return fmt::format("{:%Y%m%dT%H%M%S}Z", ConvertToUtc(unix_us)); }
+
+std::optional<int64_t> ParseDate(std::string_view text) {
+  const std::string terminated(text);
+  for (const char* format : {"%Y%m%dT%H%M%SZ", "%a, %d %b %Y %H:%M:%S GMT", "%a, %d %b %Y %H:%M:%S -0000",
+                             "%a, %d %b %Y %H:%M:%S +0000", "%a, %d %b %Y %H:%M:%S UTC", "%A, %d-%b-%y %H:%M:%S GMT",
+                             "%a %b %d %H:%M:%S %Y", "%Y-%m-%dT%H:%M:%S.000Z", "%Y-%m-%dT%H:%M:%SZ"}) {
+    std::tm time{};
+    if (strptime(terminated.c_str(), format, &time) != terminated.c_str() + terminated.size()) continue;
+    // timegm would take the process-wide time zone lock.
+    const auto date = std::chrono::year(time.tm_year + 1900) / (time.tm_mon + 1) / time.tm_mday;
+    if (!date.ok()) break;
+    return std::chrono::seconds(std::chrono::sys_days(date).time_since_epoch()).count() +
+           (time.tm_hour * 3600 + time.tm_min * 60 + time.tm_sec);
+  }
+  return std::nullopt;
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/runtime/task.h"
+
+namespace kaskade::gateway {
+
+// A header or a query parameter.
+struct Field {
+  std::string name;
+  std::string value;
+};
+
+// Returns the value of the first field called `name`.
+inline std::optional<std::string_view> FindField(const std::vector<Field>& fields, std::string_view name) {
+  for (const Field& field : fields) {
+    if (field.name == name) return field.value;
+  }
+  return std::nullopt;
+}
+
+class ByteSource {
+ public:
+  virtual ~ByteSource() = default;
+  // Yields the next bytes, valid until the next call, and an empty view at the end. Throws S3Error.
+  virtual Task<std::string_view> Read() = 0;
+};
+
+// Returns the size of the buffer through which a connection reads a body of `size` bytes, which is unset if it is
+// unknown. Whoever reads the body reserves that memory.
+inline size_t GetBodyBufferSize(std::optional<uint64_t> size) {
+  constexpr uint64_t kMaxSize = uint64_t{256} * 1024;
+  return std::min(size.value_or(kMaxSize), kMaxSize);
+}
+
+struct HttpRequest {
+  std::string method;
+  std::string target;
+  std::vector<Field> headers;  // Names are lowercase and unique: repeated headers are joined with commas.
+  std::optional<uint64_t> content_length;
+  bool chunked = false;
+};
+
+struct HttpResponse {
+  // Requires: `name` and `value` contain no line break.
+  void AddHeader(std::string_view name, std::string_view value) {
+    header_lines.append(name).append(": ").append(value).append("\r\n");
+  }
+
+  int status = 200;
+  std::string header_lines;
+  std::string body;
+  // If set, the body has this size and comes from `stream`, which may be null in the response to a HEAD request.
+  std::optional<uint64_t> stream_size;
+  std::unique_ptr<ByteSource> stream;
+};
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,253 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/beast/http/status.hpp>
+#include <cstring>
+#include <memory>
+#include <set>
+
+#include "base/clock.h"
+#include "gateway/http/http_parser.h"
+#include "gateway/http/http_server.h"
+#include "gateway/http/request_watchdog.h"
+#include "gateway/http/socket_stream.h"
+#include "gateway/text.h"
+
+namespace kaskade::gateway {
+
+class HttpConnection;
+
+// The connections of one loop.
+struct HttpWorker {
+  HttpWorker(EventLoop& loop, WorkerPool& background_threads, const HttpServerOptions& server_options,
+             ConnectionCounts& server_counts, MemoryBudget& server_budget)
+      : executor(loop, &background_threads), options(server_options), counts(server_counts), budget(server_budget) {}
+
+  TimePoint GetTime() { return executor.GetLoop().GetClock().now; }
+
+  LoopExecutor executor;
+  const HttpServerOptions& options;
+  ConnectionCounts& counts;
+  MemoryBudget& budget;
+  std::atomic<size_t> connection_count = 0;  // Includes those that are on their way to the loop.
+  std::unique_ptr<HttpHandler> handler;
+  std::set<HttpConnection*> connections;
+  std::string date_header;
+  TimePoint stop_deadline = kNever;
+};
+
+class HttpConnection final : public ByteSource {
+ public:
+  // The small input buffer, a header that fits it, the coroutines of a request, and the records of TLS.
+  static size_t GetMemorySize(bool has_tls) { return size_t{has_tls ? 88U : 24U} * 1024; }
+
+  // `memory` holds GetMemorySize.
+  HttpConnection(HttpWorker& worker, FileDescriptor socket, const TlsContext& tls_context, MemoryReservation& memory)
+      : worker_(worker),
+        memory_(memory),
+        has_tls_(tls_context != nullptr),
+        stream_(worker.executor, std::move(socket), tls_context),
+        stall_timeout_(worker.options.stall_timeout) {
+    ResizeBuffer(kSmallBufferSize);
+    worker_.connections.insert(this);
+  }
+  ~HttpConnection() override { worker_.connections.erase(this); }
+
+  // Serves requests until the connection ends. With `overloaded`, refuses the first one.
+  Task<> Serve(bool overloaded) {
+    SetTimeout(stall_timeout_);
+    for (bool keep_alive = true; keep_alive;) {
+      watchdog_.emplace(worker_.options, worker_.counts, worker_.budget, worker_.GetTime());
+      Task<bool> request = ServeRequest(overloaded);
+      request.SetScope(&watchdog_->GetScope());
+      try {
+        keep_alive = co_await request;
+      } catch (const S3Error&) {
+        if (!watchdog_->GetScope().IsDisconnected()) throw;
+        keep_alive = false;  // A viewer that leaves during a download is no failure.
+      }
+    }
+  }
+
+  // Yields the body of the current request.
+  Task<std::string_view> Read() override {
+    // Also for an empty body: after a final response in its place, botocore misreads the next response.
+    if (std::exchange(expects_continue_, false)) co_await Send("HTTP/1.1 100 Continue\r\n\r\n", "");
+    while (!parser_->IsDone()) {
+      const std::string_view data = parser_->ParseBody(input_);
+      if (!data.empty() || parser_->IsDone()) co_return data;
+      ResizeBuffer(std::max(buffer_size_, GetBodyBufferSize(parser_->GetRequest().content_length)));
+      SetTimeout(stall_timeout_);
+      const bool received = co_await Receive();
+      if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's body stalled.");
+      if (!received) throw S3Error(kIncompleteBody, "The connection ended before the request's body.");
+    }
+    co_return std::string_view();
+  }
+
+  void CheckTimeout() {
+    if (watchdog_ && !stream_.IsWaitingForPeer()) {
+      if (worker_.GetTime() >= worker_.stop_deadline) watchdog_->GetScope().Cancel("the gateway is stopping");
+      watchdog_->CheckRequest(worker_.GetTime(), needs_client_ && stream_.HasPeerClosed(),
+                              worker_.handler->GetReadLatency());
+    }
+    if (is_sending_) ExtendSendTimeout();
+    if (IsOverdue() || (idle_ && worker_.stop_deadline != kNever)) timed_out_ |= stream_.Cancel();
+  }
+
+ private:
+  static constexpr size_t kSmallBufferSize = size_t{8} * 1024;
+  static constexpr size_t kHeaderBufferSize = 2 * kMaxHeaderSize;
+  static constexpr Duration kLingerTimeout = 5s;
+  static constexpr int64_t kMaxSendTimeoutFactor = 6;
+
+  // Returns whether the connection can take another request.
+  Task<bool> ServeRequest(bool overloaded) {
+    parser_ = std::make_unique<HttpParser>();
+    HttpResponse response;
+    bool keep_alive = false;
+    try {
+      const bool received = co_await ReceiveHeader();
+      if (!received) co_return false;
+      if (overloaded) throw S3Error(kSlowDown, "The gateway has reached its limit of connections.");
+      const HttpRequest& request = parser_->GetRequest();
+      expects_continue_ = ConvertToLowercase(FindField(request.headers, "expect").value_or("")) == "100-continue";
+      needs_client_ = !request.chunked || expects_continue_;
+      response = co_await worker_.handler->HandleRequest(request, *this);
+      keep_alive = parser_->IsDone() && !expects_continue_ && parser_->IsKeepAlive() &&
+                   worker_.stop_deadline == kNever && watchdog_->HasConnectionSlot();
+    } catch (const S3Error& error) {
+      response = worker_.handler->RefuseRequest(error);
+    }
+    const bool sent = co_await SendResponse(response, keep_alive);
+    if (!sent) co_return false;
+    if (response.status < 300) watchdog_->GetScope().GetMemory().RecordSuccess();
+    if (!keep_alive) co_await Linger();
+    ResizeBuffer(input_.size() < kSmallBufferSize ? kSmallBufferSize : buffer_size_);
+    SetTimeout(3 * stall_timeout_);
+    co_return keep_alive;
+  }
+
+  // Returns false if the connection ended, or stayed idle for too long.
+  Task<bool> ReceiveHeader() {
+    bool received = true;
+    idle_ = true;
+    if (input_.empty()) received = co_await Receive();
+    idle_ = false;
+    if (!received) co_return false;
+    SetTimeout(stall_timeout_);
+    while (received && !parser_->ParseHeader(input_)) {
+      if (input_.size() == buffer_size_) GrowHeaderBuffer();
+      received = co_await Receive();
+    }
+    if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's header did not arrive in time.");
+    co_return received;
+  }
+
+  void GrowHeaderBuffer() {
+    if (!memory_.TryReserve(MemoryClass::kConnection, GetMemorySize(has_tls_) + 2 * kHeaderBufferSize, {})) {
+      throw S3Error(kSlowDown, "The gateway's memory budget has no room for a header of over {} bytes.", buffer_size_);
+    }
+    ResizeBuffer(kHeaderBufferSize);
+  }
+
+  Task<bool> SendResponse(HttpResponse& response, bool keep_alive) {
+    const std::string_view reason = obsolete_reason(boost::beast::http::int_to_status(response.status));
+    if (response.status != 204 && response.status != 304) {
+      response.AddHeader("Content-Length", std::to_string(response.stream_size.value_or(response.body.size())));
+    }
+    const std::string header =
+        fmt::format("HTTP/1.1 {} {}\r\n{}{}Connection: {}\r\n\r\n", response.status, reason, worker_.date_header,
+                    response.header_lines, keep_alive ? "keep-alive" : "close");
+    std::string_view data = response.body;
+    if (parser_->GetRequest().method == "HEAD") data = {};
+    if (response.stream) data = co_await response.stream->Read();
+    bool sent = co_await Send(header, data);
+    while (sent && response.stream) {
+      data = co_await response.stream->Read();
+      if (data.empty()) break;
+      sent = co_await Send("", data);
+    }
+    co_return sent;
+  }
+
+  // Closing a socket with unread input sends a reset, which can destroy the response before the client reads it.
+  Task<> Linger() {
+    stream_.ShutDownOutput();
+    SetTimeout(std::min(kLingerTimeout, stall_timeout_));
+    for (bool received = true; received;) {
+      input_ = {};
+      received = co_await Receive();
+    }
+  }
+
+  // Appends to `input_`, which moves. Returns false after an error or at the end of the stream.
+  Task<bool> Receive() {
+    timed_out_ = IsOverdue();
+    if (timed_out_) co_return false;
+    if (!input_.empty()) std::memmove(buffer_.get(), input_.data(), input_.size());
+    watchdog_->RecordTransfer(worker_.GetTime());
+    const size_t size = co_await stream_.Read(std::span(buffer_.get(), buffer_size_).subspan(input_.size()));
+    watchdog_->RecordTransfer(worker_.GetTime());
+    input_ = {buffer_.get(), input_.size() + size};
+    co_return size != 0;
+  }
+
+  Task<bool> Send(std::string_view first, std::string_view second) {
+    while (!first.empty() || !second.empty()) {
+      SetTimeout(stall_timeout_);
+      if (IsOverdue()) co_return false;
+      watchdog_->RecordTransfer(worker_.GetTime());
+      is_sending_ = true;
+      const size_t size = co_await stream_.Write(first, second);
+      is_sending_ = false;
+      watchdog_->RecordTransfer(worker_.GetTime());
+      if (size == 0) co_return false;
+      second.remove_prefix(size - std::min(size, first.size()));
+      first.remove_prefix(std::min(size, first.size()));
+    }
+    co_return true;
+  }
+
+  // A socket becomes writable only when a third of its buffer is free, so progress is measured in acknowledged bytes.
+  // Those also come in steps: a receiver reopens its window only when a sixteenth of its own buffer is free, and that
+  // buffer grows with the bytes received.
+  void ExtendSendTimeout() {
+    const uint64_t size = stream_.GetAcknowledgedSize();
+    if (std::exchange(acknowledged_size_, size) == size) return;
+    SetTimeout(stall_timeout_ * std::clamp<int64_t>(static_cast<int64_t>(size >> 20), 1, kMaxSendTimeoutFactor));
+  }
+
+  void SetTimeout(Duration timeout) { deadline_ = worker_.GetTime() + timeout; }
+  bool IsOverdue() { return worker_.GetTime() >= std::min(deadline_, worker_.stop_deadline); }
+
+  // Requires: `input_` fits.
+  void ResizeBuffer(size_t size) {
+    if (size == buffer_size_) return;
+    auto buffer = std::make_unique_for_overwrite<char[]>(size);
+    input_ = {buffer.get(), std::ranges::copy(input_, buffer.get()).out};
+    buffer_ = std::move(buffer);
+    buffer_size_ = size;
+  }
+
+  HttpWorker& worker_;
+  MemoryReservation& memory_;
+  const bool has_tls_;
+  SocketStream stream_;
+  const Duration stall_timeout_;
+  std::unique_ptr<char[]> buffer_;
+  size_t buffer_size_ = 0;
+  std::string_view input_;  // The bytes in `buffer_` that are not parsed yet.
+  std::unique_ptr<HttpParser> parser_;
+  std::optional<RequestWatchdog> watchdog_;  // Of the current or the awaited request.
+  TimePoint deadline_;
+  uint64_t acknowledged_size_ = 0;
+  bool is_sending_ = false;
+  bool idle_ = false;  // Between requests.
+  bool timed_out_ = false;
+  bool expects_continue_ = false;
+  // If false, a disconnect does not cancel the request: encoders such as ffmpeg close after the last chunk of a body.
+  bool needs_client_ = true;
+};
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,126 @@
+#include "gateway/http/http_server.h"
+
+#include <future>
+
+#include "base/clock.h"
+#include "base/descriptor_budget.h"
+#include "base/log.h"
+#include "gateway/http/date.h"
+#include "gateway/http/http_connection.h"
+#include "gateway/http/socket_stream.h"
+#include "net/listener.h"
+#include "net/socket.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr Duration kTimeoutCheckInterval = 250ms;
+// The MD5 and the SHA-256 of one upload.
+constexpr size_t kBackgroundThreadsPerLoop = 2;
+
+class LoopHttpServer final : public HttpServer {
+ public:
+  LoopHttpServer(HttpServerOptions options, TlsContext tls_context, MemoryBudget& budget, size_t loop_count)
+      : options_(std::move(options)),
+        tls_context_(std::move(tls_context)),
+        budget_(budget),
+        background_threads_("kaskade-hash", kBackgroundThreadsPerLoop * loop_count) {}
+
+  ~LoopHttpServer() override { Stop(); }
+
+  void Stop() override {
+    if (!listener_) return;
+    listener_.reset();
+    for (const auto& worker : workers_) {
+      worker->executor.GetLoop().Post(
+          [this, &worker] { worker->stop_deadline = worker->GetTime() + options_.stall_timeout; });
+    }
+    for (const std::future<void>& stopped : stopped_workers_) stopped.wait();
+    background_threads_.Stop();
+  }
+
+  void Start(EventLoop& accept_loop, FileDescriptor socket, const std::vector<EventLoop*>& loops,
+             const HandlerFactory& factory) {
+    for (EventLoop* loop : loops) {
+      HttpWorker& worker =
+          *workers_.emplace_back(std::make_unique<HttpWorker>(*loop, background_threads_, options_, counts_, budget_));
+      worker.handler = factory(workers_.size() - 1, worker.executor);
+      const auto stopped = std::make_shared<std::promise<void>>();
+      stopped_workers_.push_back(stopped->get_future());
+      loop->Post([&worker, stopped] { CheckTimeouts(worker, stopped); });
+    }
+    listener_.emplace(accept_loop, std::move(socket), [this](FileDescriptor accepted) { Accept(std::move(accepted)); });
+  }
+
+  const ConnectionCounts& GetConnectionCounts() const override { return counts_; }
+
+ private:
+  void Accept(FileDescriptor socket) {
+    const size_t active_count = counts_.GetActiveCount();
+    auto memory = std::make_unique<MemoryReservation>(&budget_);
+    // The other descriptors are for the connections to the nodes.
+    if (active_count >= 2 * options_.max_connections || counts_.open_count >= GetDescriptorLimit() / 2 ||
+        !memory->TryReserve(MemoryClass::kConnection, HttpConnection::GetMemorySize(tls_context_ != nullptr), {})) {
+      ++counts_.dropped_count;
+      return;
+    }
+    ++counts_.open_count;
+    const bool overloaded = active_count >= options_.max_connections;
+    const auto get_connection_count = [](const auto& worker) { return worker->connection_count.load(); };
+    HttpWorker& worker = **std::ranges::min_element(workers_, {}, get_connection_count);
+    ++worker.connection_count;
+    StartDetached(ServeConnection(worker, std::move(socket), std::move(memory), overloaded));
+  }
+
+  Task<> ServeConnection(HttpWorker& worker, FileDescriptor socket, std::unique_ptr<MemoryReservation> memory,
+                         bool overloaded) {
+    Suspension switch_thread([&worker](std::coroutine_handle<> coroutine) { worker.executor.Post(coroutine); });
+    co_await switch_thread;
+    try {
+      HttpConnection connection(worker, std::move(socket), tls_context_, *memory);
+      co_await connection.Serve(overloaded);
+    } catch (const std::exception& error) {
+      // During a response, the client sees fewer bytes than Content-Length.
+      spdlog::warn("closed a connection: {}", EscapeText(error.what()));
+    }
+    memory.reset();
+    --worker.connection_count;
+    --counts_.open_count;
+  }
+
+  // Runs periodically, until the worker has stopped.
+  static void CheckTimeouts(HttpWorker& worker, const std::shared_ptr<std::promise<void>>& stopped) {
+    EventLoop& loop = worker.executor.GetLoop();
+    worker.date_header = fmt::format("Date: {}\r\n", FormatHttpDate(loop.GetClock().unix_us));
+    for (HttpConnection* connection : worker.connections) connection->CheckTimeout();
+    if (worker.stop_deadline != kNever && worker.connections.empty()) return stopped->set_value();
+    loop.Schedule(worker.GetTime() + kTimeoutCheckInterval, [&worker, stopped] { CheckTimeouts(worker, stopped); });
+  }
+
+  const HttpServerOptions options_;
+  const TlsContext tls_context_;
+  MemoryBudget& budget_;
+  WorkerPool background_threads_;
+  std::vector<std::unique_ptr<HttpWorker>> workers_;
+  std::vector<std::future<void>> stopped_workers_;
+  std::optional<Listener> listener_;
+  ConnectionCounts counts_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> HttpServer::Start(const HttpServerOptions& options, MemoryBudget& budget,
+                                                      EventLoop& accept_loop, const std::vector<EventLoop*>& loops,
+                                                      const HandlerFactory& factory) {
+  Result<TlsContext> tls_context = TlsContext();
+  if (!options.certificate_file.empty())
+    tls_context = CreateTlsContext(options.certificate_file, options.private_key_file);
+  if (!tls_context.ok()) return tls_context.status();
+  Result<FileDescriptor> socket = ListenTcp(options.address, false);
+  if (!socket.ok()) return socket.status();
+  auto server = std::make_unique<LoopHttpServer>(options, *tls_context, budget, loops.size());
+  server->Start(accept_loop, *std::move(socket), loops, factory);
+  return std::unique_ptr<HttpServer>(std::move(server));
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,156 @@
+#include "gateway/http/socket_stream.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "base/status.h"
+#include "net/socket.h"
+
+namespace kaskade::gateway {
+
+Result<TlsContext> CreateTlsContext(const std::string& certificate_file, const std::string& private_key_file) {
+  TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) != 1 ||
+      SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context.get(), private_key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot use the TLS certificate {} with the key {}: {}",
+                     certificate_file, private_key_file, ERR_error_string(ERR_get_error(), nullptr));
+  }
+  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  // A client that uploads and closes without reading, as ffmpeg does, resets the connection if TLS 1.3 session tickets
+  // are unread, and its kernel then discards the end of the body.
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  return context;
+}
+
+SocketStream::SocketStream(LoopExecutor& executor, FileDescriptor socket, const TlsContext& tls_context)
+    : executor_(executor), socket_(std::move(socket)), tls_(nullptr, SSL_free) {
+  RestoreTcpTimeouts(socket_);
+  // The kernel would otherwise queue 4 MiB for each slow reader, outside the memory budget.
+  constexpr int kMaxUnsentSize = 1 << 20;
+  ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(kMaxUnsentSize));
+  if (tls_context) {
+    tls_.reset(SSL_new(tls_context.get()));
+    if (!tls_ || SSL_set_fd(tls_.get(), socket_.get()) != 1) throw std::runtime_error("cannot create a TLS session");
+    SSL_set_accept_state(tls_.get());  // The first read performs the handshake.
+  }
+  const Status status =
+      executor_.GetLoop().WatchDescriptor(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+  if (!status.ok()) throw std::runtime_error(status.message());
+}
+
+SocketStream::~SocketStream() { executor_.GetLoop().UnwatchDescriptor(socket_.get()); }
+
+void SocketStream::HandleEvents(uint32_t events) {
+  if ((events & (EPOLLERR | EPOLLHUP)) != 0) events |= EPOLLIN | EPOLLOUT | EPOLLRDHUP;
+  may_have_input_ |= (events & EPOLLIN) != 0;
+  peer_closed_ |= (events & EPOLLRDHUP) != 0;
+  if (waiter_ && (events & awaited_event_) != 0) std::exchange(waiter_, nullptr).resume();
+}
+
+Task<bool> SocketStream::WaitForEvent(uint32_t event) {
+  awaited_event_ = event;
+  Suspension wait([this](std::coroutine_handle<> coroutine) { waiter_ = coroutine; });
+  co_await wait;
+  co_return !std::exchange(cancelled_, false);
+}
+
+bool SocketStream::Cancel() {
+  if (!waiter_) return false;
+  cancelled_ = true;
+  executor_.Post(std::exchange(waiter_, nullptr));
+  return true;
+}
+
+Task<size_t> SocketStream::Read(std::span<char> buffer) {
+  Progress progress{0, EPOLLIN};
+  if (may_have_input_ || peer_closed_) {
+    Suspension yield([this](std::coroutine_handle<> coroutine) { executor_.Post(coroutine); });
+    co_await yield;
+    progress = TryRead(buffer);
+  }
+  while (progress.size == 0 && progress.awaited_event != 0) {
+    const bool ready = co_await WaitForEvent(progress.awaited_event);
+    if (!ready) break;
+    progress = TryRead(buffer);
+  }
+  co_return progress.size;
+}
+
+Task<size_t> SocketStream::Write(std::string_view first, std::string_view second) {
+  Progress progress = TryWrite(first, second);
+  while (progress.size == 0 && progress.awaited_event != 0) {
+    const bool ready = co_await WaitForEvent(progress.awaited_event);
+    if (!ready) break;
+    progress = TryWrite(first, second);
+  }
+  co_return progress.size;
+}
+
+SocketStream::Progress SocketStream::TryRead(std::span<char> buffer) {
+  if (!tls_) {
+    const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    may_have_input_ = size == std::ssize(buffer);
+    if (size >= 0) return {static_cast<size_t>(size)};
+    return {0, errno == EAGAIN ? uint32_t{EPOLLIN} : 0};
+  }
+  // Each call returns one record at most.
+  size_t total_size = 0;
+  Progress progress;
+  do {
+    size_t size = 0;
+    const int result = SSL_read_ex(tls_.get(), buffer.data() + total_size, buffer.size() - total_size, &size);
+    progress = GetTlsProgress(result, size);
+    total_size += progress.size;
+  } while (progress.size != 0 && total_size < buffer.size());
+  may_have_input_ = progress.awaited_event != EPOLLIN;
+  return {total_size, progress.awaited_event};
+}
+
+SocketStream::Progress SocketStream::TryWrite(std::string_view first, std::string_view second) {
+  if (tls_) {
+    const std::string_view data = first.empty() ? second : first;
+    size_t size = 0;
+    const int result = SSL_write_ex(tls_.get(), data.data(), data.size(), &size);
+    return GetTlsProgress(result, size);
+  }
+  std::array<iovec, 2> pieces = {
+      {{const_cast<char*>(first.data()), first.size()}, {const_cast<char*>(second.data()), second.size()}}};
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  const ssize_t size = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (size >= 0) return {static_cast<size_t>(size)};
+  return {0, errno == EAGAIN ? uint32_t{EPOLLOUT} : 0};
+}
+
+SocketStream::Progress SocketStream::GetTlsProgress(int result, size_t size) {
+  if (result == 1) return {size};
+  const int error = SSL_get_error(tls_.get(), result);
+  ERR_clear_error();  // The thread's next connection would otherwise see this one's error.
+  if (error == SSL_ERROR_WANT_READ) return {0, EPOLLIN};
+  return {0, error == SSL_ERROR_WANT_WRITE ? uint32_t{EPOLLOUT} : 0};
+}
+
+uint64_t SocketStream::GetAcknowledgedSize() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_bytes_acked;
+}
+
+void SocketStream::ShutDownOutput() {
+  if (tls_) {
+    SSL_shutdown(tls_.get());
+    ERR_clear_error();
+  }
+  ::shutdown(socket_.get(), SHUT_WR);
+}
+
+}  // namespace kaskade::gateway

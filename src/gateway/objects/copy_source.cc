@@ -1,0 +1,40 @@
+#include "gateway/objects/copy_source.h"
+
+#include "gateway/request_options.h"
+
+namespace kaskade::gateway {
+namespace {
+
+ByteRange GetCopyRange(const S3Request& request) {
+  const auto header = request.FindHeader("x-amz-copy-source-range");
+  if (!header) return {};
+  const std::optional<RangeHeader> range = ParseRange(*header);
+  if (!range || !range->first || !range->last || *range->last - *range->first >= kMaxObjectSize) {
+    throw S3Error(kInvalidArgument, "x-amz-copy-source-range must be bytes=FIRST-LAST, of at most 5 GiB.");
+  }
+  return {*range->first, *range->last - *range->first + 1};
+}
+
+}  // namespace
+
+Task<CopySource> OpenCopySource(Context& context) {
+  const ObjectName name = ParseCopySource(context.request.FindHeader("x-amz-copy-source").value_or(""));
+  const ByteRange requested = GetCopyRange(context.request);
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    CopySource source;
+    source.reader = co_await ObjectReader::Open(context.storage, context.buckets, name, requested);
+    const StoredObject& object = source.reader->GetObject();
+    if (!CheckReadConditions(context.request, "x-amz-copy-source-", object)) ThrowPreconditionFailed();
+    const uint64_t size = object.record.content.size;
+    source.size = requested.length == ByteRange().length ? size : requested.length;
+    if (requested.offset > size || source.size > size - requested.offset) {
+      throw S3Error(kInvalidRange, "x-amz-copy-source-range exceeds the source's {} bytes.", size);
+    }
+    const ByteRange range{requested.offset, source.size};
+    const bool selected = co_await source.reader->SelectRange(range, ContentWriter::GetMemorySize(source.size));
+    if (selected) co_return source;
+  }
+  ThrowTooManyConflicts();
+}
+
+}  // namespace kaskade::gateway

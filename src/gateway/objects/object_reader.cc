@@ -1,0 +1,176 @@
+#include "gateway/objects/object_reader.h"
+
+#include "base/instrumentation.h"
+#include "gateway/multipart/upload_records.h"
+#include "gateway/runtime/request_scope.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr uint64_t kChunkSize = uint64_t{1} << 20;  // The most that one read of a Download yields.
+constexpr size_t kMemorySizePerPart = 256;
+
+[[noreturn]] void ThrowShortObject() {
+  throw S3Error(kInternalError, "The stored object is shorter than its record states.");
+}
+
+}  // namespace
+
+void ThrowNoSuchKey() { throw S3Error(kNoSuchKey, "The specified key does not exist."); }
+
+void ThrowPreconditionFailed() { throw S3Error(kPreconditionFailed, "A precondition of the request does not hold."); }
+
+Task<std::optional<StoredObject>> FindStoredObject(Storage& storage, BucketCatalog& buckets,
+                                                   const BucketIdentity& bucket, std::string key, bool needs_record) {
+  std::optional<ObjectInfo> info = co_await storage.Head(bucket.GetObjectKey(key));
+  info = co_await ConfirmObject(storage, buckets, std::move(info));
+  if (!info) co_return std::nullopt;
+  StoredObject object{.version = info->version};
+  if (needs_record || HasRecord(*info)) object = StoredObject::Decode(*info);
+  if (object.record.placeholder) co_return object;
+  const bool retained = co_await buckets.RetainAfterRead(bucket, key, object.version);
+  if (!retained) ThrowNoSuchBucket(bucket.name);
+  co_return object;
+}
+
+Task<std::unique_ptr<ObjectReader>> ObjectReader::Open(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                                       std::optional<ByteRange> expected_range) {
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    const Bucket bucket = co_await buckets.GetCached(name.bucket);
+    auto reader = std::make_unique<ObjectReader>(storage);
+    reader->native_key_ = bucket.GetObjectKey(name.key);
+    const bool found = co_await reader->ReadRecord(buckets, expected_range);
+    if (!found) {
+      const Bucket current = co_await buckets.GetCurrent(name.bucket);
+      if (current.id == bucket.id) ThrowNoSuchKey();
+      continue;
+    }
+    if (KASKADE_PLANTED_BUG("s3_settled_object_by_clock") &&
+        reader->object_.modified_unix_us + kMicrosecondsPerSecond < storage.GetExecutor().ReadClock().unix_us) {
+      co_return reader;
+    }
+    // The object may be that of a put that lost the race against the bucket's deletion.
+    const bool valid = co_await buckets.RetainAfterRead(bucket, name.key, reader->object_.version);
+    if (valid) co_return reader;
+  }
+  ThrowTooManyConflicts();
+}
+
+Task<bool> ObjectReader::ReadRecord(BucketCatalog& buckets, std::optional<ByteRange> expected_range) {
+  std::optional<ObjectInfo> info;
+  if (expected_range) {
+    // The bytes of a large object would be dropped again, unless an earlier attempt has reserved their memory.
+    RequestScope* scope = co_await CurrentScope();
+    if (scope != nullptr && scope->GetMemory().GetSize() <= kMaxSmallReservation / 2 &&
+        scope->GetMemory().HasWaiters(MemoryClass::kBulk)) {
+      expected_range->length = std::min<uint64_t>(expected_range->length, kMaxSmallReservation / 2);
+    }
+    download_ = co_await storage_.OpenDownload(native_key_, *expected_range);
+    download_range_ = *expected_range;
+    if (download_) info = download_->download->GetInfo();
+    if (download_) KeepDownloadIfReserved(scope, download_->first_chunk.size());
+  } else {
+    info = co_await storage_.Head(native_key_);
+  }
+  if (info && IsTentative(*info)) {
+    download_.reset();
+    info = co_await ConfirmObject(storage_, buckets, std::move(info));
+  }
+  if (!info) co_return false;
+  object_ = StoredObject::Decode(*info);
+  co_return !object_.record.placeholder;
+}
+
+Task<bool> ObjectReader::LoadParts() {
+  if (object_.record.part_count == parts_.size()) co_return true;
+  const std::optional<OpenedDownload> download = std::exchange(download_, std::nullopt);
+  if (download && download->first_chunk.size() == download->download->GetInfo().size) {
+    parts_ = DecodeManifest(download->first_chunk);
+    co_return true;
+  }
+  const std::optional<Object> object = co_await storage_.Get(native_key_);
+  if (!object || object->info.version != object_.version) co_return false;
+  parts_ = DecodeManifest(object->data);
+  co_return true;
+}
+
+// A request reserves nothing before its first read, so it holds no memory while its group is unavailable.
+bool ObjectReader::KeepDownloadIfReserved(RequestScope* scope, size_t size) {
+  const TimePoint now = storage_.GetExecutor().ReadClock().now;
+  if (scope == nullptr || scope->GetMemory().TryReserve(ClassifyReservation(size), size, now)) return true;
+  download_.reset();
+  parts_ = Manifest();
+  return false;
+}
+
+Task<bool> ObjectReader::SelectRange(ByteRange range, size_t extra_memory_size) {
+  unread_range_ = range;
+  if (range.length == 0) co_return true;
+  const size_t memory_size =
+      std::min(range.length, kChunkSize) + object_.record.part_count * kMemorySizePerPart + extra_memory_size;
+  RequestScope* scope = co_await CurrentScope();
+  if (!KeepDownloadIfReserved(scope, memory_size)) co_await ReserveMemory(storage_.GetExecutor(), memory_size);
+  if (object_.record.part_count != 0) {
+    const bool loaded = co_await LoadParts();
+    if (loaded) co_await OpenNextPart();
+    co_return loaded;
+  }
+  if (!download_ || download_range_.offset > range.offset ||
+      download_range_.length < range.offset - download_range_.offset + range.length) {
+    download_ = co_await storage_.OpenDownload(native_key_, range);
+    if (!download_ || download_->download->GetInfo().version != object_.version) co_return false;
+    download_range_ = range;
+  }
+  const uint64_t skipped_size = range.offset - std::exchange(download_range_, range).offset;
+  if (skipped_size == 0) co_return true;
+  co_return co_await SkipBytes(skipped_size);
+}
+
+Task<bool> ObjectReader::SkipBytes(uint64_t size) {
+  Bytes& chunk = download_.value().first_chunk;
+  try {
+    while (size > chunk.size()) {
+      size -= chunk.size();
+      chunk = co_await storage_.ReadChunk(*download_.value().download);
+      if (chunk.empty()) ThrowShortObject();
+    }
+  } catch (const ObjectReplacedError&) {
+    co_return false;
+  }
+  chunk = Bytes::FromString(std::string(chunk.view().substr(size)));
+  co_return true;
+}
+
+Task<> ObjectReader::OpenNextPart() {
+  while (part_offset_ + parts_.at(part_index_).content.size <= unread_range_.offset) {
+    part_offset_ += parts_[part_index_++].content.size;
+  }
+  const PartRecord& part = parts_[part_index_];
+  const uint64_t offset = unread_range_.offset - part_offset_;
+  download_range_ = {unread_range_.offset, std::min(unread_range_.length, part.content.size - offset)};
+  const ByteRange range{offset, download_range_.length};
+  download_ = co_await storage_.OpenDownload(GetPartDataKey(object_.record.upload_id, part.data_id), range);
+  if (download_) co_return;
+  const std::optional<ObjectInfo> current = co_await storage_.Head(native_key_);
+  if (RefersToUpload(current, object_.record.upload_id)) {
+    throw S3Error(kInternalError, "The bytes of part {} were lost with their group.", part.number);
+  }
+  throw ObjectReplacedError(fmt::format("Part {} is gone: the object was replaced during the read.", part.number));
+}
+
+Task<std::string_view> ObjectReader::Read() {
+  if (unread_range_.length == 0) co_return std::string_view();
+  if (download_range_.length == 0) co_await OpenNextPart();
+  OpenedDownload& download = download_.value();
+  current_chunk_ = std::exchange(download.first_chunk, Bytes());
+  if (current_chunk_.empty()) current_chunk_ = co_await storage_.ReadChunk(*download.download);
+  const std::string_view data = current_chunk_.view().substr(0, download_range_.length);
+  if (data.empty()) ThrowShortObject();
+  for (ByteRange* range : {&download_range_, &unread_range_}) {
+    range->offset += data.size();
+    range->length -= data.size();
+  }
+  co_return data;
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,175 @@
+#include "gateway/objects/object_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/instrumentation.h"
+#include "base/log.h"
+#include "gateway/multipart/completion_intent.h"
+#include "gateway/objects/content_hasher.h"
+#include "gateway/runtime/memory_budget.h"
+#include "gateway/runtime/request_scope.h"
+#include "gateway/text.h"
+
+namespace kaskade::gateway {
+namespace {
+
+// The window of an Upload, two chunks that wait for it, and the one that is being received.
+constexpr size_t kMaxHeldChunkCount = 7;
+
+void CheckSize(uint64_t size) {
+  if (size > kMaxObjectSize) {
+    throw S3Error(kEntityTooLarge, "One request can store {} bytes at most; use a multipart upload.", kMaxObjectSize);
+  }
+}
+
+[[noreturn]] void ThrowConcurrentWrite() {
+  throw S3Error(kConditionalRequestConflict, "A concurrent write changed the key. Send the request again.");
+}
+
+// Checks `condition` against the current object, and returns the native condition that keeps it true.
+Task<Condition> EvaluateCondition(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket,
+                                  const std::string& key, const WriteCondition& condition) {
+  if (condition.IsEmpty()) co_return Condition();
+  const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
+  const Condition native_condition = RequireVersion(current ? std::optional(current->version) : std::nullopt);
+  if (condition.copied_version &&
+      condition.copied_version != std::pair(bucket.GetObjectKey(key), native_condition.version)) {
+    ThrowConcurrentWrite();
+  }
+  condition.Check(current);
+  co_return native_condition;
+}
+
+}  // namespace
+
+void WriteCondition::Check(const std::optional<StoredObject>& current) const {
+  if (!current || current->record.placeholder) {
+    if (if_match) ThrowNoSuchKey();
+    return;
+  }
+  const std::string etag = current->GetEtag();
+  if ((if_match && !MatchesEtag(*if_match, etag)) || (if_none_match && MatchesEtag(*if_none_match, etag)) ||
+      (size && *size != current->record.content.size) ||
+      (modified_unix_s && *modified_unix_s != current->GetModifiedUnixSeconds())) {
+    ThrowPreconditionFailed();
+  }
+}
+
+Task<std::optional<uint64_t>> FindModificationTime(Storage& storage, const WrittenContent& written) {
+  try {
+    const std::optional<ObjectInfo> info = co_await storage.Head(written.native_key);
+    if (info && info->version == written.version) co_return info->modified_unix_us;
+  } catch (const S3Error& error) {  // An error would deny the write.
+    spdlog::debug("cannot read the time of a written object: {}", EscapeText(error.what()));
+  }
+  co_return std::nullopt;
+}
+
+size_t ContentWriter::GetMemorySize(std::optional<uint64_t> size) {
+  const uint64_t max_size = kMaxHeldChunkCount * kBufferSize;
+  return std::min(size.value_or(max_size), max_size) + GetBodyBufferSize(size);
+}
+
+Task<Content> ContentWriter::Receive(const ContentSource& source) {
+  CheckSize(source.size.value_or(0));
+  co_await ReserveMemory(storage_.GetExecutor(), GetMemorySize(source.size));
+  ContentHasher hasher(storage_.GetExecutor(), source.checksum_algorithm, source.needs_sha256);
+  uint64_t size = 0;
+  std::string buffer;
+  buffer.reserve(std::min<uint64_t>(source.size.value_or(kBufferSize), kBufferSize));
+  while (true) {
+    std::string_view data = co_await source.bytes.Read();
+    if (data.empty()) break;
+    size += data.size();
+    CheckSize(size);
+    while (buffer.size() + data.size() > kBufferSize) {
+      const size_t free_size = kBufferSize - buffer.size();
+      buffer += data.substr(0, free_size);
+      data.remove_prefix(free_size);
+      Bytes chunk = Bytes::FromString(std::exchange(buffer, {}));
+      co_await hasher.Update(chunk);
+      co_await WriteChunk(std::move(chunk));
+      buffer.reserve(kBufferSize);
+    }
+    buffer += data;
+  }
+  buffered_data_ = Bytes::FromString(std::move(buffer));
+  co_await hasher.Update(buffered_data_);
+  if (upload_) co_await WriteChunk(std::move(buffered_data_));
+  ContentHasher::Digests digests = co_await hasher.Finish();
+  Content content{size, std::move(digests.md5), {source.checksum_algorithm, false, std::move(digests.checksum)}};
+  if (source.verify) source.verify(content, digests.sha256);
+  co_return content;
+}
+
+Task<> ContentWriter::WriteChunk(Bytes chunk) {
+  if (!upload_) upload_ = storage_.StartUpload(native_key_);
+  return storage_.WriteChunk(*upload_, std::move(chunk));
+}
+
+Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Condition condition) {
+  RequestScope* scope = co_await CurrentScope();
+  // Sending the same bytes again after a conflict is no progress.
+  const RequestScope::PayloadTransfer transfer(std::exchange(was_sent_, true) ? nullptr : scope);
+  if (upload_) co_return co_await storage_.FinishUpload(*upload_, std::move(metadata), condition);
+  co_return co_await storage_.Put(native_key_, buffered_data_, std::move(metadata), condition);
+}
+
+Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                 const ContentSource& source, std::vector<Field> headers,
+                                 const WriteCondition& condition, RecentPuts* recent_puts) {
+  // Not the cache: the outcome of a write to a deleted bucket is unknown if another write replaces it there.
+  const Bucket bucket = co_await buckets.GetCurrent(name.bucket);
+  co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);  // Fails before the body is sent.
+
+  ContentWriter writer(storage, bucket.GetObjectKey(name.key));
+  ObjectRecord record;
+  record.content = co_await writer.Receive(source);
+  record.headers = std::move(headers);
+  Metadata metadata = EncodeObjectRecord(record);
+  if (condition.IsEmpty() || KASKADE_PLANTED_BUG("s3_conditional_put_supersedes"))
+    metadata.try_emplace(kUnconditionalName);
+  const bool is_repeated =
+      recent_puts != nullptr && recent_puts->RecordPut(bucket.GetObjectKey(name.key), record.content.md5);
+  for (int attempt = 0;; ++attempt) {
+    co_await storage.WaitBeforeAttempt(attempt);
+    if ((is_repeated || !condition.IsEmpty()) && !condition.copied_version) {
+      co_await YieldToCompletion(storage, bucket.GetObjectKey(name.key));
+    }
+    const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
+    if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
+    const std::optional<Version> version = co_await writer.Commit(metadata, native_condition);
+    if (!version) continue;
+    const bool retained = co_await buckets.RetainAfterWrite(bucket, name.key, *version);
+    if (!retained) ThrowNoSuchBucket(name.bucket);
+    co_return WrittenContent{std::move(record.content), bucket.GetObjectKey(name.key), *version};
+  }
+}
+
+Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,
+                    const WriteCondition& condition) {
+  const std::string native_key = bucket.GetObjectKey(key);
+  if (condition.IsEmpty()) {
+    // Deleting a placeholder would make its completion start again, for as long as deletes arrive.
+    try {
+      const std::optional<ObjectInfo> info = co_await storage.Head(native_key);
+      if (!info || IsPlaceholder(*info)) co_return;
+    } catch (const S3Error& error) {
+      if (error.code() != kInternalError) throw;  // A damaged object can still be deleted.
+    }
+    co_await storage.Delete(native_key);
+    co_return;
+  }
+  for (int attempt = 0;; ++attempt) {
+    co_await storage.WaitBeforeAttempt(attempt);
+    const std::optional<StoredObject> current = co_await FindStoredObject(storage, buckets, bucket, key);
+    const bool is_absent = !current || current->record.placeholder;
+    if (is_absent && KASKADE_PLANTED_BUG("s3_conditional_delete_of_absent_key")) co_return;
+    condition.Check(current);
+    if (is_absent) co_return;
+    const bool deleted = co_await storage.Delete(native_key, RequireVersion(current->version));
+    if (deleted) co_return;
+  }
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,88 @@
+#pragma once
+
+// Writes and deletes S3 objects. Every function throws S3Error.
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/buckets/bucket_catalog.h"
+#include "gateway/multipart/completion_intent.h"
+#include "gateway/objects/object_reader.h"
+
+namespace kaskade::gateway {
+
+// The preconditions of a write or a delete.
+struct WriteCondition {
+  bool IsEmpty() const { return !if_match && !if_none_match && !size && !modified_unix_s && !copied_version; }
+  // Throws PreconditionFailed, or NoSuchKey if `if_match` is set and the key is absent.
+  void Check(const std::optional<StoredObject>& current) const;
+
+  std::optional<std::string> if_match;
+  std::optional<std::string> if_none_match;
+  std::optional<uint64_t> size;
+  std::optional<int64_t> modified_unix_s;
+  // For a copy of an object onto itself, the native key and the version that it read. If the key no longer has that
+  // version, the write fails with ConditionalRequestConflict.
+  std::optional<std::pair<std::string, Version>> copied_version;
+};
+
+// The bytes of an object or a part that is being written.
+struct ContentSource {
+  ByteSource& bytes;
+  std::optional<uint64_t> size;
+  Algorithm checksum_algorithm = Algorithm::kNone;
+  bool needs_sha256 = false;  // As the second argument of `verify`.
+  // Runs after the last byte, before anything is visible, and throws to reject the content. May be empty.
+  std::function<void(const Content&, std::string_view)> verify;
+};
+
+// An object or a part that has been written.
+struct WrittenContent {
+  Content content;
+  std::string native_key;  // Of its record.
+  Version version;
+};
+
+// Returns nothing if the record has been replaced since, or cannot be read.
+Task<std::optional<uint64_t>> FindModificationTime(Storage& storage, const WrittenContent& written);
+
+// Writes one native object with bounded memory. Nothing is visible before Commit.
+class ContentWriter {
+ public:
+  // Content up to this size is kept in memory, and so can be committed more than once.
+  static constexpr size_t kBufferSize = size_t{1} << 20;
+
+  ContentWriter(Storage& storage, std::string native_key) : storage_(storage), native_key_(std::move(native_key)) {}
+
+  // Returns the most memory that content of `size` bytes, which is unset if it is unknown, needs.
+  static size_t GetMemorySize(std::optional<uint64_t> size);
+
+  // Reads and verifies all of `source`.
+  Task<Content> Receive(const ContentSource& source);
+  // Yields nothing if `condition` does not hold.
+  Task<std::optional<Version>> Commit(Metadata metadata, Condition condition);
+
+  bool IsBuffered() const { return upload_ == nullptr; }
+
+ private:
+  Task<> WriteChunk(Bytes chunk);
+
+  Storage& storage_;
+  std::string native_key_;
+  std::shared_ptr<Upload> upload_;
+  Bytes buffered_data_;
+  bool was_sent_ = false;
+};
+
+Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
+                                 const ContentSource& source, std::vector<Field> headers,
+                                 const WriteCondition& condition, RecentPuts* recent_puts = nullptr);
+
+// Succeeds if the key is absent, unless `condition.if_match` is set. `bucket` must have been read during this request.
+Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,
+                    const WriteCondition& condition);
+
+}  // namespace kaskade::gateway

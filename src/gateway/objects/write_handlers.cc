@@ -1,0 +1,199 @@
+#include <map>
+#include <tuple>
+
+#include "base/instrumentation.h"
+#include "gateway/handlers.h"
+#include "gateway/http/date.h"
+#include "gateway/multipart/completion_intent.h"
+#include "gateway/objects/copy_source.h"
+#include "gateway/request_options.h"
+#include "gateway/responses.h"
+#include "gateway/runtime/task_group.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr size_t kMaxDeletedKeyCount = 1000;
+constexpr Duration kGroupProbeTimeout = 200ms;
+
+WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::optional<std::string_view> size,
+                                    std::optional<std::string_view> modified_time) {
+  WriteCondition condition;
+  condition.if_match = etag;
+  if (size) condition.size = ParseUnsigned(*size);
+  if (modified_time) condition.modified_unix_s = ParseDate(*modified_time);
+  if ((size && !condition.size) || (modified_time && !condition.modified_unix_s)) {
+    throw S3Error(kInvalidArgument, "The size or the time in the condition of a delete is malformed.");
+  }
+  return condition;
+}
+
+// `fields` are the children of an <Object> of DeleteObjects.
+Task<> DeleteListedObject(Context& context, const Bucket& bucket, const std::vector<Field>& fields) {
+  const std::string key(FindField(fields, "Key").value_or(""));
+  ValidateKey(key);
+  ValidateVersionId(FindField(fields, "VersionId"));
+  const WriteCondition condition =
+      ParseDeleteCondition(FindField(fields, "ETag"), FindField(fields, "Size"), FindField(fields, "LastModifiedTime"));
+  co_await DeleteObject(context.storage, context.buckets, bucket, key, condition);
+}
+
+// The objects of a DeleteObjects request that belong to one group.
+struct DeleteQueue {
+  // The lowest rank goes next. So a group that blocks its tasks gets none that another group lacks.
+  auto GetRank() const { return std::tuple(started_count == indexes.size(), running_count, !is_available); }
+
+  std::vector<size_t> indexes;
+  size_t started_count = 0;
+  size_t running_count = 0;
+  bool is_available = false;  // The group has answered a read.
+};
+
+// Maps groups to their indexes in `objects`. Objects that can all start at once share one queue.
+Task<std::map<uint32_t, DeleteQueue>> BuildDeleteQueues(Storage& storage, const Bucket& bucket,
+                                                        const std::vector<XmlElement>& objects) {
+  std::map<uint32_t, DeleteQueue> queues;
+  if (objects.size() <= kMaxConcurrency) {
+    for (size_t index = 0; index < objects.size(); ++index) queues[0].indexes.push_back(index);
+    co_return queues;
+  }
+  const auto probe_group = [&](size_t index) -> Task<> {
+    // A key that is too long gets its error later.
+    const std::string key =
+        bucket.GetObjectKey(FindField(objects[index].children, "Key").value_or("")).substr(0, kMaxKeySize);
+    const KeyLocation location = co_await storage.Locate(key);
+    DeleteQueue& queue = queues[location.group];
+    queue.indexes.push_back(index);
+    if (queue.indexes.size() > 1) co_return;
+    const auto reply = co_await RunWithTimeout(storage, storage.Head(key), kGroupProbeTimeout);
+    queue.is_available = reply.has_value();
+  };
+  co_await RunConcurrently(storage.GetExecutor(), objects.size(), probe_group);
+  co_return queues;
+}
+
+void ValidateListedObject(const XmlElement& element) {
+  size_t known_count = 0;
+  for (const std::string_view name : {"Key", "VersionId", "ETag", "Size", "LastModifiedTime"}) {
+    known_count += static_cast<size_t>(FindField(element.children, name).has_value());
+  }
+  if (element.name != "Object" || !FindField(element.children, "Key") || known_count != element.children.size()) {
+    throw S3Error(kMalformedXml, "<Delete> must consist of <Quiet> and of <Object> elements with one <Key> each.");
+  }
+}
+
+// Reads the source once, and writes it. Throws ConditionalRequestConflict if a write of the target interferes.
+Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copies_headers, bool is_self_copy) {
+  const S3Request& request = context.request;
+  if (is_self_copy) {  // Any wait after its read would invite a conflict.
+    const Bucket bucket = co_await context.buckets.GetCached(context.name.bucket);
+    co_await YieldToCompletion(context.storage, bucket.GetObjectKey(context.name.key));
+  }
+  const CopySource copy_source = co_await OpenCopySource(context);
+  const ObjectRecord& record = copy_source.reader->GetObject().record;
+  if (algorithm == Algorithm::kNone) algorithm = record.content.checksum.algorithm;
+  const ContentSource source{*copy_source.reader, copy_source.size, algorithm};
+  WriteCondition condition = GetWriteCondition(request);
+  if (is_self_copy && !KASKADE_PLANTED_BUG("s3_unconditional_self_copy")) {
+    condition.copied_version.emplace(copy_source.reader->GetNativeKey(), copy_source.reader->GetObject().version);
+  }
+  std::vector<Field> headers = copies_headers ? record.headers : GetStoredHeaders(request);
+  co_return co_await WriteObject(context.storage, context.buckets, context.name, source, std::move(headers), condition,
+                                 context.recent_puts);
+}
+
+}  // namespace
+
+Task<HttpResponse> HandlePutObject(Context& context) {
+  const ContentSource source = GetBodySource(context);
+  const WriteCondition condition = GetWriteCondition(context.request);
+  const WrittenContent written =
+      co_await WriteObject(context.storage, context.buckets, context.name, source, GetStoredHeaders(context.request),
+                           condition, context.recent_puts);
+  co_return MakeUploadResponse(written.content);
+}
+
+Task<HttpResponse> HandleCopyObject(Context& context) {
+  const S3Request& request = context.request;
+  const std::string_view directive = request.FindHeader("x-amz-metadata-directive").value_or("COPY");
+  if (directive != "COPY" && directive != "REPLACE") {
+    throw S3Error(kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE, not '{}'.", directive);
+  }
+  const Algorithm algorithm = FindRequestedAlgorithm(request);
+  const ObjectName source_name = ParseCopySource(request.FindHeader("x-amz-copy-source").value_or(""));
+  const bool is_self_copy = source_name.bucket == context.name.bucket && source_name.key == context.name.key;
+  if (is_self_copy && directive == "COPY" && algorithm == Algorithm::kNone) {
+    throw S3Error(kInvalidRequest, "A copy of an object to itself must replace its metadata.");
+  }
+  for (int attempt = 1;; ++attempt) {
+    try {
+      const WrittenContent written = co_await CopyObject(context, algorithm, directive == "COPY", is_self_copy);
+      const std::optional<uint64_t> modified_unix_us = co_await FindModificationTime(context.storage, written);
+      co_return MakeCopyResponse("CopyObjectResult", written.content, modified_unix_us);
+    } catch (const S3Error& error) {
+      if (error.code() != kConditionalRequestConflict || attempt == kMaxAttempts) throw;
+    }
+  }
+}
+
+Task<HttpResponse> HandleDeleteObject(Context& context) {
+  const S3Request& request = context.request;
+  ValidateVersionId(request.FindParameter("versionId"));
+  const WriteCondition condition =
+      ParseDeleteCondition(request.FindHeader("if-match"), request.FindHeader("x-amz-if-match-size"),
+                           request.FindHeader("x-amz-if-match-last-modified-time"));
+  const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
+  co_await DeleteObject(context.storage, context.buckets, bucket, context.name.key, condition);
+  co_return MakeEmptyResponse(204);
+}
+
+Task<HttpResponse> HandleDeleteObjects(Context& context) {
+  const Bucket bucket = co_await context.buckets.GetCurrent(context.name.bucket);
+  const std::string document = co_await context.body.ReadDocument(context.storage.GetExecutor());
+  std::vector<XmlElement> objects = ParseXml(document, "Delete");
+  bool quiet = false;
+  std::erase_if(objects, [&](const XmlElement& element) {
+    if (element.name == "Quiet") quiet = ConvertToLowercase(element.text) == "true";
+    return element.name == "Quiet";
+  });
+  std::ranges::for_each(objects, ValidateListedObject);
+  if (objects.empty() || objects.size() > kMaxDeletedKeyCount) {
+    throw S3Error(kMalformedXml, "<Delete> must list 1 to {} objects, not {}.", kMaxDeletedKeyCount, objects.size());
+  }
+
+  std::vector<std::optional<S3Error>> errors(objects.size());
+  std::map<uint32_t, DeleteQueue> queues = co_await BuildDeleteQueues(context.storage, bucket, objects);
+  RequestScope* scope = co_await CurrentScope();
+  // Each timeout of a blocked key frees a task for other keys, so their deletes would restart the timeout many times.
+  bool has_server_error = false;
+  const auto delete_next_object = [&](size_t /*call_index*/) -> Task<> {
+    DeleteQueue& queue =
+        std::ranges::min_element(queues, {}, [](const auto& entry) { return entry.second.GetRank(); })->second;
+    const size_t index = queue.indexes[queue.started_count++];
+    ++queue.running_count;
+    try {
+      co_await DeleteListedObject(context, bucket, objects[index].children);
+      if (scope != nullptr && !has_server_error) scope->RecordProgress();
+    } catch (const S3Error& error) {
+      errors[index] = error;
+      has_server_error |= error.code().http_status >= 500;
+    }
+    --queue.running_count;
+  };
+  co_await RunConcurrently(context.storage.GetExecutor(), objects.size(), delete_next_object);
+
+  XmlWriter xml("DeleteResult");
+  for (size_t index = 0; index < objects.size(); ++index) {
+    const std::optional<S3Error>& error = errors[index];
+    if (quiet && !error) continue;
+    xml.Open(error ? "Error" : "Deleted");
+    for (const auto& [name, value] : objects[index].children) {
+      if (name == "Key" || name == "VersionId") xml.Add(name, value);
+    }
+    if (error) xml.Add("Code", error->code().name).Add("Message", error->what());
+    xml.Close();
+  }
+  co_return xml.Finish();
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,152 @@
+#include "gateway/runtime/memory_budget.h"
+
+#include <algorithm>
+
+#include "gateway/runtime/request_scope.h"
+
+namespace kaskade::gateway {
+namespace {
+
+// By MemoryClass, in 32nds of the budget. The last is in addition to it.
+constexpr std::array<size_t, 5> kShares = {8, 4, 4, 16, 1};
+
+}  // namespace
+
+void MemoryBudget::SetSize(size_t size) {
+  const std::lock_guard lock(mutex_);
+  size_ = size;
+  for (size_t index = 0; index < pools_.size(); ++index) GrantWaiters(static_cast<MemoryClass>(index));
+}
+
+MemoryBudget::Usage MemoryBudget::GetUsage() const {
+  const std::lock_guard lock(mutex_);
+  Usage usage{size_};
+  for (const Pool& pool : pools_) {
+    usage.reserved_size += pool.reserved_size;
+    usage.waiter_count += pool.waiters.size();
+  }
+  return usage;
+}
+
+size_t MemoryBudget::GetShare(MemoryClass memory_class) const {
+  return size_ / 32 * kShares.at(static_cast<size_t>(memory_class));
+}
+
+bool MemoryBudget::TryTake(MemoryClass memory_class, size_t size) {
+  Pool& pool = GetPool(memory_class);
+  if (pool.reserved_size != 0 && pool.reserved_size + size > GetShare(memory_class)) return false;
+  pool.reserved_size += size;
+  return true;
+}
+
+void MemoryBudget::GrantWaiters(MemoryClass memory_class) {
+  std::list<Waiter*>& waiters = GetPool(memory_class).waiters;
+  while (!waiters.empty() && TryTake(memory_class, waiters.front()->size)) {
+    Waiter& waiter = *waiters.front();
+    waiters.pop_front();
+    waiter.executor->Post(std::exchange(waiter.coroutine, nullptr));
+  }
+}
+
+// Awaiting it queues the coroutine, and yields whether it got the memory before its scope was cancelled.
+class MemoryReservation::Wait final : public std::suspend_always, private Cancellable {
+ public:
+  Wait(MemoryBudget& budget, MemoryClass memory_class, size_t size, Executor& executor)
+      : budget_(budget), class_(memory_class), waiter_{size, &executor} {}
+
+  template <typename Promise>
+  void await_suspend(std::coroutine_handle<Promise> coroutine) {
+    {
+      const std::lock_guard lock(budget_.mutex_);
+      waiter_.coroutine = coroutine;
+      std::list<MemoryBudget::Waiter*>& waiters = budget_.GetPool(class_).waiters;
+      position_ = waiters.insert(waiters.end(), &waiter_);
+      budget_.GrantWaiters(class_);
+    }
+    RequestScope* scope = coroutine.promise().scope;
+    if (scope != nullptr) scope->IsCancelled() ? Cancel(scope->GetCause()) : scope->Add(*this);
+  }
+
+  Status await_resume() {
+    LeaveScope();
+    return cause_;
+  }
+
+ private:
+  void Cancel(const Status& cause) override {
+    const std::lock_guard lock(budget_.mutex_);
+    if (!waiter_.coroutine) return;
+    cause_ = cause;
+    budget_.GetPool(class_).waiters.erase(position_);
+    budget_.GrantWaiters(class_);
+    waiter_.executor->Post(waiter_.coroutine);
+  }
+
+  MemoryBudget& budget_;
+  const MemoryClass class_;
+  MemoryBudget::Waiter waiter_;
+  std::list<MemoryBudget::Waiter*>::iterator position_;
+  Status cause_;
+};
+
+bool MemoryReservation::TryReserve(MemoryClass memory_class, size_t size, TimePoint now) {
+  if (budget_ == nullptr || size <= size_) return true;
+  Release();
+  const std::lock_guard lock(budget_->mutex_);
+  if (!budget_->GetPool(memory_class).waiters.empty() || !budget_->TryTake(memory_class, size)) return false;
+  std::tie(class_, size_, start_time_) = std::tuple(memory_class, size, now);
+  return true;
+}
+
+Task<> MemoryReservation::Reserve(MemoryClass memory_class, size_t size, Executor& executor) {
+  if (TryReserve(memory_class, size, executor.ReadClock().now)) co_return;
+  Wait wait(*budget_, memory_class, size, executor);
+  const Status status = co_await wait;
+  if (!status.ok()) {
+    throw S3Error(kSlowDown, "The gateway's memory budget had no room for {} bytes: {}", size, status.message());
+  }
+  std::tie(class_, size_, start_time_) = std::tuple(memory_class, size, executor.ReadClock().now);
+  if (RequestScope* scope = co_await CurrentScope()) scope->RecordProgress();
+}
+
+void MemoryReservation::Release() {
+  if (size_ == 0) return;
+  const std::lock_guard lock(budget_->mutex_);
+  MemoryBudget::Pool& pool = budget_->GetPool(class_);
+  pool.reserved_size -= std::exchange(size_, 0);
+  if (has_succeeded_) {
+    TimePoint& latest_start = pool.queues[queue_].success_start;
+    latest_start = std::max(latest_start, start_time_);
+  }
+  budget_->GrantWaiters(class_);
+}
+
+void MemoryReservation::RecordProgress(TimePoint now) {
+  if (size_ == 0) return;
+  const std::lock_guard lock(budget_->mutex_);
+  budget_->GetPool(class_).queues[queue_].progress = now;
+}
+
+bool MemoryReservation::IsScarceAndOvertaken(TimePoint time, TimePoint idle_time) const {
+  if (size_ == 0) return false;
+  const std::lock_guard lock(budget_->mutex_);
+  MemoryBudget::Pool& pool = budget_->GetPool(class_);
+  if (pool.reserved_size <= budget_->GetShare(class_) / 2) return false;
+  const MemoryBudget::QueueTimes& own_times = pool.queues[queue_];
+  if (own_times.success_start > time) return true;
+  return !pool.waiters.empty() && own_times.progress <= idle_time &&
+         std::ranges::any_of(pool.queues, [time](const auto& item) { return item.second.success_start > time; });
+}
+
+bool MemoryReservation::HasWaiters(MemoryClass memory_class) const {
+  if (budget_ == nullptr) return false;
+  const std::lock_guard lock(budget_->mutex_);
+  return !budget_->GetPool(memory_class).waiters.empty();
+}
+
+Task<> ReserveMemory(Executor& executor, MemoryClass memory_class, size_t size) {
+  RequestScope* scope = co_await CurrentScope();
+  if (scope != nullptr) co_await scope->GetMemory().Reserve(memory_class, size, executor);
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,117 @@
+#pragma once
+
+// Bounds the memory of a gateway's connections and requests (journal/s3-memory.md).
+
+#include <array>
+#include <coroutine>
+#include <list>
+#include <map>
+#include <mutex>
+#include <string_view>
+
+#include "base/clock.h"
+#include "gateway/runtime/task.h"
+
+namespace kaskade::gateway {
+
+// Each has its own share of the budget and its own queue, so that none waits behind another.
+enum class MemoryClass : uint8_t { kConnection, kSmall, kListing, kBulk, kBucketListing };
+
+inline constexpr size_t kMaxSmallReservation = size_t{256} * 1024;
+
+inline MemoryClass ClassifyReservation(size_t size) {
+  return size <= kMaxSmallReservation ? MemoryClass::kSmall : MemoryClass::kBulk;
+}
+
+// A gateway thread and the name of an operation. The thread's client serves these requests in order, but not those of
+// two queues: uploads and downloads have separate windows.
+using RequestQueue = std::pair<const Executor*, std::string_view>;
+
+// Thread-safe. A class that uses nothing admits one reservation of any size.
+class MemoryBudget {
+ public:
+  struct Usage {
+    size_t budget_size = 0;
+    size_t reserved_size = 0;
+    size_t waiter_count = 0;
+  };
+
+  explicit MemoryBudget(size_t size) : size_(size) {}
+
+  void SetSize(size_t size);
+  Usage GetUsage() const;
+
+ private:
+  friend class MemoryReservation;
+
+  struct Waiter {
+    size_t size = 0;
+    Executor* executor = nullptr;
+    std::coroutine_handle<> coroutine;  // Null once the memory is granted.
+  };
+
+  struct QueueTimes {
+    TimePoint success_start;  // The latest time at which a request that has succeeded got its memory.
+    TimePoint progress;       // The latest time at which a request moved a chunk.
+  };
+
+  struct Pool {
+    size_t reserved_size = 0;
+    std::list<Waiter*> waiters;
+    std::map<RequestQueue, QueueTimes> queues;
+  };
+
+  // These require that `mutex_` is locked.
+  Pool& GetPool(MemoryClass memory_class) { return pools_.at(static_cast<size_t>(memory_class)); }
+  size_t GetShare(MemoryClass memory_class) const;
+  bool TryTake(MemoryClass memory_class, size_t size);
+  void GrantWaiters(MemoryClass memory_class);
+
+  mutable std::mutex mutex_;
+  size_t size_;
+  std::array<Pool, 5> pools_;
+};
+
+// What one connection or request may use. It holds nothing while it waits, so waits cannot deadlock. Not thread-safe.
+class MemoryReservation {
+ public:
+  // Without `budget`, every call succeeds.
+  explicit MemoryReservation(MemoryBudget* budget = nullptr) : budget_(budget) {}
+  MemoryReservation(const MemoryReservation&) = delete;
+  MemoryReservation& operator=(const MemoryReservation&) = delete;
+  ~MemoryReservation() { Release(); }
+
+  // Raises the reservation to `size`, unless that needs a wait. After a failure the caller holds nothing.
+  bool TryReserve(MemoryClass memory_class, size_t size, TimePoint now);
+  // Like TryReserve, but waits in turn. Throws SlowDown if the task's scope is cancelled first.
+  Task<> Reserve(MemoryClass memory_class, size_t size, Executor& executor);
+  void Release();
+  size_t GetSize() const { return size_; }
+
+  void SetQueue(RequestQueue queue) { queue_ = queue; }
+  void RecordProgress(TimePoint now);
+  // Call when the request has succeeded.
+  void RecordSuccess() { has_succeeded_ = true; }
+  // Whether its class is nearly exhausted, and a request of its queue that got its memory after `time` has succeeded. A
+  // request of another queue counts too if others wait for memory and this queue has not moved since `idle_time`.
+  bool IsScarceAndOvertaken(TimePoint time, TimePoint idle_time) const;
+  bool HasWaiters(MemoryClass memory_class) const;
+
+ private:
+  class Wait;
+
+  MemoryBudget* const budget_;
+  MemoryClass class_ = MemoryClass::kSmall;
+  size_t size_ = 0;
+  TimePoint start_time_;
+  RequestQueue queue_;
+  bool has_succeeded_ = false;
+};
+
+// Raises the reservation of the task's RequestScope, if it has one, to `size`.
+Task<> ReserveMemory(Executor& executor, MemoryClass memory_class, size_t size);
+inline Task<> ReserveMemory(Executor& executor, size_t size) {
+  return ReserveMemory(executor, ClassifyReservation(size), size);
+}
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <coroutine>
+#include <utility>
+
+#include "base/cancellation.h"
+#include "gateway/runtime/memory_budget.h"
+#include "gateway/runtime/task.h"
+#include "gateway/s3_error.h"
+
+namespace kaskade::gateway {
+
+// The work of one S3 request. After its cancellation every step fails as it would for an unavailable group, so
+// cancellation creates no state that such a failure could not (journal/s3-cancellation.md).
+class RequestScope final : public CancellationScope {
+ public:
+  explicit RequestScope(MemoryBudget* budget = nullptr) : memory_(budget) {}
+
+  MemoryReservation& GetMemory() { return memory_; }
+
+  void CancelForDisconnect() {
+    is_disconnected_ = !IsCancelled() || is_disconnected_;
+    Cancel("the client closed the connection");
+  }
+  bool IsDisconnected() const { return is_disconnected_; }
+
+  // Records that a chunk of a payload was read from the cluster or written to it, or a key of a batch was deleted.
+  void RecordProgress() { has_progress_ = true; }
+  // Returns whether RecordProgress was called since the last call.
+  bool TakeProgress() { return std::exchange(has_progress_, false); }
+
+ private:
+  MemoryReservation memory_;
+  bool is_disconnected_ = false;
+  bool has_progress_ = false;
+};
+
+// Awaiting it stores the coroutine in `waiter`, for other code to take out and resume. If the coroutine's scope is
+// cancelled first, it clears `waiter` and throws ServiceUnavailable.
+class CancellableWait final : public std::suspend_always, private Cancellable {
+ public:
+  CancellableWait(Executor& executor, std::coroutine_handle<>& waiter) : executor_(executor), waiter_(waiter) {}
+
+  template <typename Promise>
+  void await_suspend(std::coroutine_handle<Promise> coroutine) {
+    waiter_ = coroutine;
+    RequestScope* scope = coroutine.promise().scope;
+    if (scope == nullptr) return;
+    scope->IsCancelled() ? Cancel(scope->GetCause()) : scope->Add(*this);
+  }
+
+  void await_resume() {
+    LeaveScope();
+    if (!cause_.ok()) throw S3Error(kServiceUnavailable, "{}: {}", DescribeStatusCode(cause_.code()), cause_.message());
+  }
+
+ private:
+  void Cancel(const Status& cause) override {
+    if (!waiter_) return;
+    cause_ = cause;
+    executor_.Post(std::exchange(waiter_, nullptr));
+  }
+
+  Executor& executor_;
+  std::coroutine_handle<>& waiter_;
+  Status cause_;
+};
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,388 @@
+#include "monitor/admin/admin_queries.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <optional>
+#include <set>
+
+#include "base/status.h"
+#include "map/ballot.h"
+#include "map/quorum.h"
+#include "monitor/id_list.h"
+#include "wire/admin_json.h"
+
+namespace kaskade {
+namespace {
+
+using nlohmann::json;
+
+const char* GetStateName(GroupState state) {
+  if (state == GroupState::kPeering) return "unavailable";
+  return state == GroupState::kClean ? "clean" : "degraded";
+}
+
+// Returns the nodes for which `group` is held, or any group if it is absent.
+std::vector<NodeId> ListUnreportedNodes(const MonitorState& state, std::optional<GroupId> group = std::nullopt) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < state.ledgers.size(); ++node) {
+    const std::vector<GroupId>& groups = state.ledgers[node].held_groups;
+    if (group ? Contains(groups, *group) : !groups.empty()) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+// Whether the last payloads of `group` may be on a node that its row omits. An unavailable group reports none missing.
+bool MayNeedFormerMember(const ReportTable& reports, GroupId group) {
+  return reports.GetGroupState(group) == GroupState::kPeering || reports.LacksCompleteVoter(group);
+}
+
+// Whether `group` counts as unavailable only because a handoff after `confirmed_epoch` is not reported yet. After a
+// voter's failure or return, the new primary may be unable to serve, so only its report tells.
+bool IsInLaterHandoff(const ClusterView& view, GroupId group, std::optional<Epoch> confirmed_epoch) {
+  const GroupRow& row = view.GetMap().groups[group];
+  if (!confirmed_epoch || row.term.value() <= *confirmed_epoch || !view.reports.IsReportPending(group)) return false;
+  return std::ranges::all_of(row.voters, [&](Member voter) {
+    const NodeObservation& observation = view.reports.GetObservation(voter.node);
+    return observation.changed_epoch <= *confirmed_epoch && !(observation.is_silent && view.GetMap().IsLive(voter));
+  });
+}
+
+// A put needs space on the primary and on one other voter.
+size_t CountFullGroups(const ClusterView& view) {
+  const ClusterMap& map = view.GetMap();
+  const auto is_full = [&](Member member) {
+    const NodeStatus* status = view.reports.FindStatus(member.node);
+    return map.IsLive(member) && status != nullptr && status->space != SpaceState::kNormal;
+  };
+  return std::ranges::count_if(map.groups, [&](const GroupRow& row) {
+    const auto has_space = [&](Member voter) { return map.IsLive(voter) && !is_full(voter); };
+    return is_full(row.primary) ||
+           (std::ranges::any_of(row.voters, is_full) && std::ranges::count_if(row.voters, has_space) < 2);
+  });
+}
+
+json DescribeNodes(const ClusterView& view) {
+  const ClusterMap& map = view.GetMap();
+  std::vector<size_t> target_counts(map.nodes.size());
+  std::vector<size_t> primary_counts(map.nodes.size());
+  for (const GroupRow& row : map.groups) {
+    ++primary_counts[row.primary.node];
+    for (const NodeId target : row.targets) ++target_counts[target];
+  }
+  json nodes = json::array();
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    const NodeRecord& record = map.nodes[node];
+    if (record.address.empty()) continue;
+    const NodeLedger& ledger = view.log.GetState().GetLedger(node);
+    const NodeObservation& observation = view.reports.GetObservation(node);
+    const bool is_on_probation = view.reports.IsOnProbation(node);
+    nodes.push_back({{"id", node},
+                     {"address", record.address},
+                     {"rack", record.rack},
+                     {"weight", record.weight},
+                     {"generation", record.generation},
+                     {"incarnation", record.incarnation.value()},
+                     {"up", record.up},
+                     {"silent", record.up && observation.is_silent},
+                     {"in", record.in},
+                     {"joining", ledger.is_joining},
+                     {"evicted", record.evicted},
+                     {"slow", record.slow},
+                     {"full", record.full},
+                     {"on_probation", record.up && is_on_probation},
+                     {"flapping", ledger.flap_count > 1 && is_on_probation},
+                     {"flap_count", ledger.flap_count},
+                     {"load_percent", ledger.load_percent},
+                     {"state_age_s", ToMicroseconds(view.clock.now - observation.changed_time) / 1000000},
+                     {"target_count", target_counts[node]},
+                     {"primary_count", primary_counts[node]},
+                     {"used_bytes", observation.status.used_bytes},
+                     {"available_bytes", observation.status.available_bytes}});
+  }
+  return nodes;
+}
+
+std::string ExplainUnavailability(const ClusterView& view, GroupId group, const std::vector<NodeId>& absent_voters) {
+  const ClusterMap& map = view.GetMap();
+  const GroupRow& row = map.groups[group];
+  const size_t live_count = row.voters.size() - absent_voters.size();
+  const std::string absent = fmt::format("{}", fmt::join(absent_voters, " or "));
+  if (!map.CanEverPeer(row)) {
+    return "the stores of too many voters were replaced or rolled back; start those nodes on the disks that they had "
+           "as its voters, or else only `kaskade declare-lost` can restart it";
+  }
+  if (map.HasLostLineageSource(row) && row.voters.size() == 2) {
+    return "the copy from which `kaskade declare-lost` restarted it is gone; if this lasts, run that command again";
+  }
+  if (!IsBlockingSet(live_count, row)) {
+    return fmt::format(
+        "peering needs {} of its {} voters, and {} can answer; it waits for node {} (if they are destroyed, see "
+        "`kaskade declare-lost`)",
+        GetBlockingSetSize(row), row.voters.size(), live_count, absent);
+  }
+  if (const std::optional<NodeId> node = view.waiting_groups.FindAwaitedNode(group)) {
+    return fmt::format(
+        "it waits for node {}, since another voter cannot prove its disk intact; start that node, or see "
+        "`kaskade trust-disks`",
+        *node);
+  }
+  if (!IsQuorum(live_count))
+    return fmt::format("it has one live voter, and waits for node {} or for a learner", absent);
+  if (view.reports.FindHealth(group) == nullptr) {
+    return fmt::format("its primary, node {}, has not reported on term {}", row.primary.node, row.term);
+  }
+  if (const NodeId node = view.reports.GetActingPrimary(group).node; view.reports.GetObservation(node).is_silent) {
+    return fmt::format("no monitor hears its primary, node {}, and no other node confirms a failure", node);
+  }
+  if (view.reports.IsStalled(group)) {
+    return "its primary has committed no write for 5 s; a voter that it needs has a hung or full disk, or is cut off";
+  }
+  return fmt::format("its primary, node {}, is peering", row.primary.node);
+}
+
+std::string ExplainDegradation(const ClusterView& view, GroupId group) {
+  const ClusterMap& map = view.GetMap();
+  const GroupRow& row = map.groups[group];
+  for (const NodeId target : row.targets) {
+    if (!map.GetNode(target).up) return fmt::format("it serves, but its target, node {}, is down", target);
+  }
+  for (const NodeId target : row.targets) {
+    if (map.IsVoter(row, target)) continue;
+    return fmt::format("it serves, while node {} catches up to become a voter", target);
+  }
+  for (const NodeId target : row.targets) {
+    if (map.GetNode(target).in) continue;
+    return fmt::format("it serves, but node {} is drained, and no other node can take its copy yet", target);
+  }
+  const uint64_t missing_count = view.reports.FindHealth(group)->missing_count;
+  if (missing_count > 0) return fmt::format("it serves, while its members recover {} objects", missing_count);
+  for (const NodeId target : row.targets) {
+    if (view.reports.HasCompleteCopy(group, target)) continue;
+    return fmt::format("it serves, but node {} lacks recent writes on its disk, or cannot write to it", target);
+  }
+  return "it serves, and waits for its primary to confirm that all voters are complete";
+}
+
+// Nodes that are both down and out do not count, since the operator may have stopped them.
+bool AreMostNodesUnheard(const ClusterView& view) {
+  const std::vector<NodeRecord>& nodes = view.GetMap().nodes;
+  size_t heard_count = 0;
+  size_t unheard_count = 0;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].up || nodes[node].in) ++(view.arbiter.IsHeard(node) ? heard_count : unheard_count);
+  }
+  return heard_count < unheard_count;
+}
+
+// The groups of such a node count as unavailable. No other monitor forwards its status, and nodes of release 0244dab
+// forward no beacon that would end one of two leaderships.
+bool IsAnyNodeSilent(const ClusterView& view) {
+  const std::vector<NodeRecord>& nodes = view.GetMap().nodes;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (nodes[node].up && view.reports.GetObservation(node).is_silent) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+MapStoreHealth AssessMapStore(const ClusterView& view) {
+  using enum MapStoreState;
+  if (view.log.IsStoreBehind()) return {kBehind, "etcd has lost epochs"};
+  for (const Status& status : {view.log.GetStoreStatus(), view.probe.GetStatus(), view.sequences.GetLoadStatus()}) {
+    if (status.code() == StatusCode::kNoSpace) return {kNoSpace, status.message()};
+    if (!status.ok()) return {status.code() == StatusCode::kCorrupted ? kCorrupted : kUnavailable, status.message()};
+  }
+  return view.verifier.IsVerified() ? MapStoreHealth() : MapStoreHealth{kUnverified, "etcd may have lost epochs"};
+}
+
+bool MayBeIsolated(const ClusterView& view) {
+  return view.leadership.ListPeerEpochs().size() + 1 < view.options.monitor_count &&
+         (AssessMapStore(view).state != MapStoreState::kOk || AreMostNodesUnheard(view) || IsAnyNodeSilent(view));
+}
+
+ClusterHealth SummarizeHealth(const ClusterView& view) {
+  const ClusterMap& map = view.GetMap();
+  const GroupCounts counts = view.reports.CountGroups();
+  ClusterHealth health{.leader_index = view.options.index,
+                       .epoch = map.epoch,
+                       .group_count = counts.total,
+                       .serving_group_count = counts.serving,
+                       .clean_group_count = counts.clean,
+                       .missing_count = counts.missing_objects,
+                       .is_balanced = view.planner.IsBalanced(),
+                       .is_map_store_ok = AssessMapStore(view).state == MapStoreState::kOk};
+  health.handoff_count =
+      std::ranges::count_if(map.groups, [](const GroupRow& row) { return row.primary.node != row.targets[0]; });
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    health.node_count += map.nodes[node].address.empty() ? 0 : 1;
+    if (!map.nodes[node].up) continue;
+    ++health.up_node_count;
+    health.oldest_status_age_us =
+        std::max(health.oldest_status_age_us, ToMicroseconds(view.reports.GetCopyStateAge(node)));
+  }
+  return health;
+}
+
+json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epoch) {
+  const ClusterMap& map = view.GetMap();
+  ClusterHealth health = SummarizeHealth(view);
+  std::vector<GroupId> first_unavailable_groups;
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    if (view.reports.GetGroupState(group) != GroupState::kPeering) continue;
+    if (IsInLaterHandoff(view, group, confirmed_epoch)) {
+      ++health.serving_group_count;
+    } else if (first_unavailable_groups.size() < kMaxListedIds) {
+      first_unavailable_groups.push_back(group);
+    }
+  }
+  json result = health;
+  result["serving"] = health.IsServing();
+  const size_t full_group_count = CountFullGroups(view);
+  result["full_group_count"] = full_group_count;
+  result["clean"] = health.IsClean() && health.is_map_store_ok && full_group_count == 0;
+  result["degraded_group_count"] = health.serving_group_count - health.clean_group_count;
+  result["unavailable_group_count"] = health.group_count - health.serving_group_count;
+  result["initial_node_count"] = view.options.initial_node_count;
+  result["maintenance"] = map.settings.maintenance;
+  result["recovery_bytes_per_s"] = map.settings.recovery_bytes_per_s;
+  const double recovery_rate = view.reports.GetRecoveryRate();
+  result["recovery_objects_per_s"] = recovery_rate;
+  result["recovery_remaining_s"] = health.missing_count > 0 && recovery_rate > 0
+                                       ? json(static_cast<double>(health.missing_count) / recovery_rate)
+                                       : json();
+  const MapStoreHealth store = AssessMapStore(view);
+  result["map_store"] = kMapStoreStateNames.at(static_cast<size_t>(store.state));
+  if (store.state != MapStoreState::kOk) result["map_store_error"] = store.cause;
+  if (store.state == MapStoreState::kUnverified) result["silent_nodes"] = view.verifier.GetSilentNodes();
+  result["held_group_count"] = view.log.GetState().held_groups.size();
+  const std::vector<NodeId> old_nodes = view.eras.ListWaitingNodes(GetFollowingEpoch(map.epoch));
+  std::vector<NodeId> unreported_nodes;
+  std::ranges::set_difference(ListUnreportedNodes(view.log.GetState()), old_nodes,
+                              std::back_inserter(unreported_nodes));
+  result["unreported_nodes"] = unreported_nodes;
+  result["held_old_nodes"] = old_nodes;
+  json& awaited = result["awaited_nodes"] = json::array();
+  for (const auto& [node, groups] : view.waiting_groups.ListGroupsByAwaitedNode()) {
+    awaited.push_back({{"node", node}, {"groups", groups}});
+  }
+  json& monitors = result["monitors"] = json::array();
+  for (uint32_t index = 0; index < view.options.monitor_count; ++index) {
+    monitors.push_back({{"index", index}, {"up", view.leadership.IsAlive(index)}});
+  }
+  result["first_unavailable_groups"] = first_unavailable_groups;
+  result["incomplete_group_count"] = view.reports.CountGroups().incomplete;
+  json& incomplete = result["first_incomplete_groups"] = json::array();
+  for (GroupId group = 0; group < map.groups.size() && incomplete.size() < kMaxListedIds; ++group) {
+    if (view.reports.MayLackObjects(group)) incomplete.push_back(group);
+  }
+  result["nodes"] = DescribeNodes(view);
+  return result;
+}
+
+json ExplainGroup(const ClusterView& view, GroupId group, std::optional<Epoch> confirmed_epoch) {
+  const ClusterMap& map = view.GetMap();
+  const GroupRow& row = map.groups[group];
+  std::vector<NodeId> absent_voters;
+  for (const Member voter : row.voters) {
+    if (!map.IsLive(voter)) absent_voters.push_back(voter.node);
+  }
+  GroupState state = view.reports.GetGroupState(group);
+  std::string reason = "it serves, and all 3 targets hold every object";
+  if (state == GroupState::kPeering) reason = ExplainUnavailability(view, group, absent_voters);
+  if (state == GroupState::kDegraded) reason = ExplainDegradation(view, group);
+  if (IsInLaterHandoff(view, group, confirmed_epoch)) {
+    state = GroupState::kDegraded;
+    reason = fmt::format("node {} has just taken over as its primary", row.primary.node);
+  }
+  if (view.reports.MayLackObjects(group)) {
+    reason += "; no live voter holds all its objects, so some may be unreadable";
+  }
+  if (const std::vector<NodeId> nodes = ListUnreportedNodes(view.log.GetState(), group); !nodes.empty()) {
+    reason += fmt::format("; it gets no new primary or voter until node {} confirms that etcd has lost no epoch",
+                          fmt::join(nodes, " and "));
+    if (!view.eras.ListWaitingNodes(GetFollowingEpoch(map.epoch)).empty()) {
+      reason += ", which a node of release 0244dab may be unable to do; see `kaskade status`";
+    }
+  }
+  const MapStoreHealth store = AssessMapStore(view);
+  if (store.state != MapStoreState::kOk) reason += fmt::format(" (this may be outdated: {})", store.cause);
+  return {{"epoch", map.epoch},
+          {"state", GetStateName(state)},
+          {"reason", reason},
+          {"absent_voters", absent_voters},
+          {"is_map_store_ok", store.state == MapStoreState::kOk}};
+}
+
+Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  if (MayBeIsolated(view)) {
+    return MakeError(StatusCode::kUnavailable, "monitor {} hears neither all monitors nor all nodes",
+                     view.options.index);
+  }
+  const ClusterMap& map = view.GetMap();
+  const std::set<NodeId> stopped(nodes.begin(), nodes.end());
+  const bool is_any_up = std::ranges::any_of(nodes, [&](NodeId node) { return map.GetNode(node).up; });
+  std::vector<GroupId> blocking_groups;
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    const GroupRow& row = map.groups[group];
+    const auto is_stopped = [&](Member member) { return stopped.contains(member.node) && map.GetNode(member.node).up; };
+    const bool may_need_former_member = is_any_up && MayNeedFormerMember(view.reports, group);
+    if (!may_need_former_member && std::ranges::none_of(row.voters, is_stopped) &&
+        std::ranges::none_of(row.past_members, is_stopped))
+      continue;
+    const auto remaining_count = std::ranges::count_if(row.voters, [&](Member voter) {
+      // In an idle group, a copy stays complete although its disk hangs.
+      const NodeStatus& status = view.reports.GetObservation(voter.node).status;
+      return map.IsLive(voter) && !is_stopped(voter) && view.reports.HasCompleteCopy(group, voter.node) &&
+             status.space == SpaceState::kNormal && !status.slow;
+    });
+    // A held group cannot fail over.
+    const bool is_held = view.log.GetState().held_groups.contains(group);
+    if (remaining_count < 2 || (is_held && is_stopped(row.primary))) blocking_groups.push_back(group);
+  }
+  if (blocking_groups.empty()) return {};
+  return MakeError(
+      StatusCode::kConditionFailed,
+      "{} groups would keep fewer than 2 complete live voters whose disks are neither full nor slow, or no primary: {}",
+      blocking_groups.size(), FormatFirstIds(blocking_groups));
+}
+
+Status CheckNoGroupIsHeld(const MonitorState& state) {
+  if (state.held_groups.empty()) return {};
+  return MakeError(StatusCode::kConditionFailed,
+                   "{} groups may have other voters than the map shows, until the nodes {} report",
+                   state.held_groups.size(), FormatFirstIds(ListUnreportedNodes(state)));
+}
+
+Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view.log.GetState(), nodes));
+  std::vector<GroupId> groups;
+  for (GroupId group = 0; group < view.GetMap().groups.size(); ++group) {
+    if (MayNeedFormerMember(view.reports, group)) groups.push_back(group);
+  }
+  if (groups.empty()) return {};
+  return MakeError(StatusCode::kUnavailable,
+                   "{} groups are unavailable or have no complete voter, and these nodes may hold their last copies as "
+                   "former members: {}",
+                   groups.size(), FormatFirstIds(groups));
+}
+
+Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& nodes) {
+  const ClusterMap& map = state.map;
+  KASKADE_RETURN_IF_ERROR(CheckNoGroupIsHeld(state));
+  const std::set<NodeId> destroyed(nodes.begin(), nodes.end());
+  std::vector<GroupId> blocking_groups;
+  for (GroupId group = 0; group < map.groups.size(); ++group) {
+    const std::vector<NodeId> members = ListMemberNodes(map.groups[group]);
+    if (std::ranges::any_of(members, [&](NodeId node) { return destroyed.contains(node); })) {
+      blocking_groups.push_back(group);
+    }
+  }
+  if (blocking_groups.empty()) return {};
+  return MakeError(StatusCode::kConditionFailed,
+                   "{} groups still use these nodes; drain them and wait until the cluster is clean: {}",
+                   blocking_groups.size(), FormatFirstIds(blocking_groups));
+}
+
+}  // namespace kaskade

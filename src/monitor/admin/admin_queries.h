@@ -1,0 +1,62 @@
+#pragma once
+
+// The operator's commands that change nothing (docs/operations.md).
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <vector>
+
+#include "monitor/admin/waiting_groups.h"
+#include "monitor/epochs/epoch_log.h"
+#include "monitor/epochs/epoch_planner.h"
+#include "monitor/epochs/leadership.h"
+#include "monitor/era_policy.h"
+#include "monitor/map_verifier.h"
+#include "monitor/report_table.h"
+#include "monitor/sequence_table.h"
+#include "monitor/store_probe.h"
+
+namespace kaskade {
+
+// What a monitor knows.
+struct ClusterView {
+  const MonitorOptions& options;
+  const Clock& clock;
+  const EpochLog& log;
+  const ReportTable& reports;
+  const Leadership& leadership;
+  EpochPlanner& planner;
+  const MapVerifier& verifier;
+  StoreProbe& probe;
+  const SequenceTable& sequences;
+  const WaitingGroupTable& waiting_groups;
+  EraPolicy& eras;
+  const FailureArbiter& arbiter;
+
+  const ClusterMap& GetMap() const { return log.GetState().map; }
+};
+
+MapStoreHealth AssessMapStore(const ClusterView& view);
+// Whether a monitor that this one does not hear may lead with a better view: this one lacks etcd, most nodes, or
+// a node that is up.
+bool MayBeIsolated(const ClusterView& view);
+ClusterHealth SummarizeHealth(const ClusterView& view);
+// The caller has waited for the nodes' reports on `confirmed_epoch`, if that is set. They cannot cover a later handoff,
+// so its group counts as degraded until the new primary reports.
+nlohmann::json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epoch);
+// Likewise. Requires: `group` exists.
+nlohmann::json ExplainGroup(const ClusterView& view, GroupId group, std::optional<Epoch> confirmed_epoch);
+
+// Fails with kConditionFailed unless each group of `nodes` keeps 2 voters with a complete copy and free space without
+// them.
+Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes);
+// Fails with kConditionFailed while any group has one of `nodes` as a voter, a target or a past member, or may
+// have had one in a lost epoch.
+Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& nodes);
+// Also fails, with kUnavailable, while any group is unavailable, since `nodes` may keep a former copy of it (rule C).
+Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& nodes);
+
+// Fails, and names the awaited nodes, while rule E holds a group.
+Status CheckNoGroupIsHeld(const MonitorState& state);
+
+}  // namespace kaskade

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "monitor/admin/admin_queries.h"
+#include "monitor/map_rebuilder.h"
+
+namespace kaskade {
+
+// Parses AdminRequests, answers queries, and queues changes until the monitor has an epoch for them. Each request first
+// waits for a round of the StoreProbe, so that it runs on a map that was the newest after it arrived.
+//
+// A request with "deadline_us", a time that this monitor's reply to "health" has given as "clock_us", is one attempt:
+// it gets one reply, and no commit of it starts after that time. After any error but kOutcomeUnknown it has not taken
+// effect and never will. A request without that field is dropped unless it is repeated.
+class AdminService {
+ public:
+  AdminService(const ClusterView& view, MapRebuilder& rebuilder, Network& network);
+
+  const ClusterView& GetView() const { return view_; }
+
+  // A standby refuses attempts, and ignores other requests.
+  void HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader);
+  // Call after StoreProbe::Poll.
+  void RunWaitingRequests();
+
+  bool HasChange() const { return !changes_.empty(); }
+  // Makes the oldest queued change in `builder`, and returns what to call with the outcome of its commit. Returns an
+  // empty function, and replies itself, if there is nothing to commit.
+  EpochStore::DoneCallback ApplyNextChange(EpochBuilder& builder);
+  // Their senders repeat them.
+  void DropRequests();
+
+ private:
+  struct Caller {
+    PeerId peer;
+    uint64_t tag = 0;
+    bool is_old_release = false;
+
+    bool operator==(const Caller&) const = default;
+  };
+  using Change = std::function<Status(EpochBuilder&)>;
+  struct PendingRequest {
+    Caller caller;
+    std::string json;
+    TimePoint expiry;
+    bool is_attempt = false;
+    uint64_t probe_round = 0;
+    Change change;  // Set once it is queued.
+  };
+
+  void RunRequest(const PendingRequest& pending);
+  // Throws nlohmann::json::exception if a field is missing or has the wrong type.
+  void RunCommand(const PendingRequest& pending, const nlohmann::json& request);
+  // Replies with the loss instead, unless there is none or `request` confirms exactly it.
+  void RebuildMap(Caller caller, const nlohmann::json& request);
+  Change ParseChange(const std::string& command, const nlohmann::json& request) const;
+  Status ValidateNodes(const nlohmann::json& request) const;
+  // Removes the requests that meet `predicate`, and refuses the attempts among them with `cause`.
+  void RefuseRequests(const std::function<bool(const PendingRequest&)>& predicate, const std::string& cause);
+  EpochStore::DoneCallback MakeCommitCallback(Caller caller);
+  void RequestStatuses(Duration max_age);
+  void SendReply(Caller caller, const Status& status);
+  void SendReply(Caller caller, const nlohmann::json& result);
+
+  const ClusterView view_;
+  MapRebuilder& rebuilder_;
+  Network& network_;
+  std::deque<PendingRequest> waiting_requests_;
+  std::deque<PendingRequest> changes_;
+  std::optional<Caller> rebuild_caller_;
+  TimePoint rebuild_request_time_;  // When `rebuild_caller_` first asked.
+  TimePoint next_status_request_time_;
+};
+
+}  // namespace kaskade

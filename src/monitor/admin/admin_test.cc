@@ -1,0 +1,126 @@
+// An operator's command is answered only from a map that the store has confirmed since the command arrived.
+
+#include <gtest/gtest.h>
+
+#include "support/monitor/test_cluster.h"
+
+namespace kaskade {
+namespace {
+
+using nlohmann::json;
+
+class AdminTest : public testing::Test {
+ protected:
+  AdminTest() {
+    cluster_.StartAll();
+    // Node 6 holds no group.
+    EXPECT_EQ(cluster_.CallMonitor({{"command", "maintenance"}, {"enabled", true}}).code, StatusCode::kOk);
+    cluster_.StartNode(cluster_.AddNode("0"));
+    cluster_.RunFor(2s);
+    ExpectCommandsReturn(StatusCode::kOk);
+  }
+
+  void ExpectCommandsReturn(StatusCode code, const std::string& text = "") {
+    for (const json& request :
+         {json{{"command", "safe-to-destroy"}, {"nodes", {6}}}, json{{"command", "ok-to-stop"}, {"nodes", {0}}},
+          json{{"command", "health"}, {"max_status_age_us", 1000000}},
+          json{{"command", "maintenance"}, {"enabled", true}}, json{{"command", "rebuild-map"}}}) {
+      const AdminReply reply = cluster_.CallMonitor(request);
+      EXPECT_EQ(reply.code, code) << request;
+      EXPECT_NE(reply.json.find(text), std::string::npos) << reply.json;
+    }
+  }
+  json GetStatus() { return json::parse(cluster_.CallMonitor({{"command", "status"}}).json); }
+
+  MonitorTestCluster cluster_{6, 3, 30};
+};
+
+TEST_F(AdminTest, ApprovesNothingFromTheMomentThatTheStoreHangs) {
+  cluster_.is_store_hung = true;
+  ExpectCommandsReturn(StatusCode::kUnavailable, "etcd has not confirmed");
+  EXPECT_EQ(GetStatus().at("map_store"), "unavailable");
+  EXPECT_EQ(GetStatus().at("clean"), false);
+}
+
+TEST_F(AdminTest, ApprovesNothingWhileTheStoreRefusesWrites) {
+  cluster_.probe_status = {StatusCode::kNoSpace, "NOSPACE"};
+  ExpectCommandsReturn(StatusCode::kUnavailable, "NOSPACE");
+  EXPECT_EQ(GetStatus().at("map_store"), "no_space");
+  cluster_.probe_status = {};
+  ExpectCommandsReturn(StatusCode::kOk);
+}
+
+TEST_F(AdminTest, EveryMonitorNoticesAStoreThatRefusesWritesWithoutBeingAsked) {
+  cluster_.probe_status = {StatusCode::kNoSpace, "NOSPACE"};
+  cluster_.RunFor(2s);
+  for (uint32_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(cluster_.GetMonitor(index).GetMapStoreHealth().state, MapStoreState::kNoSpace);
+  }
+}
+
+TEST_F(AdminTest, ADeposedMonitorAnswersFromTheNewestMap) {
+  cluster_.options.store_read_interval = 1h;
+  cluster_.StartMonitor(0);
+  cluster_.RunFor(3s);
+  PeerId asked_monitor = MakeMonitorPeer(1);
+  cluster_.is_reachable = [&](PeerId from, PeerId to) {
+    if (from.role == Role::kAdmin) return to == asked_monitor;
+    return to.role == Role::kAdmin || (from != MakeMonitorPeer(0) && to != MakeMonitorPeer(0));
+  };
+  cluster_.StopMonitor(2);
+  ASSERT_EQ(cluster_.CallMonitor({{"command", "change-membership"}, {"added", {6}}}).code, StatusCode::kOk);
+  cluster_.RunFor(2s);
+  ASSERT_LT(cluster_.GetMonitor(0).GetMap().epoch, cluster_.store.head);
+  asked_monitor = MakeMonitorPeer(0);
+  EXPECT_EQ(cluster_.CallMonitor({{"command", "safe-to-destroy"}, {"nodes", {6}}}).code, StatusCode::kConditionFailed);
+}
+
+class AttemptTest : public AdminTest {
+ protected:
+  // Sends one attempt to set a throttle, and returns its reply.
+  AdminReply SendAttempt(Duration lifetime) {
+    const uint64_t deadline_us = ToMicroseconds((cluster_.clock.now + lifetime).time_since_epoch());
+    cluster_.is_reachable = [](PeerId from, PeerId to) { return from.role != Role::kAdmin || to.id == 0; };
+    const json request = {{"command", "throttle"}, {"bytes_per_s", 5}, {"deadline_us", deadline_us}};
+    return cluster_.CallMonitorOnce(request, 5s);
+  }
+  uint64_t GetThrottle() { return cluster_.GetMonitor(0).GetMap().settings.recovery_bytes_per_s; }
+};
+
+TEST_F(AttemptTest, TakesEffectOnlyIfItArrivesBeforeItsDeadline) {
+  EXPECT_EQ(SendAttempt(-1s).code, StatusCode::kUnavailable);
+  EXPECT_EQ(GetThrottle(), 0);
+  EXPECT_EQ(SendAttempt(1s).code, StatusCode::kOk);
+  EXPECT_EQ(GetThrottle(), 5);
+}
+
+TEST_F(AttemptTest, CommitWithoutAReplyHasAnUnknownOutcome) {
+  cluster_.loses_append_replies = true;
+  EXPECT_EQ(SendAttempt(1s).code, StatusCode::kOutcomeUnknown);
+  EXPECT_EQ(GetThrottle(), 5);
+}
+
+TEST_F(AttemptTest, ChangeThatIsQueuedBehindASlowCommitNeverRunsAfterItsRefusal) {
+  cluster_.append_delay = 20s;
+  cluster_.SendToMonitors(MonitorTestCluster::kAdmin, AdminRequest{0, R"({"command":"maintenance","enabled":false})"});
+  cluster_.RunFor(100ms);
+  cluster_.append_delay = MonitorTestCluster::kStoreDelay;
+  EXPECT_EQ(SendAttempt(1s).code, StatusCode::kUnavailable);
+  cluster_.RunFor(60s);
+  EXPECT_EQ(GetThrottle(), 0);
+}
+
+TEST_F(AdminTest, JudgesNoBootWhileSavedSequencesCannotBeDecoded) {
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  cluster_.store.sequences[1] = "\xFF";
+  cluster_.StartNode(0);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(cluster_.nodes[0].status.incarnation.value(), 0);
+  EXPECT_EQ(GetStatus().at("map_store"), "corrupted");
+  cluster_.store.sequences.erase(1);
+  cluster_.RunFor(5s);
+  EXPECT_NE(cluster_.nodes[0].status.incarnation.value(), 0);
+}
+
+}  // namespace
+}  // namespace kaskade

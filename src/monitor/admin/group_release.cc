@@ -1,0 +1,176 @@
+#include "monitor/admin/group_release.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <tuple>
+
+#include "base/instrumentation.h"
+#include "base/log.h"
+#include "base/status.h"
+#include "map/ballot.h"
+#include "map/quorum.h"
+#include "monitor/held_groups.h"
+#include "monitor/placement/voter_changes.h"
+#include "wire/copy_progress.h"
+
+namespace kaskade {
+namespace {
+
+// Whether `copy`, on a node of release 0244dab, durably has each committed entry of `other`, and has no damaged entry.
+// An entry that is committed although `other` lacks it is durable on both other voters. Only a boot finds damage.
+bool IsProvenSource(const ClusterMap& map, const GroupInspection& copy, const GroupInspection& other) {
+  if (other.lineage == kDamagedLineage || copy.last <= other.last) return false;
+  return copy.commit_index == copy.last.index ||
+         (copy.commit_index > other.last.index &&
+          IsTermSinceBoot(GetTerm(other.last), map.GetNode(copy.member.node).incarnation));
+}
+
+// Returns the copy of `group` on `voter`, if it is durable and waits under `row`.
+Result<GroupInspection> FindWaitingCopy(const std::map<NodeId, InspectReply>& replies, GroupId group,
+                                        const GroupRow& row, Member voter) {
+  const auto reply = replies.find(voter.node);
+  if (reply == replies.end()) {
+    return MakeError(StatusCode::kConditionFailed, "node {} does not answer, or is still starting", voter.node);
+  }
+  // Without ballots, a follower gets entries only from the primary, whose fence then suffices.
+  const bool needs_fence = AllowsBallots(row.term) || voter == row.primary;
+  if (IsOldRelease(reply->second) ? needs_fence : HasUnsyncedGroup(reply->second)) {
+    return MakeError(StatusCode::kConditionFailed, "node {} waits for its disk, or runs an older release", voter.node);
+  }
+  const auto copy = std::ranges::find(reply->second.groups, group, &GroupInspection::group);
+  if (copy == reply->second.groups.end() || copy->member != voter || copy->row_version != row.version ||
+      (copy->lineage != row.lineage && copy->lineage != kDamagedLineage) || GetTerm(copy->last) >= row.term) {
+    return MakeError(StatusCode::kConditionFailed, "node {} does not confirm that group {} waits", voter.node, group);
+  }
+  return *copy;
+}
+
+Status RestartWithoutAbsentVoter(EpochBuilder& builder, const GroupRelease& release, Epoch plan_epoch) {
+  const GroupRow& row = builder.GetRow(release.group);
+  const auto has_rebooted = [&](Member voter) { return builder.GetNode(voter.node).incarnation.value() > plan_epoch; };
+  if (row.version != release.row_version || std::ranges::any_of(row.voters, has_rebooted) ||
+      !builder.IsVoter(row, release.source)) {
+    return MakeError(StatusCode::kConditionFailed, "group {} has changed since it was inspected", release.group);
+  }
+  KASKADE_COVER("monitor: waiting group released");
+  // The absent voter stays a past member. The new lineage makes it compare all its records when it returns.
+  std::vector<NodeId> holders = {release.source};
+  for (const Member voter : row.voters) {
+    if (voter.node != release.source) holders.push_back(voter.node);
+  }
+  const Epoch old_lineage = row.lineage;
+  KASKADE_RETURN_IF_ERROR(RestartLineage(builder, release.group, holders));
+  if (KASKADE_PLANTED_BUG("release_without_lineage")) builder.EditRow(release.group).lineage = old_lineage;
+  return {};
+}
+
+std::map<NodeId, std::vector<GroupId>> ListGroupsByLiveVoter(const ClusterMap& map,
+                                                             const std::vector<GroupId>& groups) {
+  std::map<NodeId, std::vector<GroupId>> groups_by_node;
+  for (const GroupId group : groups) {
+    for (const Member voter : map.groups.at(group).voters) {
+      if (map.IsLive(voter)) groups_by_node[voter.node].push_back(group);
+    }
+  }
+  return groups_by_node;
+}
+
+}  // namespace
+
+Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId>& groups,
+                                const std::map<NodeId, InspectReply>& replies) {
+  ReleasePlan plan{.epoch = map.epoch};
+  for (const GroupId group : groups) {
+    const GroupRow& row = map.groups.at(group);
+    if (map.CountLiveVoters(row) != GetBlockingSetSize(row)) {
+      return MakeError(StatusCode::kConditionFailed, "group {} no longer has exactly one absent voter", group);
+    }
+    std::vector<GroupInspection> copies;
+    for (const Member voter : row.voters) {
+      if (!map.IsLive(voter)) continue;
+      Result<GroupInspection> copy = FindWaitingCopy(replies, group, row, voter);
+      KASKADE_RETURN_IF_ERROR(copy.status());
+      copies.push_back(*std::move(copy));
+    }
+    const auto is_damaged = [&](const GroupInspection& copy) {
+      return copy.lineage == kDamagedLineage ||
+             std::ranges::any_of(replies.at(copy.member.node).gauges, [&](const Counter& gauge) {
+               return gauge.name == kDamagedTailGauge && gauge.value == group;
+             });
+    };
+    const auto best = std::ranges::max_element(copies, {}, [&](const GroupInspection& copy) {
+      return std::tuple(KASKADE_PLANTED_BUG("release_from_any_voter") ? LogPosition() : copy.last, !is_damaged(copy),
+                        !IsOldRelease(replies.at(copy.member.node)), ~copy.missing_count);
+    });
+    const auto is_covered = [&](const GroupInspection& other) {
+      return other.member == best->member || IsProvenSource(map, *best, other);
+    };
+    if (is_damaged(*best)) {
+      plan.damaged_groups.push_back(group);
+    } else if (IsOldRelease(replies.at(best->member.node)) && !std::ranges::all_of(copies, is_covered)) {
+      plan.old_source_nodes.insert(best->member.node);
+    } else {
+      plan.groups.push_back({group, row.version, best->member.node});
+    }
+  }
+  return plan;
+}
+
+Result<ReleasePlan> PlanFencedRelease(const ClusterMap& map, const std::vector<GroupId>& groups,
+                                      const VoterInspector& inspect_voters) {
+  const Result<ReleasePlan> draft =
+      PlanRelease(map, groups, inspect_voters(ListGroupsByLiveVoter(map, groups), /*is_fenced=*/false));
+  KASKADE_RETURN_IF_ERROR(draft.status());
+  std::vector<GroupId> fenced_groups(draft->groups.size());
+  std::ranges::transform(draft->groups, fenced_groups.begin(), &GroupRelease::group);
+  Result<ReleasePlan> plan =
+      PlanRelease(map, fenced_groups, inspect_voters(ListGroupsByLiveVoter(map, fenced_groups), /*is_fenced=*/true));
+  KASKADE_RETURN_IF_ERROR(plan.status());
+  std::ranges::copy(draft->damaged_groups, std::back_inserter(plan->damaged_groups));
+  plan->old_source_nodes.insert(draft->old_source_nodes.begin(), draft->old_source_nodes.end());
+  return plan;
+}
+
+nlohmann::json MakeReleaseRequest(const ReleasePlan& plan) {
+  nlohmann::json groups = nlohmann::json::array();
+  for (const auto& [group, row_version, source] : plan.groups) {
+    groups.push_back({{"group", group}, {"row_version", row_version.value()}, {"source", source}});
+  }
+  return {{"command", "trust-disks"}, {"epoch", plan.epoch}, {"nodes", plan.unreported_nodes}, {"groups", groups}};
+}
+
+ReleasePlan ParseReleaseRequest(const nlohmann::json& request) {
+  ReleasePlan plan{.epoch = request.at("epoch"), .unreported_nodes = request.at("nodes")};
+  for (const nlohmann::json& release : request.at("groups")) {
+    plan.groups.push_back(
+        {release.at("group"), RowVersion(release.at("row_version").get<uint64_t>()), release.at("source")});
+  }
+  return plan;
+}
+
+Status ReleaseGroups(EpochBuilder& builder, const WaitingGroupTable& waiting_groups, const ReleasePlan& plan) {
+  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
+    if (builder.GetLedger(node).held_groups.empty() || Contains(plan.unreported_nodes, node)) continue;
+    return MakeError(StatusCode::kConditionFailed, "groups are now also held for node {}", node);
+  }
+  ReleaseHeldGroups(builder);
+  std::set<NodeId> awaited_nodes;
+  std::vector<GroupId> groups;
+  for (const GroupRelease& release : plan.groups) {
+    const std::optional<NodeId> node = waiting_groups.FindAwaitedNode(release.group);
+    if (!node) return MakeError(StatusCode::kConditionFailed, "group {} is not known to wait", release.group);
+    KASKADE_RETURN_IF_ERROR(RestartWithoutAbsentVoter(builder, release, plan.epoch));
+    awaited_nodes.insert(*node);
+    groups.push_back(release.group);
+  }
+  spdlog::warn(
+      "trust-disks in epoch {}: an operator assumes intact disks and etcd; groups {} restart without nodes {}, and {} "
+      "groups are no longer held for nodes {}",
+      builder.GetEpoch(), groups, awaited_nodes, builder.GetBase().held_groups.size(), plan.unreported_nodes);
+  return {};
+}
+
+}  // namespace kaskade

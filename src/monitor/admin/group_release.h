@@ -1,0 +1,56 @@
+#pragma once
+
+// `kaskade trust-disks` (journal/releasing-groups.md): restarts the groups that wait by rule O from the best copy that
+// is present, and ends the holds of rule E. No store is given up.
+
+#include <functional>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <set>
+#include <vector>
+
+#include "kaskade/status.h"
+#include "monitor/admin/waiting_groups.h"
+#include "monitor/epochs/epoch_builder.h"
+
+namespace kaskade {
+
+struct GroupRelease {
+  GroupId group = 0;
+  RowVersion row_version = 0;
+  NodeId source = kNoNode;  // The live voter with the highest log.
+};
+
+struct ReleasePlan {
+  Epoch epoch = 0;  // Of the map from before the voters were inspected.
+  std::vector<GroupRelease> groups;
+  std::vector<NodeId> unreported_nodes;  // Rule E: the nodes whose holds the operator has agreed to end.
+  // Left out, since rule X would commit an entry without its payload, and hide the acknowledged value of its key.
+  std::vector<GroupId> damaged_groups;
+  // They run release 0244dab, and have the highest log of a group that is left out, since that log may not be durable.
+  std::set<NodeId> old_source_nodes;
+};
+
+// Chooses the source of each of `groups`. Fails with kConditionFailed unless `replies` show that each live voter knows
+// the row in `map`, holds its history durably, and has no entry of its term. A follower of release 0244dab does not
+// show what is durable.
+Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId>& groups,
+                                const std::map<NodeId, InspectReply>& replies);
+
+// Returns the replies of the nodes in `groups_by_node` to a FenceRequest if `is_fenced`, or else to an InspectRequest.
+using VoterInspector = std::function<std::map<NodeId, InspectReply>(
+    const std::map<NodeId, std::vector<GroupId>>& groups_by_node, bool is_fenced)>;
+
+// Runs PlanRelease on the live voters of `groups`, fences those that it would release, and plans again from their logs,
+// which can no longer change.
+Result<ReleasePlan> PlanFencedRelease(const ClusterMap& map, const std::vector<GroupId>& groups,
+                                      const VoterInspector& inspect_voters);
+
+nlohmann::json MakeReleaseRequest(const ReleasePlan& plan);
+// Throws nlohmann::json::exception if a field is missing or has the wrong type.
+ReleasePlan ParseReleaseRequest(const nlohmann::json& request);
+
+// Carries out and logs `plan`. Fails with kConditionFailed if it is outdated; the builder must then be discarded.
+Status ReleaseGroups(EpochBuilder& builder, const WaitingGroupTable& waiting_groups, const ReleasePlan& plan);
+
+}  // namespace kaskade

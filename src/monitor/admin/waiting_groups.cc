@@ -1,0 +1,39 @@
+#include "monitor/admin/waiting_groups.h"
+
+#include <algorithm>
+
+#include "map/quorum.h"
+
+namespace kaskade {
+
+void WaitingGroupTable::HandleReport(NodeId sender, const WaitReport& report) {
+  std::erase_if(waits_, [&](const auto& entry) { return entry.second.reporter == sender; });
+  for (const AwaitedNodes& awaited : report.groups) {
+    if (awaited.group >= map_.groups.size() || map_.groups[awaited.group].primary.node != sender) continue;
+    waits_[awaited.group] = {sender, report.map_epoch, awaited};
+  }
+}
+
+std::optional<NodeId> WaitingGroupTable::FindAwaitedNode(GroupId group) const {
+  const auto found = waits_.find(group);
+  const GroupHealth* health = reports_.FindHealth(group);
+  if (found == waits_.end() || health == nullptr || health->state != GroupState::kPeering) return std::nullopt;
+  const Wait& wait = found->second;
+  const GroupRow& row = map_.groups[group];
+  const bool is_current = wait.awaited.row_version == row.version && std::ranges::all_of(row.voters, [&](Member voter) {
+                            return reports_.GetObservation(voter.node).changed_epoch <= wait.map_epoch;
+                          });
+  if (!is_current || map_.CountLiveVoters(row) != GetBlockingSetSize(row)) return std::nullopt;
+  const NodeId node = std::ranges::find_if_not(row.voters, [&](Member voter) { return map_.IsLive(voter); })->node;
+  return Contains(wait.awaited.nodes, node) ? std::optional(node) : std::nullopt;
+}
+
+std::map<NodeId, std::vector<GroupId>> WaitingGroupTable::ListGroupsByAwaitedNode() const {
+  std::map<NodeId, std::vector<GroupId>> groups;
+  for (const auto& [group, wait] : waits_) {
+    if (const std::optional<NodeId> node = FindAwaitedNode(group)) groups[*node].push_back(group);
+  }
+  return groups;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,212 @@
+#include "monitor/placement/primary_policy.h"
+
+#include <algorithm>
+#include <optional>
+#include <tuple>
+
+#include "base/instrumentation.h"
+#include "map/rack_rule.h"
+#include "monitor/held_groups.h"
+
+namespace kaskade {
+namespace {
+
+// Higher is worse for a primary. A full disk still serves reads and deletes on time.
+int GetImpairment(const NodeRecord& record) {
+  if (record.slow) return 2;
+  return record.full ? 1 : 0;
+}
+
+// Lower is better. Voters of equal rank are taken in succession order, as clients do for overdue writes.
+auto RankVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group, Member voter) {
+  const NodeRecord& record = builder.GetNode(voter.node);
+  const bool is_returning =
+      record.incarnation == Incarnation(builder.GetEpoch()) || !builder.GetBase().map.IsLive(voter);
+  const bool is_current = !is_returning && reports.IsListed(group, &GroupHealth::current_voters, voter.node);
+  const bool is_acting = reports.GetBallotAge(group) && voter == reports.GetActingPrimary(group);
+  const bool is_flapping = builder.GetLedger(voter.node).flap_count > 1 && reports.IsOnProbation(voter.node);
+  // After a cold start every voter is returning, and the preferred primary keeps the load even.
+  const bool is_preferred = is_returning && voter.node == builder.GetRow(group).targets[0];
+  return std::tuple(!builder.IsCurrent(voter), !record.up, record.slow, is_returning, !is_acting, !is_current,
+                    record.full, is_flapping || reports.IsDisplaced(voter.node), !is_preferred);
+}
+
+// Rule T. Whether the other voters have replaced the failed primary, or are about to. A term from the monitor would
+// then only interrupt their first writes. If they cannot, they ask for one.
+bool IsLeftToVoters(const EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options,
+                    GroupId group) {
+  const GroupRow& row = builder.GetRow(group);
+  if (!options.uses_takeovers || builder.GetSettings().serial_steps != 0 || !AllowsTakeover(row)) return false;
+  const NodeId failed_node = row.primary.node;
+  // The epoch that lets a stopping node exit names it as the primary of no group.
+  if (const NodeStatus* status = reports.FindStatus(failed_node); status != nullptr && status->stopping) return false;
+  if (reports.GetBallotAge(group)) return builder.IsLive(reports.GetActingPrimary(group));
+  const bool is_recent = builder.GetBase().map.IsLive(row.primary) ||
+                         reports.GetTimeSinceChange(failed_node) < 2 * options.ratification_delay;
+  const auto is_eligible = [&](Member voter) {
+    return voter == row.primary ||
+           (builder.IsLive(voter) && builder.GetNode(voter.node).incarnation < Incarnation(builder.GetEpoch()) &&
+            reports.IsListed(group, &GroupHealth::current_voters, voter.node));
+  };
+  return is_recent && IsSettled(builder, row) && std::ranges::all_of(row.voters, is_eligible);
+}
+
+// Returns the least impaired voter that is better than the primary and follows the log closely.
+std::optional<Member> FindHealthierVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+  const GroupRow& row = builder.GetRow(group);
+  const NodeRecord& primary = builder.GetNode(row.primary.node);
+  // A peering primary lists no voter, and a full one may wait for space to retain a value (rule O).
+  const GroupHealth* health = reports.FindHealth(group);
+  const bool knows_followers = health != nullptr && !(primary.full && health->state == GroupState::kPeering);
+  Member best = row.primary;
+  for (const Member voter : row.voters) {
+    const NodeRecord& record = builder.GetNode(voter.node);
+    if (!builder.IsLive(voter) || record.incarnation == Incarnation(builder.GetEpoch())) continue;
+    // A voter that is to leave the group cannot do so as its primary.
+    if (!primary.slow && !Contains(row.targets, voter.node)) continue;
+    if (knows_followers && !reports.IsListed(group, &GroupHealth::current_voters, voter.node)) continue;
+    if (GetImpairment(record) < GetImpairment(builder.GetNode(best.node))) best = voter;
+  }
+  return best == row.primary ? std::nullopt : std::optional(best);
+}
+
+bool HasVoterChanged(const EpochBuilder& builder, const GroupRow& row) {
+  return std::ranges::any_of(row.voters, [&](Member voter) {
+    const NodeRecord& before = builder.GetBase().map.GetNode(voter.node);
+    const NodeRecord& after = builder.GetNode(voter.node);
+    return before.up != after.up || before.incarnation != after.incarnation;
+  });
+}
+
+// Returns the first of the least impaired targets that may take over `group` and that its primary reported in `list`.
+std::optional<Member> FindSuccessorTarget(const EpochBuilder& builder, const ReportTable& reports, GroupId group,
+                                          TargetSet GroupHealth::* list) {
+  const GroupRow& row = builder.GetRow(group);
+  std::optional<Member> best;
+  for (const NodeId target : row.targets) {
+    const Member member = builder.GetMember(target);
+    const NodeRecord& record = builder.GetNode(target);
+    if (!record.up || record.slow || record.incarnation == Incarnation(builder.GetEpoch()) ||
+        !Contains(row.voters, member))
+      continue;
+    if (!reports.IsListed(group, list, target)) continue;
+    if (!best || GetImpairment(record) < GetImpairment(builder.GetNode(best->node))) best = member;
+  }
+  return best;
+}
+
+// Returns the voter that should take over `group` from its live primary now, if any.
+std::optional<Member> ChooseHandoff(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+  const GroupRow& row = builder.GetRow(group);
+  const std::optional<Member> complete = FindSuccessorTarget(builder, reports, group, &GroupHealth::complete_members);
+  if (!Contains(row.targets, row.primary.node)) {
+    return complete ? complete : FindSuccessorTarget(builder, reports, group, &GroupHealth::current_voters);
+  }
+  const NodeId preferred = row.targets[0];
+  const bool is_ready = complete && complete->node == preferred && !builder.GetNode(preferred).full &&
+                        !reports.IsOnProbation(preferred) && !reports.IsDisplaced(preferred);
+  return is_ready ? complete : std::nullopt;
+}
+
+// Voters know of no probation, so a node may win a ballot during its own. Any appointment starts a term, so one of
+// another voter costs no more peering. The primary that has lost this ballot would probably lose the next one too.
+Member ChooseRatifiedPrimary(const EpochBuilder& builder, const ReportTable& reports, GroupId group, Member winner) {
+  if (!reports.GetBallotAge(group) || !reports.IsOnProbation(winner.node)) return winner;
+  const GroupRow& row = builder.GetRow(group);
+  const auto replacement = std::ranges::find_if(row.voters, [&](Member voter) {
+    return voter != row.primary && builder.IsLive(voter) && GetImpairment(builder.GetNode(voter.node)) == 0 &&
+           builder.GetNode(voter.node).incarnation != Incarnation(builder.GetEpoch()) &&
+           Contains(row.targets, voter.node) && reports.IsListed(group, &GroupHealth::current_voters, voter.node) &&
+           !reports.IsOnProbation(voter.node);
+  });
+  return replacement != row.voters.end() ? *replacement : winner;
+}
+
+}  // namespace
+
+Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
+  return *std::ranges::min_element(builder.GetRow(group).voters, {},
+                                   [&](Member voter) { return RankVoter(builder, reports, group, voter); });
+}
+
+void AppointPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
+  const bool peers_on_every_change = (builder.GetSettings().serial_steps & kPeerOnEveryChange) != 0;
+  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+    const GroupRow& row = builder.GetRow(group);
+    const NodeRecord& primary = builder.GetNode(row.primary.node);
+    const bool has_lost_term = !IsTermSinceBoot(row.term, primary.incarnation) && !KASKADE_PLANTED_BUG("resume_term");
+    if (has_lost_term || !builder.IsLive(row.primary)) {
+      if (!has_lost_term && IsLeftToVoters(builder, reports, options, group)) continue;
+      const Member best = FindBestVoter(builder, reports, group);
+      if (has_lost_term || builder.IsLive(best)) builder.StartTerm(group, best);
+      continue;
+    }
+    if (GetImpairment(primary) > 0) {
+      if (const std::optional<Member> healthy = FindHealthierVoter(builder, reports, group)) {
+        KASKADE_COVER("monitor: primary moved off a slow or full disk");
+        builder.StartTerm(group, *healthy);
+        continue;
+      }
+    }
+    if (peers_on_every_change && HasVoterChanged(builder, row)) builder.StartTerm(group, row.primary);
+  }
+}
+
+void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
+  if (!AllowsBallots(builder.GetEpoch())) return;
+  size_t count = 0;
+  for (GroupId group = 0; group < builder.GetGroupCount() && count < options.ratifications_per_epoch; ++group) {
+    const Term term = builder.GetRow(group).term;
+    const bool is_due = !AllowsBallots(term) || reports.GetBallotAge(group) >= options.ratification_delay;
+    if (!is_due || term == Term(builder.GetEpoch())) continue;
+    // The row of a held group cannot change (rule E), so it must not use up the limit.
+    if (builder.GetBase().held_groups.contains(group) && !KASKADE_PLANTED_BUG("ratify_held_group")) continue;
+    const Member primary = reports.GetActingPrimary(group);
+    if (!builder.IsLive(primary)) continue;
+    KASKADE_COVER("monitor: acting primary appointed");
+    builder.StartTerm(group, ChooseRatifiedPrimary(builder, reports, group, primary));
+    ++count;
+  }
+}
+
+void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options) {
+  std::vector<size_t> handoff_counts(builder.GetNodes().size());
+  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+    const GroupRow& row = builder.GetRow(group);
+    if (row.primary.node == row.targets[0] || builder.IsRowEdited(group) || builder.CountLiveVoters(row) < 2) continue;
+    if (reports.GetBallotAge(group)) continue;
+    const std::optional<Member> successor = ChooseHandoff(builder, reports, group);
+    if (!successor || ++handoff_counts[successor->node] > options.handoffs_per_node) continue;
+    KASKADE_COVER("monitor: primary handed off");
+    builder.StartTerm(group, *successor);
+  }
+}
+
+std::optional<PrimaryReplacement> FindReplacementOfRefusedPrimary(const EpochBuilder& builder,
+                                                                  const ReportTable& reports, GroupId group,
+                                                                  const VoterSet& refused_voters) {
+  const GroupRow& row = builder.GetRow(group);
+  if (Contains(row.targets, row.primary.node) || FitsRackLimit(builder, row, refused_voters, row.primary.node))
+    return std::nullopt;
+  if (const std::optional<Member> target = ChooseHandoff(builder, reports, group)) {
+    return PrimaryReplacement{*target, row.targets};
+  }
+  // In a new term the primary requests itself and the first two targets. The first is the preferred primary, and stays.
+  const auto can_lead = [&](Member voter) {
+    return builder.IsLive(voter) && !SharesRack(builder, voter.node, row.targets[0]) &&
+           reports.IsListed(group, &GroupHealth::current_voters, voter.node);
+  };
+  const auto candidate =
+      can_lead(row.primary) ? std::ranges::find(row.voters, row.primary) : std::ranges::find_if(row.voters, can_lead);
+  if (candidate == row.voters.end()) return std::nullopt;
+  const Member successor = *candidate;
+  TargetSet targets = row.targets;
+  if (SharesRack(builder, successor.node, row.targets[1]) && !SharesRack(builder, successor.node, row.targets[2])) {
+    std::swap(targets[1], targets[2]);
+  } else if (successor == row.primary) {
+    return std::nullopt;
+  }
+  return PrimaryReplacement{successor, targets};
+}
+
+}  // namespace kaskade

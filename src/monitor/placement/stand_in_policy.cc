@@ -1,0 +1,78 @@
+#include "monitor/placement/stand_in_policy.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/instrumentation.h"
+#include "map/ballot.h"
+#include "map/rack_rule.h"
+#include "monitor/placement/mass_failure.h"
+#include "monitor/placement/target_policy.h"
+
+namespace kaskade {
+namespace {
+
+// The flag outlasts the eviction until a target has replaced the voter, which would otherwise start to pull payloads.
+bool IsStandInUseful(const EpochBuilder& builder, const GroupRow& row, bool has_evicted_target) {
+  const NodeRecord& record = builder.GetNode(row.stand_in);
+  const bool is_voter = builder.IsVoter(row, row.stand_in);
+  if (record.evicted || !record.in || record.full || Contains(row.targets, row.stand_in)) return false;
+  return is_voter || (has_evicted_target && record.up);
+}
+
+bool SharesRackWithOtherTarget(const EpochBuilder& builder, const GroupRow& row, NodeId node, NodeId replaced) {
+  return std::ranges::any_of(row.targets,
+                             [&](NodeId target) { return target != replaced && SharesRack(builder, target, node); });
+}
+
+// Whether the stand-in of `row` cannot vote beside the targets other than `evicted`, while a node of another rack
+// could.
+bool IsStandInMisplaced(const EpochBuilder& builder, const GroupRow& row, NodeId evicted,
+                        const std::set<std::string_view>& receiving_racks) {
+  return !builder.IsVoter(row, row.stand_in) && GetRackLimit(builder, row) == 1 &&
+         SharesRackWithOtherTarget(builder, row, row.stand_in, evicted) &&
+         HasRackForSubstitute(builder, row, evicted, receiving_racks);
+}
+
+}  // namespace
+
+void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool may_move_data) {
+  const std::vector<NodeRecord>& nodes = builder.GetNodes();
+  std::vector<std::pair<GroupId, NodeId>> vacancies;  // With the evicted target.
+  std::vector<uint32_t> stand_in_counts(nodes.size());
+  const std::set<std::string_view> receiving_racks = ListReceivingRacks(builder);
+  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+    const GroupRow& row = builder.GetRow(group);
+    const auto evicted =
+        std::ranges::find_if(row.targets, [&](NodeId target) { return builder.GetNode(target).evicted; });
+    const bool has_evicted_target = evicted != row.targets.end();
+    if (row.stand_in == kNoNode) {
+      if (has_evicted_target && builder.CountLiveVoters(row) < kReplicaCount) vacancies.emplace_back(group, *evicted);
+    } else if (IsStandInUseful(builder, row, has_evicted_target) &&
+               !(has_evicted_target && IsStandInMisplaced(builder, row, *evicted, receiving_racks))) {
+      ++stand_in_counts[row.stand_in];
+    } else {
+      builder.EditRow(group).stand_in = kNoNode;
+    }
+  }
+  if (vacancies.empty() || !options.stand_in_voters || !may_move_data) return;
+  if (AreTooManyNodesDownBesideOneRack(options, nodes)) return;
+
+  size_t assigned_count = 0;
+  for (const auto& [group, evicted] : vacancies) {
+    const NodeId node = ChooseSubstitute(builder, group, evicted, stand_in_counts);
+    if (node == kNoNode) continue;
+    if (SharesRackWithOtherTarget(builder, builder.GetRow(group), node, evicted)) {
+      // It votes only in place of that target. A primary of release 0244dab would ask to promote it at once.
+      if (!AllowsBallots(builder.GetRow(group).term)) continue;
+      KASKADE_COVER("monitor: stand-in assigned in the rack of a voter");
+    }
+    KASKADE_COVER("monitor: stand-in assigned");
+    builder.EditRow(group).stand_in = node;
+    ++stand_in_counts[node];
+    if (++assigned_count == options.retargets_per_epoch) return;
+  }
+}
+
+}  // namespace kaskade

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "monitor/epochs/epoch_builder.h"
+#include "monitor/report_table.h"
+
+namespace kaskade {
+
+// Rule T: the groups whose voters have asked for a new term, because no ballot can restore them.
+class TermRequestQueue {
+ public:
+  explicit TermRequestQueue(const MonitorState& state) : state_(state) {}
+
+  // Ignores a request that is outdated, or is not from a member that is up. An evicted voter may still hold a promise.
+  void AddRequest(NodeId sender, const TermRequest& request);
+  void HandleMapChange();
+  bool IsEmpty() const { return requests_.empty(); }
+  void ApplyRequests(EpochBuilder& builder, const ReportTable& reports) const;
+
+ private:
+  bool IsCurrent(const TermRequest& request) const;
+
+  const MonitorState& state_;
+  std::map<GroupId, TermRequest> requests_;  // That with the highest term.
+};
+
+}  // namespace kaskade

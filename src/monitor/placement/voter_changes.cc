@@ -1,0 +1,149 @@
+#include "monitor/placement/voter_changes.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "base/status.h"
+#include "map/quorum.h"
+#include "map/rack_rule.h"
+#include "monitor/held_groups.h"
+#include "monitor/placement/mass_failure.h"
+#include "monitor/placement/primary_policy.h"
+
+namespace kaskade {
+namespace {
+
+bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const VoterSet& voters) {
+  if (IsSettled(builder, row)) return false;
+  // A primary of release 0244dab keeps a failed voter beside the new one of its rack, until that voter is evicted.
+  VoterSet counted_voters;
+  std::ranges::copy_if(voters, std::back_inserter(counted_voters),
+                       [&](Member voter) { return AllowsBallots(row.term) || builder.IsLive(voter); });
+  return voters.size() >= 2 && Contains(voters, row.primary) && std::ranges::all_of(voters, [&](Member voter) {
+           const bool may_be_added =
+               builder.IsLive(voter) && (Contains(row.targets, voter.node) || voter.node == row.stand_in);
+           return std::ranges::count(voters, voter) == 1 && (Contains(row.voters, voter) || may_be_added) &&
+                  (!Contains(counted_voters, voter) || FitsRackLimit(builder, row, counted_voters, voter.node));
+         });
+}
+
+// Keeps one past member for each node, so that the list is bounded however often a node is wiped.
+void AddPastMember(GroupRow& row, Member member) {
+  std::erase_if(row.past_members, [&](Member past) { return past.node == member.node; });
+  row.past_members.push_back(member);
+}
+
+}  // namespace
+
+void SetVoters(GroupRow& row, const VoterSet& voters) {
+  for (const Member voter : row.voters) {
+    if (!Contains(voters, voter)) AddPastMember(row, voter);
+  }
+  row.voters = voters;
+  for (const Member voter : voters) {
+    std::erase_if(row.past_members,
+                  [&](Member past) { return past.node == voter.node && past.generation <= voter.generation; });
+  }
+}
+
+void KeepFormerLearners(EpochBuilder& builder) {
+  if (KASKADE_PLANTED_BUG("drop_former_learner")) return;
+  const ClusterMap& base = builder.GetBase().map;
+  for (GroupId group = 0; group < base.groups.size(); ++group) {
+    if (!builder.IsRowEdited(group)) continue;
+    const auto keep = [&](NodeId node) {
+      if (node == kNoNode || NamesNode(builder.GetRow(group), node) || builder.GetLedger(node).store_id == 0) return;
+      AddPastMember(builder.EditRow(group), builder.GetMember(node));
+    };
+    std::ranges::for_each(base.groups[group].targets, keep);
+    keep(base.groups[group].stand_in);
+  }
+}
+
+bool IsRefusalIneffective(const EpochBuilder& builder, const ReportTable& reports, const RowChangeRequest& request) {
+  if (request.group >= builder.GetGroupCount() || request.voters.empty()) return false;
+  const GroupRow& row = builder.GetRow(request.group);
+  const auto is_down = [&](NodeId target) { return !builder.GetNode(target).up; };
+  return request.voters != row.voters && std::ranges::any_of(row.targets, is_down) &&
+         IsQuorum(builder.CountLiveVoters(row)) && !IsValidVoterSet(builder, row, request.voters) &&
+         !FindReplacementOfRefusedPrimary(builder, reports, request.group, request.voters);
+}
+
+void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) {
+  if (request.group >= map_.groups.size()) return;
+  const GroupRow& row = map_.groups[request.group];
+  if (request.row_version == row.version && row.primary.node == sender) {
+    requests_[request.group] = request;
+    has_urgent_request_ |= !IsQuorum(map_.CountLiveVoters(row));
+  }
+  if (KASKADE_PLANTED_BUG("change_voters_in_ballot") && RemoveBallot(request.row_version) == row.version) {
+    (requests_[request.group] = request).row_version = row.version;
+  }
+}
+
+void RowChangeQueue::HandleDelta(const MapDelta& delta) {
+  for (const RowChange& change : delta.rows) {
+    const auto request = requests_.find(change.group);
+    if (request != requests_.end() && request->second.row_version != change.row.version) requests_.erase(request);
+  }
+}
+
+void RowChangeQueue::ApplyRequests(EpochBuilder& builder, const ReportTable& reports) const {
+  for (const auto& [group, request] : requests_) {
+    if (builder.IsRowEdited(group)) continue;
+    GroupRow& row = builder.EditRow(group);
+    if (!request.voters.empty() && request.voters != row.voters) {
+      if (IsValidVoterSet(builder, row, request.voters)) {
+        SetVoters(row, request.voters);
+      } else if (!AllowsBallots(row.term)) {
+        const auto replacement = FindReplacementOfRefusedPrimary(builder, reports, group, request.voters);
+        if (!replacement) continue;
+        row.targets = replacement->targets;
+        builder.StartTerm(group, replacement->primary);
+      }
+    } else if (request.clear_past_members &&
+               std::ranges::all_of(row.targets, [&](NodeId target) { return builder.IsVoter(row, target); })) {
+      row.past_members.clear();
+    }
+  }
+}
+
+Status RestartLineage(EpochBuilder& builder, GroupId group, const std::vector<NodeId>& survivors) {
+  const GroupRow& old_row = builder.GetRow(group);
+  if (!survivors.empty() && !builder.GetNode(survivors[0]).up) {
+    return MakeError(StatusCode::kConditionFailed, "node {}, the best survivor of group {}, is down", survivors[0],
+                     group);
+  }
+  std::vector<NodeId> candidates = survivors;
+  candidates.insert(candidates.end(), old_row.targets.begin(), old_row.targets.end());
+  const size_t node_count = builder.GetNodes().size();
+  for (size_t step = 0; step < node_count; ++step) {
+    const auto node = static_cast<NodeId>((group + step) % node_count);
+    if (builder.GetNode(node).in) candidates.push_back(node);
+  }
+  VoterSet voters;
+  for (const NodeId node : candidates) {
+    const Member member = builder.GetMember(node);
+    if (voters.size() == kQuorumSize || !builder.IsLive(member) || Contains(voters, member)) continue;
+    if (FitsRackLimit(builder, old_row, voters, node) || HasOneRackLeft(builder.GetNodes())) {
+      voters.push_back(member);
+    }
+  }
+  if (!IsQuorum(voters.size())) {
+    return MakeError(StatusCode::kConditionFailed,
+                     "group {} needs 2 nodes that are up, in different racks unless only one rack is left; add or "
+                     "start one",
+                     group);
+  }
+  GroupRow& row = builder.EditRow(group);
+  std::erase_if(row.past_members, [&](Member past) { return !builder.IsCurrent(past); });
+  row.voters.clear();
+  for (const NodeId survivor : survivors) AddPastMember(row, builder.GetMember(survivor));
+  SetVoters(row, voters);
+  row.lineage = builder.GetEpoch();
+  row.lineage_source = voters[0];
+  builder.StartTerm(group, voters[0]);
+  return {};
+}
+
+}  // namespace kaskade

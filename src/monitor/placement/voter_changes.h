@@ -1,0 +1,55 @@
+#pragma once
+
+// The two ways in which the voters of a group change: rules V and X.
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "kaskade/status.h"
+#include "monitor/epochs/epoch_builder.h"
+#include "monitor/report_table.h"
+#include "wire/monitor_messages.h"
+
+namespace kaskade {
+
+// Replaces the voters of `row`. Removed voters become past members.
+void SetVoters(GroupRow& row, const VoterSet& voters);
+
+// Makes a past member of each target or stand-in that `builder` drops from its row. Even a partial copy may hold the
+// last intact copy of a payload.
+void KeepFormerLearners(EpochBuilder& builder);
+
+// Whether a primary of release 0244dab would only repeat `request` after a refusal, because a target is down. Without
+// an answer it keeps serving, and aborts the change itself after its timeout or a failure.
+bool IsRefusalIneffective(const EpochBuilder& builder, const ReportTable& reports, const RowChangeRequest& request);
+
+// Rule V: the requests of primaries that wait for an epoch, at most one for each group.
+class RowChangeQueue {
+ public:
+  explicit RowChangeQueue(const ClusterMap& map) : map_(map) {}
+
+  // Keeps `request` if it names the current row version and `sender` is that row's primary.
+  void AddRequest(NodeId sender, const RowChangeRequest& request);
+  // Call after `delta` is applied to the map.
+  void HandleDelta(const MapDelta& delta);
+  void EraseRequest(GroupId group) { requests_.erase(group); }
+  bool IsEmpty() const { return requests_.empty(); }
+  // Whether a group without a live quorum has sent a request since the last call. Its writes wait for the change.
+  bool TakeUrgency() { return std::exchange(has_urgent_request_, false); }
+
+  // Raises the version of each requested row, and makes the change if it is valid. Skips rows that `builder` has
+  // edited.
+  void ApplyRequests(EpochBuilder& builder, const ReportTable& reports) const;
+
+ private:
+  const ClusterMap& map_;
+  std::map<GroupId, RowChangeRequest> requests_;
+  bool has_urgent_request_ = false;
+};
+
+// Rule X: restarts the history of `group` from the copy on the first of `survivors`, which must be up. The others are
+// the remaining nodes that store the group, best first. With no survivor the group restarts empty.
+Status RestartLineage(EpochBuilder& builder, GroupId group, const std::vector<NodeId>& survivors);
+
+}  // namespace kaskade

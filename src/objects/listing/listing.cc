@@ -1,0 +1,185 @@
+#include "objects/listing/listing.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "map/retained_key.h"
+#include "wire/common_prefix.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxListingCount = 256;
+constexpr size_t kMaxReplyBytes = size_t{1} << 20;
+constexpr size_t kMinShare = 8;
+constexpr size_t kMaxPrefetchCount = 8;
+// After this many keys of a listed common prefix, a seek is probably cheaper than passing the rest.
+constexpr size_t kMaxPassedCount = 16;
+
+// Estimates of CPU time, since the clock does not advance within a poll.
+constexpr Duration kBarrierCost = 8us;
+constexpr Duration kPeerCost = 40us;  // Of exchanging the barriers' confirmations with one more node.
+constexpr Duration kSeekCost = 4us;
+constexpr Duration kVisitCost = 300ns;
+constexpr Duration kCopyCost = 600ns;
+constexpr Duration kMaxPollCost = 50us;
+// With other client traffic, listings get one part in this many of the node's time.
+constexpr int kBusyCostFactor = 8;
+
+}  // namespace
+
+// Merges the scans of several groups into the lowest entries that fit one reply.
+struct ListingServer::Listing {
+  CommonPrefixRule GetRule() const { return {request.prefix, delimiter}; }
+
+  // Keys hash evenly, so a first step of this size is usually the last.
+  size_t GetShare() const {
+    return std::min<size_t>(request.limit + 1, (3 * request.limit / (2 * request.groups.size())) + kMinShare);
+  }
+
+  void AddRecord(ObjectRecord&& record) {
+    std::string name(GetRule().GetEntryName(record.key));
+    if (first_omitted_name && name >= *first_omitted_name) return;
+    entry_bytes += EstimateSize(record);
+    entries.emplace(std::move(name), std::move(record));
+    while (entries.size() > request.limit || (entries.size() > 1 && entry_bytes > kMaxReplyBytes)) {
+      auto last = entries.extract(std::prev(entries.end()));
+      entry_bytes -= EstimateSize(last.mapped());
+      first_omitted_name = std::move(last.key());
+    }
+  }
+
+  PeerId client;
+  ListRequest request;
+  std::string delimiter;
+  size_t remaining_count = 0;  // Of its groups.
+  bool has_failed = false;
+  std::map<std::string, ObjectRecord, std::less<>> entries;  // By name.
+  size_t entry_bytes = 0;
+  std::optional<std::string> first_omitted_name;  // Every scan ends here.
+};
+
+void ListingServer::HandleRequest(PeerId client, ListRequest&& request, std::string delimiter) {
+  const auto refuse = [&](ReplyCode code) {
+    context_.network.Send(client, ListReply{{request.tag, code, context_.map.epoch}});
+  };
+  // This node's map may be from before the placement of the groups.
+  if (request.groups.size() > context_.map.groups.size()) return refuse(ReplyCode::kNotServing);
+  std::ranges::sort(request.groups);
+  if (std::ranges::adjacent_find(request.groups) != request.groups.end()) return refuse(ReplyCode::kInvalid);
+  if (!std::ranges::all_of(request.groups, [&](GroupId group) { return groups_.Find(group) != nullptr; })) {
+    return refuse(ReplyCode::kNotServing);
+  }
+  std::erase_if(running_, [](const auto& item) { return item.second.expired(); });
+  // A client repeats a request that takes long.
+  if (running_.contains({client, request.tag})) return;
+  if (running_.size() >= kMaxListingCount) return refuse(ReplyCode::kOverloaded);
+  const auto listing = std::make_shared<Listing>(Listing{client, std::move(request), std::move(delimiter)});
+  running_[{client, listing->request.tag}] = listing;
+  listing->remaining_count = listing->request.groups.size();
+  const std::string cursor = listing->GetRule().MakeLastKeyOfEntry(listing->request.start_after);
+  const size_t step_size = std::min(listing->GetShare(), context_.options.catch_up_page_records);
+  const size_t group_count = listing->request.groups.size();
+  ChargeCost((kBarrierCost * group_count) + (kPeerCost * std::min(group_count, context_.map.nodes.size())));
+  for (const GroupId group_id : listing->request.groups) {
+    Group& group = *groups_.Find(group_id);
+    GroupScan scan{listing, group_id, group.row().term, cursor, step_size};
+    group.AwaitReadBarrier(listing->request.prefix, [this, scan = std::move(scan)](bool is_reached) {
+      is_reached ? scans_.push_back(scan) : FinishScan(scan, /*has_failed=*/true);
+    });
+    groups_.Wake(group_id);
+  }
+}
+
+TimePoint ListingServer::RunSteps() {
+  const bool is_paced = pacer_.HasClientTraffic();
+  for (poll_cost_ = {}; !scans_.empty() && prefetch_count_ < kMaxPrefetchCount;) {
+    if (is_paced && context_.clock.now < busy_limiter_.GetAdmissionTime()) return busy_limiter_.GetAdmissionTime();
+    if (poll_cost_ >= kMaxPollCost) return context_.clock.now;
+    GroupScan scan = std::move(scans_.front());
+    scans_.pop_front();
+    RunStep(std::move(scan), /*may_wait=*/false);
+  }
+  return kNever;
+}
+
+// Within one term the applied state only advances, so each step is at least as new as the barrier.
+void ListingServer::RunStep(GroupScan scan, bool may_wait) {
+  Listing& listing = *scan.listing;
+  const Group* group = groups_.Find(scan.group);
+  if (listing.has_failed || group == nullptr || group->row().term != scan.term) {
+    return FinishScan(scan, /*has_failed=*/true);
+  }
+  const CommonPrefixRule rule = listing.GetRule();
+  const bool hides_retained_keys = !IsRetainedKey(rule.prefix);
+  size_t visit_count = 0;
+  size_t passed_count = 0;
+  bool has_more = false;
+  std::string listed_prefix;  // The common prefix of the cursor, if the listing has a record for it.
+  const auto select = [&](std::string_view key, bool is_put) {
+    if (!listed_prefix.empty() && key.starts_with(listed_prefix)) {
+      has_more = ++passed_count > kMaxPassedCount;
+      ++visit_count;
+      return has_more ? KeyAction::kStop : KeyAction::kSkip;
+    }
+    const std::string_view common_prefix = rule.FindCommonPrefix(key);
+    const std::string_view name = common_prefix.empty() ? key : common_prefix;
+    if (listing.first_omitted_name && name >= *listing.first_omitted_name) return KeyAction::kStop;
+    has_more = visit_count >= scan.step_size;
+    if (has_more) return KeyAction::kStop;
+    ++visit_count;
+    passed_count = 0;
+    scan.cursor = key;
+    const bool is_listed = !common_prefix.empty() && listing.entries.contains(common_prefix);
+    const bool is_copied = is_put && !is_listed && !(hides_retained_keys && IsRetainedKey(key));
+    listed_prefix = is_listed || is_copied ? common_prefix : std::string_view();
+    return is_copied ? KeyAction::kCopy : KeyAction::kSkip;
+  };
+  KeyScan step = context_.store.ScanKeys(scan.group, rule.prefix, std::string(scan.cursor), may_wait, select);
+  ChargeCost(kSeekCost + (kVisitCost * visit_count) + (kCopyCost * step.records.size()));
+  for (ObjectRecord& record : step.records) listing.AddRecord(std::move(record));
+  if (!has_more && !step.needs_prefetch) return FinishScan(scan, /*has_failed=*/false);
+  if (!listed_prefix.empty()) {
+    KASKADE_COVER("listing: seek past a common prefix");
+    scan.cursor = rule.MakeLastKeyOfEntry(scan.cursor);
+  }
+  if (step.needs_prefetch) return PrefetchStep(std::move(scan));
+  KASKADE_COVER("listing: scan a group in several steps");
+  scan.step_size = std::min(4 * scan.step_size, 2 * context_.options.catch_up_page_records);
+  scans_.push_back(std::move(scan));
+}
+
+void ListingServer::PrefetchStep(GroupScan scan) {
+  ++prefetch_count_;
+  const GroupId group = scan.group;
+  ScanQuery query{ScanQuery::Kind::kKeys, 0, scan.listing->request.prefix, scan.cursor,
+                  scan.step_size + kMaxPassedCount + 1};
+  context_.store.PrefetchScan(group, std::move(query), [this, scan = std::move(scan)]() mutable {
+    --prefetch_count_;
+    RunStep(std::move(scan), /*may_wait=*/true);
+  });
+}
+
+void ListingServer::ChargeCost(Duration cost) {
+  poll_cost_ += cost;
+  if (pacer_.HasClientTraffic()) busy_limiter_.ChargeCost(context_.clock.now, kBusyCostFactor * cost);
+}
+
+void ListingServer::FinishScan(const GroupScan& scan, bool has_failed) {
+  Listing& listing = *scan.listing;
+  listing.has_failed |= has_failed;
+  if (--listing.remaining_count == 0) SendReply(listing);
+}
+
+void ListingServer::SendReply(Listing& listing) {
+  ListReply reply{
+      {listing.request.tag, listing.has_failed ? ReplyCode::kNotServing : ReplyCode::kOk, context_.map.epoch}};
+  if (!listing.has_failed) {
+    reply.records.reserve(listing.entries.size());
+    for (auto& [name, record] : listing.entries) reply.records.push_back(std::move(record));
+    reply.truncated = listing.first_omitted_name.has_value();
+  }
+  context_.network.Send(listing.client, std::move(reply));
+}
+
+}  // namespace kaskade

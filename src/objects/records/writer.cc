@@ -1,0 +1,387 @@
+#include "objects/records/writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/instrumentation.h"
+#include "map/retained_key.h"
+#include "replication/log/damaged_entry.h"
+
+namespace kaskade {
+namespace {
+
+template <typename Members>
+size_t CountMembers(const VoterSet& voters, const Members& members) {
+  return std::count_if(voters.begin(), voters.end(), [&](Member voter) { return members.contains(voter); });
+}
+
+CopyQuery MakeCopyQuery(const WriteRequest& request, LogPosition position) {
+  return {request.key, position, request.payload ? std::nullopt : std::optional(request.request)};
+}
+
+// A holder confirms a blob in one round trip, so the other voters are asked after this fraction of `suspicion_delay`.
+constexpr int kFirstBlobRoundDivisor = 4;
+
+// What puts with kReclaimMetadataName may add to one group's records while its disks are full, and exhausted.
+constexpr uint64_t kMaxFullGrowthBytes = 32 * 1024;
+constexpr uint64_t kMaxExhaustedGrowthBytes = 4 * 1024;
+
+const std::string& GetReclaimEntry() {
+  static const std::string kEntry = Encode(std::string(kReclaimMetadataName)) + Encode(std::string());
+  return kEntry;
+}
+
+bool HasReclaimEntry(std::string_view metadata) { return metadata.starts_with(GetReclaimEntry()); }
+
+// Returns the bytes that a put's growth is measured in: all but those of the entry kReclaimMetadataName.
+uint64_t CountRecordBytes(std::string_view key, std::string_view metadata, uint64_t payload_size) {
+  return key.size() + metadata.size() + payload_size - (HasReclaimEntry(metadata) ? GetReclaimEntry().size() : 0);
+}
+
+}  // namespace
+
+Writer::Writer(Replica& replica, Replicator& replicator) : replica_(replica), replicator_(replicator) {
+  GroupLog& log = replica_.log;
+  log.results().EnableLookup();
+  for (LogIndex index = log.commit_index() + 1; index <= log.last().index; ++index) {
+    const LogEntry& entry = log.GetEntry(index);
+    if (entry.request != RequestId{}) log.results().Register(entry.request, index, entry.result);
+  }
+}
+
+void Writer::HandleWrite(PeerId client, WriteRequest&& request) {
+  if (request.kind == EntryKind::kPut && IsRetainedKey(request.key))
+    return Refuse(client, request.header, ReplyCode::kInvalid);
+  if (HandleDuplicate(client, request)) return;
+  // DeferAbandonment would withhold the refusal, so the put goes on waiting for space.
+  if (request.abandon && request.payload && !AreAllMembersFollowing()) request.abandon = false;
+  if (const ReplyCode code = CheckAdmission(request); code != ReplyCode::kOk)
+    return Refuse(client, request.header, code);
+  if (request.kind == EntryKind::kPut && !request.payload && !request.abandon && !IsBlobReleased(request.request))
+    return StartBlobWrite(client, std::move(request));
+  AppendWrite(client, std::move(request));
+}
+
+void Writer::HandleBlobReply(const BlobReply& reply) {
+  const auto found = blob_writes_.find(reply.blob);
+  if (found == blob_writes_.end() || found->second.nonce != reply.nonce) return;
+  BlobWrite& write = found->second;
+  if (reply.held) {
+    write.holders[reply.header.sender] = replica_.now();
+  } else if (write.failed_members.insert(reply.header.sender).second) {
+    write.next_request_time = replica_.now();
+  }
+}
+
+void Writer::HandleBlobExpiry(const BlobExpiry& expiry) {
+  if (blob_writes_.contains(expiry.blob) || expiry.blob == RequestId{}) return;
+  const std::optional<LogIndex> index = replica_.log.results().FindIndex(expiry.blob);
+  if (index && *index > replica_.log.commit_index()) return;
+  // The results keep the index of a blob's first entry, so they do not show a release that follows it.
+  if (replica_.log.FindUncommitted(MakeReleasedBlobKey(expiry.blob)) != nullptr) return;
+  if (replica_.log.uncommitted_bytes() >= replica_.options().max_uncommitted_bytes) return;
+  KASKADE_COVER("writer: release an unused blob");
+  // The tombstone outlives the result, until every voter has applied the release. A write that used the blob before
+  // that would have one of its copies deleted, which may by then be the last.
+  if (!KASKADE_PLANTED_BUG("forget_blob_release"))
+    replicator_.Append({.record = {.kind = EntryKind::kDelete, .key = MakeReleasedBlobKey(expiry.blob)}});
+  AppendRequest({.record = {.kind = EntryKind::kRefusal}, .request = expiry.blob, .result = StatusCode::kCancelled});
+}
+
+TimePoint Writer::Poll() {
+  SetCountedBytes(replica_.log.uncommitted_bytes());
+  TimePoint deadline = kNever;
+  for (auto write = blob_writes_.begin(); write != blob_writes_.end();) {
+    if (PollBlobWrite(write->second)) {
+      write = blob_writes_.erase(write);
+    } else {
+      deadline = std::min(deadline, write++->second.next_request_time);
+    }
+  }
+  return std::min(deadline, acknowledger_.Poll());
+}
+
+void Writer::Interrupt() {
+  acknowledger_.Interrupt();
+  for (const auto& [blob, write] : blob_writes_) Refuse(write.client, write.request.header, ReplyCode::kNotServing);
+  replica_.log.results().DisableLookup();
+}
+
+bool Writer::HandleDuplicate(PeerId client, const WriteRequest& request) {
+  if (KASKADE_PLANTED_BUG("skip_deduplication")) return false;
+  GroupLog& log = replica_.log;
+  const ResultTable& results = log.results();
+  const bool is_forgotten =
+      request.issued_unix_us <= results.horizon_unix_us() && !KASKADE_PLANTED_BUG("ignore_result_horizon");
+  if (const std::optional<LogIndex> index = results.FindIndex(request.request)) {
+    const bool is_committed = *index <= log.commit_index();
+    const StatusCode result = is_committed ? results.GetResult(*index).result : log.GetEntry(*index).result;
+    // The release of a blob may follow a write of that blob which has been forgotten since.
+    if (result != StatusCode::kCancelled || !is_forgotten) {
+      KASKADE_COVER("writer: duplicate request");
+      ++replica_.context.counters.duplicate_writes;
+      RepairFromRetry(replica_, request);
+      const LogPosition position = is_committed ? results.GetResult(*index).position : log.GetPosition(*index);
+      if (DeferAbandonment(client, request, result, position.index)) return true;
+      const bool may_be_committed = is_committed || *index < replicator_.first_index();
+      std::unique_ptr<Acknowledger::PayloadCheck> check;
+      if (request.kind == EntryKind::kPut && (may_be_committed || !request.payload)) {
+        check = std::make_unique<Acknowledger::PayloadCheck>(MakeCopyQuery(request, position));
+        check->query.verify = may_be_committed;
+      }
+      acknowledger_.AddWrite(client, request.header, position, result, std::move(check));
+      return true;
+    }
+  }
+  // A timestamp far in the future would become the horizon, and make every other client's request stale.
+  const uint64_t now_us = std::max(replica_.context.clock.unix_us, results.newest_issued_unix_us() + 1);
+  // `now_us` stands still while this clock is behind, and a client may wait for a held attempt before it retries.
+  const Duration max_lead = std::max(replica_.options().result_retention / 2, 2 * replica_.options().request_hold_time);
+  if (!is_forgotten && request.issued_unix_us <= now_us + ToMicroseconds(max_lead)) return false;
+  KASKADE_COVER("writer: stale request");
+  replica_.context.network.Send(client,
+                                WriteReply{.header = replica_.MakeReplyHeader(request.header, ReplyCode::kStaleRequest),
+                                           .suggested_unix_us = now_us});
+  return true;
+}
+
+ReplyCode Writer::CheckAdmission(const WriteRequest& request) {
+  const Store& store = replica_.context.store;
+  const GroupOptions& options = replica_.options();
+  // A retry that competed equally with new writes could be refused until the group has forgotten it (rule D).
+  const GroupLog& log = replica_.log;
+  const bool is_old = log.uncommitted_bytes() >= options.max_uncommitted_bytes &&
+                      request.issued_unix_us < log.GetEntry(log.commit_index() + 1).issued_unix_us;
+  if (log.uncommitted_bytes() >= options.max_uncommitted_bytes * (is_old ? 2 : 1) ||
+      blob_writes_.size() >= options.max_waiting_requests) {
+    return ReplyCode::kOverloaded;
+  }
+  const WriteLimit limit = store.GetWriteLimit();
+  if (request.kind != EntryKind::kPut || request.abandon) {
+    // A refusal frees nothing until its result expires.
+    const bool must_wait = limit == WriteLimit::kPaused ||
+                           (limit == WriteLimit::kDeletes && EvaluateCondition(request) != StatusCode::kOk);
+    return must_wait ? ReplyCode::kOverloaded : ReplyCode::kOk;
+  }
+  if (!request.payload) {
+    // A blob has its space already, unlike its record.
+    if (limit == WriteLimit::kNone) return ReplyCode::kOk;
+    return store.GetSpaceState() == SpaceState::kNormal ? ReplyCode::kOverloaded : ReplyCode::kNoSpace;
+  }
+  if (HasSpace(SpaceState::kNormal)) {
+    reserve_growth_bytes_ = 0;
+    if (!store.GetUncommittedLimits().AdmitsPut(request.digest.size, log.uncommitted_bytes(),
+                                                replica_.context.uncommitted_bytes)) {
+      return ReplyCode::kOverloaded;
+    }
+  } else if (!AdmitToReserve(request)) {
+    KASKADE_COVER("writer: no space");
+    return ReplyCode::kNoSpace;
+  }
+  return IsStoreBusy() ? ReplyCode::kOverloaded : ReplyCode::kOk;
+}
+
+bool Writer::IsStoreBusy() const {
+  const Store& store = replica_.context.store;
+  return store.IsBacklogged() || store.GetWriteLimit() == WriteLimit::kPaused;
+}
+
+bool Writer::HasSpace(SpaceState worst_state) const {
+  const auto has_space = [&](const Progress& progress) {
+    return replicator_.IsLiveVoter(progress) && progress.space <= worst_state;
+  };
+  return replica_.context.store.GetSpaceState() <= worst_state && std::ranges::any_of(replicator_.members(), has_space);
+}
+
+bool Writer::AdmitToReserve(const WriteRequest& request) {
+  if (request.condition.kind == Condition::Kind::kNone || !HasReclaimEntry(request.metadata)) return false;
+  // The other voters' disks are probably as full, and a put that they refuse would block the deletes behind it.
+  if (replica_.context.store.GetWriteLimit() == WriteLimit::kDeletes) return false;
+  if (EvaluateCondition(request) != StatusCode::kOk) return true;  // The refusal is no larger than a delete.
+  const std::optional<ObjectRecord> replaced = FindObject(request.key);
+  const uint64_t replaced_bytes = replaced ? CountRecordBytes(request.key, replaced->metadata, replaced->size) : 0;
+  const uint64_t bytes = CountRecordBytes(request.key, request.metadata, request.digest.size);
+  const bool is_exhausted = !HasSpace(SpaceState::kFull);
+  if (is_exhausted && request.digest.size != 0) return false;
+  // The caller refuses a request for a backlogged store, which must not use the allowance.
+  if (bytes <= replaced_bytes || IsStoreBusy()) return true;
+  const uint64_t growth_bytes = reserve_growth_bytes_ + bytes - replaced_bytes;
+  if (growth_bytes > (is_exhausted ? kMaxExhaustedGrowthBytes : kMaxFullGrowthBytes)) return false;
+  reserve_growth_bytes_ = growth_bytes;
+  return true;
+}
+
+std::optional<ObjectRecord> Writer::FindRecord(std::string_view key) const {
+  if (const LogEntry* entry = replica_.log.FindUncommitted(key)) return entry->record;
+  std::optional<StoredObject> stored = replica_.context.store.Lookup(replica_.group, key);
+  return stored ? std::optional(std::move(stored->record)) : std::nullopt;
+}
+
+std::optional<ObjectRecord> Writer::FindObject(std::string_view key) const {
+  std::optional<ObjectRecord> record = FindRecord(key);
+  if (record && record->kind != EntryKind::kPut) record.reset();
+  return record;
+}
+
+// A tombstone has a time only to pass it on to the key's next put.
+uint64_t Writer::ComputeModificationTime(const WriteRequest& request) {
+  // Every write passes through the clock, or the key's next one would take it for one of an earlier interval.
+  const bool is_monotonic = request.kind != EntryKind::kPut || RequiresMonotonicTime(request.metadata);
+  std::optional<ObjectRecord> previous = is_monotonic ? FindRecord(request.key) : std::nullopt;
+  if (is_monotonic && !previous) previous = replica_.context.store.FindPurgedTombstone(replica_.group, request.key);
+  return modification_clock_.ComputeTime(replica_.context.clock, replica_.log.last().index + 1, previous);
+}
+
+bool Writer::IsBlobReleased(RequestId blob) const {
+  const std::string key = MakeReleasedBlobKey(blob);
+  return replica_.log.FindUncommitted(key) != nullptr || replica_.context.store.Lookup(replica_.group, key);
+}
+
+StatusCode Writer::EvaluateCondition(const WriteRequest& request) const {
+  if (request.kind == EntryKind::kPut && request.condition.kind == Condition::Kind::kNone) return StatusCode::kOk;
+  std::optional<Version> version;
+  if (const std::optional<ObjectRecord> object = FindObject(request.key)) version = object->position;
+  if (request.kind == EntryKind::kDelete && !version) return StatusCode::kNotFound;
+  const bool holds =
+      request.condition.kind == Condition::Kind::kNone ||
+      (request.condition.kind == Condition::Kind::kAbsent ? !version : version == request.condition.version);
+  return holds ? StatusCode::kOk : StatusCode::kConditionFailed;
+}
+
+void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders) {
+  ++replica_.context.counters.writes;
+  const bool lacks_blob = request.kind == EntryKind::kPut && !request.payload && blob_holders.empty();
+  const StatusCode result = request.abandon ? StatusCode::kUnavailable
+                            : lacks_blob    ? StatusCode::kCancelled
+                                            : EvaluateCondition(request);
+  LogEntry entry{.record = {.kind = EntryKind::kRefusal},
+                 .request = request.request,
+                 .issued_unix_us = request.issued_unix_us,
+                 .result = result};
+  std::unique_ptr<Acknowledger::PayloadCheck> check;
+  if (!blob_holders.empty()) {
+    check = std::make_unique<Acknowledger::PayloadCheck>(MakeCopyQuery(request, {}), std::move(blob_holders));
+  }
+  if (result == StatusCode::kOk) {
+    const uint64_t modified_unix_us = ComputeModificationTime(request);
+    entry.record = {.kind = request.kind, .key = std::move(request.key), .modified_unix_us = modified_unix_us};
+    if (request.kind == EntryKind::kPut) {
+      entry.record.size = request.digest.size;
+      entry.record.crc32c = request.digest.crc32c;
+      entry.record.metadata = std::move(request.metadata);
+      if (!request.payload) entry.record.blob = request.request;
+      entry.payload = std::move(request.payload);
+    }
+  }
+  const LogPosition position = AppendRequest(std::move(entry));
+  if (DeferAbandonment(client, request, result, position.index)) return;
+  if (check) check->query.position = position;
+  acknowledger_.AddWrite(client, request.header, position, result, std::move(check));
+}
+
+void Writer::SetCountedBytes(size_t bytes) {
+  replica_.context.uncommitted_bytes += bytes - std::exchange(counted_bytes_, bytes);
+}
+
+bool Writer::AreAllMembersFollowing() const {
+  const auto is_following = [&](const Progress& progress) { return replicator_.IsFollowing(progress); };
+  return std::ranges::all_of(replicator_.members(), is_following) && replica_.row().past_members.empty();
+}
+
+// A member that lacks the refusal may have an earlier attempt in its tail, which rule X would commit.
+bool Writer::DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const {
+  if (result != StatusCode::kUnavailable || !request.payload) return false;
+  const auto holds_refusal = [&](const Progress& progress) { return progress.durable_index >= index; };
+  if (replica_.log.durable_index() >= index && std::ranges::all_of(replicator_.members(), holds_refusal) &&
+      replica_.row().past_members.empty()) {
+    return false;
+  }
+  Refuse(client, request.header, ReplyCode::kInterrupted);
+  return true;
+}
+
+LogPosition Writer::AppendRequest(LogEntry entry) {
+  const RequestId request = entry.request;
+  const StatusCode result = entry.result;
+  const LogPosition position = replicator_.Append(std::move(entry));
+  replica_.log.results().Register(request, position.index, result);
+  SetCountedBytes(replica_.log.uncommitted_bytes());
+  return position;
+}
+
+void Writer::Refuse(PeerId client, const RequestHeader& header, ReplyCode code) const {
+  replica_.context.network.Send(client, WriteReply{replica_.MakeReplyHeader(header, code)});
+}
+
+void Writer::StartBlobWrite(PeerId client, WriteRequest&& request) {
+  const auto [found, inserted] = blob_writes_.try_emplace(request.request);
+  BlobWrite& write = found->second;
+  // The retry takes the place of the earlier attempt.
+  if (!inserted) Refuse(write.client, write.request.header, ReplyCode::kInterrupted);
+  write.client = client;
+  write.request = std::move(request);
+  write.deadline = replica_.now() + 30 * replica_.options().request_hold_time;
+}
+
+bool Writer::PollBlobWrite(BlobWrite& write) {
+  const VoterSet& voters = replica_.row().voters;
+  const VoterSet& pending_voters = replica_.pending_voters();
+  // Between two rows a member may have left the group, deleted the blob, and joined again.
+  if (std::exchange(write.row_version, replica_.row().version) != replica_.row().version) {
+    write.nonce = ++replica_.context.last_tag;
+    if (!KASKADE_PLANTED_BUG("keep_blob_holders_across_rows")) write.holders.clear();
+    write.failed_members.clear();
+    write.next_request_time = replica_.now();
+  }
+  const size_t required_count = KASKADE_PLANTED_BUG("append_blob_with_one_holder") ? 1 : kQuorumSize;
+  if (CountMembers(voters, write.holders) >= required_count &&
+      (pending_voters.empty() || CountMembers(pending_voters, write.holders) >= required_count)) {
+    // The result table may have changed since the request arrived.
+    if (HandleDuplicate(write.client, write.request)) return true;
+    const bool is_everywhere = std::all_of(voters.begin(), voters.end(), [&](Member voter) {
+      return write.holders.contains(voter) || Contains(write.request.blob_holders, voter.node);
+    });
+    AppendWrite(write.client, std::move(write.request), std::move(write.holders));
+    if (!is_everywhere) replicator_.RequireApplied(replica_.log.last().index);
+    return true;
+  }
+  const bool is_quorum_impossible = !IsQuorum(voters.size() - CountMembers(voters, write.failed_members));
+  if (is_quorum_impossible || replica_.now() >= write.deadline) {
+    KASKADE_COVER("writer: too few voters hold a blob");
+    const bool is_lost = is_quorum_impossible && write.holders.empty();
+    Refuse(write.client, write.request.header, is_lost ? ReplyCode::kPayloadMissing : ReplyCode::kOverloaded);
+    return true;
+  }
+  if (replica_.now() >= write.next_request_time) SendBlobRequests(write);
+  return false;
+}
+
+void Writer::SendBlobRequests(BlobWrite& write) {
+  const ClusterMap& map = replica_.context.map;
+  // A voter copies from the first holder, and one that has not confirmed may be silent.
+  TargetSet client_holders = write.request.blob_holders;
+  std::stable_partition(client_holders.begin(), client_holders.end(),
+                        [&](NodeId node) { return write.holders.contains(map.GetMember(node)); });
+  Duration delay = replica_.options().suspicion_delay;
+  std::vector<Member> members(replica_.row().voters.begin(), replica_.row().voters.end());
+  for (const Member voter : replica_.pending_voters()) {
+    if (!Contains(members, voter)) members.push_back(voter);
+  }
+  std::erase_if(members, [&](Member member) { return !replicator_.IsLive(member); });
+  // A voter that the client has not finished would copy the blob, which is wasted if two others confirm.
+  const auto is_unfinished = [&](Member member) { return !Contains(client_holders, member.node); };
+  if (!std::exchange(write.has_asked, true) && replica_.pending_voters().empty() &&
+      IsQuorum(members.size() - std::ranges::count_if(members, is_unfinished))) {
+    if (std::erase_if(members, is_unfinished) != 0) delay /= kFirstBlobRoundDivisor;
+  }
+  for (const Member member : members) {
+    if (write.holders.contains(member) || write.failed_members.contains(member)) continue;
+    replica_.Send(member, BlobRequest{replica_.MakeHeader(replica_.GetIncarnation(member), /*with_row=*/true),
+                                      write.request.request, write.request.digest, client_holders, write.nonce,
+                                      replica_.log.results().GetUntrackedIndex()});
+  }
+  write.next_request_time = replica_.now() + delay;
+}
+
+}  // namespace kaskade

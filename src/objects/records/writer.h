@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "objects/records/modification_clock.h"
+#include "replication/log/acknowledger.h"
+#include "replication/log/replicator.h"
+#include "replication/replica.h"
+
+namespace kaskade {
+
+// A primary's handling of writes: duplicates (rule D), admission, conditions and staged blobs (rule L).
+class Writer {
+ public:
+  Writer(Replica& replica, Replicator& replicator);
+  Writer(const Writer&) = delete;
+  Writer& operator=(const Writer&) = delete;
+  ~Writer() { SetCountedBytes(0); }
+
+  // Requires: `request` is well formed and its payload is verified.
+  void HandleWrite(PeerId client, WriteRequest&& request);
+  void HandleBlobReply(const BlobReply& reply);
+  void HandleBlobExpiry(const BlobExpiry& expiry);
+  void HandleCopyReply(const CopyReply& reply) { acknowledger_.HandleReply(reply); }
+  TimePoint Poll();
+
+  // Answers every open request, at the end of the term.
+  void Interrupt();
+
+ private:
+  // A write whose blob is not yet known to be on enough voters.
+  struct BlobWrite {
+    PeerId client;
+    WriteRequest request;
+    RowVersion row_version = 0;  // Under which the members were asked.
+    uint64_t nonce = 0;
+    Acknowledger::Confirmations holders;
+    std::set<Member> failed_members;
+    bool has_asked = false;
+    TimePoint next_request_time;
+    TimePoint deadline;
+  };
+
+  // Returns whether `request` is in the log or may have been, in which case it has been dealt with.
+  bool HandleDuplicate(PeerId client, const WriteRequest& request);
+  ReplyCode CheckAdmission(const WriteRequest& request);
+  bool IsStoreBusy() const;
+  // Whether the disks of this node and of another live voter are in `worst_state` or a better one.
+  bool HasSpace(SpaceState worst_state) const;
+  // Returns whether full disks take `request`, an inline put, and counts its growth if so.
+  bool AdmitToReserve(const WriteRequest& request);
+  // Returns the key's newest put or tombstone, committed or not.
+  std::optional<ObjectRecord> FindRecord(std::string_view key) const;
+  // Like FindRecord, but only a put.
+  std::optional<ObjectRecord> FindObject(std::string_view key) const;
+  bool IsBlobReleased(RequestId blob) const;
+  StatusCode EvaluateCondition(const WriteRequest& request) const;
+  uint64_t ComputeModificationTime(const WriteRequest& request);
+  void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
+  // Updates this group's part of NodeContext::uncommitted_bytes.
+  void SetCountedBytes(size_t bytes);
+  bool AreAllMembersFollowing() const;
+  // Has the client repeat an abandoned inline put until every member holds its refusal at `index`. Returns whether so.
+  bool DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const;
+  LogPosition AppendRequest(LogEntry entry);
+  void Refuse(PeerId client, const RequestHeader& header, ReplyCode code) const;
+
+  void StartBlobWrite(PeerId client, WriteRequest&& request);
+  // Returns whether the write has been appended or refused.
+  bool PollBlobWrite(BlobWrite& write);
+  void SendBlobRequests(BlobWrite& write);
+
+  Replica& replica_;
+  Replicator& replicator_;
+  Acknowledger acknowledger_{replica_, replicator_};
+  ModificationClock modification_clock_;
+  std::map<RequestId, BlobWrite> blob_writes_;
+  size_t counted_bytes_ = 0;
+  uint64_t reserve_growth_bytes_ = 0;  // Since the disks last had space.
+};
+
+}  // namespace kaskade

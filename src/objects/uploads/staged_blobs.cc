@@ -1,0 +1,69 @@
+#include "objects/uploads/staged_blobs.h"
+
+#include <utility>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+namespace {
+
+// A request for a release is repeated after this fraction of `blob_expiry`.
+constexpr int kExpiryRepeatDivisor = 8;
+
+}  // namespace
+
+void StagedBlobs::HandleRequest(const BlobRequest& request) {
+  // A refusal that this member has yet to apply, and that the primary has forgotten, could release the blob.
+  if (!replica_.HasHistory() || replica_.log.commit_index() < request.result_index) return;
+  // So could one that it applies again after a crash. The primary repeats the request.
+  if (replica_.log.durable_commit_index() < request.result_index &&
+      !KASKADE_PLANTED_BUG("confirm_blob_before_durable_commit")) {
+    return replica_.log.RequestDurableCommitIndex();
+  }
+  BlobSource source{replica_.group, request.blob, request.digest, {request.holders.begin(), request.holders.end()}};
+  for (const Member voter : replica_.row().voters) {
+    if (!Contains(source.nodes, voter.node)) source.nodes.push_back(voter.node);
+  }
+  GroupHost& host = replica_.context.host;
+  BlobReply reply{replica_.MakeHeader(request.header.sender_incarnation), request.blob, request.nonce};
+  host.FetchBlob(std::move(source), [&host, primary = request.header.sender.node, reply](bool held) mutable {
+    reply.held = held;
+    host.SendToNode(primary, reply);
+  });
+}
+
+// Chunks may arrive after the entries that use and replace their blob. No later entry would release it.
+void StagedBlobs::ExpireReplaced() {
+  if (expiry_times_.empty() || !replica_.HasHistory()) return;
+  const TimePoint repeat_time = replica_.now() + replica_.options().blob_expiry / kExpiryRepeatDivisor;
+  for (const RequestResult& result : replica_.log.results().results()) {
+    const auto blob = expiry_times_.find(result.request);
+    // Up to `repeat_time`, the release may already have been requested.
+    if (blob == expiry_times_.end() || blob->second <= repeat_time || result.result != StatusCode::kOk) continue;
+    const auto records = replica_.context.store.ScanByIndex(replica_.group, result.position.index - 1, 1);
+    if (records.empty() || records[0].position.index != result.position.index) blob->second = replica_.now();
+  }
+}
+
+void StagedBlobs::ExpireUnused(bool is_serving) {
+  const GroupOptions& options = replica_.options();
+  if (is_serving) ExpireReplaced();
+  std::map<RequestId, TimePoint> expiry_times;
+  for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group)) {
+    const auto known = expiry_times_.find(blob);
+    TimePoint expiry_time = known != expiry_times_.end() ? known->second : replica_.now() + options.blob_expiry;
+    // A past member receives no entries; its blobs go with the group.
+    const bool is_member = replica_.IsVoterOrTarget() || KASKADE_PLANTED_BUG("past_member_expires_blobs");
+    if (replica_.now() >= expiry_time && is_member && is_serving) {
+      const Member primary = replica_.row().primary;
+      replica_.Send(primary, BlobExpiry{replica_.MakeHeader(replica_.GetIncarnation(primary)), blob});
+      // The primary drops the request while its log is full.
+      const int divisor = KASKADE_PLANTED_BUG("repeat_blob_expiry_late") ? 1 : kExpiryRepeatDivisor;
+      expiry_time = replica_.now() + options.blob_expiry / divisor;
+    }
+    expiry_times.emplace(blob, expiry_time);
+  }
+  expiry_times_ = std::move(expiry_times);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "replication/replica.h"
+
+namespace kaskade {
+
+// Rule L: any member's handling of the blobs that no record uses yet.
+class StagedBlobs {
+ public:
+  explicit StagedBlobs(Replica& replica) : replica_(replica) {}
+
+  // Copies the blob if the store lacks it, and tells the primary whether it is durable here.
+  void HandleRequest(const BlobRequest& request);
+  // Asks the primary to release the blobs older than GroupOptions::blob_expiry, provided that this member `is_serving`.
+  void ExpireUnused(bool is_serving);
+  // Has the next ExpireUnused treat `blob` as old enough.
+  void Expire(RequestId blob) { expiry_times_[blob] = replica_.now(); }
+
+ private:
+  // Expires the unused blobs whose put is applied and has been replaced.
+  void ExpireReplaced();
+
+  Replica& replica_;
+  std::map<RequestId, TimePoint> expiry_times_;
+};
+
+}  // namespace kaskade

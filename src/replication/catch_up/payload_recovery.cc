@@ -1,0 +1,308 @@
+#include "replication/catch_up/payload_recovery.h"
+
+#include <algorithm>
+#include <span>
+#include <tuple>
+
+#include "base/instrumentation.h"
+#include "objects/records/read.h"
+#include "wire/message_codec.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kBacklogPollInterval = 2ms;
+constexpr size_t kMaxTurnsInOnePoll = 32;
+
+// Whether `node` is the stand-in of `row`, and 2 targets keep the payloads available without it.
+bool IsMetadataOnly(const ClusterMap& map, const GroupRow& row, NodeId node) {
+  return row.stand_in == node && std::ranges::count_if(row.voters, [&](Member voter) {
+                                   return map.IsLive(voter) && Contains(row.targets, voter.node);
+                                 }) >= 2;
+}
+
+// The followers pull from the primary whatever that can pull, so that the last holder sends each payload only once.
+// Without monitors the map does not show whether it is full.
+bool PullsFromFormerMembers(const Replica& replica) {
+  const NodeContext& context = replica.context;
+  const Member primary = replica.row().primary;
+  return primary == context.self || context.map.GetNode(primary.node).full ||
+         IsMetadataOnly(context.map, replica.row(), primary.node) || !context.host.IsMonitored();
+}
+
+}  // namespace
+
+void PayloadRecovery::Recover(GroupId group, const ObjectRecord* urgent_record) {
+  if (IsMetadataOnly(context_.map, groups_.Find(group)->row(), context_.self.node)) return;
+  if (urgent_record != nullptr) {
+    std::vector<ObjectRecord>& records = urgent_records_[group];
+    if (records.size() < context_.options.recovery_batch_objects && !Contains(records, *urgent_record)) {
+      records.push_back(*urgent_record);
+    }
+    return;
+  }
+  const bool has_batch =
+      std::any_of(batches_.begin(), batches_.end(), [&](const auto& item) { return item.second.group == group; });
+  if (!has_batch) passes_.try_emplace(group);
+}
+
+void PayloadRecovery::Pull(GroupId group, const ObjectRecord& record, std::function<void(bool)> done) {
+  if (groups_.Find(group) == nullptr) return done(false);
+  const Replica& replica = groups_.Find(group)->replica();
+  Batch batch{group, {record}, ListSources(replica)};
+  std::vector<NodeId> possible_holders = batch.sources;
+  for (const Member voter : replica.row().voters) {
+    if (voter != context_.self && replica.MayReturn(voter)) possible_holders.push_back(voter.node);
+  }
+  if (batch.sources.empty()) return done(possible_holders.empty());
+  batch.done = [possible_holders, done = std::move(done)](const std::vector<NodeId>& denying_nodes) {
+    done(std::ranges::all_of(possible_holders, [&](NodeId node) { return Contains(denying_nodes, node); }) ||
+         KASKADE_PLANTED_BUG("take_silence_for_denial"));
+  };
+  SendBatch(std::move(batch));
+}
+
+void PayloadRecovery::HandleReply(RecoveryReply&& reply) {
+  const auto found = batches_.find(reply.tag);
+  // No RecoveryRequest was sent for the batch of a blob.
+  if (found == batches_.end() || (!found->second.lease && !KASKADE_PLANTED_BUG("accept_reply_for_blob_batch"))) return;
+  auto item = batches_.extract(found);
+  Batch& batch = item.mapped();
+  uint64_t received_size = 0;
+  for (const std::optional<Bytes>& payload : reply.payloads) received_size += payload ? payload->size() : 0;
+  uint64_t overhead_size = 0;
+  for (const ObjectRecord& record : batch.records) overhead_size += EstimateSize(record);
+  // A refusal or a timeout has no payload slots.
+  const bool denies_remainder = reply.payloads.size() == batch.records.size();
+  if (const std::unique_ptr<PullLease> lease = std::move(batch.lease))
+    denies_remainder ? lease->HandleDenial(received_size, overhead_size) : lease->HandleReply(received_size);
+  if (denies_remainder) batch.denying_nodes.push_back(batch.sources.front());
+  reply.payloads.resize(batch.records.size());
+  std::vector<ObjectRecord> remaining;
+  for (size_t index = 0; index < batch.records.size(); ++index) {
+    ObjectRecord& record = batch.records[index];
+    const std::optional<Bytes>& payload = reply.payloads[index];
+    context_.counters.recovery_bytes += payload ? Encode(payload->size()).size() + 1 + payload->size() : 1;
+    if (payload && IsInlinePayloadOf(record, *payload)) {
+      context_.counters.recovered_payload_bytes += record.size;
+      Repair(batch.group, record, *payload);
+    } else {
+      remaining.push_back(std::move(record));
+    }
+  }
+  batch.records = std::move(remaining);
+  batch.sources.erase(batch.sources.begin());
+  SendToNextSource(std::move(batch));
+}
+
+TimePoint PayloadRecovery::Poll() {
+  if (batches_.empty() && passes_.empty() && urgent_records_.empty()) return kNever;
+  const TimePoint now = context_.clock.now;
+  std::vector<uint64_t> overdue_tags;
+  for (auto& [tag, batch] : batches_) {
+    if (!batch.lease) continue;
+    if (now >= batch.deadline && batch.lease->TryExtend()) batch.deadline = now + context_.options.request_hold_time;
+    if (now >= batch.deadline || !context_.map.GetNode(batch.sources.front()).up) overdue_tags.push_back(tag);
+  }
+  for (const uint64_t tag : overdue_tags) HandleReply({.tag = tag});
+
+  if (context_.store.GetSpaceState() != SpaceState::kNormal) {
+    passes_.clear();
+    urgent_records_.clear();
+  }
+  TimePoint deadline = now;
+  for (size_t count = 0; deadline <= now; ++count) {
+    blob_fetcher_.SendWaitingRequests();
+    if (passes_.empty() && urgent_records_.empty()) {
+      deadline = kNever;
+    } else if (deadline = GetStartTime(); deadline <= now) {
+      // Turns end at once without a live source. The count bounds this step of the event loop.
+      if (count == kMaxTurnsInOnePoll) return now + 1us;
+      deadline = urgent_records_.empty() ? StartPassTurn() : StartUrgentTurn();
+    }
+  }
+  for (const auto& [tag, batch] : batches_) deadline = std::min(deadline, batch.deadline);
+  return deadline;
+}
+
+TimePoint PayloadRecovery::GetStartTime() const {
+  if (batches_.size() >= context_.options.max_recovery_batches || blob_fetcher_.IsSaturated()) return kNever;
+  return pacer_.IsDiskBehind() || !HasSpaceForBatch() ? context_.clock.now + kBacklogPollInterval : context_.clock.now;
+}
+
+TimePoint PayloadRecovery::StartUrgentTurn() {
+  auto& [group, pending] = *urgent_records_.begin();
+  const std::vector<NodeId> sources = ListSourcesOfPass(group);
+  if (!sources.empty()) {
+    if (const TimePoint time = pacer_.GetPullTime(sources.front()); time > context_.clock.now) return time;
+    const auto end = pending.begin() + static_cast<ptrdiff_t>(CountTurnRecords(pending));
+    std::vector<ObjectRecord> records(pending.begin(), end);
+    pending.erase(pending.begin(), end);
+    StartBatches(group, std::move(records), sources);
+  }
+  if (sources.empty() || pending.empty()) urgent_records_.erase(urgent_records_.begin());
+  return context_.clock.now;
+}
+
+TimePoint PayloadRecovery::StartPassTurn() {
+  // Metadata comes first: until a group has it, new writes have only 2 copies.
+  if (context_.running_catch_ups != 0 && !batches_.empty()) return kNever;
+  const auto pass = ChoosePass();
+  const GroupId group = pass->first;
+  if (pass->second.page == Pass::Page::kLoading) return kNever;  // So are all others.
+  const std::vector<NodeId> sources = ListSourcesOfPass(group);
+  std::vector<ObjectRecord> records;
+  if (!sources.empty()) {
+    if (pass->second.page == Pass::Page::kAbsent) LoadPage(group, pass->second);
+    if (pass->second.page == Pass::Page::kLoading) return context_.clock.now;
+    if (const TimePoint time = pacer_.GetPullTime(sources.front()); time > context_.clock.now) return time;
+    records = TakeRecords(group, pass->second);
+    pass->second.last_turn = ++turn_;
+  }
+  if (records.empty()) passes_.erase(pass);
+  StartBatches(group, std::move(records), sources);
+  return context_.clock.now;
+}
+
+// Replies are stored even while the store is backlogged, so together they may take only half of its free space
+// (journal/store-garbage-collection.md).
+bool PayloadRecovery::HasSpaceForBatch() const {
+  return batches_.empty() || (batches_.size() + 1) * 2 * context_.options.max_message_bytes <=
+                                 context_.store.GetStatistics().available_bytes / 2;
+}
+
+std::map<GroupId, PayloadRecovery::Pass>::iterator PayloadRecovery::ChoosePass() {
+  const auto get_rank = [&](const std::pair<const GroupId, Pass>& pass) {
+    const Group* group = groups_.Find(pass.first);
+    const size_t live_count = group == nullptr ? 0 : group->replica().ListOtherLiveNodes(group->row().voters).size();
+    // Each sweep repeats the pass of a group whose payloads no live node has, so it must not keep its priority.
+    const size_t priority = pass.second.has_failed ? 2 : std::min<size_t>(live_count, 2);
+    return std::tuple(pass.second.page == Pass::Page::kLoading, priority, pass.second.last_turn);
+  };
+  return std::min_element(passes_.begin(), passes_.end(),
+                          [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); });
+}
+
+void PayloadRecovery::LoadPage(GroupId group, Pass& pass) {
+  pass.page = Pass::Page::kLoading;
+  const ScanQuery query{.kind = ScanQuery::Kind::kMissing, .after_index = pass.cursor, .limit = GetScanLimit(pass)};
+  context_.store.PrefetchScan(group, query, [this, group] {
+    if (const auto found = passes_.find(group); found != passes_.end()) found->second.page = Pass::Page::kLoaded;
+  });
+}
+
+size_t PayloadRecovery::GetScanLimit(const Pass& pass) const {
+  const size_t limit = context_.options.recovery_batch_objects;
+  return std::min(pacer_.HasClientTraffic() ? (limit + 1) / 2 : limit, pass.scan_limit);
+}
+
+std::vector<ObjectRecord> PayloadRecovery::TakeRecords(GroupId group, Pass& pass) const {
+  pass.page = Pass::Page::kAbsent;
+  std::vector<ObjectRecord> records = context_.store.ScanMissing(group, pass.cursor, GetScanLimit(pass));
+  if (records.empty()) return records;
+  records.resize(CountTurnRecords(records));
+  pass.cursor = records.back().position.index;
+  pass.scan_limit = 4 * records.size();
+  return records;
+}
+
+size_t PayloadRecovery::CountTurnRecords(const std::vector<ObjectRecord>& records) const {
+  const uint64_t max_size = std::min<uint64_t>(pacer_.GetRequestSize(), 2 * context_.options.max_message_bytes);
+  size_t count = 1;
+  for (uint64_t size = records.front().size; count < records.size(); ++count) {
+    size += records[count].size;
+    if (size > max_size) break;
+  }
+  return count;
+}
+
+std::vector<NodeId> PayloadRecovery::ListSources(const Replica& replica) const {
+  const GroupRow& row = replica.row();
+  const auto is_unusable = [&](NodeId node) { return node == context_.self.node || !context_.map.GetNode(node).up; };
+  std::vector<NodeId> sources = ListMemberNodes(row);
+  for (const auto& [node, expiry_time] : replica.former_holders) {
+    if (!Contains(sources, node) && PullsFromFormerMembers(replica) &&
+        !KASKADE_PLANTED_BUG("release_past_members_early"))
+      sources.push_back(node);
+  }
+  std::erase_if(sources, is_unusable);
+  // ListMemberNodes puts the voters first. A stand-in has few payloads, so it is never the first choice.
+  const auto voter_count = std::ranges::count_if(row.voters, [&](Member voter) { return !is_unusable(voter.node); });
+  const std::span voters = std::span(sources).first(voter_count);
+  if (voters.empty()) return sources;
+  std::ranges::rotate(voters, voters.begin() + static_cast<ptrdiff_t>(batch_count_ % voters.size()));
+  const auto get_load = [&](NodeId node) { return std::pair(node == row.stand_in, pacer_.GetLoad(node)); };
+  std::ranges::iter_swap(voters.begin(), std::ranges::min_element(voters, {}, get_load));
+  return sources;
+}
+
+std::vector<NodeId> PayloadRecovery::ListSourcesOfPass(GroupId group_id) const {
+  const Group* group = groups_.Find(group_id);
+  // A past member's records are outdated, and the group is about to be deleted here.
+  return group != nullptr && group->replica().IsVoterOrTarget() ? ListSources(group->replica()) : std::vector<NodeId>();
+}
+
+void PayloadRecovery::StartBatches(GroupId group, std::vector<ObjectRecord> records,
+                                   const std::vector<NodeId>& sources) {
+  for (const ObjectRecord& record : records) {
+    if (record.blob) SendBatch({group, {record}, sources});
+  }
+  std::erase_if(records, [](const ObjectRecord& record) { return record.blob.has_value(); });
+  if (!records.empty()) SendBatch({group, std::move(records), sources});
+}
+
+void PayloadRecovery::SendBatch(Batch batch) {
+  ++batch_count_;
+  const ObjectRecord& record = batch.records.front();
+  if (!record.blob) return SendToNextSource(std::move(batch));
+
+  const uint64_t tag = ++context_.last_tag;
+  BlobSource source{batch.group, *record.blob, {record.size, record.crc32c}, batch.sources, record.position};
+  source.is_urgent = batch.done != nullptr;
+  batches_[tag] = std::move(batch);
+  blob_fetcher_.Fetch(std::move(source), [this, tag](const BlobOutcome& outcome) {
+    const Batch finished = std::move(batches_.extract(tag).mapped());
+    if (!outcome.denying_nodes.empty()) MarkPassFailed(finished.group, true);
+    if (outcome.held) Repair(finished.group, finished.records.front(), {});
+    const bool may_be_intact = outcome.held || outcome.has_read_error;
+    if (finished.done) finished.done(may_be_intact ? std::vector<NodeId>() : outcome.denying_nodes);
+  });
+}
+
+void PayloadRecovery::SendToNextSource(Batch batch) {
+  if (batch.records.empty()) batch.denying_nodes.clear();
+  if (batch.records.empty() || batch.sources.empty()) {
+    if (!batch.denying_nodes.empty()) MarkPassFailed(batch.group, true);
+    if (batch.done) batch.done(batch.denying_nodes);
+    return;
+  }
+  RecoveryRequest request{.tag = ++context_.last_tag, .group = batch.group};
+  uint64_t size = 0;
+  for (const ObjectRecord& record : batch.records) {
+    request.objects.push_back({record.key, record.position});
+    size += record.size;
+  }
+  batch.lease = pacer_.StartPull(batch.sources.front(), size, batch.records.size());
+  const PeerId source = MakeNodePeer(batch.sources.front());
+  batch.deadline = context_.clock.now + context_.options.request_hold_time;
+  batches_[request.tag] = std::move(batch);
+  Message message = std::move(request);
+  context_.counters.recovery_bytes += MeasureMessage(message);
+  context_.network.Send(source, std::move(message));
+}
+
+void PayloadRecovery::MarkPassFailed(GroupId group, bool has_failed) {
+  if (const auto found = passes_.find(group); found != passes_.end()) found->second.has_failed = has_failed;
+}
+
+void PayloadRecovery::Repair(GroupId group_id, const ObjectRecord& record, const Bytes& payload) {
+  Group* group = groups_.Find(group_id);
+  Store& store = context_.store;
+  if (group == nullptr || store.GetSpaceState() == SpaceState::kExhausted) return;
+  KASKADE_COVER("recovery: repair a payload");
+  group->replica().RepairPayload(record, payload);
+  MarkPassFailed(group_id, false);
+  if (store.GetMissingCount(group_id) == 0) groups_.Wake(group_id);
+}
+
+}  // namespace kaskade

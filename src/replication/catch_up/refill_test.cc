@@ -1,0 +1,122 @@
+#include <gtest/gtest.h>
+
+#include "support/node/scripted_cluster.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kObjectCount = 20;
+constexpr size_t kObjectSize = 1000;
+
+// Node 2 has missed all objects, and is about to return.
+class RefillTest : public testing::Test {
+ protected:
+  RefillTest() {
+    cluster_.Crash(2);
+    cluster_.CommitEpoch([](ClusterMap& map) { map.nodes[2].evicted = true; });
+    for (size_t index = 0; index < kObjectCount; ++index) {
+      Put(cluster_, std::to_string(index), std::string(kObjectSize, static_cast<char>('a' + index)));
+    }
+    cluster_.RunFor(2s);
+    cluster_.SetFilter([this](NodeId /*sender*/, NodeId receiver, const Message& message) {
+      if (const auto* reply = std::get_if<RecoveryReply>(&message); reply != nullptr && receiver == 2) {
+        pulled_count_ +=
+            std::ranges::count(reply->payloads, true, [](const auto& payload) { return payload.has_value(); });
+      }
+      const auto* reply = std::get_if<RefillReply>(&message);
+      return reply != nullptr && is_dropped_(*reply);
+    });
+  }
+
+  // The memory store aborts on a payload that does not match its record.
+  void ExpectClean() {
+    cluster_.RunFor(5s);
+    EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
+    EXPECT_EQ(cluster_.GetCounter(2, "recovered_payload_bytes"), kObjectCount * kObjectSize);
+  }
+
+  ScriptedCluster cluster_{{.max_retained_bytes = 1, .catch_up_page_records = 4}};
+  std::function<bool(const RefillReply&)> is_dropped_ = [](const RefillReply& /*reply*/) { return false; };
+  size_t pulled_count_ = 0;  // Payloads that did not come with their records.
+};
+
+TEST_F(RefillTest, IdleNodeGetsPayloadsWithTheirRecords) {
+  cluster_.Restart(2);
+  ExpectClean();
+  EXPECT_EQ(pulled_count_, 0);
+}
+
+TEST_F(RefillTest, ThrottledNodeGetsMetadataFirst) {
+  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.recovery_bytes_per_s = 10 * kObjectSize; });
+  cluster_.Restart(2);
+  ExpectClean();
+  EXPECT_EQ(pulled_count_, kObjectCount);
+}
+
+TEST_F(RefillTest, SourceWithClientsSendsMetadataFirst) {
+  ASSERT_EQ(cluster_.Read(0, "other"), "absent");
+  cluster_.Restart(2);
+  for (int count = 0; count < 100; ++count) ASSERT_EQ(cluster_.Read(0, "other"), "absent");
+  ExpectClean();
+  EXPECT_EQ(pulled_count_, kObjectCount);
+}
+
+TEST_F(RefillTest, TimeoutFallsBackToMetadata) {
+  is_dropped_ = [](const RefillReply& /*reply*/) { return true; };
+  cluster_.Restart(2);
+  ExpectClean();
+  EXPECT_EQ(pulled_count_, kObjectCount);
+}
+
+TEST_F(RefillTest, PayloadDamagedAtTheSourceComesFromAnotherVoter) {
+  ASSERT_TRUE(cluster_.GetStore(0).CorruptPayload(0, "5"));
+  cluster_.Restart(2);
+  ExpectClean();
+  EXPECT_EQ(pulled_count_, 1);
+}
+
+// A voter swap with an uncommitted entry makes the primary require a sync.
+TEST(CatchUpTest, NoRequestIsLostDuringAVoterSwap) {
+  ScriptedCluster cluster({.max_retained_bytes = 1, .catch_up_page_records = 1, .refill_page_records = 1});
+  for (int index = 0; index < 100; ++index) Put(cluster, std::to_string(index), "value");
+  cluster.ForgetHandshakes();  // Series of pages would end the catch-up too early.
+  int unanswered_count = 0;
+  cluster.SetFilter([&](NodeId /*sender*/, NodeId /*receiver*/, const Message& message) {
+    unanswered_count +=
+        std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<RefillRequest>(message);
+    unanswered_count -= std::holds_alternative<CatchUpReply>(message) || std::holds_alternative<RefillReply>(message);
+    return false;
+  });
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) {
+    map.nodes[2].evicted = true;
+    map.groups[0].targets = {0, 1, 3};
+  });
+  for (int count = 0; count < 100; ++count) {
+    cluster.SendRequest(0, cluster.MakePut("other", "value"));
+    cluster.RunFor(1ms);
+  }
+  ASSERT_EQ(cluster.row().voters.size(), 2);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.GetState(), GroupState::kClean);
+  EXPECT_EQ(unanswered_count, 0);
+}
+
+// No frame checksum covers an attachment.
+TEST_F(RefillTest, PayloadsDamagedInTransitArePulledAgain) {
+  is_dropped_ = [this, is_first = true](RefillReply reply) mutable {
+    if (!std::exchange(is_first, false)) return false;
+    std::string bytes(reply.payloads.chunk.data.view());
+    bytes.front() = '!';
+    bytes.pop_back();
+    reply.payloads.chunk.data = Bytes::Copy(bytes);
+    cluster_.SendRequest(2, std::move(reply), MakeNodePeer(0));
+    return true;
+  };
+  cluster_.Restart(2);
+  ExpectClean();
+  EXPECT_EQ(pulled_count_, 2);
+}
+
+}  // namespace
+}  // namespace kaskade

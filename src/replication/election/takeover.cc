@@ -1,0 +1,186 @@
+#include "replication/election/takeover.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/election/report.h"
+
+namespace kaskade {
+namespace {
+
+bool MayStartTakeover(const Replica& replica) {
+  const NodeContext& context = replica.context;
+  return context.options.starts_takeovers && context.map.settings.serial_steps == 0 && AllowsTakeover(replica.row());
+}
+
+bool HasHungDisk(const Replica& replica) {
+  const StoreStatistics statistics = replica.context.store.GetStatistics();
+  return std::max(statistics.pending_sync_time, statistics.pending_read_time) >= replica.options().hung_disk_timeout;
+}
+
+void SendHandoverRequest(const Replica& replica, Member voter) {
+  replica.Send(voter, HandoverRequest{replica.MakeHeader(replica.GetIncarnation(voter), /*with_row=*/true)});
+}
+
+}  // namespace
+
+bool IsEligibleForBallot(const Replica& replica, Member peer) {
+  const NodeContext& context = replica.context;
+  const GroupRow& row = replica.row();
+  // A down mark binds only followers, whose confirmation of it can admit them to their term after a restart.
+  const bool ignores_down_marks = row.primary == context.self && !KASKADE_PLANTED_BUG("primary_refuses_down_voter");
+  return AllowsTakeover(row) && replica.IsVoter() && peer != context.self && Contains(row.voters, peer) &&
+         replica.HasHistory() && replica.IsRequiredSyncComplete() &&
+         (replica.HasCaughtUp() || KASKADE_PLANTED_BUG("ballot_while_restarted")) &&
+         (replica.pending_voters().empty() || KASKADE_PLANTED_BUG("ballot_while_marked")) &&
+         (context.map.IsLive(peer) || (ignores_down_marks && context.map.IsCurrent(peer)) ||
+          KASKADE_PLANTED_BUG("ballot_with_down_voter"));
+}
+
+bool WinsBallot(const Replica& replica, const Offer& offer) {
+  const GroupRow& row = replica.row();
+  const GroupHeader& header = offer.header;
+  return IsEligibleForBallot(replica, header.sender) && offer.term > std::max(row.term, replica.promised_term()) &&
+         RoundDownToEpoch(offer.term) == RoundDownToEpoch(row.term) && GetBallot(offer.term) <= kMaxBallot &&
+         GetBallotOwner(row, offer.term) == replica.context.self &&
+         (RoundDownToEpoch(header.row_version) == RoundDownToEpoch(row.version) ||
+          KASKADE_PLANTED_BUG("accept_offer_of_old_row")) &&
+         (header.sender_incarnation >= replica.GetIncarnation(header.sender) ||
+          KASKADE_PLANTED_BUG("accept_offer_of_old_incarnation"));
+}
+
+void RequestHandoverIfStuck(const Replica& replica, bool lacks_space) {
+  if (replica.context.host.IsMonitored() || !MayStartTakeover(replica) || KASKADE_PLANTED_BUG("keep_stuck_primary"))
+    return;
+  if (lacks_space || HasHungDisk(replica)) SendHandoverRequest(replica, GetSuccessor(replica.row()));
+}
+
+// The request passes both other voters, so an offer ends the term only if they can form a pair.
+void Takeover::HandleHandoverRequest(const HandoverRequest& request) {
+  const Store& store = replica_.context.store;
+  const bool has_space = store.GetSpaceState() != SpaceState::kExhausted && store.GetWriteLimit() == WriteLimit::kNone;
+  if (!MayStartTakeover(replica_) || HasHungDisk(replica_) || is_catching_up_ || !has_space) return;
+  const GroupRow& row = replica_.row();
+  const Member sender = request.header.sender;
+  if (FindSuccessor() == sender) {
+    OfferBallot(sender);
+  } else if (sender == row.primary && IsEligibleForBallot(replica_, GetThirdVoter(row))) {
+    SendHandoverRequest(replica_, GetThirdVoter(row));
+  }
+}
+
+std::optional<Member> Takeover::FindSuccessor() const {
+  const GroupRow& row = replica_.row();
+  const NodeContext& context = replica_.context;
+  if (!MayStartTakeover(replica_) || GetThirdVoter(row) != context.self) return std::nullopt;
+  // The old primary may fail before it wins the ballot that HandleRefusedAppend has offered it.
+  if (replica_.HasOpenPromise() && !(is_offer_overdue_ && GetBallotOwner(row, replica_.promised_term()) == row.primary))
+    return std::nullopt;
+  const Member successor = GetSuccessor(row);
+  const bool may_request = requested_primary_ == kNoNode && context.map.IsLive(successor);
+  return may_request || IsEligibleForBallot(replica_, successor) ? std::optional(successor) : std::nullopt;
+}
+
+void Takeover::ReplacePrimary(Member successor) {
+  if (!OfferBallot(successor)) RequestPrimary(successor.node);
+}
+
+void Takeover::HandleLostOffer(const Offer& offer) {
+  const GroupRow& row = replica_.row();
+  const Member sender = offer.header.sender;
+  if (!AllowsTakeover(row) || offer.header.term != row.term || !Contains(row.voters, sender) ||
+      !replica_.context.map.IsLive(sender) || !replica_.IsVoter() || IsEligibleForBallot(replica_, sender)) {
+    return;
+  }
+  const bool is_current = replica_.HasCaughtUp() && replica_.HasHistory() && !is_catching_up_;
+  RequestPrimary(is_current ? replica_.context.self.node : sender.node);
+}
+
+void Takeover::RequestPrimary(NodeId node) {
+  KASKADE_COVER("takeover: ask for another primary while not eligible");
+  if (std::exchange(requested_primary_, node) == kNoNode) request_time_ = replica_.now();
+}
+
+bool Takeover::OfferBallot(Member owner) {
+  if (!IsEligibleForBallot(replica_, owner)) return false;
+  const GroupRow& row = replica_.row();
+  Term term = AddToBallot(std::max(row.term, replica_.promised_term()), 1);
+  while (GetBallotOwner(row, term) != owner) term = AddToBallot(term, 1);
+  if (term > AddToBallot(RemoveBallot(row.term), kMaxBallot)) return false;
+  KASKADE_COVER("takeover: offer a ballot");
+  replica_.PromiseBallot(term);
+  request_time_ = replica_.now() + replica_.options().takeover_timeout;
+  is_offer_overdue_ = false;
+  SendOffer();
+  return true;
+}
+
+// The owner of the promised ballot has not won it, but the primary works. It can win a higher ballot in its own place.
+void Takeover::HandleRefusedAppend() {
+  if (!is_offer_overdue_) return;
+  KASKADE_COVER("takeover: offer to the old primary");
+  OfferBallot(replica_.row().primary);
+}
+
+TimePoint Takeover::Poll(Incarnation primary_incarnation, bool is_catching_up) {
+  is_catching_up_ = is_catching_up;
+  const bool has_lost_primary = HasLostPrimary(primary_incarnation);
+  if (!has_lost_primary && !replica_.HasOpenPromise() && requested_primary_ == kNoNode) return request_time_ = kNever;
+  if (has_lost_primary) {
+    if (const std::optional<Member> successor = FindSuccessor()) OfferBallot(*successor);
+  }
+  const GroupRow& row = replica_.row();
+  const GroupOptions& options = replica_.options();
+  if (request_time_ == kNever && !has_lost_primary) {
+    request_time_ = replica_.now() + options.takeover_timeout;  // The primary of the promised ballot may send its row.
+  } else if (request_time_ == kNever) {
+    // The third voter offers once it has the same map, which the monitors send to one node after another.
+    const bool expects_offer = AllowsTakeover(row) && GetSuccessor(row) == replica_.context.self &&
+                               IsEligibleForBallot(replica_, GetThirdVoter(row));
+    request_time_ = replica_.now() + (expects_offer ? options.resend_interval + options.takeover_timeout : Duration());
+  }
+  if (replica_.now() < request_time_) return request_time_;
+  KASKADE_COVER("takeover: ask the monitors for a term");
+  const bool keeps_primary = !has_lost_primary && requested_primary_ == kNoNode;
+  replica_.context.host.RequestTerm({replica_.group, row.term, keeps_primary ? row.primary.node : requested_primary_});
+  if (replica_.HasOpenPromise()) {
+    SendOffer();
+    RequestNewerRow();
+  }
+  is_offer_overdue_ = true;
+  return request_time_ = replica_.now() + options.resend_interval;
+}
+
+// A primary that has restarted never resumes its term. The monitors see that by themselves only for their own terms.
+bool Takeover::HasLostPrimary(Incarnation primary_incarnation) const {
+  const GroupRow& row = replica_.row();
+  const NodeContext& context = replica_.context;
+  if (!AllowsBallots(row.term)) return false;
+  if (row.primary.node == context.self.node) return GetBallot(row.term) != 0;
+  // An older map may show a primary as down that has returned since.
+  if (context.map.epoch < RoundDownToEpoch(row.term) || !replica_.IsVoter()) return false;
+  return !replica_.IsRunning(row.primary, primary_incarnation != 0 ? primary_incarnation : Incarnation(UINT64_MAX));
+}
+
+// The owner of the promised ballot may have won it, and failed after only the other voter had learned its row.
+void Takeover::RequestNewerRow() {
+  for (const Member voter : replica_.row().voters) {
+    if (voter == replica_.context.self || !replica_.context.map.IsLive(voter)) continue;
+    // Round 0 only delivers the row. Unlike a RowNotice, it is answered if its term is old.
+    replica_.Send(voter,
+                  ReportRequest{.header = replica_.MakeHeader(replica_.GetIncarnation(voter), /*with_row=*/true)});
+  }
+}
+
+void Takeover::SendOffer() {
+  if (!AllowsTakeover(replica_.row()) ||
+      RoundDownToEpoch(replica_.promised_term()) != RoundDownToEpoch(replica_.row().term))
+    return;
+  const Member owner = GetBallotOwner(replica_.row(), replica_.promised_term());
+  if (!IsEligibleForBallot(replica_, owner)) return;
+  Report report = MakeReport(replica_, {.header = {.sender_incarnation = replica_.GetIncarnation(owner)}});
+  GroupHeader header = std::exchange(report.header, {});
+  replica_.Send(owner, Offer{std::move(header), replica_.promised_term(), std::move(report)});
+}
+
+}  // namespace kaskade

@@ -1,0 +1,107 @@
+#include "replication/group_table.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+
+namespace kaskade {
+namespace {
+
+// Timers fire on multiples of this, so that those of several groups share one wake-up of the process.
+constexpr Duration kTimerResolution = 2ms;
+
+}  // namespace
+
+Group& GroupTable::Add(StoredGroup stored, const GroupRow& row) {
+  const GroupId group = stored.group;
+  ids_.insert(std::lower_bound(ids_.begin(), ids_.end(), group), group);
+  Slot& slot = *(slots_[group] = std::make_unique<Slot>(context_, std::move(stored), row));
+  Wake(group);
+  return slot.group;
+}
+
+void GroupTable::Remove(GroupId group) {
+  UpdateHealth(group, *FindSlot(group), std::nullopt);
+  slots_.erase(group);
+  std::erase(ids_, group);
+}
+
+const Group* GroupTable::PrefetchGroup(GroupId group) const {
+  const Slot* slot = FindSlot(group);
+  if (slot == nullptr) return nullptr;
+  PrefetchObject(*slot);
+  return &slot->group;
+}
+
+ReplyHeader GroupTable::MakeReplyHeader(const RequestHeader& request, ReplyCode code) const {
+  const ClusterMap& map = context_.map;
+  if (request.group >= map.groups.size()) return {request.tag, code, map.epoch};
+  const Group* group = Find(request.group);
+  return kaskade::MakeReplyHeader(request, code, group != nullptr ? group->row() : map.groups[request.group],
+                                  map.epoch);
+}
+
+void GroupTable::Wake(GroupId group) {
+  Slot* slot = FindSlot(group);
+  if (slot != nullptr && !std::exchange(slot->woken, true)) woken_.push_back(group);
+}
+
+TimePoint GroupTable::Poll() {
+  const Sequence durable_sequence = context_.store.GetDurableSequence();
+  if (std::exchange(durable_sequence_, durable_sequence) != durable_sequence) {
+    for (const GroupId group : awaiting_sync_) {
+      if (Slot* slot = FindSlot(group)) slot->awaiting_sync = false;
+      Wake(group);
+    }
+    awaiting_sync_.clear();
+  }
+  for (; !timers_.empty() && timers_.top().first <= context_.clock.now; timers_.pop()) {
+    const auto [time, group] = timers_.top();
+    Slot* slot = FindSlot(group);
+    if (slot == nullptr || slot->timer != time) continue;
+    slot->timer = kNever;
+    Wake(group);
+  }
+  // A poll may wake further groups, so the vector can grow.
+  for (size_t index = 0; index < woken_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    if (Slot* slot = FindSlot(woken_[index])) PollSlot(woken_[index], *slot);
+  }
+  woken_.clear();
+  for (; !timers_.empty(); timers_.pop()) {
+    const Slot* slot = FindSlot(timers_.top().second);
+    if (slot != nullptr && slot->timer == timers_.top().first) return slot->timer;
+  }
+  return kNever;
+}
+
+GroupTable::Slot* GroupTable::FindSlot(GroupId group) const {
+  const auto found = slots_.find(group);
+  return found == slots_.end() ? nullptr : found->second.get();
+}
+
+void GroupTable::PollSlot(GroupId group, Slot& slot) {
+  slot.woken = false;
+  // Checked before the poll as well, since the sync thread may complete in between.
+  const bool was_awaiting_sync = slot.group.IsAwaitingSync();
+  const TimePoint deadline = slot.group.Poll();
+  UpdateHealth(group, slot, slot.group.GetHealth());
+  const bool awaits_sync =
+      slot.group.IsAwaitingSync() || (was_awaiting_sync && context_.store.GetDurableSequence() != durable_sequence_);
+  if (awaits_sync && !std::exchange(slot.awaiting_sync, true)) awaiting_sync_.push_back(group);
+  const TimePoint timer = RoundUpTime(deadline, kTimerResolution);
+  // A timer that is early only costs a poll, but an idle process should not wake for one that is no longer needed.
+  if (timer < slot.timer || timer - slot.timer > context_.options.suspicion_delay) {
+    slot.timer = timer;
+    if (timer != kNever) timers_.emplace(timer, group);
+  }
+}
+
+void GroupTable::UpdateHealth(GroupId group, Slot& slot, const std::optional<GroupHealth>& health) {
+  if (health == slot.health) return;
+  auto position = std::partition_point(health_.begin(), health_.end(),
+                                       [&](const GroupHealth& other) { return other.group < group; });
+  if (std::exchange(slot.health, health)) position = health_.erase(position);
+  if (health) health_.insert(position, *health);
+}
+
+}  // namespace kaskade

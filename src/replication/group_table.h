@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+#include <queue>
+#include <utility>
+#include <vector>
+
+#include "replication/group.h"
+
+namespace kaskade {
+
+// Owns a node's groups, and polls each one when it was woken, its deadline passed or a sync that it awaits completed.
+class GroupTable {
+ public:
+  explicit GroupTable(NodeContext& context) : context_(context) {}
+
+  Group& Add(StoredGroup stored, const GroupRow& row);
+  void Remove(GroupId group);
+  Group* Find(GroupId group) const {
+    const auto found = slots_.find(group);
+    return found == slots_.end() ? nullptr : &found->second->group;
+  }
+  // Like Find, and starts to load the group into the CPU's cache.
+  const Group* PrefetchGroup(GroupId group) const;
+  // In ascending order.
+  const std::vector<GroupId>& ids() const { return ids_; }
+
+  // Returns a header with the newest row that this node knows, or without a row for an unknown group.
+  ReplyHeader MakeReplyHeader(const RequestHeader& request, ReplyCode code) const;
+
+  // Of the groups that this node leads, as of their latest poll, in group order.
+  const std::vector<GroupHealth>& health() const { return health_; }
+
+  void Wake(GroupId group);
+  bool HasWokenGroups() const { return !woken_.empty(); }
+  TimePoint Poll();
+
+ private:
+  struct Slot {
+    Slot(NodeContext& context, StoredGroup stored, const GroupRow& row) : group(context, std::move(stored), row) {}
+
+    Group group;
+    bool woken = false;
+    bool awaiting_sync = false;
+    std::optional<GroupHealth> health;
+    TimePoint timer = kNever;  // The earliest of its entries in `timers_`.
+  };
+  using Timer = std::pair<TimePoint, GroupId>;
+
+  Slot* FindSlot(GroupId group) const;
+  void PollSlot(GroupId group, Slot& slot);
+  void UpdateHealth(GroupId group, Slot& slot, const std::optional<GroupHealth>& health);
+
+  NodeContext& context_;
+  boost::unordered_flat_map<GroupId, std::unique_ptr<Slot>> slots_;
+  std::vector<GroupId> ids_;
+  std::vector<GroupHealth> health_;
+  std::vector<GroupId> woken_;
+  std::vector<GroupId> awaiting_sync_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  Sequence durable_sequence_ = 0;
+};
+
+}  // namespace kaskade

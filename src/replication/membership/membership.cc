@@ -1,0 +1,281 @@
+#include "replication/membership/membership.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/instrumentation.h"
+#include "map/rack_rule.h"
+
+namespace kaskade {
+
+Membership::Membership(Replica& replica, Replicator& replicator)
+    : replica_(replica), replicator_(replicator), adopted_commit_index_(replica.log.commit_index()) {
+  if (replica.row().stand_in != kNoNode) stand_in_ = {replica.row().stand_in, 0};
+}
+
+void Membership::HandleRowChange() {
+  added_voters_.clear();
+  verification_.reset();
+  aborting_ = false;
+  is_row_new_ = true;
+  next_request_time_ = {};
+}
+
+TimePoint Membership::Poll() {
+  const TimePoint deadline = PollVoters();
+  return std::min(deadline, TrackCommits());
+}
+
+TimePoint Membership::TrackCommits() {
+  constexpr Duration kStallTimeout = 5s;
+  const GroupLog& log = replica_.log;
+  if (std::exchange(tracked_commit_index_, log.commit_index()) != log.commit_index()) stall_time_ = kNever;
+  stall_time_ = log.commit_index() < log.last().index ? std::min(stall_time_, replica_.now() + kStallTimeout) : kNever;
+  return replica_.now() < stall_time_ ? stall_time_ : kNever;
+}
+
+TimePoint Membership::PollVoters() {
+  const GroupRow& row = replica_.row();
+  const bool is_row_new = std::exchange(is_row_new_, false);
+  if (row.stand_in != kNoNode || stand_in_) TrackStandIn();
+  // Rule T: the row of a ballot changes only once the monitors have appointed its primary.
+  if (GetBallot(row.term) != 0 && !KASKADE_PLANTED_BUG("change_voters_in_ballot")) return kNever;
+  if (replica_.pending_voters().empty()) {
+    const VoterSet voters = ChooseVoters();
+    if (voters == row.voters) {
+      if (row.past_members.empty() || !AreVotersTheTargets()) return kNever;
+      if (!AreVotersComplete() && !KASKADE_PLANTED_BUG("release_past_members_early")) return kNever;
+      if (!KASKADE_PLANTED_BUG("release_past_members_unread") && !HasVerifiedPayloads()) return kNever;
+      KASKADE_COVER("membership: release past members");
+      return SendRequest({.group = replica_.group, .row_version = row.version, .clear_past_members = true});
+    }
+    // Without a quorum of V' and a blocking set of V the change could only be aborted, which costs an epoch.
+    if (!IsQuorum(CountLiveVoters(voters)) || !IsBlockingSet(CountLiveVoters(row.voters), row)) return kNever;
+    if (WouldWeakenVoters(voters)) return kNever;
+    // Its mark would prevent takeovers until a monitor answers.
+    if (AllowsTakeover(row) && !replica_.context.host.IsMonitored()) return kNever;
+    // Until a monitor ends this change, the dropped voter forms no pair with the primary. So one must just have
+    // committed.
+    if (!is_row_new && DropsLiveVoter(voters) && !KASKADE_PLANTED_BUG("change_voters_without_monitors")) {
+      return SendRequest({replica_.group, row.version});
+    }
+    StartChange(voters);
+  }
+  if (!aborting_ && MustAbort()) {
+    KASKADE_COVER("membership: abort a voter change");
+    aborting_ = true;
+    next_request_time_ = {};
+  }
+  if (aborting_) return SendRequest({replica_.group, row.version});
+  if (!IsReadyToSwap() && !KASKADE_PLANTED_BUG("skip_barrier")) return change_deadline_;
+  return SendRequest({replica_.group, row.version, replica_.pending_voters()});
+}
+
+GroupHealth Membership::GetHealth() const {
+  const GroupRow& row = replica_.row();
+  GroupHealth health{.group = replica_.group, .row_version = row.version, .missing_count = replica_.GetMissingCount()};
+  const auto add_voter = [&](NodeId node, bool is_complete) {
+    health.current_voters.push_back(node);
+    if (is_complete) health.complete_members.push_back(node);
+  };
+  add_voter(replica_.context.self.node, replicator_.IsOwnCopyComplete());
+  for (const Progress& progress : replicator_.members()) {
+    if (progress.live) health.missing_count += progress.missing_count;
+    if (Contains(row.voters, progress.member) && replicator_.IsFollowing(progress)) {
+      add_voter(progress.member.node, replicator_.HasCompleteCopy(progress));
+    }
+  }
+  if (replicator_.IsFirstEntryCommitted()) {
+    const bool is_clean = row.past_members.empty() && AreTargetsComplete();
+    health.state = is_clean ? GroupState::kClean : GroupState::kDegraded;
+    if (replica_.now() >= stall_time_) health.state = GroupState::kStalled;
+  }
+  return health;
+}
+
+// Returns the best 3 candidates that fit the rack limit, with the current voters in their order. Returns the current
+// voters if fewer than 2.
+VoterSet Membership::ChooseVoters() const {
+  const GroupRow& row = replica_.row();
+  const ClusterMap& map = replica_.context.map;
+  const auto is_live_voter = [&](const Progress& progress) { return replicator_.IsLiveVoter(progress); };
+  const std::span<const Progress> members = replicator_.members();
+  if (std::ranges::all_of(members, is_live_voter)) return row.voters;
+
+  VoterSet chosen = {replica_.context.self};
+  const auto choose = [&](const auto& is_candidate) {
+    for (const Progress& progress : members) {
+      if (chosen.size() < kReplicaCount && !Contains(chosen, progress.member) && is_candidate(progress) &&
+          FitsRackLimit(map, row, chosen, progress.member.node)) {
+        chosen.push_back(progress.member);
+      }
+    }
+  };
+  choose([&](const Progress& progress) { return ReplacesSlowTarget(progress); });
+  choose(
+      [&](const Progress& progress) { return is_live_voter(progress) && Contains(row.targets, progress.member.node); });
+  const auto is_promotable = [&](const Progress& progress) {
+    return !Contains(row.voters, progress.member) && IsPromotable(progress);
+  };
+  // A full disk pulls no payloads, so a learner that lacks some replaces no live voter.
+  choose([&](const Progress& progress) {
+    const bool can_complete = progress.space == SpaceState::kNormal || progress.missing_count == 0;
+    return is_promotable(progress) && can_complete && progress.member.node != row.stand_in;
+  });
+  choose(is_live_voter);
+  choose([&](const Progress& progress) { return is_promotable(progress) && progress.space == SpaceState::kNormal; });
+  choose(is_promotable);
+  choose([&](const Progress& progress) {
+    const NodeRecord& record = map.GetNode(progress.member.node);
+    // A map that is older than the row may not know the voter's generation yet.
+    return Contains(row.voters, progress.member) && !record.evicted && record.generation <= progress.member.generation;
+  });
+  if (!IsQuorum(chosen.size())) return row.voters;
+
+  VoterSet voters;
+  std::copy_if(row.voters.begin(), row.voters.end(), std::back_inserter(voters),
+               [&](Member voter) { return Contains(chosen, voter); });
+  std::copy_if(chosen.begin(), chosen.end(), std::back_inserter(voters),
+               [&](Member member) { return !Contains(row.voters, member); });
+  return voters;
+}
+
+// While a target is down, writes need both others. A stand-in in the rack of a slow one then votes in its place.
+bool Membership::ReplacesSlowTarget(const Progress& progress) const {
+  const GroupRow& row = replica_.row();
+  const ClusterMap& map = replica_.context.map;
+  if (progress.member.node != row.stand_in || map.GetNode(row.stand_in).slow) return false;
+  const auto is_slow_in_rack = [&](NodeId target) {
+    return map.GetNode(target).up && map.GetNode(target).slow && SharesRack(map, target, row.stand_in);
+  };
+  return (replicator_.IsLiveVoter(progress) || IsPromotable(progress)) &&
+         std::ranges::any_of(row.targets, is_slow_in_rack) &&
+         std::ranges::any_of(row.targets, [&](NodeId target) { return !map.GetNode(target).up; });
+}
+
+// The barrier makes the learner's commit index durable, so no member's purge horizon is ever past a voter's.
+bool Membership::IsPromotable(const Progress& progress) const {
+  if (progress.space != SpaceState::kNormal && KASKADE_PLANTED_BUG("never_promote_full_learner")) return false;
+  return replicator_.IsFollowing(progress) &&
+         progress.commit_index >= std::max(adopted_commit_index_, replica_.log.purge_horizon());
+}
+
+// The map shows a failed voter as up for a while, and a change that relies on it would make writes wait for the new
+// one.
+bool Membership::WouldWeakenVoters(const VoterSet& voters) const {
+  bool drops_following_voter = false;
+  bool keeps_lagging_voter = false;
+  for (const Progress& progress : replicator_.members()) {
+    if (!replicator_.IsLiveVoter(progress)) continue;
+    const bool is_kept = Contains(voters, progress.member);
+    drops_following_voter |= !is_kept && replicator_.IsFollowing(progress);
+    keeps_lagging_voter |= is_kept && !replicator_.IsFollowing(progress);
+  }
+  return drops_following_voter && keeps_lagging_voter;
+}
+
+bool Membership::DropsLiveVoter(const VoterSet& voters) const {
+  return std::ranges::any_of(replicator_.members(), [&](const Progress& progress) {
+    return replicator_.IsLiveVoter(progress) && !Contains(voters, progress.member);
+  });
+}
+
+void Membership::StartChange(const VoterSet& voters) {
+  KASKADE_COVER("membership: start a voter change");
+  ++replica_.context.counters.voter_changes;
+  KASKADE_CHECK(IsQuorum(voters.size()) && Contains(voters, replica_.context.self));
+  replica_.MarkPendingVoters(voters);
+  for (const Progress& progress : replicator_.members()) {
+    if (Contains(voters, progress.member) && !Contains(replica_.row().voters, progress.member)) {
+      added_voters_.push_back({progress.member, progress.incarnation});
+    }
+  }
+  barrier_index_ = replicator_.AppendBarrier();
+  change_deadline_ = replica_.now() + replica_.options().voter_change_timeout;
+  next_request_time_ = {};
+}
+
+size_t Membership::CountLiveVoters(const VoterSet& voters) const {
+  return 1 + replica_.ListOtherLiveNodes(voters).size();  // The primary is in every set.
+}
+
+bool Membership::MustAbort() const {
+  const auto has_failed = [&](const AddedVoter& added) {
+    const Progress* progress = replicator_.FindProgress(added.member);
+    return !progress->live || progress->incarnation != added.incarnation;
+  };
+  return replica_.now() >= change_deadline_ || !IsQuorum(CountLiveVoters(replica_.pending_voters())) ||
+         std::any_of(added_voters_.begin(), added_voters_.end(), has_failed);
+}
+
+bool Membership::IsReadyToSwap() const {
+  size_t barrier_count = replica_.log.durable_index() >= barrier_index_ ? 1 : 0;
+  // Rule E: like the others, the primary counts once its disk has the row's epoch.
+  size_t marked_count = barrier_count;
+  for (const Progress& progress : replicator_.members()) {
+    const bool is_voter = Contains(replica_.row().voters, progress.member);
+    if (is_voter && progress.marked_row_version == replica_.row().version) ++marked_count;
+    if (!Contains(replica_.pending_voters(), progress.member)) continue;
+    if (progress.durable_index >= barrier_index_) {
+      ++barrier_count;
+    } else if (!is_voter) {
+      return false;
+    }
+  }
+  return IsQuorum(barrier_count) && (IsBlockingSet(marked_count, replica_.row()) || KASKADE_PLANTED_BUG("skip_mark"));
+}
+
+bool Membership::AreVotersTheTargets() const {
+  const GroupRow& row = replica_.row();
+  return row.voters.size() == row.targets.size() &&
+         std::all_of(row.voters.begin(), row.voters.end(),
+                     [&](Member voter) { return Contains(row.targets, voter.node); });
+}
+
+bool Membership::AreVotersComplete() const {
+  const auto is_complete = [&](const Progress& progress) { return replicator_.HasCompleteCopy(progress); };
+  return replicator_.IsOwnCopyComplete() && std::ranges::all_of(replicator_.members(), is_complete);
+}
+
+// A stand-in pulls payloads only while fewer than 2 targets are live voters. Otherwise it holds only later writes.
+void Membership::TrackStandIn() {
+  const GroupRow& row = replica_.row();
+  const ClusterMap& map = replica_.context.map;
+  const auto is_live_target = [&](Member voter) { return map.IsLive(voter) && Contains(row.targets, voter.node); };
+  if (row.stand_in != kNoNode && (!stand_in_ || stand_in_->node != row.stand_in)) {
+    const bool is_empty =
+        !map.IsVoter(row, row.stand_in) && std::ranges::count(row.past_members, row.stand_in, &Member::node) == 0;
+    stand_in_ = {row.stand_in, is_empty ? replica_.log.base().index : 0};
+  }
+  if (!IsQuorum(std::ranges::count_if(row.voters, is_live_target)) || Contains(row.targets, stand_in_->node)) {
+    stand_in_->absent_through_index = 0;
+  }
+  if (!NamesNode(row, stand_in_->node)) stand_in_.reset();
+}
+
+// A missing count says nothing about payloads that nobody has read. Damage that this finds joins the missing set, which
+// delays the release until it is repaired, if necessary from a past member.
+bool Membership::HasVerifiedPayloads() {
+  const bool has_expired = verification_ && verification_->IsDone() &&
+                           replica_.now() > verification_->finish_time + replica_.options().verification_lifetime;
+  if (!verification_ || has_expired) {
+    const std::vector<Member>& past_members = replica_.row().past_members;
+    const bool is_stand_in = stand_in_ && past_members.size() == 1 && past_members[0].node == stand_in_->node;
+    verification_ =
+        replica_.context.host.VerifyPayloads({.group = replica_.group,
+                                              .after_index = is_stand_in ? stand_in_->absent_through_index : 0,
+                                              .through_index = replica_.log.commit_index()});
+  }
+  return verification_->IsDone();
+}
+
+TimePoint Membership::SendRequest(const RowChangeRequest& request) {
+  if (replica_.now() >= next_request_time_) {
+    replica_.context.host.RequestRowChange(request);
+    next_request_time_ = replica_.now() + 2 * replica_.options().resend_interval;
+  }
+  return next_request_time_;
+}
+
+}  // namespace kaskade

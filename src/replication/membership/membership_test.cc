@@ -1,0 +1,120 @@
+// Rule V: the promotion of learners and the release of past members.
+
+#include <gtest/gtest.h>
+
+#include "support/node/scripted_blobs.h"
+#include "support/node/scripted_cluster.h"
+
+namespace kaskade {
+namespace {
+
+void WriteObject(ScriptedCluster& cluster, bool is_blob) {
+  const WriteRequest request = is_blob ? MakeBlobPut(cluster, {0, 1, 2}) : cluster.MakePut("key", kBlobValue);
+  if (is_blob) StageBlob(cluster, request, {0, 1, 2});
+  ASSERT_EQ(cluster.Write(0, request).header.code, ReplyCode::kOk);
+  cluster.RunFor(2 * GroupOptions().commit_notice_delay);
+}
+
+TEST(VoterChangeTest, KeepsAFollowingVoterWhileAnotherIsSilentButUp) {
+  ScriptedCluster cluster;
+  cluster.Isolate(0);
+  cluster.Appoint(1);
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  cluster.RunFor(500ms);
+  EXPECT_EQ(cluster.GetCounter(1, "voter_changes"), 0);
+  cluster.Heal();
+  cluster.RunFor(500ms);
+  EXPECT_TRUE(Contains(cluster.row().voters, Member{3, 1}));
+}
+
+// The parameter says whether the payload is a blob.
+class PastMemberTest : public testing::TestWithParam<bool> {};
+
+TEST_P(PastMemberTest, SuppliesAPayloadThatIsDamagedOnEveryVoter) {
+  ScriptedCluster cluster;
+  WriteObject(cluster, GetParam());
+  // Node 3 copies the payload before it becomes a voter.
+  cluster.SetExtraDelay(
+      [](const Message& message) -> Duration { return std::holds_alternative<RowChangeBatch>(message) ? 100ms : 0ms; });
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  cluster.RunFor(80ms);
+  for (const NodeId node : {0, 1, 3}) ASSERT_TRUE(cluster.GetStore(node).CorruptPayload(0, "key"));
+  cluster.RunFor(5s);
+  EXPECT_TRUE(cluster.row().past_members.empty());
+  EXPECT_EQ(cluster.Read(0, "key"), kBlobValue);
+}
+
+INSTANTIATE_TEST_SUITE_P(Payloads, PastMemberTest, testing::Bool());
+
+TEST(PastMemberReadingTest, ObeysTheRecoveryLimitAndReadsEachPayloadOnce) {
+  constexpr size_t kObjectCount = 20;
+  const std::string value(100'000, 'x');
+  ScriptedCluster cluster({.recovery_batch_objects = 1});
+  for (size_t index = 0; index < kObjectCount; ++index) Put(cluster, std::to_string(index), value);
+  cluster.CommitEpoch([](ClusterMap& map) {
+    map.settings.recovery_bytes_per_s = 1'000'000;
+    map.groups[0].past_members = {map.GetMember(3)};
+  });
+  cluster.RunFor(1s);
+  EXPECT_FALSE(cluster.row().past_members.empty());
+  EXPECT_LE(cluster.GetCounter(0, "verified_payload_bytes"), 1'000'000 + 2 * value.size());
+  cluster.RunFor(2s);
+  EXPECT_TRUE(cluster.row().past_members.empty());
+  EXPECT_EQ(cluster.GetCounter(0, "verified_payload_bytes"), kObjectCount * value.size());
+  EXPECT_EQ(cluster.GetCounter(1, "verified_payload_bytes"), 0);
+}
+
+TEST(PastMemberReadingTest, CoversOnlyTheWritesThatAStandInHasTaken) {
+  ScriptedCluster cluster;
+  Put(cluster, "old", std::string(1000, 'x'));
+  cluster.RunFor(1s);
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) {
+    map.nodes[2].evicted = true;
+    map.groups[0].stand_in = 3;
+  });
+  cluster.RunFor(1s);
+  Put(cluster, "new", "value");
+  // The monitor does this when node 2 becomes a voter again.
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].past_members.clear(); });
+  cluster.Restart(2);
+  cluster.RunFor(1s);
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].stand_in = kNoNode; });
+  cluster.RunFor(1s);
+  EXPECT_TRUE(cluster.row().past_members.empty());
+  EXPECT_EQ(cluster.GetCounter(0, "verified_payload_bytes"), 5);
+}
+
+// The parameter says whether node 2 misses a put while it is evicted.
+class FullLearnerTest : public testing::TestWithParam<bool> {};
+
+TEST_P(FullLearnerTest, VotesAgainAfterAnEviction) {
+  ScriptedCluster cluster;
+  WriteObject(cluster, /*is_blob=*/false);
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].evicted = true; });
+  if (GetParam()) Put(cluster, "other", "value");
+  cluster.RunFor(1s);
+  ASSERT_EQ(cluster.row().voters.size(), 2);
+  cluster.Restart(2);
+  for (const NodeId node : {0, 1, 2}) cluster.GetStore(node).SetSpaceState(SpaceState::kFull);
+  cluster.RunFor(2s);
+  cluster.Crash(1);
+  EXPECT_EQ(cluster.Read(0, "key"), kBlobValue);
+  cluster.SendRequest(0, cluster.MakeDelete("key"));
+  EXPECT_TRUE(AwaitAcknowledgement(cluster));
+}
+
+INSTANTIATE_TEST_SUITE_P(MissedPuts, FullLearnerTest, testing::Bool());
+
+TEST(FullTargetTest, ReplacesNoLiveVoterWhileItLacksPayloads) {
+  ScriptedCluster cluster;
+  WriteObject(cluster, /*is_blob=*/false);
+  cluster.GetStore(3).SetSpaceState(SpaceState::kFull);
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  cluster.RunFor(3s);
+  EXPECT_TRUE(Contains(cluster.row().voters, Member{2, 1}));
+}
+
+}  // namespace
+}  // namespace kaskade

@@ -1,0 +1,108 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/instrumentation.h"
+
+namespace kaskade {
+
+Replica::Replica(NodeContext& node_context, StoredGroup stored, GroupRow row)
+    : context(node_context), group(stored.group), log(node_context, std::move(stored)), row_(std::move(row)) {
+  const Term last_term = GetTerm(log.last());
+  if (GetBallot(last_term) != 0 && !KASKADE_PLANTED_BUG("boot_ignores_log_term")) promised_term_ = last_term;
+  // A write that began before the restart may still need such a blob.
+  if (!context.store.ListUnusedBlobs(group).empty()) upload_time = now();
+}
+
+bool Replica::IsAwaitingSync() const {
+  return log.IsAwaitingSync() || context.store.GetDurableSequence() < std::max(required_sequence_, repair_sequence_);
+}
+
+TargetSet Replica::ListOtherLiveNodes(const VoterSet& voters) const {
+  TargetSet nodes;
+  for (const Member voter : voters) {
+    if (voter != context.self && context.map.IsLive(voter)) nodes.push_back(voter.node);
+  }
+  return nodes;
+}
+
+uint64_t Replica::GetMissingCount() const {
+  const uint64_t count = context.store.GetMissingCount(group);
+  if (count != 0) return count;
+  const bool is_durable = !has_unsynced_repairs_ && context.store.GetDurableSequence() >= repair_sequence_;
+  return is_durable && context.store.IsAudited(group) ? 0 : 1;
+}
+
+void Replica::MergeRow(const GroupRow& row) {
+  KASKADE_CHECK(AddsToRow(row_, row));
+  GroupRow merged_row = row_;
+  kaskade::MergeRow(merged_row, row);
+  SetRow(std::move(merged_row));
+}
+
+void Replica::WinBallot(Term term) {
+  KASKADE_CHECK(AllowsTakeover(row_) && GetBallotOwner(row_, term) == context.self);
+  KASKADE_CHECK(term > std::max(row_.term, promised_term_) && RemoveBallot(term) == RemoveBallot(row_.term));
+  SetRow(MakeBallotRow(row_, term));
+}
+
+void Replica::PromiseBallot(Term term) {
+  KASKADE_CHECK(AllowsTakeover(row_) && IsVoter() && GetBallotOwner(row_, term) != context.self);
+  KASKADE_CHECK(term > std::max(row_.term, promised_term_) && RemoveBallot(term) == RemoveBallot(row_.term));
+  superseded_promise_ = std::exchange(promised_term_, term);
+}
+
+void Replica::MarkPendingVoters(const VoterSet& voters) {
+  KASKADE_CHECK(pending_voters_.empty() && !voters.empty());
+  pending_voters_ = voters;
+}
+
+void Replica::MarkAdmitted() {
+  KASKADE_CHECK(!IsTermAfterBoot());
+  admitted_term_ = row_.term;
+}
+
+void Replica::MarkCaughtUp() {
+  if (!std::exchange(has_caught_up_, true)) context.disk_trust.MarkTrusted(group);
+}
+
+void Replica::SetAcknowledgedIndex(LogIndex index) {
+  KASKADE_CHECK(!HasOpenPromise() || KASKADE_PLANTED_BUG("acknowledge_after_offer") ||
+                KASKADE_PLANTED_BUG("resume_term"));
+  KASKADE_CHECK(index <= log.durable_index());
+  acknowledged_ = MakePosition(row_.term, index);
+}
+
+void Replica::RepairTail(std::span<const LogEntry> entries) {
+  if (log.RepairEntries(entries)) RequireSync();
+}
+
+void Replica::RepairPayload(const ObjectRecord& record, const Bytes& payload) {
+  context.store.RepairPayload(group, record.key, record.position, payload);
+  has_unsynced_repairs_ = true;
+}
+
+Sequence Replica::SyncRepairs() {
+  if (std::exchange(has_unsynced_repairs_, false)) repair_sequence_ = context.store.RequestSync();
+  return repair_sequence_;
+}
+
+void Replica::SetRow(GroupRow row) {
+  const Term old_term = row_.term;
+  KASKADE_CHECK(RemoveBallot(row.version) >= RemoveBallot(row_.version));
+  KASKADE_CHECK(row.term > old_term || (row.term == old_term && row.primary == row_.primary) ||
+                KASKADE_PLANTED_BUG("map_row_resets_ballot"));
+  row_ = std::move(row);
+  pending_voters_.clear();
+  if (row_.term != old_term) previous_term_ = ComputePreviousTerm(old_term);
+}
+
+Term Replica::ComputePreviousTerm(Term old_term) const {
+  // An earlier incarnation may have known any term. The serial baseline keeps its wait for the no-op.
+  if (!has_caught_up_ || !HasHistory() || !log.HasOrdinaryTail() || context.map.settings.serial_steps != 0) return 0;
+  if (promised_term_ != row_.term) return std::max(old_term, promised_term_);
+  return KASKADE_PLANTED_BUG("forget_superseded_promise") ? old_term : std::max(old_term, superseded_promise_);
+}
+
+}  // namespace kaskade

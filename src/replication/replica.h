@@ -1,0 +1,144 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "map/quorum.h"
+#include "replication/log/log.h"
+#include "replication/node_context.h"
+
+namespace kaskade {
+
+// The state of this node's member of one group, which outlives terms. The roles of each term operate on it. Each change
+// checks its preconditions, in release builds too.
+class Replica {
+ public:
+  Replica(NodeContext& node_context, StoredGroup stored, GroupRow row);
+
+  TimePoint now() const { return context.clock.now; }
+  const GroupOptions& options() const { return context.options; }
+
+  // The newest known, from the map or from a message.
+  const GroupRow& row() const { return row_; }
+  // Rule V: the mark of the row's version, or empty.
+  const VoterSet& pending_voters() const { return pending_voters_; }
+  // The newest index that counted as durable here, and the term in which it did.
+  LogPosition acknowledged() const { return acknowledged_; }
+  // Rule T: the highest ballot that it has offered, or that its log held at the boot.
+  Term promised_term() const { return promised_term_; }
+  // Rule P: the highest term below the row's that it has known or promised, or 0 if it cannot tell or must not say.
+  Term previous_term() const { return previous_term_; }
+
+  bool IsVoter() const { return Contains(row_.voters, context.self); }
+  bool IsVoterOrTarget() const { return IsVoter() || Contains(row_.targets, context.self.node); }
+  // Rule B: a restarted primary never resumes its term. Only the winner of a ballot starts that ballot's term.
+  bool IsAppointed() const {
+    return row_.primary == context.self && IsTermSinceBoot(row_.term, context.incarnation) && GetBallot(row_.term) == 0;
+  }
+  // Rule T: it then takes no part in the row's term, except for pair reads.
+  bool HasOpenPromise() const { return promised_term_ > row_.term; }
+  // Whether the log belongs to the group's history. If not, it counts for nothing until a full catch-up.
+  bool HasHistory() const { return log.lineage() == row_.lineage; }
+  // Rule O: whether its disk is known to hold every committed entry that it has acknowledged.
+  bool IsTrusted() const { return context.disk_trust.IsTrusted(group); }
+  // Rule O: whether it has caught up durably with any primary since the boot.
+  bool HasCaughtUp() const { return has_caught_up_; }
+  // Rule O: whether the row's term started after the boot, so that no earlier incarnation has taken part in it.
+  bool IsTermAfterBoot() const {
+    return IsTermSinceBoot(row_.term, context.incarnation) || (admitted_term_ != 0 && admitted_term_ < row_.term);
+  }
+  // See RequireSync.
+  bool IsRequiredSyncComplete() const { return context.store.GetDurableSequence() >= required_sequence_; }
+  // Whether a sync that this member or its log has requested is in progress.
+  bool IsAwaitingSync() const;
+  bool HasSerialStep(SerialStep step) const { return (context.map.settings.serial_steps & step) != 0; }
+  // False once the map shows that the store of `member` was replaced or declared lost.
+  bool MayReturn(Member member) const { return context.map.GetNode(member.node).generation <= member.generation; }
+  Incarnation GetIncarnation(Member member) const { return context.map.GetNode(member.node).incarnation; }
+  // Whether the map has the `incarnation` of `node`. A map that etcd has lost may be past its epoch and lack it.
+  bool KnowsBoot(NodeId node, Incarnation incarnation) const {
+    if (KASKADE_PLANTED_BUG("admit_by_lost_epoch")) return context.map.epoch >= incarnation.value();
+    return context.map.GetNode(node).incarnation >= incarnation;
+  }
+  // Whether `member` is up, and has not restarted since `incarnation`.
+  bool IsRunning(Member member, Incarnation incarnation) const {
+    return context.map.IsLive(member) && GetIncarnation(member) <= incarnation;
+  }
+
+  // Returns the nodes of the live `voters` other than this member.
+  TargetSet ListOtherLiveNodes(const VoterSet& voters) const;
+
+  // Counts a repair that is not yet durable or an unchecked file as missing, because past members delete their copies
+  // and operators stop other holders once this is 0.
+  uint64_t GetMissingCount() const;
+
+  // Both drop the pending mark. The first requires AddsToRow(row(), row).
+  void MergeRow(const GroupRow& row);
+  // Rule T. Requires: this member owns the ballot of `term`, which is above its term and its promise.
+  void WinBallot(Term term);
+  // Rule T. Requires: this member is a voter, and `term` is a ballot above its term and its promise.
+  void PromiseBallot(Term term);
+  // Rule V. Requires: it holds no mark.
+  void MarkPendingVoters(const VoterSet& voters);
+  // Rule O: records that the primary has admitted this incarnation to the row's term.
+  void MarkAdmitted();
+  void MarkCaughtUp();
+  // Records that `index` counts as durable in the row's term. Requires: it is, and no promise is open.
+  void SetAcknowledgedIndex(LogIndex index);
+  // Call when the log is replaced by one of another history.
+  void ClearAcknowledgement() { acknowledged_ = {}; }
+  // Keeps the member from peering and acknowledging until all that the store holds now is durable.
+  void RequireSync() { required_sequence_ = context.store.RequestSync(); }
+
+  // Rule O: takes from `entries` the payloads that were damaged here, and requires their sync.
+  void RepairTail(std::span<const LogEntry> entries);
+  // Takes `record` out of the missing set. See Store::RepairPayload.
+  void RepairPayload(const ObjectRecord& record, const Bytes& payload);
+  // Returns the sequence at which all repaired payloads are durable.
+  Sequence SyncRepairs();
+  // Calls SyncRepairs once the missing set is empty.
+  void SyncRepairsIfComplete() {
+    if (has_unsynced_repairs_ && context.store.GetMissingCount(group) == 0) SyncRepairs();
+  }
+
+  GroupHeader MakeHeader(Incarnation receiver_incarnation, bool with_row = false) const {
+    GroupHeader header{group, row_.term, row_.version, context.self, context.incarnation, receiver_incarnation};
+    if (with_row) header.row = row_;
+    return header;
+  }
+
+  ReplyHeader MakeReplyHeader(const RequestHeader& request, ReplyCode code = ReplyCode::kOk) const {
+    if (code != ReplyCode::kOk) ++context.counters.refused_requests;
+    return kaskade::MakeReplyHeader(request, code, row_, context.map.epoch);
+  }
+
+  void Send(Member member, Message message) const { context.host.SendToNode(member.node, std::move(message)); }
+
+  NodeContext& context;
+  const GroupId group;
+  GroupLog log;
+  TimePoint download_time = TimePoint::min();  // Of the latest request of a client for a blob.
+  TimePoint upload_time = TimePoint::min();    // Of the latest request for a blob that no write has used yet.
+  bool may_have_copied_records = true;         // Rule C: past the commit index. See FindCopiedRecord.
+  std::optional<Epoch> diverged_lineage;       // Set by MarkDiverged.
+  // Rule C: the nodes that the row omits and that still hold a copy, with the time at which that knowledge expires.
+  std::map<NodeId, TimePoint> former_holders;
+
+ private:
+  void SetRow(GroupRow row);
+  Term ComputePreviousTerm(Term old_term) const;
+
+  GroupRow row_;
+  VoterSet pending_voters_;
+  LogPosition acknowledged_;
+  bool has_caught_up_ = false;
+  Term admitted_term_;  // The term to which this incarnation was admitted, or 0.
+  Term promised_term_;
+  Term superseded_promise_;  // The `promised_term_` before the latest offer. That ballot may have been won too.
+  Term previous_term_;
+  Sequence required_sequence_ = 0;
+  bool has_unsynced_repairs_ = false;
+  Sequence repair_sequence_ = 0;  // Covers the repairs that are not counted as unsynced.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,619 @@
+#include "store/blob/blob_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+#include "base/checksum.h"
+#include "base/descriptor_budget.h"
+#include "base/status.h"
+#include "store/blob/stored_blobs.h"
+
+namespace kaskade {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kCloseInterval = 1s;
+constexpr Duration kIncompleteBlobTimeout = 10min;
+// While space is short. A client uses each of its incomplete blobs every few seconds.
+constexpr Duration kShortIncompleteBlobTimeout = 20s;
+constexpr Duration kSuspensionTimeout = 5s;  // For all incomplete blobs together.
+// Beyond these, an incomplete blob moves from memory to a file.
+constexpr uint64_t kMaxPieceBytes = uint64_t{48} << 20;
+constexpr Duration kPieceTimeout = 5s;
+constexpr size_t kMaxOpenFileCount = 1024;
+constexpr uint64_t kVerificationChunkSize = 1 << 20;
+
+Status MakeSizeError(uint64_t stored_size, uint64_t size, uint32_t crc32c) {
+  return MakeError(StatusCode::kCorrupted, "the staged blob of {} bytes does not match size {} and crc32c {:08x}",
+                   stored_size, size, crc32c);
+}
+
+Status MakeInodeError() { return {StatusCode::kNoSpace, "the disk has no free inodes"}; }
+
+// A small piece may hold a whole receive buffer.
+uint64_t GetPieceCost(const Bytes& piece) { return std::max<uint64_t>(piece.size(), Chunk::kMinAttachmentSize); }
+
+Chunk ReadPieces(const std::vector<Bytes>& pieces, uint64_t offset, uint32_t length) {
+  std::string bytes;
+  for (const Bytes& piece : pieces) {
+    const uint64_t skipped_size = std::min<uint64_t>(offset, piece.size());
+    offset -= skipped_size;
+    if (bytes.empty() && piece.size() - skipped_size >= length) return SliceChunk(piece, skipped_size, length);
+    bytes += piece.view().substr(skipped_size, length - bytes.size());
+  }
+  return MakeChunk(Bytes::FromString(std::move(bytes)));
+}
+
+}  // namespace
+
+BlobStore::BlobStore(StoreState& state, SpaceMonitor& space) : state_(state), context_(state.context), space_(space) {
+  state_.on_blob_released = [this](GroupId group, RequestId blob) {
+    damaged_unused_blobs_.erase({group, blob});
+    DropStagedBlob({group, blob});
+  };
+}
+
+std::optional<uint64_t> BlobStore::FindCompleteSize(GroupId group_id, RequestId blob) const {
+  const GroupStorage* group = state_.FindGroup(group_id);
+  if (group == nullptr || staged_blobs_.contains({group_id, blob})) return std::nullopt;
+  if (damaged_unused_blobs_.contains({group_id, blob})) return std::nullopt;
+  if (const auto unused = group->unused_blobs.find(blob); unused != group->unused_blobs.end()) return unused->second;
+  const RecordCounts& counts = group->records.counts();
+  if (counts.missing_or_blob_count == counts.missing_count) return std::nullopt;
+  if (state_.released_blobs.contains({group->header.instance, blob})) return std::nullopt;
+  const Result<uint64_t> size = FindBlobSize(context_, {group->header.instance, blob});
+  return size.ok() ? std::optional(*size) : std::nullopt;
+}
+
+std::optional<uint64_t> BlobStore::FindDamagedSize(const GroupStorage& group, RequestId blob) const {
+  const auto unused = group.unused_blobs.find(blob);
+  if (unused != group.unused_blobs.end() && damaged_unused_blobs_.contains({group.header.id, blob}))
+    return unused->second;
+  const auto released = state_.released_blobs.find({group.header.instance, blob});
+  if (released == state_.released_blobs.end() || !released->second.is_kept) return std::nullopt;
+  return released->second.size;
+}
+
+uint64_t BlobStore::GetStagedSize(GroupId group, RequestId blob) const {
+  const auto staged = staged_blobs_.find({group, blob});
+  return staged != staged_blobs_.end() ? staged->second.size : FindCompleteSize(group, blob).value_or(0);
+}
+
+std::vector<RequestId> BlobStore::ListUnusedBlobs(GroupId group_id) const {
+  std::vector<RequestId> blobs;
+  const GroupStorage* group = state_.FindGroup(group_id);
+  if (group == nullptr) return blobs;
+  for (const auto& [blob, size] : group->unused_blobs) {
+    if (HasCompleteBlob(group_id, blob)) blobs.push_back(blob);
+  }
+  return blobs;
+}
+
+BlobStore::StagedBlob& BlobStore::GetOrCreateStagedBlob(const StagedKey& key) {
+  // Each holds a descriptor, and the process would end without one.
+  if (!staged_blobs_.contains(key) &&
+      staged_blobs_.size() >= std::min(context_.options.max_staged_blobs, GetMaxStagingFileCount())) {
+    const auto idlest = std::ranges::min_element(staged_blobs_, {}, [](const auto& item) {
+      return std::tuple(!item.second.waiters.empty(), item.second.idle_time, item.second.size);
+    });
+    DropStagedBlob(StagedKey(idlest->first));
+  }
+  const auto [staged, is_new] = staged_blobs_.try_emplace(key);
+  if (is_new) staged->second.block_checksums = BlockChecksums(key.second);
+  staged->second.idle_time = kNever;
+  return staged->second;
+}
+
+std::filesystem::path BlobStore::CreateStagingPath() {
+  return context_.layout.staging() / std::to_string(next_staging_number_++);
+}
+
+// A suspended file has the format of a blob file, and gets its name only when it is durable.
+void BlobStore::SuspendStagedBlobs() {
+  FileSystem& file_system = context_.file_system;
+  const auto suspend = [&](const StagedKey& key, const StagedBlob& staged) {
+    const std::filesystem::path path = context_.layout.GetSuspendedBlobPath(key.first, key.second);
+    const auto writer =
+        staged.writer ? staged.writer : std::make_shared<BlobFileWriter>(file_system, CreateStagingPath());
+    for (const Bytes& piece : staged.pieces) KASKADE_RETURN_IF_ERROR(writer->Append(piece.view()));
+    KASKADE_RETURN_IF_ERROR(writer->FinishPrefix(staged.block_checksums));
+    KASKADE_RETURN_IF_ERROR(file_system.CreateDirectory(path.parent_path()));
+    KASKADE_RETURN_IF_ERROR(file_system.Rename(writer->path(), path));
+    return file_system.SyncDirectory(path.parent_path());
+  };
+  const TimePoint deadline = std::chrono::steady_clock::now() + kSuspensionTimeout;
+  for (const auto& [key, staged] : staged_blobs_) {
+    if (!staged.waiters.empty() || staged.size == 0) continue;
+    const Status status = std::chrono::steady_clock::now() < deadline ? suspend(key, staged)
+                                                                      : Status(StatusCode::kUnavailable, "timeout");
+    if (!status.ok()) return spdlog::warn("not all incomplete uploads are kept: {}", status.message());
+  }
+}
+
+void BlobStore::CheckUnusedBlobSizes() {
+  for (const auto& [id, group] : state_.groups) {
+    for (const auto& [blob, size] : group->unused_blobs) {
+      const Result<uint64_t> found_size = FindBlobSize(context_, {group->header.instance, blob});
+      if (!found_size.ok() || *found_size != size) DiscardDamagedBlob(*group, blob, std::nullopt);
+    }
+  }
+}
+
+Status BlobStore::ResumeStagedBlobs() {
+  const auto directories = ListDirectory(context_.layout.suspended());
+  if (directories.ok() && directories->empty()) return {};
+  for (const auto& directory : directories.ok() ? *directories : std::vector<std::filesystem::path>()) {
+    const auto paths = ListDirectory(directory);
+    if (!paths.ok()) continue;
+    for (const auto& path : *paths) {
+      const Status status = ResumeStagedBlob(path);
+      if (!status.ok()) spdlog::warn("dropped an incomplete upload: {}", status.message());
+    }
+  }
+  KASKADE_RETURN_IF_ERROR(context_.file_system.Remove(context_.layout.suspended()));
+  return context_.file_system.SyncDirectory(context_.layout.directory);
+}
+
+Status BlobStore::ResumeStagedBlob(const std::filesystem::path& path) {
+  const std::optional<GroupInstance> group = ParseBlobDirectory(path.parent_path());
+  const std::optional<RequestId> blob = ParseBlobPath(path);
+  if (!group || !blob) return {};
+  const StagedKey key{static_cast<GroupId>(*group), *blob};
+  if (HasCompleteBlob(key.first, key.second)) return {};  // A staged copy would hide it.
+  const auto reader = BlobFileReader::Open(path, *blob, std::nullopt);
+  if (!reader.ok()) return reader.status();
+  const std::filesystem::path staging_path = CreateStagingPath();
+  KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(path, staging_path));
+  const BlockChecksums& checksums = (*reader)->checksums();
+  staged_blobs_[key] = {
+      .writer = std::make_shared<BlobFileWriter>(context_.file_system, staging_path, checksums.size()),
+      .block_checksums = checksums,
+      .size = checksums.size(),
+      .crc32c = checksums.CombineRange(0, checksums.size()),
+      .verification = std::make_shared<Verification>(Verification{.size = checksums.size()})};
+  VerifyResumedBlob(key, 0);
+  return {};
+}
+
+void BlobStore::VerifyResumedBlob(const StagedKey& key, uint64_t offset) {
+  const std::shared_ptr<Verification> verification = staged_blobs_.at(key).verification;
+  const auto length = static_cast<uint32_t>(std::min<uint64_t>(kVerificationChunkSize, verification->size - offset));
+  ReadStagedBlob(key, offset, length, [this, key, verification, end = offset + length](const Result<Chunk>& chunk) {
+    const auto staged = staged_blobs_.find(key);
+    if (staged != staged_blobs_.end() && staged->second.verification == verification) {
+      if (chunk.ok() && end < verification->size) return VerifyResumedBlob(key, end);
+      staged->second.verification.reset();
+      if (!chunk.ok()) {
+        spdlog::warn("dropped an incomplete upload: {}", chunk.status().message());
+        DropStagedBlob(key);
+      }
+    }
+    for (const auto& complete_blob : verification->deferred_completions) complete_blob();
+  });
+}
+
+// Runs in `blob_writers`, and so after the writes of the range.
+void BlobStore::ReadStagedBlob(const StagedKey& key, uint64_t offset, uint32_t length, Store::ReadCallback done) {
+  const StagedBlob& staged = staged_blobs_.at(key);
+  if (!staged.writer) return done(ReadPieces(staged.pieces, offset, length));
+  context_.blob_writers.Submit(key.second, [this, offset, length, path = staged.writer->path(),
+                                            checksums = staged.block_checksums, done = std::move(done)]() mutable {
+    const auto file = File::Open(path);
+    Result<Chunk> chunk =
+        file.ok() ? BlobFileReader(*file, std::move(checksums)).ReadVerified(offset, length) : file.status();
+    context_.Post([chunk = std::move(chunk), done = std::move(done)] { done(chunk); });
+  });
+}
+
+void BlobStore::HandleWriteError(const Status& status) {
+  if (status.code() == StatusCode::kNoSpace) {
+    ++context_.no_space_count;
+  } else if (status.code() != StatusCode::kNotFound && !IsDamage(status)) {
+    context_.RequireOk(status);
+  }
+}
+
+void BlobStore::StageChunk(GroupId group, RequestId blob, uint64_t offset, const Chunk& chunk, StatusCallback done) {
+  if (HasCompleteBlob(group, blob)) return done({});
+  const StagedKey key{group, blob};
+  StagedBlob& staged = GetOrCreateStagedBlob(key);
+  if (offset > staged.size) {
+    return done(MakeError(StatusCode::kInvalidArgument, "offset {} is past the staged size {}", offset, staged.size));
+  }
+  if (!staged.waiters.empty()) return done({});
+  const uint64_t skipped_size = std::min<uint64_t>(staged.size - offset, chunk.data.size());
+  const Bytes data = chunk.data.Slice(skipped_size, chunk.data.size() - skipped_size);
+  staged.size += data.size();
+  staged.block_checksums.Append(data.view());  // Here, because its verification left the chunk in this CPU's cache.
+  staged.crc32c = skipped_size == 0 ? CombineCrc32c(staged.crc32c, chunk.crc32c, data.size())
+                                    : ComputeCrc32c(data.view(), staged.crc32c);
+  if (staged.writer) return AppendToFile(key, {data}, {std::move(done)});
+  if (!data.empty()) piece_bytes_ += GetPieceCost(staged.pieces.emplace_back(data));
+  staged.piece_waiters.push_back(std::move(done));
+  if (staged.size > kMaxPackedBlobSize || !context_.options.packs_blobs) {
+    MoveToFile(key);
+  } else if (staged.piece_waiters.size() == 1) {
+    context_.PostWithoutEvent([this, key] { AnswerPieceWaiters(key); });
+  }
+}
+
+void BlobStore::AnswerPieceWaiters(const StagedKey& key) {
+  const auto found = staged_blobs_.find(key);
+  if (found == staged_blobs_.end() || found->second.writer || !found->second.waiters.empty()) return;
+  if (piece_bytes_ > kMaxPieceBytes) {
+    MoveToFile(key);
+  } else {
+    for (const StatusCallback& waiter : std::exchange(found->second.piece_waiters, {})) waiter({});
+  }
+}
+
+bool BlobStore::MoveToFile(const StagedKey& key) {
+  StagedBlob& staged = staged_blobs_.at(key);
+  std::vector<StatusCallback> waiters = std::exchange(staged.piece_waiters, {});
+  if (!space_.AdmitFile()) {
+    DropStagedBlob(key);
+    for (const StatusCallback& waiter : waiters) waiter(MakeInodeError());
+    return false;
+  }
+  staged.writer = std::make_shared<BlobFileWriter>(context_.file_system, CreateStagingPath());
+  AppendToFile(key, TakePieces(staged), std::move(waiters));
+  return true;
+}
+
+std::vector<Bytes> BlobStore::TakePieces(StagedBlob& staged) {
+  for (const Bytes& piece : staged.pieces) piece_bytes_ -= GetPieceCost(piece);
+  return std::exchange(staged.pieces, {});
+}
+
+// An empty append still waits for the earlier ones, which hold its chunk's bytes.
+void BlobStore::AppendToFile(const StagedKey& key, std::vector<Bytes> pieces, std::vector<StatusCallback> waiters) {
+  const std::shared_ptr<BlobFileWriter>& writer = staged_blobs_.at(key).writer;
+  uint64_t size = 0;
+  for (const Bytes& piece : pieces) size += piece.size();
+  unwritten_bytes_ += size;
+  auto finish = [this, key, writer = writer.get(), size, waiters = std::move(waiters)](const Status& status) {
+    unwritten_bytes_ -= size;
+    HandleWriteError(status);
+    const auto current = staged_blobs_.find(key);
+    if (!status.ok() && current != staged_blobs_.end() && current->second.writer.get() == writer) DropStagedBlob(key);
+    for (const StatusCallback& waiter : waiters) waiter(status);
+  };
+  context_.blob_writers.Submit(key.second,
+                               [this, writer, pieces = std::move(pieces), finish = std::move(finish)]() mutable {
+                                 Status status;
+                                 for (const Bytes& piece : pieces) status = writer->Append(piece.view());
+                                 context_.Post([status, finish = std::move(finish)] { finish(status); });
+                               });
+}
+
+void BlobStore::DropStagedBlob(const StagedKey& key) {
+  const auto found = staged_blobs_.find(key);
+  if (found == staged_blobs_.end() || !found->second.waiters.empty()) return;
+  StagedBlob& staged = found->second;
+  TakePieces(staged);
+  // As for a file, whose queued writes still succeed.
+  for (StatusCallback& waiter : staged.piece_waiters) context_.Post([waiter = std::move(waiter)] { waiter({}); });
+  if (staged.writer) {
+    context_.blob_writers.Submit(key.second, [this, writer = std::move(staged.writer)] {
+      context_.RequireOk(context_.file_system.Remove(writer->path()));
+    });
+  }
+  staged_blobs_.erase(found);
+}
+
+void BlobStore::DropStagedBlobs(GroupId group) {
+  std::erase_if(damaged_unused_blobs_, [&](const StagedKey& key) { return key.first == group; });
+  for (auto staged = staged_blobs_.lower_bound({group, {}});
+       staged != staged_blobs_.end() && staged->first.first == group;) {
+    DropStagedBlob(StagedKey((staged++)->first));
+  }
+}
+
+void BlobStore::CompleteBlob(GroupId group, RequestId blob, uint64_t size, uint32_t crc32c, StatusCallback done) {
+  if (const auto complete_size = FindCompleteSize(group, blob)) {
+    return done(*complete_size == size ? Status() : MakeSizeError(*complete_size, size, crc32c));
+  }
+  const GroupStorage* storage = state_.FindGroup(group);
+  const bool is_replacement = storage != nullptr && FindDamagedSize(*storage, blob);
+  const BlobKey blob_key{storage != nullptr ? storage->header.instance : kUnknownInstance, blob};
+  const Status file_status = storage != nullptr
+                                 ? GetFileSize(context_.layout.GetBlobPath(blob_key.instance, blob)).status()
+                                 : Status(StatusCode::kNotFound, {});
+  // A record may use a file that cannot be looked up. Registered again, it would expire as an unused blob.
+  if (!is_replacement && file_status.code() == StatusCode::kUnavailable) return done(file_status);
+  const StagedKey key{group, blob};
+  StagedBlob& staged = GetOrCreateStagedBlob(key);
+  const auto released = state_.released_blobs.find(blob_key);
+  if (staged.verification || (released != state_.released_blobs.end() && released->second.removing)) {
+    auto retry = [=, this, done = std::move(done)] { CompleteBlob(group, blob, size, crc32c, done); };
+    if (staged.verification) return staged.verification->deferred_completions.push_back(std::move(retry));
+    return remover_.RunAfterBatch(std::move(retry));
+  }
+  if (staged.size != size || staged.crc32c != crc32c) {
+    const Status status = MakeSizeError(staged.size, size, crc32c);
+    DropStagedBlob(key);
+    return done(status);
+  }
+  if (!staged.waiters.empty()) return staged.waiters.push_back(std::move(done));
+  // Only a rename replaces an older file atomically.
+  const bool needs_file = size < kMinPackedBlobSize || file_status.code() != StatusCode::kNotFound;
+  if (!staged.writer && needs_file && !MoveToFile(key)) return done(MakeInodeError());
+  staged.pieces = TakePieces(staged);
+  if (!staged.writer) unwritten_bytes_ += size;
+  staged.waiters.push_back(std::move(done));
+  if (is_replacement) return StartReplacement(key, storage->header.instance, staged);
+  StartCompletion(key, staged);
+}
+
+void BlobStore::RegisterBlob(const StagedKey& key, uint64_t size) {
+  damaged_unused_blobs_.erase(key);
+  state_.Commit({.kind = OperationKind::kRegisterBlob, .group = key.first, .request = key.second, .blob_size = size});
+  state_.journal->SealBatch();
+}
+
+// The registration comes last here. After a failure or a crash, the old copy is then neither deleted nor complete.
+void BlobStore::StartReplacement(const StagedKey& key, GroupInstance instance, const StagedBlob& staged) {
+  StoreBlob({instance, key.second}, staged, [this, key, instance, size = staged.size](const Status& status) {
+    const GroupStorage* group = state_.FindGroup(key.first, instance);
+    if (!status.ok() || group == nullptr || !FindDamagedSize(*group, key.second)) {
+      return FinishCompletion(key, instance, status);
+    }
+    RegisterBlob(key, size);
+    state_.journal->RunAfterSync(
+        [this, key, instance] { context_.Post([this, key, instance] { FinishCompletion(key, instance, {}); }); });
+  })();
+}
+
+// The blob and the journal are synced in parallel, and count as one injected sync delay.
+void BlobStore::StartCompletion(const StagedKey& key, const StagedBlob& staged) {
+  RegisterBlob(key, staged.size);
+  const GroupInstance instance = state_.FindGroup(key.first)->header.instance;
+  state_.journal->RunAfterSync(StoreBlob({instance, key.second}, staged, [this, key, instance](const Status& status) {
+    FinishCompletion(key, instance, status);
+  }));
+}
+
+std::function<void()> BlobStore::StoreBlob(BlobKey key, const StagedBlob& staged, StatusCallback done) {
+  remover_.StartUse(key);
+  const auto finish = [this, key, done = std::move(done)](const Status& status) {
+    open_files_.erase(key);
+    done(status);
+  };
+  if (!staged.writer) {
+    const auto job =
+        std::make_shared<PackWriter::Job>(PackWriter::Job{{key, staged.pieces, staged.block_checksums}, finish});
+    pack_writer_.Submit(job);
+    return [this, job] { pack_writer_.AllowPublication(job); };
+  }
+  struct Completion {
+    std::atomic<int> pending_step_count = 2;
+    Status file_status;
+  };
+  const auto completion = std::make_shared<Completion>();
+  const auto publish_file = [this, key, completion, finish, path = staged.writer->path()] {
+    const Status& file_status = completion->file_status;
+    context_.Post([finish, status = file_status.ok() ? PublishFile(path, key) : file_status] { finish(status); });
+  };
+  context_.blob_writers.Submit(key.id,
+                               [writer = staged.writer, checksums = staged.block_checksums, completion, publish_file] {
+                                 completion->file_status = writer->Finish(checksums);
+                                 if (--completion->pending_step_count == 0) publish_file();
+                               });
+  return [this, key, completion, publish_file] {
+    if (--completion->pending_step_count == 0) context_.blob_writers.Submit(key.id, publish_file);
+  };
+}
+
+Status BlobStore::PublishFile(const std::filesystem::path& staged_path, BlobKey key) {
+  const std::filesystem::path path = context_.layout.GetBlobPath(key.instance, key.id);
+  {
+    const std::lock_guard lock(directory_mutex_);
+    KASKADE_RETURN_IF_ERROR(context_.file_system.CreateDirectory(path.parent_path()));
+  }
+  KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(staged_path, path));
+  KASKADE_RETURN_IF_ERROR(context_.file_system.SyncDirectory(path.parent_path()));
+  return context_.packs->Remove({&key, 1});  // An older copy would hide the file.
+}
+
+void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, Status status) {
+  StagedBlob& staged = staged_blobs_.at(key);
+  std::vector<StatusCallback> waiters = std::exchange(staged.piece_waiters, {});
+  std::ranges::move(std::exchange(staged.waiters, {}), std::back_inserter(waiters));
+  if (!staged.writer) unwritten_bytes_ -= staged.size;
+  staged.pieces.clear();
+  const BlobKey blob_key{instance, key.second};
+  remover_.FinishUse(blob_key);
+  HandleWriteError(status);
+  const GroupStorage* group = state_.FindGroup(key.first, instance);
+  if (group == nullptr) {
+    // Only this one: the group's other blobs must stay until its deletion is durable.
+    context_.remover.Submit([this, blob_key] { RemoveBlobs(context_, {&blob_key, 1}); });
+    status = {StatusCode::kCancelled, "the blob's group was deleted"};
+  } else if (!status.ok()) {
+    if (!FindDamagedSize(*group, key.second)) {
+      state_.Commit({.kind = OperationKind::kReleaseBlob, .group = key.first, .request = key.second});
+    }
+  } else if (!group->unused_blobs.contains(key.second)) {
+    status = {StatusCode::kCancelled, "the blob was released while it was being completed"};
+  }
+  if (status.ok()) {
+    completion_counts_[GetCompletionSlot(key.second)] = ++completion_count_;
+    staged_blobs_.erase(key);
+  } else {
+    DropStagedBlob(key);
+  }
+  for (const StatusCallback& waiter : waiters) waiter(status);
+}
+
+void BlobStore::ReadBlob(GroupId group_id, RequestId blob, const ObjectRecord* record, uint64_t offset, uint32_t length,
+                         Verifier verifier, Store::ReadCallback done) {
+  const GroupStorage* group = state_.FindGroup(group_id);
+  std::optional<uint64_t> size = group != nullptr ? FindDamagedSize(*group, blob) : std::nullopt;
+  const bool was_damaged = size.has_value();
+  const bool is_staged = !size && staged_blobs_.contains({group_id, blob});
+  const uint64_t staged_size = is_staged ? GetStagedSize(group_id, blob) : 0;
+  if (verifier == Verifier::kReceiver && record == nullptr && offset < staged_size && length <= staged_size - offset) {
+    return ReadStagedBlob({group_id, blob}, offset, length, std::move(done));
+  }
+  // A past member is never rebuilt, so no record of its own may ever name the blob.
+  if (record == nullptr && !size && state_.unknown_blobs.Contains(blob) && !HasCompleteBlob(group_id, blob) &&
+      (group == nullptr || !state_.released_blobs.contains({group->header.instance, blob}))) {
+    return context_.RunInBackground(
+        context_.blob_readers, [=, this] { return state_.unknown_blobs.ReadVerified(blob, offset, length); },
+        std::move(done));
+  }
+  if (group == nullptr || is_staged) {
+    return done(Status(StatusCode::kNotFound, "the blob is not stored"));
+  }
+  const BlobKey key{group->header.instance, blob};
+  std::optional<std::string> record_key;
+  if (record != nullptr) std::tie(size, record_key) = std::pair(record->size, record->key);
+  if (const auto unused = group->unused_blobs.find(blob); unused != group->unused_blobs.end()) size = unused->second;
+  if (const auto released = state_.released_blobs.find(key); released != state_.released_blobs.end()) {
+    if (released->second.removing && record == nullptr) return done(Status(StatusCode::kNotFound, "the blob expired"));
+    released->second.was_read = true;
+  }
+  std::shared_ptr<BlobFileReader> reader;
+  if (verifier == Verifier::kReceiver) {
+    const auto open = open_files_.find(key);
+    reader = open != open_files_.end() ? open->second : context_.packs->OpenIfCached(key);
+    if (reader && reader->checksums().size() != size.value_or(reader->checksums().size())) reader.reset();
+    if (std::optional<Chunk> chunk = reader ? reader->FindCachedExtent(offset, length) : std::nullopt) {
+      return done(*std::move(chunk));
+    }
+    if (open == open_files_.end()) reader.reset();  // Opening it again reads its extent ahead.
+  }
+  remover_.StartUse(key);
+  using Outcome = std::pair<Result<Chunk>, std::shared_ptr<BlobFileReader>>;
+  context_.RunInBackground(
+      context_.blob_readers,
+      [this, key, size, offset, length, verifier, reader]() -> Outcome {
+        if (reader) return {reader->ReadUnverified(offset, length), nullptr};
+        const auto opened = OpenBlob(context_, key, size);
+        if (!opened.ok()) return {opened.status(), nullptr};
+        if (verifier == Verifier::kStore) return {(*opened)->ReadVerified(offset, length), nullptr};
+        // A file extent keeps the file open until it is sent.
+        if (!MayReplyKeepDescriptor((*opened)->descriptor())) return {(*opened)->ReadVerified(offset, length), nullptr};
+        return {(*opened)->ReadUnverified(offset, length), *opened};
+      },
+      [this, key, record_key, was_damaged, done = std::move(done)](Outcome outcome) {
+        auto& [chunk, opened] = outcome;
+        if (opened && open_files_.size() < kMaxOpenFileCount) open_files_.emplace(key, std::move(opened));
+        remover_.FinishUse(key);
+        // Known damage may have been repaired during the read.
+        if (IsDamage(chunk.status()) && !was_damaged) {
+          if (GroupStorage* owner = state_.FindInstance(key.instance)) DiscardDamagedBlob(*owner, key.id, record_key);
+        }
+        done(std::move(chunk));
+      });
+}
+
+void BlobStore::DiscardDamagedBlob(GroupStorage& group, RequestId blob, std::optional<std::string> key) {
+  const GroupId id = group.header.id;
+  const BlobKey blob_key{group.header.instance, blob};
+  if (staged_blobs_.contains({id, blob})) return;  // A new copy is on its way.
+  if (group.unused_blobs.contains(blob)) {
+    damaged_unused_blobs_.insert({id, blob});
+    state_.has_kept_payloads = true;
+  } else if (!state_.released_blobs.contains(blob_key)) {
+    if (!key) {
+      group.records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
+        if (record.blob == blob) key = record.key;
+        return !key;
+      });
+    }
+    const CachedRecord* record = key ? group.records.Find(*key) : nullptr;
+    if (record != nullptr && record->Parse().blob == blob) state_.MarkMissing(id, *key, record->Parse().position, 0);
+  }
+}
+
+std::vector<BlobStore::DamagedBlob> BlobStore::ListDamagedBlobs() const {
+  std::vector<DamagedBlob> blobs;
+  for (const auto& [id, blob] : damaged_unused_blobs_) {
+    const GroupStorage* group = state_.FindGroup(id);
+    const std::optional<uint64_t> size = group != nullptr ? FindDamagedSize(*group, blob) : std::nullopt;
+    if (size) blobs.push_back({id, {group->header.instance, blob}, *size});
+  }
+  const GroupStorage* group = nullptr;
+  for (const auto& [key, blob] : state_.released_blobs) {
+    if (!blob.is_kept) continue;
+    if (group == nullptr || group->header.instance != key.instance) group = state_.FindInstance(key.instance);
+    if (group != nullptr) blobs.push_back({group->header.id, key, blob.size});
+  }
+  return blobs;
+}
+
+void BlobStore::RestoreBlob(const DamagedBlob& blob) {
+  const StagedKey key{blob.group, blob.key.id};
+  const GroupStorage* group = state_.FindGroup(blob.group, blob.key.instance);
+  if (group == nullptr || !FindDamagedSize(*group, key.second)) return;
+  DropStagedBlob(key);
+  if (!staged_blobs_.contains(key)) RegisterBlob(key, blob.size);
+}
+
+// As in a completion, the registration is durable first. The blob counts as damaged until the PayloadRestorer has
+// verified it.
+void BlobStore::AdoptUnknownBlob(GroupId group_id, const ObjectRecord& record) {
+  if (!record.blob || !state_.unknown_blobs.Contains(*record.blob)) return;
+  const RequestId blob = *record.blob;
+  const uint64_t size = record.size;
+  // A blob that is in use would expire if it were registered again.
+  const CachedRecord* current = state_.FindRecord(group_id, record.key);
+  if (current == nullptr || !current->missing || current->Parse().blob != blob) return;
+  const GroupStorage& group = *state_.FindGroup(group_id);
+  const BlobKey key{group.header.instance, blob};
+  if (group.unused_blobs.contains(blob) || state_.released_blobs.contains(key)) return;
+  RegisterBlob({group_id, blob}, size);
+  damaged_unused_blobs_.insert({group_id, blob});
+  remover_.StartUse(key);
+  state_.adopted_blob_bytes += size;
+  state_.journal->RunAfterSync([this, key, size] {
+    context_.blob_writers.Submit(key.id, [this, key, size] {
+      const std::lock_guard lock(directory_mutex_);
+      state_.unknown_blobs.MoveToInstance(key);
+      context_.Post([this, key, size] {
+        remover_.FinishUse(key);
+        state_.moved_blob_bytes += size;
+        state_.has_kept_payloads = true;
+      });
+    });
+  });
+}
+
+TimePoint BlobStore::Poll(TimePoint now) { return std::min(ExpireStagedBlobs(now), remover_.Poll(now)); }
+
+TimePoint BlobStore::ExpireStagedBlobs(TimePoint now) {
+  if (staged_blobs_.empty() && open_files_.empty()) return kNever;
+  if (now < next_poll_time_) return next_poll_time_;
+  next_poll_time_ = now + kPollInterval;
+  if (now >= next_close_time_ && !open_files_.empty()) {
+    next_close_time_ = now + kCloseInterval;
+    // Closing a deleted file frees its blocks, which may wait for the disk.
+    context_.blob_readers.Submit([files = std::exchange(open_files_, {})] {});
+  }
+
+  for (auto staged = staged_blobs_.begin(); staged != staged_blobs_.end();) {
+    auto& [key, blob] = *staged++;
+    blob.idle_time = std::min(blob.idle_time, now);
+    if (now >= blob.idle_time + (space_.IsShort() ? kShortIncompleteBlobTimeout : kIncompleteBlobTimeout)) {
+      DropStagedBlob(StagedKey(key));
+    } else if (now >= blob.idle_time + kPieceTimeout && !blob.writer && blob.waiters.empty() &&
+               blob.piece_waiters.empty()) {
+      MoveToFile(StagedKey(key));
+    }
+  }
+  return next_poll_time_;
+}
+
+uint64_t BlobStore::CountStoredBytes() const {
+  uint64_t bytes = remover_.released_bytes() + remover_.unclaimed_bytes();
+  for (const auto& [id, group] : state_.groups) {
+    bytes += group->records.counts().blob_bytes;
+    for (const auto& [blob, size] : group->unused_blobs) bytes += size;
+  }
+  for (const auto& [key, blob] : staged_blobs_) bytes += blob.waiters.empty() ? blob.size : 0;
+  return bytes;
+}
+
+}  // namespace kaskade

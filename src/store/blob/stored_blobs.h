@@ -1,0 +1,25 @@
+#pragma once
+
+// Access to a complete blob, whether it is in a pack or has a file of its own. Thread-safe.
+
+#include <span>
+
+#include "store/blob/blob_file.h"
+#include "store/disk/store_context.h"
+
+namespace kaskade {
+
+// Yields kNotFound if the blob is absent.
+Result<uint64_t> FindBlobSize(const StoreContext& context, BlobKey key);
+
+// With an `expected_size`, an absent blob or another size yields kCorrupted. Without, an absent one yields kNotFound.
+Result<std::shared_ptr<BlobFileReader>> OpenBlob(const StoreContext& context, BlobKey key,
+                                                 std::optional<uint64_t> expected_size);
+
+// Yields damage unless the blob has `size` bytes, and the range is intact.
+Status VerifyBlobRange(const StoreContext& context, BlobKey key, uint64_t size, uint64_t offset, uint32_t length);
+
+// Deletes those of `keys` that exist, durably.
+void RemoveBlobs(StoreContext& context, std::span<const BlobKey> keys);
+
+}  // namespace kaskade

@@ -1,0 +1,178 @@
+#include "store/index/checkpointer.h"
+
+namespace kaskade {
+
+constexpr Duration kGroupRemovalDelay = 1s;  // Lets several deleted groups share their two checkpoints.
+constexpr uint64_t kMaxPendingCheckpoints = 4;
+constexpr uint64_t kMaxPendingCheckpointsInBacklog = 5;
+constexpr uint64_t kTypicalRecordBytes = 256;
+constexpr uint64_t kTypicalOperationsPerRecord = 3;
+
+bool Checkpointer::HasChangesFor(uint64_t checkpoint_count) const {
+  const DiskStoreOptions& options = state_.context.options;
+  const uint64_t record_count = checkpoint_count * options.checkpoint_records;
+  return state_.payload_bytes_to_replay >= checkpoint_count * options.checkpoint_bytes ||
+         state_.totals.change_count >= record_count ||
+         state_.totals.change_bytes >= record_count * kTypicalRecordBytes ||
+         state_.sequence - state_.checkpoint_sequence >= record_count * kTypicalOperationsPerRecord;
+}
+
+// Counting the running job's backlog admits writes at the rate of its progress, instead of stopping them until it ends.
+bool Checkpointer::IsBacklogged() const {
+  return HasChangesFor(kMaxPendingCheckpoints) ||
+         state_.totals.change_count + unprocessed_change_count_ >=
+             kMaxPendingCheckpoints * state_.context.options.checkpoint_records;
+}
+
+bool Checkpointer::HasMaxChanges() const { return HasChangesFor(kMaxPendingCheckpointsInBacklog); }
+
+// A tombstone passes its time to the key's next put, so a recent one stays unless its space matters.
+LogIndex Checkpointer::GetPurgeLimit(const CheckpointedGroup& group) const {
+  // Its rebuild installs the source's tombstones, and then the source's horizon, which may be lower than its own.
+  if (group.snapshot.lineage == kDamagedLineage) return 0;
+  const uint64_t entry_count = std::min(kTombstoneRetention, state_.max_kept_tombstones / state_.groups.size());
+  return std::min(group.snapshot.purge_horizon, SubtractOrZero(group.snapshot.applied.index, entry_count));
+}
+
+bool Checkpointer::CanPurgeTombstones() const {
+  return state_.max_purge_bytes != 0 && std::ranges::any_of(state_.groups, [this](const auto& item) {
+           const CheckpointedGroup& header = item.second->header;
+           return header.purged_through < GetPurgeLimit(header);
+         });
+}
+
+TimePoint Checkpointer::Poll(TimePoint now) {
+  if (running_) return kNever;
+  if (!state_.deleted_groups.empty() || !state_.checkpointed_deleted_instances.empty()) {
+    Request(now + kGroupRemovalDelay);
+  }
+  const uint64_t bytes = std::max(state_.totals.change_index_bytes, state_.totals.index_garbage.shrinkage_bytes);
+  if (now >= deadline_ || HasChangesFor(1) || bytes > state_.max_change_bytes) StartJob();
+  return deadline_;
+}
+
+void Checkpointer::RunNow() {
+  const std::shared_ptr<CheckpointJob> job = CaptureJob();
+  state_.journal->SyncAndWait();
+  RunCheckpointJob(state_.context, state_.index, *job, unprocessed_change_count_);
+  FinishJob(*job);
+}
+
+void Checkpointer::StartJob() {
+  state_.journal->RunAfterSync([this, job = CaptureJob()] {
+    StoreContext& context = state_.context;
+    context.maintenance.Submit([this, job, &context] {
+      RunCheckpointJob(context, state_.index, *job, unprocessed_change_count_);
+      context.Post([this, job] { FinishJob(*job); });
+    });
+  });
+}
+
+std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob() {
+  running_ = true;
+  start_time_ = std::chrono::steady_clock::now();
+  deadline_ = kNever;
+  state_.journal->SealBatch();
+  state_.truncated_entries.StartSave(*state_.journal);  // The job may delete the segments that show the truncations.
+
+  auto job = std::make_shared<CheckpointJob>();
+  Checkpoint& checkpoint = job->checkpoint;
+  checkpoint.sequence = state_.sequence;
+  checkpoint.journal_end = state_.journal->end();
+  checkpoint.next_survivor_segment = state_.next_survivor_segment;
+  checkpoint.scrub_cursor = state_.scrub_cursor;
+  job->index_file_bytes = state_.index_file_bytes;
+  job->max_purge_bytes = state_.max_purge_bytes;
+  job->index_garbage = std::exchange(state_.totals.index_garbage, {});
+  CaptureSegments(*job);
+  for (const auto& [id, group] : state_.groups) CaptureGroup(*group, *job);
+  for (const auto& [key, blob] : state_.released_blobs) {
+    checkpoint.released_blobs.push_back({key.instance, key.id, blob.size});
+  }
+  // A deleted group's last changes enter the index first. The next job can then count its payloads in one scan.
+  for (DeletedGroup& group : std::exchange(state_.deleted_groups, {})) {
+    checkpoint.deleted_instances.push_back(group.instance);
+    job->groups.push_back({.instance = group.instance, .changes = std::move(group.changes)});
+  }
+  job->removed_instances = std::exchange(state_.checkpointed_deleted_instances, checkpoint.deleted_instances);
+
+  ++state_.totals.active_generation;
+  unprocessed_change_count_ = std::exchange(state_.totals.change_count, 0);
+  state_.totals.change_bytes = 0;
+  state_.totals.frozen_index_bytes = std::exchange(state_.totals.change_index_bytes, 0);
+  state_.checkpoint_sequence = state_.sequence;
+  state_.payload_bytes_to_replay = 0;
+  state_.has_unknown_predecessors = false;
+  return job;
+}
+
+void Checkpointer::CaptureSegments(CheckpointJob& job) {
+  for (const auto& [id, segment] : state_.segments.segments()) {
+    if (segment.collected) {
+      job.removed_segments[id] = nullptr;
+    } else {
+      const auto unclaimed = state_.unclaimed_bytes.find(id);
+      const uint64_t unclaimed_bytes = unclaimed != state_.unclaimed_bytes.end() ? unclaimed->second : 0;
+      job.checkpoint.segments.push_back({id, segment.size, SubtractOrZero(segment.live_bytes, unclaimed_bytes)});
+    }
+  }
+  state_.removing_segment_bytes = state_.segments.collected_bytes();
+  for (auto& [id, file] : job.removed_segments) file = state_.segments.Remove(id);
+  job.has_new_survivors = !state_.unsynced_survivor_segments.empty();
+  for (const auto& [id, has_unsynced_bytes] : std::exchange(state_.unsynced_survivor_segments, {})) {
+    if (has_unsynced_bytes && state_.segments.segments().contains(id)) job.unsynced_segments.push_back(id);
+  }
+}
+
+void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
+  CheckpointedGroup& header = group.header;
+  if (!group.new_results.empty()) {
+    header.result_chunks.push_back({state_.sequence, group.new_results.back().position.index});
+  }
+  group.lowest_new_tombstone = std::numeric_limits<LogIndex>::max();
+  job.groups.push_back({header.instance, group.records.FreezeChanges(), std::exchange(group.new_results, {}),
+                        std::exchange(group.dropped_result_chunks, {}), header.purged_through, GetPurgeLimit(header)});
+  SavedGroup& saved = job.checkpoint.groups.emplace_back(SavedGroup{header, group.records.counts()});
+  for (const TailEntry& entry : group.tail) {
+    saved.tail.push_back({std::string(entry.record->encoded()), entry.request, entry.issued_unix_us, entry.result,
+                          entry.record->missing, entry.record->location});
+  }
+  for (const auto& [id, size] : group.unused_blobs) saved.unused_blobs.push_back({header.instance, id, size});
+}
+
+void Checkpointer::FinishJob(CheckpointJob& job) {
+  running_ = false;
+  state_.checkpoint_duration =
+      std::max(state_.checkpoint_duration * 7 / 8, std::chrono::steady_clock::now() - start_time_);
+  unprocessed_change_count_ = 0;
+  state_.removing_segment_bytes = 0;
+  ++state_.totals.committed_generation;
+  state_.totals.frozen_index_bytes = 0;
+  state_.index_garbage.replaced_bytes += job.index_garbage.replaced_bytes;
+  state_.index_garbage.shrinkage_bytes += job.index_garbage.shrinkage_bytes;
+  for (const auto& [segment, bytes] : job.dead_bytes) state_.segments.RemoveLiveBytes(segment, bytes);
+  for (const auto& [id, group] : state_.groups) {
+    group->records.HandleCommit();
+    const auto changes = std::ranges::lower_bound(job.groups, group->header.instance, {}, &GroupChanges::instance);
+    if (changes != job.groups.end() && changes->instance == group->header.instance) PurgeTombstones(*group, *changes);
+  }
+  // Releasing the changes touches every record, which takes milliseconds.
+  state_.context.maintenance.Submit([groups = std::move(job.groups)] {});
+}
+
+void Checkpointer::PurgeTombstones(GroupStorage& group, const GroupChanges& changes) {
+  CheckpointedGroup& header = group.header;
+  const LogIndex horizon = header.snapshot.purge_horizon;
+  header.purged_through = std::min({changes.purged_through, group.lowest_new_tombstone - 1, horizon});
+  for (const RecordPointer& tombstone : changes.tombstones) {
+    group.records.AddFromIndex(tombstone);
+    const CachedRecord* current = group.records.Find(tombstone->key());
+    if (current == nullptr || current->kind != EntryKind::kDelete || current->index > horizon) continue;
+    if (current->index + kTombstoneRetention > header.snapshot.applied.index) {
+      purged_tombstones_.AddTombstone(header.id, current->key(), current->index, current->Parse().modified_unix_us);
+    }
+    state_.EraseRecord(header.id, tombstone->key());
+  }
+}
+
+}  // namespace kaskade

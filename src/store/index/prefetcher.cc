@@ -1,0 +1,82 @@
+#include "store/index/prefetcher.h"
+
+namespace kaskade {
+
+// On a file system without non-blocking reads, no trial of a scan succeeds.
+constexpr int kMaxScanAttemptCount = 3;
+constexpr uint32_t kMissesPerAdmission = 8;
+
+bool Prefetcher::ShouldAdmitRecord() {
+  const bool is_full = state_.totals.memory_bytes > state_.context.options.record_cache_bytes / 16 * 15;
+  return !is_full || random_() % kMissesPerAdmission == 0;
+}
+
+void Prefetcher::LoadRecord(GroupId group_id, std::string_view key, std::function<void()> done, Use use) {
+  GroupStorage* group = state_.FindGroup(group_id);
+  if (group == nullptr || group->records.IsCached(key)) return done();
+  const GroupInstance instance = group->header.instance;
+  if (RecordPointer record = ReadIndexedRecord(state_.index, instance, key, DiskWait::kForbidden)) {
+    if (use == Use::kAnyTime || ShouldAdmitRecord()) {
+      group->records.AddFromIndex(std::move(record));
+    } else {
+      state_.totals.transient_instance = instance;
+      state_.totals.transient_record = std::move(record);
+    }
+    done();
+    state_.totals.transient_record = nullptr;
+    return;
+  }
+  state_.context.RunInBackground(
+      state_.context.readers,
+      [this, instance, key = std::string(key)] { return ReadIndexedRecord(state_.index, instance, key); },
+      [this, group_id, instance, generation = state_.totals.committed_generation,
+       done = std::move(done)](RecordPointer record) mutable {
+        GroupStorage* current = state_.FindGroup(group_id, instance);
+        // After a checkpoint the record may be stale: a newer version may have been written, committed and evicted.
+        if (generation != state_.totals.committed_generation || current == nullptr) {
+          return LoadRecord(group_id, record->key(), std::move(done));
+        }
+        current->records.AddFromIndex(std::move(record));
+        done();
+      });
+}
+
+void Prefetcher::LoadPredecessors(GroupId group_id, std::span<const ObjectRecord> records, std::function<void()> done) {
+  const GroupStorage* group = state_.FindGroup(group_id);
+  if (group == nullptr) return done();
+  const auto pending_count = std::make_shared<size_t>(1);
+  const auto finish_load = [pending_count, done = std::make_shared<std::function<void()>>(std::move(done))] {
+    if (--*pending_count == 0) (*done)();
+  };
+  for (const ObjectRecord& record : records) {
+    if (record.position.index > group->records.counts().max_index && group->records.CanSetWithoutIndex(record.key)) {
+      continue;
+    }
+    ++*pending_count;
+    LoadRecord(group_id, record.key, finish_load);
+  }
+  finish_load();
+}
+
+void Prefetcher::LoadScan(GroupId group_id, ScanQuery query, std::function<void()> done, int attempt_count) {
+  GroupStorage* group = state_.FindGroup(group_id);
+  if (group == nullptr || state_.context.is_in_memory || attempt_count == kMaxScanAttemptCount) return done();
+  ScanTrial trial;
+  group->records.Scan(query, [](const RecordView& /*record*/) { return true; }, &trial);
+  if (!trial.needs_disk) return done();
+  // The scan skips tombstones and replaced records, so it may need many more entries than it returns.
+  const size_t entry_count = (trial.index_entry_count + std::min<size_t>(query.limit, UINT32_MAX))
+                             << (4 * attempt_count + 1);
+  state_.context.RunInBackground(
+      state_.context.readers,
+      [this, trial = std::move(trial), entry_count] {
+        size_t count = 0;
+        return state_.index.Scan(trial.index_begin, trial.index_end,
+                                 [&](std::string_view /*value*/) { return ++count < entry_count; });
+      },
+      [=, this, query = std::move(query), done = std::move(done)](bool /*is_complete*/) mutable {
+        LoadScan(group_id, std::move(query), std::move(done), attempt_count + 1);
+      });
+}
+
+}  // namespace kaskade

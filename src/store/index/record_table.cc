@@ -1,0 +1,309 @@
+#include "store/index/record_table.h"
+
+#include <algorithm>
+
+namespace kaskade {
+namespace {
+
+// Up to this many new changes are inserted one by one, since a merge would access every sorted record.
+constexpr ptrdiff_t kMaxInsertionCount = 16;
+
+// Each order says which records a scan visits, and how they sort.
+
+struct IndexOrder {
+  using Key = LogIndex;
+  static Key GetKey(const CachedRecord* record) { return record->index; }
+  static bool Includes(const CachedRecord& record) { return record.exists(); }
+};
+
+struct MissingOrder : IndexOrder {
+  static bool Includes(const CachedRecord& record) { return record.missing; }
+};
+
+struct KeyOrder {
+  using Key = std::string_view;
+  static Key GetKey(const CachedRecord* record) { return record->key(); }
+  static bool Includes(const CachedRecord& /*record*/) { return true; }
+};
+
+// Returns the lowest string above all that start with `prefix`. Requires: not all its bytes are 0xFF.
+std::string GetPrefixLimit(std::string prefix) {
+  while (prefix.back() == '\xFF') prefix.pop_back();
+  prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
+}  // namespace
+
+RecordPointer ReadIndexedRecord(const RecordIndex& index, GroupInstance instance, std::string_view key, DiskWait wait) {
+  thread_local std::string buffer;
+  const Result<IndexValue> result = index.Get(MakeIndexKey(instance, IndexKeySpace::kByKey, key), wait, buffer);
+  if (!result.ok()) return nullptr;
+  const IndexValue& value = *result;
+  if (!value) return CachedRecord::CreateAbsent(key);
+  const IndexedRecord indexed = IndexedRecord::Parse(*value);
+  return CachedRecord::Create(indexed.record, indexed.missing, indexed.location);
+}
+
+RecordTable::RecordTable(const RecordIndex& index, CacheTotals& totals, GroupInstance instance, RecordCounts counts,
+                         bool is_new)
+    : index_(index), totals_(totals), instance_(instance), counts_(counts), complete_(is_new) {}
+
+RecordTable::~RecordTable() { totals_.memory_bytes -= memory_bytes_; }
+
+std::shared_ptr<void> RecordTable::TakeCachedRecords() { return std::make_shared<RecordSet>(std::move(records_)); }
+
+void RecordTable::CountMemory(const CachedRecord& record, int64_t sign) {
+  totals_.memory_bytes += sign * record.GetMemoryBytes();
+  memory_bytes_ += sign * record.GetMemoryBytes();
+  if (record.IsMissingOrBlob()) cached_missing_or_blob_count_ += sign;
+}
+
+void RecordTable::CountRecord(const CachedRecord& record, int64_t sign) {
+  CountMemory(record, sign);
+  if (!record.IsMissingOrBlob()) return;
+  counts_.missing_or_blob_count += sign;
+  if (record.missing) {
+    counts_.missing_count += sign;
+  } else {
+    counts_.blob_bytes += sign * record.Parse().size;
+  }
+}
+
+RecordTable::RecordSet::iterator RecordTable::LoadFromIndex(std::string_view key) {
+  const auto slot = records_.insert(Slot(ReadIndexedRecord(index_, instance_, key))).first;
+  CountMemory(*slot->record, 1);
+  return slot;
+}
+
+const CachedRecord* RecordTable::Find(std::string_view key) {
+  auto slot = records_.find(key);
+  if (slot == records_.end()) {
+    if (complete_) return nullptr;
+    if (const CachedRecord* record = totals_.transient_record.get();
+        record != nullptr && totals_.transient_instance == instance_ && record->key() == key) {
+      return record->exists() ? record : nullptr;
+    }
+    slot = LoadFromIndex(key);
+  }
+  CachedRecord& record = *slot->record;
+  record.referenced = true;
+  return record.exists() ? &record : nullptr;
+}
+
+void RecordTable::AddFromIndex(RecordPointer record) {
+  if (complete_) return;
+  record->referenced = true;
+  const auto [slot, inserted] = records_.insert(Slot(std::move(record)));
+  if (inserted) CountMemory(*slot->record, 1);
+}
+
+RecordPointer RecordTable::Set(RecordPointer record) {
+  using Predecessor = CachedRecord::Predecessor;
+  if (!CanSetWithoutIndex(record->key())) LoadFromIndex(record->key());
+  record->generation = totals_.active_generation;
+  record->predecessor = complete_ ? Predecessor::kAbsent : Predecessor::kUnknown;
+  RecordPointer previous;
+  if (const auto [slot, inserted] = records_.insert(Slot(record)); !inserted) {
+    previous = std::exchange(slot->record, record);
+    previous->superseded = true;
+    CountRecord(*previous, -1);
+    record->referenced = previous->referenced;
+    record->predecessor = previous->missing ? Predecessor::kMissing : Predecessor::kPresent;
+    record->predecessor_index = previous->index;
+    record->equals_predecessor = previous->encoded() == record->encoded();
+    if (previous->generation != record->generation && previous->exists()) {
+      // A relocation replaces only the entry by key.
+      const size_t bytes = previous->GetIndexBytes() / (record->equals_predecessor ? 2 : 1);
+      totals_.index_garbage.AddReplacement(bytes, record->GetIndexBytes());
+    }
+    if (!previous->exists()) {
+      record->predecessor = Predecessor::kAbsent;
+      previous = nullptr;
+    }
+  }
+  CountRecord(*record, 1);
+  counts_.max_index = std::max(counts_.max_index, record->index);
+  if (record->missing) missing_lower_bound_ = std::min(missing_lower_bound_, record->index);
+  if (counts_.missing_count == 0) has_no_kept_locations_ = true;
+  if (record->missing && record->location != 0) has_no_kept_locations_ = false;
+  ++totals_.change_count;
+  totals_.change_bytes += record->GetMemoryBytes();
+  totals_.change_index_bytes += record->GetIndexBytes();
+  changes_.push_back(std::move(record));
+  return previous;
+}
+
+template <typename Order>
+void RecordTable::SortChanges(SortedChanges& sorted) {
+  std::vector<const CachedRecord*>& records = sorted.records;
+  const size_t frozen_count = frozen_changes_ ? frozen_changes_->size() : 0;
+  const auto old_size = std::ssize(records);
+  for (size_t& count = sorted.consumed_count; count < frozen_count + changes_.size(); ++count) {
+    const CachedRecord& record = count < frozen_count ? *(*frozen_changes_)[count] : *changes_[count - frozen_count];
+    if (!record.superseded && Order::Includes(record)) records.push_back(&record);
+  }
+  auto middle = records.begin() + old_size;
+  const auto find_position = [&] {
+    return std::ranges::upper_bound(records.begin(), middle, Order::GetKey(*middle), {}, Order::GetKey);
+  };
+  if (records.end() - middle <= kMaxInsertionCount) {
+    for (; middle != records.end(); ++middle) std::rotate(find_position(), middle, middle + 1);
+    return;
+  }
+  std::ranges::sort(middle, records.end(), {}, Order::GetKey);
+  std::ranges::inplace_merge(find_position(), middle, records.end(), {}, Order::GetKey);
+}
+
+// A checkpoint may be committed to the index at any time during a scan. That is harmless, because the keys that it
+// changes count as uncommitted until HandleCommit, and their values in the index are ignored.
+template <typename Order>
+void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, std::string_view index_begin,
+                            std::string_view index_end, const Visitor& visit, ScanTrial* trial) {
+  SortChanges<Order>(sorted);
+  const std::vector<const CachedRecord*>& records = sorted.records;
+  auto change = std::ranges::lower_bound(records, first, {}, Order::GetKey);
+  // Visits the changes that sort before `limit`, or all that are left.
+  const auto visit_changes = [&](const RecordView* limit) {
+    for (; change != records.end() && (!limit || Order::GetKey(*change) < limit->position.index); ++change) {
+      if (!(*change)->superseded && !visit((*change)->Parse())) return false;
+    }
+    return true;
+  };
+  bool more = true;
+  size_t entry_count = 0;
+  const auto visit_value = [&](std::string_view value) {
+    ++entry_count;
+    const RecordView record = RecordView::ParseTrusted(value);
+    more = visit_changes(&record);
+    if (!more) return false;
+    if (sorted.consumed_count != 0) {
+      const auto slot = records_.find(record.key);
+      if (slot != records_.end() && IsUncommitted(*slot->record)) return true;
+    }
+    more = visit(record);
+    return more;
+  };
+  const bool is_complete =
+      index_.Scan(index_begin, index_end, visit_value, trial != nullptr ? DiskWait::kForbidden : DiskWait::kAllowed);
+  if (trial != nullptr) *trial = {!is_complete, std::string(index_begin), std::string(index_end), entry_count};
+  if (more && is_complete) visit_changes(nullptr);
+}
+
+template <typename KeyVisitor>
+void RecordTable::ScanByKey(std::string_view prefix, std::string_view start_after, const KeyVisitor& visit,
+                            ScanTrial* trial) {
+  const std::string first = prefix > start_after ? std::string(prefix) : std::string(start_after) + '\0';
+  if (!first.starts_with(prefix)) return;
+  SortChanges<KeyOrder>(by_key_);
+  const std::vector<const CachedRecord*>& changes = by_key_.records;
+  auto change = std::ranges::lower_bound(changes, std::string_view(first), {}, KeyOrder::GetKey);
+  bool more = true;
+  const auto visit_change = [&] {
+    const CachedRecord& record = **change++;
+    if (!record.superseded) more = visit(record.exists() ? record.Parse() : RecordView{.key = record.key()});
+  };
+  std::string index_begin = MakeIndexKey(instance_, IndexKeySpace::kByKey, first);
+  std::string index_end = GetPrefixLimit(MakeIndexKey(instance_, IndexKeySpace::kByKey, prefix));
+  const size_t header_size = index_begin.size() - first.size();
+  size_t entry_count = 0;
+  const auto visit_entry = [&](std::string_view index_key, IndexValue value) {
+    ++entry_count;
+    const std::string_view key = index_key.substr(header_size);
+    while (more && change != changes.end() && (*change)->key() < key) visit_change();
+    const bool is_changed = change != changes.end() && (*change)->key() == key;
+    if (more && !is_changed) more = visit(value ? IndexedRecord::Parse(*value).record : RecordView{.key = key});
+    return more;
+  };
+  const bool is_complete = index_.ScanWithMarkers(index_begin, index_end, visit_entry,
+                                                  trial != nullptr ? DiskWait::kForbidden : DiskWait::kAllowed);
+  if (trial != nullptr) *trial = {!is_complete, std::move(index_begin), std::move(index_end), entry_count};
+  while (more && is_complete && change != changes.end() && (*change)->key().starts_with(prefix)) visit_change();
+}
+
+KeyScan RecordTable::ScanKeys(std::string_view prefix, std::string_view start_after, bool may_wait,
+                              const KeySelector& select) {
+  KeyScan scan;
+  const auto visit = [&](const RecordView& record) {
+    const KeyAction action = select(record.key, record.kind == EntryKind::kPut);
+    if (action == KeyAction::kCopy) scan.records.push_back(record.ToRecord());
+    return action != KeyAction::kStop;
+  };
+  ScanTrial trial;
+  ScanByKey(prefix, start_after, visit, may_wait ? nullptr : &trial);
+  scan.needs_prefetch = trial.needs_disk;
+  return scan;
+}
+
+void RecordTable::Scan(const ScanQuery& query, const Visitor& visit, ScanTrial* trial) {
+  if (query.limit == 0) return;
+  size_t count = 0;
+  const Visitor visit_until_limit = [&](const RecordView& record) { return visit(record) && ++count < query.limit; };
+  switch (query.kind) {
+    case ScanQuery::Kind::kByIndex:
+      return ScanByIndex(query.after_index, visit_until_limit, trial);
+    case ScanQuery::Kind::kByKey:
+      return ScanByKey(
+          query.prefix, query.start_after,
+          [&](const RecordView& record) { return record.kind != EntryKind::kPut || visit_until_limit(record); }, trial);
+    case ScanQuery::Kind::kKeys:
+      return ScanByKey(query.prefix, query.start_after, visit_until_limit, trial);
+    case ScanQuery::Kind::kMissing:
+      return ScanMissing(query.after_index, visit_until_limit, trial);
+  }
+}
+
+void RecordTable::ScanByIndex(LogIndex after_index, const Visitor& visit, ScanTrial* trial) {
+  if (after_index >= counts_.max_index) return;
+  MergeScan<IndexOrder>(by_index_, after_index + 1, MakeIndexKey(instance_, IndexKeySpace::kByIndex, after_index + 1),
+                        MakeIndexLimit(instance_, IndexKeySpace::kByIndex), visit, trial);
+}
+
+void RecordTable::ScanMissing(LogIndex after_index, const Visitor& visit, ScanTrial* trial) {
+  if (counts_.missing_count == 0 || after_index >= counts_.max_index) return;
+  const LogIndex first = std::max(after_index + 1, missing_lower_bound_);
+  bool finds_lowest = first == std::max<LogIndex>(missing_lower_bound_, 1);
+  MergeScan<MissingOrder>(
+      missing_, first, MakeIndexKey(instance_, IndexKeySpace::kMissing, first),
+      MakeIndexLimit(instance_, IndexKeySpace::kMissing),
+      [&](const RecordView& record) {
+        if (std::exchange(finds_lowest, false)) missing_lower_bound_ = record.position.index;
+        // Its repair follows, and then needs no lookup in the index.
+        if (has_no_kept_locations_ && !IsCached(record.key)) AddFromIndex(CachedRecord::Create(record, true, 0));
+        return visit(record);
+      },
+      trial);
+}
+
+std::shared_ptr<const ChangeList> RecordTable::FreezeChanges() {
+  frozen_changes_ = std::make_shared<const ChangeList>(std::exchange(changes_, {}));
+  return frozen_changes_;
+}
+
+void RecordTable::HandleCommit() {
+  frozen_changes_ = nullptr;
+  by_index_ = by_key_ = missing_ = {};
+}
+
+bool RecordTable::Evict(size_t step_count) {
+  auto slot = records_.find(std::string_view(eviction_cursor_));
+  if (slot == records_.end()) slot = records_.begin();
+  auto next_slot = slot;
+  for (size_t count = 0; next_slot != records_.end() && count < step_count; ++count) {
+    next_slot++->record->PrefetchMemory();
+  }
+  for (; slot != records_.end() && step_count > 0; --step_count) {
+    CachedRecord& record = *slot->record;
+    if (IsUncommitted(record) || std::exchange(record.referenced, false)) {
+      ++slot;
+      continue;
+    }
+    if (record.exists()) complete_ = false;
+    CountMemory(record, -1);
+    records_.erase(slot++);
+  }
+  eviction_cursor_ = slot == records_.end() ? std::string_view() : slot->record->key();
+  return slot == records_.end();
+}
+
+}  // namespace kaskade

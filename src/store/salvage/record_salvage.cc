@@ -1,0 +1,362 @@
+#include "store/salvage/record_salvage.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/status.h"
+#include "store/blob/pack_store.h"
+#include "store/salvage/unclaimed_payloads.h"
+
+namespace kaskade {
+namespace {
+
+bool HasPayload(const RecordView& record) {
+  return record.kind == EntryKind::kPut && (record.blob || record.size != 0);
+}
+
+bool WasSkipped(const ReplayedJournal& journal, const JournalOperation& operation, Sequence sequence) {
+  return sequence >= journal.first_lost_sequence && journal.broken_logs.contains(operation.group);
+}
+
+// After a gap the replay runs the registration of a repaired blob, but not the operations on its record. The blob would
+// expire as unused.
+void UnregisterUsedBlobs(GroupStorage& group) {
+  if (group.unused_blobs.empty()) return;
+  std::vector<std::pair<std::string, RequestId>> users;
+  group.records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
+    if (record.blob && group.unused_blobs.contains(*record.blob)) users.emplace_back(record.key, *record.blob);
+    return true;
+  });
+  for (const auto& [key, blob] : users) {
+    if (!group.records.Find(key)->missing) group.unused_blobs.erase(blob);
+  }
+}
+
+}  // namespace
+
+Status RecordSalvage::LoadCheckpoint(LoadedIndex& loaded) {
+  std::ranges::sort(loaded.checkpoint.groups, {}, [](const SavedGroup& group) { return group.header.instance; });
+  lost_keys_ = loaded.lost_keys;
+  std::vector<GroupInstance> rebuilt_instances;
+  std::map<GroupId, std::vector<RecordPointer>> records;
+  for (SavedGroup& group : loaded.checkpoint.groups) {
+    const GroupInstance instance = group.header.instance;
+    const size_t lost_chunk_count = std::erase_if(group.header.result_chunks, [&](const ResultChunk& chunk) {
+      return !loaded.result_chunks.contains({instance, chunk.id});
+    });
+    const auto has_lost = [&](IndexKeySpace space) {
+      return group.counts.max_index != 0 && lost_keys_.Overlaps(instance, space);
+    };
+    if (lost_chunk_count != 0 || (has_lost(IndexKeySpace::kByIndex) && has_lost(IndexKeySpace::kByKey))) {
+      damaged_instances_.insert(instance);
+    }
+    if (has_lost(IndexKeySpace::kByIndex) || has_lost(IndexKeySpace::kByKey) || has_lost(IndexKeySpace::kMissing)) {
+      has_unlocated_payloads_ |= has_lost(IndexKeySpace::kByKey);
+      rebuilt_instances.push_back(instance);
+      records[group.header.id] = CollectRecords(instance);
+      group.counts = {.max_index = group.counts.max_index};
+    }
+  }
+  state_.index.HideRecords(std::move(rebuilt_instances));
+  for (SavedSegment& segment : loaded.checkpoint.segments) segment.live_bytes = 0;
+  state_.LoadCheckpoint(loaded.checkpoint);
+  KASKADE_RETURN_IF_ERROR(CountLiveBytes());
+  for (auto& [id, group_records] : records) {
+    for (const RecordPointer& record : std::exchange(group_records, {})) {
+      const RecordView view = record->Parse();
+      const bool is_found_blob = view.blob && record->missing && FindBlob(*state_.FindGroup(id), *view.blob);
+      SetRecord(id, view.encoded, record->missing && !is_found_blob, record->location);
+    }
+  }
+  return {};
+}
+
+// Outside `lost_keys_`, the key space kByKey is right. Inside, the location of a payload is unknown or may be outdated.
+std::vector<RecordPointer> RecordSalvage::CollectRecords(GroupInstance instance) const {
+  const auto scan = [&](IndexKeySpace space, const std::function<void(std::string_view)>& visit) {
+    state_.index.Scan(MakeIndexKey(instance, space), MakeIndexLimit(instance, space), [&](std::string_view value) {
+      visit(value);
+      return true;
+    });
+  };
+  const auto is_lost = [&](const RecordView& record) {
+    return lost_keys_.Contains(MakeIndexKey(instance, IndexKeySpace::kByKey, record.key));
+  };
+  std::map<std::string, RecordPointer> unlocated_records;
+  const auto add_unlocated = [&](const RecordView& record) {
+    RecordPointer& newest = unlocated_records[std::string(record.key)];
+    if (!newest || newest->index < record.position.index) newest = CachedRecord::Create(record, HasPayload(record), 0);
+  };
+  std::vector<RecordPointer> records;
+  const bool has_lost_both = lost_keys_.Overlaps(instance, IndexKeySpace::kByIndex);
+  scan(IndexKeySpace::kByKey, [&](std::string_view value) {
+    const IndexedRecord indexed = IndexedRecord::Parse(value);
+    if (!is_lost(indexed.record)) {
+      records.push_back(CachedRecord::Create(indexed.record, indexed.missing, indexed.location));
+    } else if (has_lost_both) {
+      add_unlocated(indexed.record);
+    }
+  });
+  scan(IndexKeySpace::kByIndex, [&](std::string_view value) {
+    if (const RecordView record = RecordView::ParseTrusted(value); is_lost(record)) add_unlocated(record);
+  });
+  for (auto& [key, record] : unlocated_records) records.push_back(std::move(record));
+  return records;
+}
+
+// The saved sums include the payloads of the lost entries, which would never count as garbage.
+Status RecordSalvage::CountLiveBytes() {
+  const auto add_payload = [&](const RecordView& record, Location location) {
+    state_.segments.AddLiveBytes(GetSegment(location), GetChargedBytes(record.key.size(), record.size));
+  };
+  std::vector<GroupInstance> instances = state_.checkpointed_deleted_instances;
+  for (const auto& [id, group] : state_.groups) {
+    instances.push_back(group->header.instance);
+    for (const TailEntry& entry : group->tail) add_payload(entry.record->Parse(), entry.record->location);
+  }
+  for (const GroupInstance instance : instances) {
+    KASKADE_RETURN_IF_ERROR(state_.index.VisitEntries(MakeIndexKey(instance, IndexKeySpace::kByKey),
+                                                      MakeIndexLimit(instance, IndexKeySpace::kByKey),
+                                                      [&](std::string_view /*key*/, std::string_view value) {
+                                                        const IndexedRecord indexed = IndexedRecord::Parse(value);
+                                                        add_payload(indexed.record, indexed.location);
+                                                      }));
+  }
+  return {};
+}
+
+std::map<GroupId, LogPosition> RecordSalvage::ListDamagedLogEnds() const {
+  std::map<GroupId, LogPosition> log_ends;
+  for (const auto& [id, group] : state_.groups) {
+    if (!damaged_instances_.contains(group->header.instance)) continue;
+    const GroupSnapshot& snapshot = group->header.snapshot;
+    const LogPosition last = group->tail.empty() ? snapshot.applied : group->tail.back().record->Parse().position;
+    // The records of a catch-up or a rebuild are past the end of the log.
+    const bool is_whole_log = snapshot.lineage != kNoLineage && snapshot.lineage != kDamagedLineage &&
+                              group->records.counts().max_index <= last.index;
+    log_ends[id] = is_whole_log ? last : LogPosition{UINT64_MAX, UINT64_MAX};
+  }
+  return log_ends;
+}
+
+Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index) {
+  if (journal.has_lost_batches) KASKADE_RETURN_IF_ERROR(MoveUnknownBlobs());
+  if (journal.has_lost_batches || has_damaged_groups()) KASKADE_RETURN_IF_ERROR(CollectTruncations(journal));
+  for (const auto& [id, group] : state_.groups) {
+    const auto last = journal.broken_logs.find(id);
+    if (has_lost_index) damaged_instances_.insert(group->header.instance);
+    if (last != journal.broken_logs.end()) {
+      ReplaceLog(*group, last->second);
+    } else if (journal.has_lost_batches && HasTruncatedTail(*group)) {
+      ReplaceLog(*group, group->tail.back().record->Parse().position);
+    }
+  }
+  // A truncated entry hides the earlier versions of its key, which only another scan finds.
+  for (bool needs_scan = journal.has_lost_batches || has_unlocated_payloads_; std::exchange(needs_scan, false);) {
+    KASKADE_RETURN_IF_ERROR(ScanSegments(journal, has_lost_index));
+    for (const auto& [id, group] : state_.groups) {
+      if (damaged_instances_.contains(group->header.instance)) needs_scan |= EraseTruncatedRecords(*group);
+    }
+  }
+  for (const auto& [id, group] : state_.groups) {
+    if (journal.has_lost_batches) UnregisterUsedBlobs(*group);
+    if (!damaged_instances_.contains(group->header.instance)) continue;
+    spdlog::error("store: group {} may lack records, and counts again once it has been compared with a peer", id);
+    group->header.snapshot.lineage = kDamagedLineage;
+    group->displaced_records.clear();  // Rule X would judge them by this copy's own results, which are incomplete.
+  }
+  return {};
+}
+
+std::set<SegmentId> RecordSalvage::ListSegments() const {
+  std::set<SegmentId> segments;
+  for (const auto& [id, segment] : state_.segments.segments()) segments.insert(id);
+  return segments;
+}
+
+bool RecordSalvage::HasTruncatedTail(const GroupStorage& group) const {
+  return std::ranges::any_of(group.tail, [&](const TailEntry& entry) {
+    return state_.truncated_entries.Contains(group.header.id, entry.record->Parse());
+  });
+}
+
+Status RecordSalvage::CollectTruncations(const ReplayedJournal& journal) {
+  const auto add_operation = [&](const JournalOperation& operation, Sequence sequence) {
+    truncations_.AddOperation(operation, sequence);
+    if (!operation.HasRecord() || !WasSkipped(journal, operation, sequence)) return;
+    const RecordPointer record = CachedRecord::Create(RecordView::ParseTrusted(operation.data), /*missing=*/false, 0);
+    state_.truncated_entries.RemoveEntry(sequence, operation.group, *record);
+  };
+  for (const SegmentId id : ListSegments()) {
+    if (id >= kFirstSurvivorSegment) break;
+    KASKADE_RETURN_IF_ERROR(VisitOperations(state_, id, add_operation));
+  }
+  return {};
+}
+
+Status RecordSalvage::ScanSegments(const ReplayedJournal& journal, bool has_lost_index) {
+  const auto salvage_operation = [&](const JournalOperation& operation, Sequence sequence) {
+    SalvageOperation(operation, sequence, journal, has_lost_index);
+  };
+  for (const SegmentId id : ListSegments()) KASKADE_RETURN_IF_ERROR(VisitOperations(state_, id, salvage_operation));
+  return {};
+}
+
+bool RecordSalvage::EraseTruncatedRecords(GroupStorage& group) {
+  const GroupId id = group.header.id;
+  // A survivor was live when it was moved, so it is more likely committed than an entry whose term has an unknown end.
+  const auto is_preferred = [&](LogPosition left, LogPosition right) {
+    if (left.term == 0) return truncations_.IsEndUnknown(id, right.term);
+    return right.term == 0 ? !truncations_.IsEndUnknown(id, left.term) : left.term > right.term;
+  };
+  std::vector<ObjectReference> truncated_records;
+  ObjectReference preferred;  // Of the records with the latest index.
+  group.records.Scan({.kind = ScanQuery::Kind::kByIndex, .limit = SIZE_MAX}, [&](const RecordView& view) {
+    ObjectReference record{std::string(view.key), view.position};
+    const bool is_duplicate = record.position.index == preferred.position.index;
+    if (!is_duplicate || is_preferred(record.position, preferred.position)) std::swap(record, preferred);
+    if (!is_duplicate) return true;
+    truncations_.MarkTruncated(id, record.position,
+                               /*is_proven=*/record.position.term != 0 && preferred.position.term != 0);
+    truncated_records.push_back(std::move(record));
+    return true;
+  });
+  for (const auto& [key, position] : truncated_records) {
+    SetRecord(id, CachedRecord::CreateAbsent(key)->encoded(), /*missing=*/false, 0);
+    if (const auto replaced = replaced_records_.find({id, key}); replaced != replaced_records_.end()) {
+      SalvageRecord(group, replaced->second->Parse(), replaced->second->location, /*may_be_newest=*/true);
+    }
+  }
+  return !truncated_records.empty();
+}
+
+void RecordSalvage::ReplaceLog(GroupStorage& group, LogPosition last) {
+  const std::deque<TailEntry> tail = group.tail;
+  GroupSnapshot snapshot = group.header.snapshot;
+  snapshot.applied = last;
+  snapshot.lineage = kDamagedLineage;
+  damaged_instances_.insert(group.header.instance);
+  Execute({.kind = OperationKind::kInstallSnapshot, .group = group.header.id, .data = Encode(snapshot)});
+  for (const TailEntry& entry : tail)
+    SalvageRecord(group, entry.record->Parse(), entry.record->location, /*may_be_newest=*/true);
+}
+
+// The operation that created their group may be lost, and with it the instance.
+Status RecordSalvage::MoveUnknownBlobs() {
+  const Layout& layout = context_.layout;
+  const std::filesystem::path parent = layout.unknown_blobs();
+  auto directories = ListDirectory(layout.blobs());
+  if (!directories.ok()) return directories.status();
+  const auto is_known = [this](GroupInstance instance) {
+    return instance == kUnknownInstance || state_.FindInstance(instance) != nullptr ||
+           std::ranges::count(state_.checkpointed_deleted_instances, instance) != 0 ||
+           std::ranges::count(state_.deleted_groups, instance, &DeletedGroup::instance) != 0;
+  };
+  for (const GroupInstance instance : context_.packs->ListInstances()) {
+    if (is_known(instance)) continue;
+    KASKADE_RETURN_IF_ERROR(context_.packs->KeepUnknownBlobs(context_.packs->ListBlobs(instance)));
+  }
+  for (const auto& directory : *directories) {
+    const std::optional<GroupInstance> instance = ParseBlobDirectory(directory);
+    if (!instance || is_known(*instance)) continue;
+    KASKADE_RETURN_IF_ERROR(context_.file_system.CreateDirectory(parent));
+    KASKADE_RETURN_IF_ERROR(context_.file_system.Rename(
+        directory, parent / fmt::format("{}-{}", *instance, context_.identity->GetRecord().boot_count)));
+  }
+  return state_.unknown_blobs.Load();
+}
+
+void RecordSalvage::SalvageOperation(const JournalOperation& operation, Sequence sequence,
+                                     const ReplayedJournal& journal, bool has_lost_index) {
+  const bool is_survivor = operation.IsSurvivor();
+  if (is_survivor && has_lost_index && state_.FindGroup(operation.group) == nullptr) {
+    state_.Execute({.kind = OperationKind::kPurgeTombstones, .group = operation.group});  // Only creates it.
+    damaged_instances_.insert(state_.sequence);
+  }
+  GroupStorage* group = state_.FindGroup(operation.group);
+  if (group == nullptr) return;
+  if (group->records.counts().missing_count == 0 && !damaged_instances_.contains(group->header.instance)) return;
+  if (is_survivor) {
+    SalvageSurvivor(*group, operation, has_lost_index || IsRecordLost(*group, operation.data));
+  } else if (operation.HasRecord() && sequence >= group->header.instance) {
+    const RecordView record = RecordView::ParseTrusted(operation.data);
+    SalvageRecord(*group, record, operation.location,
+                  has_lost_index || WasSkipped(journal, operation, sequence) || IsRecordLost(*group, record.key));
+  }
+}
+
+bool RecordSalvage::IsRecordLost(const GroupStorage& group, std::string_view key) const {
+  const GroupInstance instance = group.header.instance;
+  return damaged_instances_.contains(instance) &&
+         lost_keys_.Contains(MakeIndexKey(instance, IndexKeySpace::kByKey, key));
+}
+
+// A survivor has only the key, index and checksum of its record. If that is lost, one without a term or metadata stands
+// in.
+void RecordSalvage::SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest) {
+  const CachedRecord* current = group.records.Find(operation.data);
+  if (current != nullptr && current->index > operation.index) return;
+  const bool has_record = current != nullptr && current->index == operation.index;
+  const bool has_checksum = operation.kind == OperationKind::kSurvivor;
+  // A record with term 0 may come from an older copy of this survivor, which lacked the checksum.
+  if (has_record && (current->Parse().position.term != 0 || !has_checksum)) {
+    return SalvageRecord(group, current->Parse(), operation.location, /*may_be_newest=*/false);
+  }
+  const std::string record = Encode(ObjectRecord{.position = {0, operation.index},
+                                                 .kind = EntryKind::kPut,
+                                                 .key = std::string(operation.data),
+                                                 .size = operation.payload_size,
+                                                 .crc32c = operation.payload_crc32c});
+  SalvageRecord(group, RecordView::ParseTrusted(record), operation.location, may_be_newest);
+}
+
+void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record, Location location,
+                                  bool may_be_newest) {
+  if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) return;
+  const CachedRecord* current = group.records.Find(record.key);
+  const LogPosition position = current != nullptr ? current->Parse().position : LogPosition();
+  const bool is_current = position == record.position;
+  const bool is_newer = std::tie(record.position.index, record.position.term) > std::tie(position.index, position.term);
+  const bool is_in_tail = !group.tail.empty() && record.position.index > group.header.snapshot.applied.index;
+  if (is_current ? current == nullptr || !current->missing : !is_newer || is_in_tail || !may_be_newest) {
+    return;
+  }
+  if (!is_current && truncations_.IsTruncated(group.header.id, record.position)) return;
+  if (!is_current && state_.truncated_entries.Contains(group.header.id, record)) return;
+  if (!is_current && current != nullptr) {
+    replaced_records_.try_emplace({group.header.id, std::string(record.key)},
+                                  CachedRecord::Create(current->Parse(), current->missing, current->location));
+  }
+  const bool has_payload = record.blob ? FindBlob(group, *record.blob)
+                                       : location != 0 && ReadInlinePayload(context_.layout, location, record).ok();
+  if (is_current && !has_payload) return;
+  SetRecord(group.header.id, record.encoded, HasPayload(record) && !has_payload, location);
+}
+
+bool RecordSalvage::FindBlob(const GroupStorage& group, RequestId blob) {
+  const BlobKey key{group.header.instance, blob};
+  return !state_.released_blobs.contains(key) && state_.unknown_blobs.MoveToInstance(key);
+}
+
+void RecordSalvage::SetRecord(GroupId group, std::string_view encoded, bool missing, Location location) {
+  // A missing record inherits its location from the same record, and so keeps bytes that may be the last copy.
+  if (missing && location != 0) SetRecord(group, encoded, /*missing=*/false, location);
+  Execute(
+      {.kind = OperationKind::kSetRecord, .group = group, .data = encoded, .missing = missing, .location = location});
+}
+
+void RecordSalvage::Execute(const JournalOperation& operation) {
+  const size_t released_count = state_.newly_released_blobs.size();
+  --state_.sequence;
+  state_.Execute(operation);
+  // The version that was replaced may be the committed one. RecoverBlobs registers its blob as unused.
+  for (auto& released = state_.newly_released_blobs; released.size() > released_count; released.pop_back()) {
+    state_.released_blobs.erase(released.back());
+  }
+}
+
+}  // namespace kaskade

@@ -1,0 +1,327 @@
+#pragma once
+
+// For tests: random operations on a disk store and on the reference model, and a description of a store's state.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "memory_store/memory_store.h"
+#include "support/store/store_fixture.h"
+
+namespace kaskade {
+
+inline constexpr GroupId kWorkloadGroupCount = 3;
+
+inline Bytes MakeRecordPayload(const ObjectRecord& record) { return MakePayload(record.modified_unix_us, record.size); }
+
+inline std::string DescribeRecord(const ObjectRecord& record) {
+  return fmt::format("({}, {}) kind {} key {} size {} crc32c {} time {} metadata {} blob {}", record.position.term,
+                     record.position.index, static_cast<int>(record.kind), record.key, record.size, record.crc32c,
+                     record.modified_unix_us, record.metadata, record.blob.value_or(RequestId()).sequence);
+}
+
+// Describes a store that was just opened, apart from its payloads and the tombstones that it may purge.
+inline std::string DescribeStore(Store& store, bool with_missing_flags = true) {
+  std::string text;
+  for (const auto& [group, snapshot, tail] : store.TakeRecoveredGroups()) {
+    const auto add_line = [&, group = group](const std::string& line) { text += fmt::format("{}: {}\n", group, line); };
+    if (snapshot != GroupSnapshot()) {
+      add_line(fmt::format("applied ({}, {}) horizons {} {} lineage {}", snapshot.applied.term, snapshot.applied.index,
+                           snapshot.purge_horizon, snapshot.result_horizon_unix_us, snapshot.lineage));
+    }
+    for (const RequestResult& result : snapshot.results) {
+      add_line(fmt::format("result {} {} {} {}", result.position.index, result.request.sequence, result.issued_unix_us,
+                           static_cast<int>(result.result)));
+    }
+    for (const LogEntry& entry : tail) {
+      add_line(fmt::format("tail {} request {} {} {} payload {}", DescribeRecord(entry.record), entry.request.sequence,
+                           entry.issued_unix_us, static_cast<int>(entry.result),
+                           entry.payload ? std::to_string(HashKey(entry.payload->view())) : "none"));
+    }
+    std::vector<RequestId> unused_blobs = store.ListUnusedBlobs(group);
+    for (const ObjectRecord& record : store.ScanByIndex(group, 0, SIZE_MAX)) {
+      if (record.blob) std::erase(unused_blobs, *record.blob);  // Complete, and about to repair its record.
+      if (record.kind == EntryKind::kDelete && record.position.index <= snapshot.purge_horizon) continue;
+      const bool missing = store.Lookup(group, record.key).value().missing;
+      add_line(fmt::format("record {} missing {}", DescribeRecord(record), with_missing_flags && missing));
+    }
+    if (!with_missing_flags) continue;
+    if (store.GetMissingCount(group) != 0) add_line(fmt::format("missing count {}", store.GetMissingCount(group)));
+    for (const RequestId blob : unused_blobs) add_line(fmt::format("unused blob {}", blob.sequence));
+  }
+  return text;
+}
+
+// The puts that a workload has written, by group, key and index. A truncated tail or a deleted group reuses indexes.
+using WrittenPuts = std::multimap<std::tuple<GroupId, std::string, LogIndex>, ObjectRecord>;
+
+// A salvaged survivor whose record is lost has term 0, and lacks the time that seeds its payload.
+inline bool IsWrittenPayload(const WrittenPuts& written_puts, GroupId group, const ObjectRecord& record,
+                             const Bytes& payload) {
+  if (record.position.term != 0) return payload == MakeRecordPayload(record);
+  const auto [begin, end] = written_puts.equal_range({group, record.key, record.position.index});
+  return std::any_of(begin, end, [&](const auto& put) { return payload == MakeRecordPayload(put.second); });
+}
+
+// Reads every payload that is not missing, and returns how many reads reported damage. Wrong bytes fail the test.
+inline size_t VerifyPayloads(StoreDriver& store, const WrittenPuts& written_puts = {}) {
+  size_t damaged_count = 0;
+  for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
+    for (const ObjectRecord& record : store->ScanByKey(group, "", "", SIZE_MAX)) {
+      if (store->Lookup(group, record.key).value().missing) continue;
+      const Result<Chunk> chunk = store.Read(group, record.key);
+      if (chunk.ok()) {
+        EXPECT_TRUE(IsWrittenPayload(written_puts, group, record, chunk->data) && chunk->crc32c == record.crc32c)
+            << DescribeRecord(record);
+        continue;
+      }
+      ++damaged_count;
+      EXPECT_EQ(chunk.code(), StatusCode::kCorrupted) << chunk.status().message();
+      EXPECT_TRUE(store->Lookup(group, record.key).value().missing);
+    }
+  }
+  return damaged_count;
+}
+
+class RandomWorkload {
+ public:
+  RandomWorkload(StoreDriver& store, uint64_t seed) : store_(store), random_(seed) {}
+
+  // Makes at most one mutation of both stores.
+  void Mutate() {
+    CopyPurges();
+    const GroupId group = Draw(kWorkloadGroupCount);
+    const MemoryGroup& state = GetModelGroup(group);
+    const uint64_t choice = Draw(1000);
+    if (choice < 400) return Append(group, state);
+    if (choice < 410) return RepairTail(group, state);
+    if (choice < 800) return Apply(group, state);
+    if (choice < 860) return Install(group);
+    if (choice < 920) return Repair(group);
+    if (choice < 945) return StageBlob(group);
+    if (choice < 960) return Call(&Store::EraseRecord, group, DrawKey());
+    const LogIndex index = state.snapshot.applied.index - std::min(state.snapshot.applied.index, Draw(10));
+    if (choice < 985) return Call(&Store::TrimResults, group, index, random_());
+    if (choice < 995) return Call(&Store::PurgeTombstones, group, index);
+    if (choice < 999) return InstallSnapshot(group, state);
+    installed_indexes_[group].clear();
+    ++terms_[group];
+    Call(&Store::DeleteGroup, group);
+  }
+
+  // Compares the stores' answers to random queries.
+  void CompareQueries() {
+    CopyPurges();
+    const GroupId group = Draw(kWorkloadGroupCount);
+    const LogIndex index = Draw(2) * Draw(GetModelGroup(group).snapshot.applied.index + 1);
+    const size_t limit = Draw(2) == 0 ? Draw(8) : SIZE_MAX;
+    const std::string key = DrawKey();
+    const std::string prefix = DrawKey().substr(0, Draw(3));
+    const std::string start_after = key.substr(0, Draw(5));
+    ASSERT_EQ(store_->ScanByIndex(group, index, limit), model_.ScanByIndex(group, index, limit));
+    ASSERT_EQ(store_->ScanMissing(group, index, limit), model_.ScanMissing(group, index, limit));
+    ASSERT_EQ(store_->ScanByKey(group, prefix, start_after, limit),
+              model_.ScanByKey(group, prefix, start_after, limit));
+    ASSERT_EQ(store_->GetMissingCount(group), model_.GetMissingCount(group));
+    ASSERT_EQ(store_->ListUnusedBlobs(group), model_.ListUnusedBlobs(group));
+    const RequestId blob{1, next_number_ - std::min(next_number_, Draw(200))};
+    ASSERT_EQ(store_->HasCompleteBlob(group, blob), model_.HasCompleteBlob(group, blob));
+    ASSERT_EQ(store_->GetStagedSize(group, blob), model_.GetStagedSize(group, blob));
+    CompareLookup(group, key);
+    ComparePackedPayloads(group, index);
+  }
+
+  std::string DescribeModel(bool with_missing_flags = true) const {
+    MemoryStore reopened(model_.GetImage());
+    return DescribeStore(reopened, with_missing_flags);
+  }
+
+  uint64_t Draw(uint64_t limit) { return random_() % limit; }
+  uint64_t purge_count() const { return purge_count_; }
+  const WrittenPuts& written_puts() const { return written_puts_; }
+
+ private:
+  template <typename Method, typename... Arguments>
+  void Call(Method method, const Arguments&... arguments) {
+    (model_.*method)(arguments...);
+    ((*store_).*method)(arguments...);
+    model_.CompleteSync(model_.RequestSync());
+  }
+
+  const MemoryGroup& GetModelGroup(GroupId group) const {
+    static const MemoryGroup kEmptyGroup;
+    const MemoryGroup* state = model_.GetImage().FindGroup(group);
+    return state != nullptr ? *state : kEmptyGroup;
+  }
+
+  // The disk store chooses when it purges tombstones, so the model follows it where that is allowed.
+  void CopyPurges() {
+    for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
+      std::vector<std::string> purgeable_keys;
+      const MemoryGroup& state = GetModelGroup(group);
+      for (const auto& [key, object] : state.objects) {
+        const ObjectRecord& record = object.stored.record;
+        if (record.kind != EntryKind::kDelete || record.position.index > state.snapshot.purge_horizon) continue;
+        if (!store_->Lookup(group, key)) purgeable_keys.push_back(key);
+      }
+      for (const std::string& key : purgeable_keys) model_.EraseRecord(group, key);
+      purge_count_ += purgeable_keys.size();
+    }
+  }
+
+  std::string DrawKey() { return fmt::format("{}{}", "ab\xFF"[Draw(3)], Draw(15)); }
+
+  ObjectRecord DrawRecord(GroupId group, LogIndex index) {
+    ObjectRecord record{{1 + Draw(3), index}, EntryKind::kDelete, DrawKey()};
+    if (Draw(5) == 0) return record;
+    record.kind = EntryKind::kPut;
+    record.metadata = std::string(Draw(2) * Draw(20), 'm');
+    record.modified_unix_us = ++next_number_;
+    record.size = Draw(10) == 0 ? 0 : Draw(3000);
+    if (Draw(8) == 0) {
+      record.modified_unix_us = TakeBlob(group).sequence;
+      record.blob = RequestId{1, record.modified_unix_us};
+      record.size = GetBlobSize(*record.blob);
+    }
+    record.crc32c = ComputeCrc32c(MakeRecordPayload(record).view());
+    written_puts_.emplace(std::tuple(group, record.key, index), record);
+    return record;
+  }
+
+  static uint64_t GetBlobSize(RequestId blob) {
+    if (blob.sequence % 14 == 1) return 127'000 + blob.sequence % 9000;  // It goes to a pack.
+    return blob.sequence % 10 == 0 ? 70'000 : blob.sequence % 500;
+  }
+
+  // Returns a blob that no entry or record has named yet, which may be complete.
+  RequestId TakeBlob(GroupId group) {
+    std::vector<RequestId>& blobs = staged_blobs_[group];
+    if (blobs.empty() || Draw(4) == 0) return {1, ++next_number_};
+    const RequestId blob = blobs.back();
+    blobs.pop_back();
+    return blob;
+  }
+
+  void StoreBlob(GroupId group, RequestId blob) {
+    const Chunk chunk = MakeChunk(MakePayload(blob.sequence, GetBlobSize(blob)));
+    model_.StageChunk(group, blob, 0, chunk, [](const Status&) {});
+    model_.CompleteBlob(group, blob, chunk.data.size(), chunk.crc32c, [](const Status&) {});
+    const Status status = store_.StoreBlob(group, blob, chunk.data);
+    ASSERT_TRUE(status.ok()) << status.message();
+  }
+
+  void StageBlob(GroupId group) { StoreBlob(group, staged_blobs_[group].emplace_back(RequestId{1, ++next_number_})); }
+
+  void RepairTail(GroupId group, const MemoryGroup& state) {
+    const auto damaged = std::ranges::find_if(state.tail, &LogEntry::LacksPayload);
+    if (damaged == state.tail.end()) return Apply(group, state);
+    LogEntry entry = *damaged;
+    entry.payload = MakeRecordPayload(entry.record);
+    Call(&Store::RepairTailEntry, group, entry);
+  }
+
+  void Append(GroupId group, const MemoryGroup& state) {
+    const uint64_t kept_count = Draw(20) == 0 ? Draw(state.tail.size() + 1) : state.tail.size();
+    const LogIndex index = state.snapshot.applied.index + kept_count + 1;
+    LogEntry entry{DrawRecord(group, index), {1, ++next_number_}, random_()};
+    // As in the protocol, two entries of one term are from one log.
+    if (kept_count < state.tail.size() || Draw(8) == 0) ++terms_[group];
+    entry.record.position.term = terms_[group];
+    // Records of different keys never share an index.
+    if (installed_indexes_[group].contains(index) || Draw(20) == 0) {
+      entry = {.record = {.position = entry.record.position}};
+    } else if (Draw(20) == 0) {
+      entry = {
+          {entry.record.position, EntryKind::kRefusal, DrawKey()}, TakeBlob(group), 5, StatusCode::kConditionFailed};
+    } else if (entry.record.HasInlinePayload() && Draw(20) != 0) {
+      entry.payload = MakeRecordPayload(entry.record);
+    }
+    Call(&Store::AppendEntry, group, entry);
+  }
+
+  void Apply(GroupId group, const MemoryGroup& state) {
+    if (!state.tail.empty()) Call(&Store::ApplyEntry, group, LogEntry(state.tail.front()));
+  }
+
+  void Install(GroupId group) {
+    const MemoryGroup& state = GetModelGroup(group);
+    const LogIndex index = 1 + Draw(state.snapshot.applied.index + 1) + Draw(30);
+    for (const LogEntry& entry : state.tail) {
+      if (entry.index() == index) return;
+    }
+    const std::vector<ObjectRecord> next = model_.ScanByIndex(group, index - 1, 1);
+    if (!next.empty() && next[0].position.index == index) return Call(&Store::InstallRecord, group, next[0], true);
+    installed_indexes_[group].insert(index);
+    const ObjectRecord record = DrawRecord(group, index);
+    const Bytes payload = record.HasInlinePayload() && Draw(2) == 0 ? MakeRecordPayload(record) : Bytes();
+    Call(&Store::InstallObject, group, record, Draw(4) == 0, payload);
+  }
+
+  void Repair(GroupId group) {
+    const std::vector<ObjectRecord> missing = model_.ScanMissing(group, 0, SIZE_MAX);
+    if (missing.empty()) return;
+    const ObjectRecord& record = missing[Draw(missing.size())];
+    if (record.blob && !model_.HasCompleteBlob(group, *record.blob) && Draw(4) != 0) StoreBlob(group, *record.blob);
+    // A blob that a missing record waits for is repaired at once, as the protocol does.
+    const LogPosition position = !record.blob && Draw(10) == 0 ? LogPosition{9, 9} : record.position;
+    Call(&Store::RepairPayload, group, record.key, position, record.blob ? Bytes() : MakeRecordPayload(record));
+  }
+
+  void InstallSnapshot(GroupId group, const MemoryGroup& state) {
+    const LogIndex index = state.snapshot.applied.index + 1 + Draw(20);
+    const LogPosition position{++terms_[group], index};
+    const GroupSnapshot snapshot{position, Draw(index), Draw(3), random_(), {{position, {2, index}, 7}}};
+    Call(&Store::InstallSnapshot, group, snapshot);
+  }
+
+  void CompareLookup(GroupId group, const std::string& key) {
+    if (Draw(2) == 0) {
+      store_.Await<bool>([&](const auto& done) { store_->Prefetch(group, key, [=] { done(true); }); });
+      CopyPurges();
+    }
+    const std::optional<StoredObject> expected = model_.Lookup(group, key);
+    const std::optional<StoredObject> actual = store_->Lookup(group, key);
+    ASSERT_EQ(actual.has_value(), expected.has_value()) << key;
+    if (!actual || !expected) return;
+    ASSERT_EQ(DescribeRecord(actual->record), DescribeRecord(expected->record));
+    ASSERT_EQ(actual->missing, expected->missing);
+    if (actual->missing || actual->record.kind != EntryKind::kPut) return;
+    const uint64_t offset = Draw(2) * Draw(actual->record.size + 1);
+    const auto length = static_cast<uint32_t>(Draw(2 * actual->record.size + 1));
+    const Result<Chunk> chunk = store_.Read(group, key, offset, length);
+    ASSERT_TRUE(chunk.ok()) << chunk.status().message();
+    ASSERT_TRUE(chunk->data.view() == MakeRecordPayload(actual->record).view().substr(offset, length));
+    ASSERT_EQ(chunk->crc32c, ComputeCrc32c(chunk->data.view()));
+  }
+
+  void ComparePackedPayloads(GroupId group, LogIndex after_index) {
+    std::vector<ObjectReference> objects = {{DrawKey(), {9, 9}}};
+    for (const ObjectRecord& record : model_.ScanByIndex(group, after_index, 8)) {
+      objects.push_back({record.key, record.position});
+    }
+    PackedPayloads expected;
+    model_.ReadPackedPayloads(group, objects, [&](PackedPayloads packed) { expected = std::move(packed); });
+    const auto actual =
+        store_.Await<PackedPayloads>([&](const auto& done) { store_->ReadPackedPayloads(group, objects, done); });
+    ASSERT_EQ(actual.sizes, expected.sizes);
+    ASSERT_TRUE(actual.chunk.data == expected.chunk.data && actual.chunk.crc32c == expected.chunk.crc32c);
+  }
+
+  StoreDriver& store_;
+  MemoryStore model_;
+  std::mt19937_64 random_;
+  uint64_t next_number_ = 0;
+  uint64_t purge_count_ = 0;
+  WrittenPuts written_puts_;
+  std::map<GroupId, std::vector<RequestId>> staged_blobs_;
+  std::vector<Epoch> terms_ = std::vector<Epoch>(kWorkloadGroupCount, 1);
+  std::map<GroupId, std::set<LogIndex>> installed_indexes_;
+};
+
+}  // namespace kaskade
