@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 #include "liveness/options.h"
@@ -17,6 +18,9 @@ struct MonitorOptions {
   uint32_t initial_node_count = 0;
   ClusterSettings initial_settings;
   uint64_t seed = 0;
+  // For tests, which need the same targets in each run. The other uses of `seed` must differ between processes.
+  std::optional<uint64_t> placement_seed;
+  NodeId initial_primary = kNoNode;  // For tests. The node becomes the first target of each initial group that has it.
   LivenessOptions liveness;
 
   // Leadership.

@@ -92,7 +92,8 @@ void PlaceInitialGroups(EpochBuilder& builder, const MonitorOptions& options) {
   }
   const size_t node_count = std::ranges::count_if(nodes, &PlacementNode::may_receive);
   if (node_count < std::max<size_t>(options.initial_node_count, kReplicaCount)) return;
-  for (const TargetSet& targets : PlaceGroups(nodes, options.group_count, options.seed)) {
+  for (TargetSet targets : PlaceGroups(nodes, options.group_count, options.placement_seed.value_or(options.seed))) {
+    std::ranges::rotate(targets, std::ranges::find(targets, options.initial_primary));
     const auto group = static_cast<GroupId>(builder.GetGroupCount());
     GroupRow& row = builder.EditRow(group);
     row.targets = targets;
@@ -108,8 +109,9 @@ bool RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const M
     const GroupRow& row = builder.GetRow(group);
     groups.push_back({row.targets, builder.AreTargetsLiveVoters(row), ListFormerHolders(builder, row)});
   }
-  const std::vector<GroupId> changed = RebalanceGroups(DescribeNodes(builder, reports, options), groups,
-                                                       options.retargets_per_epoch, options.seed + builder.GetEpoch());
+  const uint64_t seed = options.placement_seed.value_or(options.seed) + builder.GetEpoch();
+  const std::vector<GroupId> changed =
+      RebalanceGroups(DescribeNodes(builder, reports, options), groups, options.retargets_per_epoch, seed);
   for (const GroupId group : changed) builder.EditRow(group).targets = groups[group].targets;
   return !changed.empty();
 }

@@ -1,12 +1,14 @@
 #include "monitor/process/monitor_process.h"
 
 #include <csignal>
+#include <cstdlib>
 #include <memory>
 #include <random>
 
 #include "base/log.h"
 #include "base/service_manager.h"
 #include "base/status.h"
+#include "base/text.h"
 #include "monitor/monitor.h"
 #include "monitor/process/etcd_epoch_store.h"
 #include "monitor/process/map_backup.h"
@@ -31,6 +33,12 @@ Status ValidateSettings(const Config& config, const MonitorProcessOptions& optio
   return {};
 }
 
+template <std::unsigned_integral T>
+std::optional<T> ReadEnvironmentNumber(const char* name) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? std::nullopt : ParseUnsigned<T>(text);
+}
+
 MonitorOptions MakeMonitorOptions(const Config& config, uint32_t index) {
   const Config::Injection injection = config.injection.value_or(Config::Injection());
   MonitorOptions options{.index = index,
@@ -39,6 +47,8 @@ MonitorOptions MakeMonitorOptions(const Config& config, uint32_t index) {
                          .initial_node_count = config.initial_node_count,
                          .initial_settings = {.serial_steps = injection.serial_steps},
                          .seed = std::random_device()(),
+                         .placement_seed = ReadEnvironmentNumber<uint64_t>("KASKADE_PLACEMENT_SEED"),
+                         .initial_primary = ReadEnvironmentNumber<NodeId>("KASKADE_INITIAL_PRIMARY").value_or(kNoNode),
                          .uses_takeovers = config.takeover,
                          .stand_in_voters = config.stand_in_voters};
   if (injection.eviction_delay_us != 0) options.eviction_delay = std::chrono::microseconds(injection.eviction_delay_us);
