@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(kaskade VERSION 0.2.0 LANGUAGES C CXX)
+project(kaskade VERSION 0.3.0 LANGUAGES C CXX)
 
 option(KASKADE_BUILD_TESTS "Build the tests and benchmarks" ON)
 option(KASKADE_SIMULATION "Compile coverage probes and planted bugs in, and build the simulator" OFF)

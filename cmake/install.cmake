@@ -9,7 +9,7 @@ install(TARGETS kaskade_shared EXPORT kaskade)
 install(DIRECTORY include/kaskade TYPE INCLUDE)
 
 install(EXPORT kaskade NAMESPACE kaskade:: FILE kaskade-config.cmake DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/kaskade)
-write_basic_package_version_file(kaskade-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(kaskade-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/kaskade-config-version.cmake DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/kaskade)
 
 # The pkg-config file names its directories relative to itself, so that it is valid under any prefix.

@@ -1,4 +1,4 @@
-"""The README's known issues and the tests that are expected to fail match one for one."""
+"""docs/known-issues.md and the tests that are expected to fail match one for one."""
 
 import ast
 import re
@@ -13,6 +13,6 @@ def list_marked_tests():
                 yield f"{path.relative_to(REPOSITORY)}::{function.name}"
 
 
-def test_the_readme_names_exactly_the_tests_that_are_expected_to_fail():
-    section = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    assert sorted(re.findall(r"`(tests/\S+\.py::\w+)`", section)) == sorted(list_marked_tests())
+def test_the_list_names_exactly_the_tests_that_are_expected_to_fail():
+    text = (REPOSITORY / "docs/known-issues.md").read_text()
+    assert sorted(re.findall(r"`(tests/\S+\.py::\w+)`", text)) == sorted(list_marked_tests())

@@ -65,8 +65,6 @@ struct KeyLocation {
   // 0 unless an operator has accepted the loss of the group's copies. Then writes whose version has a lower term may be
   // missing, and all later writes have this term or a higher one.
   uint64_t lineage = 0;
-  // The cluster admits nodes of release 0244dab, or has done so.
-  bool was_upgraded = false;
 };
 
 // A put of unknown size with bounded memory. Make one call at a time. Destruction before Finish abandons the put.

@@ -208,9 +208,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
         if (replies.contains(node) || address.empty()) continue;
         loop_->Post([this, peer = MakeNodePeer(node), address, is_fenced, request = InspectRequest{tag, groups}] {
           transport_->SetAddress(peer, address);
-          if (!is_fenced || transport_->LacksExtensions(peer)) return transport_->Send(peer, request);
-          transport_->Connect(peer);
-          if (transport_->AcceptsExtensions(peer)) transport_->Send(peer, FenceRequest{request});
+          transport_->Send(peer, is_fenced ? Message(FenceRequest{request}) : Message(request));
         });
       }
     } while (!WaitForResend(lock, deadline, [&] { return replies.size() == groups_by_node.size(); }));

@@ -109,12 +109,7 @@ class ClientCoreImpl final : public ClientCore {
     WaitForMap(context_->options.client.timeout, [this, key = std::move(key), done = std::move(done)](Status status) {
       if (!status.ok()) return done(status);
       const GroupId group = context_->map.GetGroupOfKey(key);
-      const GroupRow& row = context_->map.groups[group];
-      const auto has_old_boot = [&](Member voter) {
-        return !AllowsBallots(context_->map.GetNode(voter.node).incarnation.value());
-      };
-      const bool was_upgraded = HasUpgradeMark(context_->map) || std::ranges::any_of(row.voters, has_old_boot);
-      done(KeyLocation{group, row.lineage, was_upgraded});
+      done(KeyLocation{group, context_->map.groups[group].lineage});
     });
   }
 

@@ -25,8 +25,6 @@ inline constexpr std::string_view kResultPrefix = ".s3/r/";           // NAME/BU
 inline constexpr std::string_view kUploadIndexPrefix = ".s3/u/";      // NAME/BUCKET_ID/KEY, a zero byte, UPLOAD_ID
 inline constexpr std::string_view kUploadPrefix = ".s3/m/";  // UPLOAD_ID/, UPLOAD_ID/dDATA_ID, UPLOAD_ID/pNUMBER
 inline constexpr std::string_view kSweepKey = ".s3/sweep";
-// Exists while a gateway of layout s3.v1 may be running. UpgradeDetector writes it, and an operator deletes it.
-inline constexpr std::string_view kUpgradeKey = ".s3/upgrade";
 inline constexpr size_t kUploadIdSize = 32;
 inline constexpr size_t kBucketCopyCount = 8;
 inline constexpr size_t kSweepClockIdSize = 8;
@@ -98,7 +96,7 @@ enum class BucketState : uint8_t {
   kAdopted,    // Never stored: the record has no extension.
   kCreating,   // The bucket may not be in the index yet, and does not exist for any request.
   kRestoring,  // Written from a copy. It is valid unless the bucket has a tombstone.
-  kUnindexed,  // Created during an upgrade. It exists, but if the upgrade has ended, the index must have it first.
+  kUnindexed,  // Release 34df209 wrote it beside layout s3.v1. It exists, but the index must have it first.
 };
 
 // The payload of a replica of the index of buckets.

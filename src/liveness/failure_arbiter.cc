@@ -224,9 +224,8 @@ class FailureArbiterImpl final : public FailureArbiter {
 
   void HandleProbeReply(NodeId node, const ProbeReply& reply) {
     if (!RecordHeartbeat(node, reply.heartbeat)) return;
-    // The node's datagrams may go to a former address of this monitor. A node of release 0244dab would take an echo as
-    // proof that they arrive.
-    if (AllowsBallots(map_.epoch)) EchoHeartbeat(node, reply.heartbeat);
+    // The node's datagrams may go to a former address of this monitor.
+    EchoHeartbeat(node, reply.heartbeat);
     Evidence& evidence = nodes_[node].evidence;
     const std::optional<Duration> round_trip_time = evidence.probe.HandleReply(reply, GetTime());
     if (!round_trip_time) return;

@@ -22,9 +22,6 @@ inline constexpr uint32_t kUpgradeMark = 1;
 inline bool HasUpgradeMark(const ClusterMap& map) {
   return AllowsBallots(map.epoch) && map.settings.read_lease_us == kUpgradeMark;
 }
-inline uint32_t GetReadLeaseMicroseconds(const ClusterMap& map) {
-  return AllowsBallots(map.epoch) ? 0 : map.settings.read_lease_us;
-}
 
 template <typename T>
 concept HasBallot = std::same_as<T, Term> || std::same_as<T, RowVersion>;

@@ -39,7 +39,7 @@ void BootHistory::Poll() {
   if (unconfirmed_nodes_.empty()) silent_monitors_.clear();
   for (const uint64_t index : silent_monitors_) {
     const PeerId peer = MakeMonitorPeer(index);
-    if (network_.AcceptsExtensions(peer) && !network_.IsCongested(peer)) network_.Send(peer, BootHistoryRequest{tag_});
+    if (network_.IsConnected(peer) && !network_.IsCongested(peer)) network_.Send(peer, BootHistoryRequest{tag_});
   }
 }
 

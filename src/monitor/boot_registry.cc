@@ -87,7 +87,7 @@ std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
       const TimePoint request_time = keeps_request ? boot.last_time : clock_.now;
       withheld_reply_expiry_ = std::max(withheld_reply_expiry_, request_time + options_.stalled_leader_timeout * 2 / 3);
     }
-    const bool is_compatible = !AllowsBallots(state_.map.epoch) || network_.AcceptsExtensions(MakeNodePeer(node));
+    const bool is_compatible = !AllowsBallots(state_.map.epoch) || network_.IsConnected(MakeNodePeer(node));
     if (!is_finished && !reply && is_compatible && !IsUpElsewhere(boot) && !AwaitsHistory(boot))
       admissible.push_back(boot.request);
     entry = is_finished ? waiting_.erase(entry) : std::next(entry);
@@ -98,9 +98,6 @@ std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
 std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) const {
   using enum BootReply::Outcome;
   const BootRequest& request = boot.request;
-  if (AllowsBallots(state_.map.epoch) && network_.LacksExtensions(MakeNodePeer(request.node))) {
-    return BootReply{.outcome = kRefused, .reason = "the cluster uses takeovers, which this release lacks; upgrade it"};
-  }
   const NodeRecord& record = state_.map.GetNode(request.node);
   const NodeLedger& ledger = state_.GetLedger(request.node);
   const bool is_same_store = request.store_id == ledger.store_id;
@@ -161,7 +158,7 @@ bool BootRegistry::AwaitsHistory(const WaitingBoot& boot) const {
 
 bool BootRegistry::AreAllUpgraded() const {
   return std::ranges::all_of(waiting_,
-                             [&](const auto& entry) { return network_.AcceptsExtensions(MakeNodePeer(entry.first)); });
+                             [&](const auto& entry) { return network_.IsConnected(MakeNodePeer(entry.first)); });
 }
 
 std::pair<TimePoint, TimePoint> BootRegistry::GetArrivalRange() const {

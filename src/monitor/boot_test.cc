@@ -198,10 +198,7 @@ TEST_F(BootTest, RefusesASecondProcessWhileTheFirstIsUp) {
 
 TEST_F(BootTest, KeepsOneLeaderBesideARefusedNodeThatRestartsInALoop) {
   BootRequest request = boot_;
-  request.node = 6;
-  request.address = "host:6";
-  cluster_.AddNode("0");
-  cluster_.old_peers.insert(MakeNodePeer(request.node));
+  request.address = "host:6";  // Node 0 is running at another address.
   for (int attempt = 0; attempt < 20; ++attempt) {
     ++request.boot_nonce;
     cluster_.SendToMonitors(MakeNodePeer(request.node), request);

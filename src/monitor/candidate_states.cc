@@ -18,7 +18,7 @@ MonitorState DecodeState(const std::string& input) {
 
 void CandidateStates::HandleRequest(uint64_t monitor_index) {
   const PeerId peer = MakeMonitorPeer(monitor_index);
-  if (!network_.AcceptsExtensions(peer) || network_.IsCongested(peer)) return;
+  if (!network_.IsConnected(peer) || network_.IsCongested(peer)) return;
   network_.Send(
       peer, KnownStates{EncodeEpochRecord(log_.GetState().MakeSnapshot()), EncodeEpochRecord(backup_.MakeSnapshot())});
 }
@@ -38,8 +38,6 @@ Result<std::vector<CandidateState>> CandidateStates::CollectStates(TimePoint req
     if (peer != peers_.end() && std::max(peer->second.current.map.epoch, peer->second.backup.map.epoch) >= epoch) {
       continue;
     }
-    // A monitor of release 0244dab does not send its states.
-    if (network_.LacksExtensions(MakeMonitorPeer(index)) && epoch <= GetHighestOwnEpoch()) continue;
     network_.Send(MakeMonitorPeer(index), MapRequest{GetHighestOwnEpoch()});
     status = MakeError(StatusCode::kUnavailable, "fetching the map and the backup of monitor {}", index);
   }

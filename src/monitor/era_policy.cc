@@ -90,7 +90,7 @@ bool EraPolicy::NeedsEpoch(Epoch epoch) const {
 
 bool EraPolicy::IsHeldOldNode(NodeId node) const {
   return !AllowsBallots(state_.map.epoch) && !state_.GetLedger(node).held_groups.empty() &&
-         reports_.FindStatus(node) != nullptr && !network_.AcceptsExtensions(MakeNodePeer(node));
+         reports_.FindStatus(node) != nullptr && !network_.IsConnected(MakeNodePeer(node));
 }
 
 bool EraPolicy::AwaitsEra(NodeId node, Epoch epoch) const {

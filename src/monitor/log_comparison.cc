@@ -36,7 +36,7 @@ bool LogComparison::FetchLastRequests(const BootRequest& boot) {
   StoreRequests& store = stores_[boot.node];
   if (store.boot_nonce != boot.boot_nonce) store = {.boot_nonce = boot.boot_nonce};
   const PeerId peer = MakeNodePeer(boot.node);
-  if (store.has_reply || network_.LacksExtensions(peer)) return true;
+  if (store.has_reply) return true;
   InspectRequest request{.tag = boot.boot_nonce};
   for (const StoredLog& log : boot.logs) {
     if (log.group != kEpochMarkGroup) request.groups.push_back(log.group);

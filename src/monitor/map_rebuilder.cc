@@ -244,7 +244,7 @@ std::set<NodeId> MapRebuilder::ListUnprovenNodes(const ClusterMap& map, bool is_
 std::vector<NodeId> MapRebuilder::ListOldBootingNodes(const std::set<NodeId>& lost_nodes) const {
   std::vector<NodeId> nodes;
   std::ranges::copy_if(std::views::keys(boots_), std::back_inserter(nodes), [&](NodeId node) {
-    return IsBooting(node) && !lost_nodes.contains(node) && !network_.AcceptsExtensions(MakeNodePeer(node));
+    return IsBooting(node) && !lost_nodes.contains(node) && !network_.IsConnected(MakeNodePeer(node));
   });
   return nodes;
 }

@@ -13,7 +13,7 @@ namespace kaskade {
 void MapVerifier::HandleNodeClaim(NodeId node) {
   if (IsFinished()) return;
   heard_nodes_.insert(node);
-  if (network_.AcceptsExtensions(MakeNodePeer(node))) upgraded_nodes_.insert(node);
+  if (network_.IsConnected(MakeNodePeer(node))) upgraded_nodes_.insert(node);
   silent_nodes_.erase(node);
   // The holds are listed again, since a settled group may now have a pair.
   if (uncommitted_holds_.contains(node)) listed_epoch_ = 0;

@@ -178,7 +178,7 @@ class MonitorImpl final : public Monitor {
     if (auto* status = std::get_if<NodeStatus>(&message)) {
       // A node of release 0244dab must not be marked up beside ballots.
       if (AllowsBallots(std::max(GetMap().epoch, status->map_epoch)) && !GetMap().GetNode(node).up &&
-          !network_.AcceptsExtensions(MakeNodePeer(node)))
+          !network_.IsConnected(MakeNodePeer(node)))
         return;
       for (const Epoch epoch : {status->map_epoch, status->newest_row_version}) log_.HandleNodeClaim(node, epoch);
       verifier_.HandleNodeClaim(node);

@@ -14,11 +14,11 @@ bool MayEnableBallots(const MonitorOptions& options, const ClusterMap& map, cons
     const PeerId monitor = MakeMonitorPeer(index);
     if (index == options.index) continue;
     // A new cluster does not wait for a monitor that has not started.
-    if (map.epoch == 0 ? network.LacksExtensions(monitor) : !network.AcceptsExtensions(monitor)) return false;
+    if (map.epoch != 0 && !network.IsConnected(monitor)) return false;
   }
   std::set<NodeId> unknown_nodes;
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
-    if (map.nodes[node].address.empty() || network.AcceptsExtensions(MakeNodePeer(node))) continue;
+    if (map.nodes[node].address.empty() || network.IsConnected(MakeNodePeer(node))) continue;
     if (map.nodes[node].up) return KASKADE_PLANTED_BUG("enable_ballots_beside_old_node");
     unknown_nodes.insert(node);
   }

@@ -38,11 +38,8 @@ void SessionVerifier::HandleBeacon(uint64_t monitor_index, const MonitorBeacon& 
 std::optional<EpochBuilder> SessionVerifier::PlanHolds() {
   if (clock_.now < reply_deadline_) return std::nullopt;
   std::optional<EpochBuilder> builder(std::in_place, log_.GetState(), log_.SkipLostEpochs(log_.GetState().map.epoch));
-  // A node of release 0244dab follows any higher term.
-  const auto is_old = [&](Member voter) { return network_.LacksExtensions(MakeNodePeer(voter.node)); };
   HoldGroups(
-      *builder, [&](NodeId node) { return history_.MayLackEpochOf(node); },
-      [&](const GroupRow& row) { return AllowsBallots(row.term) || std::ranges::none_of(row.voters, is_old); });
+      *builder, [&](NodeId node) { return history_.MayLackEpochOf(node); }, [](const GroupRow&) { return true; });
   if (builder->HasChanges()) {
     spdlog::info("etcd may have been restored, and a monitor cannot rule that out; holding groups until nodes report");
     return builder;
@@ -61,8 +58,7 @@ void SessionVerifier::UpdateOldMonitors() {
   for (uint32_t index = 0; index < options_.monitor_count; ++index) {
     if (index == options_.index) continue;
     const PeerId peer = MakeMonitorPeer(index);
-    if (network_.AcceptsExtensions(peer)) old_monitors_.erase(index);
-    if (network_.LacksExtensions(peer)) old_monitors_.insert(index);
+    if (network_.IsConnected(peer)) old_monitors_.erase(index);
   }
 }
 

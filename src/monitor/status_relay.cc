@@ -23,7 +23,7 @@ void StatusRelay::HandleNodeMessage(NodeId node, const Message& message) {
   if (status == nullptr) return;
   for (const uint32_t index : pending->second.monitor_indexes) {
     const PeerId peer = MakeMonitorPeer(index);
-    if (network_.AcceptsExtensions(peer))
+    if (network_.IsConnected(peer))
       network_.Send(peer, RelayedStatus{node, pending->second.waits, pending->second.copy_lag, *status});
   }
   pending_relays_.erase(pending);
@@ -44,7 +44,7 @@ void StatusRelay::Poll() {
   }
   if (request.nodes.empty()) return;
   for (const PeerId peer : MakeMonitorPeers(options_.monitor_count)) {
-    if (peer.id != options_.index && network_.AcceptsExtensions(peer) && !network_.IsCongested(peer)) {
+    if (peer.id != options_.index && network_.IsConnected(peer) && !network_.IsCongested(peer)) {
       network_.Send(peer, request);
     }
   }

@@ -26,7 +26,7 @@ void AddressCheckServer::HandleCheckMessage(PeerId sender, const Message& messag
   const bool is_monitor = transport_.GetSelf().role == Role::kMonitor;
   if (const auto* reply = std::get_if<AddressCheckReply>(&message)) {
     const PeerId node = MakeNodePeer(reply->request.node);
-    if (is_monitor && transport_.AcceptsExtensions(node)) transport_.Send(node, *reply);
+    if (is_monitor && transport_.IsConnected(node)) transport_.Send(node, *reply);
     return;
   }
   const auto& request = std::get<AddressCheckRequest>(message);
@@ -37,7 +37,7 @@ void AddressCheckServer::HandleCheckMessage(PeerId sender, const Message& messag
           reply.error = fmt::format("{} reports: {:.512}", DescribePeer(transport_.GetSelf()),
                                     instance.ok() ? "another process answers there" : instance.status().message());
         }
-        if (transport_.AcceptsExtensions(sender)) transport_.Send(sender, std::move(reply));
+        if (transport_.IsConnected(sender)) transport_.Send(sender, std::move(reply));
       });
 }
 
@@ -47,7 +47,7 @@ uint32_t AddressCheckServer::AskWitnesses(const AddressCheckRequest& request) {
   uint32_t count = 0;
   for (size_t step = 0; step < map_.nodes.size() && count < kMaxWitnessCount; ++step) {
     const auto node = static_cast<NodeId>(((start % map_.nodes.size()) + step) % map_.nodes.size());
-    if (node == request.node || !map_.nodes[node].up || !transport_.AcceptsExtensions(MakeNodePeer(node))) continue;
+    if (node == request.node || !map_.nodes[node].up || !transport_.IsConnected(MakeNodePeer(node))) continue;
     transport_.Send(MakeNodePeer(node), request);
     ++count;
   }
@@ -89,9 +89,8 @@ TimePoint AddressCheck::Poll() {
   }
   for (uint32_t index = 0; index < monitors_.size(); ++index) {
     const PeerId monitor = MakeMonitorPeer(index);
-    const bool is_connected = transport_.AcceptsExtensions(monitor) || transport_.LacksExtensions(monitor);
     if (monitors_[index] != MonitorState::kConnecting) continue;
-    if (!is_connected) {
+    if (!transport_.IsConnected(monitor)) {
       if (clock_.now >= connect_deadline_) monitors_[index] = MonitorState::kAbsent;
       continue;
     }
@@ -102,8 +101,7 @@ TimePoint AddressCheck::Poll() {
                                                  setting, DescribePeer(monitor))});
       continue;
     }
-    // A monitor of a release without this check has no objection.
-    transport_.AcceptsExtensions(monitor) ? transport_.Send(monitor, request_) : HandleReply(monitor, {request_});
+    transport_.Send(monitor, request_);
   }
   if (HasMajority() || CountOutstandingResults() == 0 || clock_.now >= deadline_) FinishRound();
   if (!is_round_running_) return deadline_;

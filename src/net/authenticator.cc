@@ -15,7 +15,14 @@ namespace {
 constexpr std::string_view kMagic = "KASKADE";
 constexpr uint32_t kMinVersion = 1;
 constexpr uint32_t kMaxVersion = 1;
-constexpr uint64_t kFeatures = kBaseFeatures | kExtensionFeature | kRelayFeature;
+constexpr uint64_t kFeatures = kRequiredFeatures;
+
+Status CheckFeatures(PeerId peer, uint64_t features) {
+  if ((features & kRequiredFeatures) == kRequiredFeatures) return {};
+  return MakeError(StatusCode::kPermissionDenied,
+                   "{} runs a release before 0.2.0 (commit 34df209), which cannot run beside this one; upgrade it",
+                   DescribePeer(peer));
+}
 constexpr size_t kMacSize = 32;
 constexpr size_t kNonceSize = 16;
 
@@ -129,6 +136,7 @@ Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) 
     return MakeError(StatusCode::kUnavailable, "the address belongs to {}, not to {}", DescribePeer(self_),
                      DescribePeer(hello.acceptor));
   }
+  KASKADE_RETURN_IF_ERROR(CheckFeatures(hello.initiator, hello.features));
   handshake = {.peer = hello.initiator,
                .channel = hello.channel,
                .peer_instance = hello.instance,
@@ -166,6 +174,7 @@ Status Authenticator::VerifyChallenge(std::string_view frame, Handshake& handsha
     return MakeError(StatusCode::kPermissionDenied, "the acceptor chose unsupported wire version {}",
                      challenge.version);
   }
+  KASKADE_RETURN_IF_ERROR(CheckFeatures(handshake.peer, challenge.features));
   handshake.peer_instance = challenge.instance;
   handshake.version = challenge.version;
   handshake.features = challenge.features & kFeatures;

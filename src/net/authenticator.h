@@ -23,10 +23,8 @@ inline constexpr std::string_view kOtherClusterReason = "the acceptor belongs to
 
 inline constexpr size_t kMaxHandshakeFrameSize = 1024;
 
-// Bits of Handshake::features.
-inline constexpr uint64_t kBaseFeatures = 1 | 4;  // Release 0244dab uses attachments and refills only if they are set.
-inline constexpr uint64_t kExtensionFeature = 8;  // The message types after RefillReply, and checks of frame sizes.
-inline constexpr uint64_t kRelayFeature = 16;  // The message types from RelayedBeacon on, which commit fda548c lacks.
+// The bits of Handshake::features that release 34df209 sets. It reduces its protocol for a peer without them.
+inline constexpr uint64_t kRequiredFeatures = 1 | 4 | 8 | 16;
 
 // The state of one connection's three-frame handshake, and its outcome.
 struct Handshake {

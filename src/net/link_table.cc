@@ -130,10 +130,9 @@ TimePoint LinkTable::GetPartialMessageTime(PeerId id) const {
   return session != nullptr ? session->GetPartialFrameTime() : TimePoint::min();
 }
 
-bool LinkTable::HasFeature(PeerId id, uint64_t feature) const {
+bool LinkTable::IsConnected(PeerId id) const {
   const Peer* peer = FindPeer(id);
-  return peer != nullptr &&
-         std::ranges::any_of(peer->links, [&](const Link& link) { return link.HasFeature(feature); });
+  return peer != nullptr && std::ranges::any_of(peer->links, &Link::IsEstablished);
 }
 
 std::string LinkTable::FindDifferentKey(PeerId id) const {
@@ -442,7 +441,7 @@ void LinkTable::EstablishSession(Session& session) {
       !peer.address.empty()) {
     QueueDial(handshake.peer, Channel::kBulk, peer.GetLink(Channel::kBulk));
   }
-  if (link.HasFeature(kExtensionFeature)) session.PrepareOutput().EnableSizeChecks();
+  session.PrepareOutput().EnableSizeChecks();
   for (const Bytes& frame : link.TakeWaitingFrames()) link.AppendFrame(frame);
 }
 

@@ -46,7 +46,6 @@ class Session final : public Connection {
 // One channel to one peer, across reconnections.
 struct Link {
   bool IsEstablished() const { return session != nullptr && session->state == Session::State::kEstablished; }
-  bool HasFeature(uint64_t feature) const { return IsEstablished() && (session->handshake.features & feature) != 0; }
   size_t GetQueuedSize() const { return IsEstablished() ? session->GetOutputSize() : waiting_size; }
   void AppendFrame(const Bytes& frame) {
     if (IsEstablished()) return session->PrepareOutput().AppendFrame(frame);
@@ -83,7 +82,7 @@ class LinkTable {
   bool IsCongested(PeerId id) const;
   BulkProgress GetBulkProgress(PeerId id) const;
   TimePoint GetPartialMessageTime(PeerId id) const;
-  bool HasFeature(PeerId id, uint64_t feature) const;
+  bool IsConnected(PeerId id) const;
 
   // As in Transport.
   std::string FindDifferentKey(PeerId id) const;

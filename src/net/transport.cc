@@ -67,7 +67,7 @@ class SocketTransport final : public Transport {
 
   void Send(PeerId id, Message message) override {
     if (id == self_) return inbox_.AddOwnMessage(std::move(message));
-    if (!LacksMessageType(id, message)) links_.QueueMessage(id, message);
+    links_.QueueMessage(id, message);
   }
 
   void Multicast(const std::vector<PeerId>& ids, const Message& message) override {
@@ -75,7 +75,7 @@ class SocketTransport final : public Transport {
     for (const PeerId id : ids) {
       if (id == self_) {
         inbox_.AddOwnMessage(message);
-      } else if (!LacksMessageType(id, message)) {
+      } else {
         links_.QueueFrame(id, GetChannel(message), frame);
       }
     }
@@ -86,11 +86,7 @@ class SocketTransport final : public Transport {
   BulkProgress GetBulkProgress(PeerId id) const override { return links_.GetBulkProgress(id); }
   TimePoint GetPartialMessageTime(PeerId id) const override { return links_.GetPartialMessageTime(id); }
 
-  bool AcceptsExtensions(PeerId id) const override { return links_.HasFeature(id, kExtensionFeature); }
-  bool AcceptsPageSeries(PeerId id) const override { return links_.HasFeature(id, kRelayFeature); }
-  bool LacksExtensions(PeerId id) const override {
-    return links_.HasFeature(id, kBaseFeatures) && !AcceptsExtensions(id);
-  }
+  bool IsConnected(PeerId id) const override { return links_.IsConnected(id); }
 
   void SendDatagram(PeerId id, const Message& message) override {
     if (!datagram_socket_) return;
@@ -113,12 +109,6 @@ class SocketTransport final : public Transport {
   }
 
  private:
-  // Whether `id` would close the connection on `message`. The senders of these types tolerate their loss.
-  bool LacksMessageType(PeerId id, const Message& message) const {
-    return message.index() >= boost::mp11::mp_find<Message, RelayedBeacon>::value && AcceptsExtensions(id) &&
-           !links_.HasFeature(id, kRelayFeature);
-  }
-
   // Returns the latest time of the next batch.
   TimePoint FlushOutput() {
     TimePoint deadline = links_.FlushOutput();

@@ -157,14 +157,7 @@ class NodeImpl final : public Node, private ControlPlane {
   void RecordRow(const GroupRow& row) override { epoch_mark_.RecordRow(row); }
   void RecordEpoch(Epoch epoch) override { epoch_mark_.RecordEpoch(epoch); }
   bool IsMonitored() const override { return detector_->IsMonitored(); }
-  void SendToMonitors(Message message) override {
-    if (!std::holds_alternative<TermRequestBatch>(message) || AllowsBallots(GetMap().epoch))
-      return network_.Multicast(monitors_, message);
-    // A monitor of release 0244dab would close the connection.
-    for (const PeerId monitor : monitors_) {
-      if (network_.AcceptsExtensions(monitor)) network_.Send(monitor, message);
-    }
-  }
+  void SendToMonitors(Message message) override { network_.Multicast(monitors_, message); }
 
   // Returns false if `message` is for the data service.
   bool HandleControlMessage(PeerId sender, Message& message) {
@@ -203,8 +196,7 @@ class NodeImpl final : public Node, private ControlPlane {
 
   void ForwardBeacon(PeerId sender, const RelayedBeacon& beacon) {
     const PeerId receiver = MakeMonitorPeer(beacon.monitor_index);
-    if (receiver.id >= monitors_.size() || !network_.AcceptsExtensions(receiver) || network_.IsCongested(receiver))
-      return;
+    if (receiver.id >= monitors_.size() || !network_.IsConnected(receiver) || network_.IsCongested(receiver)) return;
     network_.Send(receiver, RelayedBeacon{static_cast<uint32_t>(sender.id), beacon.can_lead});
   }
 

@@ -53,7 +53,7 @@ void StatusReporter::SendStatus(const std::vector<PeerId>& monitors, const NodeS
                                 const std::vector<AwaitedNodes>& waits) const {
   const auto lag_us = static_cast<uint32_t>(std::min<uint64_t>(ToMicroseconds(data_service_.GetCopyLag()), UINT32_MAX));
   for (const PeerId monitor : monitors) {
-    if (!network_.AcceptsExtensions(monitor)) continue;
+    if (!network_.IsConnected(monitor)) continue;
     if (!waits.empty() || !sent_waits_.empty()) network_.Send(monitor, WaitReport{map_.epoch, waits});
     if (lag_us != 0) network_.Send(monitor, CopyLagReport{lag_us});
   }

@@ -138,11 +138,6 @@ bool Group::HandleRead(PeerId client, ReadRequest&& request) {
 void Group::HandleWrite(PeerId client, WriteRequest&& request) {
   Duration hold_time = replica_.options().request_hold_time;
   if (request.timeout_ms != 0) hold_time = std::min<Duration>(hold_time, std::chrono::milliseconds(request.timeout_ms));
-  // A client of release 0244dab asks for no takeover.
-  if (request.hold && follower_ && KnowsTerm(request.header.row_version, replica_.row().term) &&
-      replica_.context.network.LacksExtensions(client)) {
-    replica_.context.host.SuspectPrimary(replica_.row().primary.node);
-  }
   Dispatch(client, std::move(request), replica_.now() + hold_time);
 }
 

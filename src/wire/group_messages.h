@@ -73,10 +73,10 @@ struct Report {
   std::vector<LogEntry> tail;        // Follows `tail_previous`; may end before `last` if it answers a ReportRequest.
   bool tail_starts_at_base = false;  // The voter has no earlier entry in memory.
   uint32_t round = 0;                // Of the ReportRequest, or 0.
-  uint64_t remaining_lease_us = 0;   // A read lease that the voter granted may last this much longer.
+  uint64_t reserved = 0;
 };
 
-// The form in which release 0244dab sends some reports.
+// The form in which release 34df209 sends an untrusted report in a cluster without takeovers.
 struct PartnerReport {
   GroupHeader header;
   TargetSet partners;

@@ -36,35 +36,35 @@ using Message = std::variant<
     KnownNodes,
     // group_messages.h
     PartnerReport, RefillRequest, RefillReply, AdmissionRequest, Admission,
-    // group_messages.h, only where Network::AcceptsExtensions
+    // group_messages.h
     CopyRequest, CopyReply,
     // address_messages.h
     AddressCheckRequest, AddressCheckReply,
-    // monitor_messages.h, only where Network::AcceptsExtensions
+    // monitor_messages.h
     WaitReport,
     // takeover_messages.h
     Offer, EpochRequest, EpochReply, TermRequestBatch,
-    // client_messages.h, only where Network::AcceptsExtensions
+    // client_messages.h
     DelimitedListRequest,
-    // stage_messages.h, only where Network::AcceptsExtensions
+    // stage_messages.h
     ForwardedStageRequest,
-    // monitor_messages.h, only where Network::AcceptsExtensions
+    // monitor_messages.h
     FenceRequest,
-    // group_messages.h, only where Network::AcceptsExtensions
+    // group_messages.h
     ReleaseRequest, ReleaseReply,
-    // control_messages.h, only where Network::AcceptsExtensions
+    // control_messages.h
     KnownStates,
-    // client_messages.h, only where Network::AcceptsExtensions
+    // client_messages.h
     RelayRequest,
-    // control_messages.h, only where Network::AcceptsExtensions
+    // control_messages.h
     RelayedBeacon, StatusRelayRequest, RelayedStatus,
-    // monitor_messages.h, only where Network::AcceptsExtensions
+    // monitor_messages.h
     CopyLagReport,
     // takeover_messages.h
     HandoverRequest,
-    // group_messages.h, only where Network::AcceptsPageSeries
+    // group_messages.h
     CatchUpSeriesRequest,
-    // control_messages.h, only where Network::AcceptsExtensions
+    // control_messages.h
     BootHistoryRequest, BootHistoryReply>;
 
 // Combines lambdas into one visitor for std::visit.

@@ -13,7 +13,6 @@ namespace kaskade {
 namespace {
 
 constexpr size_t kMaxPageRecordCount = 1024;
-constexpr uint64_t kMaxLeaseUs = uint64_t{4} * UINT32_MAX;
 
 // Collects the first violation. Each CheckRules covers one struct, without the structs that it contains.
 class Validator {
@@ -166,7 +165,6 @@ class Validator {
   void CheckRules(const Report& report) {
     RequireCounters(report.tail_previous.term, report.tail_previous.index);
     RequireCounters(report.last.term, report.last.index, report.commit_index);
-    Require(report.remaining_lease_us <= kMaxLeaseUs, "the remaining lease exceeds the longest possible one");
   }
 
   void CheckRules(const Offer& offer) { RequireCounters(offer.term); }

@@ -28,7 +28,7 @@ enum class GroupState : uint8_t {
   kPeering,   // The primary waits for reports, or for the commit of its first entry.
   kDegraded,  // It serves, but is not clean.
   kClean,     // The voters are the 3 targets, all live and current, without missing payloads or past members.
-  kStalled,   // It has peered, but its entries have stopped committing. To monitors of 0244dab this is kDegraded.
+  kStalled,   // It has peered, but its entries have stopped committing.
 };
 
 // A primary's view of its group under the row `row_version`.

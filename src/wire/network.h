@@ -79,12 +79,8 @@ class Network {
   // Returns when bytes of an incomplete message last arrived on the other connection, or TimePoint::min().
   virtual TimePoint GetPartialMessageTime(PeerId /*peer*/) const { return TimePoint::min(); }
 
-  // Whether `peer` is known to understand the message types after RefillReply. False while it is not connected.
-  virtual bool AcceptsExtensions(PeerId /*peer*/) const { return true; }
-  // Whether `peer` is known not to understand them.
-  virtual bool LacksExtensions(PeerId /*peer*/) const { return false; }
-  // Like AcceptsExtensions for CatchUpSeriesRequest, which commit fda548c lacks too.
-  virtual bool AcceptsPageSeries(PeerId peer) const { return AcceptsExtensions(peer); }
+  // Whether a handshake with `peer` has completed on a connection that is still open.
+  virtual bool IsConnected(PeerId /*peer*/) const { return true; }
 
   virtual void SendDatagram(PeerId peer, const Message& message) = 0;
   // Returns the datagrams that arrived since the last call. Their arrival does not wake the Actor.

@@ -1,4 +1,4 @@
-"""Marks the tests of open bugs. Each has one line under "Known issues" in README.md."""
+"""Marks the tests of open bugs. Each has one line in docs/known-issues.md."""
 
 import pytest
 

@@ -10,7 +10,6 @@ import pytest
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.releases import requires_release
 from cluster.status_codes import OK
 from promises.markers import requires_rounds
 
@@ -39,17 +38,14 @@ class DeploymentWithThreeEtcdMembers(Deployment):
         statuses = [item["Status"] for item in json.loads(self.run_etcdctl("endpoint status -w json").stdout)]
         return [status["header"]["member_id"] for status in statuses].index(statuses[0]["leader"])
 
-    def start_with_node_release(self, select_release, node_release, node_count):
-        select_release("new")
+    def start_with_one_object(self, node_count):
         self.etcd_url = ",".join(map(self.get_client_url, range(3)))
         self.create(group_count=1, node_count=node_count)
         for member in range(3):
             self.start_etcd_member(member)
         self.start_monitors()
-        select_release(node_release)
         for node in range(node_count):
             self.start_node(node, rack=f"r{node % 7}")
-        select_release("new")
         self.wait_until_clean()
         self.put_object("key", b"value")
 
@@ -64,20 +60,11 @@ class DeploymentWithThreeEtcdMembers(Deployment):
         assert_promise(result.returncode == OK, self.run("explain", 0).stdout)
 
 
-@requires_release
-@pytest.mark.parametrize("has_monitor", [False, True])
-def test_a_group_of_old_nodes_outlives_one_machine(select_release, has_monitor):
-    with DeploymentWithThreeEtcdMembers() as deployment:
-        deployment.start_with_node_release(select_release, "old", node_count=6)
-        deployment.fail_machine(deployment.run_json("locate", "key")["primary"], has_monitor)
-        deployment.assert_put_succeeds()
-
-
 @requires_rounds
 @pytest.mark.parametrize("has_monitor", [False, True])
-def test_a_group_with_a_stand_in_replaces_a_failed_machine(select_release, has_monitor):
+def test_a_group_with_a_stand_in_replaces_a_failed_machine(has_monitor):
     with DeploymentWithThreeEtcdMembers() as deployment:
-        deployment.start_with_node_release(select_release, "new", node_count=21)  # Two are under 10%.
+        deployment.start_with_one_object(node_count=21)  # Two are under 10%.
         first, second, third = deployment.run_json("locate", "key")["voters"]
         deployment.stop_processes(f"node-{first}", signal_number=signal.SIGKILL)
         wait_until(

@@ -8,8 +8,6 @@ import pytest
 from cluster.deployment import INITIAL_NODES, MONITORS, NODES, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.releases import requires_release
-from promises.markers import requires_rounds
 
 OBJECTS = {f"key-{index}": f"value {index}".encode() for index in range(40)}
 
@@ -127,16 +125,6 @@ def start_monitor_with_abandoned_history(deployment):
     deployment.start_monitor(2)
     deployment.wait_until_store_is_behind()
     return abandoned_epoch
-
-
-@requires_rounds
-@requires_release
-def test_rebuild_map_of_the_old_release_abandons_no_history(deployment, request):
-    """That program does not print `abandoned_maps`, so its operator would confirm a loss of 0 nodes and 0 groups."""
-    start_monitor_with_abandoned_history(deployment)
-    request.getfixturevalue("select_release")
-    result = deployment.run("rebuild-map", "--yes", check=False)
-    assert_promise(result.returncode != 0 and b"upgrade it" in result.stderr, result)
 
 
 def test_the_backup_of_an_abandoned_history_is_named_and_not_continued(deployment):

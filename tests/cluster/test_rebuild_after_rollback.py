@@ -3,15 +3,12 @@
 import os
 import shutil
 import signal
-import time
 
 import pytest
 
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.releases import requires_release
-from cluster.test_lost_term_in_upgrade import LINKS, MixedDeployment
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
 
 
@@ -133,14 +130,6 @@ def test_a_disk_that_goes_back_with_etcd_and_the_backups_does_not_replace_a_writ
         assert_write_outlives_a_rebuild(network, deployment, holder_signal)
 
 
-@requires_release
-def test_an_older_disk_of_the_old_release_does_not_replace_a_write(network, select_release):
-    with MixedDeployment(network, select_release) as deployment:
-        start_with_marked_links_of_node_1(network, deployment)
-        write_and_roll_back_node_0(deployment, follower_signal=signal.SIGTERM)
-        assert_write_outlives_a_rebuild(network, deployment, signal.SIGTERM)
-
-
 def test_rebuild_lists_a_group_that_a_rollback_to_a_graceful_stop_endangers():
     with Deployment() as deployment:
         start_one_group(deployment)
@@ -185,46 +174,6 @@ def test_rebuild_lists_a_group_that_a_return_to_a_former_machine_endangers():
             path.unlink()
         deployment.replace_etcd(restores_snapshot=True)
         assert_loss_of_node_1_lists_the_group(deployment)
-
-
-@requires_release
-@pytest.mark.parametrize("standby_release", ["new", "old"])
-def test_an_old_primary_with_a_later_entry_waits_for_the_holder_of_a_write(network, select_release, standby_release):
-    """No monitor and no surviving node has seen the sequence of the upgraded node, whose disk goes back."""
-    with MixedDeployment(network, select_release) as deployment:
-        deployment.mark_links(network, {link: mark for mark, link in enumerate(LINKS, start=1)})
-        start_one_group(deployment)
-        deployment.stop_processes("monitor-2")
-        select_release(standby_release)
-        deployment.start_monitor(2)
-        select_release("new")
-        deployment.wait_until_monitors_are_up()
-        deployment.put_object("key", b"old")
-        row = deployment.get_row()
-        nodes = sorted(row["voters"], key=lambda node: node != row["primary"])
-        holder, damaged, stale = (f"node-{node}" for node in nodes)
-        deployment.stop_processes(damaged)
-        Deployment.start_node(deployment, nodes[1])
-        deployment.wait_until_clean()
-        deployment.cut_only(([damaged], [*MONITORS, stale]))
-        copy_running_store(deployment, nodes[1], deployment.directory / "copy")
-        deployment.put_object("other", b"the later entry")
-        time.sleep(0.2)  # The third voter receives that entry too.
-        deployment.cut_only(([damaged], [*MONITORS, stale]), ([holder], [*MONITORS, stale]))
-        deployment.put_object("key", b"new")
-        deployment.stop_processes(holder, damaged, signal_number=signal.SIGKILL)
-        shutil.rmtree(deployment.directory / f"data-{nodes[1]}")
-        (deployment.directory / "copy").rename(deployment.directory / f"data-{nodes[1]}")
-        time.sleep(7)  # TCP discards the unsent messages of the killed nodes.
-        deployment.cut_only()
-        wait_until(lambda: deployment.get_row()["primary"] == nodes[2], "the old node is appointed")
-        Deployment.start_node(deployment, nodes[1])
-        result = deployment.run("get", "key", "-", "--timeout-s", 6, check=False)
-        assert_promise(result.stdout != b"old", "the group has peered without the holder of the write")
-
-        deployment.start_node(nodes[0])
-        deployment.wait_until_clean()
-        assert_promise(deployment.get_object("key") == b"new", "the write is lost")
 
 
 @pytest.mark.parametrize("boots_on_empty_directory", [False, True])

@@ -14,10 +14,9 @@ import pytest
 
 from cluster import harness
 from cluster.deployment import MONITORS, NODES
+from cluster.firewalled_deployment import LINKS, SERVERS, FirewalledDeployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.test_delayed_lost_term import DeploymentWithFaultFiles
-from cluster.test_lost_term_in_upgrade import LINKS, SERVERS
 from cluster.test_partial_partitions import PartitionedDeployment
 from cluster.test_restore_beside_stale_monitor import (
     assert_get_returns_no_replaced_value,
@@ -108,14 +107,11 @@ def test_a_get_after_a_restore_behind_a_proxy_returns_no_replaced_value(network,
         assert_get_returns_no_replaced_value(deployment, snapshot_epoch)
 
 
-class RestorableDeployment(DeploymentWithFaultFiles):
+class RestorableDeployment(FirewalledDeployment):
     """Loses a voter change of its only group in a restore of etcd."""
 
     etcd_names = ("etcd",)  # The members that are restored.
     stale_monitors = (MONITORS[2],)  # They miss the change, and keep running.
-
-    def __init__(self, network):
-        super().__init__(network, select_release=lambda _: None)
 
     def signal_processes(self, signal_number, *names):
         for name in names:

@@ -1,18 +1,17 @@
-"""A put from a pipe that lasts through the upgrade from 0244dab."""
+"""A put from a pipe that lasts through the upgrade from the last release."""
 
 import random
 import subprocess
 import time
 
 from cluster.deployment import Deployment
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from cluster.releases import requires_release
 
 DATA = random.Random(1).randbytes(20_000_000)
 
 
 @requires_release
-@mark_known_issue("a node of 0244dab neither serves nor keeps its staged bytes", is_certain=False)
 def test_streamed_put_outlives_the_upgrade(select_release):
     select_release("old")
     with Deployment() as deployment:

@@ -16,7 +16,6 @@ from cluster import harness
 from cluster.deployment import MONITORS, NODES
 from cluster.harness import wait_until
 from cluster.known_issues import mark_known_issue
-from cluster.releases import requires_release
 from cluster.test_holds_after_etcd_election import DeploymentWithThreeEtcdMembers
 from cluster.test_new_monitor_after_restore import WARM_UP_TIME_S
 from cluster.test_restore_beneath_running_monitor import PROXY_PORT, SYNC_DELAY_S, RestorableDeployment
@@ -25,40 +24,6 @@ from promises.markers import requires_rounds
 pytestmark = requires_rounds
 
 SESSION_TIMEOUT_S = 2
-
-
-class DeploymentWithOldMonitor(RestorableDeployment):
-    """Monitor 1 runs `release`."""
-
-    def __init__(self, network, select_release, release):
-        super().__init__(network)
-        self.select_monitor_release = select_release
-        self.release = release
-        select_release("new")
-
-    def start_monitor(self, index):
-        self.select_monitor_release(self.release if index == 1 else "new")
-        super().start_monitor(index)
-        self.select_monitor_release("new")
-
-
-@requires_release
-@pytest.mark.parametrize(
-    "release", ["new", pytest.param("old", marks=mark_known_issue("no holds during an upgrade", is_certain=False))]
-)
-def test_a_restore_beside_an_old_monitor_loses_no_write(network, select_release, release):
-    with DeploymentWithOldMonitor(network, select_release, release) as deployment:
-        deployment.lose_a_voter_change()
-        deployment.assert_replaced_value_is_not_served()
-
-
-@requires_release
-@mark_known_issue("no holds beside a running monitor of 0244dab", is_certain=False)
-def test_a_restore_beside_a_running_old_monitor_loses_no_write(network, select_release):
-    with DeploymentWithOldMonitor(network, select_release, "old") as deployment:
-        deployment.stale_monitors = MONITORS[1:3]
-        deployment.lose_a_voter_change()
-        deployment.assert_replaced_value_is_not_served()
 
 
 class DeploymentWithIsolableEtcdMember(RestorableDeployment, DeploymentWithThreeEtcdMembers):

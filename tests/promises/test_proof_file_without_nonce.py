@@ -4,9 +4,17 @@ from pathlib import Path
 
 from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory
-from cluster.test_delayed_lost_term import compute_crc32c
 from promises.faults import apply_faults
 from promises.test_lost_write import get_voters
+
+
+def compute_crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
 
 
 def remove_boot_nonce(data_directory: Path, proof_path: Path) -> None:

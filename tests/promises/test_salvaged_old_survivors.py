@@ -8,11 +8,10 @@ import pytest
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
-from cluster.releases import requires_release
+from cluster.releases import requires_release, upgrade_monitors
 from promises.faults import apply_faults
 from promises.stores import CAPACITY_BYTES, collect_segments, read_segments
 from promises.test_truncated_entries_limits import read_survivors
-from promises.test_trust_disks_with_old_primary import upgrade_monitors
 
 pytestmark = requires_release
 

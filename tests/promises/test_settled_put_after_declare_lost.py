@@ -2,18 +2,15 @@
 
 import contextlib
 import signal
-import time
 
 import pytest
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.releases import requires_release
-from cluster.status_codes import NO_SPACE, NOT_FOUND, OK, OUTCOME_UNKNOWN
+from cluster.status_codes import NO_SPACE, NOT_FOUND, OUTCOME_UNKNOWN
 from promises.faults import apply_faults, send_signal
 from promises.test_lost_write import get_voters
 from promises.test_salvaged_journal_gap import read_segments
-from promises.test_trust_disks_with_old_primary import upgrade_monitors
 
 KEY = "refused-key"
 
@@ -81,19 +78,3 @@ def test_declare_lost_omits_a_refused_put_of_a_released_member(start_cluster, tm
         fill_disks(cluster, voters)
     assert put.returncode in (NO_SPACE, OUTCOME_UNKNOWN)
     assert_result_outlives_declare_lost(cluster, put.returncode, voters)
-
-
-@requires_release
-def test_declare_lost_omits_a_put_that_an_old_primary_refused(start_cluster, select_release, tmp_path):
-    cluster = start_cluster(nodes=3, groups=1)
-    upgrade_monitors(cluster, select_release)
-    with interrupt_put(cluster, tmp_path, timeout_s=30) as (put, _, followers):
-        select_release("old")
-        apply_faults(cluster, "restart", *followers)
-        select_release("new")
-        fill_disks(cluster, followers)
-        put.send_signal(signal.SIGCONT)
-        time.sleep(7)  # The client abandons the put after 4 s of refusals.
-        apply_faults(cluster, "heal", *followers)
-    assert put.returncode in (OK, NO_SPACE, OUTCOME_UNKNOWN)
-    assert_result_outlives_declare_lost(cluster, put.returncode, followers)

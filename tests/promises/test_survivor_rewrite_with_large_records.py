@@ -9,11 +9,10 @@ import pytest
 from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
 from cluster.known_issues import assert_promise
 from cluster.mounts import get_data_directory, mount_tmpfs
-from cluster.releases import requires_release
+from cluster.releases import requires_release, upgrade_monitors
 from cluster.status_codes import OK
 from promises.faults import apply_faults
 from promises.markers import requires_rounds
-from promises.test_trust_disks_with_old_primary import upgrade_monitors
 
 pytestmark = requires_release
 

@@ -49,6 +49,5 @@ def test_buckets_objects_and_uploads_of_the_release(select_release, start_cluste
         for s3 in (old, new):
             with expect_error("NoSuchBucket"):
                 s3.put_object(Bucket="idle", Key="key", Body=b"")
-        cluster.run("rm", ".s3/upgrade")
         wait_until(lambda: len(cluster.run("ls", ".s3/c/").stdout.split()) == 3 * 8, "the copies of all buckets")
         assert read_bucket(new) == expected

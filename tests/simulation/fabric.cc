@@ -46,10 +46,9 @@ bool Fabric::IsCongested(const Process& sender, PeerId peer) const {
          links_[sender.GetIndex()][receiver->GetIndex()].last_arrival_time > environment_.GetTime() + 100ms;
 }
 
-std::optional<bool> Fabric::IsNewRelease(const Process& process, PeerId peer) const {
+bool Fabric::IsConnected(const Process& process, PeerId peer) const {
   const Process* other = FindProcess(peer);
-  if (other == nullptr || !links_[process.GetIndex()][other->GetIndex()].is_open) return std::nullopt;
-  return !other->IsOldRelease();
+  return other != nullptr && links_[process.GetIndex()][other->GetIndex()].is_open;
 }
 
 bool Fabric::OpenLink(Process& sender, Process& receiver) {

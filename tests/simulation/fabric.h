@@ -40,8 +40,7 @@ class Fabric {
   void Send(Process& sender, PeerId peer, Message message);
   void SendDatagram(Process& sender, PeerId peer, const Message& message);
   bool IsCongested(const Process& sender, PeerId peer) const;
-  // Returns what the handshake has told `process` about `peer`, or nothing while they are not connected.
-  std::optional<bool> IsNewRelease(const Process& process, PeerId peer) const;
+  bool IsConnected(const Process& process, PeerId peer) const;
 
   Link& GetLink(const Process& sender, const Process& receiver);
   // Delays the messages of type `Body` that are sent to `receiver` before `time` until then.

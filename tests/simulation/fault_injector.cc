@@ -42,7 +42,6 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
   cluster.fabric.AddObserver(std::bind_front(&FaultInjector::HandleMessage, this));
   ScheduleRandomFault();
   if (environment_.scenario.restores_etcd) etcd_restore_.emplace(cluster, invariants);
-  if (environment_.scenario.upgrades_release) rolling_upgrade_.emplace(cluster);
   if (environment_.scenario.trusts_disks) trusting_operator_.emplace(cluster);
   if (environment_.scenario.unmounts_disks) unmounted_disks_.emplace(cluster, damage_);
 }

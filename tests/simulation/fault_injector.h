@@ -6,7 +6,6 @@
 #include "simulation/disk_damage.h"
 #include "simulation/etcd_restore.h"
 #include "simulation/map_editor.h"
-#include "simulation/rolling_upgrade.h"
 #include "simulation/trusting_operator.h"
 #include "simulation/unmounted_disks.h"
 
@@ -54,7 +53,6 @@ class FaultInjector {
   std::optional<FollowerCut> planned_cut_;
   uint32_t triggered_fault_count_ = 0;
   std::optional<EtcdRestore> etcd_restore_;
-  std::optional<RollingUpgrade> rolling_upgrade_;
   std::optional<TrustingOperator> trusting_operator_;
   std::optional<UnmountedDisks> unmounted_disks_;
 };

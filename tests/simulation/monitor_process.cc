@@ -6,7 +6,6 @@ Actor& MonitorProcess::CreateActor() {
   known_sequences_.clear();
   MonitorOptions options = environment_.scenario.monitor;
   options.index = GetId().id;
-  options.uses_takeovers = !IsOldRelease();
   options.seed = environment_.random.DrawBits();
   monitor_ = Monitor::Create(options, clock_, *this, *this);
   if (backup_.delta.epoch != 0) monitor_->SetBackup(backup_);

@@ -45,7 +45,6 @@ Actor& NodeProcess::CreateActor() {
   options.id = id_;
   options.address = fmt::format("node-{}:1", id_);
   options.rack = fmt::format("rack-{}", id_ % scenario.rack_count);
-  options.group.starts_takeovers = !IsOldRelease();
   options.seed = environment_.random.DrawBits();
   node_ = Node::Create(options, clock_, *store_, proof_memory_, *this);
   RunBackgroundWork();
@@ -56,9 +55,7 @@ void NodeProcess::DestroyActor() {
   const bool is_clean_close = node_->GetExitStatus().has_value();
   node_.reset();
   disk_ = is_clean_close ? store_->GetImage() : store_->MakeCrashImage();
-  // The old release leaves no proof of an intact disk.
-  if (IsOldRelease()) disk_.groups.erase(kStopRecordGroup);
-  has_rebooted_ = !HasPower() || IsOldRelease() || (is_clean_close && environment_.random.DrawFlag(0.5));
+  has_rebooted_ = !HasPower() || (is_clean_close && environment_.random.DrawFlag(0.5));
   store_.reset();
   sync_start_time_.reset();
   scheduled_callback_count_ = 0;

@@ -18,8 +18,7 @@ Process::Process(Environment& environment, Fabric& fabric, PeerId id)
 void Process::Start() {
   if (IsRunning()) return;
   if (id_.role == Role::kClient && instance_ != 0) id_.id += kClientIdStep;
-  is_old_release_ = has_old_release_;
-  KASKADE_TRACE(environment_, "{} starts{}", Describe(id_), is_old_release_ ? " as the old release" : "");
+  KASKADE_TRACE(environment_, "{} starts", Describe(id_));
   if (!std::exchange(has_power_, true)) fabric_.ResetConnections(*this, false);
   ++instance_;
   // The monotonic clock counts from the machine's boot.

@@ -24,10 +24,6 @@ class Process : public Network {
   bool IsRunning() const { return actor_ != nullptr; }
   bool IsPaused() const { return environment_.GetTime() < paused_until_; }
   bool HasPower() const { return has_power_; }
-  // Whether the current instance, or else the last one, stands for release 0244dab.
-  bool IsOldRelease() const { return is_old_release_; }
-  // Takes effect at the next start.
-  void InstallNewRelease() { has_old_release_ = false; }
 
   // Does nothing if it is running.
   void Start();
@@ -58,13 +54,7 @@ class Process : public Network {
   void Connect(PeerId peer) override { fabric_.Connect(*this, peer); }
   void Send(PeerId peer, Message message) override { fabric_.Send(*this, peer, std::move(message)); }
   bool IsCongested(PeerId peer) const override { return fabric_.IsCongested(*this, peer); }
-  // The old release treats every peer as one of its own.
-  bool AcceptsExtensions(PeerId peer) const override {
-    return !is_old_release_ && fabric_.IsNewRelease(*this, peer) == true;
-  }
-  bool LacksExtensions(PeerId peer) const override {
-    return is_old_release_ || fabric_.IsNewRelease(*this, peer) == false;
-  }
+  bool IsConnected(PeerId peer) const override { return fabric_.IsConnected(*this, peer); }
   void SendDatagram(PeerId peer, const Message& message) override { fabric_.SendDatagram(*this, peer, message); }
   std::vector<Datagram> ReceiveDatagrams() override;
 
@@ -90,8 +80,6 @@ class Process : public Network {
   Actor* actor_ = nullptr;
   uint32_t instance_ = 0;
   bool has_power_ = true;
-  bool has_old_release_ = environment_.scenario.upgrades_release && id_.role != Role::kClient;
-  bool is_old_release_ = has_old_release_;
   TimePoint paused_until_;
   std::deque<Task> deferred_tasks_;
   std::vector<std::pair<TimePoint, Datagram>> datagrams_;

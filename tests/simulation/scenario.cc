@@ -285,16 +285,6 @@ void FocusOnReleases(KeyedRandom& random, Scenario& scenario) {
   GetWeight(scenario, FaultKind::kDestroyVoters) = 0;
 }
 
-// Release 0244dab has neither rule A nor the trust rule, so no disk is lost or rolled back.
-void FocusOnUpgrade(Scenario& scenario) {
-  scenario.upgrades_release = true;
-  scenario.hides_rollbacks = scenario.trusts_disks = scenario.unmounts_disks = false;
-  for (const FaultKind kind :
-       {FaultKind::kWipe, FaultKind::kRollBack, FaultKind::kDestroyVoters, FaultKind::kDestroyUncommittedPayloads}) {
-    GetWeight(scenario, kind) = 0;
-  }
-}
-
 }  // namespace
 
 Scenario DrawScenario(uint32_t seed) {
@@ -337,7 +327,6 @@ Scenario DrawScenario(uint32_t seed) {
   scenario.unmounts_disks = random.Fork("unmounted disks").DrawFlag(0.1) && !scenario.restores_etcd;
   if (KeyedRandom fork = random.Fork("releases"); !scenario.restores_etcd && fork.DrawFlag(0.05))
     FocusOnReleases(fork, scenario);
-  if (random.Fork("upgrade").DrawFlag(0.06)) FocusOnUpgrade(scenario);
   return scenario;
 }
 

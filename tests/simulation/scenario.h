@@ -91,7 +91,6 @@ struct Scenario {
   bool hides_rollbacks = false;  // A disk loses only writes that no monitor knows of.
   bool restores_etcd = false;    // Once, from a snapshot of this run.
   bool unmounts_disks = false;
-  bool upgrades_release = false;  // Monitors and nodes start as release 0244dab.
 };
 
 Scenario DrawScenario(uint32_t seed);

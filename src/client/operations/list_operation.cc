@@ -166,7 +166,7 @@ void ListOperation::SendRequest(StreamIterator stream) {
         MakeNodePeer(receiver),
         RelayRequest{.primary = stream->node, .list = DelimitedListRequest{std::move(request), delimiter_}});
   }
-  if (!delimiter_.empty() && context_.network.AcceptsExtensions(peer)) {
+  if (!delimiter_.empty()) {
     return context_.network.Send(peer, DelimitedListRequest{std::move(request), delimiter_});
   }
   request.start_after = GetRule().MakeLastKeyOfEntry(stream->cursor);

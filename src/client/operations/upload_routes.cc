@@ -18,13 +18,12 @@ using enum NodeHealth::UploadSpeed;
 }  // namespace
 
 bool UploadOperation::AcceptsForwarding(NodeId node) const {
-  return context_.options.forwards_uploads && context_.network.AcceptsExtensions(MakeNodePeer(node));
+  return context_.options.forwards_uploads && context_.network.IsConnected(MakeNodePeer(node));
 }
 
-// The node's release is unknown without a connection, and it could not answer a forwarded chunk.
+// A node answers a forwarded chunk on the client's own connection.
 bool UploadOperation::NeedsConnection(const Holder& holder) const {
-  return context_.options.forwards_uploads && !AcceptsForwarding(holder.member.node) &&
-         !context_.network.LacksExtensions(MakeNodePeer(holder.member.node));
+  return context_.options.forwards_uploads && !AcceptsForwarding(holder.member.node);
 }
 
 bool UploadOperation::HasChunksInFlight(const Holder& holder) {

@@ -169,14 +169,6 @@ TEST_F(ForwardingTest, VoterThatNoHolderReachesIsFilledThroughTheClient) {
   ExpectCompleteUpload(1);
 }
 
-TEST_F(ForwardingTest, NodeOfTheOldReleaseIsOnNoPath) {
-  network_.old_peers = {MakeNodePeer(0)};
-  cut_links_ = {{0, 1}, {0, 2}};
-  StartPut();
-  EXPECT_THAT(StageUntilWrite().blob_holders, UnorderedElementsAre(0, 1, 2));
-  EXPECT_EQ(client_sent_size_, 2 * payload_.size());
-}
-
 TEST_F(ForwardingTest, FirstChunksWaitForTheConnections) {
   network_.unconnected_peers = {MakeNodePeer(1), MakeNodePeer(2)};
   StartPut();

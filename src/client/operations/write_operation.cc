@@ -241,7 +241,7 @@ void WriteOperation::SendAttemptIfDue(NodeId node, bool hold) {
   request_.header.tag = target.tag;
   request_.header.row_version = GetRow().version;
   request_.hold = hold;
-  request_.abandon = is_abandoned_ && IsRefusalFinal(node);
+  request_.abandon = is_abandoned_ && IsRefusalFinal();
   request_.timeout_ms = static_cast<uint32_t>(std::clamp<int64_t>(remaining.count(), 1, UINT32_MAX));
   if (receiver != node) return context_.network.Send(MakeNodePeer(receiver), RelayRequest{node, request_});
   context_.network.Send(MakeNodePeer(node), request_);
@@ -256,12 +256,11 @@ void WriteOperation::RecordPossibleHolders() {
 }
 
 // Rule X may commit an inline put from any log that has an attempt and lacks the refusal. A primary waits until the
-// members of its row have the refusal, unless it runs release 0244dab.
-bool WriteOperation::IsRefusalFinal(NodeId primary) const {
+// members of its row have the refusal.
+bool WriteOperation::IsRefusalFinal() const {
   if (!request_.payload) return true;
   const std::vector<Member> members = ListMemberStores(context_.map, GetRow());
-  return context_.network.AcceptsExtensions(MakeNodePeer(primary)) &&
-         std::ranges::all_of(possible_holders_, [&](Member holder) { return Contains(members, holder); });
+  return std::ranges::all_of(possible_holders_, [&](Member holder) { return Contains(members, holder); });
 }
 
 void WriteOperation::HandleReply(WriteReply&& reply) {
@@ -273,7 +272,7 @@ void WriteOperation::HandleReply(WriteReply&& reply) {
   const bool is_latest = target.tag == reply.header.tag;
   if (reply.header.code == ReplyCode::kOk) {
     if (is_latest && !target.held) context_.write_hedge_delay.AddSample(context_.clock.now - target.send_time);
-    if (reply.result == StatusCode::kUnavailable && !IsRefusalFinal(target.node)) return Fail(abandon_cause_);
+    if (reply.result == StatusCode::kUnavailable && !IsRefusalFinal()) return Fail(abandon_cause_);
     return Finish(reply);
   }
   if (is_latest) {

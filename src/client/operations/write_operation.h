@@ -68,7 +68,7 @@ class WriteOperation final : public ClientOperation {
   void UpdateHedgeCount();
   void SendAttemptIfDue(NodeId node, bool hold);
   void RecordPossibleHolders();
-  bool IsRefusalFinal(NodeId primary) const;
+  bool IsRefusalFinal() const;
   // Whether the primary has lately answered that the group does not serve. The write then waits for no link.
   bool IsGroupNotServing() const;
   void HandleRefusal(const WriteReply& reply, NodeId node);

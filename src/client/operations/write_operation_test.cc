@@ -53,7 +53,7 @@ class WriteTest : public ClientFixture {
 };
 
 TEST_F(WriteTest, GoesThroughAnotherVoterWhileOnlyThePrimaryIsSilent) {
-  network_.old_peers = {MakeNodePeer(1)};
+  network_.unconnected_peers = {MakeNodePeer(1)};
   const auto first = StartPut();
   std::vector<SentRequest<RelayRequest>> relayed;
   while (relayed.empty() && !result_) {
@@ -203,15 +203,6 @@ TEST_F(WriteTest, GroupSettlesInterruptedWriteOnFullDisks) {
     Deliver(abandoning->node, WriteReply{MakeHeader(abandoning->request.header.tag), committed_result});
     EXPECT_EQ(result_.value().code(), committed_result == StatusCode::kOk ? StatusCode::kOk : StatusCode::kNoSpace);
   }
-}
-
-TEST_F(WriteTest, PrimaryOfTheOldReleaseSettlesNoInlinePut) {
-  const auto abandoning = RefuseUntilAbandoned(ReplyCode::kNoSpace);
-  ASSERT_TRUE(abandoning);
-  network_.old_peers = {MakeNodePeer(0), MakeNodePeer(1), MakeNodePeer(2)};
-  Deliver(abandoning->node, WriteReply{MakeHeader(abandoning->request.header.tag), StatusCode::kUnavailable});
-  EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
-  EXPECT_FALSE(RefuseUntilAbandoned(ReplyCode::kNoSpace));
 }
 
 TEST_F(WriteTest, RefusalIsNotFinalOnceAMemberHasLeft) {

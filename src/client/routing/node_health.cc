@@ -98,8 +98,8 @@ NodeId NodeHealth::ChooseRouteToPrimary(const GroupRow& row, uint32_t attempt_co
     const Member voter = row.voters[(attempt_count + step) % row.voters.size()];
     if (voter == row.primary || !map_.IsLive(voter) || CheckSuspect(voter.node, row)) continue;
     const PeerId peer = MakeNodePeer(voter.node);
-    if (network_.AcceptsExtensions(peer)) return voter.node;
-    if (!network_.LacksExtensions(peer)) network_.Connect(peer);
+    if (network_.IsConnected(peer)) return voter.node;
+    network_.Connect(peer);
   }
   return primary;
 }

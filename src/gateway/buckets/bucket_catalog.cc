@@ -27,9 +27,7 @@ Task<bool> BucketCatalog::Create(std::string name, std::string location) {
     const std::optional<Bucket> existing = co_await Find(name);
     if (existing) co_return false;
     co_await records_.FinishDeletion(name);
-    const bool is_upgrading = co_await records_.GetUpgradeDetector().IsUpgrading();
-    Bucket bucket{
-        {name, record.id}, record, std::nullopt, is_upgrading ? BucketState::kUnindexed : BucketState::kCreating};
+    Bucket bucket{{name, record.id}, record, std::nullopt, BucketState::kCreating};
     bucket.version = co_await records_.WritePrimary(bucket);
     if (!bucket.version) {
       const std::optional<Bucket> other = co_await records_.ReadPrimary(name);
@@ -65,16 +63,14 @@ Task<> BucketCatalog::Delete(std::string name) {
       if (retained) throw S3Error(kBucketNotEmpty, "The bucket '{}' is not empty.", name);
       continue;
     }
-    const bool is_upgrading = co_await records_.GetUpgradeDetector().IsUpgrading();
-    const bool deleted = co_await records_.CommitDeletion(*bucket, is_upgrading);
+    const bool deleted = co_await records_.CommitDeletion(*bucket);
     if (!deleted) continue;
-    co_return co_await RunOptionalTask(storage_, RemoveDeletedBucket(*bucket, is_upgrading), kOptionalStepTimeout);
+    co_return co_await RunOptionalTask(storage_, RemoveDeletedBucket(*bucket), kOptionalStepTimeout);
   }
 }
 
-Task<> BucketCatalog::RemoveDeletedBucket(BucketIdentity bucket, bool is_upgrading) {
-  Task<> finish = is_upgrading ? records_.WriteTombstone(bucket) : records_.FinishDeletion(bucket.name);
-  co_await finish;
+Task<> BucketCatalog::RemoveDeletedBucket(BucketIdentity bucket) {
+  co_await records_.FinishDeletion(bucket.name);
   BucketIndex::Change change;
   change.removed.insert(bucket);
   co_await records_.GetIndex().Update(change);

@@ -76,7 +76,7 @@ class BucketCatalog {
 
   Task<> ServeWaiters(std::string name, Entry& entry);
   Task<bool> HasObjects(const BucketIdentity& bucket);
-  Task<> RemoveDeletedBucket(BucketIdentity bucket, bool is_upgrading);
+  Task<> RemoveDeletedBucket(BucketIdentity bucket);
   Task<> AddListedNames(std::shared_ptr<NameSources> sources);
   Task<> AddIndexedNames(std::shared_ptr<NameSources> sources);
 

@@ -28,8 +28,7 @@ std::optional<Bucket> BucketRecords::DecodeBucket(std::string name, const Object
 }
 
 Task<std::optional<Bucket>> BucketRecords::Lookup(std::string name, std::shared_ptr<LookupState> state) {
-  Task<std::optional<Bucket>> read = upgrade_detector_.WasUpgrading() ? ReadPrimary(name) : ReadAnyRecord(name, state);
-  const std::optional<Bucket> bucket = co_await read;
+  const std::optional<Bucket> bucket = co_await ReadAnyRecord(std::move(name), std::move(state));
   if (bucket && bucket->state == BucketState::kCreating && !KASKADE_PLANTED_BUG("s3_unindexed_bucket_is_visible")) {
     co_return std::nullopt;
   }
@@ -202,10 +201,8 @@ Task<> BucketRecords::AddToIndex(const BucketIdentity& bucket) {
 
 Task<> BucketRecords::FinishCreation(Bucket bucket) {
   while (IsUnfinished(bucket.state)) {
-    // If the upgrade is still running, the sweep that completes the index will list the record.
-    bool is_upgrading = std::exchange(bucket.state, BucketState::kAdopted) == BucketState::kUnindexed;
-    if (is_upgrading) is_upgrading = co_await upgrade_detector_.IsUpgrading();
-    if (!is_upgrading) co_await AddToIndex(bucket);
+    bucket.state = BucketState::kAdopted;
+    co_await AddToIndex(bucket);
     const std::optional<Version> version = co_await WritePrimary(bucket);
     if (version) co_return;
     const std::optional<Bucket> current = co_await ReadPrimary(bucket.name);
@@ -215,8 +212,6 @@ Task<> BucketRecords::FinishCreation(Bucket bucket) {
 }
 
 Task<> BucketRecords::Publish(BucketIdentity bucket) {
-  const bool is_upgrading = co_await upgrade_detector_.IsUpgrading();
-  if (is_upgrading) co_return;
   co_await AddToIndex(bucket);
   TaskGroup writes(storage_);
   for (size_t copy = 0; copy < kBucketCopyCount; ++copy) writes.Start(WriteCopy(bucket, copy));
@@ -269,8 +264,7 @@ Task<> BucketRecords::RevokeCopies(std::string name) {
   co_await RunConcurrently(storage_.GetExecutor(), kBucketCopyCount, delete_copy);
 }
 
-Task<bool> BucketRecords::CommitDeletion(const Bucket& bucket, bool is_upgrading) {
-  if (is_upgrading) co_return co_await storage_.Delete(GetBucketKey(bucket.name), RequireVersion(bucket.version));
+Task<bool> BucketRecords::CommitDeletion(const Bucket& bucket) {
   const Metadata metadata = AddReclaimEntry(EncodeRecord(bucket.id, kDeletedBucketName));
   const std::optional<Version> version =
       co_await storage_.Put(GetBucketKey(bucket.name), Bytes(), metadata, RequireVersion(bucket.version));

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "gateway/buckets/bucket_index.h"
-#include "gateway/upgrade_detector.h"
 
 namespace kaskade::gateway {
 
@@ -34,10 +33,9 @@ class BucketRecords {
     bool publishing = false;
   };
 
-  explicit BucketRecords(Storage& storage) : storage_(storage), index_(storage), upgrade_detector_(storage, index_) {}
+  explicit BucketRecords(Storage& storage) : storage_(storage), index_(storage) {}
 
   BucketIndex& GetIndex() { return index_; }
-  UpgradeDetector& GetUpgradeDetector() { return upgrade_detector_; }
 
   // Reads a copy, or the primary record if no copy answers with the bucket. Linearizable.
   Task<std::optional<Bucket>> Lookup(std::string name, std::shared_ptr<LookupState> state);
@@ -47,14 +45,12 @@ class BucketRecords {
   Task<std::optional<Version>> WritePrimary(const Bucket& bucket);
   // If `bucket` is in state kCreating, adds it to the index, and then makes it exist. Also ends state kUnindexed.
   Task<> FinishCreation(Bucket bucket);
-  // Adds `bucket` to the index, and writes its missing copies. Waits for most of them. Does nothing during an
-  // upgrade.
+  // Adds `bucket` to the index, and writes its missing copies. Waits for most of them.
   Task<> Publish(BucketIdentity bucket);
 
   // The steps of a deletion, after `record.deleting` is set. CommitDeletion returns false if the record has changed.
   Task<> RevokeCopies(std::string name);
-  // With `is_upgrading` it deletes the record, and the caller writes the tombstone.
-  Task<bool> CommitDeletion(const Bucket& bucket, bool is_upgrading);
+  Task<bool> CommitDeletion(const Bucket& bucket);
   // If the primary record says "deleted", moves that proof to the bucket's tombstone, which frees the name.
   Task<> FinishDeletion(std::string name);
   Task<> WriteTombstone(BucketIdentity bucket);
@@ -92,7 +88,6 @@ class BucketRecords {
 
   Storage& storage_;
   BucketIndex index_;
-  UpgradeDetector upgrade_detector_;
 };
 
 }  // namespace kaskade::gateway

@@ -5,7 +5,7 @@
 namespace kaskade::gateway {
 
 // Brings the primary records, the copies and the index of all buckets into agreement, after requests that were
-// interrupted and groups that were lost. Safe beside any request. Throws S3Error. Requires: no upgrade is running.
+// interrupted and groups that were lost. Safe beside any request. Throws S3Error.
 Task<> RepairBuckets(Storage& storage, BucketRecords& records);
 
 }  // namespace kaskade::gateway

@@ -65,17 +65,12 @@ TEST(BucketTest, InterruptedCreationIsInvisibleUntilTheIndexHasIt) {
   EXPECT_EQ(client.Run(ListBuckets(cluster.third.buckets)), "bucket,other,");
 }
 
-TEST(BucketTest, CreationThatOutlastsAnUpgradeReachesTheIndexBeforeItIsVisible) {
+TEST(BucketTest, StoredUnindexedBucketReachesTheIndexBeforeItIsVisible) {
   TestCluster cluster;
   FakeClient& client = cluster.client;
-  client.Run(cluster.first.storage.Put(std::string(kUpgradeKey), Bytes(), Metadata()));
-  cluster.RunUntilCrash(TestGateway::GetOutcome(cluster.first.buckets.Create("other", "")),
-                        [&] { return client.objects.contains(GetBucketKey("other")); });
-  auto delayed_record = client.objects.extract(GetBucketKey("other"));
-  EXPECT_TRUE(delayed_record.mapped().info.metadata.contains(kRecordName)) << "for layout s3.v1";
-  client.objects.erase(std::string(kUpgradeKey));
   client.Run(cluster.second.Sweep(1));
-  client.objects.insert(std::move(delayed_record));
+  const Bucket bucket{{"other", "0123456789abcdef"}, {"0123456789abcdef"}, std::nullopt, BucketState::kUnindexed};
+  client.Run(cluster.first.buckets.GetRecords().WritePrimary(bucket));
   const auto find_and_list = [&]() -> Task<std::string> {
     co_await cluster.third.buckets.GetCurrent("other");
     const BucketIndex::Contents contents = co_await cluster.third.buckets.GetRecords().GetIndex().Read();

@@ -51,24 +51,12 @@ Task<> Sweeper::RunPassIfDue() { return LogFailure(RunPass()); }
 Task<> Sweeper::RunPass() {
   const bool is_due = co_await turn_.IsDue();
   if (!is_due) co_return;
-  // Must precede the first Save, which replaces the sweep record of layout s3.v1.
-  const bool is_upgrading = co_await buckets_.GetRecords().GetUpgradeDetector().IsUpgrading();
-  if (is_upgrading) {
-    spdlog::info("Buckets have no copies and no index; run `kaskade rm {}` once all gateways are upgraded",
-                 kUpgradeKey);
-  }
   are_results_refused_ = false;
   std::string cursor = turn_.GetCursor();
   if (cursor.empty()) {
-    bool has_turn = co_await turn_.Save(cursor);
-    // An old sweeper has the turn. As long as its record stays, kUpgradeKey would return after its deletion.
-    for (int attempt = 0; is_upgrading && !has_turn && attempt < kMaxAttempts; ++attempt) {
-      const bool is_still_due = co_await turn_.IsDue();
-      if (!is_still_due || !turn_.GetCursor().empty()) co_return;
-      has_turn = co_await turn_.Save(cursor);
-    }
+    const bool has_turn = co_await turn_.Save(cursor);
     if (!has_turn) co_return;
-    if (!is_upgrading) co_await LogFailure(RepairBuckets(storage_, buckets_.GetRecords()));
+    co_await LogFailure(RepairBuckets(storage_, buckets_.GetRecords()));
     co_await LogFailure(SweepPlaceholders());
   }
   using Step = Task<std::optional<std::string>> (Sweeper::*)(std::string);

@@ -57,7 +57,7 @@ class Sweeper {
   // `entries` are native objects of one upload, but maybe not all of them.
   Task<> SweepUpload(std::string upload_id, std::span<const ObjectInfo> entries);
   Task<> SweepActiveUpload(StoredUpload upload);
-  // Detects a deletion that left no tombstone, as in an upgrade. It ends uploads, but deletes no object.
+  // Detects a deletion that left no tombstone, as in layout s3.v1. It ends uploads, but deletes no object.
   Task<bool> IsAbsentWithoutLoss(const BucketIdentity& bucket);
   Task<> SweepCompletedUpload(StoredUpload upload, std::span<const ObjectInfo> entries);
   Task<> SweepReleasedUpload(StoredUpload upload, std::span<const ObjectInfo> entries);

@@ -47,7 +47,7 @@ AdminService::AdminService(const ClusterView& view, MapRebuilder& rebuilder, Net
 
 void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader) {
   const std::optional<TimePoint> deadline = FindDeadline(request.json);
-  PendingRequest pending{.caller = {sender, request.tag, network_.LacksExtensions(sender)},
+  PendingRequest pending{.caller = {sender, request.tag},
                          .json = request.json,
                          .expiry = deadline.value_or(view_.clock.now + view_.options.admin_request_expiry),
                          .is_attempt = deadline.has_value()};

@@ -71,7 +71,7 @@ void Leadership::SendRelayedBeacon(uint32_t index, bool can_lead) {
   Relay& relay = relays_[index];
   const auto is_usable = [&] {
     const PeerId peer = MakeNodePeer(relay.node);
-    return arbiter_.IsHeard(relay.node) && network_.AcceptsExtensions(peer) && !network_.IsCongested(peer);
+    return arbiter_.IsHeard(relay.node) && network_.IsConnected(peer) && !network_.IsCongested(peer);
   };
   for (size_t attempt = 0; attempt < map_.nodes.size() && clock_.now >= relay.expiry; ++attempt) {
     relay.node = (relay.node + 1) % map_.nodes.size();

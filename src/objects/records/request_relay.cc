@@ -28,8 +28,6 @@ void RequestRelay::HandleRequest(PeerId client, RelayRequest&& request) {
 }
 
 ReplyCode RequestRelay::RegisterRequest(PeerId client, PeerId primary, uint64_t& tag) {
-  // A node of release 0244dab would close the connection.
-  if (!context_.network.AcceptsExtensions(primary)) return ReplyCode::kNotServing;
   if (context_.network.IsCongested(primary) || context_.network.IsCongested(client)) return ReplyCode::kOverloaded;
   if (pending_requests_.size() >= kMaxPendingCount) pending_requests_.erase(pending_requests_.begin());
   pending_requests_[++context_.last_tag] = {primary, client, tag};

@@ -42,9 +42,6 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.is_last = count == reply.records.size() && count < max_count;
   reply.records.resize(count);
   reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
-  // The releases without page series would take a term end for a result.
-  if (reply.is_last && !replica.context.network.AcceptsPageSeries(MakeNodePeer(request.header.sender.node)))
-    std::erase_if(reply.snapshot.results, IsTermEnd);
   if (reply.is_last) replica.log.ExtendRetention();
   return reply;
 }
@@ -274,8 +271,8 @@ TimePoint CatchUp::Poll() {
   if (context.store.GetWriteLimit() == WriteLimit::kPaused) return replica_.now() + kQueuePollInterval;
   if (!TryStartRunning()) return replica_.now() + kQueuePollInterval;
   if (!urgent_ && context.store.IsBacklogged()) return replica_.now() + kQueuePollInterval;
-  const bool is_series = window_.page_count() > 1 && context.network.AcceptsPageSeries(MakeNodePeer(source_.node)) &&
-                         !KASKADE_PLANTED_BUG("fixed_catch_up_page") && !KASKADE_PLANTED_BUG("request_single_pages");
+  const bool is_series = window_.page_count() > 1 && !KASKADE_PLANTED_BUG("fixed_catch_up_page") &&
+                         !KASKADE_PLANTED_BUG("request_single_pages");
   const bool refills = running_ && !is_series && ShouldRefill();
   RecoveryPacer& pacer = context.host.GetRecoveryPacer();
   if (refills && expected_payload_bytes_ != 0 &&

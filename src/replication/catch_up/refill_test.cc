@@ -78,12 +78,13 @@ TEST_F(RefillTest, PayloadDamagedAtTheSourceComesFromAnotherVoter) {
 // A voter swap with an uncommitted entry makes the primary require a sync.
 TEST(CatchUpTest, NoRequestIsLostDuringAVoterSwap) {
   ScriptedCluster cluster({.max_retained_bytes = 1, .catch_up_page_records = 1, .refill_page_records = 1});
-  for (int index = 0; index < 100; ++index) Put(cluster, std::to_string(index), "value");
-  cluster.ForgetHandshakes();  // Series of pages would end the catch-up too early.
+  // So many records that even series of pages do not end the catch-up before the swap.
+  for (int index = 0; index < 1000; ++index) Put(cluster, std::to_string(index), "value");
   int unanswered_count = 0;
   cluster.SetFilter([&](NodeId /*sender*/, NodeId /*receiver*/, const Message& message) {
     unanswered_count +=
         std::holds_alternative<CatchUpRequest>(message) || std::holds_alternative<RefillRequest>(message);
+    if (const auto* series = std::get_if<CatchUpSeriesRequest>(&message)) unanswered_count += series->page_count;
     unanswered_count -= std::holds_alternative<CatchUpReply>(message) || std::holds_alternative<RefillReply>(message);
     return false;
   });

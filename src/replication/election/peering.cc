@@ -69,18 +69,9 @@ void Peering::HandleCatchUpReply(const CatchUpReply& reply) {
 TimePoint Peering::Poll() {
   if (!replica_.IsRequiredSyncComplete()) return kNever;
   if (step_ == Step::kAdoptLog && AdoptLog()) EnterStep(Step::kRepairTail);
-  if (step_ == Step::kRepairTail && RepairTail()) {
-    // A primary of release 0244dab may hold a read lease, which no voter has renewed since its report.
-    lease_expiry_time_ = replica_.now() + std::chrono::microseconds(GetReadLeaseMicroseconds(replica_.context.map));
-    EnterStep(Step::kQueryMissing);
-  }
+  if (step_ == Step::kRepairTail && RepairTail()) EnterStep(Step::kQueryMissing);
   if (step_ == Step::kQueryMissing && QueryMissing()) EnterStep(Step::kRecordAtMonitor);
-  if (step_ == Step::kRecordAtMonitor && RecordAtMonitor()) EnterStep(Step::kAwaitLeaseExpiry);
-  if (step_ == Step::kAwaitLeaseExpiry) {
-    // Without the term's first entry no voter answers a read, nothing commits and the voters stay the same.
-    if (replica_.now() < lease_expiry_time_) return lease_expiry_time_;
-    step_ = Step::kRetainValues;
-  }
+  if (step_ == Step::kRecordAtMonitor && RecordAtMonitor()) EnterStep(Step::kRetainValues);
   if (step_ == Step::kRetainValues) {
     if (!retainer_.Poll(AssessBlobRisk())) return replica_.now() + 1ms;
     step_ = Step::kDone;
@@ -95,7 +86,6 @@ TimePoint Peering::Poll() {
 std::string Peering::Describe() const {
   if (catch_up_) return fmt::format("primary, peering: catching up from node {}", catch_up_->source().node);
   if (step_ == Step::kRecordAtMonitor) return "primary, peering: waiting for the monitor";
-  if (step_ == Step::kAwaitLeaseExpiry) return "primary, peering: waiting for a read lease to expire";
   if (step_ == Step::kRetainValues) return fmt::format("primary, peering: {}", retainer_.Describe());
   std::vector<NodeId> silent_nodes;
   if (!awaited_holders_.empty()) {

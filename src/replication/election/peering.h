@@ -30,15 +30,7 @@ class Peering {
   std::string Describe() const;
 
  private:
-  enum class Step : uint8_t {
-    kAdoptLog,
-    kRepairTail,
-    kQueryMissing,
-    kRecordAtMonitor,
-    kAwaitLeaseExpiry,
-    kRetainValues,
-    kDone
-  };
+  enum class Step : uint8_t { kAdoptLog, kRepairTail, kQueryMissing, kRecordAtMonitor, kRetainValues, kDone };
 
   struct ReportCounts {
     size_t report_count = 0;  // This member's own log included.
@@ -91,7 +83,6 @@ class Peering {
   uint32_t step_first_round_ = 0;
   bool has_sent_ = false;
   TimePoint next_request_time_;
-  TimePoint lease_expiry_time_;
   RowVersion recorded_row_version_ = 0;
   LogIndex repaired_index_ = 0;          // RepairTail has dealt with the entries through this index.
   VoterSet awaited_holders_;             // The voters that may hold the payload of a damaged entry.

@@ -115,13 +115,6 @@ TEST_P(RetryTest, WaitsForTheRepairOfUnreadDamage) {
   ExpectAcknowledgementOnlyAfterRecoveryBy(1);
 }
 
-TEST_P(RetryTest, VoterOfUnknownReleaseConfirmsNoPayload) {
-  ASSERT_TRUE(cluster_.GetStore(1).CorruptPayload(0, "key"));
-  cluster_.ForgetHandshakes();
-  cluster_.SendRequest(0, request_);
-  EXPECT_FALSE(AwaitAcknowledgement(cluster_));
-}
-
 TEST_P(RetryTest, IsAcknowledgedAfterAnOverwrite) {
   Put(cluster_, "key", "newer");
   cluster_.SendRequest(0, request_);

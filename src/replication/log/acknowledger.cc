@@ -103,12 +103,9 @@ void Acknowledger::StartRound(UnconfirmedWrite& write, bool sends_query) {
   replicator_.RequestConfirmation();  // Every live member replies at once.
   size_t holder_count = 0;
   for (const Member voter : replica_.row().voters) {
-    const bool is_self = voter == replica_.context.self;
     if (!replicator_.IsLive(voter)) continue;
-    const bool is_asked =
-        sends_query && (is_self || replica_.context.network.AcceptsExtensions(MakeNodePeer(voter.node)));
-    holder_count += !is_asked || write.waiter.check->confirmations.contains(voter) ? 1 : 0;
-    if (!is_asked) continue;
+    holder_count += !sends_query || write.waiter.check->confirmations.contains(voter) ? 1 : 0;
+    if (!sends_query) continue;
     replica_.Send(voter, CopyRequest{replica_.MakeHeader(replica_.GetIncarnation(voter)), write.waiter.check->query});
   }
   write.has_sent_query = sends_query;
@@ -136,13 +133,7 @@ bool Acknowledger::IsPayloadConfirmed(const PayloadCheck& check) const {
     return confirmation != check.confirmations.end() && IsRecent(confirmation->second);
   };
   const auto holds_payload = [&](const Progress& progress) {
-    if (replicator_.IsLiveVoter(progress) && has_confirmed(progress.member)) return true;
-    // During a rolling upgrade, a voter that does not know CopyRequest can confirm only the entry.
-    const Network& network = replica_.context.network;
-    const PeerId peer = MakeNodePeer(progress.member.node);
-    return HoldsEntry(progress, check.query.position.index) &&
-           (KASKADE_PLANTED_BUG("take_disconnected_voter_for_old") ? !network.AcceptsExtensions(peer)
-                                                                   : network.LacksExtensions(peer));
+    return replicator_.IsLiveVoter(progress) && has_confirmed(progress.member);
   };
   return IsQuorum(std::ranges::count_if(replicator_.members(), holds_payload) +
                   (has_confirmed(replica_.context.self) ? 1 : 0));

@@ -40,12 +40,9 @@ void Follower::HandleAdmission(const Admission& admission) {
 
 bool Follower::RequireAdmission(const Append& append) {
   if (catch_up_index_) return true;
-  const Network& network = replica_.context.network;
-  const PeerId primary = MakeNodePeer(append.header.sender.node);
-  if ((!AllowsBallots(replica_.row().term) && network.LacksExtensions(primary)) ||
-      KASKADE_PLANTED_BUG("trust_at_commit_index")) {
+  if (KASKADE_PLANTED_BUG("trust_at_commit_index")) {
     HandleAdmission({append.header, append.commit_index});
-  } else if (network.AcceptsExtensions(primary)) {
+  } else {
     replica_.Send(append.header.sender, AdmissionRequest{replica_.MakeHeader(append.header.sender_incarnation)});
   }
   return catch_up_index_.has_value();

@@ -9,10 +9,8 @@ namespace {
 
 constexpr LogPosition kMaxPosition = {UINT64_MAX, UINT64_MAX};
 
-// Node 2 is down while the results of three terms expire. The parameter says whether it accepts term ends.
-class TermEndsTest : public testing::TestWithParam<bool> {};
-
-TEST_P(TermEndsTest, SnapshotHasTheLastRequestOfEachExpiredTerm) {
+// Node 2 is down while the results of three terms expire.
+TEST(TermEndsTest, SnapshotHasTheLastRequestOfEachExpiredTerm) {
   ScriptedCluster cluster({.max_results = 2, .min_result_retention = {}});
   cluster.Crash(2);
   std::vector<LogPosition> expected_ends = {kHistoryStart};
@@ -24,17 +22,11 @@ TEST_P(TermEndsTest, SnapshotHasTheLastRequestOfEachExpiredTerm) {
   for (int count = 0; count < 4; ++count) Put(cluster, "key", "later");
   cluster.RunFor(1s);
   EXPECT_EQ(LoadTermEnds(cluster.GetStore(0), 0, kMaxPosition), expected_ends);
-  cluster.SetEditor([&](Message& message) {
-    if (!GetParam() && std::holds_alternative<RefillRequest>(message)) cluster.ForgetHandshakes();
-  });
   cluster.Restart(2);
   cluster.RunFor(1s);
   ASSERT_EQ(cluster.GetCounter(2, "catch_up_records"), 1);
-  EXPECT_EQ(LoadTermEnds(cluster.GetStore(2), 0, kMaxPosition),
-            GetParam() ? expected_ends : std::vector<LogPosition>());
+  EXPECT_EQ(LoadTermEnds(cluster.GetStore(2), 0, kMaxPosition), expected_ends);
 }
-
-INSTANTIATE_TEST_SUITE_P(, TermEndsTest, testing::Bool());
 
 TEST(SavedTermEndsTest, KeepsTheNewestThatPrecedeTheResults) {
   ScriptedCluster cluster;

@@ -11,8 +11,7 @@ constexpr Duration kTransferTimeout = 10s;
 constexpr int kFormerHolderSweepCount = 5;
 
 void SendReleaseRequest(const Replica& replica, Member voter) {
-  if (!replica.context.map.IsLive(voter) || !replica.context.network.AcceptsExtensions(MakeNodePeer(voter.node)))
-    return;
+  if (!replica.context.map.IsLive(voter)) return;
   replica.Send(voter, ReleaseRequest{replica.MakeHeader(replica.GetIncarnation(voter), /*with_row=*/true)});
 }
 

@@ -30,16 +30,12 @@ class RecordingNetwork final : public Network {
   void Send(PeerId peer, Message message) override { messages.emplace_back(peer, std::move(message)); }
   bool IsCongested(PeerId /*peer*/) const override { return false; }
   BulkProgress GetBulkProgress(PeerId /*peer*/) const override { return bulk_progress; }
-  bool AcceptsExtensions(PeerId peer) const override {
-    return !Contains(unconnected_peers, peer) && !LacksExtensions(peer);
-  }
-  bool LacksExtensions(PeerId peer) const override { return Contains(old_peers, peer); }
+  bool IsConnected(PeerId peer) const override { return !Contains(unconnected_peers, peer); }
   void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override { ADD_FAILURE(); }
   std::vector<Datagram> ReceiveDatagrams() override { return {}; }
 
   std::vector<std::pair<PeerId, Message>> messages;
   std::vector<PeerId> unconnected_peers;
-  std::vector<PeerId> old_peers;
   BulkProgress bulk_progress;
 };
 

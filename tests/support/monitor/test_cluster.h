@@ -129,7 +129,6 @@ class MonitorTestCluster {
   bool is_store_hung = false;  // Reads and probes never finish.
   Status probe_status;
   std::map<GroupId, Term> ballots;  // Terms that their owners report as won.
-  std::set<PeerId> old_peers;       // Those of release 0244dab.
   std::vector<ScriptedNode> nodes;
   std::function<bool(PeerId from, PeerId to)> is_reachable = [](PeerId, PeerId) { return true; };
   ClusterMap map;  // The newest that any monitor has published.
@@ -164,8 +163,6 @@ class MonitorTestCluster {
 
     void SetAddress(PeerId /*peer*/, const std::string& /*address*/) override {}
     void Connect(PeerId /*peer*/) override {}
-    bool AcceptsExtensions(PeerId peer) const override { return !LacksExtensions(peer); }
-    bool LacksExtensions(PeerId peer) const override { return cluster_.old_peers.contains(peer); }
     bool IsCongested(PeerId /*peer*/) const override { return false; }
     void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
     std::vector<Datagram> ReceiveDatagrams() override { return {}; }

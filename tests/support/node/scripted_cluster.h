@@ -28,8 +28,8 @@ class ScriptedCluster {
 
   using MessageFilter = std::function<bool(NodeId sender, NodeId receiver, const Message& message)>;
 
-  // Nodes 0 to 2 are the voters, and node 0 is the primary. A `first_epoch` below kFirstBallotEpoch stands for an
-  // unfinished upgrade.
+  // Nodes 0 to 2 are the voters, and node 0 is the primary. A `first_epoch` below kFirstBallotEpoch stands for a
+  // cluster without takeovers.
   explicit ScriptedCluster(const GroupOptions& options = {}, uint8_t serial_steps = 0,
                            Epoch first_epoch = kFirstBallotEpoch)
       : options_(options) {
@@ -158,8 +158,6 @@ class ScriptedCluster {
   // Drops all messages between `node` and other nodes.
   void Isolate(NodeId node) { isolated_.insert(node); }
   void SetMonitored(bool is_monitored) { is_monitored_ = is_monitored; }
-  // No node knows the release of another any more, as after a connection has closed.
-  void ForgetHandshakes() { has_handshakes_ = false; }
   // Every node then sees bytes of an incomplete bulk message arrive from each peer.
   void SaturateLinks() { has_saturated_links_ = true; }
   // `is_dropped` sees each later message between two nodes when it arrives.
@@ -264,7 +262,6 @@ class ScriptedCluster {
     BulkProgress GetBulkProgress(PeerId /*peer*/) const override {
       return {.receive_time = cluster.has_saturated_links_ ? cluster.now() : TimePoint::min()};
     }
-    bool AcceptsExtensions(PeerId /*peer*/) const override { return cluster.has_handshakes_; }
     void SendDatagram(PeerId /*peer*/, const Message& /*message*/) override {}
     std::vector<Datagram> ReceiveDatagrams() override { return {}; }
     void SuspectNode(NodeId /*node*/) override {}
@@ -365,7 +362,6 @@ class ScriptedCluster {
   uint64_t last_tag_ = 0;
   Epoch skipped_epoch_count_ = 0;
   bool is_monitored_ = true;
-  bool has_handshakes_ = true;
   bool has_saturated_links_ = false;
 };
 
