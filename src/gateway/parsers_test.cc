@@ -108,6 +108,7 @@ TEST(S3RequestTest, DomainsAreHostNamesAndIncludeTheListeningHost) {
 }
 
 TEST(S3RequestTest, CopySourceHasNoParameterExceptTheVersion) {
+  EXPECT_EQ(ParseCopySource("b%2Fa+b%2Bc").key, "a b+c");
   EXPECT_EQ(ParseCopySource("/b/a%3Fb?versionId=null").key, "a?b");
   for (const char* source : {"b/a?", "b/a?b", "b/a?partNumber=1", "b/a?versionId=1", "b/a?versionId=null&a"}) {
     EXPECT_EQ(GetErrorName([&] { ParseCopySource(source); }), "InvalidArgument") << source;

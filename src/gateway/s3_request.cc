@@ -159,7 +159,8 @@ void ValidateHeaderValue(std::string_view name, std::string_view value) {
 
 ObjectName ParseCopySource(std::string_view header) {
   const bool has_query = header.find('?') != std::string_view::npos;
-  const std::string path = DecodeComponent(TakeToken(header, '?'), UriComponent::kPath);
+  // As in S3, '+' is a space here (journal/bugs/s3-copy-source-plus.md).
+  const std::string path = DecodeComponent(TakeToken(header, '?'), UriComponent::kQuery);
   if (has_query) {
     if (TakeToken(header, '=') != "versionId") {
       throw S3Error(kInvalidArgument, "Only versionId may follow '?' in x-amz-copy-source. Percent-encode the key.");

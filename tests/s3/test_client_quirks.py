@@ -1,6 +1,7 @@
 """Valid input that is unusual, and details of responses on which particular clients depend."""
 
 import ssl
+from urllib.parse import quote, quote_plus
 
 import pytest
 
@@ -23,6 +24,16 @@ def test_conditions_accept_the_obsolete_date_formats(endpoint, s3, bucket, date)
     headers = {"x-amz-copy-source": f"{bucket}/source", "x-amz-copy-source-if-unmodified-since": date}
     status, _ = endpoint.send_signed("PUT", f"/{bucket}/target", headers)
     assert_promise(status == 412, status)
+
+
+@pytest.mark.parametrize("encode", [quote, quote_plus])
+@pytest.mark.parametrize("key", ["a b", "a+b"])
+def test_copy_source_may_encode_a_space_as_a_plus_sign(endpoint, s3, bucket, encode, key):
+    """Go's url.QueryEscape encodes as quote_plus does."""
+    for source_key in ("a b", "a+b"):
+        s3.put_object(Bucket=bucket, Key=source_key, Body=source_key.encode())
+    assert endpoint.send_signed("PUT", f"/{bucket}/copy", {"x-amz-copy-source": encode(f"{bucket}/{key}")})[0] == 200
+    assert s3.get_object(Bucket=bucket, Key="copy")["Body"].read() == key.encode()
 
 
 def test_range_error_states_the_size_of_an_empty_object(endpoint, s3, bucket):
