@@ -67,3 +67,13 @@ class BulkClient:
 
     def delete_object(self, key: bytes) -> int:
         return int(self.library.kaskade_delete(self.handle, key, ctypes.c_size_t(len(key))))
+
+    def get_object(self, key: bytes) -> Optional[bytes]:
+        """Returns the value instead of the result code, or None if the get fails."""
+        data, size = ctypes.c_void_p(), ctypes.c_size_t()
+        arguments = (key, ctypes.c_size_t(len(key)), ctypes.byref(data), ctypes.byref(size))
+        if self.library.kaskade_get(self.handle, *arguments) != 0:
+            return None
+        value = ctypes.string_at(data, size.value)
+        self.library.kaskade_free(data)
+        return value

@@ -36,7 +36,7 @@ def record_cluster(deployment, name):
     pairs = call_etcd(deployment, "range", {"key": start, "range_end": end})["kvs"]
     (deployment.directory / "etcd.json").write_text(json.dumps({pair["key"]: pair["value"] for pair in pairs}))
     (deployment.directory / "id.toml").write_text(find_id_line(deployment))
-    with tarfile.open(get_archive_path(name), "w:xz", preset=9) as archive:
+    with tarfile.open(get_archive_path(name), "w:xz") as archive:
         for pattern in ("etcd.json", "id.toml", "monitor-*.map", "data-*"):
             for path in sorted(deployment.directory.glob(pattern)):
                 archive.add(path, path.name, filter=lambda entry: None if "/reserve" in entry.name else entry)

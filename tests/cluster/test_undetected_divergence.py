@@ -9,12 +9,10 @@ import time
 
 import pytest
 
-from cluster import harness
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.releases import BINARIES, requires_release
 from cluster.status_codes import OK
 from cluster.test_rebuild_from_node_backups import KEYS, copy_paused_store, put_objects, restore_store, start_cluster
 from cluster.test_restore_beside_unfinished_catch_up import count_copied_records, start_slow_catch_up
@@ -135,56 +133,3 @@ def test_voter_that_lost_only_no_ops_copies_later_puts(pause_count):
         with BulkClient(deployment) as client:
             put_fillers(client, make_keys(SHARED_COUNT, 20))
         assert_node_1_has_value(deployment, b"the third")
-
-
-def restore_old_cluster(deployment, monkeypatch):
-    """Starts 0244dab, and restores nodes 0 and 2 to a time before the puts of b"second", which node 1 keeps."""
-    monkeypatch.setattr(harness, "BINARY", BINARIES["old"])
-    start_cluster(deployment, group_count=1)
-    time.sleep(2)  # The monitors write their backups of the map.
-    for node in (0, 2):
-        copy_paused_store(deployment, node)
-    map_backups = {path: path.read_bytes() for path in deployment.directory.glob("monitor-*.map")}
-    deployment.run_etcdctl("snapshot save etcd.snapshot")
-    for _ in range(3):
-        put_objects(deployment, b"second")
-    time.sleep(COMMIT_NOTICE_DELAY_S)
-    deployment.stop_processes(*MONITORS, signal_number=signal.SIGKILL)
-    for path, content in map_backups.items():
-        path.write_bytes(content)
-    deployment.replace_etcd(restores_snapshot=True)
-    restore_backups(deployment)
-
-
-def upgrade_restored_cluster(deployment, monkeypatch):
-    monkeypatch.undo()
-    deployment.stop_processes(*MONITORS)
-    deployment.start_monitors()
-    for node in (0, 2):
-        deployment.stop_processes(f"node-{node}")
-        deployment.start_node(node)
-
-
-@requires_rounds
-@requires_release
-@pytest.mark.parametrize("filler_count", [5000, 25_000])
-def test_voter_erases_lost_puts_that_precede_all_results(monkeypatch, filler_count):
-    with Deployment() as deployment:
-        restore_old_cluster(deployment, monkeypatch)
-        put_objects(deployment, b"the third")
-        with BulkClient(deployment) as client:
-            put_fillers(client, make_keys(filler_count, 20), size=500)
-        upgrade_restored_cluster(deployment, monkeypatch)
-        assert_node_1_has_value(deployment, b"the third")
-
-
-@requires_rounds
-@requires_release
-def test_voter_erases_lost_puts_if_later_ones_were_overwritten(monkeypatch):
-    with Deployment() as deployment:
-        restore_old_cluster(deployment, monkeypatch)
-        with BulkClient(deployment) as client:
-            put_fillers(client, [b"hot"] * 100)
-            put_fillers(client, make_keys(25_000, 20), size=500)
-        upgrade_restored_cluster(deployment, monkeypatch)
-        assert_node_1_has_value(deployment, b"first")

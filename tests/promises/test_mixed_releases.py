@@ -1,13 +1,7 @@
 """Faults in a cluster of this build and of the release that KASKADE_RELEASED_BINARY names."""
 
 from cluster.releases import requires_release
-from promises.faults import (
-    apply_faults,
-    assert_no_damage_reports,
-    assert_no_new_members,
-    read_all_keys_without_each_node,
-)
-from promises.stores import read_format_version
+from promises.faults import apply_faults, assert_no_damage_reports, read_all_keys_without_each_node
 
 pytestmark = requires_release
 
@@ -36,22 +30,4 @@ def test_refills_between_releases(record_load, generator, select_release):
         assert [node["generation"] for node in cluster.run_json("status")["nodes"]] == [2, 2, 2]
         for path in cluster.directory.glob("*/log"):  # A retry hides such a message from every client.
             assert "unknown message type" not in path.read_text(), path
-        assert_no_damage_reports(cluster)
-
-
-def test_format_3_stores_of_the_release_open_after_a_power_cut(record_load, generator, select_release):
-    """All nodes change their build at once, so none can be refilled."""
-    with record_load(nodes=3, capacity_bytes=64 << 20, sync_delay_ms=0) as (cluster, recorder):
-        recorder.key_padding_bytes, recorder.size_weights = 2000, {100: 1}
-        recorder.create_objects(390, 120_000)
-        recorder.create_objects(500, 100)
-        recorder.key_padding_bytes = 0
-        assert {read_format_version(cluster, node) for node in range(3)} == {3}
-        for key in generator.sample(recorder.unique_keys, 30):
-            recorder.delete(recorder.client, key)
-        cluster.apply_fault("power-loss", "all")
-        select_release("new")
-        cluster.apply_fault("restart", "all")
-        read_all_keys_without_each_node(cluster, recorder)
-        assert_no_new_members(cluster)
         assert_no_damage_reports(cluster)

@@ -1,0 +1,134 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. A file describes its own
+time, so a later one may replace its design; [docs/](../docs) describes the present. [bugs/](bugs) has one file for each
+bug, named after its symptom.
+
+## Replication and failover
+
+- [Peering: where the serial steps come from, and why each can go](peering.md)
+- [Replacing a primary without the monitors](takeover.md)
+- [When a takeover starts](takeover-trigger.md)
+- [Two copies at the acknowledgement](acknowledgement.md)
+- [Reads: pairs, confirmations and leases](reads.md)
+- [Duplicate detection: timestamps instead of a commit index](duplicates.md)
+- [A small first append](first-append.md)
+- [Client latency while groups move](membership-changes.md)
+- [A metadata-only third voter](third-voter.md)
+- [A damaged payload in a log tail](damaged-tail.md)
+- [The baseline](baseline.md)
+- [The stall: what is in it, and what was taken out](stall.md)
+- [Stalls before takeovers](stalls-before-takeovers.md)
+
+## Failure detection
+
+- [The failure detector: a short timeout without false verdicts](failure-detector.md)
+- [Crash detection: from SIGKILL to the map](crash-detection.md)
+- [Down marks off the critical path](down-marks.md)
+- [Why one killed node stalled longer than a rack](descriptor-table.md)
+- [Packet loss](packet-loss.md)
+- [Status right after a failover](status-after-failover.md)
+
+## The map and its history
+
+- [Ending live operation beside release 0244dab](dropping-an-old-release.md)
+- [Committing the map: compare-and-swap, no lease](map-commit.md)
+- [Publishing an epoch to 1,000 nodes](map-publication.md)
+- [Placement: a stored table and one incremental balancer](placement.md)
+- [Copysets: fewer peers for each node](copysets.md)
+- [Choosing primaries](primary-policy.md)
+- [Repeated rules in the control plane](control-plane-structure.md)
+- [etcd's memory in a large cluster](etcd-memory.md)
+- [Checking a node's address before it joins](address-check.md)
+- [Answers that an operator acts on](operator-answers.md)
+- [Restoring etcd together with the monitors' backups](held-groups.md)
+- [A lost term meets the restored history](lost-terms.md)
+- [Surviving the loss of etcd](map-rebuild.md)
+
+## Old and damaged disks
+
+- [A disk that goes back in time](rollback.md)
+- [A disk that returns after a start on an empty directory](former-stores.md)
+- [A store that keeps its ID but has lost history](lost-history.md)
+- [Releasing the groups that wait for an absent voter](releasing-groups.md)
+- [A failed start voids the proofs of an intact disk](proof-after-failed-start.md)
+- [Three ways to drop a last copy](last-copy.md)
+- [A restart after a failed sync](failed-sync.md)
+- [Damage to the index and the journal](index-damage.md)
+- [Read errors, damaged inodes and absent files](read-errors.md)
+- [The pace of the scrub](scrub-pace.md)
+
+## Recovery
+
+- [Catch-up: pull the compacted log](catch-up.md)
+- [Refilling an empty node in one pass](refill.md)
+- [Recovery beside clients: pacing, and the reads that were slow](recovery-pacing.md)
+- [Bulk transfers: large objects and refilling a node](bulk-transfers.md)
+
+## The store
+
+- [The store's journal: what is written, and how damage is told from a crash](store-journal.md)
+- [The journal on a real disk: reused segments, and no `O_DIRECT`](segment-reuse.md)
+- [The store's index and caches](store-index.md)
+- [The index: from RocksDB to sorted runs](store-sorted-runs.md)
+- [Garbage collection and full disks](store-garbage-collection.md)
+- [Packed blobs](packed-blobs.md)
+- [Running out of inodes](inodes.md)
+- [Sync latency at low load](sync-latency.md)
+- [Prefetching the state of a message batch](prefetching.md)
+
+## The client and transfers
+
+- [Client: hedging, retries and truthful outcomes](client-hedging.md)
+- [Client: one admission policy, with leases and lanes](admission.md)
+- [Overload: queue in the client, newest first](overload.md)
+- [Batching: when a busy client sends](batching.md)
+- [The client's budgets in bytes](byte-budgets.md)
+- [Hot keys that are also written](hot-keys.md)
+- [Large objects: the client streams to the voters](large-objects.md)
+- [Client: large transfers and the cost of each interface](client-transfers.md)
+- [Uploads: each byte leaves the client once](upload-forwarding.md)
+- [Transfers that outlive restarts and avoid silent nodes](surviving-uploads.md)
+- [Short queues in a slow link](short-queues.md)
+- [Listings in bounded steps](listing-steps.md)
+- [The run time of a command](command-line.md)
+
+## Network and processes
+
+- [Transport](transport.md)
+- [Validation of messages](message-validation.md)
+- [The cause of a failed connection](connection-errors.md)
+- [A node's budget for its clients](node-budget.md)
+- [Latency at low load: busy polling](busy-polling.md)
+- [CPU for each small operation](cpu-per-operation.md)
+- [The footprint of a node process](process-footprint.md)
+- [1,000 nodes on one machine: the cost of a wake-up](wake-ups.md)
+- [The package under systemd](systemd.md)
+
+## S3
+
+- [No group gates a bucket](s3-bucket-copies.md)
+- [S3 buckets without locks](s3-buckets.md)
+- [Gateway: cancellation, one timeout, and slots for waiting requests](s3-cancellation.md)
+- [What the gateway accepts](s3-compatibility.md)
+- [A completion that takes effect once](s3-completion.md)
+- [The gateway's memory budget](s3-memory.md)
+- [Multipart uploads on compare-and-swap](s3-multipart.md)
+- [A deterministic simulator for the S3 gateway](s3-simulator.md)
+- [The gateway's CPU time](s3-speed.md)
+- [The sweeper: proof, time and full disks](s3-sweeper.md)
+- [S3 throughput for clips](s3-throughput.md)
+
+## Testing and measurement
+
+- [Keeping the checks within their time limit](continuous-integration.md)
+- [The simulator's design](simulator.md)
+- [350,000 new seeds on commit fda548c](simulator-seeds-of-fda548c.md)
+- [Making the Spin model small enough for CI](model-checking.md)
+- [Checking linearizability on hot keys](history-checker.md)
+- [The promise check](promise-check.md)
+- [The fault campaign on real processes](fault-campaign.md)
+- [Measuring stalls](measuring-stalls.md)
+- [Probes, controls and slow links](probes.md)
+- [Separate machines: what broke](scale.md)
+- [What the fixes of the `bug-` files cost in speed](cost-of-correctness-fixes.md)
