@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/mp11/algorithm.hpp>
+#include <memory>
 #include <variant>
 
 #include "wire/address_messages.h"
@@ -15,7 +17,7 @@
 namespace kaskade {
 
 // The index of an alternative is its type number on the wire, so new types go at the end.
-using Message = std::variant<
+using MessageVariant = std::variant<
     // client_messages.h
     ReadRequest, ReadReply, PayloadRequest, PayloadReply, StageRequest, StageReply, WriteRequest, WriteReply,
     ListRequest, ListReply, SuspicionHint, MapRequest, MapUpdate,
@@ -67,6 +69,30 @@ using Message = std::variant<
     // control_messages.h
     BootHistoryRequest, BootHistoryReply>;
 
+template <typename Body>
+concept MessageBody = boost::mp11::mp_contains<MessageVariant, Body>::value;
+
+// The constructors, assignments and destructor of the variant expand to code for every alternative. They are defined
+// out of line, so that they are compiled once and not in each file (journal/continuous-integration.md).
+class Message : public MessageVariant {
+ public:
+  Message();
+  template <MessageBody Body>
+  Message(Body&& body)  // NOLINT(bugprone-forwarding-reference-overload): the concept admits only rvalues.
+      : Message(boost::mp11::mp_find<MessageVariant, Body>::value, std::addressof(body)) {}
+  template <MessageBody Body>
+  Message(const Body& body) : Message(Body(body)) {}
+  Message(const Message& other);
+  Message(Message&& other) noexcept;
+  Message& operator=(const Message& other);
+  Message& operator=(Message&& other) noexcept;
+  ~Message();
+
+ private:
+  // Moves from `body`, which points to the alternative with the index `type`.
+  Message(size_t type, void* body);
+};
+
 // Combines lambdas into one visitor for std::visit.
 template <typename... Handlers>
 struct Overloaded : Handlers... {
@@ -76,3 +102,8 @@ template <typename... Handlers>
 Overloaded(Handlers...) -> Overloaded<Handlers...>;
 
 }  // namespace kaskade
+
+template <>
+struct std::variant_size<kaskade::Message> : variant_size<kaskade::MessageVariant> {};
+template <size_t Index>
+struct std::variant_alternative<Index, kaskade::Message> : variant_alternative<Index, kaskade::MessageVariant> {};

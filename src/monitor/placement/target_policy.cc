@@ -109,7 +109,7 @@ bool RebalanceTargets(EpochBuilder& builder, const ReportTable& reports, const M
     const GroupRow& row = builder.GetRow(group);
     groups.push_back({row.targets, builder.AreTargetsLiveVoters(row), ListFormerHolders(builder, row)});
   }
-  const uint64_t seed = options.placement_seed.value_or(options.seed) + builder.GetEpoch();
+  const uint64_t seed = options.placement_seed.value_or(options.seed + builder.GetEpoch());
   const std::vector<GroupId> changed =
       RebalanceGroups(DescribeNodes(builder, reports, options), groups, options.retargets_per_epoch, seed);
   for (const GroupId group : changed) builder.EditRow(group).targets = groups[group].targets;
