@@ -170,8 +170,23 @@ Status CheckServing(const ClusterLayout& layout, AdminClient& admin) {
                    layout.node_count, health->serving_group_count, health->group_count);
 }
 
+// A new etcd member binds its port, and then queries its peers before it answers them. Members that start together wait
+// 1 to 2 s for each other's timeouts, so each starts once the previous one has finished its queries and created its
+// log.
+Status StartEtcdMembers(const ClusterLayout& layout, std::vector<StartedProcess>& started) {
+  for (const Component member : ListComponents(layout, kEtcd)) {
+    KASKADE_RETURN_IF_ERROR(StartComponents(layout, {&member, 1}, started));
+    KASKADE_RETURN_IF_ERROR(WaitWhileRunning(layout, started, kStartTimeout, [&] {
+      if (fs::exists(layout.GetDataDirectory(member) / "member/wal")) return Status();
+      return MakeError(StatusCode::kUnavailable, "{} has not created its log", member.GetName());
+    }));
+  }
+  return {};
+}
+
 Status LaunchProcesses(const ClusterLayout& layout, const Config& config, std::vector<StartedProcess>& started) {
-  for (const Component::Kind kind : {kEtcd, kMonitor, kNode}) {
+  KASKADE_RETURN_IF_ERROR(StartEtcdMembers(layout, started));
+  for (const Component::Kind kind : {kMonitor, kNode}) {
     KASKADE_RETURN_IF_ERROR(StartComponents(layout, ListComponents(layout, kind), started));
   }
   const auto admin = AdminClient::Create(config);
