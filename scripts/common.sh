@@ -11,6 +11,9 @@ job_count=${KASKADE_JOBS:-$((memory_jobs < $(nproc) ? memory_jobs : $(nproc)))}
 # Lets other checkouts, such as the clone in the installation test, reuse compiled files.
 export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
 
+# Holds what other checkouts can reuse, and survives them: the last release, and the results of clang-tidy.
+export KASKADE_CACHE_DIRECTORY=${KASKADE_CACHE_DIRECTORY:-${XDG_CACHE_HOME:-$HOME/.cache}/kaskade}
+
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }

@@ -9,6 +9,8 @@ from cluster.harness import Cluster
 from cluster.namespaces import Network, enter_network_namespace
 from cluster.releases import BINARIES
 
+pytest_plugins = ["plugins.seeds", "plugins.failures", "plugins.scheduling"]
+
 
 def create_cluster_factory():
     with contextlib.ExitStack() as stack:
@@ -58,12 +60,3 @@ def select_release(monkeypatch):
     """Returns a function that selects the programs of later commands and starts. The old release comes first."""
     monkeypatch.setattr(harness, "BINARY", BINARIES["old"])
     return lambda release: monkeypatch.setattr(harness, "BINARY", BINARIES[release])
-
-
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item, call):
-    """Adds the end of each process's log to the report of a failed test."""
-    report = (yield).get_result()
-    if report.failed:
-        for open_cluster in Cluster.open_clusters:
-            report.sections.append((f"logs of {open_cluster.directory}", open_cluster.read_log_tails()))

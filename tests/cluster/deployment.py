@@ -24,9 +24,8 @@ class Deployment(Cluster):
         self.processes = {}
 
     def __exit__(self, *exception):
-        if exception[0] is not None:  # The logs are gone by the time that pytest makes its report.
+        if exception[0] is not None:
             print("exit codes:", {name: process.poll() for name, process in self.processes.items()})
-            print(self.read_log_tails())
         self.stop_processes(*self.processes, signal_number=signal.SIGKILL)
         super().__exit__(*exception)
 

@@ -13,10 +13,11 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable, ClassVar, Iterator, Optional, TypeVar
 
-from cluster.processes import has_exited, kill_child
+from cluster.processes import has_exited, kill_child, read_cpu_seconds
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("KASKADE_BINARY", REPOSITORY / "build/release/bin/kaskade"))
@@ -44,10 +45,12 @@ T = TypeVar("T")
 Completed = subprocess.CompletedProcess[bytes]
 
 
-def run_kaskade(*arguments: object, stdin: bytes = b"", check: bool = True, timeout_s: float = TIMEOUT_S) -> Completed:
+def run_kaskade(
+    *arguments: object, stdin: bytes = b"", check: bool = True, timeout_s: float = TIMEOUT_S, **environment: str
+) -> Completed:
     """Runs the program and captures its output as bytes. With `check`, asserts that it succeeds."""
     command = [str(BINARY), *map(str, arguments)]
-    result = subprocess.run(command, input=stdin, capture_output=True, timeout=timeout_s)
+    result = subprocess.run(command, input=stdin, capture_output=True, timeout=timeout_s, env=os.environ | environment)
     output = (result.stdout[-4000:] + result.stderr).decode(errors="replace")
     assert not check or result.returncode == 0, f"{' '.join(command)} exited with {result.returncode}:\n{output}"
     return result
@@ -99,6 +102,10 @@ class Cluster:
     """A local cluster in a temporary directory. Leaving its context kills it and removes the directory."""
 
     open_clusters: ClassVar[list["Cluster"]] = []
+    # With `keeps_aborted_clusters`, those that an exception has closed. Whoever sets it removes their directories.
+    aborted_clusters: ClassVar[list["Cluster"]] = []
+    keeps_aborted_clusters: ClassVar[bool] = False
+    closed_cpu_seconds: ClassVar[float] = 0.0  # Of the servers that still ran when their cluster was closed.
 
     def __init__(self) -> None:
         parent = Path(os.environ.get("KASKADE_TEST_DIRECTORY", "/dev/shm"))
@@ -113,11 +120,20 @@ class Cluster:
     def __exit__(self, *exception: object) -> None:
         Cluster.open_clusters.remove(self)
         if (self.directory / "cluster.json").exists():
+            for name in self.list_process_names():
+                with contextlib.suppress(OSError, ValueError):
+                    Cluster.closed_cpu_seconds += read_cpu_seconds(self.get_pid(name))
             self.stop(kill=True)
-        shutil.rmtree(self.directory)
+        if exception[0] is not None and Cluster.keeps_aborted_clusters:
+            Cluster.aborted_clusters.append(self)
+        else:
+            shutil.rmtree(self.directory)
 
-    def start(self, **options: object) -> None:
-        run_kaskade("cluster", "start", self.directory, *format_options(options), timeout_s=2 * TIMEOUT_S)
+    def start(self, primary: Optional[int] = None, **options: object) -> None:
+        """In a new cluster, node `primary` becomes the first and the preferred primary of each group that it stores."""
+        environment: dict[str, Any] = {} if primary is None else {"KASKADE_INITIAL_PRIMARY": str(primary)}
+        arguments = ("cluster", "start", self.directory, *format_options(options))
+        run_kaskade(*arguments, timeout_s=2 * TIMEOUT_S, **environment)
 
     def stop(self, **options: object) -> None:
         run_kaskade("cluster", "stop", self.directory, *format_options(options))
@@ -140,6 +156,11 @@ class Cluster:
 
     def run_json(self, *arguments: object) -> Any:
         return json.loads(self.run(*arguments, "--json").stdout)
+
+    def explain_groups(self, group_count: int) -> list[Any]:
+        """Returns the output of `explain` for each group. The commands run in parallel, as each waits for reports."""
+        with ThreadPoolExecutor(16) as pool:
+            return list(pool.map(lambda group: self.run_json("explain", group), range(group_count)))
 
     def put_object(self, key: str, data: bytes) -> None:
         self.run("put", key, "-", stdin=data)

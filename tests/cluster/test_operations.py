@@ -19,7 +19,7 @@ def cluster(start_cluster):
 
 def get_replicas(cluster):
     """Returns the (group, node) pairs of all voters."""
-    return {(group, node) for group in range(GROUP_COUNT) for node in cluster.run_json("explain", group)["voters"]}
+    return {(group, node) for group, row in enumerate(cluster.explain_groups(GROUP_COUNT)) for node in row["voters"]}
 
 
 def count_forced_moves(replicas, drained_nodes):

@@ -26,6 +26,7 @@ def clone_prefix(tmp_path):
     return prefix
 
 
+@pytest.mark.long  # It runs compilers.
 @pytest.mark.parametrize("prefix_fixture", ["package_prefix", "clone_prefix"])
 def test_installation_serves_through_a_failure(prefix_fixture, request, monkeypatch, tmp_path, start_cluster):
     prefix = request.getfixturevalue(prefix_fixture)

@@ -1,4 +1,4 @@
-"""KASKADE_PROMISE_SEED sets the first seed (default 1), and KASKADE_PROMISE_ROUNDS the number of seeds (default 1)."""
+"""KASKADE_TEST_SEED sets the first seed (default 1), and KASKADE_PROMISE_ROUNDS the number of seeds (default 1)."""
 
 import contextlib
 import os
@@ -6,11 +6,11 @@ import random
 
 import pytest
 
+from plugins.seeds import TEST_SEED
 from promises.clients import NativeClient, S3Client
 from promises.recorder import NATIVE_SIZES, S3_SIZES, Recorder
 
-FIRST_SEED = int(os.environ.get("KASKADE_PROMISE_SEED", 1))
-SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("KASKADE_PROMISE_ROUNDS", 1)))
+SEEDS = range(TEST_SEED, TEST_SEED + int(os.environ.get("KASKADE_PROMISE_ROUNDS", 1)))
 
 
 @pytest.fixture(params=SEEDS)

@@ -34,7 +34,7 @@ def test_a_hung_disk_does_not_count_directly_after_a_write(start_cluster, hangs_
 def test_ok_to_stop_does_not_count_a_hung_disk_in_an_idle_group(start_cluster):
     cluster = start_cluster(groups=12)
     cluster.wait_until_clean()
-    rows = [cluster.run_json("explain", group) for group in range(12)]
+    rows = cluster.explain_groups(12)
 
     def list_cases():
         """The hung node gets a write in a group without the stopped one. A handoff would write to a shared group."""

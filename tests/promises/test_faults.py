@@ -315,7 +315,7 @@ def test_command_transfers_a_clip_through_failures(start_cluster, generator):
     assert download.returncode == 0 and data == clip
 
 
-@pytest.mark.skipif("KASKADE_PROMISE_ROUNDS" not in os.environ, reason="takes 45 s; set KASKADE_PROMISE_ROUNDS")
+@pytest.mark.long
 def test_outage_past_eviction_and_tombstone_purge(record_load, generator):
     """Keys that were deleted while a node was down stay deleted when that node holds the only other copy."""
     with record_load(nodes=3, groups=1, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
@@ -365,7 +365,7 @@ def test_stand_in_voter_is_one_of_the_last_two_copies(record_load, generator):
         apply_faults(cluster, "kill", evicted_node)
 
         def have_three_live_voters():
-            rows = [cluster.run_json("explain", group) for group in range(12)]
+            rows = cluster.explain_groups(12)
             return all(len(set(row["voters"]) - {evicted_node}) == 3 for row in rows)
 
         wait_until(have_three_live_voters, "every group has a stand-in voter or its 3 targets")

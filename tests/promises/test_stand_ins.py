@@ -18,7 +18,7 @@ OPTIONS = {"nodes": 6, "racks": 3, "eviction_delay_ms": 500, "capacity_bytes": 2
 def fail_rack_until_stand_ins(cluster, recorder, generator, rack):
     cluster.apply_fault(generator.choice(("kill", "power-loss")), f"rack:{rack}")
     wait_until(
-        lambda: all(cluster.run_json("explain", group)["stand_in"] is not None for group in range(12)),
+        lambda: all(row["stand_in"] is not None for row in cluster.explain_groups(12)),
         "every group has a stand-in",
     )
     recorder.wait_for_writes(generator.choice((10, 200)))

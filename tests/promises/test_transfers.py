@@ -151,7 +151,7 @@ def test_connections_of_a_busy_client_close_repeatedly(record_load, generator):
         load.assert_no_failures()
 
 
-@pytest.mark.skipif("KASKADE_PROMISE_EXPIRY" not in os.environ, reason="takes 9 min; set KASKADE_PROMISE_EXPIRY")
+@pytest.mark.long
 def test_writes_that_arrive_around_the_expiry_of_their_blobs(record_load, generator):
     """Each client is stopped while slow disks complete its blob, and continues 295 to 312 s later amid faults."""
     with record_transfers(record_load, groups=4) as (cluster, recorder), contextlib.ExitStack() as stack:
