@@ -1,9 +1,11 @@
 #include "gateway/gateway.h"
 
 #include <csignal>
+#include <future>
 
 #include "base/log.h"
 #include "base/service_manager.h"
+#include "base/status.h"
 #include "client/flow_control/client_memory.h"
 #include "client/library/client_loop.h"
 #include "gateway/multipart/sweep_scheduler.h"
@@ -20,11 +22,32 @@ constexpr Duration kBudgetUpdateInterval = 1s;
 // The downloads may read ahead by this fraction of the budget, in addition to it.
 constexpr size_t kReadAheadDivisor = 4;
 
+// Returns once each of `services`, which runs on the loop with the same index, uses the keys in `path`. A file without
+// keys revokes them all.
+Status ReloadCredentials(const std::string& path, const std::vector<S3Service*>& services,
+                         const std::vector<EventLoop*>& loops) {
+  const Result<S3Credentials> credentials = LoadS3Credentials(path);
+  if (!credentials.ok()) return credentials.status();
+  for (size_t index = 0; index < services.size(); ++index) {
+    const auto task =
+        std::make_shared<std::packaged_task<void()>>([&] { services[index]->SetCredentials(*credentials); });
+    const std::future<void> done = task->get_future();
+    loops[index]->Post([task] { (*task)(); });
+    done.wait();
+  }
+  spdlog::info("loaded {} S3 keys from {}", credentials->size(), path);
+  return {};
+}
+
 }  // namespace
 
 Status RunGateway(const GatewayOptions& options) {
   const Result<S3Credentials> credentials = LoadS3Credentials(options.credentials_file);
   if (!credentials.ok()) return credentials.status();
+  if (credentials->empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "{}: no S3 key; `kaskade gateway-key` adds one",
+                     options.credentials_file);
+  }
   const Result<std::vector<std::string>> domains = ParseDomains(options.domains, options.server.address);
   if (!domains.ok()) return domains.status();
   RaiseDescriptorLimit();
@@ -33,7 +56,8 @@ Status RunGateway(const GatewayOptions& options) {
   EventLoop& loop = **created_loop;
   std::unique_ptr<SweepScheduler> sweeps;
   for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&loop] { loop.Stop(); });
-  loop.WatchSignal(SIGHUP, [] { spdlog::info("ignored SIGHUP; a restart reads the keys and the certificate again"); });
+  std::function<void()> reload_files;  // Set before the loop runs.
+  loop.WatchSignal(SIGHUP, [&reload_files] { reload_files(); });
 
   std::vector<std::unique_ptr<Client>> clients;
   std::vector<EventLoop*> client_loops;
@@ -60,12 +84,21 @@ Status RunGateway(const GatewayOptions& options) {
 
   RequestMetrics metrics;
   const auto retained_versions = std::make_shared<RetainedVersions>();
+  std::vector<S3Service*> services;
   const auto server =
       HttpServer::Start(options.server, budget, loop, client_loops, [&](size_t index, Executor& executor) {
-        return std::make_unique<S3Service>(*clients[index], executor, *credentials, *domains, metrics,
-                                           retained_versions);
+        auto service =
+            std::make_unique<S3Service>(*clients[index], executor, *credentials, *domains, metrics, retained_versions);
+        services.push_back(service.get());
+        return service;
       });
   if (!server.ok()) return server.status();
+  reload_files = [&] {
+    for (const Status& status :
+         {(*server)->LoadCertificate(), ReloadCredentials(options.credentials_file, services, client_loops)}) {
+      if (!status.ok()) spdlog::error("SIGHUP: {}; the previous file stays in use", status.message());
+    }
+  };
 
   std::unique_ptr<MetricsEndpoint> metrics_endpoint;
   if (!options.metrics_address.empty()) {

@@ -21,7 +21,8 @@ struct GatewayOptions {
   std::string metrics_address;       // "host:port", or empty for no endpoint.
 };
 
-// Serves S3 until SIGTERM or SIGINT, with one client for each thread. Call it before any other thread starts.
+// Serves S3 until SIGTERM or SIGINT, with one client for each thread. SIGHUP reloads its files. Call it before any
+// other thread starts.
 Status RunGateway(const GatewayOptions& options);
 
 }  // namespace kaskade::gateway

@@ -2,6 +2,7 @@
 
 // One function for each S3 operation. They throw S3Error.
 
+#include "gateway/auth/authorization.h"
 #include "gateway/multipart/multipart.h"
 #include "gateway/request_body.h"
 
@@ -16,6 +17,7 @@ struct Context {
   BucketCatalog& buckets;
   MultipartStore& uploads;
   RecentPuts* recent_puts = nullptr;
+  const S3Credential* credential = nullptr;
 };
 
 // bucket_handlers.cc

@@ -22,6 +22,7 @@ struct Operation {
   std::string_view name;
   std::string_view method;
   Resource resource = Resource::kService;
+  Access access = Access::kAllBuckets;
   std::string_view required_parameter;
   std::string_view required_header;
   Task<HttpResponse> (*handler)(Context&) = nullptr;

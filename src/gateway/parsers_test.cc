@@ -289,8 +289,18 @@ TEST(CredentialsTest, AcceptsWindowsFilesAndNeverQuotesASecret) {
   EXPECT_TRUE(credentials->at("reader").read_only);
   EXPECT_EQ(ParseS3Credentials("\nkey 0123456789abcdef").status().message(),
             "line 2: expected an access key, a secret key, and read-write or read-only");
-  EXPECT_FALSE(ParseS3Credentials("# None").ok());
+  EXPECT_TRUE(ParseS3Credentials("# None")->empty());
   EXPECT_TRUE(ParseS3Credentials("# Comment\rkey 0123456789abcdef read-only\r").ok());
+}
+
+TEST(CredentialsTest, ScopesLimitAKeyToBucketsAndPrefixes) {
+  const S3Credential key = ParseS3Credentials("key 0123456789abcdef read-write logs clips/a%20b+/")->at("key");
+  EXPECT_TRUE(key.CoversPrefix("logs", "") && key.CoversPrefix("clips", "a b+/c") && key.OverlapsBucket("clips"));
+  EXPECT_FALSE(key.CoversPrefix("clips", "a b+") || key.CoversPrefix("logs2", "") || key.OverlapsBucket("clip"));
+  for (const char* scope : {"/", "*", "s3://clips", "clips/*", "clips/100%", "clips/%FF", "clips,logs", "# Comment"}) {
+    const Status status = ParseS3Credentials(fmt::format("key 0123456789abcdef read-only {}", scope)).status();
+    EXPECT_TRUE(status.message().starts_with("line 1: field 4: ")) << scope;
+  }
 }
 
 TEST(CredentialsTest, RefusesSyntaxThatWouldBecomePartOfTheSecret) {

@@ -57,10 +57,12 @@ Task<HttpResponse> S3Service::HandleRequest(const HttpRequest& http, ByteSource&
     const Operation& operation = FindOperation(request);
     operation_name = operation.name;
     if (scope != nullptr) scope->GetMemory().SetQueue({&storage_.GetExecutor(), operation.name});
-    if (operation.IsWrite() && authentication.read_only) throw S3Error(kAccessDenied, "The access key is read-only.");
+    const std::shared_ptr<const S3Credential> credential = std::move(authentication.credential);
+    AuthorizeRequest(*credential, operation, request);
     RequestBody body(request, std::move(authentication), http_body);
     if (operation.IsWrite() && operation.body == Body::kNone) co_await body.VerifyEmpty();
-    Context context{request, {request.bucket, request.key}, body, storage_, buckets_, uploads_, &recent_puts_};
+    Context context{request,         {request.bucket, request.key}, body, storage_, buckets_, uploads_, &recent_puts_,
+                    credential.get()};
     response = co_await RunHandler(operation, context);
     response.AddHeader("x-amz-request-id", GenerateRequestId());
   } catch (const S3Error& error) {

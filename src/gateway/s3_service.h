@@ -18,6 +18,8 @@ class S3Service final : public HttpHandler {
             RequestMetrics& metrics, std::shared_ptr<RetainedVersions> retained_versions,
             uint64_t min_part_size = kMinPartSize);
 
+  void SetCredentials(S3Credentials credentials) { authenticator_.SetCredentials(std::move(credentials)); }
+
   Task<HttpResponse> HandleRequest(const HttpRequest& http, ByteSource& http_body) override;
   HttpResponse RefuseRequest(const S3Error& error) override;
   Duration GetReadLatency() const override { return storage_.GetReadLatency(); }

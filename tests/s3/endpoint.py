@@ -148,6 +148,12 @@ def run_gateway(
         kill_child(process)
 
 
+def add_key(cluster: Cluster, *options: object) -> tuple[str, str]:
+    """Runs gateway-key, and returns the access key and the secret."""
+    access_key, secret = (line.split("=")[1] for line in cluster.run("gateway-key", *options).stdout.decode().split())
+    return access_key, secret
+
+
 def create_certificate(cluster: Cluster, directory: Path) -> tuple[Path, Path]:
     """Returns the paths of a self-signed certificate for the cluster's address, and of its key."""
     certificate, key = directory / "certificate.pem", directory / "key.pem"

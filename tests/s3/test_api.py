@@ -10,7 +10,7 @@ from botocore.exceptions import ClientError
 
 from cluster.harness import fetch_metrics, wait_until
 from cluster.processes import read_peak_memory_bytes
-from s3.endpoint import MIB, Endpoint, create_certificate, expect_error, find_free_port, generate_bytes, run_gateway
+from s3.endpoint import MIB, create_certificate, expect_error, find_free_port, generate_bytes, run_gateway
 
 UNUSUAL_KEYS = ["a b+c%20d", "/lead//double/", "../up/./x", "<&>\"'?#=;", "line\r\nbreak\t", " ", "日本語/🎬", "k" * 1024]
 
@@ -162,18 +162,6 @@ def test_put_racing_with_bucket_deletion_is_kept_or_refused(s3, bucket):
             s3.create_bucket(Bucket=bucket)
             assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == int(written.result())
             s3.delete_object(Bucket=bucket, Key="a")
-
-
-def test_read_only_key_cannot_write(s3_cluster, s3, bucket):
-    s3.put_object(Bucket=bucket, Key="a", Body=b"a")
-    keys = [line.split("=")[1] for line in s3_cluster.run("gateway-key", "--read-only").stdout.decode().split()]
-    with run_gateway(s3_cluster) as (other, _):
-        reader = Endpoint(other.url, *keys).create_client()
-        assert read_object(reader, bucket, "a") == b"a"
-        for operation in (reader.put_object, reader.delete_object, reader.create_multipart_upload):
-            with expect_error("AccessDenied"):
-                operation(Bucket=bucket, Key="a")
-    assert read_object(s3, bucket, "a") == b"a"
 
 
 def test_https_with_trailing_checksums_and_bounded_memory(s3_cluster, bucket, tmp_path):

@@ -1,16 +1,57 @@
 """The gateway's reaction to signals."""
 
 import os
+import shutil
 import signal
+import ssl
 import time
 
-from s3.endpoint import run_gateway
+from cluster.harness import wait_until
+from s3.endpoint import Endpoint, add_key, create_certificate, get_outcome, run_gateway
 
 
-def test_gateway_survives_sighup(s3_cluster, bucket):
-    with run_gateway(s3_cluster) as (endpoint, pid):
+def test_sighup_adds_changes_and_revokes_keys(s3_cluster, bucket, tmp_path):
+    path = tmp_path / "keys"
+    first_key = add_key(s3_cluster, "--credentials", path)
+    with run_gateway(s3_cluster, "--credentials", path) as (gateway, pid):
+        def wait_for_outcome(client, expected):
+            wait_until(lambda: get_outcome(client.list_objects_v2, Bucket=bucket) == expected, expected)
+
+        first = Endpoint(gateway.url, *first_key).create_client()
+        second = Endpoint(gateway.url, *add_key(s3_cluster, "--credentials", path)).create_client()
+        assert get_outcome(first.list_objects_v2, Bucket=bucket) == "OK"
+        assert get_outcome(second.list_objects_v2, Bucket=bucket) == "InvalidAccessKeyId"
         os.kill(pid, signal.SIGHUP)
-        assert endpoint.send_signed("HEAD", f"/{bucket}", {})[0] == 200
+        wait_for_outcome(second, "OK")
+        for text, expected in [
+            (f"{first_key[0]} {first_key[1]} read-write other-bucket", "AccessDenied"),
+            (f"{first_key[0]} 0123456789abcdef read-write", "SignatureDoesNotMatch"),
+            ("# No key", "InvalidAccessKeyId"),
+        ]:
+            path.write_text(text)
+            os.kill(pid, signal.SIGHUP)
+            wait_for_outcome(first, expected)
+
+
+def test_sighup_loads_a_new_certificate_and_ignores_malformed_files(s3_cluster, bucket, tmp_path, capfd):
+    certificate, key = create_certificate(s3_cluster, tmp_path)
+    path = shutil.copy(s3_cluster.config_path.with_name("s3.keys"), tmp_path)
+    options = ["--tls-certificate", certificate, "--tls-key", key, "--credentials", path]
+    with run_gateway(s3_cluster, *options, ca_file=certificate) as (tls, pid):
+        connected_client = tls.create_client()
+        connected_client.head_bucket(Bucket=bucket)
+        create_certificate(s3_cluster, tmp_path)
+        os.kill(pid, signal.SIGHUP)
+        wait_until(lambda: ssl.get_server_certificate(tls.get_address()) == certificate.read_text(), "the certificate")
+        connected_client.head_bucket(Bucket=bucket)
+
+        key.write_text("malformed")
+        (tmp_path / "s3.keys").write_text("malformed")
+        os.kill(pid, signal.SIGHUP)
+        output = []
+        wait_until(lambda: output.append(capfd.readouterr().err) or "s3.keys: line 1" in "".join(output), "the error")
+        assert "cannot use the TLS certificate" in "".join(output)
+        tls.create_client().head_bucket(Bucket=bucket)
 
 
 def test_sigterm_cancels_a_sweep_that_waits(start_cluster):

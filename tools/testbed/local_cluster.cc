@@ -9,10 +9,10 @@
 
 #include "admin/admin_client.h"
 #include "base/config/config.h"
-#include "base/config/s3_credentials.h"
 #include "base/file.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "gateway/auth/credentials.h"
 #include "net/socket.h"
 #include "testbed/directory_ownership.h"
 #include "testbed/fault_injector.h"
@@ -124,9 +124,12 @@ Status CheckFilesAreAbsent(const ClusterLayout& layout, const Config& config) {
 
 Status WriteGatewayFiles(const ClusterLayout& layout) {
   const fs::path keys_path = layout.directory / "s3.keys";
-  if (!fs::exists(keys_path)) KASKADE_RETURN_IF_ERROR(AddS3Credential(keys_path, /*read_only=*/false).status());
-  const Result<S3Credentials> credentials = LoadS3Credentials(keys_path);
+  if (!fs::exists(keys_path)) {
+    KASKADE_RETURN_IF_ERROR(gateway::AddS3Credential(keys_path, /*read_only=*/false, {}).status());
+  }
+  const Result<gateway::S3Credentials> credentials = gateway::LoadS3Credentials(keys_path);
   if (!credentials.ok()) return credentials.status();
+  if (credentials->empty()) return MakeError(StatusCode::kInvalidArgument, "{} has no S3 key", keys_path.string());
   const auto& [access_key, credential] =
       *std::ranges::min_element(*credentials, {}, [](const auto& entry) { return entry.second.line_number; });
   return ReplaceFile(layout.directory / "s3.env",

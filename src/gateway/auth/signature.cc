@@ -173,6 +173,11 @@ void VerifySignature(std::string_view expected, std::string_view received) {
   }
 }
 
+void Authenticator::SetCredentials(S3Credentials credentials) {
+  credentials_ = std::make_shared<const S3Credentials>(std::move(credentials));
+  signing_keys_.clear();  // An access key may have a new secret.
+}
+
 Authentication Authenticator::Authenticate(const S3Request& request, int64_t now_unix_s) {
   const SignatureFields fields = ParseSignatureFields(request);
   const std::string timestamp = ValidateTime(request, fields, now_unix_s);
@@ -184,8 +189,8 @@ Authentication Authenticator::Authenticate(const S3Request& request, int64_t now
                   "The request needs signed headers and the credential ACCESS_KEY/{}/REGION/s3/aws4_request.",
                   timestamp.substr(0, 8));
   }
-  const auto credential = credentials_.find(access_key);
-  if (credential == credentials_.end()) throw S3Error(kInvalidAccessKeyId, "The access key does not exist.");
+  const auto credential = credentials_->find(access_key);
+  if (credential == credentials_->end()) throw S3Error(kInvalidAccessKeyId, "The access key does not exist.");
 
   const auto cached = signing_keys_.find(fields.credential);
   const bool is_cached = cached != signing_keys_.end();
@@ -202,7 +207,7 @@ Authentication Authenticator::Authenticate(const S3Request& request, int64_t now
     if (signing_keys_.size() >= kMaxCachedSigningKeys) signing_keys_.clear();
     signing_keys_.emplace(fields.credential, signing_key);
   }
-  return {credential->second.read_only, std::string(fields.payload_hash), std::move(chain)};
+  return {{credentials_, &credential->second}, std::string(fields.payload_hash), std::move(chain)};
 }
 
 }  // namespace kaskade::gateway

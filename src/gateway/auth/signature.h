@@ -4,10 +4,11 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 
-#include "base/config/s3_credentials.h"
+#include "gateway/auth/credentials.h"
 #include "gateway/s3_request.h"
 
 namespace kaskade::gateway {
@@ -41,7 +42,7 @@ std::string DeriveSigningKey(std::string_view secret, std::string_view scope);
 void VerifySignature(std::string_view expected, std::string_view received);
 
 struct Authentication {
-  bool read_only = true;
+  std::shared_ptr<const S3Credential> credential;
   std::string payload_hash;  // The signed x-amz-content-sha256.
   SignatureChain chain;
 };
@@ -49,13 +50,16 @@ struct Authentication {
 // Verifies the signatures of requests. It accepts any region in a credential's scope. Not thread-safe.
 class Authenticator {
  public:
-  explicit Authenticator(S3Credentials credentials) : credentials_(std::move(credentials)) {}
+  explicit Authenticator(S3Credentials credentials) { SetCredentials(std::move(credentials)); }
+
+  // Requests that are already authenticated keep their credential.
+  void SetCredentials(S3Credentials credentials);
 
   // Throws S3Error unless `request` has a valid signature, in its Authorization header or its query, at `now_unix_s`.
   Authentication Authenticate(const S3Request& request, int64_t now_unix_s);
 
  private:
-  const S3Credentials credentials_;
+  std::shared_ptr<const S3Credentials> credentials_;
   std::map<std::string, std::string, std::less<>> signing_keys_;  // By "ACCESS_KEY/SCOPE"; verified ones only.
 };
 

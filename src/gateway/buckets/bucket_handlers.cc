@@ -43,8 +43,9 @@ Task<HttpResponse> HandleListBuckets(Context& context) {
   const auto memory_class = memory_size <= kMaxSmallReservation ? MemoryClass::kSmall : MemoryClass::kBucketListing;
   co_await ReserveMemory(context.storage.GetExecutor(), memory_class, memory_size);
   std::vector<std::string> names;
-  std::ranges::copy_if(all_names, std::back_inserter(names),
-                       [&](const std::string& name) { return name > marker && name.starts_with(prefix); });
+  std::ranges::copy_if(all_names, std::back_inserter(names), [&](const std::string& name) {
+    return name > marker && name.starts_with(prefix) && context.credential->OverlapsBucket(name);
+  });
   std::map<std::string, BucketRecord> buckets;
   const auto find_bucket = [&](size_t index) -> Task<> {
     const std::optional<Bucket> bucket = co_await context.buckets.Find(names[index]);

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/descriptor_budget.h"
 #include "base/log.h"
+#include "base/status.h"
 #include "gateway/http/date.h"
 #include "gateway/http/http_connection.h"
 #include "gateway/http/socket_stream.h"
@@ -20,9 +21,8 @@ constexpr size_t kBackgroundThreadsPerLoop = 2;
 
 class LoopHttpServer final : public HttpServer {
  public:
-  LoopHttpServer(HttpServerOptions options, TlsContext tls_context, MemoryBudget& budget, size_t loop_count)
+  LoopHttpServer(HttpServerOptions options, MemoryBudget& budget, size_t loop_count)
       : options_(std::move(options)),
-        tls_context_(std::move(tls_context)),
         budget_(budget),
         background_threads_("kaskade-hash", kBackgroundThreadsPerLoop * loop_count) {}
 
@@ -52,6 +52,13 @@ class LoopHttpServer final : public HttpServer {
     listener_.emplace(accept_loop, std::move(socket), [this](FileDescriptor accepted) { Accept(std::move(accepted)); });
   }
 
+  Status LoadCertificate() override {
+    if (options_.certificate_file.empty()) return {};
+    Result<TlsContext> context = CreateTlsContext(options_.certificate_file, options_.private_key_file);
+    if (context.ok()) tls_context_ = *std::move(context);
+    return context.status();
+  }
+
   const ConnectionCounts& GetConnectionCounts() const override { return counts_; }
 
  private:
@@ -69,15 +76,15 @@ class LoopHttpServer final : public HttpServer {
     const auto get_connection_count = [](const auto& worker) { return worker->connection_count.load(); };
     HttpWorker& worker = **std::ranges::min_element(workers_, {}, get_connection_count);
     ++worker.connection_count;
-    StartDetached(ServeConnection(worker, std::move(socket), std::move(memory), overloaded));
+    StartDetached(ServeConnection(worker, std::move(socket), tls_context_, std::move(memory), overloaded));
   }
 
-  Task<> ServeConnection(HttpWorker& worker, FileDescriptor socket, std::unique_ptr<MemoryReservation> memory,
-                         bool overloaded) {
+  Task<> ServeConnection(HttpWorker& worker, FileDescriptor socket, TlsContext tls_context,
+                         std::unique_ptr<MemoryReservation> memory, bool overloaded) {
     Suspension switch_thread([&worker](std::coroutine_handle<> coroutine) { worker.executor.Post(coroutine); });
     co_await switch_thread;
     try {
-      HttpConnection connection(worker, std::move(socket), tls_context_, *memory);
+      HttpConnection connection(worker, std::move(socket), tls_context, *memory);
       co_await connection.Serve(overloaded);
     } catch (const std::exception& error) {
       // During a response, the client sees fewer bytes than Content-Length.
@@ -98,7 +105,7 @@ class LoopHttpServer final : public HttpServer {
   }
 
   const HttpServerOptions options_;
-  const TlsContext tls_context_;
+  TlsContext tls_context_;  // Only for the accepting thread.
   MemoryBudget& budget_;
   WorkerPool background_threads_;
   std::vector<std::unique_ptr<HttpWorker>> workers_;
@@ -112,13 +119,10 @@ class LoopHttpServer final : public HttpServer {
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(const HttpServerOptions& options, MemoryBudget& budget,
                                                       EventLoop& accept_loop, const std::vector<EventLoop*>& loops,
                                                       const HandlerFactory& factory) {
-  Result<TlsContext> tls_context = TlsContext();
-  if (!options.certificate_file.empty())
-    tls_context = CreateTlsContext(options.certificate_file, options.private_key_file);
-  if (!tls_context.ok()) return tls_context.status();
+  auto server = std::make_unique<LoopHttpServer>(options, budget, loops.size());
+  KASKADE_RETURN_IF_ERROR(server->LoadCertificate());
   Result<FileDescriptor> socket = ListenTcp(options.address, false);
   if (!socket.ok()) return socket.status();
-  auto server = std::make_unique<LoopHttpServer>(options, *tls_context, budget, loops.size());
   server->Start(accept_loop, *std::move(socket), loops, factory);
   return std::unique_ptr<HttpServer>(std::move(server));
 }

@@ -71,6 +71,9 @@ class HttpServer {
   // Stops accepting, lets running requests finish for up to `stall_timeout`, and waits for them.
   virtual void Stop() = 0;
 
+  // Reads the certificate and its key again, for new connections. After an error the previous ones stay in use.
+  virtual Status LoadCertificate() = 0;
+
   virtual const ConnectionCounts& GetConnectionCounts() const = 0;
 };
 

@@ -32,6 +32,7 @@ WriteCondition ParseDeleteCondition(std::optional<std::string_view> etag, std::o
 Task<> DeleteListedObject(Context& context, const Bucket& bucket, const std::vector<Field>& fields) {
   const std::string key(FindField(fields, "Key").value_or(""));
   ValidateKey(key);
+  AuthorizeObject(*context.credential, bucket.name, key);
   ValidateVersionId(FindField(fields, "VersionId"));
   const WriteCondition condition =
       ParseDeleteCondition(FindField(fields, "ETag"), FindField(fields, "Size"), FindField(fields, "LastModifiedTime"));

@@ -4,9 +4,9 @@
 
 #include <filesystem>
 
-#include "base/config/s3_credentials.h"
 #include "base/log.h"
 #include "cli/command.h"
+#include "gateway/auth/credentials.h"
 #include "gateway/gateway.h"
 
 // Options of jemalloc. Payloads move between threads, and each arena keeps freed ones. Retained address space would
@@ -88,19 +88,31 @@ void AddKeyCommand(CommandLine& command_line) {
   struct Options {
     std::string credentials_file;
     bool read_only = false;
+    std::vector<gateway::KeyScope> scopes;
   };
   const auto options = std::make_shared<Options>();
   CLI::App& command = command_line.AddCommand(
       command_line.GetRoot(), "gateway-key", "Add an S3 key and print it", [&command_line, options]() -> Status {
         const Result<std::string> path = GetCredentialsPath(command_line, options->credentials_file);
         if (!path.ok()) return path.status();
-        const auto key = AddS3Credential(*path, options->read_only);
+        const auto key = gateway::AddS3Credential(*path, options->read_only, options->scopes);
         if (!key.ok()) return key.status();
         fmt::print("AWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n", key->first, key->second);
         return {};
       });
   AddS3CredentialsOption(command, options->credentials_file);
   command.add_flag("--read-only", options->read_only, "The key can only read and list");
+  // Not bound to a vector: CLI11 converts "{}" to an empty one, which would give the key all buckets.
+  command.add_option("--bucket", "Limit the key to this bucket, or to its objects with this prefix; repeatable")
+      ->type_name("NAME[/PREFIX]")
+      ->expected(1)
+      ->take_all()
+      ->each([options](const std::string& text) {
+        const Result<gateway::KeyScope> scope = gateway::ParseKeyScope(text);
+        if (!scope.ok())
+          throw CLI::ValidationError(fmt::format("'{}': {}", EscapeText(text), scope.status().message()));
+        options->scopes.push_back(*scope);
+      });
 }
 
 }  // namespace

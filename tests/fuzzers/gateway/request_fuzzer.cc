@@ -40,7 +40,7 @@ void ParseRequest(const HttpRequest& http, std::string_view body_bytes) {
   });
   StringSource source(body_bytes);
   const std::string payload_hash(request.FindHeader("x-amz-content-sha256").value_or(kUnsignedPayload));
-  RequestBody body(request, {false, payload_hash, SignatureChain("key", "time", "scope")}, source);
+  RequestBody body(request, {nullptr, payload_hash, SignatureChain("key", "time", "scope")}, source);
   FakeClient client;
   client.Run(body.ReadDocument(client));
 }

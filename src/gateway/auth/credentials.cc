@@ -1,7 +1,8 @@
-#include "base/config/s3_credentials.h"
+#include "gateway/auth/credentials.h"
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
@@ -13,9 +14,34 @@
 #include "base/file_descriptor.h"
 #include "base/random.h"
 #include "base/status.h"
-#include "base/text.h"
+#include "gateway/s3_request.h"
+#include "gateway/text.h"
 
-namespace kaskade {
+namespace kaskade::gateway {
+
+bool S3Credential::CoversPrefix(std::string_view bucket, std::string_view prefix) const {
+  return IsUnlimited() || std::ranges::any_of(scopes, [&](const KeyScope& scope) {
+           return scope.bucket == bucket && prefix.starts_with(scope.prefix);
+         });
+}
+
+bool S3Credential::OverlapsBucket(std::string_view bucket) const {
+  return IsUnlimited() || std::ranges::find(scopes, bucket, &KeyScope::bucket) != scopes.end();
+}
+
+Result<KeyScope> ParseKeyScope(std::string_view text) {
+  const std::string_view bucket = TakeToken(text, '/');
+  if (!IsValidBucketName(bucket)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "expected BUCKET or BUCKET/PREFIX, where BUCKET is a DNS name of 3 to 63 lowercase characters");
+  }
+  if (text.size() > kMaxS3KeySize || !IsValidUtf8(text) || text.ends_with('*')) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a prefix is at most {} bytes of UTF-8, and has no final '*': it matches every key that it starts",
+                     kMaxS3KeySize);
+  }
+  return KeyScope{std::string(bucket), std::string(text)};
+}
 
 Result<S3Credentials> ParseS3Credentials(std::string_view text) {
   constexpr std::string_view kAccessKeyCharacters =
@@ -32,7 +58,7 @@ Result<S3Credentials> ParseS3Credentials(std::string_view text) {
     const auto refuse = [&](std::string_view cause) {
       return MakeError(StatusCode::kInvalidArgument, "line {}: {}", line_number, cause);
     };
-    if (words.size() != 3 || (words[2] != "read-write" && words[2] != "read-only")) {
+    if (words.size() < 3 || (words[2] != "read-write" && words[2] != "read-only")) {
       return refuse("expected an access key, a secret key, and read-write or read-only");
     }
     if (words[0].find_first_not_of(kAccessKeyCharacters) != std::string::npos) {
@@ -45,11 +71,18 @@ Result<S3Credentials> ParseS3Credentials(std::string_view text) {
     }
     if (words[1].size() < kMinSecretSize)
       return refuse(fmt::format("a secret key needs {} characters", kMinSecretSize));
-    if (!credentials.emplace(words[0], S3Credential{words[1], words[2] == "read-only", line_number}).second) {
+    S3Credential credential{words[1], words[2] == "read-only", line_number};
+    for (size_t index = 3; index < words.size(); ++index) {
+      const std::optional<std::string> decoded = DecodeUri(words[index], UriComponent::kPath);
+      if (!decoded) return refuse(fmt::format("field {}: write '%' as %25", index + 1));
+      Result<KeyScope> scope = ParseKeyScope(*decoded);
+      if (!scope.ok()) return refuse(fmt::format("field {}: {}", index + 1, scope.status().message()));
+      credential.scopes.push_back(*std::move(scope));
+    }
+    if (!credentials.emplace(words[0], std::move(credential)).second) {
       return refuse("an earlier line has the same access key");
     }
   }
-  if (credentials.empty()) return MakeError(StatusCode::kInvalidArgument, "no S3 key; `kaskade gateway-key` adds one");
   return credentials;
 }
 
@@ -61,7 +94,8 @@ Result<S3Credentials> LoadS3Credentials(const std::filesystem::path& path) {
   return credentials;
 }
 
-Result<std::pair<std::string, std::string>> AddS3Credential(const std::filesystem::path& path, bool read_only) {
+Result<std::pair<std::string, std::string>> AddS3Credential(const std::filesystem::path& path, bool read_only,
+                                                            const std::vector<KeyScope>& scopes) {
   const std::pair key(GenerateRandomHex(10), GenerateRandomHex(20));
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!file.is_open()) return MakeErrnoError("cannot open {}", path.string());
@@ -69,12 +103,16 @@ Result<std::pair<std::string, std::string>> AddS3Credential(const std::filesyste
   const off_t size = ::lseek(file.get(), 0, SEEK_END);
   if (size > 0 && ::pread(file.get(), &last_byte, 1, size - 1) != 1)
     return MakeErrnoError("cannot read {}", path.string());
-  const std::string line = fmt::format("{}{} {} {}\n", last_byte == '\n' ? "" : "\n", key.first, key.second,
-                                       read_only ? "read-only" : "read-write");
+  std::string line = fmt::format("{}{} {} {}", last_byte == '\n' ? "" : "\n", key.first, key.second,
+                                 read_only ? "read-only" : "read-write");
+  for (const auto& [bucket, prefix] : scopes) {
+    line += fmt::format(" {}{}{}", bucket, prefix.empty() ? "" : "/", EncodeUri(prefix, UriComponent::kPath));
+  }
+  line += '\n';
   if (::write(file.get(), line.data(), line.size()) != std::ssize(line) || ::fsync(file.get()) != 0) {
     return MakeErrnoError("cannot write {}", path.string());
   }
   return key;
 }
 
-}  // namespace kaskade
+}  // namespace kaskade::gateway
