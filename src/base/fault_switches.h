@@ -22,6 +22,7 @@ struct FaultSwitches {
   std::atomic<bool> accuse_peers;          // A node reports all its peers as crashed.
   std::atomic<uint32_t> network_delay_us;  // One way. Replaces the configured delay if it is longer.
   std::atomic<uint32_t> link_kbit_per_s;   // If not 0, limits the traffic in each direction.
+  std::atomic<bool> block_syncs;           // A node's syncs wait until this is cleared.
 };
 
 // Maps `path`, creating it with zeros if it does not exist.

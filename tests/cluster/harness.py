@@ -162,6 +162,24 @@ class Cluster:
         with ThreadPoolExecutor(16) as pool:
             return list(pool.map(lambda group: self.run_json("explain", group), range(group_count)))
 
+    @contextlib.contextmanager
+    def suspend_next_write(self, group: int) -> Iterator[Callable[[], object]]:
+        """Blocks all syncs of the members of `group` during the `with` block, so that it commits nothing.
+
+        Yields a function that waits until the primary has appended a new entry.
+        """
+
+        def get_last_index() -> int:
+            return int(max(member.get("last_index", 0) for member in self.run_json("explain", group)["members"]))
+
+        targets = [f"node:{member['node']}" for member in self.run_json("explain", group)["members"]]
+        for target in targets:
+            self.apply_fault("block-disk", target)
+        last_index = get_last_index()
+        yield lambda: wait_until(lambda: get_last_index() > last_index, f"group {group} appends an entry")
+        for target in targets:
+            self.apply_fault("heal", target)
+
     def put_object(self, key: str, data: bytes) -> None:
         self.run("put", key, "-", stdin=data)
 

@@ -212,8 +212,8 @@ def test_unwritable_report_is_refused_before_the_run(unstarted_cluster, tmp_path
 def find_primary_probed_by_all(cluster, generator_count):
     """A generator probes the groups whose ID modulo `generator_count` is its index. A node may have none of those."""
     generators_by_node = collections.defaultdict(set)
-    for group in range(cluster.run_json("status")["group_count"]):
-        for node in cluster.run_json("explain", group)["voters"]:
+    for group, row in enumerate(cluster.explain_groups(cluster.run_json("status")["group_count"])):
+        for node in row["voters"]:
             generators_by_node[node].add(group % generator_count)
     statuses = cluster.get_nodes()
     nodes = [node for node, generators in generators_by_node.items() if len(generators) == generator_count]

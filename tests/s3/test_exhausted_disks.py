@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -34,13 +33,11 @@ def test_interrupted_completion_can_be_aborted(cluster):
     with run_gateway(cluster, exit_code=-signal.SIGKILL) as (endpoint, pid), ThreadPoolExecutor(1) as pool:
         other = endpoint.create_client()
         other.list_parts(**upload)
-        for node in NODES:
-            cluster.apply_fault("slow-disk", f"node:{node}", sync_delay_ms=1000)
-        pool.submit(other.complete_multipart_upload, **completion)
-        time.sleep(0.5)  # The first write of the completion is waiting for its sync.
-        os.kill(pid, signal.SIGKILL)
+        with cluster.suspend_next_write(0) as wait_for_append:
+            pool.submit(other.complete_multipart_upload, **completion)
+            wait_for_append()
+            os.kill(pid, signal.SIGKILL)
     for node in NODES:
-        cluster.apply_fault("heal", f"node:{node}")
         fill_file_system(get_data_directory(cluster, node))
     wait_until(lambda: get_outcome(s3.put_object, Bucket="clips", Key="probe") == "InsufficientStorage", "a 507")
     outcome = get_outcome(s3.abort_multipart_upload, **upload)

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster.known_issues import assert_promise
@@ -18,13 +17,10 @@ def test_completed_upload_has_no_common_prefix(start_cluster):
     with run_gateway(cluster, exit_code=-signal.SIGKILL) as (endpoint, pid), ThreadPoolExecutor(1) as pool:
         other = endpoint.create_client()
         other.list_parts(**upload)
-        for node in range(3):
-            cluster.apply_fault("slow-disk", f"node:{node}", sync_delay_ms=1000)
-        pool.submit(other.complete_multipart_upload, **completion)
-        time.sleep(0.5)  # The first write of the completion is waiting for its sync.
-        os.kill(pid, signal.SIGKILL)
-    for node in range(3):
-        cluster.apply_fault("heal", f"node:{node}")
+        with cluster.suspend_next_write(0) as wait_for_append:
+            pool.submit(other.complete_multipart_upload, **completion)
+            wait_for_append()
+            os.kill(pid, signal.SIGKILL)
     s3.complete_multipart_upload(**completion)
     assert "Uploads" not in s3.list_multipart_uploads(Bucket="clips")
     prefixes = s3.list_multipart_uploads(Bucket="clips", Delimiter="/").get("CommonPrefixes")

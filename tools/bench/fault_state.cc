@@ -33,6 +33,9 @@ void FaultState::Apply(const Fault& fault, Component component) {
     case kSlowDisk:
       flags.slow = fault.sync_delay_us != 0;
       break;
+    case kBlockDisk:
+      flags.slow = true;
+      break;
     case kSlowNetwork:
       flags.delayed = fault.network_delay_us != 0;
       break;

@@ -12,8 +12,9 @@ namespace {
 
 // Both are in the order of their enum.
 constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill", "stop", "restart", "pause", "resume", "power-loss", "isolate", "heal", "wipe", "snapshot", "rollback",
-     "slow-disk", "corrupt", "fill-disk", "ignore-peers", "accuse-peers", "slow-network", "limit-link", "none"});
+    {"kill",         "stop",         "restart",      "pause",      "resume",    "power-loss", "isolate",
+     "heal",         "wipe",         "snapshot",     "rollback",   "slow-disk", "corrupt",    "fill-disk",
+     "ignore-peers", "accuse-peers", "slow-network", "limit-link", "none",      "block-disk"});
 constexpr auto kTargetNames =
     std::to_array<std::string_view>({"node:", "rack:", "monitor:", "monitor:leader", "all", "gateway"});
 
@@ -74,7 +75,7 @@ std::string ListActionNames() { return fmt::format("{}", fmt::join(kActionNames,
 bool IsNodeAction(FaultAction action) {
   using enum FaultAction;
   return action == kWipe || action == kSnapshot || action == kRollback || action == kCorrupt || action == kFillDisk ||
-         action == kIgnorePeers || action == kAccusePeers;
+         action == kIgnorePeers || action == kAccusePeers || action == kBlockDisk;
 }
 
 bool IsRecoveryAction(FaultAction action) {

@@ -28,6 +28,7 @@ enum class FaultAction : uint8_t {
   kSlowNetwork,
   kLimitLink,
   kNone,
+  kBlockDisk,
 };
 
 struct FaultTarget {

@@ -70,6 +70,7 @@ Status ClearFaultSwitches(const ClusterLayout& layout, Component component) {
   (*switches)->accuse_peers = false;
   (*switches)->network_delay_us = 0;
   (*switches)->link_kbit_per_s = 0;
+  (*switches)->block_syncs = false;
   return {};
 }
 

@@ -43,6 +43,7 @@ void StoreContext::PostBlocking(std::function<void()> task) {
 }
 
 void StoreContext::DelaySync() const {
+  while (options.fault_switches && options.fault_switches->block_syncs) std::this_thread::sleep_for(1ms);
   const uint32_t switched_us = options.fault_switches ? options.fault_switches->sync_delay_us.load() : 0;
   const Duration delay = switched_us != 0 ? std::chrono::microseconds(switched_us) : options.sync_delay;
   if (delay == Duration::zero()) return;
