@@ -14,6 +14,7 @@ target_link_libraries(kaskade PRIVATE
   kaskade_base
   kaskade_bench
   kaskade_client
+  kaskade_gateway
   kaskade_history
   kaskade_command_line
   kaskade_monitor_process

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
+#include "cli/s3_location.h"
 #include "client/object_codec.h"
 #include "wire/admin_json.h"
 
@@ -278,8 +279,13 @@ void AddStatusCommands(CommandLine& command_line) {
   AddAdminCommand(command_line, "status", "Show the health of the monitors, nodes and groups", ShowStatus);
   auto key = std::make_shared<std::string>();
   AddAdminCommand(command_line, "locate", "Show the group of a key, and its nodes",
-                  [key](const AdminSession& session) { return LocateKey(session, *key); })
-      .add_option("KEY", *key, "The object's key; the object need not exist")
+                  [key, &command_line](const AdminSession& session) {
+                    if (!key->starts_with(kS3Scheme)) return LocateKey(session, *key);
+                    const Result<std::string> native_key =
+                        ResolveS3Url(*command_line.GetConfigPath(), *key, session.timeout);
+                    return native_key.ok() ? LocateKey(session, *native_key) : native_key.status();
+                  })
+      .add_option("KEY", *key, "The object's key, or s3://BUCKET/KEY; the object need not exist")
       ->required();
   auto group = std::make_shared<GroupId>();
   AddAdminCommand(command_line, "explain", "Say why a group is not serving or not clean, and on whom it waits",

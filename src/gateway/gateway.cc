@@ -50,6 +50,7 @@ Status RunGateway(const GatewayOptions& options) {
   }
   const Result<std::vector<std::string>> domains = ParseDomains(options.domains, options.server.address);
   if (!domains.ok()) return domains.status();
+  SharedState shared{*domains};
   RaiseDescriptorLimit();
   const Result<std::unique_ptr<EventLoop>> created_loop = EventLoop::Create();
   if (!created_loop.ok()) return created_loop.status();
@@ -58,6 +59,12 @@ Status RunGateway(const GatewayOptions& options) {
   for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&loop] { loop.Stop(); });
   std::function<void()> reload_files;  // Set before the loop runs.
   loop.WatchSignal(SIGHUP, [&reload_files] { reload_files(); });
+
+  if (!options.access_log_file.empty()) {
+    Result<std::unique_ptr<AccessLog>> access_log = AccessLog::Open(options.access_log_file);
+    if (!access_log.ok()) return access_log.status();
+    shared.access_log = *std::move(access_log);
+  }
 
   std::vector<std::unique_ptr<Client>> clients;
   std::vector<EventLoop*> client_loops;
@@ -82,20 +89,18 @@ Status RunGateway(const GatewayOptions& options) {
     return loop.GetClock().now + kBudgetUpdateInterval;
   });
 
-  RequestMetrics metrics;
-  const auto retained_versions = std::make_shared<RetainedVersions>();
   std::vector<S3Service*> services;
   const auto server =
       HttpServer::Start(options.server, budget, loop, client_loops, [&](size_t index, Executor& executor) {
-        auto service =
-            std::make_unique<S3Service>(*clients[index], executor, *credentials, *domains, metrics, retained_versions);
+        auto service = std::make_unique<S3Service>(*clients[index], executor, *credentials, shared);
         services.push_back(service.get());
         return service;
       });
   if (!server.ok()) return server.status();
   reload_files = [&] {
     for (const Status& status :
-         {(*server)->LoadCertificate(), ReloadCredentials(options.credentials_file, services, client_loops)}) {
+         {shared.access_log ? shared.access_log->Reopen() : Status(), (*server)->LoadCertificate(),
+          ReloadCredentials(options.credentials_file, services, client_loops)}) {
       if (!status.ok()) spdlog::error("SIGHUP: {}; the previous file stays in use", status.message());
     }
   };
@@ -103,7 +108,7 @@ Status RunGateway(const GatewayOptions& options) {
   std::unique_ptr<MetricsEndpoint> metrics_endpoint;
   if (!options.metrics_address.empty()) {
     auto endpoint = MetricsEndpoint::Create(loop, options.metrics_address, [&](MetricsWriter& writer) {
-      metrics.Write(writer);
+      shared.metrics.Write(writer);
       const ConnectionCounts& counts = (*server)->GetConnectionCounts();
       writer.AddGauge("kaskade_s3_connections", "Open S3 connections", static_cast<double>(counts.open_count));
       writer.AddGauge("kaskade_s3_waiting_requests", "S3 requests that have waited for the cluster for half a second",

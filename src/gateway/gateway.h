@@ -17,6 +17,7 @@ struct GatewayOptions {
   HttpServerOptions server;
   SweepOptions sweep;
   std::string credentials_file;
+  std::string access_log_file;       // Empty for no log.
   std::vector<std::string> domains;  // For virtual-host addressing.
   std::string metrics_address;       // "host:port", or empty for no endpoint.
 };

@@ -18,6 +18,7 @@ struct Context {
   MultipartStore& uploads;
   RecentPuts* recent_puts = nullptr;
   const S3Credential* credential = nullptr;
+  std::vector<std::string> deleted_keys;  // Set by DeleteObjects; see RequestRecord.
 };
 
 // bucket_handlers.cc

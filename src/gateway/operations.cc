@@ -1,6 +1,7 @@
 #include "gateway/operations.h"
 
 #include "gateway/text.h"
+#include "gateway/unsupported_operations.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -156,17 +157,24 @@ bool IsLabel(const Operation& operation, const Field& parameter) {
   return operation.handler == HandleGetObject && !may_be_subresource && !IsApiParameter(name);
 }
 
+void RefuseUnsupportedOperation(const S3Request& request) {
+  if (const auto name = FindUnsupportedOperation(request))
+    throw S3Error(kNotImplemented, "{} is not supported.", *name);
+}
+
 void CheckParameter(const Operation& operation, const S3Request& request, const Field& parameter) {
   const std::string& name = parameter.name;
   if (name == "x-id") {
     // SDKs name the operation here. A copy that has lost its header must not store an empty object.
     if (parameter.value == operation.name || (parameter.value == "GetObject" && operation.name == "HeadObject")) return;
+    RefuseUnsupportedOperation(request);
     throw S3Error(kInvalidRequest, "x-id is '{}', but the request is a {}.", parameter.value, operation.name);
   }
   if ((!name.empty() && name == operation.required_parameter) || ContainsName(operation.parameters, name)) {
     return CheckValue(parameter, request.FindParameter(name));
   }
   if (!IsLabel(operation, parameter)) {
+    RefuseUnsupportedOperation(request);
     throw S3Error(kNotImplemented, "The parameter '{}' is not supported for {}.", name, operation.name);
   }
 }
@@ -181,26 +189,40 @@ void CheckHeader(const Operation& operation, const S3Request& request, const Fie
   CheckValue(header, request.FindHeader(name));
 }
 
+Resource GetResource(const S3Request& request) {
+  if (!request.key.empty()) return kObject;
+  return request.bucket.empty() ? kService : kBucket;
+}
+
+const Operation* MatchOperation(const S3Request& request) {
+  const Resource resource = GetResource(request);
+  const auto* operation = std::ranges::find_if(kOperations, [&](const Operation& candidate) {
+    return candidate.resource == resource && candidate.method == request.http.method &&
+           (candidate.required_parameter.empty() || request.FindParameter(candidate.required_parameter)) &&
+           (candidate.required_header.empty() || request.FindHeader(candidate.required_header));
+  });
+  return operation == kOperations.end() ? nullptr : operation;
+}
+
 }  // namespace
 
 const Operation& FindOperation(const S3Request& request) {
-  Resource resource = kObject;
-  if (request.key.empty()) resource = request.bucket.empty() ? kService : kBucket;
-  const std::string& method = request.http.method;
-  for (const Operation& operation : kOperations) {
-    if (operation.resource != resource || operation.method != method ||
-        (!operation.required_parameter.empty() && !request.FindParameter(operation.required_parameter)) ||
-        (!operation.required_header.empty() && !request.FindHeader(operation.required_header))) {
-      continue;
-    }
-    for (const Field& parameter : request.parameters) CheckParameter(operation, request, parameter);
-    for (const Field& header : request.http.headers) CheckHeader(operation, request, header);
-    for (const Field& header : request.query_headers) CheckHeader(operation, request, header);
-    return operation;
+  if (const Operation* operation = MatchOperation(request)) {
+    for (const Field& parameter : request.parameters) CheckParameter(*operation, request, parameter);
+    for (const Field& header : request.http.headers) CheckHeader(*operation, request, header);
+    for (const Field& header : request.query_headers) CheckHeader(*operation, request, header);
+    return *operation;
   }
+  RefuseUnsupportedOperation(request);
   // S3 has further POST and OPTIONS requests for buckets and objects.
-  const bool may_be_in_api = resource != kService && (method == "POST" || method == "OPTIONS");
+  const std::string& method = request.http.method;
+  const bool may_be_in_api = GetResource(request) != kService && (method == "POST" || method == "OPTIONS");
   throw S3Error(may_be_in_api ? kNotImplemented : kMethodNotAllowed, "This {} request is not supported.", method);
+}
+
+std::string_view GetOperationName(const S3Request& request) {
+  const Operation* operation = MatchOperation(request);
+  return FindUnsupportedOperation(request).value_or(operation != nullptr ? operation->name : kUnknownOperation);
 }
 
 }  // namespace kaskade::gateway

@@ -47,24 +47,6 @@ bool MayNameBucket(std::string_view host) {
   return dot_count != 0 && !IsIpv4Address(host);
 }
 
-std::string GetBucketOfHost(std::string_view host_header, const std::vector<std::string>& domains) {
-  const std::string host = NormalizeHost(TakeToken(host_header, ':'));
-  std::optional<size_t> bucket_size;  // The longest matching domain wins.
-  for (const std::string& domain : domains) {
-    if (host == domain) return {};
-    if (host.size() <= domain.size() + 1 || !host.ends_with(domain)) continue;
-    const size_t size = host.size() - domain.size() - 1;
-    if (host[size] == '.') bucket_size = std::min(size, bucket_size.value_or(size));
-  }
-  if (!bucket_size && MayNameBucket(host)) {
-    throw S3Error(kInvalidRequest,
-                  "The gateway cannot tell whether the Host '{}' names a bucket. Start it with --domain and the host "
-                  "name of the endpoint URL.",
-                  host);
-  }
-  return host.substr(0, bucket_size.value_or(0));
-}
-
 // The JavaScript SDK presigns an upload before it has the body, and so states the CRC32 of no bytes.
 void RemovePlaceholderChecksum(std::vector<Field>& query_headers) {
   if (FindField(query_headers, "x-amz-sdk-checksum-algorithm") != "CRC32" ||
@@ -105,6 +87,19 @@ Result<std::vector<std::string>> ParseDomains(std::vector<std::string> names, st
   return names;
 }
 
+std::optional<std::string> FindBucketOfHost(std::string_view host_header, const std::vector<std::string>& domains) {
+  const std::string host = NormalizeHost(TakeToken(host_header, ':'));
+  std::optional<size_t> bucket_size;  // The longest matching domain wins.
+  for (const std::string& domain : domains) {
+    if (host == domain) return "";
+    if (host.size() <= domain.size() + 1 || !host.ends_with(domain)) continue;
+    const size_t size = host.size() - domain.size() - 1;
+    if (host[size] == '.') bucket_size = std::min(size, bucket_size.value_or(size));
+  }
+  if (!bucket_size && MayNameBucket(host)) return std::nullopt;
+  return host.substr(0, bucket_size.value_or(0));
+}
+
 S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>& domains) {
   if (!http.target.starts_with('/')) throw S3Error(kInvalidUri, "The request target must start with '/'.");
   S3Request request{http};
@@ -117,8 +112,15 @@ S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>
   }
   RemovePlaceholderChecksum(request.query_headers);
   std::string_view key = std::string_view(request.path).substr(1);
-  request.bucket = GetBucketOfHost(FindField(http.headers, "host").value_or(""), domains);
-  if (request.bucket.empty()) request.bucket = TakeToken(key, '/');
+  std::string_view host = FindField(http.headers, "host").value_or("");
+  const std::optional<std::string> host_bucket = FindBucketOfHost(host, domains);
+  if (!host_bucket) {
+    throw S3Error(kInvalidRequest,
+                  "The gateway cannot tell whether the Host '{}' names a bucket. Start it with --domain and the host "
+                  "name of the endpoint URL.",
+                  TakeToken(host, ':'));
+  }
+  request.bucket = host_bucket->empty() ? TakeToken(key, '/') : *host_bucket;
   request.key = key;
   if (!key.empty()) {
     if (request.bucket.empty()) throw S3Error(kInvalidBucketName, "The bucket name is empty.");

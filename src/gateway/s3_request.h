@@ -37,8 +37,11 @@ struct S3Request {
 // Returns `names` and the host name in `listen_address`, in the form that ParseS3Request takes.
 Result<std::vector<std::string>> ParseDomains(std::vector<std::string> names, std::string_view listen_address);
 
-// A Host of the form BUCKET.DOMAIN, with DOMAIN among `domains`, names the bucket. The path does if the Host is one of
-// `domains` or cannot have that form. Any other Host is refused.
+// Returns BUCKET for a Host of the form BUCKET.DOMAIN, with DOMAIN among `domains`. Returns an empty name if the Host
+// is one of `domains` or cannot have that form, and nothing for any other Host.
+std::optional<std::string> FindBucketOfHost(std::string_view host_header, const std::vector<std::string>& domains);
+
+// The path names the bucket if FindBucketOfHost returns an empty name. If that returns nothing, the request is refused.
 S3Request ParseS3Request(const HttpRequest& http, const std::vector<std::string>& domains);
 
 bool IsValidBucketName(std::string_view name);

@@ -4,37 +4,48 @@
 #include <string>
 #include <vector>
 
+#include "gateway/access_log.h"
 #include "gateway/auth/signature.h"
 #include "gateway/http/http_server.h"
 #include "gateway/multipart/multipart.h"
+#include "gateway/readiness.h"
 #include "gateway/request_metrics.h"
 
 namespace kaskade::gateway {
 
+// What the services of one gateway's threads share. Each member is constant or thread-safe.
+struct SharedState {
+  std::vector<std::string> domains;
+  std::unique_ptr<AccessLog> access_log;  // May be null.
+  RequestMetrics metrics;
+  std::shared_ptr<RetainedVersions> retained_versions = std::make_shared<RetainedVersions>();
+};
+
 // Authenticates S3 requests and runs them, on the thread of `executor`.
 class S3Service final : public HttpHandler {
  public:
-  S3Service(Client& client, Executor& executor, S3Credentials credentials, std::vector<std::string> domains,
-            RequestMetrics& metrics, std::shared_ptr<RetainedVersions> retained_versions,
+  S3Service(Client& client, Executor& executor, S3Credentials credentials, SharedState& shared,
             uint64_t min_part_size = kMinPartSize);
 
   void SetCredentials(S3Credentials credentials) { authenticator_.SetCredentials(std::move(credentials)); }
 
   Task<HttpResponse> HandleRequest(const HttpRequest& http, ByteSource& http_body) override;
-  HttpResponse RefuseRequest(const S3Error& error) override;
+  HttpResponse RefuseRequest(const HttpRequest& http, const S3Error& error) override;
   Duration GetReadLatency() const override { return storage_.GetReadLatency(); }
 
  private:
-  HttpResponse MakeErrorResponse(const S3Error& error);
+  Task<HttpResponse> HandleS3Request(const HttpRequest& http, ByteSource& http_body);
   std::string GenerateRequestId() { return fmt::format("{}{:010X}", request_id_prefix_, ++request_count_); }
+  // Adds the request's ID to `response`, and the request to the metrics and the access log.
+  void FinishRequest(RequestRecord& record, HttpResponse& response);
 
+  SharedState& shared_;
   Storage storage_;
   BucketCatalog buckets_;
   MultipartStore uploads_;
   RecentPuts recent_puts_;
+  ReadinessProbe readiness_;
   Authenticator authenticator_;
-  const std::vector<std::string> domains_;
-  RequestMetrics& metrics_;
   const std::string request_id_prefix_;
   uint64_t request_count_ = 0;
 };

@@ -207,7 +207,7 @@ Authentication Authenticator::Authenticate(const S3Request& request, int64_t now
     if (signing_keys_.size() >= kMaxCachedSigningKeys) signing_keys_.clear();
     signing_keys_.emplace(fields.credential, signing_key);
   }
-  return {{credentials_, &credential->second}, std::string(fields.payload_hash), std::move(chain)};
+  return {{credentials_, &credential->second}, std::string(fields.payload_hash), std::move(chain), access_key};
 }
 
 }  // namespace kaskade::gateway

@@ -45,6 +45,7 @@ struct Authentication {
   std::shared_ptr<const S3Credential> credential;
   std::string payload_hash;  // The signed x-amz-content-sha256.
   SignatureChain chain;
+  std::string_view access_key;  // Points into the request.
 };
 
 // Verifies the signatures of requests. It accepts any region in a credential's scope. Not thread-safe.

@@ -45,6 +45,7 @@ struct HttpRequest {
   std::vector<Field> headers;  // Names are lowercase and unique: repeated headers are joined with commas.
   std::optional<uint64_t> content_length;
   bool chunked = false;
+  std::string_view client_address;  // "host:port" of the connection's other end.
 };
 
 struct HttpResponse {

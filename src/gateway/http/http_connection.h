@@ -12,6 +12,7 @@
 #include "gateway/http/request_watchdog.h"
 #include "gateway/http/socket_stream.h"
 #include "gateway/text.h"
+#include "net/socket.h"
 
 namespace kaskade::gateway {
 
@@ -46,6 +47,7 @@ class HttpConnection final : public ByteSource {
       : worker_(worker),
         memory_(memory),
         has_tls_(tls_context != nullptr),
+        client_address_(DescribeRemoteAddress(socket.get())),
         stream_(worker.executor, std::move(socket), tls_context),
         stall_timeout_(worker.options.stall_timeout) {
     ResizeBuffer(kSmallBufferSize);
@@ -103,7 +105,7 @@ class HttpConnection final : public ByteSource {
 
   // Returns whether the connection can take another request.
   Task<bool> ServeRequest(bool overloaded) {
-    parser_ = std::make_unique<HttpParser>();
+    parser_ = std::make_unique<HttpParser>(client_address_);
     HttpResponse response;
     bool keep_alive = false;
     try {
@@ -117,7 +119,7 @@ class HttpConnection final : public ByteSource {
       keep_alive = parser_->IsDone() && !expects_continue_ && parser_->IsKeepAlive() &&
                    worker_.stop_deadline == kNever && watchdog_->HasConnectionSlot();
     } catch (const S3Error& error) {
-      response = worker_.handler->RefuseRequest(error);
+      response = worker_.handler->RefuseRequest(parser_->GetRequest(), error);
     }
     const bool sent = co_await SendResponse(response, keep_alive);
     if (!sent) co_return false;
@@ -233,6 +235,7 @@ class HttpConnection final : public ByteSource {
   HttpWorker& worker_;
   MemoryReservation& memory_;
   const bool has_tls_;
+  const std::string client_address_;
   SocketStream stream_;
   const Duration stall_timeout_;
   std::unique_ptr<char[]> buffer_;

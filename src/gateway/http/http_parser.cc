@@ -90,7 +90,10 @@ class HttpParser::Implementation final : public beast::http::basic_parser<true> 
   bool has_s3_trailer_ = false;
 };
 
-HttpParser::HttpParser() : implementation_(std::make_unique<Implementation>()) {}
+HttpParser::HttpParser(std::string_view client_address) : implementation_(std::make_unique<Implementation>()) {
+  implementation_->request.client_address = client_address;
+}
+
 HttpParser::~HttpParser() = default;
 
 bool HttpParser::ParseHeader(std::string_view& input) {

@@ -15,7 +15,8 @@ inline constexpr size_t kMaxHeaderSize = size_t{16} * 1024;
 // caller passes the rest again with more bytes appended. They throw S3Error for malformed or oversized input.
 class HttpParser {
  public:
-  HttpParser();
+  // `client_address` must outlive the parser.
+  explicit HttpParser(std::string_view client_address = {});
   ~HttpParser();
 
   // Returns true once GetRequest() is complete.

@@ -21,8 +21,8 @@ class HttpHandler {
   virtual ~HttpHandler() = default;
   // The first read of `body` answers "Expect: 100-continue". If the body is not read to its end, the connection closes.
   virtual Task<HttpResponse> HandleRequest(const HttpRequest& request, ByteSource& body) = 0;
-  // Returns the response to a request that could not be parsed, or for which there is no room.
-  virtual HttpResponse RefuseRequest(const S3Error& error) = 0;
+  // Returns the response to a request that could not be parsed in full, or for which there is no room.
+  virtual HttpResponse RefuseRequest(const HttpRequest& request, const S3Error& error) = 0;
   // See Storage::GetReadLatency.
   virtual Duration GetReadLatency() const = 0;
 };

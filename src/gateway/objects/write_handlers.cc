@@ -186,6 +186,9 @@ Task<HttpResponse> HandleDeleteObjects(Context& context) {
   XmlWriter xml("DeleteResult");
   for (size_t index = 0; index < objects.size(); ++index) {
     const std::optional<S3Error>& error = errors[index];
+    if (!error || error->code() == kInternalError) {
+      context.deleted_keys.emplace_back(FindField(objects[index].children, "Key").value_or(""));
+    }
     if (quiet && !error) continue;
     xml.Open(error ? "Error" : "Deleted");
     for (const auto& [name, value] : objects[index].children) {

@@ -74,6 +74,7 @@ void AddServeCommand(CommandLine& command_line) {
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
   command.add_option("--metrics-address", options->metrics_address, "HOST:PORT for Prometheus metrics");
+  command.add_option("--access-log", options->access_log_file, "Append a line of JSON for each request to this file");
   AddSecondsOption(command, "--stall-timeout-s", server.stall_timeout, "Close a connection that stalls this long");
   AddSecondsOption(command, "--request-timeout-s", server.request_timeout,
                    "Fail a request that waits this long for the cluster without moving a payload");

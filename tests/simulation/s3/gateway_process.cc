@@ -75,8 +75,8 @@ GatewayProcess::GatewayProcess(Environment& environment, ClusterModel& cluster, 
       cluster_(cluster),
       uptime_at_start_(environment.random.DrawDuration(1s, 1000h)),
       clock_error_(environment.random.DrawFlag(0.5) ? environment.DrawClockError() : 0s),
-      service_(*this, *this, {{std::string(kAccessKey), {std::string(kSecretKey), false}}}, {}, metrics_,
-               std::make_shared<gateway::RetainedVersions>(), kMinPartSize),
+      service_(*this, *this, {{std::string(kAccessKey), {std::string(kSecretKey), false}}}, shared_state_,
+               kMinPartSize),
       storage_(*this, *this),
       sweeper_(storage_, environment.scenario.sweep) {
   KASKADE_TRACE(environment_, "g{} starts with a clock error of {} s", id, ToSeconds(clock_error_));

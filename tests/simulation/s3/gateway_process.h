@@ -62,7 +62,7 @@ class GatewayProcess final : public Client, public gateway::Executor {
   bool has_crashed_ = false;
   bool is_sweeping_ = false;
   uint64_t failed_read_count_ = 0;
-  gateway::RequestMetrics metrics_;
+  gateway::SharedState shared_state_;
   gateway::S3Service service_;
   gateway::Storage storage_;
   gateway::Sweeper sweeper_;

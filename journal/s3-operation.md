@@ -1,0 +1,35 @@
+# Readiness, the access log and `locate`
+
+## What "ready" means
+
+Every unsigned request got 403, whether the gateway served or reached no node, so a load balancer could not tell.
+
+| Test | Result |
+|---|---|
+| The process accepts connections | True of a gateway that is cut off from the cluster |
+| It has a session with a monitor, or a recent map | Gateways serve with all monitors down, and would all be taken out |
+| Recent requests have succeeded | A gateway that was taken out gets no requests, and never returns |
+| It can read one fixed key | One unavailable group takes out every gateway, although the other groups serve |
+| It can read any of 9 fixed keys | True of a gateway that reaches a ninth of the groups |
+| It can read 5 of 9 fixed keys (chosen) | With a tenth of the groups unavailable, the chance that the sample fails is 0.09% |
+
+A probe ends with the fifth answer, so it takes one round trip when ready. Its timeout of 2 s outlasts a failover. The
+endpoint is unsigned, so requests share the running probe and its result for 250 ms: a thread sends at most 36 reads a
+second. `_ready` is no valid bucket name. It is a valid key, so a virtual host keeps its object.
+
+## The access log
+
+A write to a file can block for seconds, and a request's thread also runs its connections to the nodes. The process log
+already had a bounded queue and a thread; that became `BackgroundWriter`, with two changes. It wakes its thread only for the
+first line of a batch, and the access log lets a batch gather for 20 ms, since a wake-up for each request would cost more than formatting
+the line. It also counts the lines of a failed write.
+
+A full queue drops lines. Blocking would make the log complete, and a full disk an outage.
+
+The line is written when the response starts, because a download may last for hours and a change is done by then. The price is that
+`response_bytes` is what was offered, not what was received. A batch delete lists its keys: "who deleted this clip" is the question that the log exists for.
+
+## `locate s3://`
+
+The native key contains the bucket's random ID, so the command needs a read. It asks for all 9 records and takes the first,
+because it is used when some group is slow or down.
