@@ -66,6 +66,8 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, BootReply, StatusRequest>) return kMonitorToNode;
   if (kIsOneOf<T, MonitorBeacon, EpochNotice, KnownStates, StatusRelayRequest, RelayedStatus>) return kMonitorToMonitor;
   if (kIsOneOf<T, BootHistoryRequest, BootHistoryReply>) return kMonitorToMonitor;
+  if (kIsOneOf<T, WitnessRequest>) return kMonitorToNode | kMonitorToMonitor;
+  if (kIsOneOf<T, WitnessReply, WitnessStatus>) return kNodeToMonitor | kMonitorToMonitor;
   if (kIsOneOf<T, RelayedBeacon>) return kMonitorToNode | kNodeToMonitor;
   if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;
   if (kIsOneOf<T, FenceRequest>) return kAdminToNode;

@@ -264,6 +264,7 @@ class NodeImpl final : public Node, private ControlPlane {
         if (disk_trust_.GetProofScope() != DiskProofScope::kNone) next_boot_request_time_ = {};
         disk_trust_.DiscardProof();
         return;
+      case BootReply::Outcome::kDiverged:
       case BootReply::Outcome::kRefused:
         exit_status_ =
             MakeError(StatusCode::kInvalidArgument, "the monitors refuse node {}: {}", options_.id, reply.reason);

@@ -62,6 +62,10 @@ struct BootReply {
     kConfirm,
     // The monitors may have lost later boots of the store. The node asks again with DiskProofScope::kNone.
     kDiscardProof,
+    // Rule E6: the node has reported an epoch that the certified history has abandoned. It marks its copies as
+    // diverged, resets its epoch mark and registers again. A running node gets it with the `incarnation` of its
+    // NodeStatus, and without a `boot_nonce`.
+    kDiverged,
   };
 
   Outcome outcome = Outcome::kRegistered;

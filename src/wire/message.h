@@ -13,6 +13,7 @@
 #include "wire/monitor_messages.h"
 #include "wire/stage_messages.h"
 #include "wire/takeover_messages.h"
+#include "wire/witness_messages.h"
 
 namespace kaskade {
 
@@ -67,7 +68,9 @@ using MessageVariant = std::variant<
     // group_messages.h
     CatchUpSeriesRequest,
     // control_messages.h
-    BootHistoryRequest, BootHistoryReply>;
+    BootHistoryRequest, BootHistoryReply,
+    // witness_messages.h
+    WitnessRequest, WitnessReply, WitnessStatus>;
 
 template <typename Body>
 concept MessageBody = boost::mp11::mp_contains<MessageVariant, Body>::value;

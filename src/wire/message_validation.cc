@@ -211,6 +211,28 @@ class Validator {
     RequireCounters(status.incarnation, status.map_epoch, status.newest_row_version);
   }
 
+  void CheckRules(const WitnessBallot& ballot) { RequireCounters(ballot.round); }
+  void CheckRules(const WitnessStatus& status) { RequireCounters(status.epoch); }
+
+  void CheckRules(const StateRecord& record) {
+    RequireCounters(record.epoch);
+    Require(record.epoch > record.base_epoch, "a state record's epoch does not exceed its base_epoch");
+  }
+
+  void CheckRules(const WitnessRequest& request) {
+    using enum WitnessRequest::Kind;
+    const auto is_gap = [](const StateRecord& record, const StateRecord& next) {
+      return next.base_epoch != record.epoch;
+    };
+    Require(request.kind <= kAccept, "the kind of a witness request is unknown");
+    Require(request.kind < kStore || request.base_epoch != 0, "a witness request has base_epoch 0");
+    Require(std::ranges::adjacent_find(request.records, is_gap) == request.records.end() &&
+                (request.records.empty() || request.records.back().epoch == request.base_epoch),
+            "the records of a witness request do not lead to its base_epoch");
+    Require(request.kind != kAccept || (request.proposal && request.proposal->base_epoch == request.base_epoch),
+            "an accept request proposes no successor of its base_epoch");
+  }
+
   void CheckRules(const FailureReport& report) {
     std::bitset<kMaxNodeCount> is_listed;
     for (const Suspicion& suspicion : report.suspicions) {

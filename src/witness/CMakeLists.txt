@@ -1,0 +1,1 @@
+kaskade_add_module(witness kaskade_store kaskade_wire)

@@ -1,0 +1,34 @@
+#include "witness/witness_service.h"
+
+namespace kaskade {
+namespace {
+
+// Bounds the writes that wait for a hung disk too. The monitors repeat their requests.
+constexpr size_t kMaxPendingReplyCount = 64;
+
+}  // namespace
+
+bool WitnessService::HandleMessage(PeerId sender, const Message& message) {
+  using enum WitnessRequest::Kind;
+  const auto* request = std::get_if<WitnessRequest>(&message);
+  if (request == nullptr) return false;
+  if (sender.role != Role::kMonitor) return true;
+  if (request->kind == kQuery) {
+    network_.Send(sender, acceptor_.HandleRequest(*request).status);
+  } else if (request->kind == kFetch) {
+    network_.Send(sender, acceptor_.HandleRequest(*request));
+  } else if (pending_replies_.size() < kMaxPendingReplyCount) {
+    WitnessReply reply = acceptor_.HandleRequest(*request);
+    pending_replies_.push_back({acceptor_.GetWrittenSequence(), sender, std::move(reply)});
+  }
+  return true;
+}
+
+void WitnessService::Poll() {
+  while (!pending_replies_.empty() && pending_replies_.front().sequence <= storage_.GetDurableSequence()) {
+    network_.Send(pending_replies_.front().monitor, std::move(pending_replies_.front().reply));
+    pending_replies_.pop_front();
+  }
+}
+
+}  // namespace kaskade
