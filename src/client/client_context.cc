@@ -88,11 +88,27 @@ void ClientContext::AdvanceWatchers() {
   }
 }
 
+void ClientContext::SuspendOperation(ClientOperation& operation) {
+  if (admission_.IsStalled(operation) && std::exchange(is_slot_active_[operation.slot_], false)) {
+    operation.deactivation_time_ = clock.now;
+  }
+  SetQueueTimer(operation);
+}
+
+void ClientContext::DeliverMissedDisconnects(ClientOperation& operation) {
+  const TimePoint start_time = std::exchange(operation.deactivation_time_, kNever);
+  if (start_time == kNever) return;
+  for (const Member voter : map.groups[operation.GetGroup()].voters) {
+    if (health.GetDisconnectTime(voter.node) >= start_time) operation.HandleDisconnect(voter.node);
+  }
+}
+
 void ClientContext::AdmitOperations() {
   while (AdmissionTicket* ticket = admission_.AdmitNext()) {
     KASKADE_COVER("client_admits_queued_request");
     auto& operation = static_cast<ClientOperation&>(*ticket);
     is_slot_active_[operation.slot_] = true;
+    DeliverMissedDisconnects(operation);
     operation.unlink();
     AdvanceOperation(operation);
   }
@@ -153,7 +169,7 @@ void ClientContext::AdvanceOperation(ClientOperation& operation) {
     }
   }
   if (!operation.IsQueued() && clock.now >= operation.GetLeaseEnd()) admission_.ExtendOrEndLease(operation);
-  if (operation.IsQueued()) return SetQueueTimer(operation);
+  if (operation.IsQueued()) return SuspendOperation(operation);
   operation.wake_time_ = kNever;
   const CancellationScope::Activation activation(operation.scope_.get());
   if (map_cache.HasMap()) operation.Advance();
@@ -283,6 +299,7 @@ TimePoint ClientContext::Poll() {
     return kNever;
   }
   if (map_cache.TakeChanged()) {
+    for (const GroupId group : map_cache.TakeRenewedGroups()) admission_.PrioritizeProbes(group);
     const Status bootstrap_status = map_cache.GetBootstrapStatus(/*is_expired=*/false);
     VisitOperations([&](ClientOperation& operation) {
       if (bootstrap_status.code() == StatusCode::kPermissionDenied) return operation.Cancel(bootstrap_status);

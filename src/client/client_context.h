@@ -108,11 +108,15 @@ class ClientContext {
   TimePoint GetExpiryTime(const ClientOperation& operation) const;
   Status DescribeExpiry(const ClientOperation& operation) const;
   void SetQueueTimer(ClientOperation& operation);
+  // For a queued operation. In a stalled lane it gets no events, since an outage queues far more than the window.
+  void SuspendOperation(ClientOperation& operation);
+  void DeliverMissedDisconnects(ClientOperation& operation);
   void AdmitOperations();
   void RunDeferredTasks();
   void StopOperation(ClientOperation& operation);
   void DestroyStoppedOperations();
-  // Calls `visit` for each operation that has left the queue at least once; `visit` may start and stop operations.
+  // Calls `visit` for each operation that has left the queue at least once, and does not wait in a stalled lane.
+  // `visit` may start and stop operations.
   template <typename Visit>
   void VisitOperations(Visit visit);
 

@@ -12,6 +12,8 @@ constexpr size_t kOperationSize = 1536;  // About that of a read with its key an
 constexpr float kSpanGrowth = 0.0625;    // In each round trip.
 constexpr int kMaxLeaseFactor = 12;
 constexpr uint32_t kMaxProbesPerLane = 4;
+// They run one after another, and so cover the time in which a group peers after its change.
+constexpr uint8_t kPrioritizedProbeCount = 4;
 // A request counts as new for this many times `backlog_age`, so that a short stall does not put it behind the whole
 // backlog of an earlier overload.
 constexpr int kRecentAgeFactor = 10;
@@ -52,6 +54,9 @@ void AdmissionControl::Submit(AdmissionTicket& ticket, const RequestDescription&
 AdmissionTicket* AdmissionControl::AdmitNext() {
   UpdateWindow();
   if (queued_count_ == 0) return nullptr;
+  if (GetCost(Share::kProbe) < window_.GetLimit() && FindReadyLane(kRenewedLane) != nullptr) {
+    return &AdmitFromLane(kRenewedLane);
+  }
   if (2 * GetCost(Share::kProbe) < window_.GetLimit() && FindReadyLane(kStalledLane) != nullptr) {
     return &AdmitFromLane(kStalledLane);
   }
@@ -100,6 +105,7 @@ AdmissionTicket& AdmissionControl::AdmitFromLane(LaneClass lane_class) {
                                                                             : lane.suspended.front();
   ready_lanes_[lane_class].pop_front();
   lane.is_listed[lane_class] = false;
+  if (lane_class == kRenewedLane) --lane.prioritized_probe_count;
   Detach(ticket);
   StartLease(ticket, lane.is_stalled ? Share::kProbe : Share::kLane);
   ListIfReady(ticket.lane_index_);
@@ -158,6 +164,14 @@ void AdmissionControl::RecordOverload(const AdmissionTicket& ticket) {
   lane.span_reduction = static_cast<float>(options_.max_group_write_span - std::max(span / 2, min_span));
 }
 
+void AdmissionControl::PrioritizeProbes(GroupId group) {
+  for (uint32_t index = 2 * group; index < std::min<size_t>((2 * group) + 2, lanes_.size()); ++index) {
+    if (!lanes_[index].is_stalled) continue;
+    lanes_[index].prioritized_probe_count = kPrioritizedProbeCount;
+    ListIfReady(index);
+  }
+}
+
 void AdmissionControl::RecordNoSpace(const AdmissionTicket& ticket) {
   lanes_[ticket.lane_index_].span_reduction = 0;
   RecordProgress(ticket);
@@ -167,6 +181,7 @@ void AdmissionControl::RecordProgress(const AdmissionTicket& ticket) {
   Lane& lane = lanes_[ticket.lane_index_];
   lane.progress_time = clock_.now;
   lane.is_stalled = false;
+  lane.prioritized_probe_count = 0;
   ListIfReady(ticket.lane_index_);
 }
 
@@ -242,7 +257,7 @@ uint32_t AdmissionControl::GetWriteSpan(uint32_t lane_index, const Lane& lane) {
 
 bool AdmissionControl::HasRoom(uint32_t lane_index) const {
   const Lane& lane = lanes_[lane_index];
-  if (lane.is_stalled) return lane.running_count < kMaxProbesPerLane;
+  if (lane.is_stalled) return lane.running_count < (lane.prioritized_probe_count != 0 ? 1 : kMaxProbesPerLane);
   // A write that was sent overtakes no other by being sent again.
   return lane.HasRefusedWrite() || GetWriteSpan(lane_index, lane) < GetMaxWriteSpan(lane);
 }
@@ -257,7 +272,7 @@ bool AdmissionControl::AcceptsNewRequest(uint32_t lane_index) const {
 
 AdmissionControl::LaneClass AdmissionControl::GetLaneClass(uint32_t lane_index) const {
   const Lane& lane = lanes_[lane_index];
-  if (lane.is_stalled) return kStalledLane;
+  if (lane.is_stalled) return lane.prioritized_probe_count != 0 ? kRenewedLane : kStalledLane;
   return lane.HasRefusedWrite() ? kResumingLane : kServingLane;
 }
 

@@ -69,7 +69,7 @@ class AdmissionTicket {
 // - An overload queues in one common queue. New requests go first, and the backlog drains in order beside them.
 // - A request whose lease ends waits in its lane: the reads, or the writes, of one group. A lane that completed nothing
 //   during that lease, or whose group lacks a quorum, is stalled. It then runs only a few probes, outside the window,
-//   until one of them completes.
+//   until one of them completes. The stalled lanes take turns, but those whose group has just changed go first.
 // - Each lease earns credit, which pays for hedges, and for repeated messages during congestion.
 // - The chunks of transfers have a window for each direction, so that no small request waits behind them.
 class AdmissionControl {
@@ -91,6 +91,8 @@ class AdmissionControl {
   void Remove(AdmissionTicket& ticket, bool is_answered);
   // Records that the group of `ticket` serves its kind of request, although this one is not complete.
   void RecordProgress(const AdmissionTicket& ticket);
+  // Probes the stalled lanes of `group` ahead of the others for a few leases, since it may be about to serve.
+  void PrioritizeProbes(GroupId group);
   // Records that full disks refused a put. It runs for seconds, so its lane gets the whole span for the other writes.
   void RecordNoSpace(const AdmissionTicket& ticket);
 
@@ -129,6 +131,7 @@ class AdmissionControl {
   enum LaneClass : uint8_t {
     kServingLane,
     kStalledLane,
+    kRenewedLane,   // It is stalled, and has prioritized probes left.
     kResumingLane,  // It has refused writes, which must end before their group forgets them (rule D).
     kLaneClassCount,
   };
@@ -146,6 +149,7 @@ class AdmissionControl {
     uint32_t running_count = 0;
     float span_reduction = 0;         // Of `max_group_write_span`, since the group was overloaded.
     uint32_t reduction_sequence = 0;  // `started_cost` at that time.
+    uint8_t prioritized_probe_count = 0;
     bool is_stalled = false;
     bool probes_with_unsent = false;
     std::array<bool, kLaneClassCount> is_listed{};  // In `ready_lanes_`.

@@ -79,6 +79,20 @@ TEST_F(AdmissionControlTest, StalledLaneTakesNoSlotsAndResumesAfterAProbe) {
   EXPECT_EQ(AdmitAll(), (std::vector{3, 4, 5, 6, 7}));
 }
 
+TEST_F(AdmissionControlTest, ChangedGroupIsProbedAheadOfTheOtherStalledOnes) {
+  for (GroupId group = 0; group < 100; ++group) Submit({.group = group, .lacks_quorum = true});
+  ASSERT_EQ(AdmitAll(), (std::vector{0, 1, 2, 3}));
+  admission_.PrioritizeProbes(99);
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_EQ(AdmitAll(), std::vector{99});
+    clock_.now = tickets_[99].GetLeaseEnd();
+    admission_.ExtendOrEndLease(tickets_[99]);
+  }
+  EXPECT_TRUE(AdmitAll().empty());
+  admission_.Remove(tickets_[0], false);
+  EXPECT_EQ(AdmitAll(), std::vector{4});
+}
+
 TEST_F(AdmissionControlTest, GroupWithoutAQuorumFreesItsSlotsAtOnce) {
   for (int count = 0; count < 8; ++count) Submit();
   EXPECT_TRUE(Submit({.lacks_quorum = true}).IsQueued());

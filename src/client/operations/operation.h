@@ -99,6 +99,7 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
 
   uint32_t slot_ = kNoSlot;
   TimePoint wake_time_ = kNever;
+  TimePoint deactivation_time_ = kNever;  // Since when it has missed disconnects.
   RowVersion sent_row_version_ = 0;
   std::shared_ptr<CancellationScope> scope_;
 };

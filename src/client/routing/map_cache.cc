@@ -75,6 +75,7 @@ void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
     if (added_epoch != 0) unconfirmed_epochs_[change.group] = added_epoch;
     MergeRow(change.row, map_.groups[change.group]);
   }
+  RecordRenewedGroups(delta);
   const size_t node_count = map_.nodes.size();
   if (!map_.ApplyDelta(delta)) return;
   // Pending requests may still name the nodes of a lost epoch.
@@ -85,6 +86,27 @@ void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
     if (change.record.address.empty()) continue;
     network_.SetAddress(MakeNodePeer(change.node), change.record.address);
     if (options_.client.connect_eagerly && change.record.up) network_.Connect(MakeNodePeer(change.node));
+  }
+}
+
+void MapCache::RecordRenewedGroups(const MapDelta& delta) {
+  for (const RowChange& change : delta.rows) {
+    if (change.group < map_.groups.size() && AddsToRow(map_.groups[change.group], change.row)) {
+      renewed_groups_.push_back(change.group);
+    }
+  }
+  std::vector<bool> has_come_up;  // By node; empty if none has.
+  for (const NodeChange& change : delta.nodes) {
+    if (change.node >= map_.nodes.size() || !change.record.up) continue;
+    const NodeRecord& previous = map_.nodes[change.node];
+    if (previous.up && previous.incarnation == change.record.incarnation) continue;
+    has_come_up.resize(map_.nodes.size());
+    has_come_up[change.node] = true;
+  }
+  if (has_come_up.empty()) return;
+  const auto is_renewed = [&](Member voter) { return voter.node < has_come_up.size() && has_come_up[voter.node]; };
+  for (GroupId group = 0; group < map_.groups.size(); ++group) {
+    if (std::ranges::any_of(map_.groups[group].voters, is_renewed)) renewed_groups_.push_back(group);
   }
 }
 

@@ -50,6 +50,8 @@ class MapCache {
 
   // Returns whether anything changed since the last call.
   bool TakeChanged() { return std::exchange(changed_, false); }
+  // Returns the groups that have got a newer row from a map, or a voter that has come up, since the last call.
+  std::vector<GroupId> TakeRenewedGroups() { return std::exchange(renewed_groups_, {}); }
 
   // Asks the monitors until there is a map. Returns when to call it again.
   TimePoint Poll();
@@ -64,6 +66,8 @@ class MapCache {
 
   // With `is_correction`, `delta` is a snapshot that replaces even a newer map and newer rows.
   void ApplyDelta(MapDelta& delta, bool is_correction);
+  // Requires: `delta` is about to be applied.
+  void RecordRenewedGroups(const MapDelta& delta);
   void AskMonitor();
 
   const Clock& clock_;
@@ -75,8 +79,9 @@ class MapCache {
 
   std::vector<MonitorState> monitors_;
   std::map<GroupId, Epoch> unconfirmed_epochs_;  // Of the rows that have a version or a term which no map has shown.
-  std::optional<PeerId> asked_monitor_;          // The one that RequestRefresh asked last.
-  NodeId fetch_node_ = kNoNode;                  // The node that was last asked for a delta, until it answers.
+  std::vector<GroupId> renewed_groups_;
+  std::optional<PeerId> asked_monitor_;  // The one that RequestRefresh asked last.
+  NodeId fetch_node_ = kNoNode;          // The node that was last asked for a delta, until it answers.
   TimePoint fetch_expiry_time_ = TimePoint::min();
   TimePoint next_refresh_time_ = TimePoint::min();
   uint32_t refresh_count_ = 0;

@@ -7,6 +7,7 @@
 
 #include "base/instrumentation.h"
 #include "map/ballot.h"
+#include "map/map_limits.h"
 
 namespace kaskade {
 namespace {
@@ -121,7 +122,8 @@ void NodeHealth::SendPing(NodeId node) {
   state.ping_time = clock_.now;
   state.is_ping_outstanding = true;
   if (state.ping_count < 2) ++state.ping_count;
-  network_.Send(MakeNodePeer(node), MapRequest{.known_epoch = map_.epoch});
+  // The reply is empty. A restarted node has no deltas, and would otherwise answer each ping with the whole map.
+  network_.Send(MakeNodePeer(node), MapRequest{.known_epoch = kMaxCounter});
 }
 
 void NodeHealth::HandlePingReply(NodeId node) {
@@ -170,6 +172,7 @@ void NodeHealth::RecordDisconnect(NodeId node) {
   if (state == nullptr) return;
   state->pending_read_count = 0;
   state->is_disconnected = true;
+  state->disconnect_time = clock_.now;
   state->is_ping_outstanding = false;
   if (!map_.GetNode(node).up) return EndCheck(*state);
   if (GetFailureTime(node) > clock_.now) StartCheck(node, clock_.now - GetFailureTimeout(*state));

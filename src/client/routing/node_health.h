@@ -25,6 +25,10 @@ class NodeHealth {
 
   bool IsSuspect(NodeId node) const { return suspect_count_ != 0 && node < nodes_.size() && nodes_[node].suspect; }
 
+  TimePoint GetDisconnectTime(NodeId node) const {
+    return node < nodes_.size() ? nodes_[node].disconnect_time : TimePoint::min();
+  }
+
   // Returns whether `node` is suspect or has failed. It pings a failed node, so that the check ends without risking a
   // request, and hints at it to the other voters of `row`, each at most once per probe interval.
   bool CheckSuspect(NodeId node, const GroupRow& row) {
@@ -111,6 +115,7 @@ class NodeHealth {
     uint32_t rack_index = 0;
     UploadSpeed upload_speed = UploadSpeed::kUnknown;
     bool suspect = false;
+    TimePoint disconnect_time = TimePoint::min();
     bool is_disconnected = false;  // Since its last message.
     bool is_rack_silent = false;   // In this check.
     bool may_be_replaced = false;  // Set by the answer to the first ping of a check.
