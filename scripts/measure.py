@@ -49,6 +49,8 @@ def format_stalls(report: dict[str, Any]) -> str:
             line += f" max {format_ms(stall, 'max'):>6} ({format_ms(control, 'max')}) |"
         line += f" settled write {format_ms(fault['settled_write_p99_ms'])}, map {format_ms(fault['fault_to_map_ms'])}"
         line += f", peered {fault['peered_groups']}, takeovers {fault['takeovers']} ({fault['false_takeovers']} false)"
+        if resume_ms := fault.get("resume_ms"):
+            line += f", resume {format_ms(resume_ms)} max {format_ms(resume_ms, 'max')}"
         lines.append(line)
     lines.append(
         f"p99 in ms (control). Normal write {format_ms(report['normal_write_ms'])}"

@@ -78,6 +78,8 @@ class FaultAnalysis {
     bool excused = false;
     bool was_excused = false;  // Before this fault.
     bool peered = false;
+    bool had_waiting_write = false;      // At the time of the fault.
+    uint64_t first_write_ns = kNeverNs;  // The end of the first successful write after the fault.
     LongestWaits waits;
     LongestWaits probe_waits;
     std::vector<LongestWaits> generator_waits;
@@ -93,6 +95,7 @@ class FaultAnalysis {
                    std::optional<uint32_t> generator = {}) const;
   Json FormatGeneratorStalls() const;
   Json FormatMapToWrite() const;
+  Json FormatResumeTimes() const;
   std::optional<uint64_t> FindMapTime() const;
   std::optional<uint64_t> FindCleanTime() const;
   MissedWrites ComputeMissedWrites() const;
@@ -148,8 +151,12 @@ void FaultAnalysis::AddSample(const Sample& sample) {
   if (!sample.IsMeasured() || operation.end_ns < fault_.injected_ns) return;
   AddToNewPrimaries(sample);
   const uint64_t scheduled_ns = sample.GetScheduledNs();
-  if (scheduled_ns >= end_ns_) return;
   Group& group = groups_[sample.group];
+  if (operation.IsWrite()) {
+    group.had_waiting_write |= scheduled_ns <= fault_.injected_ns;
+    if (!sample.HasFailed()) group.first_write_ns = std::min(group.first_write_ns, operation.end_ns);
+  }
+  if (scheduled_ns >= end_ns_) return;
   if (sample.IsLoad() && scheduled_ns >= fault_.injected_ns && operation.end_ns < end_ns_) {
     if (scheduled_ns < clean_ns_.value_or(kNeverNs)) until_clean_.Add(sample);
     if (!group.affected_by_any && operation.IsWrite() && scheduled_ns < fault_.injected_ns + kUnaffectedIntervalNs) {
@@ -214,6 +221,16 @@ Json FaultAnalysis::FormatMapToWrite() const {
     for (const auto& [event, write_ns] : group.new_primaries) {
       if (write_ns) delays.Add(*write_ns == kNeverNs ? kNeverNs : *write_ns - std::min(event->time_ns, *write_ns));
     }
+  }
+  return delays.FormatSummary();
+}
+
+// For the groups whose outage this fault ends. Their stalls also include the time in which their backlog drains.
+Json FaultAnalysis::FormatResumeTimes() const {
+  Histogram delays;
+  for (const Group& group : groups_) {
+    if (!group.was_excused || group.excused || !group.had_waiting_write) continue;
+    delays.Add(group.first_write_ns == kNeverNs ? kNeverNs : group.first_write_ns - fault_.injected_ns);
   }
   return delays.FormatSummary();
 }
@@ -319,6 +336,7 @@ Json FaultAnalysis::BuildReport() {
       {"recovery_bytes", counters.recovery_bytes},
       {"takeovers", counters.takeovers},
       {"false_takeovers", inferred ? Json() : Json(counters.false_takeovers)},
+      {"resume_ms", FormatResumeTimes()},
       {"settled_read_p99_ms", settled_.reads.FormatQuantileMs(0.99)},
       {"settled_write_p99_ms", settled_.writes.FormatQuantileMs(0.99)},
       {"available_read_p99_ms", available_.reads.FormatQuantileMs(0.99)},

@@ -79,6 +79,18 @@ TEST_F(ReportTest, ExcusedGroupsAreCountedApart) {
   EXPECT_EQ(faults[2]["write_stall_ms"]["max"], 30);
 }
 
+TEST_F(ReportTest, ResumeTimeEndsWithTheFirstWriteOfTheBacklog) {
+  AddFault(1000, kKill, 0);
+  AddFault(1000, kPause, 1);
+  AddFault(9000, kResume, 1);
+  AddRequest(Type::kPut, 0, 1000, 9500);
+  AddRequest(Type::kPut, 0, 8000, 9030);
+  AddRequest(Type::kPut, 1, 8999, 9900);  // Its group was never excused.
+  const Json faults = Build()["faults"];
+  EXPECT_TRUE(faults[0]["resume_ms"].is_null());
+  EXPECT_EQ(faults[2]["resume_ms"]["max"], 30);
+}
+
 TEST_F(ReportTest, AvailableGroupsAreMeasuredThroughAnOutage) {
   AddFault(1000, kKill, 0);
   AddFault(1000, kKill, 1);
