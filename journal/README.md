@@ -32,6 +32,7 @@ bug, named after its symptom.
 ## The map and its history
 
 - [Ending live operation beside release 0244dab](dropping-an-old-release.md)
+- [The return after a site-wide power cut](site-restart.md)
 - [Committing the map: compare-and-swap, no lease](map-commit.md)
 - [Publishing an epoch to 1,000 nodes](map-publication.md)
 - [Placement: a stored table and one incremental balancer](placement.md)
@@ -107,6 +108,7 @@ bug, named after its symptom.
 
 ## S3
 
+- [Keys limited to buckets and prefixes](s3-access-keys.md)
 - [No group gates a bucket](s3-bucket-copies.md)
 - [S3 buckets without locks](s3-buckets.md)
 - [Gateway: cancellation, one timeout, and slots for waiting requests](s3-cancellation.md)
