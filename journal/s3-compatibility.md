@@ -28,6 +28,13 @@ copy), GetBucketVersioning and GetObjectAttributes.
 
 pugixml parses request XML, but not its references: it would end a key at `&#0;`, so that a delete named another key.
 
+## Headers that ask for nothing
+
+s3fs sends `x-amz-metadata-directive: REPLACE` on a put, so `cp -p` into a mount failed. Ignoring every header that the operation does not list would
+bring back the wrong answers above. Two classes are ignored. A selector, such as a directive or `x-amz-max-parts`, asks nothing of an
+operation that lacks the choice. Attributes of a new object ask nothing of a read or a delete. On a part or a completion those are
+still refused, since the client expects them to be stored.
+
 ## A Host of an unknown domain
 
 `PUT /photos/a` with `Host: clips.store.example.com` is either key `photos/a` in `clips`, or key `a` in `photos`.

@@ -82,7 +82,7 @@ void AccessLog::Append(const RequestRecord& record) {
     AppendField(line, "copy_source", record.request->FindHeader("x-amz-copy-source").value_or(""));
   }
   if (!record.deleted_keys.empty()) line.append(",\"objects\":").append(FormatJson(record.deleted_keys));
-  AppendField(line, "client", record.http->client_address);
+  AppendField(line, "client", record.http->peer.address);
   AppendField(line, "forwarded_for", FindField(record.http->headers, "x-forwarded-for").value_or(""));
   AppendField(line, "request_id", record.request_id);
   writer_.Append(line.append("}\n"));

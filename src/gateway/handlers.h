@@ -17,6 +17,7 @@ struct Context {
   BucketCatalog& buckets;
   MultipartStore& uploads;
   RecentPuts* recent_puts = nullptr;
+  PutSequencer* put_sequencer = nullptr;
   const S3Credential* credential = nullptr;
   std::vector<std::string> deleted_keys;  // Set by DeleteObjects; see RequestRecord.
 };

@@ -1,5 +1,7 @@
 #include "gateway/operations.h"
 
+#include <set>
+
 #include "gateway/text.h"
 #include "gateway/unsupported_operations.h"
 
@@ -83,6 +85,16 @@ constexpr std::string_view kCommonHeaders =
 
 // If a read ignores these, HTTP defines its complete response as correct. Caches add them to any request.
 constexpr std::string_view kOptionalReadHeaders = "range if-range if-none-match if-modified-since";
+
+// These choose among the behaviors of particular operations. On any other they ask for nothing, and S3 ignores them.
+constexpr std::string_view kSelectorHeaders =
+    "x-amz-metadata-directive x-amz-tagging-directive x-amz-checksum-algorithm x-amz-sdk-checksum-algorithm "
+    "x-amz-checksum-type x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker "
+    "x-amz-optional-object-attributes";
+
+// These describe an object to create. Tools with a list of default headers also send them on reads and deletes.
+constexpr std::string_view kCreationHeaders =
+    "x-amz-meta-* x-amz-acl x-amz-grant-* x-amz-storage-class x-amz-tagging x-amz-website-redirect-location";
 
 // Names that mean something in the S3 API without being in kOperations, in lowercase.
 constexpr std::string_view kOtherParameters =
@@ -182,8 +194,12 @@ void CheckParameter(const Operation& operation, const S3Request& request, const 
 void CheckHeader(const Operation& operation, const S3Request& request, const Field& header) {
   const std::string_view name = header.name;
   if (!name.starts_with("x-amz-") && !name.starts_with("if-") && name != "range" && name != "content-range") return;
+  if (operation.method != "PUT" && operation.method != "POST" && name.starts_with("x-amz-") &&
+      ContainsName(kCreationHeaders, name))
+    return;
   if (!ContainsName(kCommonHeaders, name) && !ContainsName(operation.headers, name) &&
       (operation.IsWrite() || !ContainsName(kOptionalReadHeaders, name))) {
+    if (ContainsName(kSelectorHeaders, name)) return;
     throw S3Error(kNotImplemented, "The header {} is not supported for {}.", name, operation.name);
   }
   CheckValue(header, request.FindHeader(name));
@@ -218,6 +234,14 @@ const Operation& FindOperation(const S3Request& request) {
   const std::string& method = request.http.method;
   const bool may_be_in_api = GetResource(request) != kService && (method == "POST" || method == "OPTIONS");
   throw S3Error(may_be_in_api ? kNotImplemented : kMethodNotAllowed, "This {} request is not supported.", method);
+}
+
+std::string ListAllowedMethods(const S3Request& request) {
+  std::set<std::string_view> methods;
+  for (const Operation& operation : kOperations) {
+    if (operation.resource == GetResource(request)) methods.insert(operation.method);
+  }
+  return fmt::format("{}", fmt::join(methods, ", "));
 }
 
 std::string_view GetOperationName(const S3Request& request) {

@@ -36,6 +36,9 @@ struct Operation {
 // parameter or a header that asks for something that the operation would not do.
 const Operation& FindOperation(const S3Request& request);
 
+// Returns the value of the Allow header for the resource of `request`.
+std::string ListAllowedMethods(const S3Request& request);
+
 inline constexpr std::string_view kUnknownOperation = "Unknown";
 
 // Names the operation that `request` asks for, even if it is refused. The result has static storage.

@@ -159,6 +159,16 @@ TEST(OperationsTest, RefusesAChecksumOrConditionThatItWouldNotVerify) {
   }
 }
 
+TEST(OperationsTest, IgnoresAHeaderThatAsksNothingOfTheOperation) {
+  EXPECT_EQ(RouteRequest("PUT", "/b/k", {{"x-amz-metadata-directive", "REPLACE"}}), "PutObject");
+  EXPECT_EQ(RouteRequest("POST", "/b/k?uploads", {{"x-amz-tagging-directive", "COPY"}}), "CreateMultipartUpload");
+  for (const char* name : {"x-amz-meta-mode", "x-amz-acl", "x-amz-storage-class", "x-amz-tagging"}) {
+    EXPECT_EQ(RouteRequest("HEAD", "/b/k", {{name, "x"}}), "HeadObject") << name;
+    EXPECT_EQ(RouteRequest("DELETE", "/b/k", {{name, "x"}}), "DeleteObject") << name;
+    EXPECT_EQ(RouteRequest("POST", "/b/k?uploadId=1", {{name, "x"}}), "NotImplemented") << name;
+  }
+}
+
 TEST(OperationsTest, RefusesWhatItWouldOtherwiseIgnore) {
   EXPECT_EQ(RouteRequest("PUT", "/b/k", {{"x-amz-acl", "private"}}), "PutObject");
   for (const char* target :

@@ -31,6 +31,7 @@ class RequestBody final : public ByteSource {
   RequestBody(const S3Request& request, Authentication authentication, ByteSource& http_body);
 
   Task<std::string_view> Read() override;
+  TimePoint GetArrivalTime() const override { return http_body_.GetArrivalTime(); }
 
   // Returns the stated size, which a request with Transfer-Encoding may lack.
   std::optional<uint64_t> GetSize() const { return size_; }

@@ -3,6 +3,13 @@
 #include "gateway/http/date.h"
 
 namespace kaskade::gateway {
+namespace {
+
+std::string_view GetChecksumTypeName(const Checksum& checksum) {
+  return checksum.composite ? "COMPOSITE" : "FULL_OBJECT";
+}
+
+}  // namespace
 
 HttpResponse MakeUploadResponse(const Content& content) {
   HttpResponse response;
@@ -11,23 +18,19 @@ HttpResponse MakeUploadResponse(const Content& content) {
   return response;
 }
 
-HttpResponse MakeCopyResponse(std::string_view root_name, const Content& content,
-                              std::optional<uint64_t> modified_unix_us) {
+XmlWriter StartCopyResult(std::string_view root_name, const Content& content,
+                          std::optional<uint64_t> modified_unix_us) {
   XmlWriter xml(root_name);
   if (modified_unix_us) xml.Add("LastModified", FormatIsoDate(*modified_unix_us));
   xml.Add("ETag", FormatEtag(content));
   AddChecksumElement(xml, content.checksum);
-  return xml.Finish();
+  return xml;
 }
 
 HttpResponse MakeEmptyResponse(int status) {
   HttpResponse response;
   response.status = status;
   return response;
-}
-
-std::string_view GetChecksumTypeName(const Checksum& checksum) {
-  return checksum.composite ? "COMPOSITE" : "FULL_OBJECT";
 }
 
 void AddChecksumHeader(HttpResponse& response, const Checksum& checksum, uint32_t part_count) {
@@ -38,6 +41,19 @@ void AddChecksumHeader(HttpResponse& response, const Checksum& checksum, uint32_
 void AddChecksumElement(XmlWriter& xml, const Checksum& checksum, uint32_t part_count) {
   if (checksum.algorithm == Algorithm::kNone) return;
   xml.Add(GetChecksumElementName(checksum.algorithm), FormatChecksum(checksum, part_count));
+}
+
+void AddChecksumTypeHeader(HttpResponse& response, const Checksum& checksum) {
+  if (checksum.algorithm != Algorithm::kNone) response.AddHeader("x-amz-checksum-type", GetChecksumTypeName(checksum));
+}
+
+void AddChecksumTypeElement(XmlWriter& xml, const Checksum& checksum) {
+  if (checksum.algorithm != Algorithm::kNone) xml.Add("ChecksumType", GetChecksumTypeName(checksum));
+}
+
+void AddChecksumAlgorithmAndType(XmlWriter& xml, const Checksum& checksum) {
+  if (checksum.algorithm != Algorithm::kNone) xml.Add("ChecksumAlgorithm", GetAlgorithmName(checksum.algorithm));
+  AddChecksumTypeElement(xml, checksum);
 }
 
 std::string GetChecksumElementName(Algorithm algorithm) {

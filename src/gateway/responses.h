@@ -12,14 +12,15 @@ namespace kaskade::gateway {
 
 // Answers a request that stored an object or a part from its body.
 HttpResponse MakeUploadResponse(const Content& content);
-HttpResponse MakeCopyResponse(std::string_view root_name, const Content& content,
-                              std::optional<uint64_t> modified_unix_us);
+XmlWriter StartCopyResult(std::string_view root_name, const Content& content, std::optional<uint64_t> modified_unix_us);
 HttpResponse MakeEmptyResponse(int status);
-std::string_view GetChecksumTypeName(const Checksum& checksum);
 
 // These do nothing if there is no checksum.
 void AddChecksumHeader(HttpResponse& response, const Checksum& checksum, uint32_t part_count = 0);
 void AddChecksumElement(XmlWriter& xml, const Checksum& checksum, uint32_t part_count = 0);
+void AddChecksumTypeHeader(HttpResponse& response, const Checksum& checksum);
+void AddChecksumTypeElement(XmlWriter& xml, const Checksum& checksum);
+void AddChecksumAlgorithmAndType(XmlWriter& xml, const Checksum& checksum);
 
 // Returns a name such as "ChecksumCRC32C".
 std::string GetChecksumElementName(Algorithm algorithm);

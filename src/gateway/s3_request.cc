@@ -75,6 +75,14 @@ std::optional<uint64_t> S3Request::FindNumericParameter(std::string_view name) c
   return ParseNumericField(name, FindParameter(name));
 }
 
+std::string S3Request::GetUrl() const {
+  // A proxy that ends TLS says so. A client that lies here misleads only itself.
+  const bool has_tls =
+      http.peer.has_tls || FindField(http.headers, "x-forwarded-proto").value_or("").starts_with("https");
+  return fmt::format("{}://{}{}", has_tls ? "https" : "http", FindField(http.headers, "host").value_or(""),
+                     EncodeUri(path, UriComponent::kPath));
+}
+
 Result<std::vector<std::string>> ParseDomains(std::vector<std::string> names, std::string_view listen_address) {
   for (const std::string& name : names) {
     if (name.empty() || name.starts_with('.') || name.find_first_of(":/*, ") != std::string::npos) {

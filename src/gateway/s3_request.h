@@ -25,6 +25,8 @@ struct S3Request {
   // Each returns nothing if the field is absent, and throws if it is not a number.
   std::optional<uint64_t> FindNumericHeader(std::string_view name) const;
   std::optional<uint64_t> FindNumericParameter(std::string_view name) const;
+  // Returns the URL that the client used, without its query.
+  std::string GetUrl() const;
 
   const HttpRequest& http;
   std::string path;                  // Decoded.

@@ -79,13 +79,21 @@ Task<HttpResponse> S3Service::HandleS3Request(const HttpRequest& http, ByteSourc
     AuthorizeRequest(*credential, operation, *request);
     RequestBody body(*request, std::move(authentication), http_body);
     if (operation.IsWrite() && operation.body == Body::kNone) co_await body.VerifyEmpty();
-    Context context{*request,        {request->bucket, request->key}, body, storage_, buckets_, uploads_, &recent_puts_,
+    Context context{*request,
+                    {request->bucket, request->key},
+                    body,
+                    storage_,
+                    buckets_,
+                    uploads_,
+                    &recent_puts_,
+                    &shared_.put_sequencer,
                     credential.get()};
     response = co_await RunHandler(operation, context);
     record.status = response.status;
     record.deleted_keys = std::move(context.deleted_keys);
   } catch (const S3Error& error) {
     response = MakeErrorResponse(error, request_id);
+    if (request && error.code() == kMethodNotAllowed) response.AddHeader("Allow", ListAllowedMethods(*request));
     const bool is_abandoned = scope != nullptr && scope->IsDisconnected();
     record.operation = request ? GetOperationName(*request) : kUnknownOperation;
     record.status = is_abandoned ? kClientClosedStatus : response.status;

@@ -18,6 +18,7 @@ struct SharedState {
   std::vector<std::string> domains;
   std::unique_ptr<AccessLog> access_log;  // May be null.
   RequestMetrics metrics;
+  PutSequencer put_sequencer;
   std::shared_ptr<RetainedVersions> retained_versions = std::make_shared<RetainedVersions>();
 };
 

@@ -220,7 +220,7 @@ def test_connections_past_the_limit_are_refused(s3_cluster):
         connections = [other.connect() for _ in range(5)]
         responses = []
         for connection in connections:
-            connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
+            connection.sendall(b"GET / HTTP/1.1\r\nHost: gateway\r\n\r\n")
             responses.append(connection.makefile("rb").read(12))
         assert (responses[0], responses[-1]) == (b"HTTP/1.1 403", b"HTTP/1.1 503")
         for connection in connections:

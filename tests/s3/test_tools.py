@@ -1,7 +1,10 @@
-"""Debian's aws, rclone and ffprobe, unchanged."""
+"""Debian's aws, rclone, ffprobe and s3fs, unchanged."""
 
 import json
+import os
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from cluster.harness import wait_until
 from s3.endpoint import MIB, Endpoint, generate_bytes, hash_directory
@@ -71,3 +74,27 @@ def test_sync_without_retries_survives_power_loss_of_a_node_and_a_rack(start_clu
         sync.result()
     endpoint.run_aws("s3", "sync", "--quiet", "s3://media", tmp_path / "copy")
     assert hash_directory(tmp_path / "copy") == hash_directory(tmp_path / "source")
+
+
+S3FS_SCRIPT = """
+s3fs "$1" mount -f -o "passwd_file=password,url=$2,use_path_request_style,tmpdir=$PWD" &
+trap 'umount mount; wait' EXIT
+until mountpoint -q mount; do kill -0 $!; sleep 0.1; done
+cp -p thumbnail clip mount/
+chmod 640 mount/clip
+touch -d 2020-01-01 mount/clip
+mv mount/clip mount/renamed
+"""
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK) or os.geteuid() != 0, reason="needs root and /dev/fuse")
+def test_s3fs_copies_and_moves_files_with_their_attributes(endpoint, s3, bucket, tmp_path):
+    files = {"thumbnail": generate_bytes(4096), "clip": generate_bytes(30 * MIB)}
+    for name, data in {**files, "password": f"{endpoint.access_key}:{endpoint.secret_key}\n".encode()}.items():
+        (tmp_path / name).write_bytes(data)
+        (tmp_path / name).chmod(0o600)
+    (tmp_path / "mount").mkdir()
+    endpoint.run_tool("env", "-C", tmp_path, "unshare", "--mount", "sh", "-ec", S3FS_SCRIPT, "sh", bucket, endpoint.url)
+    assert [entry["Key"] for entry in s3.list_objects_v2(Bucket=bucket)["Contents"]] == ["renamed", "thumbnail"]
+    renamed = s3.get_object(Bucket=bucket, Key="renamed")
+    assert renamed["Body"].read() == files["clip"] and int(renamed["Metadata"]["mode"]) & 0o777 == 0o640

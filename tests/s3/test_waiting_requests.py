@@ -121,8 +121,9 @@ def test_every_refusal_is_counted(cluster, outage):
     with start_gateway(cluster, outage) as gateway:
         connections = [gateway.connect() for _ in range(2 * MAX_CONNECTIONS + 1)]
         assert connections.pop().recv(1) == b""
+        request = b"GET / HTTP/1.1\r\nHost: gateway\r\n\r\n"
         for connection in connections:
-            connection.sendall(b"not HTTP\r\n\r\n" if connection is connections[0] else b"GET / HTTP/1.1\r\n\r\n")
+            connection.sendall(b"not HTTP\r\n\r\n" if connection is connections[0] else request)
         assert list(map(read_status, connections)) == [400] + [403] * (MAX_CONNECTIONS - 1) + [503] * MAX_CONNECTIONS
         assert [gateway.count_responses(status) for status in (400, 503)] == [1, MAX_CONNECTIONS]
         assert gateway.read_metric("kaskade_s3_dropped_connections_total") == 1

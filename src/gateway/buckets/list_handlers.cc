@@ -45,6 +45,7 @@ class Listing {
     AddKey("Key", key);
     xml.Add("LastModified", FormatIsoDate(object.modified_unix_us)).Add("ETag", object.GetEtag());
     xml.AddNumber("Size", object.record.content.size).Add("StorageClass", "STANDARD");
+    AddChecksumAlgorithmAndType(xml, object.record.content.checksum);
     if (with_owner) AddOwner(xml);
   }
 
@@ -175,6 +176,7 @@ Task<HttpResponse> HandleListMultipartUploads(Context& context) {
     AddOwner(xml, "Initiator");
     AddOwner(xml);
     xml.Add("UploadId", upload->object.upload_id).Add("StorageClass", "STANDARD");
+    AddChecksumAlgorithmAndType(xml, upload->object.content.checksum);
     xml.Add("Initiated", FormatIsoDate(upload->created_unix_us)).Close();
   }
   co_return listing.Finish();

@@ -30,6 +30,8 @@ class ByteSource {
   virtual ~ByteSource() = default;
   // Yields the next bytes, valid until the next call, and an empty view at the end. Throws S3Error.
   virtual Task<std::string_view> Read() = 0;
+  // Returns when the last bytes that were read reached this machine, if they came from a connection.
+  virtual TimePoint GetArrivalTime() const { return {}; }
 };
 
 // Returns the size of the buffer through which a connection reads a body of `size` bytes, which is unset if it is
@@ -39,13 +41,20 @@ inline size_t GetBodyBufferSize(std::optional<uint64_t> size) {
   return std::min(size.value_or(kMaxSize), kMaxSize);
 }
 
+// The other end of a connection.
+struct HttpPeer {
+  std::string_view address;  // "host:port".
+  bool has_tls = false;
+};
+
 struct HttpRequest {
   std::string method;
-  std::string target;
+  std::string target;  // The scheme and the authority of an absolute target are removed; the latter becomes the Host.
   std::vector<Field> headers;  // Names are lowercase and unique: repeated headers are joined with commas.
   std::optional<uint64_t> content_length;
   bool chunked = false;
-  std::string_view client_address;  // "host:port" of the connection's other end.
+  bool expects_continue = false;
+  HttpPeer peer;
 };
 
 struct HttpResponse {

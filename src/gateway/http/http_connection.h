@@ -11,7 +11,6 @@
 #include "gateway/http/http_server.h"
 #include "gateway/http/request_watchdog.h"
 #include "gateway/http/socket_stream.h"
-#include "gateway/text.h"
 #include "net/socket.h"
 
 namespace kaskade::gateway {
@@ -21,15 +20,32 @@ class HttpConnection;
 // The connections of one loop.
 struct HttpWorker {
   HttpWorker(EventLoop& loop, WorkerPool& background_threads, const HttpServerOptions& server_options,
-             ConnectionCounts& server_counts, MemoryBudget& server_budget)
-      : executor(loop, &background_threads), options(server_options), counts(server_counts), budget(server_budget) {}
+             ConnectionCounts& server_counts, MemoryBudget& server_budget,
+             const std::vector<std::unique_ptr<HttpWorker>>& server_workers)
+      : executor(loop, &background_threads),
+        options(server_options),
+        counts(server_counts),
+        budget(server_budget),
+        all_workers(server_workers) {}
 
   TimePoint GetTime() { return executor.GetLoop().GetClock().now; }
+
+  // Waits until every worker has passed the requests that had arrived before this call to its handler.
+  Task<> WaitForArrivedRequests() {
+    // One turn of a loop adopts a new connection or polls, and each read of a header takes another.
+    static constexpr int kTurnCount = 3;
+    const auto visit_worker = [this](size_t index) -> Task<> {
+      for (int turn = 0; turn < kTurnCount; ++turn) co_await SwitchExecutor(all_workers[index]->executor);
+      co_await SwitchExecutor(executor);
+    };
+    co_await RunConcurrently(executor, all_workers.size(), visit_worker);
+  }
 
   LoopExecutor executor;
   const HttpServerOptions& options;
   ConnectionCounts& counts;
   MemoryBudget& budget;
+  const std::vector<std::unique_ptr<HttpWorker>>& all_workers;
   std::atomic<size_t> connection_count = 0;  // Includes those that are on their way to the loop.
   std::unique_ptr<HttpHandler> handler;
   std::set<HttpConnection*> connections;
@@ -77,15 +93,19 @@ class HttpConnection final : public ByteSource {
     if (std::exchange(expects_continue_, false)) co_await Send("HTTP/1.1 100 Continue\r\n\r\n", "");
     while (!parser_->IsDone()) {
       const std::string_view data = parser_->ParseBody(input_);
-      if (!data.empty() || parser_->IsDone()) co_return data;
+      if (!data.empty()) co_return data;
+      if (parser_->IsDone()) break;
       ResizeBuffer(std::max(buffer_size_, GetBodyBufferSize(parser_->GetRequest().content_length)));
       SetTimeout(stall_timeout_);
       const bool received = co_await Receive();
       if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's body stalled.");
       if (!received) throw S3Error(kIncompleteBody, "The connection ended before the request's body.");
     }
+    if (std::exchange(is_overtaking_possible_, false)) co_await worker_.WaitForArrivedRequests();
     co_return std::string_view();
   }
+
+  TimePoint GetArrivalTime() const override { return stream_.GetArrivalTime(); }
 
   void CheckTimeout() {
     if (watchdog_ && !stream_.IsWaitingForPeer()) {
@@ -105,16 +125,19 @@ class HttpConnection final : public ByteSource {
 
   // Returns whether the connection can take another request.
   Task<bool> ServeRequest(bool overloaded) {
-    parser_ = std::make_unique<HttpParser>(client_address_);
+    parser_ = std::make_unique<HttpParser>(HttpPeer{client_address_, has_tls_});
     HttpResponse response;
     bool keep_alive = false;
     try {
       const bool received = co_await ReceiveHeader();
       if (!received) co_return false;
       if (overloaded) throw S3Error(kSlowDown, "The gateway has reached its limit of connections.");
+      parser_->ValidateHost();
       const HttpRequest& request = parser_->GetRequest();
-      expects_continue_ = ConvertToLowercase(FindField(request.headers, "expect").value_or("")) == "100-continue";
+      expects_continue_ = request.expects_continue;
       needs_client_ = !request.chunked || expects_continue_;
+      // Such a client may have sent its previous request on another connection, without waiting for the response.
+      if (std::exchange(is_first_request_, false) && !needs_client_) is_overtaking_possible_ = true;
       response = co_await worker_.handler->HandleRequest(request, *this);
       keep_alive = parser_->IsDone() && !expects_continue_ && parser_->IsKeepAlive() &&
                    worker_.stop_deadline == kNever && watchdog_->HasConnectionSlot();
@@ -134,7 +157,12 @@ class HttpConnection final : public ByteSource {
   Task<bool> ReceiveHeader() {
     bool received = true;
     idle_ = true;
-    if (input_.empty()) received = co_await Receive();
+    while (received) {
+      // RFC 9112, section 2.2: some clients send a line break after a body.
+      input_.remove_prefix(std::min(input_.find_first_not_of("\r\n"), input_.size()));
+      if (!input_.empty()) break;
+      received = co_await Receive();
+    }
     idle_ = false;
     if (!received) co_return false;
     SetTimeout(stall_timeout_);
@@ -249,6 +277,8 @@ class HttpConnection final : public ByteSource {
   bool idle_ = false;  // Between requests.
   bool timed_out_ = false;
   bool expects_continue_ = false;
+  bool is_first_request_ = true;
+  bool is_overtaking_possible_ = false;
   // If false, a disconnect does not cancel the request: encoders such as ffmpeg close after the last chunk of a body.
   bool needs_client_ = true;
 };

@@ -19,6 +19,26 @@ constexpr size_t kMinChunkedInputSize = 5;
   throw S3Error(kHeaderSectionTooLarge, "The header section exceeds {} bytes.", kMaxHeaderSize);
 }
 
+// RFC 9112, section 3.2.2: the authority of a target that is a URL replaces the Host.
+void ConvertAbsoluteTarget(HttpRequest& request) {
+  const std::string start = ConvertToLowercase(std::string_view(request.target).substr(0, 8));
+  const bool is_https = start == "https://";
+  if (!is_https && !start.starts_with("http://")) return;
+  const size_t begin = is_https ? 8 : 7;
+  const size_t end = std::min(request.target.find_first_of("/?", begin), request.target.size());
+  std::string authority = request.target.substr(begin, end - begin);
+  if (authority.empty() || authority.find('@') != std::string::npos) {
+    throw S3Error(kInvalidUri, "The URL in the request line must have a host, and no user name.");
+  }
+  request.target.erase(0, end);
+  if (!request.target.starts_with('/')) request.target.insert(0, "/");
+  // Clients sign a Host without the default port.
+  const auto host = FindField(request.headers, "host");
+  if (host && authority == fmt::format("{}:{}", *host, is_https ? 443 : 80)) return;
+  std::erase_if(request.headers, [](const Field& header) { return header.name == "host"; });
+  request.headers.push_back({"host", std::move(authority)});
+}
+
 }  // namespace
 
 class HttpParser::Implementation final : public beast::http::basic_parser<true> {
@@ -46,13 +66,14 @@ class HttpParser::Implementation final : public beast::http::basic_parser<true> 
 
   HttpRequest request;
   std::string_view body;
+  bool is_http_1_0 = false;
 
  private:
   using Error = beast::error_code;
   using View = beast::string_view;
 
-  void on_request_impl(beast::http::verb /*verb*/, View method, View target, int /*version*/,
-                       Error& /*error*/) override {
+  void on_request_impl(beast::http::verb /*verb*/, View method, View target, int version, Error& /*error*/) override {
+    is_http_1_0 = version < 11;
     request.method = method;
     request.target = target;
   }
@@ -90,8 +111,8 @@ class HttpParser::Implementation final : public beast::http::basic_parser<true> 
   bool has_s3_trailer_ = false;
 };
 
-HttpParser::HttpParser(std::string_view client_address) : implementation_(std::make_unique<Implementation>()) {
-  implementation_->request.client_address = client_address;
+HttpParser::HttpParser(HttpPeer peer) : implementation_(std::make_unique<Implementation>()) {
+  implementation_->request.peer = peer;
 }
 
 HttpParser::~HttpParser() = default;
@@ -105,6 +126,10 @@ bool HttpParser::ParseHeader(std::string_view& input) {
   Implementation& parser = *implementation_;
   if (!parser.Parse(input) || !parser.is_header_done()) throw S3Error(kBadRequest, "The HTTP header is malformed.");
   HttpRequest& request = parser.request;
+  if (!request.target.starts_with('/')) ConvertAbsoluteTarget(request);
+  // RFC 9110, section 10.1.1: HTTP/1.0 has no interim responses.
+  request.expects_continue =
+      !parser.is_http_1_0 && ConvertToLowercase(FindField(request.headers, "expect").value_or("")) == "100-continue";
   if (parser.content_length()) request.content_length = *parser.content_length();
   request.chunked = parser.chunked();
   if (const auto encoding = FindField(request.headers, "transfer-encoding")) {
@@ -121,6 +146,14 @@ std::string_view HttpParser::ParseBody(std::string_view& input) {
   while (parser.body.empty() && !parser.is_done() && parser.Parse(input)) {
   }
   return parser.body;
+}
+
+// RFC 9112, section 3.2. Repeated headers have been joined with commas.
+void HttpParser::ValidateHost() const {
+  const auto host = FindField(implementation_->request.headers, "host");
+  if (host ? host->find(',') != std::string_view::npos : !implementation_->is_http_1_0) {
+    throw S3Error(kBadRequest, "The request needs exactly one Host header.");
+  }
 }
 
 const HttpRequest& HttpParser::GetRequest() const { return implementation_->request; }

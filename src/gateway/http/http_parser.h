@@ -15,8 +15,8 @@ inline constexpr size_t kMaxHeaderSize = size_t{16} * 1024;
 // caller passes the rest again with more bytes appended. They throw S3Error for malformed or oversized input.
 class HttpParser {
  public:
-  // `client_address` must outlive the parser.
-  explicit HttpParser(std::string_view client_address = {});
+  // The address of `peer` must outlive the parser.
+  explicit HttpParser(HttpPeer peer = {});
   ~HttpParser();
 
   // Returns true once GetRequest() is complete.
@@ -28,6 +28,8 @@ class HttpParser {
   bool IsDone() const;
   // Requires: the header is complete.
   bool IsKeepAlive() const;
+  // Throws if Host is repeated, or missing in HTTP/1.1. Requires: the header is complete.
+  void ValidateHost() const;
 
  private:
   class Implementation;

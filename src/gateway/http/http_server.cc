@@ -42,8 +42,8 @@ class LoopHttpServer final : public HttpServer {
   void Start(EventLoop& accept_loop, FileDescriptor socket, const std::vector<EventLoop*>& loops,
              const HandlerFactory& factory) {
     for (EventLoop* loop : loops) {
-      HttpWorker& worker =
-          *workers_.emplace_back(std::make_unique<HttpWorker>(*loop, background_threads_, options_, counts_, budget_));
+      HttpWorker& worker = *workers_.emplace_back(
+          std::make_unique<HttpWorker>(*loop, background_threads_, options_, counts_, budget_, workers_));
       worker.handler = factory(workers_.size() - 1, worker.executor);
       const auto stopped = std::make_shared<std::promise<void>>();
       stopped_workers_.push_back(stopped->get_future());
@@ -81,8 +81,7 @@ class LoopHttpServer final : public HttpServer {
 
   Task<> ServeConnection(HttpWorker& worker, FileDescriptor socket, TlsContext tls_context,
                          std::unique_ptr<MemoryReservation> memory, bool overloaded) {
-    Suspension switch_thread([&worker](std::coroutine_handle<> coroutine) { worker.executor.Post(coroutine); });
-    co_await switch_thread;
+    co_await SwitchExecutor(worker.executor);
     try {
       HttpConnection connection(worker, std::move(socket), tls_context, *memory);
       co_await connection.Serve(overloaded);
@@ -121,7 +120,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Start(const HttpServerOptions& o
                                                       const HandlerFactory& factory) {
   auto server = std::make_unique<LoopHttpServer>(options, budget, loops.size());
   KASKADE_RETURN_IF_ERROR(server->LoadCertificate());
-  Result<FileDescriptor> socket = ListenTcp(options.address, false);
+  Result<FileDescriptor> socket = ListenTcp(options.address, /*timestamps=*/true);
   if (!socket.ok()) return socket.status();
   server->Start(accept_loop, *std::move(socket), loops, factory);
   return std::unique_ptr<HttpServer>(std::move(server));

@@ -55,7 +55,7 @@ class RequestWatchdog {
       return scope_->Cancel(fmt::format("no progress for {} s", options_.request_timeout.count()));
     }
     // A request that is being served also has short steps that cannot tell, such as a shared lookup of its bucket.
-    if (scope_->IsBeingServed()) served_time_ = now;
+    if (scope_->SampleService()) served_time_ = now;
     const Duration service_timeout = std::max(kOvertakeMargin, kMaxReadLatenciesPerStep * read_latency);
     if (now >= std::max(progress_time_, served_time_) + service_timeout &&
         scope_->GetMemory().IsScarceAndOvertaken(progress_time_ + kOvertakeMargin, now - kOvertakeMargin)) {

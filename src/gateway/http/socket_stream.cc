@@ -9,6 +9,7 @@
 
 #include <array>
 
+#include "base/check.h"
 #include "base/status.h"
 #include "net/socket.h"
 
@@ -39,7 +40,8 @@ SocketStream::SocketStream(LoopExecutor& executor, FileDescriptor socket, const 
   ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(kMaxUnsentSize));
   if (tls_context) {
     tls_.reset(SSL_new(tls_context.get()));
-    if (!tls_ || SSL_set_fd(tls_.get(), socket_.get()) != 1) throw std::runtime_error("cannot create a TLS session");
+    if (!tls_ || SSL_set_wfd(tls_.get(), socket_.get()) != 1) throw std::runtime_error("cannot create a TLS session");
+    SSL_set0_rbio(tls_.get(), CreateTlsInput());
     SSL_set_accept_state(tls_.get());  // The first read performs the handshake.
   }
   const Status status =
@@ -73,8 +75,7 @@ bool SocketStream::Cancel() {
 Task<size_t> SocketStream::Read(std::span<char> buffer) {
   Progress progress{0, EPOLLIN};
   if (may_have_input_ || peer_closed_) {
-    Suspension yield([this](std::coroutine_handle<> coroutine) { executor_.Post(coroutine); });
-    co_await yield;
+    co_await SwitchExecutor(executor_);
     progress = TryRead(buffer);
   }
   while (progress.size == 0 && progress.awaited_event != 0) {
@@ -95,9 +96,37 @@ Task<size_t> SocketStream::Write(std::string_view first, std::string_view second
   co_return progress.size;
 }
 
+ssize_t SocketStream::Receive(std::span<char> buffer) {
+  iovec piece{buffer.data(), buffer.size()};
+  TimestampBuffer timestamp;
+  msghdr message{.msg_iov = &piece, .msg_iovlen = 1, .msg_control = &timestamp, .msg_controllen = sizeof(timestamp)};
+  const ssize_t size = ::recvmsg(socket_.get(), &message, 0);
+  if (size > 0) arrival_time_ = kaskade::GetArrivalTime(message, ReadSystemClock());
+  return size;
+}
+
+BIO* SocketStream::CreateTlsInput() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "socket with timestamps");
+    KASKADE_CHECK(method != nullptr);
+    BIO_meth_set_ctrl(method, [](BIO*, int, auto, void*) { return 0L; });
+    BIO_meth_set_read(method, [](BIO* input, char* data, int capacity) {
+      const ssize_t size = static_cast<SocketStream*>(BIO_get_data(input))->Receive(std::span(data, capacity));
+      BIO_clear_retry_flags(input);
+      if (size < 0 && errno == EAGAIN) BIO_set_retry_read(input);
+      return static_cast<int>(size);
+    });
+    return method;
+  }();
+  BIO* input = BIO_new(kMethod);
+  if (input == nullptr) throw std::runtime_error("cannot create the input of a TLS session");
+  BIO_set_data(input, this);
+  return input;
+}
+
 SocketStream::Progress SocketStream::TryRead(std::span<char> buffer) {
   if (!tls_) {
-    const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    const ssize_t size = Receive(buffer);
     may_have_input_ = size == std::ssize(buffer);
     if (size >= 0) return {static_cast<size_t>(size)};
     return {0, errno == EAGAIN ? uint32_t{EPOLLIN} : 0};

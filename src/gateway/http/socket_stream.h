@@ -31,6 +31,8 @@ class SocketStream final : private DescriptorHandler {
   Task<size_t> Read(std::span<char> buffer);
   Task<size_t> Write(std::string_view first, std::string_view second);
 
+  // Returns when the kernel received the last bytes that were read. A step of the wall clock distorts it.
+  TimePoint GetArrivalTime() const { return arrival_time_; }
   bool IsWaitingForPeer() const { return static_cast<bool>(waiter_); }
   // Whether the peer has reset the connection or closed its side of it. Input may remain.
   bool HasPeerClosed() const { return peer_closed_; }
@@ -49,6 +51,10 @@ class SocketStream final : private DescriptorHandler {
   };
 
   void HandleEvents(uint32_t events) override;
+  // As recv, but sets `arrival_time_`.
+  ssize_t Receive(std::span<char> buffer);
+  // Returns a BIO that calls Receive.
+  BIO* CreateTlsInput();
   Progress TryRead(std::span<char> buffer);
   Progress TryWrite(std::string_view first, std::string_view second);
   Progress GetTlsProgress(int result, size_t size);
@@ -59,6 +65,7 @@ class SocketStream final : private DescriptorHandler {
   FileDescriptor socket_;
   std::unique_ptr<SSL, void (*)(SSL*)> tls_;
   std::coroutine_handle<> waiter_;
+  TimePoint arrival_time_;
   uint32_t awaited_event_ = 0;
   bool may_have_input_ = true;
   bool peer_closed_ = false;

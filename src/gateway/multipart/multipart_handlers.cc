@@ -81,7 +81,7 @@ Task<HttpResponse> HandleCreateMultipartUpload(Context& context) {
   HttpResponse response = xml.Finish();
   if (const Checksum& checksum = object.content.checksum; checksum.algorithm != Algorithm::kNone) {
     response.AddHeader("x-amz-checksum-algorithm", GetAlgorithmName(checksum.algorithm));
-    response.AddHeader("x-amz-checksum-type", GetChecksumTypeName(checksum));
+    AddChecksumTypeHeader(response, checksum);
   }
   co_return response;
 }
@@ -108,7 +108,7 @@ Task<HttpResponse> HandleUploadPartCopy(Context& context) {
   const ContentSource source{*copy_source.reader, copy_source.size, upload.record.object.content.checksum.algorithm};
   const WrittenContent written = co_await context.uploads.WritePart(upload, number, source);
   const std::optional<uint64_t> modified_unix_us = co_await FindModificationTime(context.storage, written);
-  co_return MakeCopyResponse("CopyPartResult", written.content, modified_unix_us);
+  co_return StartCopyResult("CopyPartResult", written.content, modified_unix_us).Finish();
 }
 
 Task<HttpResponse> HandleCompleteMultipartUpload(Context& context) {
@@ -117,12 +117,12 @@ Task<HttpResponse> HandleCompleteMultipartUpload(Context& context) {
   const CompletionRequest completion = ParseCompletion(context.request, document);
   const ObjectRecord object = co_await context.uploads.Complete(context.name, GetUploadId(context.request), completion);
   XmlWriter xml("CompleteMultipartUploadResult");
-  xml.Add("Location", EncodeUri(context.request.path, UriComponent::kPath));
+  xml.Add("Location", context.request.GetUrl());
   xml.Add("Bucket", context.name.bucket).Add("Key", context.name.key);
   xml.Add("ETag", FormatEtag(object.content, object.part_count));
   const Checksum& checksum = object.content.checksum;
   AddChecksumElement(xml, checksum, object.part_count);
-  if (checksum.algorithm != Algorithm::kNone) xml.Add("ChecksumType", GetChecksumTypeName(checksum));
+  AddChecksumTypeElement(xml, checksum);
   co_return xml.Finish();
 }
 
@@ -140,10 +140,7 @@ Task<HttpResponse> HandleListParts(Context& context) {
   AddOwner(xml, "Initiator");
   AddOwner(xml);
   xml.Add("StorageClass", "STANDARD").AddNumber("PartNumberMarker", marker).AddNumber("MaxParts", max_count);
-  if (const Checksum& checksum = upload.record.object.content.checksum; checksum.algorithm != Algorithm::kNone) {
-    xml.Add("ChecksumAlgorithm", GetAlgorithmName(checksum.algorithm));
-    xml.Add("ChecksumType", GetChecksumTypeName(checksum));
-  }
+  AddChecksumAlgorithmAndType(xml, upload.record.object.content.checksum);
   ListPage page = co_await context.storage.List(GetPartPrefix(upload.id), GetPartKey(upload.id, marker), max_count + 1);
   // The end of the upload deletes its parts.
   if (!KASKADE_PLANTED_BUG("s3_parts_of_ended_upload")) co_await context.uploads.GetActive(context.name, upload.id);

@@ -117,7 +117,8 @@ Task<std::optional<Version>> ContentWriter::Commit(Metadata metadata, Condition 
 
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                  const ContentSource& source, std::vector<Field> headers,
-                                 const WriteCondition& condition, RecentPuts* recent_puts) {
+                                 const WriteCondition& condition, RecentPuts* recent_puts,
+                                 PutSequencer::Put* sequenced_put) {
   // Not the cache: the outcome of a write to a deleted bucket is unknown if another write replaces it there.
   const Bucket bucket = co_await buckets.GetCurrent(name.bucket);
   co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);  // Fails before the body is sent.
@@ -138,10 +139,18 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
     }
     const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
     if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
+    if (sequenced_put != nullptr && attempt == 0) {
+      const bool has_turn = co_await sequenced_put->WaitForTurn(source.bytes.GetArrivalTime());
+      if (!has_turn) {
+        KASKADE_COVER("s3: a put is superseded by a later one");
+        co_return WrittenContent{std::move(record.content)};
+      }
+    }
     const std::optional<Version> version = co_await writer.Commit(metadata, native_condition);
     if (!version) continue;
     const bool retained = co_await buckets.RetainAfterWrite(bucket, name.key, *version);
     if (!retained) ThrowNoSuchBucket(name.bucket);
+    if (sequenced_put != nullptr) sequenced_put->RecordCommit();
     co_return WrittenContent{std::move(record.content), bucket.GetObjectKey(name.key), *version};
   }
 }

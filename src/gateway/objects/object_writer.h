@@ -11,6 +11,7 @@
 #include "gateway/buckets/bucket_catalog.h"
 #include "gateway/multipart/completion_intent.h"
 #include "gateway/objects/object_reader.h"
+#include "gateway/objects/put_sequencer.h"
 
 namespace kaskade::gateway {
 
@@ -77,9 +78,11 @@ class ContentWriter {
   bool was_sent_ = false;
 };
 
+// With `sequenced_put`, `condition` must be empty, and the result of a superseded put has only its content.
 Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const ObjectName& name,
                                  const ContentSource& source, std::vector<Field> headers,
-                                 const WriteCondition& condition, RecentPuts* recent_puts = nullptr);
+                                 const WriteCondition& condition, RecentPuts* recent_puts = nullptr,
+                                 PutSequencer::Put* sequenced_put = nullptr);
 
 // Succeeds if the key is absent, unless `condition.if_match` is set. `bucket` must have been read during this request.
 Task<> DeleteObject(Storage& storage, BucketCatalog& buckets, const BucketIdentity& bucket, std::string key,

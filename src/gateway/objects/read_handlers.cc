@@ -67,7 +67,10 @@ Selection SelectPart(const ObjectReader& reader, uint32_t number) {
 
 Selection SelectBytes(const S3Request& request, const StoredObject& object, const std::optional<RangeHeader>& range) {
   const Content& content = object.record.content;
-  if (!range || !IsRangeCurrent(request, object)) return {{0, content.size}, false, content.checksum};
+  // RFC 9110, section 14.1.2: a suffix of an empty object is satisfiable, but no Content-Range can express it.
+  const bool is_empty_suffix = range && !range->first && range->last != 0 && content.size == 0;
+  if (!range || is_empty_suffix || !IsRangeCurrent(request, object))
+    return {{0, content.size}, false, content.checksum};
   const std::optional<ByteRange> resolved = range->Resolve(content.size);
   if (!resolved) throw InvalidRangeError(content.size);
   return {*resolved, true};
@@ -132,7 +135,7 @@ Task<HttpResponse> HandleGetObject(Context& context) {
     }
     if (request.FindHeader("x-amz-checksum-mode") == "ENABLED" && selection.checksum.algorithm != Algorithm::kNone) {
       AddChecksumHeader(response, selection.checksum, record.part_count);
-      response.AddHeader("x-amz-checksum-type", GetChecksumTypeName(record.content.checksum));
+      AddChecksumTypeHeader(response, record.content.checksum);
     }
     response.stream_size = selection.range.length;
     if (request.http.method == "HEAD") co_return response;
@@ -169,7 +172,8 @@ Task<HttpResponse> HandleGetObjectAttributes(Context& context) {
       throw S3Error(kInvalidArgument, "x-amz-object-attributes has the unknown attribute '{}'.", name);
     } else if (checksum.algorithm != Algorithm::kNone) {
       AddChecksumElement(xml.Open(name), checksum, object.record.part_count);
-      xml.Add("ChecksumType", GetChecksumTypeName(checksum)).Close();
+      AddChecksumTypeElement(xml, checksum);
+      xml.Close();
     }
   }
   HttpResponse response = xml.Finish();

@@ -108,10 +108,14 @@ Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copi
 Task<HttpResponse> HandlePutObject(Context& context) {
   const ContentSource source = GetBodySource(context);
   const WriteCondition condition = GetWriteCondition(context.request);
+  std::optional<PutSequencer::Put> sequenced_put;
+  if (condition.IsEmpty()) sequenced_put.emplace(*context.put_sequencer, context.storage.GetExecutor(), context.name);
   const WrittenContent written =
       co_await WriteObject(context.storage, context.buckets, context.name, source, GetStoredHeaders(context.request),
-                           condition, context.recent_puts);
-  co_return MakeUploadResponse(written.content);
+                           condition, context.recent_puts, sequenced_put ? &*sequenced_put : nullptr);
+  HttpResponse response = MakeUploadResponse(written.content);
+  AddChecksumTypeHeader(response, written.content.checksum);
+  co_return response;
 }
 
 Task<HttpResponse> HandleCopyObject(Context& context) {
@@ -130,7 +134,9 @@ Task<HttpResponse> HandleCopyObject(Context& context) {
     try {
       const WrittenContent written = co_await CopyObject(context, algorithm, directive == "COPY", is_self_copy);
       const std::optional<uint64_t> modified_unix_us = co_await FindModificationTime(context.storage, written);
-      co_return MakeCopyResponse("CopyObjectResult", written.content, modified_unix_us);
+      XmlWriter xml = StartCopyResult("CopyObjectResult", written.content, modified_unix_us);
+      AddChecksumTypeElement(xml, written.content.checksum);
+      co_return xml.Finish();
     } catch (const S3Error& error) {
       if (error.code() != kConditionalRequestConflict || attempt == kMaxAttempts) throw;
     }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <coroutine>
+#include <functional>
 #include <utility>
 
 #include "base/cancellation.h"
@@ -29,8 +31,13 @@ class RequestScope final : public CancellationScope {
   // Returns whether RecordProgress was called since the last call.
   bool TakeProgress() { return std::exchange(has_progress_, false); }
 
+  // Calls IsBeingServed, and keeps its result for WasBeingServed, which any thread may call.
+  bool SampleService() { return was_being_served_ = IsBeingServed(); }
+  bool WasBeingServed() const { return was_being_served_; }
+
  private:
   MemoryReservation memory_;
+  std::atomic<bool> was_being_served_ = false;
   bool is_disconnected_ = false;
   bool has_progress_ = false;
 };
@@ -39,7 +46,9 @@ class RequestScope final : public CancellationScope {
 // cancelled first, it clears `waiter` and throws ServiceUnavailable.
 class CancellableWait final : public std::suspend_always, private Cancellable {
  public:
-  CancellableWait(Executor& executor, std::coroutine_handle<>& waiter) : executor_(executor), waiter_(waiter) {}
+  // `is_being_served`, if set, implements Cancellable::IsBeingServed.
+  CancellableWait(Executor& executor, std::coroutine_handle<>& waiter, std::function<bool()> is_being_served = {})
+      : executor_(executor), waiter_(waiter), is_being_served_(std::move(is_being_served)) {}
 
   template <typename Promise>
   void await_suspend(std::coroutine_handle<Promise> coroutine) {
@@ -55,6 +64,7 @@ class CancellableWait final : public std::suspend_always, private Cancellable {
   }
 
  private:
+  bool IsBeingServed() const override { return is_being_served_ && is_being_served_(); }
   void Cancel(const Status& cause) override {
     if (!waiter_) return;
     cause_ = cause;
@@ -63,6 +73,7 @@ class CancellableWait final : public std::suspend_always, private Cancellable {
 
   Executor& executor_;
   std::coroutine_handle<>& waiter_;
+  const std::function<bool()> is_being_served_;
   Status cause_;
 };
 

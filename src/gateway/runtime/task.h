@@ -123,6 +123,11 @@ class Suspension : public std::suspend_always {
   Function on_suspend_;
 };
 
+// Awaiting the result resumes the coroutine on the thread of `executor`, after the work that is already posted there.
+inline auto SwitchExecutor(Executor& executor) {
+  return Suspension([executor = &executor](std::coroutine_handle<> coroutine) { executor->Post(coroutine); });
+}
+
 // Awaiting it yields the scope of the task, or null, without suspending.
 class CurrentScope : public std::suspend_always {
  public:

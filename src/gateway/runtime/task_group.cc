@@ -35,8 +35,7 @@ void TaskGroup::SetTimeout(Duration timeout) {
 }
 
 Task<> TaskGroup::ExpireTimeout(Executor& executor, std::shared_ptr<State> state, uint64_t timeout_number) {
-  Suspension switch_thread([&executor](std::coroutine_handle<> coroutine) { executor.Post(coroutine); });
-  co_await switch_thread;
+  co_await SwitchExecutor(executor);
   if (timeout_number != state->timeout_number) co_return;
   state->timed_out = true;
   state->ResumeWaiter();

@@ -13,14 +13,16 @@ class WaitList {
   explicit WaitList(Executor& executor) : executor_(executor) {}
 
   // Waits for the next NotifyAll. Throws ServiceUnavailable if the task's scope is cancelled first.
-  Task<> Wait() {
+  Task<> Wait() { return Wait(nullptr); }
+  // See CancellableWait for `is_being_served`.
+  Task<> Wait(std::function<bool()> is_being_served) {
     struct Registration {
       ~Registration() { waiters.erase(position); }
 
       Waiters& waiters;
       Waiters::iterator position;
     } registration{waiters_, waiters_.emplace(waiters_.end())};
-    CancellableWait notification(executor_, *registration.position);
+    CancellableWait notification(executor_, *registration.position, std::move(is_being_served));
     co_await notification;
   }
 

@@ -1,0 +1,59 @@
+"""Overlapping puts of one key through one gateway take effect in the order in which their bodies ended."""
+
+import contextlib
+import ssl
+import subprocess
+
+import pytest
+
+from cluster.harness import fetch_metrics, wait_until
+from s3.endpoint import create_certificate, find_free_port, format_header, run_gateway
+
+
+@pytest.fixture(scope="module")
+def s3_cluster(start_module_cluster):
+    return start_module_cluster(nodes=3, s3=True, sync_delay_ms=8, network_delay_ms=1)
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+def test_put_whose_body_ends_last_wins(s3_cluster, s3, bucket, tmp_path, has_tls):
+    certificate, key = create_certificate(s3_cluster, tmp_path)
+    options = ["--tls-certificate", certificate, "--tls-key", key] if has_tls else []
+    context, target = ssl.create_default_context(cafile=certificate), f"/{bucket}/playlist"
+    host = s3_cluster.get_host()
+    with run_gateway(s3_cluster, *options, thread_count=4) as (gateway, _):
+        headers, _ = gateway.sign_request("PUT", target, {"Content-Length": "4", "Expect": "100-continue"})
+        for round_index in range(20):
+            with contextlib.ExitStack() as stack:
+                connections = [stack.enter_context(gateway.connect()) for _ in range(8)]
+                if has_tls:
+                    connections = [stack.enter_context(context.wrap_socket(connection, server_hostname=host))
+                                   for connection in connections]
+                for connection in connections:
+                    connection.sendall(format_header("PUT", target, headers))
+                    assert connection.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+                for index, connection in enumerate(reversed(connections)):
+                    connection.sendall(b"%02d-%d" % (round_index, index))
+                assert {connection.recv(12) for connection in connections} == {b"HTTP/1.1 200"}
+            assert s3.get_object(Bucket=bucket, Key="playlist")["Body"].read() == b"%02d-7" % round_index
+
+
+def test_ffmpeg_leaves_its_last_playlist(s3_cluster, s3, bucket, tmp_path):
+    """ffmpeg rewrites the playlist after each segment, on a new connection, and does not wait for the response."""
+    def run_ffmpeg(*arguments):
+        subprocess.run(["ffmpeg", "-nostdin", "-v", "error", *arguments], cwd=tmp_path, check=True)
+
+    def count_answered_puts():
+        lines = fetch_metrics(address).splitlines()
+        return sum(float(line.split()[1]) for line in lines if line.startswith("kaskade_s3_requests_total"))
+
+    segment_count, address = 30, f"{s3_cluster.get_host()}:{find_free_port(s3_cluster)}"
+    run_ffmpeg("-f", "lavfi", "-i", f"testsrc=duration={segment_count}:size=64x48:rate=25", "-g", "25", "source.ts")
+    with run_gateway(s3_cluster, "--metrics-address", address, thread_count=4) as (gateway, _):
+        url = gateway.create_client().generate_presigned_url("put_object", {"Bucket": bucket, "Key": "a.m3u8"})
+        for run_count in range(1, 11):
+            run_ffmpeg("-i", "source.ts", "-c", "copy", "-f", "hls", "-hls_time", "1", "-hls_playlist_type", "event",
+                       "-hls_segment_filename", "segment-%d.ts", "-method", "PUT", url)
+            wait_until(lambda: count_answered_puts() >= run_count * segment_count, "all puts")
+            playlist = s3.get_object(Bucket=bucket, Key="a.m3u8")["Body"].read()
+            assert playlist.count(b"#EXTINF") == segment_count and b"#EXT-X-ENDLIST" in playlist
