@@ -28,7 +28,6 @@ ClientContext::ClientContext(const Clock& driver_clock, Network& driver_network,
       health(clock, network, options, map, read_hedge_delay),
       map_cache(clock, network, options, map, health, random),
       write_hedge_delay(options.write_hedge_delay),
-      list_limiter(options.list_request_interval * (options.list_request_burst - 1)),
       client_id_(std::max<uint64_t>(random.DrawBits(), 1)),
       timers_(options.timer_resolution, clock.now) {
   KASKADE_CHECK(options.chunk_size > 0 && options.chunk_size <= kMaxChunkSize && options.window_chunks > 0);
@@ -310,12 +309,14 @@ TimePoint ClientContext::Poll() {
     wheel->FireTimers(clock.now, [this](Timer& timer) { ExpireOrAdvance(static_cast<ClientOperation&>(timer)); });
   }
   RunDeferredTasks();
+  list_scheduler.AdmitTickets();
   AdmitOperations();
   health.UpdateLoad(admission_.IsCongested() || admission_.HasBacklog());
   AdvanceWatchers();
   DestroyStoppedOperations();
-  const TimePoint next_time = std::min({map_cache.Poll(), timers_.GetNextTime(), queue_timers_.GetNextTime(),
-                                        admission_.GetNextTime(), buffer_pool->TrimMemory(clock.now)});
+  const TimePoint next_time =
+      std::min({map_cache.Poll(), list_scheduler.GetNextTime(), timers_.GetNextTime(), queue_timers_.GetNextTime(),
+                admission_.GetNextTime(), buffer_pool->TrimMemory(clock.now)});
   return deferred_tasks_.empty() ? next_time : clock.now;
 }
 

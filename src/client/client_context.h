@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/rate_limiter.h"
 #include "client/core_options.h"
+#include "client/flow_control/list_scheduler.h"
 #include "client/flow_control/transfer_resend_budget.h"
 #include "client/operations/operation.h"
 #include "client/random.h"
@@ -81,7 +81,7 @@ class ClientContext {
   HotGroupTracker hot_groups{options, map};
   AdaptiveDelay write_hedge_delay;
   AdaptiveDelay chunk_delay{options.chunk_delay};
-  RateLimiter list_limiter;
+  ListScheduler list_scheduler{clock, network, options, map};
   AutoUnlinkList<TransferTicket> buffer_queue;  // Of the gets that wait for memory. Each Poll advances the first.
   const std::shared_ptr<ObjectBufferPool> buffer_pool = memory->CreateBufferPool();
   TransferResendBudget transfer_resend_budget{options};

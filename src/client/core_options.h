@@ -72,8 +72,9 @@ struct ClientCoreOptions {
   Duration blob_keep_alive_interval = 3s;
   Duration lag_timeout = 150ms;  // A transfer leaves a node that makes no progress for this long, if it has others.
 
-  Duration list_request_interval = 50us;  // Rate limit for the ListRequests of all listings together.
-  uint32_t list_request_burst = 2048;
+  // See ListScheduler.
+  uint32_t max_running_listings = 32;
+  uint32_t list_window_groups = 1024;
 };
 
 }  // namespace kaskade

@@ -125,7 +125,8 @@ void DrawClientOptions(KeyedRandom& random, ClientCoreOptions& client) {
   ShrinkLimit(random, client.hedge_burst, 1, 10);
   ShrinkLimit(random, client.hot_group_window, 4, 64);
   ShrinkLimit(random, client.busy_voter_margin, 1, 4);
-  ShrinkLimit(random, client.list_request_burst, 1, 10);
+  ShrinkLimit(random, client.list_window_groups, 1, 10);
+  ShrinkLimit(random, client.max_running_listings, 1, 3);
   client.chunk_size = random.DrawOneOf({64, 100, 512});
   ShrinkLimit(random, client.window_chunks, 1, 4);
   ShrinkLimit(random, client.min_transfer_window_size, 16, 512);

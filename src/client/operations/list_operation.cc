@@ -3,20 +3,24 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <utility>
 
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "client/object_codec.h"
-#include "map/retained_key.h"
 
 namespace kaskade {
 namespace {
 
-constexpr Duration kSplitDelay = 500ms;
-// A listing waits for every node, so it would raise the most false alarms. It therefore pings a node only after this
-// time, and gives the ping this time more than other requests do.
+// One Advance handles streams with this many groups in all, and the others after a pause.
+constexpr size_t kMaxStepGroupCount = 2048;
+constexpr Duration kStepPause = 1us;
+constexpr Duration kMapCheckInterval = 5ms;
+// A stream that has been refused or unanswered for this time has an unavailable group.
+constexpr Duration kOutageDelay = 500ms;
+// A listing waits for every node, and a node delays it on purpose beyond its budget. So a late reply starts no check of
+// NodeHealth, which would let any read ask for a takeover within milliseconds. Only silence to a ping does.
 constexpr Duration kPingDelay = 50ms;
+constexpr Duration kSilenceTimeout = 100ms;
 // Further checks follow after a quarter of the time that the stream has waited, within these bounds.
 constexpr Duration kMinCheckInterval = 10ms;
 constexpr Duration kMaxCheckInterval = 200ms;
@@ -35,54 +39,75 @@ ListOperation::ListOperation(ClientContext& context, ListOptions options, std::s
       delimiter_(std::move(delimiter)),
       done_(std::move(done)) {}
 
-// The primary is always silent during a relayed request, whose reply a split would discard.
-bool ListOperation::Stream::IsFailing() const {
-  return failure_duration >= kSplitDelay && (relay == kNoNode || first_failure_time != kNever);
+void ListOperation::HandleAdmission() {
+  phase_ = Phase::kAdmitted;
+  context_.AdvanceOperation(*this);
+}
+
+void ListOperation::Stream::HandleAdmission() {
+  is_admitted = true;
+  operation.SetWakeTime(*this, TimePoint::min());
+  operation.context_.AdvanceOperation(operation);
 }
 
 void ListOperation::Advance() {
-  if (!std::exchange(started_, true)) {
-    Stream all{.groups = std::vector<GroupId>(context_.map.groups.size()), .cursor = options_.start_after};
+  if (phase_ == Phase::kNew) {
+    phase_ = Phase::kQueued;
+    context_.list_scheduler.SubmitListing(*this);
+  }
+  if (phase_ == Phase::kQueued) return;
+  if (std::exchange(phase_, Phase::kRunning) == Phase::kAdmitted) {
+    Range all{.groups = std::vector<GroupId>(context_.map.groups.size()), .cursor = options_.start_after};
     std::iota(all.groups.begin(), all.groups.end(), 0);
-    SplitByPrimary(all);
+    AddStreamsByPrimary(all, {});
     progress_time_ = context_.clock.now;
     map_epoch_ = context_.map.epoch;
   }
   RefreshMapIfStuck(progress_time_);
-  const bool is_map_newer = std::exchange(map_epoch_, context_.map.epoch) != context_.map.epoch;
-  // With a thousand streams, a scan after every reply would cost more than the replies.
-  if (!is_map_newer && !streams_by_tag_.empty() && !IsDue(next_scan_time_)) return;
-
-  next_scan_time_ = kNever;
-  for (auto stream = streams_.begin(); stream != streams_.end();) {
-    if (stream->wait_time == kNever && duplicate_count_ > options_.limit) EndPageIfCostly(*stream);
-    const bool is_needed = IsNeeded(*stream);
-    const bool is_check_due = context_.clock.now >= stream->next_check_time;
-    const bool has_moved =
-        (is_map_newer || is_check_due || stream->tag == 0) && std::ranges::any_of(stream->groups, [&](GroupId group) {
-          return context_.map.groups[group].primary.node != stream->node;
-        });
-    const bool is_failing = stream->groups.size() > 1 && stream->IsFailing();
-    if (!is_needed || has_moved || is_failing) {
-      if (is_needed && has_moved) KASKADE_COVER("client_listing_follows_primary");
-      if (is_needed) has_moved ? SplitByPrimary(*stream) : SplitByGroup(*stream);
-      truncated_ = truncated_ || !is_needed;
-      streams_by_tag_.erase(stream->tag);
-      stream = streams_.erase(stream);
-      continue;
+  WakeStreamsAfterMapChange();
+  for (size_t group_count = 0; group_count < kMaxStepGroupCount;) {
+    if (streams_.empty()) {
+      for (Range& range : std::exchange(truncated_ranges_, {})) ContinueRange(std::move(range));
+      if (streams_.empty()) return Finish();
     }
-    if (context_.clock.now >= stream->next_send_time) SendRequest(stream);
-    if (is_check_due) CheckPrimary(*stream);
-    next_scan_time_ = std::min({next_scan_time_, stream->next_send_time, stream->next_check_time});
-    ++stream;
+    if (timers_.empty() || !IsDue(timers_.begin()->first)) return;
+    Stream& stream = streams_.at(timers_.begin()->second);
+    group_count += stream.groups.size();
+    AdvanceStream(stream);
   }
-  if (streams_.empty()) return Finish();
-  IsDue(next_scan_time_);
+  IsDue(context_.clock.now + kStepPause);
 }
 
-void ListOperation::SplitByPrimary(const Stream& stream) {
+// Streams.
+
+ListOperation::Stream& ListOperation::AddStream(Range range) {
+  const StreamId id = ++last_stream_id_;
+  Stream& stream = streams_.try_emplace(id, *this, id, std::move(range)).first->second;
+  stream.next_send_time = kNever;
+  context_.list_scheduler.SubmitRequest(stream, stream.primary, stream.groups.size());
+  return stream;
+}
+
+void ListOperation::RemoveStream(Stream& stream) {
+  SetWakeTime(stream, kNever);
+  streams_by_tag_.erase(stream.tag);
+  streams_.erase(StreamId{stream.id});
+}
+
+void ListOperation::SetWakeTime(Stream& stream, TimePoint time) {
+  timers_.erase({std::exchange(stream.wake_time, time), stream.id});
+  if (time != kNever) timers_.emplace(time, stream.id);
+}
+
+void ListOperation::UpdateWakeTime(Stream& stream) {
+  SetWakeTime(stream,
+              stream.is_admitted ? TimePoint::min() : std::min(stream.next_send_time, stream.attempts.next_check_time));
+}
+
+// The groups that `range.primary` still leads keep `attempts`.
+void ListOperation::AddStreamsByPrimary(const Range& range, const Attempts& attempts) {
   std::map<NodeId, std::vector<GroupId>> groups_by_node;
-  for (const GroupId group : stream.groups) groups_by_node[context_.map.groups[group].primary.node].push_back(group);
+  for (const GroupId group : range.groups) groups_by_node[context_.map.groups[group].primary.node].push_back(group);
   for (auto& [node, groups] : groups_by_node) {
     // The stream's share of a page is about Poisson-distributed; three standard deviations make a second request rare.
     const double mean =
@@ -90,187 +115,72 @@ void ListOperation::SplitByPrimary(const Stream& stream) {
     auto limit = static_cast<uint32_t>(mean + 3 * std::sqrt(mean)) + 3;
     // A large common prefix has keys in every stream.
     if (!delimiter_.empty()) limit = std::max(limit, kMinDelimitedCount);
-    Stream& part = streams_.emplace_back(Stream{
-        .node = node, .groups = std::move(groups), .cursor = stream.cursor, .limit = std::min(options_.limit, limit)});
-    if (node != stream.node) continue;
-    part.relay = stream.relay;
-    part.wait_time = stream.wait_time;
-    part.next_check_time = stream.next_check_time;
+    Stream& stream = AddStream({node, std::move(groups), range.cursor, std::min(options_.limit, limit)});
+    if (node != range.primary) continue;
+    stream.attempts = attempts;
+    UpdateWakeTime(stream);
   }
 }
 
-void ListOperation::SplitByGroup(const Stream& stream) {
-  for (const GroupId group : stream.groups) {
-    streams_.push_back({.node = stream.node,
-                        .relay = stream.relay,
-                        .groups = {group},
-                        .cursor = stream.cursor,
-                        .limit = stream.limit,
-                        .wait_time = stream.wait_time,
-                        .next_check_time = stream.next_check_time,
-                        .first_failure_time = stream.first_failure_time});
+// A stream without a timer waits for the scheduler, and reads the map when it is admitted.
+void ListOperation::WakeStreamsAfterMapChange() {
+  if (map_epoch_ == context_.map.epoch || !IsDue(next_map_check_time_)) return;
+  map_epoch_ = context_.map.epoch;
+  next_map_check_time_ = context_.clock.now + kMapCheckInterval;
+  while (!timers_.empty() && timers_.rbegin()->first > context_.clock.now) {
+    SetWakeTime(streams_.at(timers_.rbegin()->second), context_.clock.now);
   }
 }
 
-bool ListOperation::IsNeeded(const Stream& stream) const {
-  return records_.size() < options_.limit || GetRule().GetEntryName(stream.cursor) < records_.rbegin()->first;
+void ListOperation::AdvanceStream(Stream& stream) {
+  if (!IsNeeded(stream)) {
+    truncated_ = true;
+    return RemoveStream(stream);
+  }
+  const auto has_moved = [&](GroupId group) { return context_.map.groups[group].primary.node != stream.primary; };
+  if (std::ranges::any_of(stream.groups, has_moved)) {
+    KASKADE_COVER("client_listing_follows_primary");
+    AddStreamsByPrimary(stream, stream.attempts);
+    return RemoveStream(stream);
+  }
+  if (std::exchange(stream.is_admitted, false)) SendRequest(stream);
+  if (context_.clock.now >= stream.attempts.next_check_time) CheckPrimary(stream);
+  if (context_.clock.now >= stream.next_send_time) {
+    stream.next_send_time = kNever;
+    stream.unlink();
+    context_.list_scheduler.SubmitRequest(stream, stream.primary, stream.GetRequestedCount());
+  }
+  UpdateWakeTime(stream);
+}
+
+void ListOperation::ContinueRange(Range range) {
+  if (duplicate_count_ > options_.limit) EndPageIfCostly(range);
+  if (!IsNeeded(range)) {
+    truncated_ = true;
+    return;
+  }
+  range.limit = std::min(options_.limit, 4 * range.limit);
+  AddStream(std::move(range));
+}
+
+// The page.
+
+bool ListOperation::IsNeeded(const Range& range) const {
+  return records_.size() < options_.limit || GetRule().GetEntryName(range.cursor) < records_.rbegin()->first;
 }
 
 // Each group must pass each common prefix of which it has a key. If the streams mostly return the same ones, a longer
 // page would cost the nodes many times a page of keys (journal/listing-steps.md).
-void ListOperation::EndPageIfCostly(const Stream& stream) {
-  if (!IsNeeded(stream)) return;
-  const auto end = records_.upper_bound(GetRule().GetEntryName(stream.cursor));
+void ListOperation::EndPageIfCostly(const Range& range) {
+  if (!IsNeeded(range)) return;
+  const auto end = records_.upper_bound(GetRule().GetEntryName(range.cursor));
   if (std::distance(records_.begin(), end) < kMinDelimitedCount) return;
   records_.erase(end, records_.end());
   options_.limit = records_.size();
 }
 
-void ListOperation::SendRequest(StreamIterator stream) {
-  if (context_.map.GetNode(stream->node).address.empty()) return RecordFailure(*stream);
-  // The reply may be arriving, and a repetition would queue another behind it.
-  if (stream->tag != 0 && UpdateReceiveTime(*stream) > context_.clock.now - context_.options.resend_interval) {
-    stream->next_send_time = context_.ComputeResendTime(0);
-    return;
-  }
-  if (!context_.list_limiter.TryAdmit(context_.clock.now, context_.options.list_request_interval)) {
-    stream->next_send_time = context_.list_limiter.GetAdmissionTime();
-    return;
-  }
-  if (stream->wait_time == kNever) {
-    stream->wait_time = context_.clock.now;
-    stream->next_check_time = context_.clock.now + kPingDelay;
-  }
-  if (stream->tag == 0) {
-    stream->tag = CreateTag();
-    streams_by_tag_[stream->tag] = stream;
-  } else {
-    ++stream->failure_count;
-  }
-  stream->next_send_time = context_.ComputeResendTime(stream->failure_count + 1);
-  if (!context_.map.GetNode(stream->node).up) {
-    ExtendFailure(*stream);
-    stream->next_send_time = context_.ComputeResendTime(0);
-  }
-  const PeerId peer = MakeNodePeer(stream->node);
-  ListRequest request{stream->tag, stream->groups, options_.prefix, stream->cursor, stream->limit};
-  const GroupRow& row = context_.map.groups[stream->groups.front()];
-  if (const NodeId receiver = context_.health.ChooseRouteToPrimary(row, stream->failure_count);
-      receiver != row.primary.node) {
-    // The silence so far says nothing about this route.
-    if (std::exchange(stream->relay, receiver) == kNoNode) {
-      stream->wait_time = context_.clock.now;
-      stream->failure_duration = {};
-    }
-    return context_.network.Send(
-        MakeNodePeer(receiver),
-        RelayRequest{.primary = stream->node, .list = DelimitedListRequest{std::move(request), delimiter_}});
-  }
-  if (!delimiter_.empty()) {
-    return context_.network.Send(peer, DelimitedListRequest{std::move(request), delimiter_});
-  }
-  request.start_after = GetRule().MakeLastKeyOfEntry(stream->cursor);
-  context_.network.Send(peer, std::move(request));
-}
-
-// A large reply delays the answer to a ping, and on a shared link also the replies of other nodes.
-TimePoint ListOperation::UpdateReceiveTime(const Stream& stream) {
-  return receive_time_ =
-             std::max(receive_time_, context_.network.GetPartialMessageTime(MakeNodePeer(stream.GetPeerNode())));
-}
-
-// A late reply is no failure, since a scan over many tombstones takes long. An unanswered ping is one.
-void ListOperation::CheckPrimary(Stream& stream) {
-  const TimePoint now = context_.clock.now;
-  NodeHealth& health = context_.health;
-  const Duration waited = now - stream.wait_time;
-  stream.next_check_time = now + std::max(std::clamp(waited / 4, kMinCheckInterval, kMaxCheckInterval),
-                                          std::min(waited / kOutageCheckDivisor, kMaxOutageCheckInterval));
-  health.StartPingCheck(stream.node);
-  const Duration silence =
-      now - std::max({stream.wait_time, health.GetLastMessageTime(stream.node), UpdateReceiveTime(stream)});
-  const bool is_up = context_.map.GetNode(stream.node).up;
-  const bool has_failed = !is_up || (health.GetFailureTime(stream.node) <= now - kPingDelay && silence >= kPingDelay);
-  if (has_failed) {
-    health.CheckSuspect(stream.node, context_.map.groups[stream.groups.front()]);
-    stream.failure_duration = std::max(stream.failure_duration, silence);
-    // The next repetition may be due only after the stream has failed.
-    const GroupRow& row = context_.map.groups[stream.groups.front()];
-    if (stream.relay == kNoNode && health.ChooseRouteToPrimary(row, stream.failure_count) != row.primary.node) {
-      stream.next_send_time = now;
-    }
-  }
-  // In an overload all nodes are late, and a request for each group would add to it.
-  const bool is_certain =
-      !is_up || health.IsIsolatedSuspect(stream.node) || silence >= context_.options.resend_interval;
-  const bool was_refused = stream.first_failure_time != kNever;
-  if (!was_refused && !(has_failed && is_certain)) return;
-  for (const GroupId group : stream.groups) {
-    if (has_failed) health.RequestTakeover(context_.map.groups[group]);
-    RequestRow(group, stream.check_count);
-  }
-  ++stream.check_count;
-}
-
-void ListOperation::RequestRow(GroupId group, uint32_t attempt_count) {
-  const GroupRow& row = context_.map.groups[group];
-  if (!AllowsTakeover(row)) return;
-  const Member voter = attempt_count % 2 == 0 ? GetSuccessor(row) : GetThirdVoter(row);
-  if (!context_.map_cache.IsReachable(voter, row)) return;
-  auto& [tag, primary] = row_requests_[group];
-  primary = row.primary.node;
-  if (tag == 0) groups_by_row_tag_[tag = CreateTag()] = group;
-  KASKADE_COVER("client_listing_requests_row");
-  context_.health.RecordReadRequest(voter.node);
-  context_.network.Send(MakeNodePeer(voter.node),
-                        ReadRequest{.header = {tag, group, row.version}, .path = ReadPath::kConfirm});
-}
-
-void ListOperation::HandleReply(ReadReply&& reply) {
-  const auto entry = groups_by_row_tag_.find(reply.header.tag);
-  if (entry == groups_by_row_tag_.end() || !reply.header.row) return;
-  const GroupId group = entry->second;
-  context_.map_cache.LearnRow(group, *reply.header.row);
-  if (context_.map.groups[group].primary.node != row_requests_.at(group).primary) map_epoch_ = 0;
-}
-
-void ListOperation::RecordFailure(Stream& stream) {
-  streams_by_tag_.erase(std::exchange(stream.tag, 0));
-  stream.next_send_time = context_.ComputeRetryTime(stream.failure_count++);
-  next_scan_time_ = std::min(next_scan_time_, stream.next_send_time);
-}
-
-void ListOperation::ExtendFailure(Stream& stream) const {
-  stream.first_failure_time = std::min(stream.first_failure_time, context_.clock.now);
-  stream.failure_duration = context_.clock.now - stream.first_failure_time;
-}
-
-void ListOperation::HandleReply(ListReply&& reply) {
-  const auto entry = streams_by_tag_.find(reply.header.tag);
-  if (entry == streams_by_tag_.end()) return;
-  const StreamIterator stream = entry->second;
-  if (reply.header.code == ReplyCode::kInvalid) {
-    return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused the request as invalid", stream->node));
-  }
-  if (reply.header.code == ReplyCode::kNotServing) {
-    if (stream->first_failure_time == kNever) stream->next_check_time = context_.clock.now;
-    ExtendFailure(*stream);
-  }
-  if (reply.header.code != ReplyCode::kOk || (reply.truncated && reply.records.empty())) return RecordFailure(*stream);
-  streams_by_tag_.erase(entry);
-  progress_time_ = context_.clock.now;
-  if (reply.truncated) {
-    KASKADE_COVER("client_listing_gets_truncated_reply");
-    *stream = {.node = stream->node,
-               .groups = std::move(stream->groups),
-               .cursor = reply.records.back().key,
-               .limit = std::min(options_.limit, 4 * stream->limit)};
-  } else {
-    streams_.erase(stream);
-  }
-  for (ObjectRecord& record : reply.records) {
-    // A node of release 0244dab lists retained keys.
-    if (IsRetainedKey(record.key) && !IsRetainedKey(options_.prefix)) continue;
+void ListOperation::MergeRecords(std::vector<ObjectRecord>& records) {
+  for (ObjectRecord& record : records) {
     const std::string_view name = GetRule().GetEntryName(record.key);
     if (records_.contains(name)) {
       ++duplicate_count_;
@@ -286,14 +196,173 @@ void ListOperation::HandleReply(ListReply&& reply) {
   }
 }
 
+// Requests and replies.
+
+void ListOperation::SendRequest(Stream& stream) {
+  const TimePoint now = context_.clock.now;
+  Attempts& attempts = stream.attempts;
+  const NodeRecord& record = context_.map.GetNode(stream.primary);
+  if (record.address.empty()) return ScheduleRetry(stream);
+  // The reply may be arriving, and a repetition would queue another behind it.
+  if (stream.tag != 0 && UpdateReceiveTime(stream) > now - context_.options.resend_interval) {
+    stream.unlink();
+    stream.next_send_time = context_.ComputeResendTime(0);
+    return;
+  }
+  if (attempts.start_time == kNever) {
+    attempts.start_time = now;
+    attempts.next_check_time = now + kPingDelay;
+  }
+  if (stream.tag == 0) {
+    stream.tag = CreateTag();
+    streams_by_tag_[stream.tag] = &stream;
+  } else {
+    ++attempts.failure_count;
+  }
+  stream.next_send_time = context_.ComputeResendTime(record.up ? attempts.failure_count + 1 : 0);
+  // A request that will probably get no reply leaves the window at once.
+  if (!record.up || context_.health.IsIsolatedSuspect(stream.primary)) stream.unlink();
+  const auto groups = std::span(stream.groups).first(stream.GetRequestedCount());
+  ListRequest request{stream.tag, {groups.begin(), groups.end()}, options_.prefix, stream.cursor, stream.limit};
+  const GroupRow& row = context_.map.groups[groups.front()];
+  const NodeId receiver = context_.health.ChooseRouteToPrimary(row, attempts.failure_count);
+  const PeerId peer = MakeNodePeer(receiver);
+  if (receiver != stream.primary) {
+    // The silence so far says nothing about this route.
+    if (std::exchange(attempts.relay, receiver) == kNoNode) attempts.start_time = now;
+    return context_.network.Send(
+        peer, RelayRequest{.primary = stream.primary, .list = DelimitedListRequest{std::move(request), delimiter_}});
+  }
+  if (!delimiter_.empty()) return context_.network.Send(peer, DelimitedListRequest{std::move(request), delimiter_});
+  context_.network.Send(peer, std::move(request));
+}
+
+void ListOperation::HandleReply(ListReply&& reply) {
+  const auto entry = streams_by_tag_.find(reply.header.tag);
+  if (entry == streams_by_tag_.end()) return;
+  Stream& stream = *entry->second;
+  if (reply.header.code == ReplyCode::kInvalid) {
+    return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused the request as invalid", stream.primary));
+  }
+  if (reply.header.code == ReplyCode::kNotServing) RecordRefusal(stream);
+  if (reply.header.code != ReplyCode::kOk || (reply.truncated && reply.records.empty())) return ScheduleRetry(stream);
+  progress_time_ = context_.clock.now;
+  if (const size_t count = stream.GetRequestedCount(); count < stream.groups.size()) {
+    const auto others = std::span(stream.groups).subspan(count);
+    Stream& rest = AddStream({stream.primary, {others.begin(), others.end()}, stream.cursor, stream.limit});
+    rest.attempts = stream.attempts;
+    rest.attempts.failure_count = 0;
+    rest.attempts.max_group_count = 2 * count;
+    stream.groups.resize(count);
+  }
+  if (reply.truncated) {
+    KASKADE_COVER("client_listing_gets_truncated_reply");
+    truncated_ranges_.push_back({stream.primary, std::move(stream.groups), reply.records.back().key, stream.limit});
+  }
+  RemoveStream(stream);
+  MergeRecords(reply.records);
+}
+
+// A refusal does not name its group.
+void ListOperation::RecordRefusal(Stream& stream) {
+  Attempts& attempts = stream.attempts;
+  if (attempts.first_refusal_time == kNever)
+    attempts.first_refusal_time = attempts.next_check_time = context_.clock.now;
+  attempts.refusal_duration = context_.clock.now - attempts.first_refusal_time;
+  if (attempts.refusal_duration >= kOutageDelay) attempts.max_group_count = (stream.GetRequestedCount() + 1) / 2;
+}
+
+void ListOperation::ScheduleRetry(Stream& stream) {
+  streams_by_tag_.erase(std::exchange(stream.tag, 0));
+  stream.unlink();
+  stream.is_admitted = false;
+  stream.next_send_time = context_.ComputeRetryTime(stream.attempts.failure_count++);
+  UpdateWakeTime(stream);
+}
+
 bool ListOperation::HandleDisconnect(NodeId node) {
   bool was_waiting = false;
-  for (Stream& stream : streams_) {
-    if (stream.GetPeerNode() != node || stream.tag == 0) continue;
-    RecordFailure(stream);
+  for (auto entry = streams_by_tag_.begin(); entry != streams_by_tag_.end();) {
+    Stream& stream = *(entry++)->second;
+    if (stream.GetPeerNode() != node) continue;
+    ScheduleRetry(stream);
     was_waiting = true;
   }
   return was_waiting;
+}
+
+// Failed primaries.
+
+// A large reply delays the answer to a ping, and on a shared link also the replies of other nodes.
+TimePoint ListOperation::UpdateReceiveTime(const Stream& stream) {
+  return receive_time_ =
+             std::max(receive_time_, context_.network.GetPartialMessageTime(MakeNodePeer(stream.GetPeerNode())));
+}
+
+void ListOperation::CheckPrimary(Stream& stream) {
+  const TimePoint now = context_.clock.now;
+  NodeHealth& health = context_.health;
+  Attempts& attempts = stream.attempts;
+  const Duration waited = now - attempts.start_time;
+  attempts.next_check_time = now + std::max(std::clamp(waited / 4, kMinCheckInterval, kMaxCheckInterval),
+                                            std::min(waited / kOutageCheckDivisor, kMaxOutageCheckInterval));
+  const bool is_up = context_.map.GetNode(stream.primary).up;
+  const TimePoint message_time = std::max(health.GetLastMessageTime(stream.primary), UpdateReceiveTime(stream));
+  // Checks may be far apart, so only the time since an unanswered ping counts as silence.
+  if (message_time >= attempts.ping_time) attempts.ping_time = kNever;
+  if (is_up && attempts.ping_time == kNever && message_time <= now - kPingDelay) {
+    attempts.ping_time = context_.list_scheduler.PingNode(stream.primary, message_time);
+  }
+  const Duration silence = attempts.ping_time == kNever ? Duration() : now - attempts.ping_time;
+  if (silence >= kSilenceTimeout) health.StartPingCheck(stream.primary);
+  const bool has_failed = !is_up || (attempts.ping_time != kNever && health.GetFailureTime(stream.primary) <= now &&
+                                     (silence >= kSilenceTimeout || health.IsIsolatedSuspect(stream.primary)));
+  attempts.silence = is_up ? silence : waited;
+  if (has_failed) {
+    const GroupRow& row = context_.map.groups[stream.groups.front()];
+    health.CheckSuspect(stream.primary, row);
+    const bool needs_relay =
+        attempts.relay == kNoNode && health.ChooseRouteToPrimary(row, attempts.failure_count) != stream.primary;
+    if (needs_relay && stream.next_send_time != kNever) stream.next_send_time = now;
+  }
+  // In an overload all nodes are late, and a request for each group would add to it.
+  const bool is_certain =
+      has_failed && (!is_up || health.IsIsolatedSuspect(stream.primary) || silence >= context_.options.resend_interval);
+  if (!is_certain && attempts.first_refusal_time == kNever) return;
+  if (!context_.list_scheduler.TryRequestRows(stream.primary, stream.groups.size())) return;
+  for (const GroupId group : stream.groups) {
+    if (is_certain) health.RequestTakeover(context_.map.groups[group]);
+    RequestRow(group, attempts.row_request_count);
+  }
+  ++attempts.row_request_count;
+}
+
+void ListOperation::RequestRow(GroupId group, uint32_t attempt_count) {
+  const GroupRow& row = context_.map.groups[group];
+  if (!AllowsTakeover(row)) return;
+  const Member voter = attempt_count % 2 == 0 ? GetSuccessor(row) : GetThirdVoter(row);
+  if (!context_.map_cache.IsReachable(voter, row)) return;
+  KASKADE_COVER("client_listing_requests_row");
+  context_.health.RecordReadRequest(voter.node);
+  context_.network.Send(MakeNodePeer(voter.node),
+                        ReadRequest{.header = {MakeGroupTag(group), group, row.version}, .path = ReadPath::kConfirm});
+}
+
+void ListOperation::HandleReply(ReadReply&& reply) {
+  const std::optional<GroupId> group = ParseGroupTag(reply.header.tag);
+  if (!group || !reply.header.row) return;
+  context_.map_cache.LearnRow(*group, *reply.header.row);
+  map_epoch_ = 0;
+}
+
+// The result.
+
+void ListOperation::Complete(Result<ListPage> result) {
+  ListScheduler::Ticket::unlink();
+  streams_by_tag_.clear();
+  streams_.clear();
+  Stop();
+  done_(std::move(result));
 }
 
 void ListOperation::Finish() {
@@ -304,19 +373,35 @@ void ListOperation::Finish() {
     if (!info.ok()) return Fail(info.status());
     page.objects.push_back(*std::move(info));
   }
-  Stop();
-  done_(std::move(page));
+  Complete(std::move(page));
+}
+
+std::string ListOperation::DescribeWait() const {
+  if (phase_ == Phase::kQueued) {
+    return fmt::format("listing: it waited behind {} others, and was not sent", context_.options.max_running_listings);
+  }
+  if (streams_.empty()) return "listing";
+  const auto describe_group = [](GroupId group, const Stream& stream) {
+    return fmt::format("listing: group {} is unavailable; its primary is node {}", group, stream.primary);
+  };
+  const auto lacks_quorum = [&](GroupId group) { return context_.map_cache.LacksQuorum(context_.map.groups[group]); };
+  const Stream* longest = &streams_.begin()->second;
+  for (const auto& [id, stream] : streams_) {
+    const auto group = std::ranges::find_if(stream.groups, lacks_quorum);
+    if (group != stream.groups.end()) return describe_group(*group, stream);
+    if (stream.GetFailureDuration() > longest->GetFailureDuration()) longest = &stream;
+  }
+  // The primary is always silent during a relayed request.
+  const Attempts& attempts = longest->attempts;
+  if ((attempts.silence >= kOutageDelay && attempts.relay == kNoNode) ||
+      (attempts.refusal_duration >= kOutageDelay && longest->GetRequestedCount() == 1)) {
+    return describe_group(longest->groups.front(), *longest);
+  }
+  return fmt::format("listing of the groups that node {} leads", longest->primary);
 }
 
 void ListOperation::Fail(const Status& cause) {
-  Stop();
-  if (streams_.empty()) return done_(cause.AddContext("listing"));
-  const Stream& stream = *std::ranges::max_element(streams_, {}, &Stream::failure_duration);
-  if (cause.code() == StatusCode::kUnavailable && stream.groups.size() == 1 && stream.IsFailing()) {
-    return done_(cause.AddContext(
-        fmt::format("listing: group {} is unavailable; its primary is node {}", stream.groups.front(), stream.node)));
-  }
-  done_(cause.AddContext(fmt::format("listing of the groups that node {} leads", stream.node)));
+  Complete(cause.AddContext(cause.code() == StatusCode::kUnavailable ? DescribeWait() : "listing"));
 }
 
 }  // namespace kaskade

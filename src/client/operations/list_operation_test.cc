@@ -24,7 +24,7 @@ class ListTest : public ClientFixture {
     if (node == dead_node_) return;
     ListReply reply{.header = MakeHeader(request.tag)};
     if (Contains(request.groups, unavailable_group_)) reply.header.code = ReplyCode::kNotServing;
-    const CommonPrefixRule rule{request.prefix, ignores_delimiter_ ? "" : delimiter};
+    const CommonPrefixRule rule{request.prefix, delimiter};
     std::string cursor = CommonPrefixRule{request.prefix, delimiter}.MakeLastKeyOfEntry(request.start_after);
     for (auto key = keys_.upper_bound(cursor); key != keys_.end() && !reply.truncated; ++key) {
       if (!key->starts_with(request.prefix) || *key <= cursor) continue;
@@ -72,7 +72,6 @@ class ListTest : public ClientFixture {
   NodeId dead_node_ = kNoNode;
   GroupId unavailable_group_ = UINT32_MAX;
   uint32_t max_reply_size_ = UINT32_MAX;
-  bool ignores_delimiter_ = false;  // Like a node of release 0244dab.
   size_t served_count_ = 0;
   size_t page_count_ = 0;
 };
@@ -100,11 +99,8 @@ TEST_F(ListTest, PagesYieldEveryCommonPrefixOnce) {
     const std::string name = *expected.insert(fmt::format("key{:04}/", directory)).first;
     for (int index = 0; index <= directory % 40; ++index) keys_.insert(fmt::format("{}{}/x", name, index));
   }
-  for (const bool ignores_delimiter : {false, true}) {
-    ignores_delimiter_ = ignores_delimiter;
-    for (const uint32_t limit : {70, 400, 10'000}) {
-      EXPECT_THAT(ListEntries({.limit = limit}), testing::ElementsAreArray(expected));
-    }
+  for (const uint32_t limit : {70, 400, 10'000}) {
+    EXPECT_THAT(ListEntries({.limit = limit}), testing::ElementsAreArray(expected));
   }
 }
 
@@ -147,6 +143,119 @@ TEST_F(ListTest, WaitsForASlowScanOfANodeThatAnswersPings) {
   EXPECT_TRUE(TakeRequests<SuspicionHint>().empty());
   for (int step = 0; step < 10; ++step) ServeRequests();
   EXPECT_EQ(page.value()->objects.size(), 1000);
+}
+
+// A read would ask for a takeover as soon as a check of the node had run for a few milliseconds.
+TEST_F(ListTest, LateRepliesAndSlowPingsStartNoTakeover) {
+  std::optional<Result<ListPage>> page;
+  client_->ListDelimited({}, "", StoreIn(page));
+  for (int step = 0; step < 50; ++step) {
+    const auto pings = TakeRequests<MapRequest>();
+    AdvanceTime(40ms);
+    for (const auto& ping : pings) Deliver(ping.node, MakeMapUpdate({.base_epoch = kEpoch, .epoch = kEpoch}));
+  }
+  EXPECT_THAT(TakeRequests<SuspicionHint>(), testing::IsEmpty());
+  EXPECT_THAT(TakeRequests<ReadRequest>(), testing::IsEmpty());
+}
+
+class ManyGroupListTest : public ListTest {
+ protected:
+  static constexpr size_t kNodeCount = 100;
+  static constexpr size_t kGroupsPerNode = 200;
+
+  ManyGroupListTest() {
+    map_.epoch = kFirstBallotEpoch;
+    map_.nodes.resize(kNodeCount, map_.nodes.front());
+    map_.groups.clear();
+    for (NodeId group = 0; group < kNodeCount * kGroupsPerNode; ++group) {
+      GroupRow& row = map_.groups.emplace_back(MakeRow(map_.epoch, group % kNodeCount));
+      for (NodeId rank = 0; rank < 3; ++rank) row.voters[rank] = MakeMember((group + rank) % kNodeCount);
+    }
+    keys_ = {"a", "b"};
+  }
+
+  void StartListings(size_t count) {
+    pages_.resize(count);
+    for (auto& page : pages_) client_->ListDelimited({}, "", StoreIn(page));
+  }
+
+  size_t CountPages() const {
+    return std::ranges::count_if(pages_, [](const auto& page) { return page && page->ok(); });
+  }
+
+  void FinishListings() {
+    while (!std::ranges::all_of(pages_, [](const auto& page) { return page.has_value(); })) ServeRequests();
+  }
+
+  std::vector<std::optional<Result<ListPage>>> pages_;
+};
+
+TEST_F(ManyGroupListTest, RequestsShareAWindowAndLeaveInBatches) {
+  StartListings(100);
+  size_t request_count = 0;
+  size_t batch_count = 0;
+  while (CountPages() < pages_.size()) {
+    const auto requests = TakeRequests<ListRequest>();
+    ASSERT_FALSE(requests.empty());
+    const std::vector<NodeId> nodes = GetNodes(requests);
+    const size_t node_count = std::set(nodes.begin(), nodes.end()).size();
+    ASSERT_LE(node_count * kGroupsPerNode, options_.list_window_groups + 2 * kGroupsPerNode);
+    request_count += requests.size();
+    batch_count += node_count;
+    for (const auto& [node, request] : requests) ServeRequest(node, request, "");
+  }
+  EXPECT_EQ(request_count, pages_.size() * kNodeCount);
+  EXPECT_LT(batch_count, request_count / 4);
+}
+
+TEST_F(ManyGroupListTest, SilenceOfAllNodesCausesNoRequestForEachGroup) {
+  StartListings(8);
+  AdvanceTime(2s);
+  // The rate limit of requests for rows allows two passes over the groups.
+  EXPECT_LE(TakeRequests<ReadRequest>().size(), 42'000);
+  const auto requests = TakeRequests<ListRequest>();
+  EXPECT_LT(requests.size(), 3 * pages_.size() * kNodeCount);
+  for (const auto& [node, request] : requests) {
+    ASSERT_EQ(request.groups.size(), kGroupsPerNode);
+    ServeRequest(node, request, "");
+  }
+  FinishListings();
+  EXPECT_EQ(CountPages(), pages_.size());
+}
+
+TEST_F(ListTest, ListingsBeyondTheLimitWaitAndFailAtTheirTimeout) {
+  options_.max_running_listings = 1;
+  StartClient();
+  unavailable_group_ = 27;
+  std::optional<Result<ListPage>> first;
+  std::optional<Result<ListPage>> second;
+  client_->ListDelimited({.prefix = "first"}, "", StoreIn(first));
+  client_->ListDelimited({.prefix = "second"}, "", StoreIn(second));
+  for (const auto& [node, request] : TakeRequests<ListRequest>()) {
+    EXPECT_EQ(request.prefix, "first");
+    ServeRequest(node, request, "");
+  }
+  while (!first || !second) ServeRequests();
+  EXPECT_THAT(first->status().message(), testing::HasSubstr("group 27 is unavailable"));
+  EXPECT_THAT(second->status().message(), testing::HasSubstr("waited behind"));
+}
+
+// Twice as many listings arrive as the nodes answer, for three timeouts.
+TEST_F(ListTest, ListingsKeepFinishingInALastingOverload) {
+  options_.max_running_listings = 1;
+  options_.client.timeout = 1s;
+  StartClient();
+  keys_.clear();
+  size_t page_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    for (int index = 0; index < 2; ++index) {
+      client_->ListDelimited({}, "", [&](const Result<ListPage>& page) { page_count += page.ok() ? 1 : 0; });
+    }
+    AdvanceTime(20ms);
+    ServeRequests();
+  }
+  EXPECT_EQ(page_count, 100);
+  client_.reset();
 }
 
 // No map follows, as if all monitors were down.

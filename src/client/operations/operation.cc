@@ -7,7 +7,20 @@
 
 namespace kaskade {
 
-uint64_t ClientOperation::CreateTag() { return (++context_.last_tag_serial_ << ClientContext::kSlotBits) | slot_; }
+constexpr uint64_t kGroupTagBit = uint64_t{1} << 63;
+
+uint64_t ClientOperation::CreateTag() {
+  return ((++context_.last_tag_serial_ << ClientContext::kSlotBits) & ~kGroupTagBit) | slot_;
+}
+
+uint64_t ClientOperation::MakeGroupTag(GroupId group) const {
+  return kGroupTagBit | (uint64_t{group} << ClientContext::kSlotBits) | slot_;
+}
+
+std::optional<GroupId> ClientOperation::ParseGroupTag(uint64_t tag) {
+  if ((tag & kGroupTagBit) == 0) return std::nullopt;
+  return static_cast<GroupId>(tag >> ClientContext::kSlotBits);
+}
 
 bool ClientOperation::IsDue(TimePoint time) {
   if (time <= context_.clock.now) return true;

@@ -52,6 +52,10 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
  protected:
   // Returns a tag that routes a reply to this operation and differs from all earlier tags. It is never 0.
   uint64_t CreateTag();
+  // Returns a tag that routes a reply to this operation or to a later one in its slot, and that holds `group`. It is
+  // for a request whose reply is valid for any operation, and differs from all tags of CreateTag.
+  uint64_t MakeGroupTag(GroupId group) const;
+  static std::optional<GroupId> ParseGroupTag(uint64_t tag);
 
   // Returns whether `time` has come, and otherwise has Advance called at that time. For use inside Advance.
   bool IsDue(TimePoint time);
