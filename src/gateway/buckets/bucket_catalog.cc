@@ -1,7 +1,6 @@
 #include "gateway/buckets/bucket_catalog.h"
 
 #include "gateway/multipart/upload_records.h"
-#include "gateway/runtime/request_scope.h"
 #include "gateway/runtime/task_group.h"
 #include "gateway/s3_request.h"
 
@@ -92,40 +91,15 @@ Task<bool> BucketCatalog::HasObjects(const BucketIdentity& bucket) {
 // A complete index suffices. Otherwise it may have been lost or may lack old buckets, which a native listing has; but
 // that needs every group, and lacks a bucket whose records were lost.
 Task<std::set<std::string>> BucketCatalog::ListNames() {
-  const auto sources = std::make_shared<NameSources>();
-  TaskGroup reads(storage_);
-  Task<> listing = AddListedNames(sources);
-  listing.SetScope(sources->listing_scope.get());
-  reads.Start(std::move(listing));
-  reads.Start(AddIndexedNames(sources));
-  reads.SetTimeout(kOptionalStepTimeout);
-  const auto has_all_names = [&] { return sources->is_index_complete || (sources->listed && sources->is_index_read); };
-  // Otherwise the listing would wait for an unavailable group until its own timeout.
-  const auto cancel_listing = [&] { sources->listing_scope->Cancel("its request has ended"); };
-  try {
-    while (reads.GetRunningCount() != 0 && !(reads.HasTimedOut() && has_all_names())) co_await reads.WaitForEvent();
-  } catch (...) {
-    cancel_listing();
-    throw;
-  }
-  cancel_listing();
-  if (!has_all_names()) reads.RethrowFailure();
-  co_return sources->names;
-}
-
-Task<> BucketCatalog::AddListedNames(std::shared_ptr<NameSources> sources) {
+  const BucketIndex::Contents index = co_await records_.GetIndex().Read();
+  std::set<std::string> names;
+  for (const BucketIdentity& bucket : index.buckets) names.insert(bucket.name);
+  if (index.complete) co_return names;
   for (const std::string_view prefix : kBucketRecordPrefixes) {
     const std::vector<ObjectInfo> records = co_await storage_.ListAll(std::string(prefix));
-    for (const ObjectInfo& info : records) sources->names.insert(ExtractBucketName(info.key));
+    for (const ObjectInfo& info : records) names.insert(ExtractBucketName(info.key));
   }
-  sources->listed = true;
-}
-
-Task<> BucketCatalog::AddIndexedNames(std::shared_ptr<NameSources> sources) {
-  const BucketIndex::Contents contents = co_await records_.GetIndex().Read();
-  for (const BucketIdentity& bucket : contents.buckets) sources->names.insert(bucket.name);
-  sources->is_index_read = true;
-  sources->is_index_complete = contents.complete;
+  co_return names;
 }
 
 Task<std::optional<Bucket>> BucketCatalog::Find(std::string name) {

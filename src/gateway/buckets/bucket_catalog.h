@@ -66,19 +66,9 @@ class BucketCatalog {
     std::shared_ptr<BucketRecords::LookupState> lookup_state = std::make_shared<BucketRecords::LookupState>();
   };
 
-  struct NameSources {
-    std::shared_ptr<RequestScope> listing_scope = std::make_shared<RequestScope>();
-    std::set<std::string> names;
-    bool listed = false;
-    bool is_index_read = false;
-    bool is_index_complete = false;
-  };
-
   Task<> ServeWaiters(std::string name, Entry& entry);
   Task<bool> HasObjects(const BucketIdentity& bucket);
   Task<> RemoveDeletedBucket(BucketIdentity bucket);
-  Task<> AddListedNames(std::shared_ptr<NameSources> sources);
-  Task<> AddIndexedNames(std::shared_ptr<NameSources> sources);
 
   Storage& storage_;
   BucketRecords records_;

@@ -256,6 +256,16 @@ TEST(BucketTest, ConcurrentCreationsAllReachTheIndex) {
   EXPECT_EQ(cluster.client.Run(cluster.first.buckets.GetRecords().GetIndex().Read()).buckets.size(), 121);
 }
 
+TEST(BucketTest, CompleteIndexAnswersWithoutANativeListing) {
+  TestCluster cluster;
+  FakeClient& client = cluster.client;
+  client.Run(cluster.first.Sweep(1));
+  ASSERT_TRUE(client.Run(cluster.second.buckets.Create("other", "")));
+  const uint64_t list_count = client.list_count;
+  EXPECT_EQ(client.Run(ListBuckets(cluster.third.buckets)), "bucket,other,");
+  EXPECT_EQ(client.list_count, list_count);
+}
+
 TEST(BucketTest, IncompleteIndexDoesNotAnswerForBuckets) {
   TestCluster cluster;
   cluster.client.is_unavailable = [](const std::string& key) { return key.empty(); };
