@@ -217,7 +217,7 @@ class Store {
   // Missing puts with an index above `after_index`, in index order.
   virtual std::vector<ObjectRecord> ScanMissing(GroupId group, LogIndex after_index, size_t limit) = 0;
   // Calls `select` for the keys that start with `prefix` and are above `start_after`, in order, and returns the puts
-  // that it copies. It includes tombstones, and erased keys that the store must still pass, so that `select` bounds the
+  // that it copies. It includes the tombstones and erased keys that the store must pass, so that `select` bounds the
   // work. Requires: `select` copies only puts.
   virtual KeyScan ScanKeys(GroupId group, std::string_view prefix, std::string_view start_after, bool may_wait,
                            const KeySelector& select) = 0;

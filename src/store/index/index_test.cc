@@ -162,6 +162,87 @@ TEST_F(IndexCompactionTest, AKeyScanCanStopAmongErasedKeys) {
   EXPECT_EQ(scan.records.size(), 2);
 }
 
+class DeletedKeyScanTest : public IndexCompactionTest {
+ protected:
+  void SetUp() override {
+    options_.checkpoint_records = 200;
+    Reopen();
+  }
+
+  static std::string MakeKey(uint64_t number) { return fmt::format("key-{:05}", number); }
+
+  void InstallKey(const std::string& key, EntryKind kind) {
+    ObjectRecord record = MakePut(++last_index_, key, {}).record;
+    record.kind = kind;
+    store_->InstallRecord(0, record, false);
+  }
+
+  // Returns up to `limit` keys with puts. Like a listing, it scans in steps of 20 keys.
+  std::vector<std::string> ListKeys(std::string_view prefix, std::string cursor, size_t limit) {
+    std::vector<std::string> keys;
+    for (bool has_more = true; has_more && keys.size() < limit;) {
+      has_more = false;
+      size_t step_count = 0;
+      store_->ScanKeys(0, prefix, std::string(cursor), /*may_wait=*/true, [&](std::string_view key, bool is_put) {
+        has_more = keys.size() == limit || ++step_count > 20;
+        if (has_more) return KeyAction::kStop;
+        ++visit_count_;
+        cursor = key;
+        if (is_put) keys.emplace_back(key);
+        return KeyAction::kSkip;
+      });
+    }
+    return keys;
+  }
+
+  LogIndex last_index_ = 0;
+  size_t visit_count_ = 0;
+};
+
+TEST_F(DeletedKeyScanTest, ALoopThatListsAndDeletesVisitsEachKeyAFewTimes) {
+  constexpr size_t kKeyCount = 6000;
+  for (size_t number = 0; number < kKeyCount; ++number) InstallKey(MakeKey(number), EntryKind::kPut);
+  size_t deleted_count = 0;
+  for (std::vector<std::string> keys; !(keys = ListKeys("key", "", 5)).empty();) {
+    for (const std::string& key : keys) {
+      ASSERT_EQ(key, MakeKey(deleted_count++));
+      InstallKey(key, EntryKind::kDelete);
+    }
+  }
+  EXPECT_EQ(deleted_count, kKeyCount);
+  EXPECT_LT(visit_count_, 3 * kKeyCount);
+  InstallKey(MakeKey(3000), EntryKind::kPut);
+  visit_count_ = 0;
+  EXPECT_EQ(ListKeys("", "", 5), std::vector{MakeKey(3000)});
+  EXPECT_LT(visit_count_, 5);
+}
+
+// The keys include neighbors without a key between them, and the deleted runs outnumber the remembered ranges.
+TEST_F(DeletedKeyScanTest, ReturnsEveryPutAmongDeletedKeys) {
+  constexpr uint64_t kKeyCount = 6000;
+  const auto make_key = [](uint64_t number) { return MakeKey(number / 2) + std::string(number % 2, '\0'); };
+  std::mt19937_64 random(1);
+  std::set<std::string> live_keys;
+  for (uint64_t number = 0; number < kKeyCount; ++number) InstallKey(make_key(number), EntryKind::kDelete);
+  for (int round = 0; round < 3000; ++round) {
+    const std::string key = make_key(random() % kKeyCount);
+    if (const auto live = live_keys.lower_bound(key); live != live_keys.end() && random() % 300 < live_keys.size()) {
+      random() % 2 == 0 ? InstallKey(*live, EntryKind::kDelete) : void(store_->EraseRecord(0, *live));
+      live_keys.erase(live);
+    } else {
+      InstallKey(*live_keys.insert(key).first, EntryKind::kPut);
+    }
+    const std::string prefix = make_key(random() % kKeyCount).substr(0, 4 + random() % 6);
+    const std::string start_after = random() % 2 == 0 ? "" : make_key(random() % kKeyCount);
+    const size_t limit = 1 + random() % 200;
+    std::vector<std::string> expected;
+    for (auto live = live_keys.upper_bound(start_after); live != live_keys.end() && expected.size() < limit; ++live) {
+      if (live->starts_with(prefix)) expected.push_back(*live);
+    }
+    ASSERT_EQ(ListKeys(prefix, start_after, limit), expected) << round;
+  }
+}
+
 // Restarts interrupt merges, some of which drop deletions that hide entries of a partly merged file.
 TEST_F(IndexCompactionTest, KeepsRecordsAndBoundsSize) {
   constexpr uint64_t kKeyCount = 2000;

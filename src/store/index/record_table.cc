@@ -123,6 +123,7 @@ RecordPointer RecordTable::Set(RecordPointer record) {
     }
   }
   CountRecord(*record, 1);
+  if (record->kind == EntryKind::kPut) deleted_ranges_.ExcludeKey(record->key());
   counts_.max_index = std::max(counts_.max_index, record->index);
   if (record->missing) missing_lower_bound_ = std::min(missing_lower_bound_, record->index);
   if (counts_.missing_count == 0) has_no_kept_locations_ = true;
@@ -191,9 +192,8 @@ void RecordTable::MergeScan(SortedChanges& sorted, typename Order::Key first, st
 }
 
 template <typename KeyVisitor>
-void RecordTable::ScanByKey(std::string_view prefix, std::string_view start_after, const KeyVisitor& visit,
-                            ScanTrial* trial) {
-  const std::string first = prefix > start_after ? std::string(prefix) : std::string(start_after) + '\0';
+void RecordTable::ScanAllKeys(std::string_view prefix, const std::string& first, const KeyVisitor& visit,
+                              ScanTrial* trial) {
   if (!first.starts_with(prefix)) return;
   SortChanges<KeyOrder>(by_key_);
   const std::vector<const CachedRecord*>& changes = by_key_.records;
@@ -219,6 +219,44 @@ void RecordTable::ScanByKey(std::string_view prefix, std::string_view start_afte
                                                   trial != nullptr ? DiskWait::kForbidden : DiskWait::kAllowed);
   if (trial != nullptr) *trial = {!is_complete, std::move(index_begin), std::move(index_end), entry_count};
   while (more && is_complete && change != changes.end() && (*change)->key().starts_with(prefix)) visit_change();
+}
+
+// `visit` gets the first key of each range that the scan reaches, so that it bounds the number of seeks too.
+template <typename KeyVisitor>
+void RecordTable::ScanByKey(std::string_view prefix, std::string_view start_after, const KeyVisitor& visit,
+                            ScanTrial* trial) {
+  std::string first = prefix > start_after ? std::string(prefix) : MakeSuccessorKey(start_after);
+  DeletedRanges::Range run{.begin = first};  // The keys since the latest put. It has no `end` while there are none.
+  std::vector<DeletedRanges::Range> found_ranges;
+  const auto end_run = [&] {
+    if (!run.end.empty()) found_ranges.push_back(std::exchange(run, {}));
+  };
+  const DeletedRanges::Range* next_range = deleted_ranges_.FindRangeFrom(first);
+  bool is_at_range = next_range != nullptr && next_range->begin <= first;
+  const auto visit_key = [&](const RecordView& record) {
+    // The index may have dropped all keys of a range.
+    if (next_range != nullptr && record.key >= next_range->end) next_range = deleted_ranges_.FindRangeFrom(record.key);
+    if (record.kind == EntryKind::kPut) {
+      end_run();
+      run.begin.assign(record.key).push_back('\0');
+      return visit(record);
+    }
+    const bool is_known = next_range != nullptr && record.key >= next_range->begin;
+    run.end.assign(record.key).push_back('\0');
+    run.key_count += is_known ? 0 : 1;
+    const bool more = visit(record);
+    is_at_range = more && is_known;
+    return more && !is_known;
+  };
+  do {
+    if (std::exchange(is_at_range, false)) {
+      first = next_range->end;
+      next_range = deleted_ranges_.FindRangeFrom(first);
+    }
+    ScanAllKeys(prefix, first, visit_key, trial);
+  } while (is_at_range);
+  end_run();
+  for (DeletedRanges::Range& range : found_ranges) deleted_ranges_.AddRange(std::move(range));
 }
 
 KeyScan RecordTable::ScanKeys(std::string_view prefix, std::string_view start_after, bool may_wait,

@@ -8,6 +8,7 @@
 
 #include "base/prefetch.h"
 #include "store/index/cached_record.h"
+#include "store/index/deleted_ranges.h"
 #include "store/index/record_index.h"
 #include "store/store.h"
 
@@ -149,7 +150,10 @@ class RecordTable {
                  std::string_view index_end, const Visitor& visit, ScanTrial* trial);
   void ScanByIndex(LogIndex after_index, const Visitor& visit, ScanTrial* trial);
   void ScanMissing(LogIndex after_index, const Visitor& visit, ScanTrial* trial);
-  // Visits the keys that start with `prefix` and are above `start_after`. An erased key has a record of kind kNoop.
+  // Visits the keys that start with `prefix`, from `first` on. An erased key has a record of kind kNoop.
+  template <typename KeyVisitor>
+  void ScanAllKeys(std::string_view prefix, const std::string& first, const KeyVisitor& visit, ScanTrial* trial);
+  // The same above `start_after`, but it seeks past `deleted_ranges_`, and adds those that it finds.
   template <typename KeyVisitor>
   void ScanByKey(std::string_view prefix, std::string_view start_after, const KeyVisitor& visit, ScanTrial* trial);
 
@@ -171,6 +175,7 @@ class RecordTable {
   SortedChanges by_index_;
   SortedChanges by_key_;
   SortedChanges missing_;
+  DeletedRanges deleted_ranges_;
   LogIndex missing_lower_bound_ = 0;  // Lets ScanMissing skip the index's deletion markers of repaired records.
 };
 
