@@ -13,6 +13,8 @@ constexpr size_t kMaxListingCount = 256;
 constexpr size_t kMaxReplyBytes = size_t{1} << 20;
 constexpr size_t kMinShare = 8;
 constexpr size_t kMaxPrefetchCount = 8;
+// The confirmations of this many groups leave in one poll, so that those for one peer share a write.
+constexpr size_t kMaxPollBarrierCount = 64;
 // After this many keys of a listed common prefix, a seek is probably cheaper than passing the rest.
 constexpr size_t kMaxPassedCount = 16;
 
@@ -22,7 +24,7 @@ constexpr Duration kPeerCost = 40us;  // Of exchanging the barriers' confirmatio
 constexpr Duration kSeekCost = 4us;
 constexpr Duration kVisitCost = 300ns;
 constexpr Duration kCopyCost = 600ns;
-constexpr Duration kMaxPollCost = 50us;
+constexpr Duration kMaxPollScanCost = 50us;
 // With other client traffic, listings get one part in this many of the node's time.
 constexpr int kBusyCostFactor = 8;
 
@@ -77,34 +79,60 @@ void ListingServer::HandleRequest(PeerId client, ListRequest&& request, std::str
   const auto listing = std::make_shared<Listing>(Listing{client, std::move(request), std::move(delimiter)});
   running_[{client, listing->request.tag}] = listing;
   listing->remaining_count = listing->request.groups.size();
-  const std::string cursor = listing->GetRule().MakeLastKeyOfEntry(listing->request.start_after);
-  const size_t step_size = std::min(listing->GetShare(), context_.options.catch_up_page_records);
-  const size_t group_count = listing->request.groups.size();
-  ChargeCost((kBarrierCost * group_count) + (kPeerCost * std::min(group_count, context_.map.nodes.size())));
-  for (const GroupId group_id : listing->request.groups) {
-    Group& group = *groups_.Find(group_id);
-    GroupScan scan{listing, group_id, group.row().term, cursor, step_size};
-    group.AwaitReadBarrier(listing->request.prefix, [this, scan = std::move(scan)](bool is_reached) {
-      is_reached ? scans_.push_back(scan) : FinishScan(scan, /*has_failed=*/true);
-    });
-    groups_.Wake(group_id);
+  for (const GroupId group : listing->request.groups) {
+    std::vector<std::shared_ptr<Listing>>& listings = listings_before_barrier_[group];
+    if (listings.empty()) steps_.emplace_back(group);
+    listings.push_back(listing);
   }
 }
 
 TimePoint ListingServer::RunSteps() {
   const bool is_paced = pacer_.HasClientTraffic();
-  for (poll_cost_ = {}; !scans_.empty() && prefetch_count_ < kMaxPrefetchCount;) {
-    if (is_paced && context_.clock.now < busy_limiter_.GetAdmissionTime()) return busy_limiter_.GetAdmissionTime();
-    if (poll_cost_ >= kMaxPollCost) return context_.clock.now;
-    GroupScan scan = std::move(scans_.front());
-    scans_.pop_front();
-    RunStep(std::move(scan), /*may_wait=*/false);
+  poll_scan_cost_ = {};
+  poll_barrier_count_ = 0;
+  while (!steps_.empty() && prefetch_count_ < kMaxPrefetchCount && poll_scan_cost_ < kMaxPollScanCost &&
+         poll_barrier_count_ < kMaxPollBarrierCount) {
+    // A series of barriers is not interrupted, since each part would wake the same peers again.
+    const bool continues_barriers = poll_barrier_count_ != 0 && std::holds_alternative<GroupId>(steps_.front());
+    if (is_paced && !continues_barriers && context_.clock.now < busy_limiter_.GetAdmissionTime()) break;
+    std::variant<GroupId, GroupScan> step = std::move(steps_.front());
+    steps_.pop_front();
+    if (auto* scan = std::get_if<GroupScan>(&step)) {
+      RunScanStep(std::move(*scan), /*may_wait=*/false);
+    } else {
+      StartBarriers(std::get<GroupId>(step));
+    }
   }
-  return kNever;
+  if (poll_barrier_count_ != 0) return context_.clock.now;  // The groups' next poll sends the confirmations.
+  if (steps_.empty() || prefetch_count_ >= kMaxPrefetchCount) return kNever;
+  return is_paced ? std::max(context_.clock.now, busy_limiter_.GetAdmissionTime()) : context_.clock.now;
+}
+
+// A barrier that starts later than its request arrived only reads a newer state.
+void ListingServer::StartBarriers(GroupId group_id) {
+  const std::vector<std::shared_ptr<Listing>> listings = std::move(listings_before_barrier_.extract(group_id).mapped());
+  if (listings.size() > 1) KASKADE_COVER("listing: barriers share a confirmation");
+  ChargeCost(kBarrierCost + (poll_barrier_count_++ < context_.map.nodes.size() ? kPeerCost : Duration()));
+  Group* group = groups_.Find(group_id);
+  for (const std::shared_ptr<Listing>& listing : listings) {
+    GroupScan scan{.listing = listing, .group = group_id};
+    if (group == nullptr || listing->has_failed) {
+      FinishScan(scan, /*has_failed=*/true);
+      continue;
+    }
+    scan.term = group->row().term;
+    scan.cursor = listing->GetRule().MakeLastKeyOfEntry(listing->request.start_after);
+    scan.step_size = std::min(listing->GetShare(), context_.options.catch_up_page_records);
+    group->AwaitReadBarrier(listing->request.prefix, [this, scan = std::move(scan)](bool is_reached) {
+      if (!is_reached) return FinishScan(scan, /*has_failed=*/true);
+      steps_.emplace_back(scan);
+    });
+  }
+  groups_.Wake(group_id);
 }
 
 // Within one term the applied state only advances, so each step is at least as new as the barrier.
-void ListingServer::RunStep(GroupScan scan, bool may_wait) {
+void ListingServer::RunScanStep(GroupScan scan, bool may_wait) {
   Listing& listing = *scan.listing;
   const Group* group = groups_.Find(scan.group);
   if (listing.has_failed || group == nullptr || group->row().term != scan.term) {
@@ -136,7 +164,9 @@ void ListingServer::RunStep(GroupScan scan, bool may_wait) {
     return is_copied ? KeyAction::kCopy : KeyAction::kSkip;
   };
   KeyScan step = context_.store.ScanKeys(scan.group, rule.prefix, std::string(scan.cursor), may_wait, select);
-  ChargeCost(kSeekCost + (kVisitCost * visit_count) + (kCopyCost * step.records.size()));
+  const Duration cost = kSeekCost + (kVisitCost * visit_count) + (kCopyCost * step.records.size());
+  poll_scan_cost_ += cost;
+  ChargeCost(cost);
   for (ObjectRecord& record : step.records) listing.AddRecord(std::move(record));
   if (!has_more && !step.needs_prefetch) return FinishScan(scan, /*has_failed=*/false);
   if (!listed_prefix.empty()) {
@@ -146,7 +176,7 @@ void ListingServer::RunStep(GroupScan scan, bool may_wait) {
   if (step.needs_prefetch) return PrefetchStep(std::move(scan));
   KASKADE_COVER("listing: scan a group in several steps");
   scan.step_size = std::min(4 * scan.step_size, 2 * context_.options.catch_up_page_records);
-  scans_.push_back(std::move(scan));
+  steps_.emplace_back(std::move(scan));
 }
 
 void ListingServer::PrefetchStep(GroupScan scan) {
@@ -156,12 +186,11 @@ void ListingServer::PrefetchStep(GroupScan scan) {
                   scan.step_size + kMaxPassedCount + 1};
   context_.store.PrefetchScan(group, std::move(query), [this, scan = std::move(scan)]() mutable {
     --prefetch_count_;
-    RunStep(std::move(scan), /*may_wait=*/true);
+    RunScanStep(std::move(scan), /*may_wait=*/true);
   });
 }
 
 void ListingServer::ChargeCost(Duration cost) {
-  poll_cost_ += cost;
   if (pacer_.HasClientTraffic()) busy_limiter_.ChargeCost(context_.clock.now, kBusyCostFactor * cost);
 }
 

@@ -5,6 +5,8 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <variant>
+#include <vector>
 
 #include "base/rate_limiter.h"
 #include "replication/catch_up/recovery_pacer.h"
@@ -12,9 +14,11 @@
 
 namespace kaskade {
 
-// Answers each listing request with the merged entries of its groups, each read after a read barrier of its own. It
-// scans in steps that count deleted keys too, so that a poll visits a bounded number of keys. While the node has other
-// client traffic, all listings together get a fixed share of its time (journal/listing-steps.md).
+// Answers each listing request with the merged entries of its groups, each read after a read barrier of its own.
+//
+// A request only queues work. Barriers and scans are steps that take turns in one queue, and a poll runs a bounded
+// number of them. While the node has other client traffic, they get a fixed share of its time. The barriers that wait
+// for one group start together and so share a confirmation of its term (journal/listing-cost.md).
 class ListingServer {
  public:
   ListingServer(NodeContext& context, GroupTable& groups, RecoveryPacer& pacer)
@@ -22,7 +26,7 @@ class ListingServer {
 
   void HandleRequest(PeerId client, ListRequest&& request, std::string delimiter = {});
   // Call it after the groups' poll, in which barriers are reached.
-  TimePoint Poll() { return scans_.empty() ? kNever : RunSteps(); }
+  TimePoint Poll() { return steps_.empty() ? kNever : RunSteps(); }
 
  private:
   struct Listing;
@@ -38,7 +42,8 @@ class ListingServer {
   static constexpr Duration kMaxBurstTime = 20ms;
 
   TimePoint RunSteps();
-  void RunStep(GroupScan scan, bool may_wait);
+  void StartBarriers(GroupId group_id);
+  void RunScanStep(GroupScan scan, bool may_wait);
   void PrefetchStep(GroupScan scan);
   void ChargeCost(Duration cost);
   void FinishScan(const GroupScan& scan, bool has_failed);
@@ -48,9 +53,13 @@ class ListingServer {
   GroupTable& groups_;
   RecoveryPacer& pacer_;
   std::map<std::pair<PeerId, uint64_t>, std::weak_ptr<Listing>> running_;  // By client and tag.
-  std::deque<GroupScan> scans_;                                            // Those whose next step can start, in turn.
+  std::map<GroupId, std::vector<std::shared_ptr<Listing>>> listings_before_barrier_;
+  // A GroupId stands for the barriers of its entry in `listings_before_barrier_`.
+  std::deque<std::variant<GroupId, GroupScan>> steps_;
   size_t prefetch_count_ = 0;
-  Duration poll_cost_{};  // Estimated, since the start of the latest RunSteps.
+  // Since the start of the latest RunSteps.
+  Duration poll_scan_cost_{};
+  size_t poll_barrier_count_ = 0;
   RateLimiter busy_limiter_{kMaxBurstTime};
 };
 

@@ -35,6 +35,30 @@ TEST_F(ListingTest, ReturnsOneLiveKeyOfEachCommonPrefixWithoutPassingTheOthers) 
   EXPECT_THAT(ListKeys("p/b/00000", 4), testing::ElementsAre("p/c/2", "p/e"));
 }
 
+// Long scans use up the budget. Each further listing would send two appends if its barrier started at once.
+TEST_F(ListingTest, ListingsBeyondTheBudgetWaitAndShareConfirmations) {
+  constexpr uint64_t kScanCount = 20;
+  constexpr uint64_t kListingCount = 200;
+  for (int index = 0; index < 10'000; ++index) InstallKey(fmt::format("p/{}", index), EntryKind::kDelete);
+  InstallKey("q");
+  size_t append_count = 0;
+  size_t record_count = 0;
+  cluster_.SetEditor([&](const Message& message) {
+    append_count += std::holds_alternative<Append>(message) ? 1 : 0;
+    if (const auto* reply = std::get_if<ListReply>(&message)) record_count += reply->records.size();
+  });
+  uint64_t tag = 0;
+  while (tag < kScanCount) cluster_.SendRequest(0, ListRequest{.tag = ++tag, .groups = {0}, .limit = 1});
+  for (uint64_t count = 0; count < kListingCount; ++count) {
+    cluster_.SendRequest(0, ReadRequest{.path = ReadPath::kConfirm});
+    cluster_.SendRequest(0, ListRequest{.tag = ++tag, .groups = {0}, .prefix = "q", .limit = 1});
+    cluster_.RunFor(ScriptedCluster::kNetworkDelay);
+  }
+  cluster_.RunFor(5s);
+  EXPECT_EQ(record_count, kScanCount + kListingCount);
+  EXPECT_LT(append_count, kListingCount / 2);
+}
+
 TEST_F(ListingTest, YieldsMostOfTheTimeToOtherRequests) {
   for (int index = 0; index < 60'000; ++index) InstallKey(fmt::format("p/{}", index), EntryKind::kDelete);
   const auto count_steps = [&](bool has_reads) {
