@@ -3,7 +3,7 @@
  * they depend on, and with a restored etcd (E) and the fence of rule X. spec/README.md lists the abstractions.
  *
  * Entries are numbered in the order of their creation, and a log is named by its last entry. A term is
- * STRIDE * epoch + ballot. Sets of nodes and of entries are bit masks. A macro named DROP_* removes one clause.
+ * FIRST_TERM(epoch) + ballot. Sets of nodes and of entries are bit masks. A macro named DROP_* removes one clause.
  */
 
 #ifndef NODES
@@ -39,6 +39,9 @@
 #ifndef BALLOTS
 #define BALLOTS 1 /* If 0, an upgrade from 0244dab is unfinished. Requires: no offers. */
 #endif
+#ifndef WIDE_EPOCH
+#define WIDE_EPOCH 0 /* The first epoch with STRIDE. Earlier ones have NARROW_STRIDE, and so run out of ballots. */
+#endif
 #ifndef FENCES
 #define FENCES 0 /* If 1, an operator may fence two voters, to restart the group from the higher of their logs. */
 #endif
@@ -65,6 +68,7 @@
 #endif
 
 #define STRIDE 16
+#define NARROW_STRIDE 4
 #define EPOCHS (1 + RESTARTS + APPOINTMENTS + CHANGES + EDITS + DOWN_MARKS + RESTORES)
 #define ENTRIES (1 + WRITES + OFFERS + APPOINTMENTS + CHANGES + (1 - BALLOTS) * RESTARTS)
 #if ENTRIES > 8 || EPOCHS > 8 || OFFERS > 4 || NODES > 4
@@ -76,7 +80,14 @@
 #include "sets.pml"
 
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
-#define BALLOT(term) ((term) % STRIDE)
+#if WIDE_EPOCH
+#define STRIDE_OF(term) ((term) < STRIDE * WIDE_EPOCH -> NARROW_STRIDE : STRIDE)
+#else
+#define STRIDE_OF(term) STRIDE
+#endif
+#define FIRST_TERM(epoch) (STRIDE_OF(STRIDE * (epoch)) * (epoch))
+#define BALLOT(term) ((term) % STRIDE_OF(term))
+#define MAP_TERM(term) ((term) - BALLOT(term))
 #define OWNS(node, voters, term) (HAS(voters, node) && COUNT((voters) & (BIT(node) - 1)) == BALLOT(term) % 3)
 
 /* The map, by epoch. A row is stored under its version. */
@@ -143,7 +154,7 @@ hidden byte member, other, third, entry, best, cursor, result, pair, new_term;
 #define IS_QUORUM(set, node) (HAS_PAIR(set, VOTERS(node)) && (MARK(node) == 0 || HAS_PAIR(set, MARK(node))))
 #define CONTAINS(log, entry) HAS(entry_log[log], entry)
 #define IS_NEWER(left, right) (entry_term[left] * 8 + left > entry_term[right] * 8 + right)
-#define BOOTED_BEFORE_TERM(node) (STRIDE * incarnation[node] <= term[node])
+#define BOOTED_BEFORE_TERM(node) (FIRST_TERM(incarnation[node]) <= term[node])
 #ifdef DROP_PROMISE
 #define IS_UNBOUND(node) true
 #else
@@ -279,26 +290,36 @@ inline adopt_log(node, absent) {
 #define MAY_OFFER(node, peer)                                                                       \
   (offer_count < OFFERS && HAS(OFFERING, node) && HAS(WINNING, peer) && !HAS(leading, node) &&      \
    !IS_APPOINTED(node) && IS_ELIGIBLE(node, peer))
-inline offer_ballot(node, peer) {
-#if EARLY_COMMITS && !defined(DROP_SUPERSEDED_PROMISE)
-  superseded_promise[node] = (OWNS(peer, VOTERS(node), promise[node]) -> superseded_promise[node] : promise[node]);
+#ifdef DROP_BALLOT_LIMIT
+#define LAST_BALLOT(node) (STRIDE - 2)
+#else
+#define LAST_BALLOT(node) (STRIDE_OF(term[node]) - 2)
 #endif
-  promise[node] = MAX(promise[node], term[node] + 1);
+inline offer_ballot(node, peer) {
+  new_term = MAX(promise[node], term[node] + 1);
   do
-  :: !OWNS(peer, VOTERS(node), promise[node]) -> promise[node]++
+  :: !OWNS(peer, VOTERS(node), new_term) -> new_term++
   :: else -> break
   od;
-  offers[offer_count].sender = node;
-  offers[offer_count].owner = peer;
-  offers[offer_count].ballot_term = promise[node];
-  offers[offer_count].row_version = version[node];
-  offers[offer_count].report = last[node];
-  offer_count++
+  if
+  :: new_term <= MAP_TERM(term[node]) + LAST_BALLOT(node) ->
+#if EARLY_COMMITS && !defined(DROP_SUPERSEDED_PROMISE)
+     superseded_promise[node] = (OWNS(peer, VOTERS(node), promise[node]) -> superseded_promise[node] : promise[node]);
+#endif
+     promise[node] = new_term;
+     offers[offer_count].sender = node;
+     offers[offer_count].owner = peer;
+     offers[offer_count].ballot_term = promise[node];
+     offers[offer_count].row_version = version[node];
+     offers[offer_count].report = last[node];
+     offer_count++
+  :: else
+  fi
 }
 
 /* Step 4. */
 #ifdef DROP_EQUAL_MAP_VERSIONS
-#define HAS_ROW_OF(node, offer) (version[node] >= offer.row_version && term[node] / STRIDE == offer.ballot_term / STRIDE)
+#define HAS_ROW_OF(node, offer) (version[node] >= offer.row_version && MAP_TERM(term[node]) == MAP_TERM(offer.ballot_term))
 #else
 #define HAS_ROW_OF(node, offer) (version[node] == offer.row_version)
 #endif
@@ -576,7 +597,7 @@ inline boot(node, has_proof_file) {
   commit_node(node, false);
 #if !BALLOTS && !defined(DROP_TERM_AT_BOOT)
   row_primary[newest_epoch] = row_primary[NEWEST_VERSION];
-  row_term[newest_epoch] = STRIDE * newest_epoch;
+  row_term[newest_epoch] = FIRST_TERM(newest_epoch);
   NEWEST_VERSION = newest_epoch;
 #endif
   for (cursor : 0 .. offer_count - 1) {
@@ -700,7 +721,7 @@ active [NODES] proctype Member() {
             appointment_count++;
             commit_row();
             lost_epochs = (RESTORES && lost_epochs == 0 -> BIT(newest_epoch) : lost_epochs);
-            row_term[newest_epoch] = STRIDE * newest_epoch;
+            row_term[newest_epoch] = FIRST_TERM(newest_epoch);
             row_primary[newest_epoch] = node
           }
 #endif

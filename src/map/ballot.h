@@ -6,15 +6,22 @@
 
 namespace kaskade {
 
-// From this epoch on, epochs are multiples of kEpochStride, and the numbers between them are ballots. The monitors jump
-// to it once every process knows rule T, so a term tells by itself whether the rule applies to it.
+// Epochs are multiples of a stride, and the numbers between them are ballots. The stride depends only on the number, so
+// a term tells by itself how many ballots it has. Below kFirstBallotEpoch the stride is 1.
 inline constexpr Epoch kFirstBallotEpoch = Epoch{1} << 48;
 inline constexpr Epoch kEpochStride = 1024;
-// The number before an epoch is the term of a lineage's snapshot (rule X).
-inline constexpr uint64_t kMaxBallot = kEpochStride - 2;
+// The monitors jump here once no server of release 34df209 runs, whose skips end near 2^61. The ballots of one term
+// last a week at 6.9 a second (journal/ballot-range.md).
+inline constexpr Epoch kFirstWideEpoch = Epoch{9} << 58;
+inline constexpr Epoch kWideEpochStride = Epoch{1} << 22;
 
 constexpr bool AllowsBallots(Epoch epoch) { return epoch >= kFirstBallotEpoch; }
 constexpr bool AllowsBallots(Term term) { return AllowsBallots(term.value()); }
+
+constexpr Epoch GetEpochStride(Epoch epoch) {
+  if (epoch >= kFirstWideEpoch) return kWideEpochStride;
+  return AllowsBallots(epoch) ? kEpochStride : 1;
+}
 
 // With ballots no primary holds a read lease, so ClusterSettings::read_lease_us only marks a map that had earlier
 // epochs without them. Clients of release 0244dab could not decode a further field.
@@ -26,9 +33,7 @@ inline bool HasUpgradeMark(const ClusterMap& map) {
 template <typename T>
 concept HasBallot = std::same_as<T, Term> || std::same_as<T, RowVersion>;
 
-constexpr uint64_t GetBallot(HasBallot auto number) {
-  return AllowsBallots(number.value()) ? number.value() % kEpochStride : 0;
-}
+constexpr uint64_t GetBallot(HasBallot auto number) { return number.value() & (GetEpochStride(number.value()) - 1); }
 constexpr Epoch RoundDownToEpoch(HasBallot auto number) { return number.value() - GetBallot(number); }
 
 // Returns the term or row version as the map has it.
@@ -41,7 +46,11 @@ constexpr T AddToBallot(T number, uint64_t increment) {
   return T(number.value() + increment);
 }
 
-constexpr Epoch GetFollowingEpoch(Epoch epoch) { return epoch + (AllowsBallots(epoch) ? kEpochStride : 1); }
+constexpr Epoch GetFollowingEpoch(Epoch epoch) { return epoch + GetEpochStride(epoch); }
+
+// Returns the highest ballot of the map term of `term`. The number after it is the term of a lineage's snapshot (rule
+// X). Requires: AllowsBallots(term).
+constexpr Term GetLastBallotTerm(Term term) { return Term(GetFollowingEpoch(RoundDownToEpoch(term)) - 2); }
 
 // Whether a holder of a row with `row_version` knows the primary of `term`, or a later one.
 constexpr bool KnowsTerm(RowVersion row_version, Term term) {

@@ -57,6 +57,8 @@ struct GroupOptions {
   Duration verification_lifetime = 30s;
   bool starts_takeovers = true;      // Rule T. Without it, only the monitors replace a primary.
   Duration takeover_timeout = 50ms;  // A voter that expects a ballot asks the monitors for a term after this time.
+  // The least distance from one ballot to the next. Tests raise it to reach high ballots in a few takeovers.
+  uint64_t ballot_increment = 1;
   // Without monitors, a primary hands its groups over once a sync or a read of its disk has run for this time.
   Duration hung_disk_timeout = 2s;
   Duration voter_change_timeout = 5s;

@@ -157,7 +157,8 @@ void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const Moni
   size_t count = 0;
   for (GroupId group = 0; group < builder.GetGroupCount() && count < options.ratifications_per_epoch; ++group) {
     const Term term = builder.GetRow(group).term;
-    const bool is_due = !AllowsBallots(term) || reports.GetBallotAge(group) >= options.ratification_delay;
+    const bool has_fewer_ballots = GetEpochStride(term.value()) < GetEpochStride(builder.GetEpoch());
+    const bool is_due = has_fewer_ballots || reports.GetBallotAge(group) >= options.ratification_delay;
     if (!is_due || term == Term(builder.GetEpoch())) continue;
     // The row of a held group cannot change (rule E), so it must not use up the limit.
     if (builder.GetBase().held_groups.contains(group) && !KASKADE_PLANTED_BUG("ratify_held_group")) continue;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <random>
 
+#include "base/environment.h"
 #include "base/log.h"
 #include "base/service_manager.h"
 #include "base/status.h"
@@ -31,12 +32,6 @@ Status ValidateSettings(const Config& config, const MonitorProcessOptions& optio
   if (config.group_count == 0) return refuse("a monitor needs the setting group_count");
   if (config.initial_node_count < kReplicaCount) return refuse("initial_node_count must be at least 3");
   return {};
-}
-
-template <std::unsigned_integral T>
-std::optional<T> ReadEnvironmentNumber(const char* name) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? std::nullopt : ParseUnsigned<T>(text);
 }
 
 MonitorOptions MakeMonitorOptions(const Config& config, uint32_t index) {

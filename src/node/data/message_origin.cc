@@ -8,12 +8,11 @@
 namespace kaskade {
 namespace {
 
-// The number of epochs by which a message may be ahead of the map. A new leading monitor skips at least 2^20.
+// The number of epochs by which a message may be ahead of the map. A new leading monitor skips at least 256.
 constexpr Epoch kMaxEpochLead = 16;
 
 bool IsDistant(const ClusterMap& map, Epoch epoch) {
-  const Epoch stride = GetFollowingEpoch(map.epoch) - map.epoch;
-  return epoch > map.epoch + kMaxEpochLead * stride && !KASKADE_PLANTED_BUG("accept_distant_epoch");
+  return epoch > map.epoch + kMaxEpochLead * GetEpochStride(map.epoch) && !KASKADE_PLANTED_BUG("accept_distant_epoch");
 }
 
 // `known_number` is the highest term or row version that the node has for the group.

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/environment.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "base/service_manager.h"
@@ -49,6 +50,10 @@ class NodeProcess final : private Actor {
                                                 .client_memory_bytes = size_t{options_.client_memory_mb} << 20};
     KASKADE_RETURN_IF_ERROR(MoveValue(Transport::Create(*loop_, config_, transport_options), transport_));
     options_.node.group.starts_takeovers = config_.takeover;
+    if (fault_switches_) {
+      options_.node.group.ballot_increment =
+          std::max(ReadEnvironmentNumber<uint32_t>("KASKADE_BALLOT_INCREMENT").value_or(1), 1U);
+    }
     if (config_.rack_recovery_mb_per_s != 0) {
       options_.node.group.rack_recovery_bytes_per_s = uint64_t{config_.rack_recovery_mb_per_s} * 1'000'000;
     }

@@ -41,7 +41,7 @@ bool WinsBallot(const Replica& replica, const Offer& offer) {
   const GroupRow& row = replica.row();
   const GroupHeader& header = offer.header;
   return IsEligibleForBallot(replica, header.sender) && offer.term > std::max(row.term, replica.promised_term()) &&
-         RoundDownToEpoch(offer.term) == RoundDownToEpoch(row.term) && GetBallot(offer.term) <= kMaxBallot &&
+         RoundDownToEpoch(offer.term) == RoundDownToEpoch(row.term) && offer.term <= GetLastBallotTerm(row.term) &&
          GetBallotOwner(row, offer.term) == replica.context.self &&
          (RoundDownToEpoch(header.row_version) == RoundDownToEpoch(row.version) ||
           KASKADE_PLANTED_BUG("accept_offer_of_old_row")) &&
@@ -104,9 +104,13 @@ void Takeover::RequestPrimary(NodeId node) {
 bool Takeover::OfferBallot(Member owner) {
   if (!IsEligibleForBallot(replica_, owner)) return false;
   const GroupRow& row = replica_.row();
-  Term term = AddToBallot(std::max(row.term, replica_.promised_term()), 1);
+  Term term = AddToBallot(std::max(row.term, replica_.promised_term()), replica_.options().ballot_increment);
   while (GetBallotOwner(row, term) != owner) term = AddToBallot(term, 1);
-  if (term > AddToBallot(RemoveBallot(row.term), kMaxBallot)) return false;
+  if (term > GetLastBallotTerm(row.term)) {
+    KASKADE_COVER("takeover: no ballot is left");
+    return false;
+  }
+  if (GetBallot(term) >= kEpochStride) KASKADE_COVER("takeover: offer a wide ballot");
   KASKADE_COVER("takeover: offer a ballot");
   replica_.PromiseBallot(term);
   request_time_ = replica_.now() + replica_.options().takeover_timeout;

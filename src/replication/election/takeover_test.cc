@@ -429,5 +429,42 @@ TEST_F(TakeoverTest, PrimaryStartsNoVoterChangeWithoutAMonitor) {
   EXPECT_EQ(CountTakeovers(), 1);
 }
 
+// Nodes 0 and 1 replace each other `count` times without an epoch. Returns the term of the last write.
+Term AlternatePrimaries(ScriptedCluster& cluster, NodeId count) {
+  Term term = 0;
+  for (NodeId index = 0; index < count; ++index) {
+    const NodeId successor = (index + 1) % 2;
+    cluster.StartTakeover(2, index % 2, successor);
+    cluster.RunFor(20ms);
+    const WriteReply reply = cluster.Write(successor, cluster.MakePut("key", "value"));
+    EXPECT_EQ(reply.header.code, ReplyCode::kOk);
+    EXPECT_GT(GetTerm(reply.position), term);
+    term = GetTerm(reply.position);
+  }
+  return term;
+}
+
+TEST(BallotRangeTest, GroupTakesOverThousandsOfTimesWithoutAnEpoch) {
+  ScriptedCluster cluster;
+  cluster.SetMonitored(false);
+  EXPECT_EQ(AlternatePrimaries(cluster, 2000), AddToBallot(cluster.row().term, 3000));
+  cluster.Appoint(2);
+  cluster.RunFor(20ms);
+  EXPECT_EQ(cluster.Read(2, "key"), "value");
+}
+
+TEST(BallotRangeTest, NarrowTermKeepsItsRangeUnderAWideRowVersion) {
+  ScriptedCluster cluster({.ballot_increment = 500}, /*serial_steps=*/0, kFirstBallotEpoch);
+  cluster.SkipEpochs((kFirstWideEpoch - kFirstBallotEpoch) / kEpochStride - 1);
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {2, 1, 0}; });
+  ASSERT_EQ(cluster.row().version, RowVersion(kFirstWideEpoch));
+  cluster.RunFor(20ms);
+  EXPECT_EQ(AlternatePrimaries(cluster, 2), Term(kFirstBallotEpoch + 1002));
+  cluster.StartTakeover(2, 0, 1);
+  cluster.RunFor(20ms);
+  EXPECT_EQ(cluster.GetCounter(1, "takeovers"), 1);
+  EXPECT_THAT(cluster.GetTermRequests(), Not(IsEmpty()));
+}
+
 }  // namespace
 }  // namespace kaskade

@@ -31,7 +31,7 @@ class ScriptedCluster {
   // Nodes 0 to 2 are the voters, and node 0 is the primary. A `first_epoch` below kFirstBallotEpoch stands for a
   // cluster without takeovers.
   explicit ScriptedCluster(const GroupOptions& options = {}, uint8_t serial_steps = 0,
-                           Epoch first_epoch = kFirstBallotEpoch)
+                           Epoch first_epoch = kFirstWideEpoch)
       : options_(options) {
     map_.epoch = first_epoch;
     map_.settings.serial_steps = serial_steps;
@@ -67,7 +67,7 @@ class ScriptedCluster {
   template <typename Change>
   void CommitEpoch(Change change) {
     const ClusterMap previous = map_;
-    map_.epoch += (GetFollowingEpoch(map_.epoch) - map_.epoch) * (1 + std::exchange(skipped_epoch_count_, 0));
+    map_.epoch += GetEpochStride(map_.epoch) * (1 + std::exchange(skipped_epoch_count_, 0));
     change(map_);
     if (row() != previous.groups[0]) map_.groups[0].version = RowVersion(map_.epoch);
     MapDelta delta = map_.MakeSnapshot();
@@ -97,7 +97,7 @@ class ScriptedCluster {
   // Gives only `node` an epoch above all later ones, which etcd then loses (rule E). It gets no other map.
   void DeliverLostEpoch(NodeId node) {
     Host& host = *hosts_.at(node);
-    const MapDelta delta{.base_epoch = host.map.epoch, .epoch = map_.epoch + 1000 * kEpochStride};
+    const MapDelta delta{.base_epoch = host.map.epoch, .epoch = map_.epoch + 1000 * GetEpochStride(map_.epoch)};
     ASSERT_TRUE(host.map.ApplyDelta(delta));
     host.service->HandleMapDelta(delta);
   }
