@@ -14,7 +14,7 @@ bucket. A removed key also worked until the gateway was restarted.
 ## Where they are checked
 
 Each row of the table of operations names what a key must cover, and `AuthorizeRequest` checks it before the handler
-and before any read, so a denial does not reveal whether a bucket or an object exists. The field is positional: a new
+and before any read of the object, so a denial does not reveal whether a bucket or an object exists. The field is positional: a new
 operation does not compile without it. The source of a copy is checked whenever the header is there, whatever the
 operation. Only two handlers know of keys, because their names are not in the request's header: DeleteObjects and ListBuckets.
 

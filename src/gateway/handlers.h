@@ -3,12 +3,13 @@
 // One function for each S3 operation. They throw S3Error.
 
 #include "gateway/auth/authorization.h"
+#include "gateway/buckets/configuration_cache.h"
 #include "gateway/multipart/multipart.h"
 #include "gateway/request_body.h"
 
 namespace kaskade::gateway {
 
-// An authenticated and authorized request, and the stores that serve it.
+// An authorized request, and the stores that serve it.
 struct Context {
   const S3Request& request;
   const ObjectName name;
@@ -18,8 +19,9 @@ struct Context {
   MultipartStore& uploads;
   RecentPuts* recent_puts = nullptr;
   PutSequencer* put_sequencer = nullptr;
-  const S3Credential* credential = nullptr;
-  std::vector<std::string> deleted_keys;  // Set by DeleteObjects; see RequestRecord.
+  ConfigurationCache* configurations = nullptr;
+  const S3Credential* credential = nullptr;  // Null for an unsigned request.
+  std::vector<std::string> deleted_keys;     // Set by DeleteObjects; see RequestRecord.
 };
 
 // bucket_handlers.cc
@@ -29,6 +31,15 @@ Task<HttpResponse> HandleHeadBucket(Context& context);
 Task<HttpResponse> HandleDeleteBucket(Context& context);
 Task<HttpResponse> HandleGetBucketLocation(Context& context);
 Task<HttpResponse> HandleGetBucketVersioning(Context& context);
+
+// configuration_handlers.cc
+Task<HttpResponse> HandleGetBucketPolicy(Context& context);
+Task<HttpResponse> HandlePutBucketPolicy(Context& context);
+Task<HttpResponse> HandleDeleteBucketPolicy(Context& context);
+Task<HttpResponse> HandleGetBucketCors(Context& context);
+Task<HttpResponse> HandlePutBucketCors(Context& context);
+Task<HttpResponse> HandleDeleteBucketCors(Context& context);
+Task<HttpResponse> HandlePreflight(Context& context);
 
 // list_handlers.cc
 Task<HttpResponse> HandleListObjects(Context& context);
@@ -43,6 +54,7 @@ Task<HttpResponse> HandleGetObjectTagging(Context& context);
 
 // write_handlers.cc
 Task<HttpResponse> HandlePutObject(Context& context);
+Task<HttpResponse> HandlePostObject(Context& context);  // For the request of a FormUpload.
 Task<HttpResponse> HandleCopyObject(Context& context);
 Task<HttpResponse> HandleDeleteObject(Context& context);
 Task<HttpResponse> HandleDeleteObjects(Context& context);

@@ -21,6 +21,7 @@ inline constexpr std::string_view kBucketCopyPrefix = ".s3/c/";       // NAME/NU
 inline constexpr std::string_view kBucketTombstonePrefix = ".s3/d/";  // NAME/BUCKET_ID
 inline constexpr std::string_view kBucketIndexPrefix = ".s3/i/";      // NUMBER
 inline constexpr std::string_view kObjectPrefix = ".s3/o/";           // NAME/BUCKET_ID/KEY
+inline constexpr std::string_view kDocumentPrefix = ".s3/p/";         // NAME/BUCKET_ID/DOCUMENT/NUMBER
 inline constexpr std::string_view kResultPrefix = ".s3/r/";           // NAME/BUCKET_ID/UPLOAD_ID
 inline constexpr std::string_view kUploadIndexPrefix = ".s3/u/";      // NAME/BUCKET_ID/KEY, a zero byte, UPLOAD_ID
 inline constexpr std::string_view kUploadPrefix = ".s3/m/";  // UPLOAD_ID/, UPLOAD_ID/dDATA_ID, UPLOAD_ID/pNUMBER
@@ -43,6 +44,9 @@ struct BucketIdentity {
   }
   std::string GetResultKey(std::string_view upload_id) const {
     return fmt::format("{}{}/{}/{}", kResultPrefix, name, id, upload_id);
+  }
+  std::string GetDocumentPrefix(std::string_view document) const {
+    return fmt::format("{}{}/{}/{}/", kDocumentPrefix, name, id, document);
   }
   std::string GetTombstoneKey() const { return fmt::format("{}{}/{}", kBucketTombstonePrefix, name, id); }
   auto operator<=>(const BucketIdentity&) const = default;
@@ -104,6 +108,18 @@ struct BucketIndexRecord {
   bool complete = false;
   std::vector<BucketIdentity> buckets;
 };
+
+// Of a replica of a bucket's document, whose payload is the text. The greatest record is the current revision.
+struct DocumentRecord {
+  auto operator<=>(const DocumentRecord&) const = default;
+
+  uint64_t sequence = 0;
+  std::string writer_id;
+};
+
+// The names of a bucket's documents.
+inline constexpr std::string_view kPolicyDocument = "policy";
+inline constexpr std::string_view kCorsDocument = "cors";
 
 struct Checksum {
   Algorithm algorithm = Algorithm::kNone;

@@ -33,8 +33,10 @@ constexpr auto kOperations = std::to_array<Operation>({
      {"x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"}},
     {"GetObjectTagging", "GET", kObject, Access::kObject, "tagging", "", HandleGetObjectTagging, {"versionId"}},
     {"ListParts", "GET", kObject, Access::kObject, "uploadId", "", HandleListParts, {"max-parts part-number-marker"}},
-    {"GetObject", "GET", kObject, Access::kObject, "", "", HandleGetObject, {kReadParameters}, {kReadConditions}},
-    {"HeadObject", "HEAD", kObject, Access::kObject, "", "", HandleGetObject, {kReadParameters}, {kReadConditions}},
+    {"GetObject", "GET", kObject, Access::kReadableObject, "", "", HandleGetObject, {kReadParameters},
+     {kReadConditions}},
+    {"HeadObject", "HEAD", kObject, Access::kReadableObject, "", "", HandleGetObject, {kReadParameters},
+     {kReadConditions}},
     {"UploadPartCopy", "PUT", kObject, Access::kObject, "uploadId", "x-amz-copy-source", HandleUploadPartCopy,
      {"partNumber"},
      {kCopySource, "x-amz-copy-source-range"}},
@@ -53,6 +55,16 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"AbortMultipartUpload", "DELETE", kObject, Access::kObject, "uploadId", "", HandleAbortMultipartUpload},
     {"DeleteObject", "DELETE", kObject, Access::kObject, "", "", HandleDeleteObject, {"versionId"},
      {"if-match x-amz-if-match-size x-amz-if-match-last-modified-time"}},
+    {"Preflight", "OPTIONS", kObject, Access::kAnyone, "", "", HandlePreflight, {}, {}, Body::kIgnored},
+    {"Preflight", "OPTIONS", kBucket, Access::kAnyone, "", "", HandlePreflight, {}, {}, Body::kIgnored},
+    {"GetBucketPolicy", "GET", kBucket, Access::kWholeBucket, "policy", "", HandleGetBucketPolicy},
+    {"PutBucketPolicy", "PUT", kBucket, Access::kAllBuckets, "policy", "", HandlePutBucketPolicy, {},
+     {kChecksum, "x-amz-trailer x-amz-confirm-remove-self-bucket-access"}, Body::kRead},
+    {"DeleteBucketPolicy", "DELETE", kBucket, Access::kAllBuckets, "policy", "", HandleDeleteBucketPolicy},
+    {"GetBucketCors", "GET", kBucket, Access::kWholeBucket, "cors", "", HandleGetBucketCors},
+    {"PutBucketCors", "PUT", kBucket, Access::kAllBuckets, "cors", "", HandlePutBucketCors, {},
+     {kChecksum, "x-amz-trailer"}, Body::kRead},
+    {"DeleteBucketCors", "DELETE", kBucket, Access::kAllBuckets, "cors", "", HandleDeleteBucketCors},
     {"GetBucketLocation", "GET", kBucket, Access::kBucketPart, "location", "", HandleGetBucketLocation},
     {"GetBucketVersioning", "GET", kBucket, Access::kBucketPart, "versioning", "", HandleGetBucketVersioning},
     {"ListMultipartUploads", "GET", kBucket, Access::kPrefix, "uploads", "", HandleListMultipartUploads,
@@ -69,8 +81,10 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"DeleteObjects", "POST", kBucket, Access::kBucketPart, "delete", "", HandleDeleteObjects,
      {}, {kChecksum, "x-amz-trailer"},
      Body::kRead},
+    {"PostObject", "POST", kBucket, Access::kObject, "", "", HandlePostObject, {}, {kChecksum, "x-amz-meta-*"},
+     Body::kForm},
     {"DeleteBucket", "DELETE", kBucket, Access::kWholeBucket, "", "", HandleDeleteBucket},
-    {"ListBuckets", "GET", kService, Access::kNone, "", "", HandleListBuckets,
+    {"ListBuckets", "GET", kService, Access::kAnyKey, "", "", HandleListBuckets,
      {"prefix max-buckets continuation-token bucket-region"}},
 });
 // clang-format on
@@ -98,10 +112,9 @@ constexpr std::string_view kCreationHeaders =
 
 // Names that mean something in the S3 API without being in kOperations, in lowercase.
 constexpr std::string_view kOtherParameters =
-    "abac accelerate acl analytics annotation* cors encryption intelligent-tiering inventory legal-hold lifecycle "
+    "abac accelerate acl analytics annotation* encryption intelligent-tiering inventory legal-hold lifecycle "
     "logging max-annotation-results max-directory-buckets metadataconfiguration metadataannotationtable "
     "metadatainventorytable metadatajournaltable metadatatable metrics notification object-lock ownershipcontrols "
-    "policy "
     "policystatus publicaccessblock renameobject replication requestpayment restore retention select select-type "
     "session torrent website response-* range if-*";
 
@@ -210,6 +223,8 @@ Resource GetResource(const S3Request& request) {
   return request.bucket.empty() ? kService : kBucket;
 }
 
+}  // namespace
+
 const Operation* MatchOperation(const S3Request& request) {
   const Resource resource = GetResource(request);
   const auto* operation = std::ranges::find_if(kOperations, [&](const Operation& candidate) {
@@ -220,19 +235,18 @@ const Operation* MatchOperation(const S3Request& request) {
   return operation == kOperations.end() ? nullptr : operation;
 }
 
-}  // namespace
+void ValidateRequest(const Operation& operation, const S3Request& request) {
+  if (operation.access == Access::kAnyone) return;  // A preflight has the URL of any other request.
+  for (const Field& parameter : request.parameters) CheckParameter(operation, request, parameter);
+  for (const Field& header : request.http.headers) CheckHeader(operation, request, header);
+  for (const Field& header : request.query_headers) CheckHeader(operation, request, header);
+}
 
-const Operation& FindOperation(const S3Request& request) {
-  if (const Operation* operation = MatchOperation(request)) {
-    for (const Field& parameter : request.parameters) CheckParameter(*operation, request, parameter);
-    for (const Field& header : request.http.headers) CheckHeader(*operation, request, header);
-    for (const Field& header : request.query_headers) CheckHeader(*operation, request, header);
-    return *operation;
-  }
+void RefuseUnmatchedRequest(const S3Request& request) {
   RefuseUnsupportedOperation(request);
-  // S3 has further POST and OPTIONS requests for buckets and objects.
+  // S3 has further POST requests for objects.
   const std::string& method = request.http.method;
-  const bool may_be_in_api = GetResource(request) != kService && (method == "POST" || method == "OPTIONS");
+  const bool may_be_in_api = GetResource(request) == kObject && method == "POST";
   throw S3Error(may_be_in_api ? kNotImplemented : kMethodNotAllowed, "This {} request is not supported.", method);
 }
 

@@ -9,7 +9,12 @@ namespace kaskade::gateway {
 
 enum class Resource : uint8_t { kService, kBucket, kObject };
 
-enum class Body : uint8_t { kNone, kRead };
+enum class Body : uint8_t {
+  kNone,
+  kRead,
+  kForm,  // It has the signature, the key and the headers; see FormUpload.
+  kIgnored,
+};
 
 // Each list has names that are separated by spaces. "x*" matches a prefix.
 using NameLists = std::array<std::string_view, 4>;
@@ -32,9 +37,12 @@ struct Operation {
   Body body = Body::kNone;
 };
 
-// Returns the operation that `request` asks for. Throws S3Error if there is none, or if the request has a
-// parameter or a header that asks for something that the operation would not do.
-const Operation& FindOperation(const S3Request& request);
+// Returns the operation that the method, the resource and the selecting parameters of `request` fit, or null.
+const Operation* MatchOperation(const S3Request& request);
+// Throws S3Error if `request` has a parameter or a header that asks for something that `operation` would not do.
+void ValidateRequest(const Operation& operation, const S3Request& request);
+// Throws the S3Error for a request that matches no operation.
+[[noreturn]] void RefuseUnmatchedRequest(const S3Request& request);
 
 // Returns the value of the Allow header for the resource of `request`.
 std::string ListAllowedMethods(const S3Request& request);

@@ -119,7 +119,13 @@ TEST(S3RequestTest, CopySourceHasNoParameterExceptTheVersion) {
 std::string RouteRequest(const std::string& method, const std::string& target, std::vector<Field> headers = {}) {
   const HttpRequest http{method, target, std::move(headers)};
   std::string name;
-  const std::string error = GetErrorName([&] { name = FindOperation(ParseS3Request(http, {})).name; });
+  const std::string error = GetErrorName([&] {
+    const S3Request request = ParseS3Request(http, {});
+    const Operation* operation = MatchOperation(request);
+    if (operation == nullptr) RefuseUnmatchedRequest(request);
+    ValidateRequest(*operation, request);
+    name = operation->name;
+  });
   return name.empty() ? error : name;
 }
 
@@ -172,13 +178,13 @@ TEST(OperationsTest, IgnoresAHeaderThatAsksNothingOfTheOperation) {
 TEST(OperationsTest, RefusesWhatItWouldOtherwiseIgnore) {
   EXPECT_EQ(RouteRequest("PUT", "/b/k", {{"x-amz-acl", "private"}}), "PutObject");
   for (const char* target :
-       {"/b/k?acl", "/b/k?tagging", "/b/k?partNumber=1", "/b/k?X-Amz-Acl=public-read", "/b?cors"}) {
+       {"/b/k?acl", "/b/k?tagging", "/b/k?partNumber=1", "/b/k?X-Amz-Acl=public-read", "/b?website"}) {
     EXPECT_EQ(RouteRequest("PUT", target), "NotImplemented") << target;
   }
   for (const char* name : {"x-amz-server-side-encryption", "x-amz-tagging", "content-range", "if-unmodified-since"}) {
     EXPECT_EQ(RouteRequest("PUT", "/b/k", {{name, "x"}}), "NotImplemented") << name;
   }
-  EXPECT_EQ(RouteRequest("DELETE", "/b?policy"), "NotImplemented");
+  EXPECT_EQ(RouteRequest("DELETE", "/b?lifecycle"), "NotImplemented");
   EXPECT_EQ(RouteRequest("DELETE", "/b/k?tagging"), "NotImplemented");
 }
 

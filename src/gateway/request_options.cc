@@ -82,8 +82,9 @@ ContentSource GetBodySource(Context& context) {
     throw S3Error(kMissingContentLength, "The request needs Content-Length or Transfer-Encoding.");
   }
   const Algorithm stated = body.GetChecksumAlgorithm();
-  return {body, body.GetSize(), stated != Algorithm::kNone ? stated : FindRequestedAlgorithm(context.request),
-          body.DelegatePayloadHash(), [&body](const Content& content, std::string_view sha256) {
+  return {body, body.GetSize() ? body.GetSize() : context.request.http.max_content_length,
+          stated != Algorithm::kNone ? stated : FindRequestedAlgorithm(context.request), body.DelegatePayloadHash(),
+          [&body](const Content& content, std::string_view sha256) {
             body.VerifyPayloadHash(sha256);
             body.VerifyContent(content);
           }};

@@ -11,8 +11,7 @@ std::string_view GetChecksumTypeName(const Checksum& checksum) {
 
 }  // namespace
 
-HttpResponse MakeUploadResponse(const Content& content) {
-  HttpResponse response;
+HttpResponse MakeUploadResponse(const Content& content, HttpResponse response) {
   response.AddHeader("ETag", FormatEtag(content));
   AddChecksumHeader(response, content.checksum);
   return response;

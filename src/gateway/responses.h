@@ -11,7 +11,7 @@
 namespace kaskade::gateway {
 
 // Answers a request that stored an object or a part from its body.
-HttpResponse MakeUploadResponse(const Content& content);
+HttpResponse MakeUploadResponse(const Content& content, HttpResponse response = {});
 XmlWriter StartCopyResult(std::string_view root_name, const Content& content, std::optional<uint64_t> modified_unix_us);
 HttpResponse MakeEmptyResponse(int status);
 

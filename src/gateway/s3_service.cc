@@ -6,6 +6,7 @@
 #include "gateway/http/date.h"
 #include "gateway/operations.h"
 #include "gateway/runtime/request_scope.h"
+#include "gateway/unsupported_operations.h"
 #include "gateway/xml.h"
 
 namespace kaskade::gateway {
@@ -31,6 +32,12 @@ Task<HttpResponse> RunHandler(const Operation& operation, Context& context) {
   ThrowTooManyConflicts();
 }
 
+// Any other request without a signature is refused before the rest of it is examined.
+bool IsAnonymous(const Operation& operation, const S3Request& request) {
+  return operation.access == Access::kAnyone ||
+         (operation.access == Access::kReadableObject && !HasSignature(request) && !FindUnsupportedOperation(request));
+}
+
 HttpResponse MakeErrorResponse(const S3Error& error, std::string_view request_id) {
   XmlWriter xml("Error");
   // A message may quote the request, and XML cannot hold arbitrary bytes.
@@ -52,6 +59,7 @@ S3Service::S3Service(Client& client, Executor& executor, S3Credentials credentia
     : shared_(shared),
       storage_(client, executor),
       buckets_(storage_, shared.retained_versions),
+      configurations_(storage_, buckets_, shared.configuration_change_count),
       uploads_(storage_, buckets_, min_part_size),
       readiness_(storage_),
       authenticator_(std::move(credentials)),
@@ -66,31 +74,12 @@ Task<HttpResponse> S3Service::HandleS3Request(const HttpRequest& http, ByteSourc
   RequestRecord record{.start = storage_.GetExecutor().ReadClock(), .http = &http, .request_id = request_id};
   RequestScope* scope = co_await CurrentScope();
   std::optional<S3Request> request;
+  std::unique_ptr<FormUpload> form;
   HttpResponse response;
   try {
     record.request = &request.emplace(ParseS3Request(http, shared_.domains));
-    Authentication authentication =
-        authenticator_.Authenticate(*request, static_cast<int64_t>(record.start.unix_us / kMicrosecondsPerSecond));
-    record.access_key = authentication.access_key;
-    const Operation& operation = FindOperation(*request);
-    record.operation = operation.name;
-    if (scope != nullptr) scope->GetMemory().SetQueue({&storage_.GetExecutor(), operation.name});
-    const std::shared_ptr<const S3Credential> credential = std::move(authentication.credential);
-    AuthorizeRequest(*credential, operation, *request);
-    RequestBody body(*request, std::move(authentication), http_body);
-    if (operation.IsWrite() && operation.body == Body::kNone) co_await body.VerifyEmpty();
-    Context context{*request,
-                    {request->bucket, request->key},
-                    body,
-                    storage_,
-                    buckets_,
-                    uploads_,
-                    &recent_puts_,
-                    &shared_.put_sequencer,
-                    credential.get()};
-    response = co_await RunHandler(operation, context);
+    response = co_await RunRequest(record, http_body, form);
     record.status = response.status;
-    record.deleted_keys = std::move(context.deleted_keys);
   } catch (const S3Error& error) {
     response = MakeErrorResponse(error, request_id);
     if (request && error.code() == kMethodNotAllowed) response.AddHeader("Allow", ListAllowedMethods(*request));
@@ -104,8 +93,70 @@ Task<HttpResponse> S3Service::HandleS3Request(const HttpRequest& http, ByteSourc
     spdlog::log(is_failure ? spdlog::level::warn : spdlog::level::debug, "{} {}: {}: {}", record.operation,
                 EscapeText(TakeToken(target, '?')), error.code().name, EscapeText(error.what()));
   }
+  // An unsigned request without Origin still needs Vary, since its response can be cached for others.
+  if (request && http.method != "OPTIONS" && (record.access_key.empty() || FindField(http.headers, "origin"))) {
+    co_await AddCorsHeaders(*request, response);
+  }
   FinishRequest(record, response);
   co_return response;
+}
+
+Task<HttpResponse> S3Service::RunRequest(RequestRecord& record, ByteSource& http_body,
+                                         std::unique_ptr<FormUpload>& form) {
+  const auto now_unix_s = static_cast<int64_t>(record.start.unix_us / kMicrosecondsPerSecond);
+  const Operation* operation = MatchOperation(*record.request);
+  Authentication authentication;
+  if (operation != nullptr && operation->body == Body::kForm) {
+    ValidateRequest(*operation, *record.request);
+    form = std::make_unique<FormUpload>(*record.request, http_body);
+    authentication = co_await form->Authenticate(authenticator_, now_unix_s);
+    record.request = &form->GetRequest();
+  } else if (operation != nullptr && IsAnonymous(*operation, *record.request)) {
+    authentication.payload_hash = kUnsignedPayload;
+  } else {
+    authentication = authenticator_.Authenticate(*record.request, now_unix_s);
+  }
+  const S3Request& request = *record.request;
+  const std::shared_ptr<const S3Credential> credential = std::move(authentication.credential);
+  record.access_key = authentication.access_key;
+  if (operation == nullptr) RefuseUnmatchedRequest(request);
+  ValidateRequest(*operation, request);
+  record.operation = operation->name;
+
+  const std::optional<ObjectName> public_object = AuthorizeRequest(credential.get(), *operation, request);
+  if (public_object) co_await AuthorizePublicRead(configurations_, *public_object);
+
+  RequestScope* scope = co_await CurrentScope();
+  if (scope != nullptr) scope->GetMemory().SetQueue({&storage_.GetExecutor(), operation->name});
+  RequestBody body(request, std::move(authentication), form ? *form : http_body);
+  if (operation->IsWrite() && operation->body == Body::kNone) co_await body.VerifyEmpty();
+  Context context{request,
+                  {request.bucket, request.key},
+                  body,
+                  storage_,
+                  buckets_,
+                  uploads_,
+                  &recent_puts_,
+                  &shared_.put_sequencer,
+                  &configurations_,
+                  credential.get()};
+  HttpResponse response = co_await RunHandler(*operation, context);
+  record.deleted_keys = std::move(context.deleted_keys);
+  co_return response;
+}
+
+// Errors get these headers too, or a page could not read them.
+Task<> S3Service::AddCorsHeaders(const S3Request& request, HttpResponse& response) {
+  std::shared_ptr<const BucketConfiguration> configuration = configurations_.FindCached(request.bucket);
+  if (!configuration && response.status < 500 && FindField(request.http.headers, "origin")) {
+    try {
+      configuration = co_await configurations_.Get(request.bucket);
+    } catch (const S3Error& error) {
+      // The request has run, so its outcome stands. Without the headers, a page cannot read it.
+      spdlog::debug("added no CORS headers: {}", EscapeText(error.what()));
+    }
+  }
+  if (configuration) configuration->cors_rules.AddHeaders(request.http, response);
 }
 
 HttpResponse S3Service::RefuseRequest(const HttpRequest& http, const S3Error& error) {

@@ -6,6 +6,8 @@
 
 #include "gateway/access_log.h"
 #include "gateway/auth/signature.h"
+#include "gateway/browser/form_upload.h"
+#include "gateway/buckets/configuration_cache.h"
 #include "gateway/http/http_server.h"
 #include "gateway/multipart/multipart.h"
 #include "gateway/readiness.h"
@@ -19,6 +21,7 @@ struct SharedState {
   std::unique_ptr<AccessLog> access_log;  // May be null.
   RequestMetrics metrics;
   PutSequencer put_sequencer;
+  std::atomic<uint64_t> configuration_change_count = 0;
   std::shared_ptr<RetainedVersions> retained_versions = std::make_shared<RetainedVersions>();
 };
 
@@ -36,6 +39,10 @@ class S3Service final : public HttpHandler {
 
  private:
   Task<HttpResponse> HandleS3Request(const HttpRequest& http, ByteSource& http_body);
+  // Authenticates, authorizes and runs `record.request`. For a PostObject it sets `form`, into which `record` then
+  // points.
+  Task<HttpResponse> RunRequest(RequestRecord& record, ByteSource& http_body, std::unique_ptr<FormUpload>& form);
+  Task<> AddCorsHeaders(const S3Request& request, HttpResponse& response);
   std::string GenerateRequestId() { return fmt::format("{}{:010X}", request_id_prefix_, ++request_count_); }
   // Adds the request's ID to `response`, and the request to the metrics and the access log.
   void FinishRequest(RequestRecord& record, HttpResponse& response);
@@ -43,6 +50,7 @@ class S3Service final : public HttpHandler {
   SharedState& shared_;
   Storage storage_;
   BucketCatalog buckets_;
+  ConfigurationCache configurations_;
   MultipartStore uploads_;
   RecentPuts recent_puts_;
   ReadinessProbe readiness_;

@@ -29,6 +29,13 @@ std::vector<std::string_view> SplitList(std::string_view text, char separator) {
   return items;
 }
 
+bool MatchesWildcard(std::string_view pattern, std::string_view text) {
+  const size_t index = pattern.find('*');
+  if (index == std::string_view::npos) return pattern == text;
+  return text.size() >= pattern.size() - 1 && text.starts_with(pattern.substr(0, index)) &&
+         text.ends_with(pattern.substr(index + 1));
+}
+
 std::string ConvertToLowercase(std::string_view text) {
   std::string result(text);
   for (char& character : result) {

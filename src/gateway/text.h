@@ -18,6 +18,9 @@ std::string_view TrimSpaces(std::string_view text);
 // Returns the trimmed, non-empty items of a list.
 std::vector<std::string_view> SplitList(std::string_view text, char separator = ',');
 
+// Whether `text` equals `pattern`, whose first '*', if any, stands for any text.
+bool MatchesWildcard(std::string_view pattern, std::string_view text);
+
 std::string ConvertToLowercase(std::string_view text);
 bool IsValidUtf8(std::string_view text);
 

@@ -8,7 +8,7 @@
 namespace kaskade::gateway {
 
 // Returns the name of the operation that `request` asks for, if the S3 API has it and the gateway does not. It only
-// serves errors and logs: FindOperation also refuses operations that are unknown here.
+// chooses an error: ValidateRequest also refuses operations that are unknown here.
 std::optional<std::string_view> FindUnsupportedOperation(const S3Request& request);
 
 }  // namespace kaskade::gateway

@@ -54,8 +54,9 @@ std::string GetText(pugi::xml_node element) {
 }  // namespace
 
 XmlWriter::XmlWriter(std::string_view root_name) : open_names_{root_name} {
-  output_ = fmt::format("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<{}{}>", root_name,
-                        root_name == "Error" ? "" : " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"");
+  output_ = fmt::format(
+      "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<{}{}>", root_name,
+      root_name == "Error" || root_name == "PostResponse" ? "" : " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"");
 }
 
 XmlWriter& XmlWriter::Open(std::string_view name) {

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import http.client
+import json
 import os
 import random
 import socket
@@ -146,6 +147,13 @@ def run_gateway(
         assert process.wait(TIMEOUT_S) == exit_code
     finally:
         kill_child(process)
+
+
+def format_public_policy(bucket: str, *patterns: str, **overrides: object) -> str:
+    """Returns a policy that lets anyone read the keys that match `patterns`. `overrides` change its statement."""
+    resources = [f"arn:aws:s3:::{bucket}/{pattern}" for pattern in patterns]
+    statement = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": resources, **overrides}
+    return json.dumps({"Version": "2012-10-17", "Statement": [statement]})
 
 
 def add_key(cluster: Cluster, *options: object) -> tuple[str, str]:

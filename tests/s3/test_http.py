@@ -107,7 +107,7 @@ def test_unsupported_features_are_refused(s3, bucket):
         with expect_error("NotImplemented"):
             s3.put_object(Bucket=bucket, Key="a", Body=b"a", **option)
     with expect_error("NotImplemented"):
-        s3.delete_bucket_policy(Bucket=bucket)
+        s3.delete_bucket_website(Bucket=bucket)
     assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
 
 

@@ -56,7 +56,8 @@ def test_http_1_0_gets_no_interim_response(endpoint, bucket):
     assert exchange(endpoint, put.replace(b"HTTP/1.1", b"HTTP/1.0") + b"data").startswith(b"HTTP/1.1 200")
 
 
-@pytest.mark.parametrize("target, expected", [("/", {"GET"}), ("/clips/a", {"DELETE", "GET", "HEAD", "POST", "PUT"})])
+@pytest.mark.parametrize("target, expected",
+                         [("/", {"GET"}), ("/clips/a", {"DELETE", "GET", "HEAD", "OPTIONS", "POST", "PUT"})])
 def test_refused_method_lists_the_allowed_ones(endpoint, target, expected):
     connection = http.client.HTTPConnection(*endpoint.get_address())
     connection.request("PATCH", target, headers=endpoint.sign_request("PATCH", target, {})[0])

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/base64.h"
 #include "gateway/http/date.h"
 #include "gateway/objects/digest.h"
 #include "gateway/s3_error.h"
@@ -53,8 +54,7 @@ SignatureFields ParseSignatureFields(const S3Request& request) {
   const auto algorithm = request.FindParameter("X-Amz-Algorithm");
   if (header && algorithm) throw S3Error(kInvalidArgument, "The request has both Authorization and X-Amz-Algorithm.");
   if (header && !header->empty()) return ParseAuthorizationHeader(request, *header);
-  if (!algorithm && !request.FindParameter("AWSAccessKeyId"))
-    throw S3Error(kAccessDenied, "The request is not signed.");
+  if (!HasSignature(request)) throw S3Error(kAccessDenied, "The request is not signed.");
   if (algorithm != kAlgorithmName) RefuseOtherAlgorithm();
   return {.presigned = true,
           .credential = request.FindParameter("X-Amz-Credential").value_or(""),
@@ -132,6 +132,11 @@ std::string BuildCanonicalRequest(const S3Request& request, const SignatureField
   return output;
 }
 
+bool IsValidScope(std::string_view scope, std::string_view timestamp) {
+  return std::ranges::count(scope, '/') == 3 && scope.ends_with("/s3/aws4_request") &&
+         scope.substr(0, scope.find('/')) == timestamp.substr(0, 8);
+}
+
 bool AreSignaturesEqual(std::string_view expected, std::string_view received) {
   return expected.size() == received.size() && CRYPTO_memcmp(expected.data(), received.data(), expected.size()) == 0;
 }
@@ -173,6 +178,17 @@ void VerifySignature(std::string_view expected, std::string_view received) {
   }
 }
 
+bool HasSignature(const S3Request& request) {
+  return !request.FindHeader("authorization").value_or("").empty() || request.FindParameter("X-Amz-Algorithm") ||
+         request.FindParameter("AWSAccessKeyId");
+}
+
+std::shared_ptr<const S3Credential> Authenticator::GetCredential(std::string_view access_key) const {
+  const auto found = credentials_->find(access_key);
+  if (found == credentials_->end()) throw S3Error(kInvalidAccessKeyId, "The access key does not exist.");
+  return {credentials_, &found->second};
+}
+
 void Authenticator::SetCredentials(S3Credentials credentials) {
   credentials_ = std::make_shared<const S3Credentials>(std::move(credentials));
   signing_keys_.clear();  // An access key may have a new secret.
@@ -183,18 +199,16 @@ Authentication Authenticator::Authenticate(const S3Request& request, int64_t now
   const std::string timestamp = ValidateTime(request, fields, now_unix_s);
   std::string_view scope = fields.credential;
   const std::string_view access_key = TakeToken(scope, '/');
-  if (std::ranges::count(scope, '/') != 3 || !scope.starts_with(timestamp.substr(0, 8) + "/") ||
-      !scope.ends_with("/s3/aws4_request") || fields.signed_headers.empty()) {
+  if (!IsValidScope(scope, timestamp) || fields.signed_headers.empty()) {
     throw S3Error(fields.presigned ? kAuthorizationQueryParametersError : kAuthorizationHeaderMalformed,
                   "The request needs signed headers and the credential ACCESS_KEY/{}/REGION/s3/aws4_request.",
                   timestamp.substr(0, 8));
   }
-  const auto credential = credentials_->find(access_key);
-  if (credential == credentials_->end()) throw S3Error(kInvalidAccessKeyId, "The access key does not exist.");
+  std::shared_ptr<const S3Credential> credential = GetCredential(access_key);
 
   const auto cached = signing_keys_.find(fields.credential);
   const bool is_cached = cached != signing_keys_.end();
-  const std::string signing_key = is_cached ? cached->second : DeriveSigningKey(credential->second.secret, scope);
+  const std::string signing_key = is_cached ? cached->second : DeriveSigningKey(credential->secret, scope);
   SignatureChain chain(signing_key, timestamp, scope);
   const std::string path = EncodeUri(request.path, UriComponent::kPath);
   if (!AreSignaturesEqual(chain.SignRequest(BuildCanonicalRequest(request, fields, path)), fields.signature)) {
@@ -207,7 +221,33 @@ Authentication Authenticator::Authenticate(const S3Request& request, int64_t now
     if (signing_keys_.size() >= kMaxCachedSigningKeys) signing_keys_.clear();
     signing_keys_.emplace(fields.credential, signing_key);
   }
-  return {{credentials_, &credential->second}, std::string(fields.payload_hash), std::move(chain), access_key};
+  return {std::move(credential), std::string(fields.payload_hash), std::move(chain), access_key};
+}
+
+Authentication Authenticator::AuthenticateForm(const std::vector<Field>& fields) const {
+  const auto policy = FindField(fields, "policy");
+  if (!policy) throw S3Error(kAccessDenied, "The form has no signed policy before its file.");
+  const auto get_field = [&](std::string_view name) {
+    const auto value = FindField(fields, name);
+    if (!value) throw S3Error(kInvalidArgument, "The form needs the field '{}' before its file.", name);
+    return *value;
+  };
+  if (const auto access_key = FindField(fields, "awsaccesskeyid")) {
+    const std::string_view signature = get_field("signature");
+    std::shared_ptr<const S3Credential> credential = GetCredential(*access_key);
+    VerifySignature(EncodeBase64(ComputeHmacSha1(credential->secret, *policy)), signature);
+    return {std::move(credential), std::string(kUnsignedPayload), {}, *access_key};
+  }
+  if (get_field("x-amz-algorithm") != kAlgorithmName) RefuseOtherAlgorithm();
+  std::string_view scope = get_field("x-amz-credential");
+  const std::string_view access_key = TakeToken(scope, '/');
+  if (!IsValidScope(scope, get_field("x-amz-date"))) {
+    throw S3Error(kInvalidArgument, "x-amz-credential must be ACCESS_KEY/DATE/REGION/s3/aws4_request, for x-amz-date.");
+  }
+  std::shared_ptr<const S3Credential> credential = GetCredential(access_key);
+  VerifySignature(EncodeHex(ComputeHmacSha256(DeriveSigningKey(credential->secret, scope), *policy)),
+                  get_field("x-amz-signature"));
+  return {std::move(credential), std::string(kUnsignedPayload), {}, access_key};
 }
 
 }  // namespace kaskade::gateway

@@ -42,11 +42,14 @@ std::string DeriveSigningKey(std::string_view secret, std::string_view scope);
 void VerifySignature(std::string_view expected, std::string_view received);
 
 struct Authentication {
-  std::shared_ptr<const S3Credential> credential;
-  std::string payload_hash;  // The signed x-amz-content-sha256.
+  std::shared_ptr<const S3Credential> credential;  // Null for an unsigned request.
+  std::string payload_hash;                        // The signed x-amz-content-sha256.
   SignatureChain chain;
   std::string_view access_key;  // Points into the request.
 };
+
+// Whether `request` claims to be signed, in any version. If so, it is never served as an anonymous one.
+bool HasSignature(const S3Request& request);
 
 // Verifies the signatures of requests. It accepts any region in a credential's scope. Not thread-safe.
 class Authenticator {
@@ -58,8 +61,12 @@ class Authenticator {
 
   // Throws S3Error unless `request` has a valid signature, in its Authorization header or its query, at `now_unix_s`.
   Authentication Authenticate(const S3Request& request, int64_t now_unix_s);
+  // Throws S3Error unless `fields` have a valid signature, of version 4 or 2, of their field "policy".
+  Authentication AuthenticateForm(const std::vector<Field>& fields) const;
 
  private:
+  std::shared_ptr<const S3Credential> GetCredential(std::string_view access_key) const;
+
   std::shared_ptr<const S3Credentials> credentials_;
   std::map<std::string, std::string, std::less<>> signing_keys_;  // By "ACCESS_KEY/SCOPE"; verified ones only.
 };

@@ -30,6 +30,9 @@ class ByteSource {
   virtual ~ByteSource() = default;
   // Yields the next bytes, valid until the next call, and an empty view at the end. Throws S3Error.
   virtual Task<std::string_view> Read() = 0;
+  // Like Read, for the start of a body that is not authenticated yet: a connection uses neither a larger buffer nor
+  // more time than for the request's header.
+  virtual Task<std::string_view> ReadPreamble() { return Read(); }
   // Returns when the last bytes that were read reached this machine, if they came from a connection.
   virtual TimePoint GetArrivalTime() const { return {}; }
 };
@@ -55,6 +58,7 @@ struct HttpRequest {
   bool chunked = false;
   bool expects_continue = false;
   HttpPeer peer;
+  std::optional<uint64_t> max_content_length;  // Set for the file in a form, whose size is unknown.
 };
 
 struct HttpResponse {

@@ -87,24 +87,9 @@ class HttpConnection final : public ByteSource {
     }
   }
 
-  // Yields the body of the current request.
-  Task<std::string_view> Read() override {
-    // Also for an empty body: after a final response in its place, botocore misreads the next response.
-    if (std::exchange(expects_continue_, false)) co_await Send("HTTP/1.1 100 Continue\r\n\r\n", "");
-    while (!parser_->IsDone()) {
-      const std::string_view data = parser_->ParseBody(input_);
-      if (!data.empty()) co_return data;
-      if (parser_->IsDone()) break;
-      ResizeBuffer(std::max(buffer_size_, GetBodyBufferSize(parser_->GetRequest().content_length)));
-      SetTimeout(stall_timeout_);
-      const bool received = co_await Receive();
-      if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's body stalled.");
-      if (!received) throw S3Error(kIncompleteBody, "The connection ended before the request's body.");
-    }
-    if (std::exchange(is_overtaking_possible_, false)) co_await worker_.WaitForArrivedRequests();
-    co_return std::string_view();
-  }
-
+  // These two yield the body of the current request.
+  Task<std::string_view> Read() override { return ReadBody(/*is_preamble=*/false); }
+  Task<std::string_view> ReadPreamble() override { return ReadBody(/*is_preamble=*/true); }
   TimePoint GetArrivalTime() const override { return stream_.GetArrivalTime(); }
 
   void CheckTimeout() {
@@ -172,6 +157,25 @@ class HttpConnection final : public ByteSource {
     }
     if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's header did not arrive in time.");
     co_return received;
+  }
+
+  Task<std::string_view> ReadBody(bool is_preamble) {
+    // Also for an empty body: after a final response in its place, botocore misreads the next response.
+    if (std::exchange(expects_continue_, false)) co_await Send("HTTP/1.1 100 Continue\r\n\r\n", "");
+    while (!parser_->IsDone()) {
+      const std::string_view data = parser_->ParseBody(input_);
+      if (!data.empty()) co_return data;
+      if (parser_->IsDone()) break;
+      if (!is_preamble) {
+        ResizeBuffer(std::max(buffer_size_, GetBodyBufferSize(parser_->GetRequest().content_length)));
+        SetTimeout(stall_timeout_);
+      }
+      const bool received = co_await Receive();
+      if (!received && timed_out_) throw S3Error(kRequestTimeout, "The request's body stalled.");
+      if (!received) throw S3Error(kIncompleteBody, "The connection ended before the request's body.");
+    }
+    if (!is_preamble && std::exchange(is_overtaking_possible_, false)) co_await worker_.WaitForArrivedRequests();
+    co_return std::string_view();
   }
 
   void GrowHeaderBuffer() {

@@ -60,9 +60,10 @@ Task<> Sweeper::RunPass() {
     co_await LogFailure(SweepPlaceholders());
   }
   using Step = Task<std::optional<std::string>> (Sweeper::*)(std::string);
-  static constexpr std::array<std::pair<std::string_view, Step>, 4> kSteps = {
+  static constexpr std::array<std::pair<std::string_view, Step>, 5> kSteps = {
       {{kUploadPrefix, &Sweeper::SweepUploads},
        {kObjectPrefix, &Sweeper::SweepObjects},
+       {kDocumentPrefix, &Sweeper::SweepDocuments},
        {kResultPrefix, &Sweeper::SweepResults},
        {kUploadIndexPrefix, &Sweeper::SweepUploadIndex}}};
   for (const auto& step : kSteps) {
@@ -244,6 +245,10 @@ Task<bool> Sweeper::IsDeletionProven(std::string key, uint64_t term, const Bucke
 
 Task<std::optional<std::string>> Sweeper::SweepObjects(std::string cursor) {
   return SweepDeletedBuckets(kObjectPrefix, std::move(cursor));
+}
+
+Task<std::optional<std::string>> Sweeper::SweepDocuments(std::string cursor) {
+  return SweepDeletedBuckets(kDocumentPrefix, std::move(cursor));
 }
 
 Task<std::optional<std::string>> Sweeper::SweepResults(std::string cursor) {

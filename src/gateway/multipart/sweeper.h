@@ -47,6 +47,7 @@ class Sweeper {
   // Each handles some native keys after `cursor`, and returns the last of them, or nothing at the end of its prefix.
   Task<std::optional<std::string>> SweepUploads(std::string cursor);
   Task<std::optional<std::string>> SweepObjects(std::string cursor);
+  Task<std::optional<std::string>> SweepDocuments(std::string cursor);
   Task<std::optional<std::string>> SweepResults(std::string cursor);
   Task<std::optional<std::string>> SweepUploadIndex(std::string cursor);
   // Deletes the keys of deleted buckets under `prefix`, and skips those of other buckets.

@@ -22,7 +22,7 @@ Task<CopySource> OpenCopySource(Context& context) {
   const ByteRange requested = GetCopyRange(context.request);
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     CopySource source;
-    source.reader = co_await ObjectReader::Open(context.storage, context.buckets, name, requested);
+    source.reader = co_await OpenAuthorizedObject(context, name, requested);
     const StoredObject& object = source.reader->GetObject();
     if (!CheckReadConditions(context.request, "x-amz-copy-source-", object)) ThrowPreconditionFailed();
     const uint64_t size = object.record.content.size;

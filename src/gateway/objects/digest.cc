@@ -123,6 +123,15 @@ std::string ComputeDigest(Algorithm algorithm, std::string_view data) {
   return hasher.Finish();
 }
 
+std::string ComputeHmacSha1(std::string_view key, std::string_view data) {
+  std::string digest(SHA1_DIGEST_SIZE, '\0');
+  hmac_sha1_ctx context;
+  hmac_sha1_set_key(&context, key.size(), GetBytes(key));
+  hmac_sha1_update(&context, data.size(), GetBytes(data));
+  hmac_sha1_digest(&context, digest.size(), reinterpret_cast<uint8_t*>(digest.data()));
+  return digest;
+}
+
 std::string ComputeHmacSha256(std::string_view key, std::string_view data) {
   std::string digest(GetInfo(Algorithm::kSha256).digest_size, '\0');
   // OpenSSL's HMAC allocates, and searches its providers under a lock, on each call.

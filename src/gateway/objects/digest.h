@@ -41,6 +41,7 @@ class Hasher {
 };
 
 std::string ComputeDigest(Algorithm algorithm, std::string_view data);
+std::string ComputeHmacSha1(std::string_view key, std::string_view data);
 std::string ComputeHmacSha256(std::string_view key, std::string_view data);
 
 // Returns the CRC of a concatenation from the CRCs of its two pieces. Requires: `IsCrc(algorithm)`.

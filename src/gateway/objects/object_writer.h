@@ -33,7 +33,7 @@ struct WriteCondition {
 // The bytes of an object or a part that is being written.
 struct ContentSource {
   ByteSource& bytes;
-  std::optional<uint64_t> size;
+  std::optional<uint64_t> size;  // An upper bound suffices.
   Algorithm checksum_algorithm = Algorithm::kNone;
   bool needs_sha256 = false;  // As the second argument of `verify`.
   // Runs after the last byte, before anything is visible, and throws to reject the content. May be empty.

@@ -96,8 +96,7 @@ void AddPartAttributes(const S3Request& request, const Manifest& parts, XmlWrite
 Task<std::unique_ptr<ObjectReader>> OpenObject(Context& context, std::optional<ByteRange> range, bool with_parts) {
   ValidateVersionId(context.request.FindParameter("versionId"));
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    std::unique_ptr<ObjectReader> reader =
-        co_await ObjectReader::Open(context.storage, context.buckets, context.name, range);
+    std::unique_ptr<ObjectReader> reader = co_await OpenAuthorizedObject(context, context.name, range);
     bool loaded = true;
     if (with_parts) loaded = co_await reader->LoadParts();
     if (loaded) co_return reader;

@@ -2,6 +2,7 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
+#include "gateway/browser/form_upload.h"
 #include "gateway/handlers.h"
 #include "gateway/http/date.h"
 #include "gateway/multipart/completion_intent.h"
@@ -103,9 +104,7 @@ Task<WrittenContent> CopyObject(Context& context, Algorithm algorithm, bool copi
                                  context.recent_puts);
 }
 
-}  // namespace
-
-Task<HttpResponse> HandlePutObject(Context& context) {
+Task<HttpResponse> StoreBody(Context& context, bool is_form) {
   const ContentSource source = GetBodySource(context);
   const WriteCondition condition = GetWriteCondition(context.request);
   std::optional<PutSequencer::Put> sequenced_put;
@@ -113,10 +112,18 @@ Task<HttpResponse> HandlePutObject(Context& context) {
   const WrittenContent written =
       co_await WriteObject(context.storage, context.buckets, context.name, source, GetStoredHeaders(context.request),
                            condition, context.recent_puts, sequenced_put ? &*sequenced_put : nullptr);
-  HttpResponse response = MakeUploadResponse(written.content);
-  AddChecksumTypeHeader(response, written.content.checksum);
+  const Content& content = written.content;
+  HttpResponse response =
+      MakeUploadResponse(content, is_form ? MakeFormResponse(context.request, FormatEtag(content)) : HttpResponse());
+  AddChecksumTypeHeader(response, content.checksum);
   co_return response;
 }
+
+}  // namespace
+
+Task<HttpResponse> HandlePutObject(Context& context) { return StoreBody(context, /*is_form=*/false); }
+
+Task<HttpResponse> HandlePostObject(Context& context) { return StoreBody(context, /*is_form=*/true); }
 
 Task<HttpResponse> HandleCopyObject(Context& context) {
   const S3Request& request = context.request;

@@ -1,6 +1,7 @@
 // Passes the input to the HTTP parser in pieces, and the request to every parser of its target, headers and body.
 
 #include "base/check.h"
+#include "gateway/browser/form_upload.h"
 #include "gateway/http/http_parser.h"
 #include "gateway/operations.h"
 #include "gateway/request_options.h"
@@ -26,7 +27,24 @@ void ParseRequest(const HttpRequest& http, std::string_view body_bytes) {
     KASKADE_CHECK(!bytes || (bytes->offset < 100 && bytes->length > 0 && bytes->length <= 100 - bytes->offset));
   }
   IsValidBucketName(request.bucket);
-  IgnoreRefusal([&] { FindOperation(request); });
+  IgnoreRefusal([&] {
+    const Operation* operation = MatchOperation(request);
+    operation != nullptr ? ValidateRequest(*operation, request) : RefuseUnmatchedRequest(request);
+  });
+  IgnoreRefusal([&] { BucketPolicy::Parse(body_bytes, "bucket").AllowsRead(request.key); });
+  IgnoreRefusal([&] {
+    HttpResponse response;
+    CorsRules::Parse(body_bytes).AddHeaders(http, response);
+  });
+  IgnoreRefusal([&] {
+    StringSource source(body_bytes);
+    FormReader reader(http, source);
+    FakeClient client;
+    const std::vector<Field> fields = client.Run(reader.ReadFields());
+    IgnoreRefusal([&] { EnforceFormPolicy(fields, 0); });
+    while (!client.Run(reader.Read()).empty()) {
+    }
+  });
   IgnoreRefusal([&] { ParseCopySource(request.FindHeader("x-amz-copy-source").value_or("")); });
   IgnoreRefusal([&] { CheckReadConditions(request, "", StoredObject()); });
   IgnoreRefusal([&] {

@@ -1,0 +1,123 @@
+#include "gateway/browser/form_reader.h"
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/beast/http/rfc7230.hpp>
+
+#include "gateway/s3_error.h"
+#include "gateway/text.h"
+
+namespace kaskade::gateway {
+namespace {
+
+constexpr size_t kMaxBoundarySize = 70;
+
+// Returns the parameter `name` of a header whose value is `type`; or nothing, also for another type.
+std::string FindHeaderParameter(std::string_view header, std::string_view type, std::string_view name) {
+  const size_t type_size = std::min(header.find(';'), header.size());
+  if (!boost::iequals(TrimSpaces(header.substr(0, type_size)), type)) return {};
+  for (const auto& parameter : boost::beast::http::param_list(header.substr(type_size))) {
+    if (boost::iequals(parameter.first, name)) return parameter.second;
+  }
+  return {};
+}
+
+std::string FindDispositionParameter(std::string_view part_header, std::string_view name) {
+  while (!part_header.empty()) {
+    std::string_view line = TakeToken(part_header, '\n');
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    if (boost::iequals(TakeToken(line, ':'), "content-disposition"))
+      return FindHeaderParameter(line, "form-data", name);
+  }
+  return {};
+}
+
+void CheckFieldsSize(size_t size) {
+  if (size > FormReader::kMaxFieldsSize) {
+    throw S3Error(kMaxPostPreDataLengthExceeded, "The fields before or after the file exceed {} bytes.",
+                  FormReader::kMaxFieldsSize);
+  }
+}
+
+[[noreturn]] void ThrowNotOneFile() { throw S3Error(kInvalidArgument, "The form needs exactly one field 'file'."); }
+
+}  // namespace
+
+FormReader::FormReader(const HttpRequest& request, ByteSource& body) : body_(body) {
+  const std::string boundary =
+      FindHeaderParameter(FindField(request.headers, "content-type").value_or(""), "multipart/form-data", "boundary");
+  if (boundary.empty() || boundary.size() > kMaxBoundarySize) {
+    throw S3Error(kMalformedPostRequest, "PostObject needs the Content-Type multipart/form-data, with a boundary.");
+  }
+  delimiter_ = "\r\n--" + boundary;
+}
+
+Task<std::vector<Field>> FormReader::ReadFields() {
+  std::vector<Field> fields;
+  co_await ReadUntil(delimiter_);
+  while (true) {
+    const std::string part_header = co_await ReadUntil("\r\n\r\n");
+    std::string name = ConvertToLowercase(FindDispositionParameter(part_header, "name"));
+    if (name.empty())
+      throw S3Error(kMalformedPostRequest, "A part of the form has no Content-Disposition with a name.");
+    if (name == "file") {
+      file_name_ = FindDispositionParameter(part_header, "filename");
+      co_return fields;
+    }
+    if (FindField(fields, name)) throw S3Error(kInvalidArgument, "The form repeats the field '{}'.", name);
+    std::string value = co_await ReadUntil(delimiter_);
+    fields.push_back({std::move(name), std::move(value)});
+  }
+}
+
+Task<std::string> FormReader::ReadUntil(std::string_view marker) {
+  size_t index = buffer_.find(marker, consumed_size_);
+  while (index == std::string::npos) {
+    CheckFieldsSize(buffer_.size());
+    const size_t search_start = std::max(consumed_size_, buffer_.size() - std::min(buffer_.size(), marker.size()));
+    const std::string_view data = co_await body_.ReadPreamble();
+    if (data.empty()) ThrowNotOneFile();
+    index = buffer_.append(data).find(marker, search_start);
+  }
+  CheckFieldsSize(index);
+  const size_t start = std::exchange(consumed_size_, index + marker.size());
+  co_return buffer_.substr(start, index - start);
+}
+
+Task<std::string_view> FormReader::Read() {
+  buffer_.erase(0, std::exchange(consumed_size_, 0));
+  while (!has_ended_) {
+    const size_t index = buffer_.find(delimiter_);
+    if (index == 0) {
+      co_await SkipLaterFields();
+      has_ended_ = true;
+      break;
+    }
+    // The last bytes may be the start of the delimiter.
+    consumed_size_ = index != std::string::npos ? index : buffer_.size() - std::min(buffer_.size(), delimiter_.size());
+    if (consumed_size_ != 0) co_return std::string_view(buffer_).substr(0, consumed_size_);
+    const std::string_view data = co_await body_.Read();
+    if (data.empty()) throw S3Error(kMalformedPostRequest, "The form ends within its file.");
+    buffer_ += data;
+  }
+  co_return std::string_view();
+}
+
+// Requires: `buffer_` starts with the delimiter.
+Task<> FormReader::SkipLaterFields() {
+  for (std::string_view data = "-"; !data.empty(); buffer_ += data) {
+    CheckFieldsSize(buffer_.size());
+    data = co_await body_.Read();
+  }
+  consumed_size_ = delimiter_.size();
+  while (!std::string_view(buffer_).substr(consumed_size_).starts_with("--")) {
+    // Otherwise the boundary occurs within the file, which must not be cut there.
+    if (!std::string_view(buffer_).substr(consumed_size_).starts_with("\r\n")) {
+      throw S3Error(kMalformedPostRequest, "A boundary of the form is followed by neither a line break nor '--'.");
+    }
+    const std::string part_header = co_await ReadUntil("\r\n\r\n");
+    if (boost::iequals(FindDispositionParameter(part_header, "name"), "file")) ThrowNotOneFile();
+    co_await ReadUntil(delimiter_);
+  }
+}
+
+}  // namespace kaskade::gateway
