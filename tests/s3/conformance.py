@@ -26,7 +26,7 @@ OTHER_FEATURES = {
     "object lock": r"ObjectLock|object_lock",
     "policies other than public reads": r"_(?:bucket|user|role)_policy|public_access_block",
     "versioning": r"(?i)versioning",
-    "tags": r"(?:put|get|delete)_(?:object|bucket)_tagging|test_\w+_tags?\b|test_\w+_tagging",
+    "tags": r"(?:put|get|delete)_(?:object|bucket)_tagging|test_\w+_tags?\b|test_\w+_tags_|test_\w+_tagging",
     "ACLs and ownership": r"_acl\b|_acl_|ACL='(?!private)|public-read|[Oo]wnership|x-amz-acl",
     "several accounts": r"get_alt_client|get_tenant_client|ExpectedBucketOwner",
     "anonymous listings": r"test_list_buckets_anonymous",

@@ -120,6 +120,7 @@ def test_form_outside_its_policy_stores_nothing(endpoint, s3, bucket):
         (post_form(endpoint, bucket, {**form, "Content-Type": "video/mp4\r\nSet-Cookie: a"}), "InvalidArgument"),
         (post_form(endpoint, bucket, {**form, "acl": "public-read"}), "NotImplemented"),
         (post_form(endpoint, bucket, {**form, "x-amz-copy-source": f"{bucket}/a"}), "NotImplemented"),
+        (post_form(endpoint, bucket, {**form, "x-amz-checksum-crc32": "AAAAAA=="}), "BadDigest"),
         (post_form(endpoint, bucket, form, b"a"), "EntityTooSmall"),
         (post_form(endpoint, bucket, form, bytes(2 * MIB + 1)), "EntityTooLarge"),
         (post_form(endpoint, bucket, {"key": "uploads/a"}), "AccessDenied"),

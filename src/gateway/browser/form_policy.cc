@@ -58,7 +58,9 @@ class ConditionChecker {
 
   SizeRange Finish() const {
     for (const Field& field : fields_) {
-      if (!checked_names_.contains(field.name) && !field.name.starts_with("x-ignore-")) {
+      // A checksum can only make an upload fail.
+      const bool is_exempt = field.name.starts_with("x-ignore-") || field.name.starts_with("x-amz-checksum-");
+      if (!is_exempt && !checked_names_.contains(field.name)) {
         throw S3Error(kAccessDenied, "The form's policy has no condition for the field '{}'.", field.name);
       }
     }
