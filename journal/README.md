@@ -8,6 +8,7 @@ bug, named after its symptom.
 
 - [Peering: where the serial steps come from, and why each can go](peering.md)
 - [Replacing a primary without the monitors](takeover.md)
+- [The range of ballots](ballot-range.md)
 - [When a takeover starts](takeover-trigger.md)
 - [Two copies at the acknowledgement](acknowledgement.md)
 - [Reads: pairs, confirmations and leases](reads.md)
@@ -109,6 +110,7 @@ bug, named after its symptom.
 ## S3
 
 - [Keys limited to buckets and prefixes](s3-access-keys.md)
+- [One rule for modification times](group-clock.md)
 - [No group gates a bucket](s3-bucket-copies.md)
 - [S3 buckets without locks](s3-buckets.md)
 - [Gateway: cancellation, one timeout, and slots for waiting requests](s3-cancellation.md)

@@ -4,6 +4,8 @@
 
 **Cause.** A tombstone passes its time to the key's next put for 65,536 writes, but a shortage of space purges it at once.
 
+**Fix.** The time floor of [group-clock.md](../group-clock.md), which replaced both partial fixes below.
+
 **Partial fix.** A store keeps the tombstones of each group's last entries whatever the purge horizon says: one entry for each MiB that it
 holds per group. From 64 GiB per group that is all 65,536; 3 PB in 20,000 groups are 140 GiB each. No format or message changes.
 
@@ -12,7 +14,7 @@ holds per group. From 64 GiB per group that is all 65,536; 3 PB in 20,000 groups
 **Second partial fix.** A node remembers the index and the time of each tombstone that it purges early, in memory, under a 64-bit hash of the group and the key. It keeps
 the latest 100,000 to 200,000 in 6 MiB, and a node that purges none early needs no memory. Other keys are unaffected, and a full disk has nothing to write.
 
-**Still open** on smaller stores if the primary has restarted since the purge, or had to catch up across it, or has purged over 100,000 others. No fix covers every size. Suppose that a client puts and deletes `n` random keys at time T, and the clocks
+**That left it open** on smaller stores if the primary has restarted since the purge, or had to catch up across it, or has purged over 100,000 others. No fix covers every size. Suppose that a client puts and deletes `n` random keys at time T, and the clocks
 then say T - 10 min. Each of these keys must next get T or later. Every other key must get the clock's time, since T may have been the error.
 So the store must answer membership in that set, which takes `n * log2(1 / e)` bits if a fraction `e` of the others may be misdated.
 The window is counted in writes, so `n` reaches 65,536 for each group however small the disk is, and refusing puts never ends it. A table of
@@ -34,4 +36,4 @@ correction.
 **Second failed attempt.** A bound that needs no record: an absent key got at least the highest time that its primary had seen. That fixed the case without a restart, but
 `test_future_tombstone_time.py` failed again: a new key was 86,390 s ahead, and `aws s3 sync` kept the old file. Any bound for a whole group has that defect.
 
-**Test.** `tests/s3/test_clock_step_after_purge.py` and `PurgedTombstonesTest`. The cases of a 16 MB store are expected to fail: with a restart always, and without one only if a member falls behind the purge and then leads.
+**Test.** `tests/s3/test_clock_step_after_purge.py`.

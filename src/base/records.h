@@ -66,9 +66,6 @@ inline constexpr Epoch kNoLineage = UINT64_MAX;
 // The lineage of a copy that damage may have cost some records. It has its position and what is left of them.
 inline constexpr Epoch kDamagedLineage = UINT64_MAX - 1;
 
-// For how many entries of its group a tombstone is kept, unless space is short.
-inline constexpr LogIndex kTombstoneRetention = 65536;
-
 // A group's applied state, apart from its records.
 struct GroupSnapshot {
   LogPosition applied;         // The records reflect every entry through this position, and maybe later committed ones.

@@ -56,7 +56,7 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, PartnerReport, ReportRequest, CatchUpRequest, CatchUpReply,
                BlobRequest, BlobReply, BlobExpiry, CopyRequest, CopyReply, RecoveryRequest, RecoveryReply,
                RefillRequest, RefillReply, AdmissionRequest, Admission, ReleaseRequest, ReleaseReply,
-               CatchUpSeriesRequest>) {
+               CatchUpSeriesRequest, TimeFloorNotice>) {
     return kNodeToNode;
   }
   if (kIsOneOf<T, Offer, EpochRequest, EpochReply, HandoverRequest>) return kNodeToNode;
@@ -89,7 +89,7 @@ constexpr MessageRule MakeRule() {
   static_assert(GetRoutes<T>() != 0, "add the message type to GetRoutes");
   constexpr bool kIsBulk =
       kIsOneOf<T, StageRequest, ForwardedStageRequest, PayloadRequest, PayloadReply, CatchUpRequest, CatchUpReply,
-               RecoveryRequest, RecoveryReply, RefillRequest, RefillReply, CatchUpSeriesRequest>;
+               RecoveryRequest, RecoveryReply, RefillRequest, RefillReply, CatchUpSeriesRequest, TimeFloorNotice>;
   return {GetRoutes<T>(), kIsBulk ? Channel::kBulk : Channel::kControl};
 }
 

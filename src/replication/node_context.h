@@ -9,6 +9,7 @@
 #include "base/rate_limiter.h"
 #include "map/ballot.h"
 #include "map/cluster_map.h"
+#include "objects/records/modification_clock.h"
 #include "replication/election/disk_trust.h"
 #include "replication/options.h"
 #include "store/store.h"
@@ -119,6 +120,7 @@ struct NodeContext {
   std::map<NodeId, uint64_t> answered_tags;  // The highest tag of a bulk reply from each node.
   // The nodes that have sent no bulk reply since a catch-up request timed out, with the time for the next request.
   std::map<NodeId, TimePoint> silent_sources;
+  ModificationClock modification_clock{clock};
 };
 
 // Returns the header of a reply that is given under `row`.

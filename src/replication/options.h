@@ -34,8 +34,8 @@ struct GroupOptions {
   // A group with a hot key keeps up to 8 times as many, so that it remembers a write through a slow failover.
   Duration min_result_retention = 10s;
   Duration result_retention = 120s;
-  LogIndex tombstone_retention =
-      kTombstoneRetention;  // Entries for which a tombstone is kept, so that past holders catch up cheaply.
+  // Entries for which a tombstone is kept unless space is short, so that past holders catch up cheaply.
+  LogIndex tombstone_retention = 65536;
   // A member that cannot catch up for lack of space tries again after this time. A learner then delays no purge.
   Duration full_voter_timeout = 30s;
   Duration blob_expiry = 300s;  // After this time a complete blob that no write used is released.

@@ -1,3 +1,2 @@
-add_library(kaskade_store INTERFACE)
-target_link_libraries(kaskade_store INTERFACE kaskade_base)
+kaskade_add_module(store kaskade_base TEST_DEPENDS kaskade_memory_store)
 kaskade_add_subdirectories(.)

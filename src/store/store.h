@@ -158,7 +158,8 @@ class Store {
   virtual void TrimResults(GroupId group, LogIndex through_index, uint64_t result_horizon_unix_us) = 0;
 
   // Raises the snapshot's purge horizon. The store drops the tombstones at or below it when it chooses to, but keeps
-  // those installed after the horizon was lowered again by InstallSnapshot.
+  // those installed after the horizon was lowered again by InstallSnapshot. A store on disk first raises the group's
+  // time floor (time_floor.h).
   virtual void PurgeTombstones(GroupId group, LogIndex purge_horizon) = 0;
 
   // Clears the missing flag of `key` if its record is at `position`. `payload` is the verified inline payload; for a
@@ -202,11 +203,6 @@ class Store {
   virtual void PrefetchScan(GroupId group, ScanQuery query, std::function<void()> done) = 0;
   // Returns the key's put or tombstone.
   virtual std::optional<StoredObject> Lookup(GroupId group, std::string_view key) = 0;
-
-  // Returns the index and the time of a tombstone of `key` that a shortage of space has purged, if it is still known.
-  virtual std::optional<ObjectRecord> FindPurgedTombstone(GroupId /*group*/, std::string_view /*key*/) const {
-    return std::nullopt;
-  }
 
   // Each scan returns fewer than `limit` records only if no more match.
   // Puts and tombstones with an index above `after_index`, in index order.

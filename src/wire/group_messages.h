@@ -116,6 +116,12 @@ struct CatchUpReply {
   GroupSnapshot snapshot;             // Of the source; with results on the last page only.
 };
 
+// Rule M. Precedes the last page of a catch-up, whose receiver never sees the tombstones that the source has purged.
+struct TimeFloorNotice {
+  GroupHeader header;
+  uint64_t unix_us = 0;
+};
+
 inline constexpr uint32_t kMaxSeriesPageCount = 64;
 
 // Asks for up to `page_count` pages, with consecutive tags. After each page but the group's last, the source handles

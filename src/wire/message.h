@@ -70,7 +70,9 @@ using MessageVariant = std::variant<
     // control_messages.h
     BootHistoryRequest, BootHistoryReply,
     // witness_messages.h
-    WitnessRequest, WitnessReply, WitnessStatus>;
+    WitnessRequest, WitnessReply, WitnessStatus,
+    // group_messages.h
+    TimeFloorNotice>;
 
 template <typename Body>
 concept MessageBody = boost::mp11::mp_contains<MessageVariant, Body>::value;

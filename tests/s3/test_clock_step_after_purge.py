@@ -8,7 +8,7 @@ import pytest
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.full_stores import PAYLOAD
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.faults import apply_faults
 from promises.preload import compile_library
 from s3.endpoint import MIB, Endpoint, get_outcome
@@ -46,13 +46,20 @@ def restart_nodes(cluster, preload_clock):
         apply_faults(cluster, "restart", 0, 1, 2)
 
 
+def purge_tombstones(cluster):
+    cluster.put_object("commits-the-delete", b"")
+    apply_faults(cluster, "fill-disk", 0, 1, 2)
+    time.sleep(5)  # Lets the purge horizon advance.
+    apply_faults(cluster, "heal", 0, 1, 2)
+    time.sleep(2)  # Lets a checkpoint purge the tombstone.
+
+
 def check_next_time(s3, first_time):
     wait_until(lambda: get_outcome(s3.put_object, **TARGET, Body=b"second") == "OK", "the second put succeeds")
     second_time = s3.head_object(**TARGET)["LastModified"]
-    assert_promise(second_time >= first_time, f"Last-Modified went from {first_time} to {second_time}")
+    assert_promise(second_time > first_time, f"Last-Modified went from {first_time} to {second_time}")
 
 
-@mark_known_issue("a node that restarts or catches up lacks the times of purged tombstones", is_certain=False)
 @pytest.mark.parametrize("restarts_nodes", [False, True])
 def test_last_modified_does_not_decrease_after_a_tombstone_purge(
     start_cluster, tmp_path, preload_clock, restarts_nodes
@@ -72,16 +79,13 @@ def test_last_modified_does_not_decrease_after_a_tombstone_purge(
     check_next_time(s3, first_time)
 
 
-def test_store_with_much_data_keeps_recent_tombstones_on_a_full_disk(start_cluster, tmp_path, preload_clock):
+def test_restarted_store_with_much_data_keeps_the_time_of_a_purged_tombstone(start_cluster, tmp_path, preload_clock):
     with preload_clock():
         cluster = start_cluster(nodes=3, groups=1, s3=True)
     cluster.put_object("clip", bytes(128 * MIB))
     s3 = Endpoint.from_cluster(cluster).create_client()
     first_time = put_and_delete_key(s3)
-    cluster.put_object("commits-the-delete", b"")
-    apply_faults(cluster, "fill-disk", 0, 1, 2)
-    time.sleep(5)  # Lets the purge horizon advance.
-    apply_faults(cluster, "heal", 0, 1, 2)
+    purge_tombstones(cluster)
     restart_nodes(cluster, preload_clock)
     (tmp_path / "step").touch()
     check_next_time(s3, first_time)
@@ -92,12 +96,25 @@ def test_running_node_keeps_the_time_of_a_purged_tombstone(start_cluster, tmp_pa
         cluster = start_cluster(nodes=3, groups=1, s3=True)
     s3 = Endpoint.from_cluster(cluster).create_client()
     first_time = put_and_delete_key(s3)
-    with BulkClient(cluster) as client:  # More entries than a store of this size keeps the tombstones of.
+    with BulkClient(cluster) as client:
         assert set(run_requests(lambda key: client.put_object(key, b""), make_keys(500, 16))) == {0}
     cluster.wait_until_clean()
-    apply_faults(cluster, "fill-disk", 0, 1, 2)
-    time.sleep(5)  # Lets the purge horizon advance.
-    apply_faults(cluster, "heal", 0, 1, 2)
-    time.sleep(2)  # Lets a checkpoint purge the tombstone.
+    purge_tombstones(cluster)
+    (tmp_path / "step").touch()
+    check_next_time(s3, first_time)
+
+
+def test_members_that_never_saw_a_tombstone_keep_its_time(start_cluster, tmp_path, preload_clock):
+    with preload_clock():
+        cluster = start_cluster(nodes=3, groups=1, s3=True)
+    s3 = Endpoint.from_cluster(cluster).create_client()
+    first_time = put_and_delete_key(s3)
+    purge_tombstones(cluster)
+    for node in range(3):
+        with preload_clock():
+            for action in ("kill", "wipe", "restart"):
+                apply_faults(cluster, action, node)
+        wait_until(lambda: cluster.run_json("status")["nodes"][node]["generation"] == 2, "the new store registers")
+        cluster.wait_until_clean()
     (tmp_path / "step").touch()
     check_next_time(s3, first_time)

@@ -23,6 +23,7 @@
 #include "replication/group_table.h"
 #include "replication/log/term_ends.h"
 #include "replication/membership/copy_release.h"
+#include "store/time_floor.h"
 #include "wire/copy_progress.h"
 #include "wire/message_validation.h"
 
@@ -348,6 +349,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     group.Poll();  // Answers its held requests.
     ClearSkipMark(group.replica());
     SaveTermEnds(context_.store, group_id, {});
+    EraseTimeFloor(context_.store, group_id);
     groups_.Remove(group_id);
     peers_.RemoveGroup(group_id);
     blob_fetcher_.CancelGroup(group_id);

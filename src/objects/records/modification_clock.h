@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <optional>
 #include <string_view>
 
 #include "base/clock.h"
@@ -12,19 +12,37 @@ namespace kaskade {
 // Whether the encoded `metadata` has the entry kMonotonicTimeMetadataName.
 bool RequiresMonotonicTime(std::string_view metadata);
 
-// A primary's source of modification times that never decrease for one key, whatever its wall clock says.
+// Rule M, for all groups of a node: a key's time never decreases, and stays in one second for less than a second of
+// monotonic time. Every member records when it first saw a key in each second, so that a new primary continues where
+// the old one stopped. A missing observation only advances a key to its next second early.
 class ModificationClock {
  public:
-  // Returns the time of the write at `index`, which replaces the put or tombstone `previous`. Versions that are a
-  // second apart get different seconds, which HTTP's conditions compare.
-  uint64_t ComputeTime(const Clock& clock, LogIndex index, const std::optional<ObjectRecord>& previous);
+  // The key that stands for all keys of a group without a record. No object has it.
+  static constexpr std::string_view kAbsentKey{};
+
+  // Keeps the latest `generation_size` to 2 * `generation_size` observations at most, in 6 MiB by default.
+  explicit ModificationClock(const Clock& clock, size_t generation_size = 100'000)
+      : clock_(clock), generation_size_(generation_size) {}
+
+  // Returns the time of a put of `key`, whose previous time is `previous_unix_us`, or 0.
+  uint64_t AssignTime(GroupId group, std::string_view key, uint64_t previous_unix_us);
+  // Call for each record that enters the log of `group`.
+  void ObserveRecord(GroupId group, const ObjectRecord& record);
 
  private:
-  // A key's time advances to the next second once in each interval at most, so it keeps the rate of real time. An
-  // interval ends after 1 s, or with its second of the wall clock, so that a steady wall clock needs no such advance.
-  uint64_t interval_unix_s_ = 0;
-  TimePoint interval_end_ = TimePoint::min();
-  LogIndex interval_first_index_ = 0;
+  // By a hash of the group, the key and the second: until when the key may stay in that second.
+  using Deadlines = boost::unordered_flat_map<uint64_t, TimePoint>;
+
+  // Returns TimePoint::min() for an unknown `hash`.
+  TimePoint FindDeadline(uint64_t hash) const;
+  // Does nothing if `hash` has a deadline.
+  void AddDeadline(uint64_t hash, TimePoint deadline);
+
+  const Clock& clock_;
+  const size_t generation_size_;
+  Deadlines current_;
+  Deadlines previous_;
+  TimePoint generation_end_ = TimePoint::min();
 };
 
 }  // namespace kaskade

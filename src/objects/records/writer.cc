@@ -7,6 +7,7 @@
 #include "base/instrumentation.h"
 #include "map/retained_key.h"
 #include "replication/log/damaged_entry.h"
+#include "store/time_floor.h"
 
 namespace kaskade {
 namespace {
@@ -224,13 +225,17 @@ std::optional<ObjectRecord> Writer::FindObject(std::string_view key) const {
   return record;
 }
 
-// A tombstone has a time only to pass it on to the key's next put.
-uint64_t Writer::ComputeModificationTime(const WriteRequest& request) {
-  // Every write passes through the clock, or the key's next one would take it for one of an earlier interval.
-  const bool is_monotonic = request.kind != EntryKind::kPut || RequiresMonotonicTime(request.metadata);
-  std::optional<ObjectRecord> previous = is_monotonic ? FindRecord(request.key) : std::nullopt;
-  if (is_monotonic && !previous) previous = replica_.context.store.FindPurgedTombstone(replica_.group, request.key);
-  return modification_clock_.ComputeTime(replica_.context.clock, replica_.log.last().index + 1, previous);
+// Rule M.
+uint64_t Writer::AssignModificationTime(const WriteRequest& request) {
+  NodeContext& context = replica_.context;
+  if (request.kind == EntryKind::kPut && !RequiresMonotonicTime(request.metadata)) return context.clock.unix_us;
+  if (const std::optional<ObjectRecord> previous = FindRecord(request.key)) {
+    // A tombstone only passes the time of the deleted version on to the key's next put.
+    if (request.kind == EntryKind::kDelete) return previous->modified_unix_us;
+    return context.modification_clock.AssignTime(replica_.group, request.key, previous->modified_unix_us);
+  }
+  const uint64_t floor_unix_us = LoadTimeFloor(context.store, replica_.group, context.clock.unix_us);
+  return context.modification_clock.AssignTime(replica_.group, ModificationClock::kAbsentKey, floor_unix_us);
 }
 
 bool Writer::IsBlobReleased(RequestId blob) const {
@@ -264,7 +269,7 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Co
     check = std::make_unique<Acknowledger::PayloadCheck>(MakeCopyQuery(request, {}), std::move(blob_holders));
   }
   if (result == StatusCode::kOk) {
-    const uint64_t modified_unix_us = ComputeModificationTime(request);
+    const uint64_t modified_unix_us = AssignModificationTime(request);
     entry.record = {.kind = request.kind, .key = std::move(request.key), .modified_unix_us = modified_unix_us};
     if (request.kind == EntryKind::kPut) {
       entry.record.size = request.digest.size;

@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "objects/records/modification_clock.h"
 #include "replication/log/acknowledger.h"
 #include "replication/log/replicator.h"
 #include "replication/replica.h"
@@ -56,7 +55,7 @@ class Writer {
   std::optional<ObjectRecord> FindObject(std::string_view key) const;
   bool IsBlobReleased(RequestId blob) const;
   StatusCode EvaluateCondition(const WriteRequest& request) const;
-  uint64_t ComputeModificationTime(const WriteRequest& request);
+  uint64_t AssignModificationTime(const WriteRequest& request);
   void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
   // Updates this group's part of NodeContext::uncommitted_bytes.
   void SetCountedBytes(size_t bytes);
@@ -74,7 +73,6 @@ class Writer {
   Replica& replica_;
   Replicator& replicator_;
   Acknowledger acknowledger_{replica_, replicator_};
-  ModificationClock modification_clock_;
   std::map<RequestId, BlobWrite> blob_writes_;
   size_t counted_bytes_ = 0;
   uint64_t reserve_growth_bytes_ = 0;  // Since the disks last had space.

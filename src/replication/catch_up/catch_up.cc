@@ -9,6 +9,7 @@
 #include "replication/catch_up/skip_mark.h"
 #include "replication/log/divergence.h"
 #include "store/salvaged_position.h"
+#include "store/time_floor.h"
 
 namespace kaskade {
 namespace {
@@ -18,6 +19,11 @@ constexpr Duration kRefillPollInterval = 1ms;
 constexpr int kMaxTimeoutFactor = 8;
 constexpr size_t kMaxUnlistedRecords = 1024;
 constexpr Duration kMaxQueueingTime = 60s;  // The largest pages of 12 groups take 20 s at 10 Mbit/s.
+
+void SendTimeFloor(Replica& replica, Member receiver, const GroupHeader& header) {
+  const uint64_t unix_us = LoadTimeFloor(replica.context.store, replica.group, replica.context.clock.unix_us);
+  if (unix_us != 0) replica.Send(receiver, TimeFloorNotice{header, unix_us});
+}
 
 // Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
 std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
@@ -42,7 +48,10 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.is_last = count == reply.records.size() && count < max_count;
   reply.records.resize(count);
   reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
-  if (reply.is_last) replica.log.ExtendRetention();
+  if (reply.is_last) {
+    replica.log.ExtendRetention();
+    SendTimeFloor(replica, request.header.sender, reply.header);
+  }
   return reply;
 }
 

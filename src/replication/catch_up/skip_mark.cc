@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/codec.h"
-#include "replication/local_record.h"
+#include "store/local_record.h"
 
 namespace kaskade {
 namespace {

@@ -5,13 +5,11 @@
 #include <span>
 #include <vector>
 
+#include "store/local_record.h"
 #include "store/store.h"
 #include "wire/control_messages.h"
 
 namespace kaskade {
-
-// Not a placement group. It holds the DiskProof of the latest graceful stop, and the records of local_record.h.
-inline constexpr GroupId kStopRecordGroup = UINT32_MAX - 1;
 
 // States that boot `boot_count` of a store acknowledged nothing after `sequence`.
 struct DiskProof {

@@ -142,6 +142,7 @@ GroupSnapshot GroupLog::MakeSnapshot(bool with_results) const {
 void GroupLog::Append(LogEntry entry) {
   ++context_.counters.appended_entries;
   context_.counters.appended_requests += entry.record.kind != EntryKind::kNoop;
+  context_.modification_clock.ObserveRecord(group_, entry.record);
   context_.store.AppendEntry(group_, entry);
   PushEntry(std::move(entry));
   needs_sync_ = true;

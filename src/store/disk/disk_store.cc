@@ -275,10 +275,6 @@ class JournaledStore final : public DiskStore {
     return StoredObject{record->Parse().ToRecord(), record->missing, record->location};
   }
 
-  std::optional<ObjectRecord> FindPurgedTombstone(GroupId group, std::string_view key) const override {
-    return checkpointer_.GetPurgedTombstones().FindTombstone(group, key);
-  }
-
   std::vector<ObjectRecord> ScanByIndex(GroupId group, LogIndex after_index, size_t limit) override {
     return Scan(group, {.kind = ScanQuery::Kind::kByIndex, .after_index = after_index, .limit = limit});
   }
@@ -440,7 +436,7 @@ class JournaledStore final : public DiskStore {
   BlobStore blobs_{state_, space_};
   PayloadReader payload_reader_{state_};
   Prefetcher prefetcher_{state_};
-  Checkpointer checkpointer_{state_};
+  Checkpointer checkpointer_{state_, this};
   FileAuditor auditor_{state_, prefetcher_, checkpointer_};
   SpareReclaimer reclaimer_{context_, space_};
   IndexCompactor compactor_{state_, space_};

@@ -191,7 +191,7 @@ class Recovery {
     if (has_lost_state_) state_.Commit({.kind = OperationKind::kPurgeTombstones, .group = kLossMarkGroup});
     state_.index_file_bytes = UINT64_MAX;
     KASKADE_RETURN_IF_ERROR(TruncateUnusableRuns());
-    Checkpointer(state_).RunNow();
+    Checkpointer(state_, /*store=*/nullptr).RunNow();
     if (!has_lost_state_) return RemoveUnusedIndexFiles();
     // What the device could not read may become readable again.
     const auto paths = state_.index.directory().ListUnusedFiles();

@@ -166,8 +166,7 @@ class StoreState {
 
   // Set by the SpaceMonitor.
   uint64_t index_file_bytes = 0;
-  uint64_t max_change_bytes = 0;     // A checkpoint is due when it would add this much to the index or its garbage.
-  uint64_t max_kept_tombstones = 0;  // Of all groups: so many are too small a part of the store to purge them early.
+  uint64_t max_change_bytes = 0;  // A checkpoint is due when it would add this much to the index or its garbage.
 
   // Set by the IndexCompactor.
   uint64_t max_purge_bytes = 0;  // What the tombstones that one checkpoint purges may take in the index.

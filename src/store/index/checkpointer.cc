@@ -1,5 +1,7 @@
 #include "store/index/checkpointer.h"
 
+#include "store/time_floor.h"
+
 namespace kaskade {
 
 constexpr Duration kGroupRemovalDelay = 1s;  // Lets several deleted groups share their two checkpoints.
@@ -26,12 +28,9 @@ bool Checkpointer::IsBacklogged() const {
 
 bool Checkpointer::HasMaxChanges() const { return HasChangesFor(kMaxPendingCheckpointsInBacklog); }
 
-// A tombstone passes its time to the key's next put, so a recent one stays unless its space matters.
 LogIndex Checkpointer::GetPurgeLimit(const CheckpointedGroup& group) const {
   // Its rebuild installs the source's tombstones, and then the source's horizon, which may be lower than its own.
-  if (group.snapshot.lineage == kDamagedLineage) return 0;
-  const uint64_t entry_count = std::min(kTombstoneRetention, state_.max_kept_tombstones / state_.groups.size());
-  return std::min(group.snapshot.purge_horizon, SubtractOrZero(group.snapshot.applied.index, entry_count));
+  return group.snapshot.lineage == kDamagedLineage || store_ == nullptr ? 0 : group.snapshot.purge_horizon;
 }
 
 bool Checkpointer::CanPurgeTombstones() const {
@@ -151,11 +150,15 @@ void Checkpointer::FinishJob(CheckpointJob& job) {
   state_.index_garbage.replaced_bytes += job.index_garbage.replaced_bytes;
   state_.index_garbage.shrinkage_bytes += job.index_garbage.shrinkage_bytes;
   for (const auto& [segment, bytes] : job.dead_bytes) state_.segments.RemoveLiveBytes(segment, bytes);
+  std::vector<std::pair<GroupStorage*, const GroupChanges*>> purges;
   for (const auto& [id, group] : state_.groups) {
     group->records.HandleCommit();
     const auto changes = std::ranges::lower_bound(job.groups, group->header.instance, {}, &GroupChanges::instance);
-    if (changes != job.groups.end() && changes->instance == group->header.instance) PurgeTombstones(*group, *changes);
+    if (changes != job.groups.end() && changes->instance == group->header.instance)
+      purges.emplace_back(&*group, &*changes);
   }
+  // A purge writes a time floor, which may add a group to `state_.groups`.
+  for (const auto& [group, changes] : purges) PurgeTombstones(*group, *changes);
   // Releasing the changes touches every record, which takes milliseconds.
   state_.context.maintenance.Submit([groups = std::move(job.groups)] {});
 }
@@ -164,15 +167,21 @@ void Checkpointer::PurgeTombstones(GroupStorage& group, const GroupChanges& chan
   CheckpointedGroup& header = group.header;
   const LogIndex horizon = header.snapshot.purge_horizon;
   header.purged_through = std::min({changes.purged_through, group.lowest_new_tombstone - 1, horizon});
+  if (changes.tombstones.empty()) return;
+  const uint64_t now_unix_us = ReadSystemClock().unix_us;
+  uint64_t floor_unix_us = 0;
+  std::vector<std::string_view> keys;
   for (const RecordPointer& tombstone : changes.tombstones) {
     group.records.AddFromIndex(tombstone);
     const CachedRecord* current = group.records.Find(tombstone->key());
     if (current == nullptr || current->kind != EntryKind::kDelete || current->index > horizon) continue;
-    if (current->index + kTombstoneRetention > header.snapshot.applied.index) {
-      purged_tombstones_.AddTombstone(header.id, current->key(), current->index, current->Parse().modified_unix_us);
-    }
-    state_.EraseRecord(header.id, tombstone->key());
+    keys.push_back(tombstone->key());
+    const uint64_t unix_us = current->Parse().modified_unix_us;
+    if (IsPlausibleTimeFloor(unix_us, now_unix_us)) floor_unix_us = std::max(floor_unix_us, unix_us);
   }
+  // The journal keeps this order, so a crash cannot lose a tombstone together with its time.
+  RaiseTimeFloor(*store_, header.id, floor_unix_us, now_unix_us);
+  for (const std::string_view key : keys) state_.EraseRecord(header.id, key);
 }
 
 }  // namespace kaskade

@@ -6,14 +6,15 @@
 
 #include "store/disk/store_state.h"
 #include "store/index/checkpoint_job.h"
-#include "store/index/purged_tombstones.h"
+#include "store/store.h"
 
 namespace kaskade {
 
 // Decides when to checkpoint, and moves the state between the node's thread and the job. One job runs at a time.
 class Checkpointer {
  public:
-  explicit Checkpointer(StoreState& state) : state_(state) {}
+  // `store` owns `state`, and takes the time floors. Without it, no tombstone is purged.
+  Checkpointer(StoreState& state, Store* store) : state_(state), store_(store) {}
 
   // Starts a checkpoint if one is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
@@ -31,8 +32,6 @@ class Checkpointer {
   bool IsIdle() const { return !running_ && state_.totals.change_count == 0; }
   // Whether a checkpoint would look for tombstones to purge.
   bool CanPurgeTombstones() const;
-  // Those that this process has purged within kTombstoneRetention entries.
-  const PurgedTombstones& GetPurgedTombstones() const { return purged_tombstones_; }
 
  private:
   bool HasChangesFor(uint64_t checkpoint_count) const;
@@ -45,11 +44,11 @@ class Checkpointer {
   void PurgeTombstones(GroupStorage& group, const GroupChanges& changes);
 
   StoreState& state_;
+  Store* const store_;
   TimePoint deadline_ = kNever;
   bool running_ = false;
   std::atomic<uint64_t> unprocessed_change_count_ = 0;  // Of the running job, which lowers it.
   TimePoint start_time_;
-  PurgedTombstones purged_tombstones_;
 };
 
 }  // namespace kaskade

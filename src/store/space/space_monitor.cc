@@ -207,7 +207,6 @@ void SpaceMonitor::MeasureSpace() {
   pause_level_ = std::max(pause_level_, ComputePauseLevel());
   // The reserve file counts as available, so it must stay within the half of the reserve that no payload uses.
   state_.max_change_bytes = reserve_bytes_ / 8;
-  state_.max_kept_tombstones = used_bytes_ / kMebibyte;  // With the longest keys they take 0.6%.
   // A compaction keeps one partly merged file of each input run, and all those must fit in the reserve.
   state_.index_file_bytes =
       context.options.index_file_bytes != 0 ? context.options.index_file_bytes : reserve_bytes_ / 32;

@@ -9,6 +9,9 @@
 
 namespace kaskade {
 
+// Not a placement group. It also holds the DiskProof of the latest graceful stop.
+inline constexpr GroupId kStopRecordGroup = UINT32_MAX - 1;
+
 // Returns the metadata of the record of `key`.
 std::optional<std::string> ReadLocalRecord(Store& store, const std::string& key);
 // Replaces the record in one mutation. Requires: no other key has `index`, which exceeds that of the stop record, 1.

@@ -1,8 +1,6 @@
-#include "replication/local_record.h"
+#include "store/local_record.h"
 
 #include <utility>
-
-#include "replication/election/disk_trust.h"
 
 namespace kaskade {
 
