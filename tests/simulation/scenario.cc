@@ -1,5 +1,6 @@
 #include "simulation/scenario.h"
 
+#include "map/ballot.h"
 #include "simulation/keyed_random.h"
 
 namespace kaskade::simulation {
