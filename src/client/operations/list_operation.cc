@@ -80,7 +80,7 @@ void ListOperation::Advance() {
 
 // Streams.
 
-ListOperation::Stream& ListOperation::AddStream(Range range) {
+ListOperation::Stream& ListOperation::AddStream(Range&& range) {
   const StreamId id = ++last_stream_id_;
   Stream& stream = streams_.try_emplace(id, *this, id, std::move(range)).first->second;
   stream.next_send_time = kNever;

@@ -77,7 +77,7 @@ class ListOperation final : public ClientOperation, private ListScheduler::Ticke
   void HandleAdmission() override;
   CommonPrefixRule GetRule() const { return {options_.prefix, delimiter_}; }
 
-  Stream& AddStream(Range range);
+  Stream& AddStream(Range&& range);
   void RemoveStream(Stream& stream);
   void SetWakeTime(Stream& stream, TimePoint time);
   void UpdateWakeTime(Stream& stream);
