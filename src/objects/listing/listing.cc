@@ -69,9 +69,12 @@ void ListingServer::HandleRequest(PeerId client, ListRequest&& request, std::str
   if (request.groups.size() > context_.map.groups.size()) return refuse(ReplyCode::kNotServing);
   std::ranges::sort(request.groups);
   if (std::ranges::adjacent_find(request.groups) != request.groups.end()) return refuse(ReplyCode::kInvalid);
-  if (!std::ranges::all_of(request.groups, [&](GroupId group) { return groups_.Find(group) != nullptr; })) {
-    return refuse(ReplyCode::kNotServing);
-  }
+  // This precedes the queue, which hung reads can stop, so that a client learns of a takeover in any case.
+  const auto is_led = [&](GroupId group_id) {
+    const Group* group = groups_.Find(group_id);
+    return group != nullptr && group->row().primary == context_.self;
+  };
+  if (!std::ranges::all_of(request.groups, is_led)) return refuse(ReplyCode::kNotServing);
   std::erase_if(running_, [](const auto& item) { return item.second.expired(); });
   // A client repeats a request that takes long.
   if (running_.contains({client, request.tag})) return;

@@ -35,6 +35,11 @@ TEST_F(ListingTest, ReturnsOneLiveKeyOfEachCommonPrefixWithoutPassingTheOthers) 
   EXPECT_THAT(ListKeys("p/b/00000", 4), testing::ElementsAre("p/c/2", "p/e"));
 }
 
+TEST_F(ListingTest, FollowerRefusesARequest) {
+  cluster_.SendRequest(1, ListRequest{.groups = {0}, .limit = 1});
+  EXPECT_EQ(cluster_.AwaitReply<ListReply>(20ms).value().header.code, ReplyCode::kNotServing);
+}
+
 // Long scans use up the budget. Each further listing would send two appends if its barrier started at once.
 TEST_F(ListingTest, ListingsBeyondTheBudgetWaitAndShareConfirmations) {
   constexpr uint64_t kScanCount = 20;
