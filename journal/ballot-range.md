@@ -47,4 +47,8 @@ owners from the ballot, so the jump waits until they are refused.
 another from taking the limit from the row version's stride, and got none: a row with a wide version has its group's last narrow term, so the numbers above it are unused. The code takes it from the term all the same,
 since a ballot past the stride would read as ballot 0.
 
-`GroupOptions::ballot_increment` makes each offer advance by up to 2^21, which rule T permits. The simulator draws it in 30% of its runs, and so reaches wide ballots and the end of a term.
+`GroupOptions::ballot_increment` makes each offer advance by up to 2^22, which rule T permits. The simulator draws it in 30% of its runs, and so reaches wide ballots and the end of a term.
+Of 30,000 seeds, 4,999 offered a ballot above 1,023 and 71 ran out of ballots; none failed.
+
+On real processes, the pauses that stopped 34df209 reached ballot 1,023 after 671 s, and the group then survived the loss of its primary. `tests/cluster/test_ballot_range.py` passes ballot 1.8 million in
+six failovers, with this client library and with that of 34df209.

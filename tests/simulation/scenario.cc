@@ -29,7 +29,7 @@ void DrawGroupOptions(KeyedRandom& random, GroupOptions& group) {
   group.min_result_retention = random.Fork("min_result_retention").DrawFlag(0.2) ? 100ms : 0ms;
   ShrinkLimit(random, group.tombstone_retention, 1, 20);
   if (auto ballot_random = random.Fork("ballot_increment"); ballot_random.DrawFlag(0.3)) {
-    group.ballot_increment = ballot_random.DrawInteger(1, kWideEpochStride >> ballot_random.DrawInteger(1, 14));
+    group.ballot_increment = ballot_random.DrawInteger(1, kWideEpochStride >> ballot_random.DrawInteger(0, 12));
   }
   if (random.DrawFlag(0.3)) group.result_retention = random.DrawDuration(100ms, 5s);
   group.full_voter_timeout = random.Fork("full voter").DrawDuration(1ms, 300ms);
