@@ -93,6 +93,7 @@ bug, named after its symptom.
 - [Transfers that outlive restarts and avoid silent nodes](surviving-uploads.md)
 - [Short queues in a slow link](short-queues.md)
 - [Listings in bounded steps](listing-steps.md)
+- [What a listing costs other requests](listing-cost.md)
 - [The run time of a command](command-line.md)
 
 ## Network and processes

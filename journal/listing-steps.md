@@ -38,6 +38,8 @@ Short steps do not bound the share of a node's time. So while a node has other c
 A client asks for each group separately once a node has refused, or been silent to pings, for 0.5 s, and failed with the group's number after 2.5 s. It now
 [waits for its timeout](bugs/listing-fails-before-its-timeout.md).
 
+[A later change](listing-cost.md) keeps streams whole, and delays the checks of the next section.
+
 ## Takeovers
 
 After a takeover the map names the old primary for a second, or for as long as the monitors are down, and a `ListReply` has no row. So the
