@@ -32,4 +32,7 @@ Result<std::shared_ptr<FaultSwitches>> MapFaultSwitches(const std::filesystem::p
 // timer interrupts (journal/wake-ups.md).
 inline Duration GetInjectionResolution(Duration delay) { return std::clamp<Duration>(delay / 4, 1ns, 250us); }
 
+// Sleeps for `configured_delay`, or as `switches` say, which may be null.
+void SleepForSyncDelay(Duration configured_delay, const FaultSwitches* switches);
+
 }  // namespace kaskade

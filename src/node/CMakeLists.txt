@@ -1,2 +1,2 @@
-kaskade_add_module(node kaskade_data kaskade_liveness kaskade_store TEST_DEPENDS kaskade_memory_store)
+kaskade_add_module(node kaskade_data kaskade_liveness kaskade_store kaskade_witness TEST_DEPENDS kaskade_memory_store)
 kaskade_add_subdirectories(.)

@@ -71,6 +71,11 @@ void EpochMark::RecordMap(const ClusterMap& map) {
   WriteRecord(map.epoch);
 }
 
+void EpochMark::Reset() {
+  position_.term = 0;
+  WriteRecord(0);
+}
+
 void EpochMark::SyncMapAfterDelay(const ClusterMap& map, Duration delay) {
   if (map.epoch == synced_map_epoch_) return;
   sync_time_ = std::min(sync_time_, clock_.now + delay);

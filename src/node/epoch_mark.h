@@ -24,6 +24,8 @@ class EpochMark {
   void RecordRow(const GroupRow& row);
   void RecordEpoch(Epoch epoch);
   void RecordMap(const ClusterMap& map);
+  // Forgets an epoch of an abandoned history.
+  void Reset();
   // Records and syncs `map` once the mark has been behind it or unsynced for `delay`, so that no failover waits for it.
   void SyncMapAfterDelay(const ClusterMap& map, Duration delay);
 

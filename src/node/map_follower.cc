@@ -26,6 +26,13 @@ void MapFollower::Start(uint32_t monitor_index, Epoch epoch) {
   ExpectEpoch(epoch);
 }
 
+void MapFollower::Reset() {
+  map_ = {};
+  snapshot_.reset();
+  recent_deltas_.clear();
+  retained_size_ = 0;
+}
+
 void MapFollower::ExpectEpoch(Epoch epoch) {
   if (epoch <= expected_epoch_) return;
   expected_epoch_ = epoch;

@@ -28,6 +28,9 @@ class MapFollower {
   // Asks the monitor `monitor_index` for a map of at least `epoch`. Before this call the follower sends nothing.
   void Start(uint32_t monitor_index, Epoch epoch);
 
+  // Forgets the map, which may be of an abandoned history. Start must follow before the next Poll.
+  void Reset();
+
   // Records that `epoch` exists. The follower asks for it unless it arrives soon.
   void ExpectEpoch(Epoch epoch);
 

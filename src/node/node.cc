@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
+#include "base/log.h"
 #include "base/status.h"
 #include "liveness/failure_detector.h"
 #include "map/ballot.h"
@@ -15,6 +16,7 @@
 #include "node/map_follower.h"
 #include "node/primary_prober.h"
 #include "node/status_reporter.h"
+#include "replication/log/divergence.h"
 #include "replication/log/log.h"
 #include "replication/log/term_ends.h"
 #include "store/loss_mark.h"
@@ -65,10 +67,12 @@ std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, co
 
 class NodeImpl final : public Node, private ControlPlane {
  public:
-  NodeImpl(NodeOptions options, const Clock& clock, Store& store, ProofMemory& proof_memory, Network& network)
+  NodeImpl(NodeOptions options, const Clock& clock, Store& store, ProofMemory& proof_memory, WitnessService& witness,
+           Network& network)
       : options_(std::move(options)),
         clock_(clock),
         store_(store),
+        witness_(witness),
         network_(network),
         map_follower_(
             options_, clock, network, [this](const MapDelta& delta) { HandleMapDelta(delta); },
@@ -85,7 +89,10 @@ class NodeImpl final : public Node, private ControlPlane {
 
   void HandleMessage(PeerId sender, Message&& message) override {
     if (exit_status_ || !AdmitMessage(sender, message, network_, clock_.now)) return;
-    if (sender.role == Role::kMonitor) disconnected_monitors_.erase(sender);
+    if (sender.role == Role::kMonitor) {
+      disconnected_monitors_.erase(sender);
+      if (witness_.HandleMessage(sender, message)) return;
+    }
     if (HandleControlMessage(sender, message)) {
       control_deadline_ = {};
       return;
@@ -119,6 +126,7 @@ class NodeImpl final : public Node, private ControlPlane {
 
   TimePoint Poll() override {
     if (exit_status_) return kNever;
+    witness_.Poll();
     // If etcd has lost the epoch of the boot, no map may ever reach it. Otherwise the same request gets the same reply.
     if (!data_service_ && clock_.now >= boot_map_deadline_ && !KASKADE_PLANTED_BUG("await_lost_boot"))
       detector_.reset();
@@ -141,6 +149,7 @@ class NodeImpl final : public Node, private ControlPlane {
   }
 
   const std::optional<Status>& GetExitStatus() const override { return exit_status_; }
+  bool NeedsRestart() const override { return needs_restart_; }
   const ClusterMap& GetMap() const override { return map_follower_.GetMap(); }
   DataService* GetDataService() override { return data_service_.get(); }
 
@@ -177,6 +186,8 @@ class NodeImpl final : public Node, private ControlPlane {
       if (detector_ && from_monitor) map_follower_.HandleUpdate(sender, std::move(*update));
     } else if (const auto* boot = std::get_if<BootReply>(&message)) {
       if (!detector_ && from_monitor && boot->boot_nonce == boot_nonce_) HandleBootReply(sender, *boot);
+      const bool is_diverged = boot->outcome == BootReply::Outcome::kDiverged && boot->incarnation == incarnation_;
+      if (data_service_ && from_monitor && is_diverged) RestartAfterDivergence();
     } else if (const auto* status = std::get_if<StatusRequest>(&message)) {
       map_follower_.ExpectEpoch(status->map_epoch);
       if (data_service_) reporter_->AnswerStatusRequest(sender);
@@ -213,6 +224,7 @@ class NodeImpl final : public Node, private ControlPlane {
   TimePoint PollBoot() {
     if (clock_.now < next_boot_request_time_) return next_boot_request_time_;
     const StoreIdentity identity = store_.GetIdentity();
+    SendToMonitors(witness_.GetStatus());
     SendToMonitors(BootRequest{.node = options_.id,
                                .address = options_.address,
                                .rack = options_.rack,
@@ -253,10 +265,16 @@ class NodeImpl final : public Node, private ControlPlane {
       case BootReply::Outcome::kRolledBack:
         KASKADE_COVER("node.boot_rolled_back");
         store_.RenewStoreId();
-        // Replies to the requests with the old store ID must no longer match.
-        boot_nonce_ = std::mt19937_64(boot_nonce_)();
-        next_boot_request_time_ = {};
-        return;
+        return RestartBoot();
+      case BootReply::Outcome::kDiverged:
+        KASKADE_COVER("node.boot_diverged");
+        spdlog::warn("{}; this node marks its copies as diverged", EscapeText(reply.reason));
+        disk_trust_.DiscardProof();
+        // The store keeps a prefix of the mutations, so the mark stays until no copy counts.
+        MarkCopiesDiverged(store_, recovered_groups_);
+        epoch_mark_.Reset();
+        map_follower_.Reset();
+        return RestartBoot();
       case BootReply::Outcome::kConfirm:
         if (std::exchange(confirmed_incarnation_, reply.incarnation) != reply.incarnation) next_boot_request_time_ = {};
         return;
@@ -264,12 +282,26 @@ class NodeImpl final : public Node, private ControlPlane {
         if (disk_trust_.GetProofScope() != DiskProofScope::kNone) next_boot_request_time_ = {};
         disk_trust_.DiscardProof();
         return;
-      case BootReply::Outcome::kDiverged:
       case BootReply::Outcome::kRefused:
         exit_status_ =
             MakeError(StatusCode::kInvalidArgument, "the monitors refuse node {}: {}", options_.id, reply.reason);
         return;
     }
+  }
+
+  // Replies to the earlier requests no longer match.
+  void RestartBoot() {
+    boot_nonce_ = std::mt19937_64(boot_nonce_)();
+    next_boot_request_time_ = {};
+  }
+
+  // Only a boot can mark the copies, since the groups have their logs in memory.
+  void RestartAfterDivergence() {
+    KASKADE_COVER("node.running_node_diverged");
+    epoch_mark_.RecordEpoch(GetMap().epoch);
+    needs_restart_ = !stop_deadline_;
+    exit_status_ = MakeError(StatusCode::kUnavailable, "the certified history has abandoned epoch {} of node {}",
+                             epoch_mark_.GetEpoch(), options_.id);
   }
 
   void HandleMapDelta(const MapDelta& delta) {
@@ -316,6 +348,7 @@ class NodeImpl final : public Node, private ControlPlane {
   const NodeOptions options_;
   const Clock& clock_;
   Store& store_;
+  WitnessService& witness_;
   Network& network_;
   const std::vector<PeerId> monitors_ = MakeMonitorPeers(options_.monitor_count);
   std::set<PeerId> disconnected_monitors_;  // Those not heard from since a disconnect.
@@ -340,13 +373,14 @@ class NodeImpl final : public Node, private ControlPlane {
   std::optional<TimePoint> stop_deadline_;
   TimePoint control_deadline_;  // Until then a Poll for the data path touches none of the state above.
   std::optional<Status> exit_status_;
+  bool needs_restart_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<Node> Node::Create(const NodeOptions& options, const Clock& clock, Store& store,
-                                   ProofMemory& proof_memory, Network& network) {
-  return std::make_unique<NodeImpl>(options, clock, store, proof_memory, network);
+                                   ProofMemory& proof_memory, WitnessService& witness, Network& network) {
+  return std::make_unique<NodeImpl>(options, clock, store, proof_memory, witness, network);
 }
 
 }  // namespace kaskade

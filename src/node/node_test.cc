@@ -7,6 +7,7 @@
 
 #include "memory_store/memory_store.h"
 #include "support/replication/volatile_proof_memory.h"
+#include "support/store/memory_witness_storage.h"
 
 namespace kaskade {
 namespace {
@@ -21,7 +22,7 @@ constexpr Epoch kBootEpoch = 5;
 constexpr Incarnation kIncarnation(kBootEpoch);
 constexpr PeerId kClient = {Role::kClient, 1};
 
-class NodeTest : public testing::Test, private Network {
+class NodeTest : public testing::Test, public Network {
  protected:
   NodeTest() { node_->Poll(); }
 
@@ -89,7 +90,9 @@ class NodeTest : public testing::Test, private Network {
   VolatileProofMemory proof_memory_;
   std::map<PeerId, std::vector<Message>> sent_;
   std::map<PeerId, std::string> addresses_;
-  std::unique_ptr<Node> node_ = Node::Create(options_, clock_, store_, proof_memory_, *this);
+  MemoryWitnessStorage witness_storage_;
+  WitnessService witness_{/*process_nonce=*/1, witness_storage_, *this};
+  std::unique_ptr<Node> node_ = Node::Create(options_, clock_, store_, proof_memory_, witness_, *this);
 
  private:
   void SetAddress(PeerId peer, const std::string& address) override { addresses_[peer] = address; }
@@ -234,6 +237,40 @@ TEST_F(NodeTest, RolledBackStoreIsRenewedOnce) {
   ASSERT_THAT(requests, SizeIs(1));
   EXPECT_NE(requests[0].store_id, first.store_id);
   EXPECT_EQ(requests[0].store_id, store_.GetIdentity().store_id);
+}
+
+TEST_F(NodeTest, AnswersAsAWitnessBeforeItsBoot) {
+  EXPECT_THAT(TakeSent<WitnessStatus>(), SizeIs(1));
+  Deliver(MakeMonitorPeer(0), WitnessRequest{.kind = WitnessRequest::Kind::kStore,
+                                             .history_id = 1,
+                                             .base_epoch = kBootEpoch,
+                                             .records = {{.epoch = kBootEpoch, .value = "state"}}});
+  EXPECT_TRUE(TakeSent<WitnessReply>().at(0).is_granted);
+}
+
+TEST_F(NodeTest, RestartsAfterAnAbandonedEpochAndRegistersWithoutItsLogs) {
+  Boot();
+  store_.InstallSnapshot(0, {.applied = {kBootEpoch, 3}});
+  Deliver(MakeMonitorPeer(0), BootReply{.outcome = BootReply::Outcome::kDiverged, .incarnation = 1});
+  EXPECT_FALSE(node_->GetExitStatus());
+  Deliver(MakeMonitorPeer(0), BootReply{.outcome = BootReply::Outcome::kDiverged, .incarnation = kIncarnation});
+  ASSERT_TRUE(node_->NeedsRestart());
+
+  node_.reset();
+  MemoryStore store(store_.GetImage(), {});
+  node_ = Node::Create(options_, clock_, store, proof_memory_, witness_, *this);
+  node_->Poll();
+  const auto find_newest_term = [](const BootRequest& request) {
+    return std::ranges::max(request.logs, {}, &StoredLog::last).last.term;
+  };
+  const BootRequest first_request = TakeSent<BootRequest>(MakeMonitorPeer(1)).at(0);
+  EXPECT_EQ(find_newest_term(first_request), kBootEpoch);
+  ReplyToBoot(BootReply::Outcome::kDiverged);
+  const BootRequest second_request = TakeSent<BootRequest>(MakeMonitorPeer(1)).at(0);
+  EXPECT_EQ(find_newest_term(second_request), 0);
+  EXPECT_NE(second_request.boot_nonce, first_request.boot_nonce);
+  EXPECT_EQ(store.GetImage().FindGroup(0)->snapshot.lineage, kNoLineage);
+  node_.reset();
 }
 
 TEST_F(NodeTest, ConfirmsBootAtOnce) {

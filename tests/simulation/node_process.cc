@@ -46,7 +46,8 @@ Actor& NodeProcess::CreateActor() {
   options.address = fmt::format("node-{}:1", id_);
   options.rack = fmt::format("rack-{}", id_ % scenario.rack_count);
   options.seed = environment_.random.DrawBits();
-  node_ = Node::Create(options, clock_, *store_, proof_memory_, *this);
+  witness_.emplace(options.seed, witness_storage_.emplace(), *this);
+  node_ = Node::Create(options, clock_, *store_, proof_memory_, *witness_, *this);
   RunBackgroundWork();
   return *node_;
 }

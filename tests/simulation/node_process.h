@@ -6,6 +6,7 @@
 #include "node/node.h"
 #include "simulation/process.h"
 #include "support/replication/volatile_proof_memory.h"
+#include "support/store/memory_witness_storage.h"
 
 namespace kaskade::simulation {
 
@@ -63,6 +64,8 @@ class NodeProcess final : public Process {
   bool has_rebooted_ = false;
   bool has_been_untrusted_ = false;
   std::unique_ptr<MemoryStore> store_;
+  std::optional<MemoryWitnessStorage> witness_storage_;
+  std::optional<WitnessService> witness_;
   std::unique_ptr<Node> node_;
 
   SpaceState space_state_ = SpaceState::kNormal;

@@ -1,8 +1,10 @@
 #include "node/process/node_process.h"
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <utility>
 
@@ -21,11 +23,20 @@
 #include "node/process/node_metrics.h"
 #include "node/process/proof_file.h"
 #include "node/process/self_restart.h"
+#include "node/process/witness_file.h"
+#include "node/starting_node.h"
 #include "store/disk/disk_store.h"
+#include "store/files/identity_file.h"
 #include "wire/connection_failures.h"
 
 namespace kaskade {
 namespace {
+
+[[noreturn]] void ExitAfterDiskError(const std::string& message) {
+  spdlog::critical("witness file: {}", message);
+  spdlog::default_logger()->flush();
+  std::_Exit(1);
+}
 
 // Connects a Node to its event loop, store and transport.
 class NodeProcess final : private Actor {
@@ -42,8 +53,7 @@ class NodeProcess final : private Actor {
     // The test bed, which injects the reboots and rollbacks, keeps the file in the node's directory on any file system.
     if (!options_.proof_file.empty() && !fault_switches_)
       KASKADE_RETURN_IF_ERROR(CheckProofFilePath(options_.proof_file, options_.data_directory));
-    KASKADE_RETURN_IF_ERROR(OpenStore());
-    proof_file_.emplace(GetProofFilePath(), *store_);
+    KASKADE_RETURN_IF_ERROR(OpenWitnessFile());
     const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
                                                 .listen_address = options_.node.address,
                                                 .fault_switches = fault_switches_,
@@ -59,19 +69,18 @@ class NodeProcess final : private Actor {
     }
     options_.node.monitor_count = static_cast<uint32_t>(config_.monitors.size());
     options_.node.seed = GenerateRandomInteger();
-    node_ = Node::Create(options_.node, loop_->GetClock(), *store_, *proof_file_, *transport_);
-    address_server_.emplace(*transport_, loop_->GetClock(), node_->GetMap());
-    address_check_.emplace(*transport_, loop_->GetClock(), options_.node.id, options_.node.address,
-                           options_.node.monitor_count);
-    KASKADE_RETURN_IF_ERROR(ServeMetrics());
+    witness_.emplace(GenerateRandomInteger(), *witness_file_, *transport_);
+    starting_node_.emplace(options_.node, loop_->GetClock(), *witness_, *transport_);
     transport_->Attach(*this);
-    spdlog::info("listening on {}; registering with the monitors", EscapeText(options_.node.address));
-    NotifyServiceReady();
+    loop_->PostBlocking([this] { OpenStore(); });
     loop_->Run();
+    KASKADE_RETURN_IF_ERROR(start_status_);
     const Status status = node_->GetExitStatus().value_or(Status());
     if (status.ok() && node_->GetDataService() != nullptr) FinishGracefulStop();
     return status;
   }
+
+  bool NeedsRestart() const { return node_ && node_->NeedsRestart(); }
 
  private:
   // The proof file stays until the stop record is durable. Peers see the disconnect without waiting for that.
@@ -98,19 +107,74 @@ class NodeProcess final : private Actor {
     return "/dev/shm/" + file_name;
   }
 
-  Status OpenStore() {
+  Duration GetSyncDelay() const {
+    return std::chrono::microseconds(config_.injection ? config_.injection->sync_delay_us : 0);
+  }
+
+  Status OpenWitnessFile() {
+    // A directory of another node or cluster must stay unchanged.
+    FileSystem file_system;
+    KASKADE_RETURN_IF_ERROR(
+        IdentityFile::Open(file_system, Layout{options_.data_directory}, config_.cluster_id, options_.node.id)
+            .status());
+    const auto handle_sync = [this](const Status& status) {
+      if (!status.ok()) ExitAfterDiskError(status.message());
+      loop_->Post([] {});
+    };
+    return MoveValue(
+        WitnessFile::Open({.directory = options_.data_directory,
+                           .cluster_id = config_.cluster_id,
+                           .node_id = options_.node.id,
+                           .delay_sync = [this] { SleepForSyncDelay(GetSyncDelay(), fault_switches_.get()); },
+                           .handle_sync = handle_sync}),
+        witness_file_);
+  }
+
+  // Runs beside the loop, which answers as a witness meanwhile. The store's start may itself wait for the monitors.
+  void OpenStore() {
     DiskStoreOptions store_options = {.directory = options_.data_directory,
                                       .cluster_id = config_.cluster_id,
                                       .node_id = options_.node.id,
                                       .capacity_bytes = options_.capacity_bytes,
+                                      .sync_delay = GetSyncDelay(),
                                       .fault_switches = fault_switches_};
-    if (config_.injection) store_options.sync_delay = std::chrono::microseconds(config_.injection->sync_delay_us);
     store_options.scrub_period = std::chrono::hours(options_.scrub_period_hours);
     store_options.on_failure = RestartAfterIndexDamage;
     store_options.check_salvage = options_.check_salvage;
     store_options.post_blocking = [this](std::function<void()> task) { loop_->PostBlocking(std::move(task)); };
-    const auto post = [this](std::function<void()> task) { loop_->Post(std::move(task)); };
-    return MoveValue(DiskStore::Open(std::move(store_options), post), store_);
+    const auto post = [this](std::function<void()> task) { PostStoreTask(std::move(task)); };
+    const Status status = MoveValue(DiskStore::Open(std::move(store_options), post), store_);
+    loop_->Post([this, status] {
+      start_status_ = status.ok() ? StartNode() : status;
+      if (!start_status_.ok()) loop_->Stop();
+    });
+  }
+
+  // Called on any thread. No task of the store may run beside DiskStore::Open.
+  void PostStoreTask(std::function<void()> task) {
+    if (!is_store_open_) {
+      const std::lock_guard lock(early_task_mutex_);
+      if (!is_store_open_) return early_tasks_.push_back(std::move(task));
+    }
+    loop_->Post(std::move(task));
+  }
+
+  Status StartNode() {
+    {
+      const std::lock_guard lock(early_task_mutex_);
+      for (std::function<void()>& task : std::exchange(early_tasks_, {})) loop_->Post(std::move(task));
+      is_store_open_ = true;
+    }
+    proof_file_.emplace(GetProofFilePath(), *store_);
+    KASKADE_RETURN_IF_ERROR(ServeMetrics());
+    node_ = Node::Create(options_.node, loop_->GetClock(), *store_, *proof_file_, *witness_, *transport_);
+    address_server_.emplace(*transport_, loop_->GetClock(), node_->GetMap());
+    address_check_.emplace(*transport_, loop_->GetClock(), options_.node.id, options_.node.address,
+                           options_.node.monitor_count);
+    spdlog::info("listening on {}; registering with the monitors", EscapeText(options_.node.address));
+    NotifyServiceReady();
+    if (is_stop_requested_) node_->RequestStop();
+    return {};
   }
 
   Status ServeMetrics() {
@@ -121,28 +185,36 @@ class NodeProcess final : private Actor {
 
   void RequestStop() {
     spdlog::info("stopping");
-    node_->RequestStop();
+    is_stop_requested_ = true;
+    if (node_) node_->RequestStop();
   }
 
   void HandleMessage(PeerId sender, Message&& message) override {
     if (fault_switches_ && sender.role == Role::kNode && fault_switches_->drop_peer_messages) return;
+    if (!node_) return starting_node_->HandleMessage(sender, std::move(message));
     if (const auto* reply = std::get_if<AddressCheckReply>(&message))
       return address_check_->HandleReply(sender, *reply);
     if (!address_server_->HandleMessage(sender, message)) node_->HandleMessage(sender, std::move(message));
   }
-  void PrefetchMessages(std::span<const ReceivedMessage> messages) const override { node_->PrefetchMessages(messages); }
+  void PrefetchMessages(std::span<const ReceivedMessage> messages) const override {
+    if (node_) node_->PrefetchMessages(messages);
+  }
   void HandleDisconnect(PeerId peer, const Status& cause) override {
+    connection_log_.LogFailure(peer, cause, loop_->GetClock().now);
+    if (!node_) return;
     address_check_->HandleDisconnect(peer);
     node_->HandleDisconnect(peer, cause);
-    connection_log_.LogFailure(peer, cause, loop_->GetClock().now);
   }
 
   TimePoint Poll() override {
+    if (!node_) return starting_node_->Poll();
     // The node registers in its first Poll.
     TimePoint node_deadline = address_check_->HasPassed() ? kNever : address_check_->Poll();
     if (address_check_->HasPassed()) {
       if (node_->GetDataService() == nullptr) store_->CountBoot();
       node_deadline = node_->Poll();
+    } else {
+      node_deadline = std::min(node_deadline, starting_node_->Poll());
     }
     const TimePoint store_deadline = store_->Flush(loop_->GetClock().now);
     LogMapState();
@@ -179,14 +251,23 @@ class NodeProcess final : private Actor {
   std::optional<bool> logged_up_;
   TimePoint next_accusation_time_;
   ConnectionFailureLog connection_log_;
+  Status start_status_;
+  bool is_stop_requested_ = false;
+
+  std::mutex early_task_mutex_;
+  std::vector<std::function<void()>> early_tasks_;  // Those that the store posts before `is_store_open_`.
+  std::atomic<bool> is_store_open_ = false;
 
   std::unique_ptr<AddressSpaceHolder> address_space_holder_;
   // The transport is destroyed before the store, so that peers see the disconnect without waiting for the last sync.
   std::unique_ptr<EventLoop> loop_;
   std::shared_ptr<FaultSwitches> fault_switches_;
+  std::unique_ptr<WitnessFile> witness_file_;
   std::unique_ptr<DiskStore> store_;
   std::optional<ProofFile> proof_file_;
   std::unique_ptr<Transport> transport_;
+  std::optional<WitnessService> witness_;
+  std::optional<StartingNode> starting_node_;
   std::unique_ptr<Node> node_;
   std::optional<AddressCheckServer> address_server_;
   std::optional<AddressCheck> address_check_;
@@ -196,7 +277,13 @@ class NodeProcess final : private Actor {
 }  // namespace
 
 Status RunNodeProcess(const Config& config, NodeProcessOptions options) {
-  return NodeProcess(config, std::move(options)).Run();
+  std::optional<NodeProcess> process(std::in_place, config, std::move(options));
+  Status status = process->Run();
+  if (!process->NeedsRestart()) return status;
+  spdlog::warn("{}; restarting to register again", status.message());
+  process.reset();
+  RestartProcess();
+  return status;
 }
 
 }  // namespace kaskade

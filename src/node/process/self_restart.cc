@@ -9,9 +9,7 @@
 
 namespace kaskade {
 
-void RestartAfterIndexDamage(StoreFailure failure, const std::string& message) {
-  if (failure != StoreFailure::kDamaged) return;
-  spdlog::error("store: {}; restarting to salvage the index", message);
+void RestartProcess() {
   spdlog::default_logger()->flush();
   std::vector<std::string> arguments;
   std::ifstream command_line("/proc/self/cmdline");
@@ -20,6 +18,12 @@ void RestartAfterIndexDamage(StoreFailure failure, const std::string& message) {
   for (size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();
   std::error_code error;
   ::execv(std::filesystem::read_symlink("/proc/self/exe", error).c_str(), pointers.data());
+}
+
+void RestartAfterIndexDamage(StoreFailure failure, const std::string& message) {
+  if (failure != StoreFailure::kDamaged) return;
+  spdlog::error("store: {}; restarting to salvage the index", message);
+  RestartProcess();
 }
 
 }  // namespace kaskade

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/election/lineage.h"
+#include "store/loss_mark.h"
 
 namespace kaskade {
 
@@ -72,6 +73,17 @@ void MarkDiverged(Replica& replica) {
   replica.diverged_lineage = log.lineage();
   log.InstallSnapshot({.applied = applied, .lineage = kDamagedLineage});
   replica.ClearAcknowledgement();
+}
+
+void MarkCopiesDiverged(Store& store, std::vector<StoredGroup>& groups) {
+  for (StoredGroup& stored : groups) {
+    if (stored.group >= kFirstReservedGroup) continue;
+    stored.snapshot = {.applied = stored.snapshot.applied, .lineage = kNoLineage};
+    store.InstallSnapshot(stored.group, stored.snapshot);
+  }
+  if (std::ranges::count(groups, kLossMarkGroup, &StoredGroup::group) != 0) return;
+  groups.push_back({kLossMarkGroup});
+  store.PurgeTombstones(kLossMarkGroup, 0);
 }
 
 }  // namespace kaskade

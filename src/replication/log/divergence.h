@@ -38,4 +38,8 @@ RequestPresence FindRequestInHistory(const GroupSnapshot& snapshot, LogPosition 
 // Makes the copy a damaged one, which counts for nothing until it has been rebuilt and never starts a lineage again.
 void MarkDiverged(Replica& replica);
 
+// Rule E6, before a node loads `groups`. Each placement group gives up its position, and keeps its records and tail.
+// Adds the loss mark, since the abandoned history may have deleted copies.
+void MarkCopiesDiverged(Store& store, std::vector<StoredGroup>& groups);
+
 }  // namespace kaskade

@@ -42,13 +42,7 @@ void StoreContext::PostBlocking(std::function<void()> task) {
   own_sync_thread_.Submit(std::move(task));
 }
 
-void StoreContext::DelaySync() const {
-  while (options.fault_switches && options.fault_switches->block_syncs) std::this_thread::sleep_for(1ms);
-  const uint32_t switched_us = options.fault_switches ? options.fault_switches->sync_delay_us.load() : 0;
-  const Duration delay = switched_us != 0 ? std::chrono::microseconds(switched_us) : options.sync_delay;
-  if (delay == Duration::zero()) return;
-  std::this_thread::sleep_until(RoundUpTime(std::chrono::steady_clock::now() + delay, GetInjectionResolution(delay)));
-}
+void StoreContext::DelaySync() const { SleepForSyncDelay(options.sync_delay, options.fault_switches.get()); }
 
 bool StoreContext::RetryWhileDiskFull(const std::function<Status()>& action) {
   for (bool first_attempt = true;; first_attempt = false) {

@@ -11,6 +11,7 @@
 #include "node/node.h"
 #include "store/chunk.h"
 #include "support/replication/volatile_proof_memory.h"
+#include "support/store/memory_witness_storage.h"
 #include "support/wire/message_generator.h"
 
 namespace kaskade {
@@ -61,7 +62,7 @@ class FuzzedCluster {
                             .monitor_count = 1,
                             .seed = owner.map_.epoch,
                             .group = {.max_retained_bytes = 300, .catch_up_page_records = 2, .tombstone_retention = 2}},
-                           owner.clock_, store, owner.proof_memories_[id], *this)) {}
+                           owner.clock_, store, owner.proof_memories_[id], witness, *this)) {}
 
     void SetAddress(PeerId /*peer*/, const std::string& /*address*/) override {}
     void Connect(PeerId /*peer*/) override {}
@@ -73,6 +74,8 @@ class FuzzedCluster {
     FuzzedCluster& cluster;
     PeerId self;
     MemoryStore store;
+    MemoryWitnessStorage witness_storage;
+    WitnessService witness{/*process_nonce=*/1, witness_storage, *this};
     std::vector<Datagram> datagrams;
     std::unique_ptr<Node> node;
   };
