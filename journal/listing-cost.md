@@ -58,16 +58,16 @@ The first version queued requests for groups that the node no longer led. Hung r
 
 48 nodes, 1,600 groups, 1 ms messages, 8 ms syncs, and 1,000 other requests a second for 8 s. Each row is one run. Without listings the read p99 is 4 ms (6 to 10 ms through S3), and no takeover occurs.
 
-| Listings a second | Version | Load | False takeovers | Read p99 | Page p50 | Node CPU in the 8 s |
+| Listings a second | Version | Load | False takeovers | Read p99 | Page p50 | Node CPU for each request (0.5 ms without listings) |
 |---|---|---|---|---|---|---|
-| 50 | Before | 31 | 1 | 23 ms | 107 ms | 48 s |
-| 50 | Client alone | 7 | 0 | 4 ms | 344 ms | 22 s |
-| 50 | Client and node | 43 | 0 | 14 ms | 29 ms | 28 s |
-| 400 | Before | 28; 65; 123 | 45; 208; 1,704 | 8.1 s; 3.9 s; 2,054 requests failed | 3.5 s; 15 s; failed | 223 s; 49 s; 158 s |
-| 400 | Client alone | 14 | 0 | 8 ms | 8.0 s | 16 s |
-| 400 | Client and node | 48; 76; 135; 44 | 0; 0; 11; 0 | 16; 49; 81; 9 ms | 7.1; 8.5; 12; 6.2 s | 35; 39; 34; 49 s |
-| 50, S3 | Before | 63; 197 | 453; 1,528 | 0.8 s; 12 s | 8.6 s; 10 s | 30 s; 32 s |
-| 50, S3 | Client and node | 34; 31; 53; 237 | 1; 0; 46; 263 | 12; 11; 95; 725 ms | 38; 42; 75; 926 ms | 37; 35; 32; 19 s |
+| 50 | Before | 31 | 1 | 23 ms | 107 ms | 5.7 ms |
+| 50 | Client alone | 7 | 0 | 4 ms | 344 ms | 2.6 ms |
+| 50 | Client and node | 43 | 0 | 14 ms | 29 ms | 3.3 ms |
+| 400 | Before | 28; 65; 123 | 45; 208; 1,704 | 8.1 s; 3.9 s; 2,054 requests failed | 3.5 s; 15 s; failed | 20; 4.4; 14 ms |
+| 400 | Client alone | 14 | 0 | 8 ms | 8.0 s | 1.4 ms |
+| 400 | Client and node | 48; 76; 135; 44 | 0; 0; 11; 0 | 16; 49; 81; 9 ms | 7.1; 8.5; 12; 6.2 s | 3.1; 3.5; 3.0; 4.3 ms |
+| 50, S3 | Before | 63; 197 | 453; 1,528 | 0.8 s; 12 s | 8.6 s; 10 s | 3.5; 3.9 ms |
+| 50, S3 | Client and node | 34; 31; 53; 237 | 1; 0; 46; 263 | 12; 11; 95; 725 ms | 38; 42; 75; 926 ms | 4.4; 4.2; 3.8; 2.2 ms |
 
 So the client's change protects other requests, and the node's change gives listings their latency back. 400 a second is over twice the capacity, and the rest wait. No run had a false down mark.
 
