@@ -1,5 +1,7 @@
 #include "gateway/s3_service.h"
 
+#include <fmt/compile.h>
+
 #include "base/clock.h"
 #include "base/instrumentation.h"
 #include "base/log.h"
@@ -170,6 +172,10 @@ HttpResponse S3Service::RefuseRequest(const HttpRequest& http, const S3Error& er
                        .error_code = error.code().name};
   FinishRequest(record, response);
   return response;
+}
+
+std::string S3Service::GenerateRequestId() {
+  return fmt::format(FMT_COMPILE("{}{:010X}"), request_id_prefix_, ++request_count_);
 }
 
 void S3Service::FinishRequest(RequestRecord& record, HttpResponse& response) {

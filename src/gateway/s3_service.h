@@ -43,7 +43,7 @@ class S3Service final : public HttpHandler {
   // points.
   Task<HttpResponse> RunRequest(RequestRecord& record, ByteSource& http_body, std::unique_ptr<FormUpload>& form);
   Task<> AddCorsHeaders(const S3Request& request, HttpResponse& response);
-  std::string GenerateRequestId() { return fmt::format("{}{:010X}", request_id_prefix_, ++request_count_); }
+  std::string GenerateRequestId();
   // Adds the request's ID to `response`, and the request to the metrics and the access log.
   void FinishRequest(RequestRecord& record, HttpResponse& response);
 

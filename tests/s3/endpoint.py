@@ -152,8 +152,8 @@ def run_gateway(
 def format_public_policy(bucket: str, *patterns: str, **overrides: object) -> str:
     """Returns a policy that lets anyone read the keys that match `patterns`. `overrides` change its statement."""
     resources = [f"arn:aws:s3:::{bucket}/{pattern}" for pattern in patterns]
-    statement = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": resources, **overrides}
-    return json.dumps({"Version": "2012-10-17", "Statement": [statement]})
+    statement: dict[str, object] = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject"}
+    return json.dumps({"Version": "2012-10-17", "Statement": [{**statement, "Resource": resources, **overrides}]})
 
 
 def add_key(cluster: Cluster, *options: object) -> tuple[str, str]:

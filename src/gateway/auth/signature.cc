@@ -1,5 +1,6 @@
 #include "gateway/auth/signature.h"
 
+#include <fmt/compile.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
@@ -146,7 +147,8 @@ std::string ComputeHexSha256(std::string_view data) { return EncodeHex(ComputeDi
 }  // namespace
 
 SignatureChain::SignatureChain(std::string signing_key, std::string_view timestamp, std::string_view scope)
-    : signing_key_(std::move(signing_key)), timestamp_and_scope_(fmt::format("{}\n{}", timestamp, scope)) {}
+    : signing_key_(std::move(signing_key)),
+      timestamp_and_scope_(fmt::format(FMT_COMPILE("{}\n{}"), timestamp, scope)) {}
 
 const std::string& SignatureChain::SignRequest(std::string_view canonical_request) {
   return Sign("", ComputeHexSha256(canonical_request));
@@ -162,7 +164,7 @@ const std::string& SignatureChain::SignTrailer(std::string_view canonical_traile
 
 const std::string& SignatureChain::Sign(std::string_view kind, std::string_view content) {
   signature_ = EncodeHex(ComputeHmacSha256(
-      signing_key_, fmt::format("{}{}\n{}\n{}", kAlgorithmName, kind, timestamp_and_scope_, content)));
+      signing_key_, fmt::format(FMT_COMPILE("{}{}\n{}\n{}"), kAlgorithmName, kind, timestamp_and_scope_, content)));
   return signature_;
 }
 

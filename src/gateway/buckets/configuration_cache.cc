@@ -54,12 +54,12 @@ Task<> ConfigurationCache::Refresh(std::string bucket_name, std::shared_ptr<Entr
   entry->next_refresh_time = start_time + kRefreshInterval;
   std::optional<BucketConfiguration> configuration =
       co_await RunWithTimeout(storage_, ReadConfiguration(bucket_name), kMaxAge);
+  entry->has_failed = !configuration;
   if (configuration) {
     entry->configuration = std::make_shared<const BucketConfiguration>(*std::move(configuration));
     entry->read_time = start_time;
     entry->change_count = change_count;
   }
-  entry->has_failed = !configuration;
   entry->is_refreshing = false;
   entry->waiters.NotifyAll();
 }

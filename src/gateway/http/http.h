@@ -64,6 +64,8 @@ struct HttpRequest {
 struct HttpResponse {
   // Requires: `name` and `value` contain no line break.
   void AddHeader(std::string_view name, std::string_view value) {
+    constexpr size_t kTypicalSize = 400;
+    if (header_lines.empty()) header_lines.reserve(kTypicalSize);
     header_lines.append(name).append(": ").append(value).append("\r\n");
   }
 

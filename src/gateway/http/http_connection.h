@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <boost/beast/http/status.hpp>
 #include <cstring>
@@ -191,8 +193,8 @@ class HttpConnection final : public ByteSource {
       response.AddHeader("Content-Length", std::to_string(response.stream_size.value_or(response.body.size())));
     }
     const std::string header =
-        fmt::format("HTTP/1.1 {} {}\r\n{}{}Connection: {}\r\n\r\n", response.status, reason, worker_.date_header,
-                    response.header_lines, keep_alive ? "keep-alive" : "close");
+        fmt::format(FMT_COMPILE("HTTP/1.1 {} {}\r\n{}{}Connection: {}\r\n\r\n"), response.status, reason,
+                    worker_.date_header, response.header_lines, keep_alive ? "keep-alive" : "close");
     std::string_view data = response.body;
     if (parser_->GetRequest().method == "HEAD") data = {};
     if (response.stream) data = co_await response.stream->Read();

@@ -54,8 +54,8 @@ class LoopHttpServer final : public HttpServer {
 
   Status LoadCertificate() override {
     if (options_.certificate_file.empty()) return {};
-    Result<TlsContext> context = CreateTlsContext(options_.certificate_file, options_.private_key_file);
-    if (context.ok()) tls_context_ = *std::move(context);
+    const Result<TlsContext> context = CreateTlsContext(options_.certificate_file, options_.private_key_file);
+    if (context.ok()) tls_context_ = *context;
     return context.status();
   }
 
