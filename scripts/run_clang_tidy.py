@@ -72,6 +72,9 @@ def main() -> int:
     cache_directory.mkdir(parents=True, exist_ok=True)
     tool = describe_tool()
     units = scan_sources(arguments.build_directory, list(map(os.path.abspath, arguments.sources)), arguments.jobs)
+    if orphans := [source for source, unit in units.items() if not unit.commands]:
+        print(f"No target compiles these files, so their tests would never run: {', '.join(orphans)}")
+        return 1
 
     def get_record_path(source: str) -> Path:
         files = (f"{path} {hash_file(path, os.stat(path).st_mtime_ns)}" for path in units[source].paths)

@@ -1,6 +1,8 @@
 """Inspects and ends the processes that a test has started."""
 
+import ctypes
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -24,6 +26,13 @@ def read_cpu_seconds(pid: object) -> float:
 
 def read_peak_memory_bytes(pid: object) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
+
+
+def pause_process(pid: int) -> None:
+    """Sends SIGSTOP to every thread. After one signal to the process, they run until its receiver is scheduled."""
+    os.kill(pid, signal.SIGSTOP)
+    for thread in os.listdir(f"/proc/{pid}/task"):
+        ctypes.CDLL(None).tgkill(pid, int(thread), signal.SIGSTOP)
 
 
 def kill_child(process: subprocess.Popen[bytes]) -> None:

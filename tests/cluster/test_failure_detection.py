@@ -12,7 +12,7 @@ import pytest
 from cluster.full_stores import wait_for_promise
 from cluster.harness import BINARY, TIMEOUT_S, fetch_metrics, wait_until
 from cluster.known_issues import assert_promise
-from cluster.processes import has_exited, kill_child
+from cluster.processes import has_exited, kill_child, pause_process
 
 
 def get_down_nodes(cluster):
@@ -139,7 +139,7 @@ def test_status_names_the_nodes_if_all_go_silent_at_once(start_cluster):
     cluster = start_cluster(nodes=3, groups=6)
     cluster.wait_until_clean()
     for node in range(3):
-        os.kill(cluster.get_pid(f"node-{node}"), signal.SIGSTOP)
+        pause_process(cluster.get_pid(f"node-{node}"))
 
     def are_all_silent():
         return all(node.get("silent") for node in cluster.get_nodes().values())

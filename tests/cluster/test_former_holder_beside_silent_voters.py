@@ -1,9 +1,8 @@
 """P53: `declare-lost` does not call the loss of a former member safe while no voter of its group answers."""
 
-import signal
-
 from cluster.deployment import Deployment
 from cluster.harness import wait_until
+from cluster.processes import pause_process
 from cluster.test_last_payload_holder import (
     assert_loss_of_node_1_is_not_called_safe,
     put_objects_and_throttle_recovery,
@@ -27,5 +26,5 @@ def test_declare_lost_of_a_former_member_does_not_take_silent_voters_for_complet
         replace_disks(deployment, [0, 2, 4])
         assert deployment.run_json("declare-lost", "node:1", "--dry-run")["groups"]
         for node in (0, 2, 4):
-            deployment.processes[f"node-{node}"].send_signal(signal.SIGSTOP)
+            pause_process(deployment.processes[f"node-{node}"].pid)
         assert_loss_of_node_1_is_not_called_safe(deployment)

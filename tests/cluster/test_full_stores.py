@@ -11,7 +11,7 @@ from cluster.full_stores import PAYLOAD, count_stored_bytes, delete_objects, fil
 from cluster.harness import TIMEOUT_S
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, get_data_directory
-from cluster.processes import kill_child
+from cluster.processes import kill_child, pause_process
 from cluster.status_codes import NO_SPACE, OK
 from promises.markers import requires_rounds
 
@@ -51,7 +51,7 @@ def test_put_with_a_lost_attempt_is_refused_by_full_stores(start_cluster):
     with BulkClient(cluster, 30) as client:
         keys = fill_cluster(client, 20)
         primary = cluster.run_json("locate", "late")["primary"]
-        os.kill(cluster.get_pid(f"node-{primary}"), signal.SIGSTOP)
+        pause_process(cluster.get_pid(f"node-{primary}"))
         with ThreadPoolExecutor(1) as pool:
             put = pool.submit(client.put_object, b"late", PAYLOAD)
             cluster.wait_for_node(primary, up=False)
@@ -67,7 +67,7 @@ def test_put_with_a_lost_attempt_is_refused_beside_a_paused_primary(start_cluste
     with BulkClient(cluster, 30) as client:
         keys = fill_cluster(client, 20)
         primary_pid = cluster.get_pid(f"node-{cluster.run_json('locate', 'late')['primary']}")
-        os.kill(primary_pid, signal.SIGSTOP)
+        pause_process(primary_pid)
         try:
             code = client.put_object(b"late", PAYLOAD)
         finally:
@@ -101,6 +101,7 @@ def test_replica_stays_within_its_capacity(start_cluster):
     assert_promise(stored_bytes < capacity_bytes * 1.25, stored_bytes)
 
 
+@pytest.mark.cores(2)
 def test_tombstones_leave_space_for_objects(start_cluster):
     cluster = start_cluster(nodes=3, groups=4, capacity_bytes=16_000_000)
     with BulkClient(cluster) as client:

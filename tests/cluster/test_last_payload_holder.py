@@ -10,6 +10,7 @@ import pytest
 from cluster.deployment import Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
+from cluster.processes import pause_process
 from cluster.test_rebuild_after_rollback import start_one_group
 
 OBJECT_COUNT = 8
@@ -76,7 +77,7 @@ def test_declare_lost_does_not_take_absent_voters_for_complete(one_group):
     one_group.wait_for_node(1, up=False)
     assert [group["group"] for group in one_group.run_json("declare-lost", "node:1", "--dry-run")["groups"]] == [0]
     for node in (0, 2):
-        one_group.processes[f"node-{node}"].send_signal(signal.SIGSTOP)
+        pause_process(one_group.processes[f"node-{node}"].pid)
     assert_loss_of_node_1_is_not_called_safe(one_group)
     kill_nodes(one_group, 0, 2)
     one_group.wait_for_node(0, up=False)

@@ -8,6 +8,7 @@ import pytest
 from cluster.deployment import MONITORS
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
+from cluster.processes import pause_process
 from cluster.status_codes import OK
 from cluster.test_partial_partitions import PartitionedDeployment
 from promises.markers import requires_rounds
@@ -25,7 +26,7 @@ def test_commands_succeed_after_an_outage_of_etcd(network, outage_s):
         deployment.stop_processes(MONITORS[1], signal_number=signal.SIGKILL)
         wait_until(lambda: deployment.run("throttle", "2GB", check=False).returncode == OK, "monitor 2 leads")
         time.sleep(SETTLING_TIME_S)
-        deployment.processes["etcd"].send_signal(signal.SIGSTOP)
+        pause_process(deployment.processes["etcd"].pid)
         time.sleep(outage_s)
         deployment.processes["etcd"].send_signal(signal.SIGCONT)
         time.sleep(SETTLING_TIME_S)

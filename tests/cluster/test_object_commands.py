@@ -13,7 +13,7 @@ import time
 import pytest
 
 from cluster.harness import BINARY, RECOVERY_ACTIONS, run_kaskade, wait_until
-from cluster.processes import read_peak_memory_bytes
+from cluster.processes import pause_process, read_peak_memory_bytes
 from cluster.status_codes import (
     CONDITION_FAILED,
     INVALID_ARGUMENT,
@@ -200,7 +200,7 @@ def test_put_of_a_file_starts_again_if_every_staged_copy_is_lost(cluster, tmp_pa
     with open(tmp_path / "input", "rb") as source, cluster.start_command("put", "clip", "-", stdin=source) as put:
         while os.lseek(source.fileno(), 0, os.SEEK_CUR) < len(payload) and put.poll() is None:
             pass
-        put.send_signal(signal.SIGSTOP)
+        pause_process(put.pid)
         try:
             for action in ("power-loss", "restart"):
                 for node in voters:

@@ -1,7 +1,6 @@
 """What an operator is told must be true, also while etcd or a member fails."""
 
 import shutil
-import signal
 import subprocess
 
 import pytest
@@ -9,6 +8,7 @@ import pytest
 from cluster import harness
 from cluster.deployment import INITIAL_NODES, NODES, Deployment
 from cluster.harness import fetch_metrics, wait_until
+from cluster.processes import pause_process
 
 SAFETY_QUERIES = [("ok-to-stop", "node:0"), ("safe-to-destroy", "node:5"), ("wait-clean",), ("drain", "node:5")]
 
@@ -28,7 +28,7 @@ def drain_last_node(deployment):
 
 def test_no_query_succeeds_once_etcd_hangs(deployment):
     drain_last_node(deployment)
-    deployment.processes["etcd"].send_signal(signal.SIGSTOP)
+    pause_process(deployment.processes["etcd"].pid)
     assert_queries_fail(deployment, "etcd")
     assert b"THE MAP CANNOT CHANGE" in deployment.run("status").stdout
 

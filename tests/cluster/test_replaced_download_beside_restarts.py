@@ -9,7 +9,7 @@ import time
 
 from cluster.harness import TIMEOUT_S, wait_until
 from cluster.known_issues import assert_promise
-from cluster.processes import kill_child
+from cluster.processes import kill_child, pause_process
 from cluster.status_codes import OBJECT_CHANGED
 
 MIB = 1 << 20
@@ -75,7 +75,7 @@ def test_version_is_reported_gone_within_a_short_timeout_beside_a_dead_holder(st
     with open_download_and_delete(cluster, "--timeout-s=9") as process:
         assert count_blobs()
         time.sleep(2)  # Lets the command fill its pipe, so that no timeout runs during its pause.
-        process.send_signal(signal.SIGSTOP)
+        pause_process(process.pid)
         cluster.apply_fault("kill", "node:2")
         wait_until(lambda: not count_blobs(), "the running nodes remove the version")
         process.send_signal(signal.SIGCONT)

@@ -7,7 +7,7 @@ from subprocess import PIPE
 import pytest
 
 from cluster.known_issues import assert_promise, mark_known_issue
-from cluster.processes import kill_child
+from cluster.processes import kill_child, pause_process
 from promises.markers import requires_rounds
 from s3.endpoint import generate_bytes
 
@@ -32,7 +32,7 @@ def test_suspended_put_outlives_the_drain_of_its_voters(start_cluster, drains_vo
         put.stdin.write(data)
         put.stdin.flush()
         time.sleep(2)  # The client sends the bytes that it has read.
-        put.send_signal(signal.SIGSTOP)
+        pause_process(put.pid)
         if drains_voters:
             cluster.run("drain", *voters)
         cluster.wait_until_clean()

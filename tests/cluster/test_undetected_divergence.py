@@ -13,6 +13,7 @@ from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
+from cluster.processes import pause_process
 from cluster.status_codes import OK
 from cluster.test_rebuild_from_node_backups import KEYS, copy_paused_store, put_objects, restore_store, start_cluster
 from cluster.test_restore_beside_unfinished_catch_up import count_copied_records, start_slow_catch_up
@@ -79,7 +80,7 @@ def test_second_unfinished_catch_up_hides_no_lost_record(is_interrupted_again):
             put_fillers(client, make_keys(SHARED_COUNT, 20))
             start_slow_catch_up(deployment)
             deployment.stop_processes(*MONITORS, signal_number=signal.SIGKILL)
-            deployment.processes["node-1"].send_signal(signal.SIGSTOP)
+            pause_process(deployment.processes["node-1"].pid)
             for node in (0, 2):
                 copy_paused_store(deployment, node)
             assert {client.put_object(key.encode(), b"second") for key in KEYS} == {OK}
@@ -120,7 +121,7 @@ def test_voter_that_lost_only_no_ops_copies_later_puts(pause_count):
             proofs = {path: path.read_bytes() for path in deployment.directory.glob("proof-[02]")}
             for index in range(pause_count):  # Each takeover appends a no-op.
                 process = deployment.processes[f"node-{index % 3}"]
-                process.send_signal(signal.SIGSTOP)
+                pause_process(process.pid)
                 list_first_key(client)
                 process.send_signal(signal.SIGCONT)
                 time.sleep(0.5)

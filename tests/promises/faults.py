@@ -2,13 +2,18 @@
 
 import os
 import shutil
+import signal
 
 from cluster.harness import wait_until
+from cluster.processes import pause_process
 
 
 def send_signal(cluster, signal_number, *nodes):
     for pid in [cluster.get_pid(f"node-{node}") for node in nodes]:
-        os.kill(pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            pause_process(pid)
+        else:
+            os.kill(pid, signal_number)
 
 
 def apply_faults(cluster, action, *nodes):

@@ -4,6 +4,8 @@ import contextlib
 import json
 import time
 
+import pytest
+
 from cluster.harness import start_bench, wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.processes import kill_child
@@ -60,6 +62,7 @@ def test_a_replica_catches_up_beside_thousands_of_creates_in_each_round_trip(sta
     assert_replica_catches_up(start_cluster, {"ops_per_s": 5000}, timeout_s=45)
 
 
+@pytest.mark.cores(2)
 @mark_known_issue("a catch-up copies at most 64 pages of a group in each round trip", is_certain=False)
 def test_a_replica_catches_up_beside_unlimited_creates(start_cluster):
     assert_replica_catches_up(start_cluster, {"concurrency": 600}, timeout_s=5)

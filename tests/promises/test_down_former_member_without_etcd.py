@@ -7,6 +7,7 @@ import time
 import pytest
 
 from cluster.known_issues import assert_promise
+from cluster.processes import pause_process
 from cluster.status_codes import CORRUPTED
 from promises.faults import apply_faults
 from promises.markers import requires_rounds
@@ -22,7 +23,7 @@ def test_get_reports_no_loss_after_the_crash_of_the_former_member(start_cluster,
     time.sleep(2)  # It announces its copy in each sweep.
     pids = [cluster.get_pid(name) for name in cluster.list_process_names() if is_etcd_paused and "etcd" in name]
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        pause_process(pid)
     apply_faults(cluster, "kill", former_voter)
     result = cluster.run("get", "key-0", "-", "--timeout-s", 25, check=False)
     for pid in pids:

@@ -6,6 +6,7 @@ import signal
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.mounts import create_cluster_on_ext4, get_data_directory, keep_file_systems_full
+from cluster.processes import pause_process
 from cluster.status_codes import NO_SPACE, OK
 from promises.faults import apply_faults, send_signal
 from promises.markers import requires_rounds
@@ -39,7 +40,7 @@ def test_interrupted_large_put_has_a_known_outcome_on_full_disks(tmp_path):
             cluster.apply_fault("slow-network", f"node:{node}", network_delay_ms=300)
         with cluster.start_command("put", KEY, tmp_path / "value", "--timeout-s", 30) as put:
             wait_until(lambda: KEY.encode() in read_segments(cluster, primary), "the primary appends the put")
-            put.send_signal(signal.SIGSTOP)  # Its retry must arrive after the disks have filled.
+            pause_process(put.pid)  # Its retry must arrive after the disks have filled.
             try:
                 discard_entry(cluster, primary, followers)
                 with keep_file_systems_full([get_data_directory(cluster, node) for node in NODES]):

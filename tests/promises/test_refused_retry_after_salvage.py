@@ -8,7 +8,7 @@ import pytest
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.processes import kill_child
+from cluster.processes import kill_child, pause_process
 from cluster.status_codes import CONDITION_FAILED
 from promises.faults import apply_faults, apply_monitor_faults
 from promises.stores import CAPACITY_BYTES, list_segments, read_segments
@@ -33,7 +33,7 @@ def test_salvage_omits_a_put_whose_retry_was_refused(start_cluster, is_retried):
         put.stdin.write(REFUSED_VALUE)
         put.stdin.close()
         wait_until(lambda: REFUSED_VALUE in read_segments(cluster, HOLDER), "the primary appends the put", 20)
-        put.send_signal(signal.SIGSTOP)
+        pause_process(put.pid)
         apply_faults(cluster, "kill", HOLDER)
         apply_monitor_faults(cluster, "resume")
         apply_faults(cluster, "restart", *OTHERS)

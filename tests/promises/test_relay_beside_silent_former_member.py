@@ -7,6 +7,7 @@ import time
 import pytest
 
 from cluster.known_issues import assert_promise
+from cluster.processes import pause_process
 from promises.faults import apply_faults
 from promises.markers import requires_rounds
 from promises.test_former_members import leave_payloads_on_former_member, move_group_from_dead_voter, put_objects
@@ -25,7 +26,7 @@ def test_get_is_relayed_to_the_running_former_member(start_cluster, crashed_inde
     time.sleep(2)  # Each announces its copy in each sweep.
     pids = [cluster.get_pid(name) for name in cluster.list_process_names() if "etcd" in name]
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        pause_process(pid)
     apply_faults(cluster, "kill", former_members[crashed_index])
     result = cluster.run("get", "key-2", "-", "--timeout-s", 30, check=False)
     for pid in pids:

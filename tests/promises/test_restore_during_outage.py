@@ -10,6 +10,7 @@ import pytest
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
+from cluster.processes import pause_process
 from promises.faults import apply_faults, apply_monitor_faults, wait_for_awaited_nodes
 
 NEW_VALUE = random.Random(1).randbytes(3_000_000)
@@ -57,7 +58,7 @@ def test_restore_previous_keeps_a_value_whose_holder_pauses(start_cluster, is_pa
     if is_paused:
         time.sleep(0.7)
         pid = cluster.get_pid(f"node-{holder}")
-        os.kill(pid, signal.SIGSTOP)
+        pause_process(pid)
         time.sleep(TIMEOUT_S * 1.4)
         os.kill(pid, signal.SIGCONT)
     process.communicate(timeout=100)

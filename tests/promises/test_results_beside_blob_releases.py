@@ -9,6 +9,7 @@ import pytest
 from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
+from cluster.processes import pause_process
 from cluster.status_codes import OK
 from promises.faults import apply_faults, send_signal
 
@@ -42,7 +43,7 @@ def pause_put_before_its_retry(cluster, request):
         return any(RETRIED_KEY.encode() in path.read_bytes() for path in paths)
 
     wait_until(has_entry, "the primary appends the put")
-    put.send_signal(signal.SIGSTOP)
+    pause_process(put.pid)
     apply_faults(cluster, "kill", primary)
     send_signal(cluster, signal.SIGCONT, *followers)
     apply_faults(cluster, "restart", primary)

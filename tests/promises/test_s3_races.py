@@ -12,7 +12,7 @@ import time
 import pytest
 
 from cluster import harness
-from cluster.processes import kill_child
+from cluster.processes import kill_child, pause_process
 from promises.blob_load import KIB, MIB, draw_size
 from promises.clients import Reply, S3Client, create_payload
 from promises.history import ABSENT, Operation, Outcome
@@ -254,7 +254,7 @@ def test_s3_races(start_cluster, generator, clock_library, deletes_bucket, memor
                 for node in list(schedule.actions_by_node)[1:]:
                     schedule.end_fault(node)
                 gateway = generator.choice(gateways)
-                os.kill(gateway.process.pid, signal.SIGSTOP)
+                pause_process(gateway.process.pid)
                 time.sleep(generator.choice((0.02, 0.2)))
                 os.kill(gateway.process.pid, signal.SIGCONT)
                 if generator.random() < 0.3 and not schedule.actions_by_node:

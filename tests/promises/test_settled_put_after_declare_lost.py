@@ -7,6 +7,7 @@ import pytest
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
+from cluster.processes import pause_process
 from cluster.status_codes import NO_SPACE, NOT_FOUND, OUTCOME_UNKNOWN
 from promises.faults import apply_faults, send_signal
 from promises.test_lost_write import get_voters
@@ -25,7 +26,7 @@ def interrupt_put(cluster, tmp_path, timeout_s=20):
     send_signal(cluster, signal.SIGSTOP, *followers)
     with cluster.start_command("put", KEY, tmp_path / "value", "--timeout-s", timeout_s) as put:
         wait_until(lambda: KEY.encode() in read_segments(cluster, primary), "the primary appends the put")
-        put.send_signal(signal.SIGSTOP)  # Its retry must arrive after the disks have filled.
+        pause_process(put.pid)  # Its retry must arrive after the disks have filled.
         try:
             apply_faults(cluster, "kill", primary, *followers)
             yield put, primary, followers

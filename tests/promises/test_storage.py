@@ -64,6 +64,7 @@ def pause_during_merge(cluster, node):
     pytest.fail(f"node {node} started no index merge within {harness.TIMEOUT_S} s")
 
 
+@pytest.mark.cores(2)
 def test_crashes_during_index_merges(record_load, generator):
     """The small capacity gives a checkpoint for each 160 KiB of changes, and index files of 40 KiB."""
     with record_load(nodes=3, capacity_bytes=128 << 20, sync_delay_ms=0, network_delay_ms=0) as (cluster, recorder):
@@ -150,6 +151,7 @@ def test_damaged_index_with_one_other_holder(record_load, generator, pattern):
         cluster.replace_disk(damaged_node)
 
 
+@pytest.mark.cores(2)
 @pytest.mark.parametrize("damage", ["sector", "truncation"])
 def test_damaged_index_of_a_running_node_during_a_disk_replacement(record_load, damage):
     """No group stops and no node needs a start, although the truncation is beyond the parity."""

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+from cluster.processes import pause_process
 from promises.blob_load import ALL_SIZES, KIB, MIB, BlobLoad, draw_size
 from promises.clients import NativeClient
 from promises.faults import (
@@ -116,7 +117,7 @@ def test_uploads_whose_client_seems_to_have_ended(record_load, generator, has_no
         for _, is_disconnected, upload in reversed(uploads):
             if generator.random() < 0.3:  # The stop then meets the last chunks or the write.
                 upload.send_rest()
-            os.kill(upload.process.pid, signal.SIGSTOP)
+            pause_process(upload.process.pid)
             if is_disconnected:
                 closed_count += close_connections(upload.process.pid, cluster.get_host(), generator)
         assert closed_count > 0, "no connection was closed; pidfd_getfd may be refused"
@@ -164,7 +165,7 @@ def test_writes_that_arrive_around_the_expiry_of_their_blobs(record_load, genera
             uploads.append(stack.enter_context(contextlib.closing(Upload(cluster, recorder, size, timeout_s=400))))
             uploads[-1].send_rest()
             time.sleep(0.1)
-            os.kill(uploads[-1].process.pid, signal.SIGSTOP)
+            pause_process(uploads[-1].process.pid)
         schedule.end_all_faults()
         time.sleep(295)
         recorder.is_load_suspended = False

@@ -5,6 +5,7 @@ Usage, in tests/: python3 -m s3.measure_outage NODES RACKS GROUPS KEYS
 
 import contextlib
 import http.client
+import itertools
 import os
 import signal
 import sys
@@ -13,6 +14,7 @@ from dataclasses import dataclass
 from typing import Optional
 
 from cluster.harness import Cluster
+from cluster.processes import pause_process
 from s3.endpoint import Endpoint, run_gateway
 
 BUCKET = "clips"
@@ -45,22 +47,25 @@ def send_requests(endpoint: Endpoint, method: str, keys: list[str], timeout_s: f
 
 
 def start_outage(cluster: Cluster, key_count: int) -> Outage:
-    """Fills BUCKET, and kills two voters of the group that holds its primary record."""
+    """Fills BUCKET, and kills the two voters of its primary record's group that share the most keys."""
     endpoint = Endpoint.from_cluster(cluster)
     endpoint.create_client().create_bucket(Bucket=BUCKET)
     keys = [f"clip-{index}" for index in range(key_count)]
     assert set(send_requests(endpoint, "PUT", keys, 60).values()) == {200}
     cluster.wait_until_clean()
-    killed_nodes = set(cluster.run_json("locate", f".s3/b/{BUCKET}")["voters"][:2])
     native_keys = cluster.run("ls", ".s3/o/").stdout.decode().split()
     with ThreadPoolExecutor(4) as executor:
-        voters = executor.map(lambda key: set(cluster.run_json("locate", key)["voters"]), native_keys)
-        unavailable_keys = {key.split("/")[-1] for key, nodes in zip(native_keys, voters) if killed_nodes <= nodes}
+        voters = list(executor.map(lambda key: set(cluster.run_json("locate", key)["voters"]), native_keys))
+    bucket_voters: list[int] = cluster.run_json("locate", f".s3/b/{BUCKET}")["voters"]
+    pairs = [set(pair) for pair in itertools.combinations(bucket_voters, 2)]
+    killed_nodes = max(pairs, key=lambda pair: sum(pair <= nodes for nodes in voters))
+    unavailable_keys = {key.split("/")[-1] for key, nodes in zip(native_keys, voters) if killed_nodes <= nodes}
     # Both stop before either is missed, so that no group replaces the first.
     pids = [cluster.get_pid(f"node-{node}") for node in killed_nodes]
-    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in pids:
-            os.kill(pid, signal_number)
+    for pid in pids:
+        pause_process(pid)
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
     for node in killed_nodes:
         cluster.wait_for_node(node, up=False)
     return Outage(keys, unavailable_keys)

@@ -1,5 +1,7 @@
 """DeleteObjects while the groups of some of its keys are unavailable."""
 
+import pytest
+
 from cluster.known_issues import assert_promise
 from s3.endpoint import run_gateway
 from s3.measure_outage import BUCKET, start_outage
@@ -13,6 +15,7 @@ def delete_keys(cluster, keys):
     return {entry["Key"] for entry in result.get("Deleted", [])}
 
 
+@pytest.mark.cores(3)
 def test_batch_deletes_the_keys_of_available_groups(start_cluster):
     cluster = start_cluster(nodes=6, groups=24, s3=True)
     outage = start_outage(cluster, 1000)

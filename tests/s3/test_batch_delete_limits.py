@@ -70,6 +70,7 @@ def test_batch_deletes_the_keys_of_slow_groups(start_cluster, has_all_keys):
     "max_blocked_group_count",
     [24, pytest.param(200, marks=mark_known_issue("32 blocked groups occupy all tasks", is_certain=False))],
 )
+@pytest.mark.cores(2)
 def test_batch_deletes_other_keys_beside_many_blocked_groups(start_cluster, max_blocked_group_count):
     cluster = start_cluster(nodes=6, groups=1024, s3=True)
     with run_gateway(cluster, "--request-timeout-s=5") as (endpoint, _):
@@ -87,6 +88,7 @@ def test_batch_deletes_other_keys_beside_many_blocked_groups(start_cluster, max_
     assert_promise(not failed_keys, f"{len(failed_keys)} of {len(unaffected_keys)} keys of healthy groups remain")
 
 
+@pytest.mark.cores(2)
 def test_blocked_groups_do_not_multiply_the_request_timeout(start_cluster):
     timeout_s = 5
     cluster = start_cluster(nodes=6, groups=1024, s3=True)

@@ -22,6 +22,7 @@ VARYING_SIZES = range(140_000, 2_000_000, 140_000)
         (8, [300_000], "0-199999"),
     ],
 )
+@pytest.mark.cores(2)
 def test_puts_do_not_fail_a_range(start_cluster, upload_count, sizes, byte_range):
     cluster = start_cluster(nodes=3, groups=4, s3=True, network_delay_ms=5)
     writer = Endpoint.from_cluster(cluster)

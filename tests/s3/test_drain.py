@@ -8,6 +8,7 @@ from botocore.exceptions import BotoCoreError
 from urllib3.exceptions import HTTPError
 
 from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.processes import pause_process
 from s3.endpoint import MIB, Endpoint, generate_bytes
 
 
@@ -47,7 +48,7 @@ def test_download_of_a_replaced_object_outlives_a_pause_of_its_gateway(start_clu
     cluster = start_cluster(nodes=3, groups=4, s3=True)
 
     def pause_gateway():
-        os.kill(cluster.get_pid("gateway"), signal.SIGSTOP)
+        pause_process(cluster.get_pid("gateway"))
         time.sleep(23)
         os.kill(cluster.get_pid("gateway"), signal.SIGCONT)
 

@@ -5,6 +5,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from cluster.bulk_client import BulkClient
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import OK
@@ -36,6 +38,7 @@ def start_with_group_ahead(start_cluster, tmp_path, monkeypatch, group_count):
     return cluster
 
 
+@pytest.mark.cores(2)
 def test_puts_succeed_through_a_later_failover(start_cluster, tmp_path, monkeypatch):
     cluster = start_with_group_ahead(start_cluster, tmp_path, monkeypatch, group_count=3)
     stop_event = threading.Event()

@@ -12,6 +12,7 @@ from itertools import combinations
 import pytest
 
 from cluster.harness import wait_until
+from cluster.processes import pause_process
 from cluster.status_codes import UNAVAILABLE
 from promises.faults import apply_faults
 from s3.endpoint import Endpoint
@@ -34,7 +35,7 @@ def test_listings_and_delete_bucket_outlast_an_outage(start_cluster):
     cluster.wait_until_clean()
     pids = [cluster.get_pid(f"node-{node}") for node in cluster.run_json("locate", "native")["voters"][:2]]
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        pause_process(pid)
     with ThreadPoolExecutor() as executor:
         listing = executor.submit(client.list_objects_v2, Bucket="listed")
         deletion = executor.submit(client.delete_bucket, Bucket="deleted")

@@ -54,6 +54,7 @@ def test_ffprobe_reads_a_multipart_clip_through_a_presigned_url(endpoint, bucket
     assert (stream["width"], stream["nb_read_frames"]) == (320, "50")
 
 
+@pytest.mark.cores(2)
 def test_sync_without_retries_survives_power_loss_of_a_node_and_a_rack(start_cluster, tmp_path):
     cluster = start_cluster(nodes=9, racks=3, groups=48, sync_delay_ms=8, s3=True)
     endpoint = Endpoint.from_cluster(cluster)
