@@ -35,7 +35,7 @@ groups:
         annotations:
           summary: No monitor leads, so no node can start and no copy is replaced.
       - alert: KaskadeMapStoreUnreachable
-        expr: kaskade_monitor_map_store{state!~"ok|no_space"} == 1
+        expr: kaskade_monitor_map_store{state!~"ok|no_space|no_quorum"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -45,12 +45,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The NOSPACE alarm of etcd is active, so the map cannot change. Compact, defragment and disarm it.
-      - alert: KaskadeGroupsHeld
-        expr: max(kaskade_monitor_held_groups and on (instance) kaskade:leader) > 0
-        for: 5m
+      - alert: KaskadeNoWitnessQuorum
+        expr: max(kaskade_monitor_map_store{state="no_quorum"} and on (instance) kaskade_monitor_leader == 1) == 1
+        for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} groups cannot fail over until the nodes that kaskade status names have reported."
+          summary: The witnesses form no quorum, so the map cannot change. Start the nodes that kaskade status names.
       - alert: KaskadeNodesFull
         expr: kaskade:nodes{state="full"} > 0
         for: 1m

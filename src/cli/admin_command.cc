@@ -1,5 +1,6 @@
 #include "cli/admin_command.h"
 
+#include <iostream>
 #include <memory>
 
 #include "base/status.h"
@@ -53,6 +54,13 @@ Result<std::vector<NodeId>> AdminSession::SelectNodes(const std::vector<std::str
 
 void AdminSession::PrintResult(const nlohmann::json& result, const std::string& text) const {
   fmt::print("{}\n", prints_json ? FormatJson(result, 2) : text);
+}
+
+Status AskForConfirmation(std::string_view phrase) {
+  fmt::print(stderr, "Type \"{}\" to continue: ", phrase);
+  std::string answer;
+  std::getline(std::cin, answer);
+  return answer == phrase ? Status() : MakeError(StatusCode::kCancelled, "not confirmed; nothing was changed");
 }
 
 CLI::App& AddAdminCommand(CommandLine& command_line, const std::string& name, const std::string& description,

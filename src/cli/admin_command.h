@@ -32,6 +32,9 @@ struct AdminSession {
 CLI::App& AddAdminCommand(CommandLine& command_line, const std::string& name, const std::string& description,
                           std::function<Status(const AdminSession&)> action, double default_timeout_s = 10);
 
+// Asks the operator to type `phrase`. Fails with kCancelled on any other answer.
+Status AskForConfirmation(std::string_view phrase);
+
 void AddMonitorCommands(CommandLine& command_line);
 void AddStatusCommands(CommandLine& command_line);
 void AddMembershipCommands(CommandLine& command_line);

@@ -1,7 +1,6 @@
 #include <fmt/ranges.h>
 
 #include <functional>
-#include <iostream>
 #include <memory>
 #include <ranges>
 
@@ -9,6 +8,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
+#include "cli/quorum_override.h"
 #include "map/node_selection.h"
 #include "wire/admin_json.h"
 
@@ -18,6 +18,7 @@ namespace {
 using nlohmann::json;
 
 constexpr double kDefaultRebuildTimeoutSeconds = 30;
+constexpr Duration kDownMarkTimeout = 30s;
 constexpr const char* kConfirmation = "lose data";
 
 struct LossOptions {
@@ -28,10 +29,8 @@ struct LossOptions {
 
 Status ConfirmLoss(const LossOptions& options) {
   if (options.is_confirmed) return {};
-  fmt::print(stderr, "This cannot be undone. Type \"{}\" to continue: ", kConfirmation);
-  std::string answer;
-  std::getline(std::cin, answer);
-  return answer == kConfirmation ? Status() : MakeError(StatusCode::kCancelled, "not confirmed; nothing was changed");
+  fmt::print(stderr, "This cannot be undone. ");
+  return AskForConfirmation(kConfirmation);
 }
 
 json DescribeLoss(const LossAssessment& assessment) {
@@ -179,7 +178,34 @@ Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::
   }
 }
 
+// Rule E5. Overrides the witnesses' quorum if it lacks only nodes that `options` declare lost. Fails in a dry run then,
+// since the loss can be assessed only on a map that has those nodes down.
+Status OverrideQuorumOfLostNodes(const AdminSession& session, const LossOptions& options) {
+  const Result<ClusterHealth> health = session.client.GetHealth(session.timeout);
+  if (!health.ok() || health->is_map_store_ok) return health.status();
+  const Result<std::optional<QuorumOverride>> plan = PlanQuorumOverride(session);
+  if (!plan.ok() || !*plan) return plan.status();
+  const Result<ClusterMap> map = session.GetMap(/*allows_outdated_map=*/true);
+  KASKADE_RETURN_IF_ERROR(map.status());
+  const Result<std::vector<NodeId>> nodes = SelectNodes(*map, options.selectors);
+  KASKADE_RETURN_IF_ERROR(nodes.status());
+  if (!std::ranges::all_of((*plan)->missing_witnesses, [&](NodeId node) { return Contains(*nodes, node); })) return {};
+  if (options.is_dry_run) {
+    return MakeError(StatusCode::kUnavailable, "{}\nRun `kaskade rebuild-map` first, or omit --dry-run",
+                     (*plan)->warning);
+  }
+  if (const std::optional<NodeId> node = session.client.FindRunningNode(*nodes)) {
+    return MakeError(StatusCode::kConditionFailed, "node {} answers, so it is not lost; nothing was changed", *node);
+  }
+  fmt::print(stderr, "{}\n", (*plan)->warning);
+  KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
+  KASKADE_RETURN_IF_ERROR(CommitQuorumOverride(session, **plan).status());
+  // It succeeds once each node has reported, or is marked down.
+  return session.client.WaitForHealth([](const ClusterHealth& /*health*/) { return true; }, kDownMarkTimeout).status();
+}
+
 Status DeclareLost(const AdminSession& session, const LossOptions& options) {
+  KASKADE_RETURN_IF_ERROR(OverrideQuorumOfLostNodes(session, options));
   Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
   const Result<std::vector<NodeId>> nodes = SelectNodes(*map, options.selectors);
@@ -202,46 +228,23 @@ Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   return {};
 }
 
-std::string FormatRebuildLoss(const json& loss) {
-  static constexpr size_t kMaxListedCount = 40;
-  const auto format_list = [](const std::vector<uint32_t>& ids) {
-    if (ids.empty()) return std::string();
-    return fmt::format(": {}{}", fmt::join(ids | std::views::take(kMaxListedCount), ", "),
-                       ids.size() > kMaxListedCount ? ", ... (--dry-run --json lists all)" : "");
-  };
-  std::string text = fmt::format("The data of {} nodes will be given up{}.\n{} groups may lose acknowledged writes{}.",
-                                 loss.at("nodes").size(), format_list(loss.at("nodes")), loss.at("groups").size(),
-                                 format_list(loss.at("groups")));
-  for (const json& map : loss.value("abandoned_maps", json::array())) {
-    text += fmt::format(
-        "\nThe map has two histories. That of epoch {}, which most nodes are in, is continued. That of epoch {}, from "
-        "{}, is abandoned, with the writes that only its nodes hold.",
-        loss.at("continued_epoch").get<Epoch>(), map.at("epoch").get<Epoch>(),
-        EscapeText(map.at("source").get<std::string>()));
-  }
-  return text;
-}
-
 Status RebuildMap(const AdminSession& session, const LossOptions& options) {
-  json request = {{"command", "rebuild-map"}, {"destroyed", options.selectors}, {"dry_run", options.is_dry_run}};
-  Result<json> result = session.CallMonitor(request);
-  KASKADE_RETURN_IF_ERROR(result.status());
-  if (result->contains("loss")) {
-    const json loss = result->at("loss");
-    if (options.is_dry_run) {
-      session.PrintResult(loss, FormatRebuildLoss(loss));
-      return {};
-    }
-    fmt::print(stderr, "{}\n", FormatRebuildLoss(loss));
-    KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
-    request["confirmed_loss"] = loss;
-    result = session.CallMonitor(request);
-    KASKADE_RETURN_IF_ERROR(result.status());
-    if (result->contains("loss")) {
-      return MakeError(StatusCode::kConditionFailed, "the possible loss has changed since it was shown; try again");
-    }
+  const Result<std::optional<QuorumOverride>> plan = PlanQuorumOverride(session);
+  KASKADE_RETURN_IF_ERROR(plan.status());
+  if (*plan && options.is_dry_run) {
+    session.PrintResult({{"missing_witnesses", (*plan)->missing_witnesses}}, (*plan)->warning);
+    return {};
   }
-  session.PrintResult(*result, fmt::format("etcd holds the newest map, epoch {}", result->at("epoch").get<Epoch>()));
+  if (*plan) {
+    fmt::print(stderr, "{}\n", (*plan)->warning);
+    KASKADE_RETURN_IF_ERROR(ConfirmLoss(options));
+  }
+  const Result<json> result =
+      *plan ? CommitQuorumOverride(session, **plan) : session.CallMonitor({{"command", "health"}});
+  KASKADE_RETURN_IF_ERROR(result.status());
+  if (!options.selectors.empty()) return DeclareLost(session, options);
+  const Epoch epoch = result->at("epoch");
+  session.PrintResult({{"epoch", epoch}}, fmt::format("etcd holds the newest map, epoch {}", epoch));
   return {};
 }
 
@@ -261,9 +264,9 @@ void AddRecoveryCommands(CommandLine& command_line) {
   AddLossOptions(declare_lost, "node:ID or rack:NAME; none if the nodes are already back with new disks", *options);
   CLI::App& rebuild_map = AddAdminCommand(
       command_line, "rebuild-map",
-      "Refill an etcd that was lost or restored, from the newest map that nodes or monitors hold",
+      "Continue the map although its witnesses form no quorum; loses nothing if etcd is intact",
       [options](const AdminSession& session) { return RebuildMap(session, *options); }, kDefaultRebuildTimeoutSeconds);
-  AddLossOptions(rebuild_map, "node:ID or rack:NAME of each node whose disk is destroyed", *options);
+  AddLossOptions(rebuild_map, "node:ID or rack:NAME of destroyed nodes, for which declare-lost then runs", *options);
 }
 
 }  // namespace kaskade

@@ -74,13 +74,9 @@ std::string FormatMonitors(const json& status) {
         "`etcdctl alarm disarm`";
   }
   if (status.at("map_store") == "corrupted") text += "\n  etcd holds damaged data, so the map cannot change: " + cause;
-  if (status.at("map_store") == "behind")
-    text += "\n  etcd has lost epochs, so the map cannot change; run `kaskade rebuild-map`";
-  if (status.at("map_store") == "unverified") {
-    text += fmt::format(
-        "\n  etcd may have lost epochs; start the nodes {}, or name the destroyed ones to `kaskade rebuild-map`",
-        FormatNodeList(status.at("silent_nodes")));
-  }
+  // A monitor of release 34df209 says "unverified".
+  if (Contains(std::array{"behind", "no_quorum", "unverified"}, status.at("map_store").get<std::string>()))
+    text += "\n  the map cannot change: " + cause;
   return text;
 }
 
@@ -111,15 +107,8 @@ std::string FormatGroups(const json& status, const ClusterHealth& health) {
         waiting_count, FormatNodeList(awaited_nodes));
   }
   if (const size_t count = status.value("held_group_count", size_t{0}); count > 0) {
-    std::vector<std::string> conditions;
-    if (const std::vector<NodeId> nodes = status.at("unreported_nodes"); !nodes.empty()) {
-      conditions.push_back(fmt::format("the nodes {} confirm that etcd has lost no epoch", FormatNodeList(nodes)));
-    }
-    if (const auto nodes = status.value("held_old_nodes", std::vector<NodeId>()); !nodes.empty()) {
-      conditions.push_back(fmt::format("2 voters of every group report or the nodes {} are upgraded from 0244dab",
-                                       FormatNodeList(nodes)));
-    }
-    text += fmt::format("\n  {} get no new primary until {}", count, fmt::join(conditions, ", and until "));
+    text += fmt::format("\n  {} get no new primary until the nodes {} report to the monitors of release 34df209", count,
+                        FormatNodeList(status.at("unreported_nodes")));
   }
   if (const size_t count = status.value("full_group_count", size_t{0}); count > 0)
     text += fmt::format("\n  {} refuse puts for lack of space; delete objects or add nodes", count);

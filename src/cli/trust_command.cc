@@ -1,12 +1,12 @@
 #include <fmt/ranges.h>
 
-#include <iostream>
 #include <memory>
 #include <set>
 #include <thread>
 
 #include "base/status.h"
 #include "cli/admin_command.h"
+#include "cli/quorum_override.h"
 #include "monitor/admin/group_release.h"
 #include "wire/admin_json.h"
 
@@ -22,8 +22,11 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kPeeringTimeout = 1s;
 constexpr Duration kFreshReportTimeout = 5s;  // They take several round trips.
 constexpr const char* kConfirmation = "trust disks";
-constexpr const char* kNoWaitsMessage =
-    "no group waits for a proof of an intact disk, or after a restart of all monitors";
+constexpr const char* kNoWaitsMessage = "no group waits for a proof of an intact disk";
+constexpr const char* kAssumptions =
+    "This ASSUMES that no disk of a running node has lost a synced write, for example by the restore of a snapshot or "
+    "by a write cache that ignores flushes. If one has, acknowledged writes may be lost, also after the absent nodes "
+    "return.\nNothing is erased or given up, and the absent nodes can rejoin with their data.";
 
 struct TrustOptions {
   bool is_dry_run = false;
@@ -32,24 +35,10 @@ struct TrustOptions {
 
 // What the leading monitor knows of the groups that wait.
 struct Waits {
-  bool operator==(const Waits&) const = default;
-  bool IsEmpty() const { return groups.empty() && held_group_count == 0; }
-  std::vector<NodeId> ListNodesWithHolds() const {
-    std::vector<NodeId> nodes;
-    std::ranges::merge(unreported_nodes, held_old_nodes, std::back_inserter(nodes));
-    return nodes;
-  }
-  std::vector<NodeId> ListAbsentNodes() const {
-    std::set<NodeId> nodes = awaited_nodes;
-    nodes.insert(unreported_nodes.begin(), unreported_nodes.end());
-    return {nodes.begin(), nodes.end()};
-  }
+  bool IsEmpty() const { return groups.empty(); }
 
   std::set<NodeId> awaited_nodes;  // Rule O
   std::vector<GroupId> groups;
-  std::vector<NodeId> unreported_nodes;  // Rule E
-  std::vector<NodeId> held_old_nodes;    // Rule E: they have reported, but run release 0244dab.
-  size_t held_group_count = 0;
   size_t unavailable_group_count = 0;  // For any cause.
 };
 
@@ -57,17 +46,11 @@ Result<Waits> FetchReportedWaits(const AdminSession& session) {
   std::ignore = session.client.WaitForHealth(&ClusterHealth::IsServing, kPeeringTimeout);
   const Result<json> status = session.CallMonitor({{"command", "status"}});
   KASKADE_RETURN_IF_ERROR(status.status());
-  if (!status->contains("awaited_nodes")) {
-    return MakeError(StatusCode::kUnavailable, "the leading monitor runs a release without trust-disks");
-  }
   if (!status->at("is_map_store_ok")) {
     return MakeError(StatusCode::kUnavailable, "the map cannot change now, and may be outdated: {}",
                      status->value("map_store_error", "see `kaskade status`"));
   }
-  Waits waits{.unreported_nodes = status->at("unreported_nodes"),
-              .held_old_nodes = status->value("held_old_nodes", std::vector<NodeId>()),
-              .held_group_count = status->at("held_group_count"),
-              .unavailable_group_count = status->at("unavailable_group_count")};
+  Waits waits{.unavailable_group_count = status->at("unavailable_group_count")};
   for (const json& awaited : status->at("awaited_nodes")) {
     waits.awaited_nodes.insert(awaited.at("node").get<NodeId>());
     for (const GroupId group : awaited.at("groups")) waits.groups.push_back(group);
@@ -91,37 +74,15 @@ Result<Waits> FetchWaits(const AdminSession& session) {
 
 std::string FormatAssumptions(const Waits& waits) {
   if (waits.IsEmpty()) return kNoWaitsMessage;
-  std::string text;
-  if (!waits.groups.empty()) {
-    text += fmt::format(
-        "{} groups wait for the nodes {}, since their other voters cannot prove their disks intact.\n"
-        "This ASSUMES that no disk of a running node has lost a synced write, for example by the restore of a "
-        "snapshot or by a write cache that ignores flushes. If one has, acknowledged writes may be lost, also after "
-        "the absent nodes return.\n",
-        waits.groups.size(), fmt::join(waits.awaited_nodes, ", "));
-  }
-  if (waits.held_group_count != 0) {
-    text += fmt::format(
-        "{} groups are held until the nodes {} confirm that etcd has lost no epoch.\n"
-        "This ASSUMES that etcd has not been restored from a backup, and that no disk of a running node has lost a "
-        "synced write. Otherwise those groups may serve old values and lose acknowledged writes.\n",
-        waits.held_group_count, fmt::join(waits.ListNodesWithHolds(), ", "));
-  }
-  return text + "Nothing is erased or given up, and the absent nodes can rejoin with their data.";
-}
-
-Status ConfirmAssumptions() {
-  fmt::print(stderr, "Type \"{}\" to continue: ", kConfirmation);
-  std::string answer;
-  std::getline(std::cin, answer);
-  return answer == kConfirmation ? Status() : MakeError(StatusCode::kCancelled, "not confirmed; nothing was changed");
+  return fmt::format("{} groups wait for the nodes {}, since their other voters cannot prove their disks intact.\n{}",
+                     waits.groups.size(), fmt::join(waits.awaited_nodes, ", "), kAssumptions);
 }
 
 // Confirms `waits` with the nodes themselves, and commits the release.
 Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
   const Result<ClusterMap> map = session.GetMap();
   KASKADE_RETURN_IF_ERROR(map.status());
-  if (const auto node = session.client.FindRunningNode(waits.ListAbsentNodes())) {
+  if (const auto node = session.client.FindRunningNode({waits.awaited_nodes.begin(), waits.awaited_nodes.end()})) {
     return MakeError(StatusCode::kConditionFailed, "node {} is awaited but answers; check its log and its network",
                      *node);
   }
@@ -130,14 +91,7 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
                      : session.client.InspectNodes(groups_by_node, kReportTimeout);
   });
   KASKADE_RETURN_IF_ERROR(plan.status());
-  plan->unreported_nodes = waits.ListNodesWithHolds();
   KASKADE_RETURN_IF_ERROR(session.CallMonitor(MakeReleaseRequest(*plan)).status());
-  if (!plan->old_source_nodes.empty()) {
-    return MakeError(StatusCode::kUnavailable,
-                     "released {} more, but the best logs of other groups are on the nodes {}, whose release 0244dab "
-                     "cannot confirm that they are durable; upgrade those nodes, and run the command again",
-                     plan->groups.size(), fmt::join(plan->old_source_nodes, ", "));
-  }
   if (plan->damaged_groups.empty()) return {};
   return MakeError(StatusCode::kCorrupted,
                    "released {} more, but the best log of the groups {} has a damaged entry that the absent node may "
@@ -145,18 +99,14 @@ Status ReleaseWaits(const AdminSession& session, const Waits& waits) {
                    plan->groups.size(), fmt::join(plan->damaged_groups, ", "));
 }
 
-// Repeats until nothing waits, since rows change meanwhile, and a held group can only wait once it has a primary.
-// The monitor may accept a release and keep a hold (EraPolicy), so a round without progress fails after the timeout.
+// Repeats until nothing waits, since rows change meanwhile.
 Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits waits) {
-  const std::vector<NodeId> confirmed_nodes = waits.ListAbsentNodes();
-  const bool has_confirmed_holds = waits.held_group_count != 0;
+  const std::set<NodeId> confirmed_nodes = waits.awaited_nodes;
   const TimePoint deadline = ReadSystemClock().now + session.timeout;
   std::set<GroupId> released_groups;
   Status status;
   while (!waits.IsEmpty()) {
-    const bool has_timed_out = ReadSystemClock().now >= deadline;
-    if (!std::ranges::includes(confirmed_nodes, waits.ListAbsentNodes()) ||
-        (!has_confirmed_holds && waits.held_group_count != 0)) {
+    if (!std::ranges::includes(confirmed_nodes, waits.awaited_nodes)) {
       status = MakeError(StatusCode::kConditionFailed, "more groups wait than were shown; run the command again");
     } else if (status = ReleaseWaits(session, waits); status.ok()) {
       released_groups.insert(waits.groups.begin(), waits.groups.end());
@@ -165,14 +115,6 @@ Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits wai
       std::this_thread::sleep_for(kRetryInterval);
     }
     Result<Waits> remaining = status.ok() ? FetchWaits(session) : Result<Waits>(status);
-    if (remaining.ok() && *remaining == waits) {
-      if (has_timed_out) {
-        remaining = MakeError(StatusCode::kUnavailable,
-                              "{} groups are still held and {} still wait; start the nodes {}, or see `kaskade status`",
-                              waits.held_group_count, waits.groups.size(), fmt::join(waits.ListAbsentNodes(), ", "));
-      }
-      std::this_thread::sleep_for(kRetryInterval);
-    }
     KASKADE_RETURN_IF_ERROR(remaining.status().AddContext(fmt::format("{} groups released", released_groups.size())));
     waits = *std::move(remaining);
   }
@@ -180,26 +122,43 @@ Result<std::set<GroupId>> ReleaseAllWaits(const AdminSession& session, Waits wai
 }
 
 Status TrustDisks(const AdminSession& session, const TrustOptions& options) {
+  const Result<std::optional<QuorumOverride>> plan = PlanQuorumOverride(session);
+  KASKADE_RETURN_IF_ERROR(plan.status());
+  const std::vector<NodeId> missing_witnesses = *plan ? (*plan)->missing_witnesses : std::vector<NodeId>();
+  // No group can report that it waits before its voters have booted, which takes an epoch.
+  if (*plan) {
+    const std::string warning = fmt::format("{}\nThe groups that then wait for an absent node are released.\n{}",
+                                            (*plan)->warning, kAssumptions);
+    if (options.is_dry_run) {
+      session.PrintResult(
+          {{"missing_witnesses", missing_witnesses}, {"awaited_nodes", json::array()}, {"groups", json::array()}},
+          warning);
+      return {};
+    }
+    fmt::print(stderr, "{}\n", warning);
+    if (!options.is_confirmed) KASKADE_RETURN_IF_ERROR(AskForConfirmation(kConfirmation));
+    KASKADE_RETURN_IF_ERROR(CommitQuorumOverride(session, **plan).status());
+  }
   const Result<Waits> waits = FetchWaits(session);
   KASKADE_RETURN_IF_ERROR(waits.status());
-  json result = {{"awaited_nodes", waits->awaited_nodes},
-                 {"groups", waits->groups},
-                 {"unreported_nodes", waits->unreported_nodes},
-                 {"held_group_count", waits->held_group_count}};
+  json result = {
+      {"missing_witnesses", missing_witnesses}, {"awaited_nodes", waits->awaited_nodes}, {"groups", waits->groups}};
   if (!options.is_dry_run && waits->IsEmpty() && waits->unavailable_group_count != 0) {
     return MakeError(StatusCode::kUnavailable, "{} groups are unavailable, but {}; see `kaskade status`",
                      waits->unavailable_group_count, kNoWaitsMessage);
   }
   if (options.is_dry_run || waits->IsEmpty()) {
-    session.PrintResult(result, FormatAssumptions(*waits));
+    session.PrintResult(result, (*plan ? "the map can change again, and " : "") + FormatAssumptions(*waits));
     return {};
   }
-  fmt::print(stderr, "{}\n", FormatAssumptions(*waits));
-  if (!options.is_confirmed) KASKADE_RETURN_IF_ERROR(ConfirmAssumptions());
+  if (!*plan) {
+    fmt::print(stderr, "{}\n", FormatAssumptions(*waits));
+    if (!options.is_confirmed) KASKADE_RETURN_IF_ERROR(AskForConfirmation(kConfirmation));
+  }
   const Result<std::set<GroupId>> groups = ReleaseAllWaits(session, *waits);
   KASKADE_RETURN_IF_ERROR(groups.status());
   result["groups"] = *groups;
-  session.PrintResult(result, fmt::format("{} waiting groups released, and none is held", groups->size()));
+  session.PrintResult(result, fmt::format("{} waiting groups released", groups->size()));
   return {};
 }
 

@@ -71,8 +71,9 @@ using DomainSet = boost::container::static_vector<uint32_t, kWitnessCount + 1>;
 
 class FailureArbiterImpl final : public FailureArbiter {
  public:
-  FailureArbiterImpl(const LivenessOptions& options, const Clock& clock, const ClusterMap& map, Network& network)
-      : options_(options), lag_meter_(options, clock), map_(map), network_(network) {
+  FailureArbiterImpl(const LivenessOptions& options, const Clock& clock, const ClusterMap& map, Network& network,
+                     bool uses_takeovers)
+      : options_(options), lag_meter_(options, clock), map_(map), network_(network), uses_takeovers_(uses_takeovers) {
     HandleMapChange();
   }
 
@@ -111,7 +112,7 @@ class FailureArbiterImpl final : public FailureArbiter {
     AssignDomains();
     for (NodeId node = 0; node < nodes_.size(); ++node) UpdateNode(node);
     for (const GroupRow& row : map_.groups) {
-      if (AllowsTakeover(row) && map_.settings.serial_steps == 0) continue;
+      if (uses_takeovers_ && AllowsTakeover(row) && map_.settings.serial_steps == 0) continue;
       for (const Member voter : row.voters) {
         if (voter.node < nodes_.size()) nodes_[voter.node].is_mark_needed = true;
       }
@@ -419,6 +420,7 @@ class FailureArbiterImpl final : public FailureArbiter {
   LagMeter lag_meter_;
   const ClusterMap& map_;
   Network& network_;
+  const bool uses_takeovers_;
 
   std::vector<NodeState> nodes_;
   size_t used_count_ = 0;
@@ -441,8 +443,8 @@ class FailureArbiterImpl final : public FailureArbiter {
 }  // namespace
 
 std::unique_ptr<FailureArbiter> FailureArbiter::Create(const LivenessOptions& options, const Clock& clock,
-                                                       const ClusterMap& map, Network& network) {
-  return std::make_unique<FailureArbiterImpl>(options, clock, map, network);
+                                                       const ClusterMap& map, Network& network, bool uses_takeovers) {
+  return std::make_unique<FailureArbiterImpl>(options, clock, map, network, uses_takeovers);
 }
 
 }  // namespace kaskade

@@ -16,9 +16,9 @@ namespace kaskade {
 class FailureArbiter {
  public:
   // All references must outlive the result. The caller keeps `map`, the newest committed one, and the node addresses
-  // in `network` current.
+  // in `network` current. Without `uses_takeovers` every group waits for a verdict, which then comes sooner.
   static std::unique_ptr<FailureArbiter> Create(const LivenessOptions& options, const Clock& clock,
-                                                const ClusterMap& map, Network& network);
+                                                const ClusterMap& map, Network& network, bool uses_takeovers = true);
   virtual ~FailureArbiter() = default;
 
   // Handles `message` and returns true if it is one of liveness_messages.h.

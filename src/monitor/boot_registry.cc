@@ -8,20 +8,14 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "map/ballot.h"
-#include "monitor/epochs/map_history.h"
-#include "monitor/voter_recovery.h"
 
 namespace kaskade {
-namespace {
 
-// Whether the store of `request` has seen no epoch of the run in which `incarnation` was registered. It may then be
-// another copy than the one that made that boot, with a boot count from lost epochs.
-bool PrecedesRunOfBoot(const BootRequest& request, Incarnation incarnation) {
-  const Epoch epoch = FindNewestEpoch(request);
-  return epoch < incarnation.value() && !AreInSameRun(epoch, incarnation.value());
+Epoch FindNewestEpoch(const BootRequest& request) {
+  Epoch epoch = 0;
+  for (const StoredLog& log : request.logs) epoch = std::max(epoch, RoundDownToEpoch(GetTerm(log.last)));
+  return epoch;
 }
-
-}  // namespace
 
 Status ValidateBootRequest(const BootRequest& request) {
   constexpr size_t kMaxNameSize = 255;
@@ -38,15 +32,9 @@ Status ValidateBootRequest(const BootRequest& request) {
   return {};
 }
 
-BootRegistry::BootRegistry(const MonitorOptions& options, const Clock& clock, EpochLog& log, const BootHistory& history,
+BootRegistry::BootRegistry(const MonitorOptions& options, const Clock& clock, const EpochLog& log,
                            const SequenceTable& sequences, Network& network)
-    : options_(options),
-      clock_(clock),
-      log_(log),
-      state_(log.GetState()),
-      history_(history),
-      sequences_(sequences),
-      network_(network) {}
+    : options_(options), clock_(clock), log_(log), state_(log.GetState()), sequences_(sequences), network_(network) {}
 
 void BootRegistry::HandleRequest(BootRequest&& request) {
   if (const Status status = ValidateBootRequest(request); !status.ok()) {
@@ -55,10 +43,7 @@ void BootRegistry::HandleRequest(BootRequest&& request) {
   }
   const auto [entry, is_new] = waiting_.try_emplace(request.node);
   WaitingBoot& boot = entry->second;
-  if (is_new || boot.request.boot_nonce != request.boot_nonce) {
-    boot.first_time = clock_.now;
-    if (GetDiskProofScope(request) != DiskProofScope::kNone) boot.read = log_.RequestRead();
-  }
+  if (is_new || boot.request.boot_nonce != request.boot_nonce) boot.first_time = clock_.now;
   if (boot.first_time == clock_.now || boot.request.confirmed_incarnation != request.confirmed_incarnation) ++version_;
   boot.last_time = clock_.now;
   boot.request = std::move(request);
@@ -73,9 +58,7 @@ std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     const auto& [node, boot] = *entry;
     std::optional<BootReply> reply = EvaluateRequest(boot);
-    // A withheld kDiscardProof keeps its request, whose repetition would otherwise wait for the monitors again.
-    const bool keeps_request = !is_leader && reply && reply->outcome == BootReply::Outcome::kDiscardProof;
-    const bool is_finished = (reply && !keeps_request) || clock_.now > boot.last_time + options_.boot_request_expiry;
+    const bool is_finished = reply || clock_.now > boot.last_time + options_.boot_request_expiry;
     // kRegistered and kConfirm are harmless from any monitor. Only the leader sends the other replies.
     if (reply && (is_leader || reply->outcome == BootReply::Outcome::kRegistered ||
                   reply->outcome == BootReply::Outcome::kConfirm)) {
@@ -84,12 +67,9 @@ std::vector<BootRequest> BootRegistry::EvaluateRequests(bool is_leader) {
       network_.Send(MakeNodePeer(node), std::move(*reply));
     } else if (reply && reply->outcome != BootReply::Outcome::kRefused) {  // A refused node may restart forever.
       // Shorter than that timeout, so that only a repeated request makes a standby take over.
-      const TimePoint request_time = keeps_request ? boot.last_time : clock_.now;
-      withheld_reply_expiry_ = std::max(withheld_reply_expiry_, request_time + options_.stalled_leader_timeout * 2 / 3);
+      withheld_reply_expiry_ = clock_.now + options_.stalled_leader_timeout * 2 / 3;
     }
-    const bool is_compatible = !AllowsBallots(state_.map.epoch) || network_.IsConnected(MakeNodePeer(node));
-    if (!is_finished && !reply && is_compatible && !IsUpElsewhere(boot) && !AwaitsHistory(boot))
-      admissible.push_back(boot.request);
+    if (!is_finished && !IsUpElsewhere(boot) && IsInHistory(boot.request)) admissible.push_back(boot.request);
     entry = is_finished ? waiting_.erase(entry) : std::next(entry);
   }
   return admissible;
@@ -104,6 +84,15 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
   if (is_same_store && request.boot_count == ledger.boot_count && request.boot_nonce == ledger.boot_nonce) {
     return BootReply{.outcome = kRegistered, .incarnation = record.incarnation};
   }
+  if (log_.GetAcceptors().HasOtherHistoryId(MakeNodePeer(request.node))) {
+    return BootReply{.outcome = kRefused,
+                     .reason = "its data belongs to another history of this cluster ID, which began on an empty etcd"};
+  }
+  if (log_.GetClaims().IsAbandoned(FindNewestEpoch(request))) {
+    return BootReply{.outcome = kDiverged,
+                     .reason = fmt::format("it has seen epoch {}, which is abandoned", FindNewestEpoch(request))};
+  }
+  if (!IsInHistory(request)) return std::nullopt;
   if (IsUpElsewhere(boot)) {
     if (clock_.now < boot.first_time + options_.duplicate_node_timeout || boot.status_time <= boot.first_time) {
       return std::nullopt;
@@ -113,11 +102,7 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
   }
   const auto stores = ledger.former_stores | std::views::reverse;
   const auto former = std::ranges::find(stores, request.store_id, &FormerStore::store_id);
-  const bool is_known_store = is_same_store || former != stores.end();
-  const bool may_lack_boot = history_.MayLackBoot(request.node) && !AwaitsHistory(boot);
-  const bool may_be_other_copy = ledger.boot_nonce == kLostBootNonce ||
-                                 (is_known_store && (may_lack_boot || PrecedesRunOfBoot(request, record.incarnation)));
-  if (may_be_other_copy && GetDiskProofScope(request) != DiskProofScope::kNone) {
+  if (ledger.boot_nonce == kLostBootNonce && GetDiskProofScope(request) != DiskProofScope::kNone) {
     return BootReply{.outcome = kDiscardProof};
   }
   // A later generation may be a restored disk, whose store ID is also in delayed requests from before the restore.
@@ -148,23 +133,15 @@ bool BootRegistry::IsUpElsewhere(const WaitingBoot& boot) const {
          clock_.now < std::max(boot.first_time, boot.status_time) + options_.status_expiry;
 }
 
-bool BootRegistry::AwaitsHistory(const WaitingBoot& boot) const {
-  const NodeId node = boot.request.node;
-  if (GetDiskProofScope(boot.request) == DiskProofScope::kNone || state_.map.GetNode(node).incarnation == 0)
-    return false;
-  return log_.GetSuccessfulRead() < boot.read ||
-         (history_.MayLackBoot(node) && history_.AwaitsReplies(boot.first_time));
+bool BootRegistry::IsInHistory(const BootRequest& request) const {
+  if (!state_.MayDescendFrom(FindNewestEpoch(request))) return false;
+  if (state_.map.epoch != 0 && !state_.HasWitnesses()) return true;
+  const WitnessStatus* status = log_.GetAcceptors().FindStatus(MakeNodePeer(request.node));
+  return status != nullptr && (status->history_id == 0 || status->history_id == state_.witnesses.history_id);
 }
 
-bool BootRegistry::AreAllUpgraded() const {
-  return std::ranges::all_of(waiting_,
-                             [&](const auto& entry) { return network_.IsConnected(MakeNodePeer(entry.first)); });
-}
-
-std::pair<TimePoint, TimePoint> BootRegistry::GetArrivalRange() const {
-  const auto [oldest, newest] =
-      std::ranges::minmax_element(waiting_, {}, [](const auto& entry) { return entry.second.first_time; });
-  return {oldest->second.first_time, newest->second.first_time};
+TimePoint BootRegistry::GetOldestArrivalTime() const {
+  return std::ranges::min(waiting_ | std::views::values | std::views::transform(&WaitingBoot::first_time));
 }
 
 }  // namespace kaskade

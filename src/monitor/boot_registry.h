@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "map/map_limits.h"
-#include "monitor/boot_history.h"
+#include "monitor/epochs/epoch_log.h"
 #include "monitor/options.h"
 #include "monitor/sequence_table.h"
 #include "monitor/state.h"
@@ -13,12 +13,14 @@
 namespace kaskade {
 
 Status ValidateBootRequest(const BootRequest& request);
+// Returns the newest epoch that the store of `request` has seen.
+Epoch FindNewestEpoch(const BootRequest& request);
 
 // Judges BootRequests by rules B and O, and keeps those that wait for an epoch.
 class BootRegistry {
  public:
-  BootRegistry(const MonitorOptions& options, const Clock& clock, EpochLog& log, const BootHistory& history,
-               const SequenceTable& sequences, Network& network);
+  BootRegistry(const MonitorOptions& options, const Clock& clock, const EpochLog& log, const SequenceTable& sequences,
+               Network& network);
 
   void HandleRequest(BootRequest&& request);
   // Notes that a process which has booted as `node` is running.
@@ -28,14 +30,12 @@ class BootRegistry {
   // the others that may be registered now, in node order. Requires: the state and the sequences are loaded.
   std::vector<BootRequest> EvaluateRequests(bool is_leader);
 
-  // Changes whenever a request with new content arrives, or the store has been read.
-  uint64_t GetVersion() const { return version_ + log_.GetSuccessfulRead(); }
+  // Changes whenever a request with new content arrives.
+  uint64_t GetVersion() const { return version_; }
   size_t CountRequests() const { return waiting_.size(); }
   bool HasRequest(NodeId node) const { return waiting_.contains(node); }
-  // When the oldest and the newest of the waiting processes first asked. Requires: one is waiting.
-  std::pair<TimePoint, TimePoint> GetArrivalRange() const;
-  // Whether every node that waits is known to understand rule T.
-  bool AreAllUpgraded() const;
+  // When the oldest of the waiting processes first asked. Requires: one is waiting.
+  TimePoint GetOldestArrivalTime() const;
 
   // Whether a node has just asked for a reply that only the leader sends, and that lets it boot.
   bool HasWithheldReply() const { return clock_.now < withheld_reply_expiry_; }
@@ -46,20 +46,18 @@ class BootRegistry {
     TimePoint first_time;
     TimePoint last_time;
     TimePoint status_time;  // Of the latest NodeStatus under its ID.
-    uint64_t read = 0;      // If the request has a proof, a read of the store that began after its arrival.
   };
 
   // Returns the reply, or nothing if the request must wait or be registered.
   std::optional<BootReply> EvaluateRequest(const WaitingBoot& boot) const;
   bool IsUpElsewhere(const WaitingBoot& boot) const;
-  // Whether it is not known yet if the proof of `boot` counts.
-  bool AwaitsHistory(const WaitingBoot& boot) const;
+  // Rule E4: whether the store is known to be in the history of the state.
+  bool IsInHistory(const BootRequest& request) const;
 
   const MonitorOptions& options_;
   const Clock& clock_;
-  EpochLog& log_;
+  const EpochLog& log_;
   const MonitorState& state_;
-  const BootHistory& history_;
   const SequenceTable& sequences_;
   Network& network_;
   std::map<NodeId, WaitingBoot> waiting_;

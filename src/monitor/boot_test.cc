@@ -234,13 +234,23 @@ TEST_F(BootTest, RestartsAColdClusterInOneEpochWithTheSamePrimaries) {
   for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
   for (NodeId node = 0; node < 6; ++node) {
     cluster_.StartNode(node);
-    cluster_.RunFor(700ms);
+    cluster_.RunFor(120ms);
   }
   cluster_.RunFor(60s);
   EXPECT_EQ(cluster_.store.records.size(), 2);
   for (GroupId group = 0; group < map_.groups.size(); ++group) {
     EXPECT_EQ(map_.groups[group].primary, before.groups[group].primary);
     EXPECT_EQ(map_.groups[group].term.value(), cluster_.store.head);
+  }
+}
+
+TEST_F(BootTest, StaggeredRestartRegistersEachNodeWithoutWaitingForTheRest) {
+  for (ScriptedNode& node : cluster_.nodes) node.is_running = false;
+  for (uint32_t index = 0; index < 3; ++index) cluster_.StartMonitor(index);
+  for (NodeId node = 0; node < 6; ++node) {
+    cluster_.StartNode(node);
+    cluster_.RunFor(700ms);
+    EXPECT_EQ(cluster_.nodes[node].status.incarnation != 0, node + 1 >= GetRestartQuorum(6));
   }
 }
 

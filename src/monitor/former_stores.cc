@@ -50,10 +50,9 @@ void ReinstateReturnedStores(EpochBuilder& builder) {
       if (store.store_id != ledger.store_id) return false;
       const Member former{node, store.generation};
       const Member current = builder.GetMember(node);
-      const std::set<GroupId> held_groups = ListHeldGroups(builder.GetLedgers());
       for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
         const GroupRow& row = builder.GetRow(group);
-        if (NamesMember(row, former) && !Contains(row.voters, current) && !held_groups.contains(group)) {
+        if (NamesMember(row, former) && !Contains(row.voters, current)) {
           ReplaceMember(builder, group, former, current);
         }
       }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
 
 #include "map/cluster_map.h"
+#include "monitor/epochs/epoch_builder.h"
 #include "monitor/epochs/epoch_store.h"
 #include "monitor/options.h"
 #include "monitor/state.h"
@@ -23,9 +25,8 @@ struct GroupCounts {
   size_t incomplete = 0;  // See ReportTable::MayLackObjects.
 };
 
-enum class MapStoreState : uint8_t { kOk, kUnavailable, kNoSpace, kCorrupted, kBehind, kUnverified };
-inline constexpr std::array kMapStoreStateNames = {"ok",        "unavailable", "no_space",
-                                                   "corrupted", "behind",      "unverified"};
+enum class MapStoreState : uint8_t { kOk, kUnavailable, kNoSpace, kCorrupted, kBehind, kNoQuorum };
+inline constexpr std::array kMapStoreStateNames = {"ok", "unavailable", "no_space", "corrupted", "behind", "no_quorum"};
 
 // No epoch can be committed unless `state` is kOk.
 struct MapStoreHealth {
@@ -34,14 +35,14 @@ struct MapStoreHealth {
 };
 
 // Computes, commits and publishes the cluster map. Does no I/O; not thread-safe. Any number of monitors may act as the
-// leader at once, since each epoch is a compare-and-swap.
+// leader at once, since each epoch is a compare-and-swap that the witnesses certify.
 class Monitor : public Actor {
  public:
   // All references must outlive the result, and `store` must run no callback after the result is destroyed.
   static std::unique_ptr<Monitor> Create(const MonitorOptions& options, const Clock& clock, Network& network,
                                          EpochStore& store);
 
-  // The newest committed map that this monitor knows.
+  // The newest certified map that this monitor knows.
   virtual const ClusterMap& GetMap() const = 0;
   virtual bool IsLeader() const = 0;
   // Whether a monitor that this one does not hear may lead with a better view.
@@ -54,15 +55,13 @@ class Monitor : public Actor {
   virtual MapStoreHealth GetMapStoreHealth() const = 0;
   virtual const MonitorState& GetState() const = 0;
 
-  // Whether the witnesses have confirmed GetMap, and none claims a newer epoch. Only such a map may be saved as a
-  // backup, since a backup lowers the number of witnesses that the next start needs.
+  // Whether GetMap has been the newest, and no process reports a newer epoch. Only such a map replaces a backup.
   virtual bool IsMapVerified() const = 0;
-  // Hands over a snapshot that was saved outside the store. Call it before the first Poll. The monitor uses it only if
-  // the store turns out to end before it.
+  // Offers a snapshot that was saved outside the store (rule E4). Call it before the first Poll.
   virtual void SetBackup(const EpochRecord& snapshot) = 0;
-  // The nodes whose latest boots a monitor that has lost its backup may have committed. A backup must keep them.
-  virtual const std::set<NodeId>& GetForgottenNodes() const = 0;
-  virtual void SetForgottenNodes(const std::set<NodeId>& nodes) = 0;
+  // For tests. Queues `edit` like an operator's command. It is dropped unless this monitor leads and can commit it
+  // soon.
+  virtual void SubmitEdit(std::function<Status(EpochBuilder&)> edit) = 0;
 };
 
 }  // namespace kaskade

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "base/clock.h"
@@ -10,6 +11,8 @@
 
 namespace kaskade {
 
+struct EpochRecord;
+
 // Limits and timers of a monitor. Safety holds for any positive values; the simulator uses tiny ones.
 struct MonitorOptions {
   uint32_t index = 0;
@@ -17,10 +20,12 @@ struct MonitorOptions {
   uint32_t group_count = 0;
   uint32_t initial_node_count = 0;
   ClusterSettings initial_settings;
-  uint64_t seed = 0;
-  // For tests, which need the same targets in each run. The other uses of `seed` must differ between processes.
+  uint64_t seed = 0;  // Must differ between processes, since it yields their nonces and epochs.
+  // For tests, which need the same targets in each run.
   std::optional<uint64_t> placement_seed;
   NodeId initial_primary = kNoNode;  // For tests. The node becomes the first target of each initial group that has it.
+  // For tests. Runs for each certified record that the monitor applies, snapshots included.
+  std::function<void(const EpochRecord&)> on_certified;
   LivenessOptions liveness;
 
   // Leadership.
@@ -43,19 +48,21 @@ struct MonitorOptions {
   size_t retained_row_count = 100000;  // Rows in all deltas kept in memory.
   Duration sequence_save_interval = 1s;
 
-  // Start. Boots are collected into one epoch until all nodes have asked, or none has for `cold_start_quiet_time`.
-  Duration cold_start_quiet_time = 2s;
-  Duration cold_start_timeout = 20s;
-  // After a majority of the nodes has confirmed the stored map, the others have this time to claim a newer epoch.
-  Duration witness_timeout = 1s;
+  // Rule E.
+  Duration witness_retry_interval = 200ms;   // Of unanswered requests. Idle witnesses also learn an epoch after it.
+  Duration witness_timeout = 1s;             // A witness that takes longer is reported as missing.
+  Duration witness_replacement_delay = 30s;  // After this time down, a witness is replaced and a monitor dropped.
+
+  // Start. While no group serves, boots are collected into one epoch until all nodes have asked, or for this time.
+  Duration cold_start_timeout = 1s;
   Duration boot_request_expiry = 5s;     // A BootRequest that is not repeated is forgotten after this time.
   Duration duplicate_node_timeout = 5s;  // A boot is refused if the node stays up at another address for this time.
   Duration settle_time = 500ms;          // A standby assumes that the leader has delivered an epoch after this time.
   // Nodes that an epoch does not name get it one after another during this time, so that its work comes in no burst.
   Duration unaffected_publish_spread = 180ms;
 
-  // Rule T. Without takeovers the monitor replaces every failed primary at once, and a cluster that has never had them
-  // keeps its epochs consecutive. Turn them off only to measure what they gain (journal/takeover.md).
+  // Rule T. Without takeovers the monitor replaces every failed primary at once. Turn them off only to measure what
+  // they gain (journal/takeover.md).
   bool uses_takeovers = true;
   Duration ratification_delay =
       1s;  // The winner of a ballot is appointed after this time, so that it peers twice apart.

@@ -10,7 +10,7 @@ namespace {
 // A primary first reports from a history of the map that has higher epochs than the monitor's, and is abandoned.
 class AbandonedReportTest : public testing::Test {
  protected:
-  static constexpr Epoch kAbandonedEpoch = Epoch{1} << 60;
+  static constexpr Epoch kAbandonedEpoch = Epoch{11} << 58;
 
   AbandonedReportTest() {
     cluster_.StartAll();

@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/status.h"
-#include "map/ballot.h"
 
 namespace kaskade {
 namespace {
@@ -83,8 +82,7 @@ TimePoint SequenceTable::Poll() {
         saved_value_ = Contains(*values, value) ? value : std::string();
         is_loaded_ = true;
         save_time_ = start_time;
-        // A node of release 0244dab takes an echo as proof that its sequence was saved within two seconds.
-        const size_t interval_count = AllowsBallots(map_.epoch) ? 1 + value.size() / kSavedBytesPerInterval : 1;
+        const size_t interval_count = 1 + value.size() / kSavedBytesPerInterval;
         save_interval_ = options_.sequence_save_interval * static_cast<int>(interval_count);
         next_exchange_time_ = start_time + save_interval_;
       });

@@ -28,6 +28,39 @@ struct Format2Record {
   std::vector<EpochGap> gaps;
 };
 
+struct Format3LedgerChange {
+  NodeId node = 0;
+  NodeLedger ledger;
+  // Release 34df209 froze these groups after a restart of its monitors. They are ignored, and written empty.
+  std::vector<GroupId> held_groups;
+  std::vector<GroupId> settled_groups;
+};
+
+struct Format3Record {
+  uint32_t format = 3;
+  uint32_t leader_index = 0;
+  MapDelta delta;
+  std::vector<Format3LedgerChange> ledgers;
+  std::vector<EpochGap> gaps;
+};
+
+// A later release adds contents as further tags. A monitor refuses a record with a tag that it does not know.
+enum class SectionTag : uint32_t { kWitnesses = 1 };
+
+struct Section {
+  SectionTag tag = SectionTag::kWitnesses;
+  std::string value;
+};
+
+struct Format4Record {
+  uint32_t format = 4;
+  uint32_t leader_index = 0;
+  MapDelta delta;
+  std::vector<LedgerChange> ledgers;
+  std::vector<EpochGap> gaps;
+  std::vector<Section> sections;
+};
+
 std::optional<EpochRecord> DecodeFormat2(std::string_view input) {
   std::optional<Format2Record> old = Decode<Format2Record>(input);
   if (!old) return std::nullopt;
@@ -40,30 +73,51 @@ std::optional<EpochRecord> DecodeFormat2(std::string_view input) {
   return record;
 }
 
-}  // namespace
-
-std::set<GroupId> ListHeldGroups(const std::vector<NodeLedger>& ledgers) {
-  std::set<GroupId> groups;
-  for (const NodeLedger& ledger : ledgers) groups.insert(ledger.held_groups.begin(), ledger.held_groups.end());
-  return groups;
+std::optional<EpochRecord> DecodeFormat3(std::string_view input) {
+  std::optional<Format3Record> old = Decode<Format3Record>(input);
+  if (!old) return std::nullopt;
+  EpochRecord record{.leader_index = old->leader_index, .delta = std::move(old->delta), .gaps = std::move(old->gaps)};
+  for (Format3LedgerChange& change : old->ledgers) record.ledgers.push_back({change.node, std::move(change.ledger)});
+  return record;
 }
 
+std::optional<EpochRecord> DecodeFormat4(std::string_view input) {
+  std::optional<Format4Record> stored = Decode<Format4Record>(input);
+  if (!stored) return std::nullopt;
+  EpochRecord record{kEpochFormat, stored->leader_index, std::move(stored->delta), std::move(stored->ledgers),
+                     std::move(stored->gaps)};
+  for (const Section& section : stored->sections) {
+    record.witnesses = Decode<WitnessSet>(section.value);
+    if (section.tag != SectionTag::kWitnesses || !record.witnesses) return std::nullopt;
+  }
+  return record;
+}
+
+}  // namespace
+
 std::string EncodeEpochRecord(const EpochRecord& record) {
-  // A monitor of release 0244dab must not continue such a map, since its epochs would collide with ballots.
-  if (AllowsBallots(record.delta.epoch)) return Encode(record);
-  std::vector<Format2LedgerChange> ledgers;
-  for (const auto& [node, ledger] : record.ledgers) {
-    if (!ledger.former_stores.empty() || !ledger.held_groups.empty()) return Encode(record);
-    ledgers.push_back({node, ledger.store_id, ledger.boot_count, ledger.boot_nonce, ledger.flap_count,
-                       ledger.load_percent, ledger.out_while_down, ledger.is_joining});
+  std::string output;
+  Encoder encoder(output);
+  encoder.Write(record.format);
+  encoder.Write(record.leader_index);
+  encoder.Write(record.delta);
+  if (record.format == kEpochFormatWithoutWitnesses) {
+    std::vector<Format3LedgerChange> ledgers;
+    for (const auto& [node, ledger] : record.ledgers) ledgers.push_back({node, ledger});
+    encoder.Write(ledgers);
+    encoder.Write(record.gaps);
+    return output;
   }
-  std::string output = Encode(Format2Record{
-      .leader_index = record.leader_index, .delta = record.delta, .ledgers = std::move(ledgers), .gaps = record.gaps});
-  if (record.gaps.empty()) {
-    output.front() = 1;
-    output.pop_back();
-  }
+  std::vector<Section> sections;
+  if (record.witnesses) sections.push_back({SectionTag::kWitnesses, Encode(*record.witnesses)});
+  encoder.Write(record.ledgers);
+  encoder.Write(record.gaps);
+  encoder.Write(sections);
   return output;
+}
+
+StateRecord MakeStateRecord(const EpochRecord& record) {
+  return {record.delta.base_epoch, record.delta.epoch, EncodeEpochRecord(record)};
 }
 
 Result<EpochRecord> DecodeEpochRecord(std::string_view input) {
@@ -73,16 +127,28 @@ Result<EpochRecord> DecodeEpochRecord(std::string_view input) {
     return MakeError(StatusCode::kCorrupted, "the map has format {}, and this release reads formats up to {}", format,
                      kEpochFormat);
   }
-  std::optional<EpochRecord> record = format == kEpochFormat
-                                          ? Decode<EpochRecord>(input)
-                                          : DecodeFormat2(format == 1 ? std::string(input) + '\0' : input);
-  if (!record || format == 0) return MakeError(StatusCode::kCorrupted, "an epoch of the map is malformed");
+  std::optional<EpochRecord> record;
+  if (format == 1) record = DecodeFormat2(std::string(input) + '\0');
+  if (format == 2) record = DecodeFormat2(input);
+  if (format == 3) record = DecodeFormat3(input);
+  if (format == 4) record = DecodeFormat4(input);
+  if (!record) return MakeError(StatusCode::kCorrupted, "an epoch of the map is malformed");
   return std::move(*record);
 }
 
-bool IsInGap(const std::vector<EpochGap>& gaps, Epoch epoch) {
+bool MonitorState::IsSkipped(Epoch epoch) const {
   const auto gap = std::ranges::upper_bound(gaps, epoch, {}, &EpochGap::after);
   return gap != gaps.end() && gap->before < epoch;
+}
+
+const Witness* MonitorState::FindWitness(PeerId peer) const {
+  const auto witness = std::ranges::find(witnesses.nodes, peer.id, &Witness::node);
+  return peer.role != Role::kNode || witness == witnesses.nodes.end() ? nullptr : &*witness;
+}
+
+const NamedMonitor* MonitorState::FindMonitor(uint64_t index) const {
+  const auto monitor = std::ranges::find(witnesses.monitors, index, &NamedMonitor::index);
+  return monitor == witnesses.monitors.end() ? nullptr : &*monitor;
 }
 
 const NodeLedger& MonitorState::GetLedger(NodeId node) const {
@@ -101,7 +167,7 @@ bool MonitorState::ApplyRecord(const EpochRecord& record) {
   }
   ledgers.resize(map.nodes.size());
   for (const LedgerChange& change : record.ledgers) ledgers.at(change.node) = change.ledger;
-  if (!record.ledgers.empty()) held_groups = ListHeldGroups(ledgers);
+  if (record.witnesses) witnesses = *record.witnesses;
   leader_index = record.leader_index;
   return true;
 }
@@ -109,6 +175,10 @@ bool MonitorState::ApplyRecord(const EpochRecord& record) {
 EpochRecord MonitorState::MakeSnapshot() const {
   EpochRecord snapshot{.leader_index = leader_index, .delta = map.MakeSnapshot(), .gaps = gaps};
   for (NodeId node = 0; node < ledgers.size(); ++node) snapshot.ledgers.push_back({node, ledgers[node]});
+  if (HasWitnesses()) {
+    snapshot.format = kEpochFormat;
+    snapshot.witnesses = witnesses;
+  }
   return snapshot;
 }
 

@@ -3,19 +3,23 @@
 // What the monitors store: the cluster map, and beside it what only they need to know about each node.
 
 #include <cstdint>
-#include <set>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "kaskade/status.h"
 #include "map/cluster_map.h"
+#include "wire/network.h"
+#include "witness/quorum.h"
 
 namespace kaskade {
 
-inline constexpr uint32_t kEpochFormat = 3;
+inline constexpr uint32_t kEpochFormat = 4;
+// Of a state without witnesses, which release 34df209 must be able to read.
+inline constexpr uint32_t kEpochFormatWithoutWitnesses = 3;
 inline constexpr uint32_t kNoMonitor = UINT32_MAX;
-// As NodeLedger::boot_nonce: the map was rebuilt, and may lack boots after `boot_count`.
+// As NodeLedger::boot_nonce: release 34df209 has rebuilt the map, which may lack boots after `boot_count`.
 inline constexpr uint64_t kLostBootNonce = UINT64_MAX;
 
 // A store that a node used before its current generation.
@@ -40,17 +44,9 @@ struct NodeLedger {
   bool is_joining = false;      // It is new, and becomes `in` once no other new node has booted for a while.
   // Formats 1 and 2 lack the following.
   std::vector<FormerStore> former_stores;  // Those that rows may still name.
-  std::vector<GroupId> held_groups;        // Rule E: their rows do not change until the node reports.
-  std::vector<GroupId> settled_groups;  // Those of `held_groups` that may do without this node if no other is silent.
 
-  void ClearHolds() {
-    held_groups.clear();
-    settled_groups.clear();
-  }
   bool operator==(const NodeLedger&) const = default;
 };
-
-std::set<GroupId> ListHeldGroups(const std::vector<NodeLedger>& ledgers);
 
 // Rule O: whether a node that boots with `store_id` becomes a new member.
 inline bool NeedsNewGeneration(const NodeRecord& record, const NodeLedger& ledger, uint64_t store_id) {
@@ -62,7 +58,7 @@ struct LedgerChange {
   NodeLedger ledger;
 };
 
-// The epochs strictly between these two were skipped. A node that has seen one proves that the store has lost it.
+// The epochs strictly between these two were skipped. They are not in the history of the state.
 struct EpochGap {
   Epoch before = 0;
   Epoch after = 0;
@@ -70,20 +66,19 @@ struct EpochGap {
   bool operator==(const EpochGap&) const = default;
 };
 
-// Requires: `gaps` is in epoch order.
-bool IsInGap(const std::vector<EpochGap>& gaps, Epoch epoch);
-
 // One epoch, or with `delta.base_epoch` 0 the whole state.
 struct EpochRecord {
-  uint32_t format = kEpochFormat;
+  uint32_t format = kEpochFormatWithoutWitnesses;
   uint32_t leader_index = kNoMonitor;  // The monitor that committed it.
   MapDelta delta;
   std::vector<LedgerChange> ledgers;
   std::vector<EpochGap> gaps;  // Only in a snapshot. Format 1 lacks the field.
+  // Format 4 stores each of the following in a tagged section, if it has changed.
+  std::optional<WitnessSet> witnesses;
 };
 
-// Uses the oldest format that can hold `record`, so that older monitors can follow during an upgrade.
 std::string EncodeEpochRecord(const EpochRecord& record);
+StateRecord MakeStateRecord(const EpochRecord& record);
 // Fails with kCorrupted for malformed input or an unknown format.
 Result<EpochRecord> DecodeEpochRecord(std::string_view input);
 
@@ -91,10 +86,18 @@ struct MonitorState {
   ClusterMap map;
   std::vector<NodeLedger> ledgers;  // One for each of `map.nodes`.
   uint32_t leader_index = kNoMonitor;
-  std::vector<EpochGap> gaps;     // The latest few thousand, in epoch order.
-  std::set<GroupId> held_groups;  // Of all ledgers.
+  std::vector<EpochGap> gaps;  // The latest few thousand, in epoch order.
+  WitnessSet witnesses;        // Rule E1: they certify the successor of this state.
 
-  bool IsSkipped(Epoch epoch) const { return IsInGap(gaps, epoch); }
+  bool IsSkipped(Epoch epoch) const;
+  // Whether the state is at `epoch`, or follows it as far as its gaps show. Each leader commits a run of consecutive
+  // epochs at a random distance from the last, so a higher epoch of another history is told apart.
+  bool MayDescendFrom(Epoch epoch) const { return epoch <= map.epoch && !IsSkipped(epoch); }
+  bool HasWitnesses() const { return !witnesses.nodes.empty(); }
+  bool IsOtherHistoryId(uint64_t id) const { return id != 0 && HasWitnesses() && id != witnesses.history_id; }
+  // Both return null unless `witnesses` names the argument.
+  const Witness* FindWitness(PeerId peer) const;
+  const NamedMonitor* FindMonitor(uint64_t index) const;
   // Returns an empty ledger for an unknown `node`.
   const NodeLedger& GetLedger(NodeId node) const;
   // Applies `record` and returns true, unless it is not newer or does not follow `map.epoch`.

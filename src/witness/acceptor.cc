@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/instrumentation.h"
 
 namespace kaskade {
 namespace {
@@ -14,11 +15,16 @@ using enum WitnessRequest::Kind;
 // Neither the records after a snapshot nor obsolete entries are compacted below this size.
 constexpr size_t kMinCompactedSize = size_t{64} * 1024;
 
+bool IgnoresPromise(const WitnessRequest& request) {
+  return KASKADE_PLANTED_BUG("ignore_promise") && request.kind == kAccept;
+}
+
 }  // namespace
 
 // Each entry is a request that changed the acceptor, so recovery is a replay.
-Acceptor::Acceptor(uint64_t process_nonce, WitnessStorage& storage) : process_nonce_(process_nonce), storage_(storage) {
-  for (const std::string& entry : storage.TakeEntries()) {
+Acceptor::Acceptor(uint64_t process_nonce, WitnessStorage* storage) : process_nonce_(process_nonce), storage_(storage) {
+  if (storage == nullptr) return;
+  for (const std::string& entry : storage->TakeEntries()) {
     const std::optional<WitnessRequest> request = Decode<WitnessRequest>(entry);
     KASKADE_CHECK(request.has_value());
     ApplyRequest(*request);
@@ -27,14 +33,14 @@ Acceptor::Acceptor(uint64_t process_nonce, WitnessStorage& storage) : process_no
 }
 
 WitnessReply Acceptor::HandleRequest(const WitnessRequest& request) {
-  const Change change = ApplyRequest(request);
-  if (change == Change::kReplaced ||
-      (change == Change::kAppended && stored_size_ > 2 * state_size_ + kMinCompactedSize)) {
-    RewriteStorage();
-  } else if (change == Change::kAppended) {
-    std::string entry = Encode(request);
-    stored_size_ += entry.size();
-    written_sequence_ = storage_.Append(std::move(entry));
+  if (const Change change = ApplyRequest(request); change != Change::kNone && storage_ != nullptr) {
+    if (change == Change::kReplaced || stored_size_ > 2 * state_size_ + kMinCompactedSize) {
+      RewriteStorage();
+    } else {
+      std::string entry = Encode(request);
+      stored_size_ += entry.size();
+      written_sequence_ = storage_->Append(std::move(entry));
+    }
   }
   WitnessReply reply{.kind = request.kind,
                      .base_epoch = request.base_epoch,
@@ -42,15 +48,15 @@ WitnessReply Acceptor::HandleRequest(const WitnessRequest& request) {
                      .status = GetStatus(),
                      .promised_ballot = promised_ballot_,
                      .accepted_ballot = accepted_ballot_};
-  reply.is_granted =
-      GetEpoch() == request.base_epoch && (request.kind < kPrepare || request.ballot >= promised_ballot_);
+  reply.is_granted = GetEpoch() == request.base_epoch &&
+                     (request.kind < kPrepare || request.ballot >= promised_ballot_ || IgnoresPromise(request));
   if (request.kind == kFetch) reply.records = ListRecordsAfter(request.base_epoch);
   if (request.kind == kPrepare && reply.is_granted && accepted_record_) reply.records = {*accepted_record_};
   return reply;
 }
 
 WitnessStatus Acceptor::GetStatus() const {
-  return {.file_id = storage_.GetFileId(),
+  return {.file_id = storage_ == nullptr ? 0 : storage_->GetFileId(),
           .process_nonce = process_nonce_,
           .history_id = history_id_,
           .epoch = GetEpoch(),
@@ -69,7 +75,9 @@ Acceptor::Change Acceptor::ApplyRequest(const WitnessRequest& request) {
   }
   if (request.kind < kStore) return Change::kNone;
   const Change change = StoreBase(request);
-  if (request.kind == kStore || GetEpoch() != request.base_epoch || request.ballot < promised_ballot_) return change;
+  if (request.kind == kStore || GetEpoch() != request.base_epoch ||
+      (request.ballot < promised_ballot_ && !IgnoresPromise(request)))
+    return change;
   const bool is_new_proposal = request.kind == kAccept && (!accepted_record_ || accepted_ballot_ != request.ballot);
   if (request.ballot == promised_ballot_ && !is_new_proposal) return change;
   promised_ballot_ = request.ballot;
@@ -118,7 +126,7 @@ void Acceptor::RewriteStorage() {
   entries.push_back(Encode(WitnessRequest{
       .kind = kPrepare, .history_id = history_id_, .base_epoch = GetEpoch(), .ballot = promised_ballot_}));
   stored_size_ = entries[0].size() + entries[1].size();
-  written_sequence_ = storage_.Replace(std::move(entries));
+  written_sequence_ = storage_->Replace(std::move(entries));
 }
 
 }  // namespace kaskade

@@ -12,8 +12,8 @@ namespace kaskade {
 // that state, and so changes it only by compare-and-swap on its epoch. No I/O or clock; not thread-safe.
 class Acceptor {
  public:
-  // Recovers from `storage`, which must outlive it.
-  Acceptor(uint64_t process_nonce, WitnessStorage& storage);
+  // Recovers from `storage`, which must outlive it. It is null in a monitor, which counts only while its process runs.
+  Acceptor(uint64_t process_nonce, WitnessStorage* storage);
 
   // The reply to a kStore, kPrepare or kAccept may be sent only once `storage` has reached GetWrittenSequence.
   // Requires: FindViolation accepts `request`.
@@ -35,7 +35,7 @@ class Acceptor {
   void RewriteStorage();
 
   const uint64_t process_nonce_;
-  WitnessStorage& storage_;
+  WitnessStorage* const storage_;
   uint64_t history_id_ = 0;
   std::vector<StateRecord> records_;  // A snapshot, and its certified successors.
   size_t state_size_ = 0;             // Of the values of `records_`.

@@ -19,7 +19,7 @@ class AcceptorTest : public testing::Test {
 
   WitnessReply Send(WitnessRequest request) {
     request.history_id = 5;
-    return Acceptor(1, storage_).HandleRequest(request);
+    return Acceptor(1, &storage_).HandleRequest(request);
   }
   WitnessReply Prepare(uint64_t round) { return Send({.kind = kPrepare, .base_epoch = 10, .ballot = {round}}); }
   WitnessReply Accept(uint64_t round, const StateRecord& record) {
@@ -74,7 +74,7 @@ TEST_F(AcceptorTest, CompactionKeepsThePaxosFieldsAndBoundsTheStorage) {
   Prepare(2);
   Send({.kind = kStore, .base_epoch = 10, .records = {snapshot_}, .replaced_epoch = 10});
   EXPECT_FALSE(Accept(1, rival_).is_granted);
-  Acceptor acceptor(1, storage_);
+  Acceptor acceptor(1, &storage_);
   for (uint64_t round = 3; round < 100000; ++round) {
     acceptor.HandleRequest({.kind = kPrepare, .base_epoch = 10, .ballot = {round}});
   }
@@ -91,8 +91,8 @@ TEST_F(AcceptorTest, RepeatedRequestWritesNothing) {
 
 TEST(EmptyAcceptorTest, QueryAssignsTheHistoryOnce) {
   MemoryWitnessStorage storage;
-  Acceptor(1, storage).HandleRequest({.kind = kQuery, .history_id = 5});
-  EXPECT_EQ(Acceptor(2, storage).HandleRequest({.kind = kQuery, .history_id = 6}).status.history_id, 5U);
+  Acceptor(1, &storage).HandleRequest({.kind = kQuery, .history_id = 5});
+  EXPECT_EQ(Acceptor(2, &storage).HandleRequest({.kind = kQuery, .history_id = 6}).status.history_id, 5U);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "witness/witness_service.h"
 
+#include "base/instrumentation.h"
+
 namespace kaskade {
 namespace {
 
@@ -19,7 +21,9 @@ bool WitnessService::HandleMessage(PeerId sender, const Message& message) {
     network_.Send(sender, acceptor_.HandleRequest(*request));
   } else if (pending_replies_.size() < kMaxPendingReplyCount) {
     WitnessReply reply = acceptor_.HandleRequest(*request);
-    pending_replies_.push_back({acceptor_.GetWrittenSequence(), sender, std::move(reply)});
+    const bool skips_sync = (request->kind == kAccept && KASKADE_PLANTED_BUG("skip_acceptance_sync")) ||
+                            (request->kind == kPrepare && KASKADE_PLANTED_BUG("skip_promise_sync"));
+    pending_replies_.push_back({skips_sync ? 0 : acceptor_.GetWrittenSequence(), sender, std::move(reply)});
   }
   return true;
 }

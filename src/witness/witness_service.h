@@ -13,7 +13,7 @@ class WitnessService {
  public:
   // `storage` and `network` must outlive it.
   WitnessService(uint64_t process_nonce, WitnessStorage& storage, Network& network)
-      : storage_(storage), network_(network), acceptor_(process_nonce, storage) {}
+      : storage_(storage), network_(network), acceptor_(process_nonce, &storage) {}
 
   // Returns false unless `message` is a WitnessRequest. Requires: AdmitMessage has accepted it.
   bool HandleMessage(PeerId sender, const Message& message);

@@ -22,9 +22,6 @@ def apply_faults(cluster, action, *nodes):
 
 
 def apply_monitor_faults(cluster, action):
-    # Restarted monitors that have no backup of the map wait for every node.
-    backup_paths = [cluster.directory / f"monitor-{monitor}/map-backup" for monitor in range(3)]
-    wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
     for monitor in range(3):
         cluster.apply_fault(action, f"monitor:{monitor}")
 
@@ -35,17 +32,24 @@ def copy_etcd_directories(cluster, source_name, destination_name):
         shutil.copytree(directory / source_name, directory / destination_name)
 
 
+def override_witness_quorum(cluster):
+    """Lets the map change without the absent witnesses, if it cannot otherwise. No group's state changes by that."""
+    cluster.run("rebuild-map", "--yes")
+
+
 def wait_for_awaited_nodes(cluster, nodes):
-    """Waits until `status` names exactly `nodes`, and they explain every unavailable group."""
+    """Waits until `status` names exactly `nodes`, and they explain every unavailable group.
+
+    Groups can wait only once their other voters have booted, so it first overrides a missing quorum of witnesses.
+    """
 
     def is_reported():
         status = cluster.run_json("status")
         waiting_count = sum(len(awaited["groups"]) for awaited in status["awaited_nodes"])
-        named_nodes = {awaited["node"] for awaited in status["awaited_nodes"]} | set(status["unreported_nodes"])
-        return named_nodes == set(nodes) and (
-            waiting_count + status["held_group_count"] >= status["unavailable_group_count"]
-        )
+        named_nodes = {awaited["node"] for awaited in status["awaited_nodes"]}
+        return named_nodes == set(nodes) and waiting_count >= status["unavailable_group_count"]
 
+    override_witness_quorum(cluster)
     wait_until(is_reported, f"the nodes {nodes} are awaited")
 
 

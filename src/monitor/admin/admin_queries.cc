@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/status.h"
-#include "map/ballot.h"
 #include "map/quorum.h"
 #include "monitor/id_list.h"
 #include "wire/admin_json.h"
@@ -20,16 +19,6 @@ using nlohmann::json;
 const char* GetStateName(GroupState state) {
   if (state == GroupState::kPeering) return "unavailable";
   return state == GroupState::kClean ? "clean" : "degraded";
-}
-
-// Returns the nodes for which `group` is held, or any group if it is absent.
-std::vector<NodeId> ListUnreportedNodes(const MonitorState& state, std::optional<GroupId> group = std::nullopt) {
-  std::vector<NodeId> nodes;
-  for (NodeId node = 0; node < state.ledgers.size(); ++node) {
-    const std::vector<GroupId>& groups = state.ledgers[node].held_groups;
-    if (group ? Contains(groups, *group) : !groups.empty()) nodes.push_back(node);
-  }
-  return nodes;
 }
 
 // Whether the last payloads of `group` may be on a node that its row omits. An unavailable group reports none missing.
@@ -62,6 +51,12 @@ size_t CountFullGroups(const ClusterView& view) {
   });
 }
 
+// Without a quorum no epoch can mark a node down, so reports show the verdict of this monitor.
+bool IsReportedUp(const ClusterView& view, NodeId node) {
+  const bool has_failed = !view.arbiter.IsHeard(node) || Contains(view.arbiter.GetFailedNodes(), node);
+  return view.GetMap().nodes[node].up && !(view.log.LacksQuorum() && has_failed);
+}
+
 json DescribeNodes(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
   std::vector<size_t> target_counts(map.nodes.size());
@@ -83,8 +78,9 @@ json DescribeNodes(const ClusterView& view) {
                      {"weight", record.weight},
                      {"generation", record.generation},
                      {"incarnation", record.incarnation.value()},
-                     {"up", record.up},
-                     {"silent", record.up && observation.is_silent},
+                     {"up", IsReportedUp(view, node)},
+                     {"witness", view.log.GetState().FindWitness(MakeNodePeer(node)) != nullptr},
+                     {"silent", IsReportedUp(view, node) && observation.is_silent},
                      {"in", record.in},
                      {"joining", ledger.is_joining},
                      {"evicted", record.evicted},
@@ -175,8 +171,7 @@ bool AreMostNodesUnheard(const ClusterView& view) {
   return heard_count < unheard_count;
 }
 
-// The groups of such a node count as unavailable. No other monitor forwards its status, and nodes of release 0244dab
-// forward no beacon that would end one of two leaderships.
+// The groups of such a node count as unavailable, and no other monitor forwards its status.
 bool IsAnyNodeSilent(const ClusterView& view) {
   const std::vector<NodeRecord>& nodes = view.GetMap().nodes;
   for (NodeId node = 0; node < nodes.size(); ++node) {
@@ -187,14 +182,37 @@ bool IsAnyNodeSilent(const ClusterView& view) {
 
 }  // namespace
 
+std::string DescribeMissingQuorum(const ClusterView& view) {
+  const MonitorState& state = view.log.GetState();
+  if (!state.HasWitnesses()) return "most nodes have yet to confirm that etcd has lost no epoch";
+  if (!view.log.LacksQuorum()) return "the witnesses have yet to confirm the map";
+  std::string text = fmt::format("the {} witnesses form no quorum", state.witnesses.nodes.size());
+  if (const std::vector<NodeId> nodes = view.log.GetCertifier().ListMissingWitnesses(); !nodes.empty()) {
+    text += fmt::format(" without the nodes {}", fmt::join(nodes, ", "));
+  } else {
+    text += ", since too many have lost their data, or a process has seen an epoch that none of them holds";
+  }
+  return text;
+}
+
 MapStoreHealth AssessMapStore(const ClusterView& view) {
   using enum MapStoreState;
-  if (view.log.IsStoreBehind()) return {kBehind, "etcd has lost epochs"};
   for (const Status& status : {view.log.GetStoreStatus(), view.probe.GetStatus(), view.sequences.GetLoadStatus()}) {
     if (status.code() == StatusCode::kNoSpace) return {kNoSpace, status.message()};
     if (!status.ok()) return {status.code() == StatusCode::kCorrupted ? kCorrupted : kUnavailable, status.message()};
   }
-  return view.verifier.IsVerified() ? MapStoreHealth() : MapStoreHealth{kUnverified, "etcd may have lost epochs"};
+  const bool has_witnesses = view.log.GetState().HasWitnesses();
+  if (view.log.IsStoreBehind() && !has_witnesses) {
+    return {kBehind, view.GetMap().epoch == 0
+                         ? "etcd holds no map, and no witness or backup has offered one; start the nodes"
+                         : "etcd has lost epochs during an upgrade; start all nodes, and if this lasts, run `kaskade "
+                           "rebuild-map` with release 0.2.0 on all servers"};
+  }
+  if (view.log.LacksQuorum() || !view.log.IsConfirmed())
+    return {kNoQuorum, DescribeMissingQuorum(view) +
+                           (view.log.LacksQuorum() ? "; start the absent nodes, or see `kaskade rebuild-map`" : "")};
+  return view.log.IsStoreBehind() ? MapStoreHealth{kBehind, "etcd has lost epochs, and is being repaired"}
+                                  : MapStoreHealth();
 }
 
 bool MayBeIsolated(const ClusterView& view) {
@@ -217,7 +235,7 @@ ClusterHealth SummarizeHealth(const ClusterView& view) {
       std::ranges::count_if(map.groups, [](const GroupRow& row) { return row.primary.node != row.targets[0]; });
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
     health.node_count += map.nodes[node].address.empty() ? 0 : 1;
-    if (!map.nodes[node].up) continue;
+    if (!IsReportedUp(view, node)) continue;
     ++health.up_node_count;
     health.oldest_status_age_us =
         std::max(health.oldest_status_age_us, ToMicroseconds(view.reports.GetCopyStateAge(node)));
@@ -255,14 +273,9 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
   const MapStoreHealth store = AssessMapStore(view);
   result["map_store"] = kMapStoreStateNames.at(static_cast<size_t>(store.state));
   if (store.state != MapStoreState::kOk) result["map_store_error"] = store.cause;
-  if (store.state == MapStoreState::kUnverified) result["silent_nodes"] = view.verifier.GetSilentNodes();
-  result["held_group_count"] = view.log.GetState().held_groups.size();
-  const std::vector<NodeId> old_nodes = view.eras.ListWaitingNodes(GetFollowingEpoch(map.epoch));
-  std::vector<NodeId> unreported_nodes;
-  std::ranges::set_difference(ListUnreportedNodes(view.log.GetState()), old_nodes,
-                              std::back_inserter(unreported_nodes));
-  result["unreported_nodes"] = unreported_nodes;
-  result["held_old_nodes"] = old_nodes;
+  result["witness_count"] = view.log.GetState().witnesses.nodes.size();
+  result["missing_witnesses"] =
+      view.log.LacksQuorum() ? view.log.GetCertifier().ListMissingWitnesses() : std::vector<NodeId>();
   json& awaited = result["awaited_nodes"] = json::array();
   for (const auto& [node, groups] : view.waiting_groups.ListGroupsByAwaitedNode()) {
     awaited.push_back({{"node", node}, {"groups", groups}});
@@ -299,13 +312,6 @@ json ExplainGroup(const ClusterView& view, GroupId group, std::optional<Epoch> c
   if (view.reports.MayLackObjects(group)) {
     reason += "; no live voter holds all its objects, so some may be unreadable";
   }
-  if (const std::vector<NodeId> nodes = ListUnreportedNodes(view.log.GetState(), group); !nodes.empty()) {
-    reason += fmt::format("; it gets no new primary or voter until node {} confirms that etcd has lost no epoch",
-                          fmt::join(nodes, " and "));
-    if (!view.eras.ListWaitingNodes(GetFollowingEpoch(map.epoch)).empty()) {
-      reason += ", which a node of release 0244dab may be unable to do; see `kaskade status`";
-    }
-  }
   const MapStoreHealth store = AssessMapStore(view);
   if (store.state != MapStoreState::kOk) reason += fmt::format(" (this may be outdated: {})", store.cause);
   return {{"epoch", map.epoch},
@@ -337,22 +343,12 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
       return map.IsLive(voter) && !is_stopped(voter) && view.reports.HasCompleteCopy(group, voter.node) &&
              status.space == SpaceState::kNormal && !status.slow;
     });
-    // A held group cannot fail over.
-    const bool is_held = view.log.GetState().held_groups.contains(group);
-    if (remaining_count < 2 || (is_held && is_stopped(row.primary))) blocking_groups.push_back(group);
+    if (remaining_count < 2) blocking_groups.push_back(group);
   }
   if (blocking_groups.empty()) return {};
-  return MakeError(
-      StatusCode::kConditionFailed,
-      "{} groups would keep fewer than 2 complete live voters whose disks are neither full nor slow, or no primary: {}",
-      blocking_groups.size(), FormatFirstIds(blocking_groups));
-}
-
-Status CheckNoGroupIsHeld(const MonitorState& state) {
-  if (state.held_groups.empty()) return {};
   return MakeError(StatusCode::kConditionFailed,
-                   "{} groups may have other voters than the map shows, until the nodes {} report",
-                   state.held_groups.size(), FormatFirstIds(ListUnreportedNodes(state)));
+                   "{} groups would keep fewer than 2 complete live voters whose disks are neither full nor slow: {}",
+                   blocking_groups.size(), FormatFirstIds(blocking_groups));
 }
 
 Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& nodes) {
@@ -370,7 +366,6 @@ Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& no
 
 Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& nodes) {
   const ClusterMap& map = state.map;
-  KASKADE_RETURN_IF_ERROR(CheckNoGroupIsHeld(state));
   const std::set<NodeId> destroyed(nodes.begin(), nodes.end());
   std::vector<GroupId> blocking_groups;
   for (GroupId group = 0; group < map.groups.size(); ++group) {

@@ -10,8 +10,6 @@
 #include "monitor/epochs/epoch_log.h"
 #include "monitor/epochs/epoch_planner.h"
 #include "monitor/epochs/leadership.h"
-#include "monitor/era_policy.h"
-#include "monitor/map_verifier.h"
 #include "monitor/report_table.h"
 #include "monitor/sequence_table.h"
 #include "monitor/store_probe.h"
@@ -22,20 +20,20 @@ namespace kaskade {
 struct ClusterView {
   const MonitorOptions& options;
   const Clock& clock;
-  const EpochLog& log;
+  EpochLog& log;
   const ReportTable& reports;
   const Leadership& leadership;
   EpochPlanner& planner;
-  const MapVerifier& verifier;
   StoreProbe& probe;
   const SequenceTable& sequences;
   const WaitingGroupTable& waiting_groups;
-  EraPolicy& eras;
   const FailureArbiter& arbiter;
 
   const ClusterMap& GetMap() const { return log.GetState().map; }
 };
 
+// Requires: the state of AssessMapStore is kNoQuorum.
+std::string DescribeMissingQuorum(const ClusterView& view);
 MapStoreHealth AssessMapStore(const ClusterView& view);
 // Whether a monitor that this one does not hear may lead with a better view: this one lacks etcd, most nodes, or
 // a node that is up.
@@ -50,13 +48,9 @@ nlohmann::json ExplainGroup(const ClusterView& view, GroupId group, std::optiona
 // Fails with kConditionFailed unless each group of `nodes` keeps 2 voters with a complete copy and free space without
 // them.
 Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes);
-// Fails with kConditionFailed while any group has one of `nodes` as a voter, a target or a past member, or may
-// have had one in a lost epoch.
+// Fails with kConditionFailed while any group has one of `nodes` as a voter, a target or a past member.
 Status CheckSafeToDestroy(const MonitorState& state, const std::vector<NodeId>& nodes);
 // Also fails, with kUnavailable, while any group is unavailable, since `nodes` may keep a former copy of it (rule C).
 Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& nodes);
-
-// Fails, and names the awaited nodes, while rule E holds a group.
-Status CheckNoGroupIsHeld(const MonitorState& state);
 
 }  // namespace kaskade

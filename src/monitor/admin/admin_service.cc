@@ -1,13 +1,13 @@
 #include "monitor/admin/admin_service.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/log.h"
 #include "base/status.h"
 #include "monitor/admin/admin_changes.h"
 #include "monitor/admin/group_release.h"
-#include "monitor/held_groups.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {
@@ -18,6 +18,8 @@ using nlohmann::json;
 constexpr size_t kMaxQueuedChanges = 64;
 constexpr size_t kMaxWaitingRequests = 256;
 constexpr size_t kMaxRequestDepth = 8;
+// An override may complete an earlier record before its own, in up to four phases of one witness timeout each.
+constexpr int kMinOverrideFactor = 8;
 
 std::vector<NodeId> GetNodeList(const json& request, const char* field) {
   return request.value(field, std::vector<NodeId>());
@@ -36,14 +38,9 @@ std::optional<TimePoint> FindDeadline(const std::string& request) {
   }
 }
 
-Status MakeOldProgramError(std::string_view defect) {
-  return MakeError(StatusCode::kInvalidArgument, "the program of release 0244dab {}; upgrade it", defect);
-}
-
 }  // namespace
 
-AdminService::AdminService(const ClusterView& view, MapRebuilder& rebuilder, Network& network)
-    : view_(view), rebuilder_(rebuilder), network_(network) {}
+AdminService::AdminService(const ClusterView& view, Network& network) : view_(view), network_(network) {}
 
 void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, bool is_leader) {
   const std::optional<TimePoint> deadline = FindDeadline(request.json);
@@ -83,6 +80,11 @@ void AdminService::RunWaitingRequests() {
   }
 }
 
+void AdminService::SubmitChange(Change change) {
+  if (changes_.size() == kMaxQueuedChanges) return;
+  changes_.push_back({.expiry = view_.clock.now + view_.options.admin_request_expiry, .change = std::move(change)});
+}
+
 void AdminService::DropRequests() {
   RefuseRequests([](const PendingRequest&) { return true; }, "the monitor no longer leads");
 }
@@ -114,12 +116,15 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
   const bool reports_store =
       command == "status" || command == "explain" || (command == "health" && !needs_fresh_reports);
   const MapStoreHealth store = AssessMapStore(view_);
-  if (store.state != MapStoreState::kOk && !reports_store && command != "rebuild-map") {
+  // A monitor that has just started may yet get a quorum.
+  const bool needs_override =
+      store.state == MapStoreState::kNoQuorum && (view_.log.LacksQuorum() || !view_.log.GetState().HasWitnesses());
+  if (needs_override && command == "rebuild-map") return OverrideQuorum(pending, request);
+  if (store.state != MapStoreState::kOk && !reports_store) {
     return SendReply(
         caller, MakeError(StatusCode::kUnavailable, "the map cannot change now, and may be outdated: {}", store.cause));
   }
-  if (const Status status = view_.probe.GetStatus();
-      !status.ok() && (command == "rebuild-map" || request.contains("needs_store"))) {
+  if (const Status status = view_.probe.GetStatus(); !status.ok() && request.contains("needs_store")) {
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "waiting for etcd: {}", status.message()));
   }
   if (const Status status = ValidateNodes(request); !status.ok()) return SendReply(caller, status);
@@ -145,52 +150,61 @@ void AdminService::RunCommand(const PendingRequest& pending, const json& request
     return SendReply(caller,
                      MakeError(StatusCode::kNotFound, "group {} is not below the group count {}", group, group_count));
   }
-  if (command == "rebuild-map") return RebuildMap(caller, request);
-  if (command == "declare-lost" && caller.is_old_release)
-    return SendReply(caller, MakeOldProgramError("can omit a loss, and prefer a damaged copy to an intact one"));
   Change change = ParseChange(command, request);
-  if (!change && command != "ok-to-stop" && command != "safe-to-destroy")
+  Query query = ParseQuery(command, request);
+  if (!change && !query)
     return SendReply(caller, MakeError(StatusCode::kInvalidArgument, "unknown admin command \"{}\"", command));
   if (view_.GetMap().epoch == 0)
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "no node has booted yet"));
-  if (command == "ok-to-stop") {
-    if (const Status status = CheckOkToStop(view_, request.at("nodes")); !status.ok()) return SendReply(caller, status);
-    const ClusterHealth health = SummarizeHealth(view_);
-    return SendReply(caller, json{{"epoch", health.epoch}, {"oldest_status_age_us", health.oldest_status_age_us}});
+  if (query) {
+    if (const Result<json> answer = query(); !answer.ok()) return SendReply(caller, answer);
   }
-  if (command == "safe-to-destroy") return SendReply(caller, CheckSafeToDestroy(view_, request.at("nodes")));
   if (changes_.size() == kMaxQueuedChanges) {
     return SendReply(caller, MakeError(StatusCode::kUnavailable, "{} other changes are waiting", kMaxQueuedChanges));
   }
   spdlog::info("admin command {}", command);
   changes_.emplace_back(pending).change = std::move(change);
+  changes_.back().query = std::move(query);
 }
 
-void AdminService::RebuildMap(Caller caller, const json& request) {
-  if (!rebuilder_.IsRebuildNeeded()) {
-    if (!view_.GetMap().groups.empty()) return SendReply(caller, CheckNoGroupIsHeld(view_.log.GetState()));
-    return SendReply(caller,
-                     MakeError(StatusCode::kUnavailable,
-                               "etcd holds no groups, and no node or backup has reported any; start the nodes"));
+void AdminService::OverrideQuorum(const PendingRequest& pending, const json& request) {
+  const std::vector<NodeId> missing_witnesses = view_.log.GetCertifier().ListMissingWitnesses();
+  const auto refuse = [&](StatusCode code, const char* cause) { SendReply(pending.caller, Status(code, cause)); };
+  if (request.value("dry_run", false)) {
+    return SendReply(pending.caller,
+                     json{{"missing_witnesses", missing_witnesses}, {"cause", DescribeMissingQuorum(view_)}});
   }
-  RequestStatuses(view_.clock.now - view_.log.GetStoreLossTime());
-  if (std::exchange(rebuild_caller_, caller) != caller) rebuild_request_time_ = view_.clock.now;
-  const Result<RebuildPlan> plan =
-      rebuilder_.PlanRebuild(request.value("destroyed", std::vector<std::string>()), rebuild_request_time_);
-  if (!plan.ok()) return SendReply(caller, plan.status());
-  if (caller.is_old_release && !plan->abandoned_epochs.empty())
-    return SendReply(caller, MakeOldProgramError("cannot show which of the map's histories would be abandoned"));
-  json loss = {{"nodes", plan->destroyed_nodes}, {"groups", plan->at_risk_groups}};
-  for (const auto& [epoch, source] : plan->abandoned_epochs) {
-    loss["continued_epoch"] = plan->continued_epoch;
-    loss["abandoned_maps"].push_back({{"epoch", epoch}, {"source", source}});
+  if (!request.contains("missing_witnesses") ||
+      !std::ranges::includes(GetNodeList(request, "missing_witnesses"), missing_witnesses)) {
+    return refuse(StatusCode::kConditionFailed,
+                  "other witnesses are missing than were confirmed; run the command again");
   }
-  const bool is_lossless =
-      plan->destroyed_nodes.empty() && plan->at_risk_groups.empty() && plan->abandoned_epochs.empty();
-  if (request.value("dry_run", false) || (!is_lossless && request.value("confirmed_loss", json()) != loss)) {
-    return SendReply(caller, json{{"loss", loss}});
+  if (view_.log.IsOverriding()) return refuse(StatusCode::kUnavailable, "another override is in progress");
+  const auto& nodes = view_.GetMap().nodes;
+  if (std::ranges::none_of(std::views::iota(NodeId{0}, static_cast<NodeId>(nodes.size())), [&](NodeId node) {
+        return view_.arbiter.IsHeard(node) || view_.log.GetAcceptors().IsAnswering(MakeNodePeer(node));
+      })) {
+    return refuse(StatusCode::kUnavailable, "no node of the map runs, so none can become a witness; start one");
   }
-  rebuilder_.CommitPlan(*plan, MakeCommitCallback(caller));
+  view_.log.StartOverride(
+      std::max(pending.expiry, view_.clock.now + kMinOverrideFactor * view_.options.witness_timeout),
+      MakeCommitCallback(pending.caller));
+}
+
+AdminService::Query AdminService::ParseQuery(const std::string& command, const json& request) const {
+  if (command == "rebuild-map") return [this] { return DescribeEpoch(); };
+  if (command == "ok-to-stop") {
+    return [this, nodes = request.at("nodes").get<std::vector<NodeId>>()]() -> Result<json> {
+      KASKADE_RETURN_IF_ERROR(CheckOkToStop(view_, nodes));
+      const ClusterHealth health = SummarizeHealth(view_);
+      return json{{"epoch", health.epoch}, {"oldest_status_age_us", health.oldest_status_age_us}};
+    };
+  }
+  if (command != "safe-to-destroy") return {};
+  return [this, nodes = request.at("nodes").get<std::vector<NodeId>>()]() -> Result<json> {
+    KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view_, nodes));
+    return DescribeEpoch();
+  };
 }
 
 AdminService::Change AdminService::ParseChange(const std::string& command, const json& request) const {
@@ -237,10 +251,7 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
   for (const json& plan : request.at("groups"))
     plans[plan.at("group")] = {request.at("epoch"), RowVersion(plan.at("row_version").get<uint64_t>()),
                                plan.at("survivors"), plan.at("lacks_history")};
-  return [this, lost, plans](EpochBuilder& builder) {
-    KASKADE_RETURN_IF_ERROR(DeclareLost(builder, lost, plans));
-    return ReleaseRestartedGroups(builder, view_.eras.ListWaitingNodes(builder.GetEpoch()));
-  };
+  return [lost, plans](EpochBuilder& builder) { return DeclareLost(builder, lost, plans); };
 }
 
 Status AdminService::ValidateNodes(const json& request) const {
@@ -260,19 +271,17 @@ Status AdminService::ValidateNodes(const json& request) const {
 EpochStore::DoneCallback AdminService::ApplyNextChange(EpochBuilder& builder) {
   const PendingRequest pending = std::move(changes_.front());
   changes_.pop_front();
-  Status status = pending.change(builder);
-  if (status.ok()) status = view_.eras.KeepUnrecordedHolds(builder);
-  if (!status.ok() || !builder.HasChanges()) {
-    SendReply(pending.caller, status);
-    return {};
-  }
-  return MakeCommitCallback(pending.caller);
+  if (pending.query) return MakeCommitCallback(pending.caller, pending.query);
+  const Status status = pending.change(builder);
+  if (status.ok() && builder.HasChanges()) return MakeCommitCallback(pending.caller);
+  SendReply(pending.caller, status.ok() ? Result<json>(DescribeEpoch()) : status);
+  return {};
 }
 
-EpochStore::DoneCallback AdminService::MakeCommitCallback(Caller caller) {
-  return [this, caller](const Status& status) {
-    if (status.ok()) return SendReply(caller, status);
-    const bool is_refused = status.code() == StatusCode::kConditionFailed;
+EpochStore::DoneCallback AdminService::MakeCommitCallback(Caller caller, Query query) {
+  return [this, caller, query = std::move(query)](const Status& status) {
+    if (status.ok()) return SendReply(caller, query ? query() : DescribeEpoch());
+    const bool is_refused = query || status.code() == StatusCode::kConditionFailed;
     SendReply(caller, Status(is_refused ? StatusCode::kUnavailable : StatusCode::kOutcomeUnknown, status.message()));
   };
 }
@@ -288,13 +297,12 @@ void AdminService::RequestStatuses(Duration max_age) {
   network_.Multicast(peers, StatusRequest{map.epoch});
 }
 
-void AdminService::SendReply(Caller caller, const Status& status) {
-  if (status.ok()) return SendReply(caller, json{{"epoch", view_.GetMap().epoch}});
-  network_.Send(caller.peer, AdminReply{caller.tag, status.code(), status.message()});
-}
+json AdminService::DescribeEpoch() const { return {{"epoch", view_.GetMap().epoch}}; }
 
-void AdminService::SendReply(Caller caller, const json& result) {
-  network_.Send(caller.peer, AdminReply{caller.tag, StatusCode::kOk, FormatJson(result)});
+void AdminService::SendReply(Caller caller, const Result<json>& result) {
+  if (caller.peer.role != Role::kAdmin) return;
+  network_.Send(caller.peer,
+                AdminReply{caller.tag, result.code(), result.ok() ? FormatJson(*result) : result.status().message()});
 }
 
 }  // namespace kaskade

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "monitor/admin/admin_queries.h"
-#include "monitor/map_rebuilder.h"
 
 namespace kaskade {
 
@@ -17,7 +16,9 @@ namespace kaskade {
 // effect and never will. A request without that field is dropped unless it is repeated.
 class AdminService {
  public:
-  AdminService(const ClusterView& view, MapRebuilder& rebuilder, Network& network);
+  using Change = std::function<Status(EpochBuilder&)>;
+
+  AdminService(const ClusterView& view, Network& network);
 
   const ClusterView& GetView() const { return view_; }
 
@@ -26,6 +27,8 @@ class AdminService {
   // Call after StoreProbe::Poll.
   void RunWaitingRequests();
 
+  // Queues `change` without a caller.
+  void SubmitChange(Change change);
   bool HasChange() const { return !changes_.empty(); }
   // Makes the oldest queued change in `builder`, and returns what to call with the outcome of its commit. Returns an
   // empty function, and replies itself, if there is nothing to commit.
@@ -37,41 +40,40 @@ class AdminService {
   struct Caller {
     PeerId peer;
     uint64_t tag = 0;
-    bool is_old_release = false;
 
     bool operator==(const Caller&) const = default;
   };
-  using Change = std::function<Status(EpochBuilder&)>;
+  using Query = std::function<Result<nlohmann::json>()>;
   struct PendingRequest {
     Caller caller;
     std::string json;
     TimePoint expiry;
     bool is_attempt = false;
     uint64_t probe_round = 0;
-    Change change;  // Set once it is queued.
+    // One of these is set once it is queued. A query is answered after an empty epoch, which proves the map the newest.
+    Change change;
+    Query query;
   };
 
   void RunRequest(const PendingRequest& pending);
   // Throws nlohmann::json::exception if a field is missing or has the wrong type.
   void RunCommand(const PendingRequest& pending, const nlohmann::json& request);
-  // Replies with the loss instead, unless there is none or `request` confirms exactly it.
-  void RebuildMap(Caller caller, const nlohmann::json& request);
+  // Rule E5. Requires: the witnesses lack a quorum.
+  void OverrideQuorum(const PendingRequest& pending, const nlohmann::json& request);
+  Query ParseQuery(const std::string& command, const nlohmann::json& request) const;
   Change ParseChange(const std::string& command, const nlohmann::json& request) const;
   Status ValidateNodes(const nlohmann::json& request) const;
   // Removes the requests that meet `predicate`, and refuses the attempts among them with `cause`.
   void RefuseRequests(const std::function<bool(const PendingRequest&)>& predicate, const std::string& cause);
-  EpochStore::DoneCallback MakeCommitCallback(Caller caller);
+  EpochStore::DoneCallback MakeCommitCallback(Caller caller, Query query = {});
   void RequestStatuses(Duration max_age);
-  void SendReply(Caller caller, const Status& status);
-  void SendReply(Caller caller, const nlohmann::json& result);
+  nlohmann::json DescribeEpoch() const;
+  void SendReply(Caller caller, const Result<nlohmann::json>& result);
 
   const ClusterView view_;
-  MapRebuilder& rebuilder_;
   Network& network_;
   std::deque<PendingRequest> waiting_requests_;
   std::deque<PendingRequest> changes_;
-  std::optional<Caller> rebuild_caller_;
-  TimePoint rebuild_request_time_;  // When `rebuild_caller_` first asked.
   TimePoint next_status_request_time_;
 };
 

@@ -10,23 +10,12 @@
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "base/status.h"
-#include "map/ballot.h"
 #include "map/quorum.h"
-#include "monitor/held_groups.h"
 #include "monitor/placement/voter_changes.h"
 #include "wire/copy_progress.h"
 
 namespace kaskade {
 namespace {
-
-// Whether `copy`, on a node of release 0244dab, durably has each committed entry of `other`, and has no damaged entry.
-// An entry that is committed although `other` lacks it is durable on both other voters. Only a boot finds damage.
-bool IsProvenSource(const ClusterMap& map, const GroupInspection& copy, const GroupInspection& other) {
-  if (other.lineage == kDamagedLineage || copy.last <= other.last) return false;
-  return copy.commit_index == copy.last.index ||
-         (copy.commit_index > other.last.index &&
-          IsTermSinceBoot(GetTerm(other.last), map.GetNode(copy.member.node).incarnation));
-}
 
 // Returns the copy of `group` on `voter`, if it is durable and waits under `row`.
 Result<GroupInspection> FindWaitingCopy(const std::map<NodeId, InspectReply>& replies, GroupId group,
@@ -35,10 +24,8 @@ Result<GroupInspection> FindWaitingCopy(const std::map<NodeId, InspectReply>& re
   if (reply == replies.end()) {
     return MakeError(StatusCode::kConditionFailed, "node {} does not answer, or is still starting", voter.node);
   }
-  // Without ballots, a follower gets entries only from the primary, whose fence then suffices.
-  const bool needs_fence = AllowsBallots(row.term) || voter == row.primary;
-  if (IsOldRelease(reply->second) ? needs_fence : HasUnsyncedGroup(reply->second)) {
-    return MakeError(StatusCode::kConditionFailed, "node {} waits for its disk, or runs an older release", voter.node);
+  if (HasUnsyncedGroup(reply->second)) {
+    return MakeError(StatusCode::kConditionFailed, "node {} waits for its disk", voter.node);
   }
   const auto copy = std::ranges::find(reply->second.groups, group, &GroupInspection::group);
   if (copy == reply->second.groups.end() || copy->member != voter || copy->row_version != row.version ||
@@ -103,15 +90,10 @@ Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId
     };
     const auto best = std::ranges::max_element(copies, {}, [&](const GroupInspection& copy) {
       return std::tuple(KASKADE_PLANTED_BUG("release_from_any_voter") ? LogPosition() : copy.last, !is_damaged(copy),
-                        !IsOldRelease(replies.at(copy.member.node)), ~copy.missing_count);
+                        ~copy.missing_count);
     });
-    const auto is_covered = [&](const GroupInspection& other) {
-      return other.member == best->member || IsProvenSource(map, *best, other);
-    };
     if (is_damaged(*best)) {
       plan.damaged_groups.push_back(group);
-    } else if (IsOldRelease(replies.at(best->member.node)) && !std::ranges::all_of(copies, is_covered)) {
-      plan.old_source_nodes.insert(best->member.node);
     } else {
       plan.groups.push_back({group, row.version, best->member.node});
     }
@@ -130,7 +112,6 @@ Result<ReleasePlan> PlanFencedRelease(const ClusterMap& map, const std::vector<G
       PlanRelease(map, fenced_groups, inspect_voters(ListGroupsByLiveVoter(map, fenced_groups), /*is_fenced=*/true));
   KASKADE_RETURN_IF_ERROR(plan.status());
   std::ranges::copy(draft->damaged_groups, std::back_inserter(plan->damaged_groups));
-  plan->old_source_nodes.insert(draft->old_source_nodes.begin(), draft->old_source_nodes.end());
   return plan;
 }
 
@@ -139,11 +120,11 @@ nlohmann::json MakeReleaseRequest(const ReleasePlan& plan) {
   for (const auto& [group, row_version, source] : plan.groups) {
     groups.push_back({{"group", group}, {"row_version", row_version.value()}, {"source", source}});
   }
-  return {{"command", "trust-disks"}, {"epoch", plan.epoch}, {"nodes", plan.unreported_nodes}, {"groups", groups}};
+  return {{"command", "trust-disks"}, {"epoch", plan.epoch}, {"groups", groups}};
 }
 
 ReleasePlan ParseReleaseRequest(const nlohmann::json& request) {
-  ReleasePlan plan{.epoch = request.at("epoch"), .unreported_nodes = request.at("nodes")};
+  ReleasePlan plan{.epoch = request.at("epoch")};
   for (const nlohmann::json& release : request.at("groups")) {
     plan.groups.push_back(
         {release.at("group"), RowVersion(release.at("row_version").get<uint64_t>()), release.at("source")});
@@ -152,11 +133,6 @@ ReleasePlan ParseReleaseRequest(const nlohmann::json& request) {
 }
 
 Status ReleaseGroups(EpochBuilder& builder, const WaitingGroupTable& waiting_groups, const ReleasePlan& plan) {
-  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
-    if (builder.GetLedger(node).held_groups.empty() || Contains(plan.unreported_nodes, node)) continue;
-    return MakeError(StatusCode::kConditionFailed, "groups are now also held for node {}", node);
-  }
-  ReleaseHeldGroups(builder);
   std::set<NodeId> awaited_nodes;
   std::vector<GroupId> groups;
   for (const GroupRelease& release : plan.groups) {
@@ -166,10 +142,8 @@ Status ReleaseGroups(EpochBuilder& builder, const WaitingGroupTable& waiting_gro
     awaited_nodes.insert(*node);
     groups.push_back(release.group);
   }
-  spdlog::warn(
-      "trust-disks in epoch {}: an operator assumes intact disks and etcd; groups {} restart without nodes {}, and {} "
-      "groups are no longer held for nodes {}",
-      builder.GetEpoch(), groups, awaited_nodes, builder.GetBase().held_groups.size(), plan.unreported_nodes);
+  spdlog::warn("trust-disks in epoch {}: an operator assumes intact disks; groups {} restart without nodes {}",
+               builder.GetEpoch(), groups, awaited_nodes);
   return {};
 }
 

@@ -1,12 +1,11 @@
 #pragma once
 
 // `kaskade trust-disks` (journal/releasing-groups.md): restarts the groups that wait by rule O from the best copy that
-// is present, and ends the holds of rule E. No store is given up.
+// is present. No store is given up.
 
 #include <functional>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
-#include <set>
 #include <vector>
 
 #include "kaskade/status.h"
@@ -24,16 +23,12 @@ struct GroupRelease {
 struct ReleasePlan {
   Epoch epoch = 0;  // Of the map from before the voters were inspected.
   std::vector<GroupRelease> groups;
-  std::vector<NodeId> unreported_nodes;  // Rule E: the nodes whose holds the operator has agreed to end.
   // Left out, since rule X would commit an entry without its payload, and hide the acknowledged value of its key.
   std::vector<GroupId> damaged_groups;
-  // They run release 0244dab, and have the highest log of a group that is left out, since that log may not be durable.
-  std::set<NodeId> old_source_nodes;
 };
 
 // Chooses the source of each of `groups`. Fails with kConditionFailed unless `replies` show that each live voter knows
-// the row in `map`, holds its history durably, and has no entry of its term. A follower of release 0244dab does not
-// show what is durable.
+// the row in `map`, holds its history durably, and has no entry of its term.
 Result<ReleasePlan> PlanRelease(const ClusterMap& map, const std::vector<GroupId>& groups,
                                 const std::map<NodeId, InspectReply>& replies);
 

@@ -54,9 +54,7 @@ TEST_F(GroupReleaseTest, RestartsFromTheHighestLogAndKeepsTheAbsentStore) {
 
 TEST_F(GroupReleaseTest, EachLiveVoterMustConfirmTheWait) {
   const std::vector<std::function<void(InspectReply&)>> edits = {
-      [](InspectReply& reply) { reply.gauges[0].value = 1; },
-      [](InspectReply& reply) { reply.gauges.clear(); },
-      [](InspectReply& reply) { reply.groups.clear(); },
+      [](InspectReply& reply) { reply.gauges[0].value = 1; }, [](InspectReply& reply) { reply.groups.clear(); },
       [](InspectReply& reply) { ++reply.groups[0].lineage; },
       [](InspectReply& reply) { reply.groups[0].row_version = RowVersion(reply.groups[0].row_version.value() - 1); },
       [&](InspectReply& reply) { reply.groups[0].last.term = GetRow().term.value(); }};

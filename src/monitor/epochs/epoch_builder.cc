@@ -1,8 +1,5 @@
 #include "monitor/epochs/epoch_builder.h"
 
-#include <algorithm>
-#include <functional>
-
 #include "base/check.h"
 #include "map/ballot.h"
 
@@ -12,6 +9,7 @@ EpochBuilder::EpochBuilder(const MonitorState& base, Epoch epoch)
     : base_(base),
       next_{.epoch = epoch, .settings = base.map.settings, .nodes = base.map.nodes},
       ledgers_(base.ledgers),
+      witnesses_(base.witnesses),
       edited_rows_(base.map.groups.size()) {}
 
 void EpochBuilder::AddNode(NodeId node) {
@@ -34,9 +32,8 @@ void EpochBuilder::StartTerm(GroupId group, Member primary) {
 }
 
 bool EpochBuilder::HasChanges() const {
-  const bool has_edited_row = !row_storage_.empty() && std::ranges::any_of(edited_rows_, std::identity());
-  return has_edited_row || next_.nodes != base_.map.nodes || ledgers_ != base_.ledgers ||
-         next_.settings != base_.map.settings;
+  return !row_storage_.empty() || witnesses_ != base_.witnesses || next_.nodes != base_.map.nodes ||
+         ledgers_ != base_.ledgers || next_.settings != base_.map.settings;
 }
 
 EpochRecord EpochBuilder::MakeRecord() const {
@@ -57,6 +54,8 @@ EpochRecord EpochBuilder::MakeRecord() const {
     KASKADE_CHECK(row.targets.size() == kReplicaCount);
     record.delta.rows.push_back({group, row});
   }
+  if (!witnesses_.nodes.empty()) record.format = kEpochFormat;
+  if (witnesses_ != base_.witnesses) record.witnesses = witnesses_;
   return record;
 }
 

@@ -32,7 +32,6 @@ class EpochBuilder {
   bool HasLostLineageSource(const GroupRow& row) const { return next_.HasLostLineageSource(row); }
   size_t CountLiveVoters(const GroupRow& row) const { return next_.CountLiveVoters(row); }
   const NodeLedger& GetLedger(NodeId node) const { return ledgers_.at(node); }
-  const std::vector<NodeLedger>& GetLedgers() const { return ledgers_; }
 
   // Extends the node table so that it has `node`.
   void AddNode(NodeId node);
@@ -47,8 +46,8 @@ class EpochBuilder {
   // Raises the row's version. A `group` equal to GetGroupCount adds a row.
   GroupRow& EditRow(GroupId group);
   void StartTerm(GroupId group, Member primary);
-  // Requires: the base has `group`.
-  void DiscardRowEdit(GroupId group) { edited_rows_.at(group) = nullptr; }
+
+  void SetWitnesses(WitnessSet witnesses) { witnesses_ = std::move(witnesses); }
 
   bool HasChanges() const;
   EpochRecord MakeRecord() const;
@@ -57,6 +56,7 @@ class EpochBuilder {
   const MonitorState& base_;
   ClusterMap next_;  // Without groups.
   std::vector<NodeLedger> ledgers_;
+  WitnessSet witnesses_;
   std::deque<GroupRow> row_storage_;
   std::vector<GroupRow*> edited_rows_;
 };

@@ -4,129 +4,145 @@
 #include <map>
 #include <optional>
 #include <random>
+#include <set>
+#include <span>
 #include <vector>
 
+#include "monitor/epochs/certifier.h"
 #include "monitor/epochs/epoch_store.h"
-#include "monitor/options.h"
-#include "monitor/state.h"
-#include "wire/network.h"
 
 namespace kaskade {
 
-// Keeps a monitor's copy of the state equal to the committed epochs in the store, and commits new ones.
+// Rule E (docs/protocol.md): keeps a monitor's state at the newest certified epoch that it can learn from the store,
+// the witnesses, the other monitors or a backup. Commits new epochs, and repairs a store that lacks the state.
+//
+// A state without witnesses is that of a new cluster, or of one at cluster version 1. The store alone then certifies.
 class EpochLog {
  public:
-  // Runs after each committed record is applied, whichever monitor committed it.
+  // Runs after each certified record is applied, whichever monitor committed it. A snapshot may be of another history
+  // than the previous state.
   using Listener = std::function<void(const EpochRecord& record)>;
 
-  // `handle_replacement` runs when a read after the first has brought a map with groups that is not known to descend
-  // from an earlier one with groups. What was confirmed about the earlier map says nothing about that one.
-  EpochLog(const MonitorOptions& options, const Clock& clock, Network& network, EpochStore& store, Listener listener,
-           std::function<void()> handle_replacement);
+  EpochLog(const MonitorOptions& options, const Clock& clock, Network& network, EpochStore& store, Listener listener);
 
   const MonitorState& GetState() const { return state_; }
-  // Whether the store has been read at least once.
-  bool IsLoaded() const { return is_loaded_; }
-  // Whether the latest store call succeeded.
-  bool IsStoreAvailable() const { return store_status_.ok(); }
-  const Status& GetStoreStatus() const { return store_status_; }
-  // Whether the store lacks an epoch that was once committed: it was lost, damaged, or restored from a snapshot.
-  bool IsStoreBehind() const { return is_store_behind_ || !lost_epoch_claims_.empty(); }
-  // Returns what the store holds in place of GetState, or null. It is empty if the store is empty or damaged.
-  const MonitorState* FindForeignState() const { return foreign_state_ ? &*foreign_state_ : nullptr; }
-  // Whether FindForeignState is yet to be read.
-  bool IsLoadingForeignState() const { return is_loading_foreign_state_; }
-  // Returns the epochs that the store or another process is known to have, and that GetState may lack.
-  std::vector<Epoch> ListClaimedEpochs() const;
-  // The nodes that have seen an epoch which the stored history has skipped, each with that epoch.
-  const std::map<NodeId, Epoch>& GetLostEpochClaims() const { return lost_epoch_claims_; }
-  // When IsStoreBehind last became true, or else when the monitor started.
-  TimePoint GetStoreLossTime() const { return store_loss_time_; }
-  // The newest epoch that this monitor has, or has heard of.
-  Epoch GetNewestEpoch() const { return std::max(claimed_epoch_, state_.map.epoch); }
-  bool IsCommitting() const { return is_committing_; }
-  // Whether the state is believed to be the head of the store, and no commit is in flight.
-  bool CanCommit() const;
-  // Returns the epoch of the next commit. It follows the current one directly only if this process committed that.
-  // Otherwise the store may have lost the successors without any sign, so each leader takes a range of its own.
-  // That includes the first epoch, since an empty store may have lost a whole history.
-  // With `enables_ballots` it is at least kFirstBallotEpoch.
-  Epoch GetNextEpoch(bool enables_ballots) const;
-  // Returns an epoch that is a random distance after `epoch`, so far that it is near no epoch that the store has lost:
-  // up to 2^44 epochs, and fewer as the numbers are used up. The distance changes with each commit.
-  Epoch SkipLostEpochs(Epoch epoch) const;
+  const AcceptorTable& GetAcceptors() const { return acceptors_; }
+  const Certifier& GetCertifier() const { return certifier_; }
+  const EpochClaims& GetClaims() const { return claims_; }
 
-  // Appends `record`, applies it and passes it to the other monitors. Then calls `done`, with an error if the record
-  // was not committed or the outcome is unknown. Requires: CanCommit, or IsStoreBehind, not IsCommitting, and `record`
-  // is a snapshot that is newer than every epoch ever committed.
+  // Whether the store has been read at least once.
+  bool IsLoaded() const { return successful_read_ != 0; }
+  // Of the latest read.
+  const Status& GetStoreStatus() const { return store_status_; }
+  // Whether the store lacks a certified epoch: it was lost, damaged or restored.
+  bool IsStoreBehind() const;
+  // Whether the state has been the newest at some time since this monitor started, or last adopted a snapshot.
+  bool IsConfirmed() const { return is_confirmed_; }
+  // Whether this monitor leads, and the witnesses have formed no quorum for the witness timeout.
+  bool LacksQuorum() const { return certifier_.GetWaitTime() >= options_.witness_timeout; }
+
+  bool HasUncertifiedRecord() const { return stored_successor_.has_value(); }
+
+  bool CanCommit() const;
+  // Whether the leader must commit an epoch, even an empty one.
+  bool NeedsEpoch() const { return is_store_repaired_ || IsOverriding() || claims_.HasOpenClaim(); }
+  // Returns the epoch of the next commit, which is above `min_epoch` and every reported one. It follows the current one
+  // directly only if this process committed that, so that no two records share an epoch.
+  Epoch GetNextEpoch(Epoch min_epoch) const;
+  // Appends `record` to the store, has it certified, applies it and passes it to the other monitors. Then calls `done`:
+  // with kConditionFailed if `record` will never be certified, and with another error if that is unknown.
+  // Requires: CanCommit, and `record` has the epoch of GetNextEpoch.
   void Commit(EpochRecord record, EpochStore::DoneCallback done);
+
+  // Rule E5. Continues without the silent witnesses until this monitor has committed an epoch, and then calls `done`.
+  // Fails if it stops leading before, or at `deadline`. Requires: not IsOverriding.
+  void StartOverride(TimePoint deadline, EpochStore::DoneCallback done);
+  bool IsOverriding() const { return override_done_ != nullptr; }
 
   // Returns the number of a read of the store that starts after this call, as soon as possible.
   uint64_t RequestRead();
   bool HasFinishedRead(uint64_t read) const { return finished_read_count_ >= read; }
-  // Returns the number of the latest read that succeeded.
-  uint64_t GetSuccessfulRead() const { return successful_read_; }
-  // Returns the EpochRange::connection_id of that read, and its session_id.
-  uint64_t GetConnectionId() const { return connection_id_; }
-  uint64_t GetSessionId() const { return session_id_; }
-
   // Whether a read that began after an earlier call with `epoch` has ended below it. A client's epoch is no claim.
   bool CheckEpochIsAbsent(Epoch epoch);
 
-  void HandleNotice(const EpochNotice& notice);
-  // Notes that a node or a monitor knows `epoch` as committed.
-  void HandleEpochClaim(Epoch epoch) { claimed_epoch_ = std::max(claimed_epoch_, epoch); }
+  // Handles `message` and returns true if it is a witness message or an EpochNotice.
+  bool HandleMessage(PeerId sender, Message& message);
+  void HandleDisconnect(PeerId peer) { acceptors_.HandleDisconnect(peer); }
+  void HandleBeacon(PeerId sender, const MonitorBeacon& beacon);
+  // Notes that `node` has seen `epoch`.
   void HandleNodeClaim(NodeId node, Epoch epoch);
+  // Offers a snapshot, which is considered after the store's state.
+  void SetBackup(const EpochRecord& snapshot) { backup_ = MakeStateRecord(snapshot); }
 
-  // Returns when to call it again at the latest.
+  // Both return when to call them again at the latest. Only a leader certifies epochs and repairs the store.
   TimePoint Poll();
+  TimePoint Lead();
+  void StopLeading();
 
  private:
-  void ApplyRecord(const EpochRecord& record);
-  bool MayApply(const EpochRecord& record) const;
-  void HandleRead(Epoch known_epoch, Epoch newest_epoch_at_start, const Result<EpochRange>& range);
-  Status ApplyStoredRecords(Epoch known_epoch, const EpochRange& range);
-  void AdoptRecords(const std::vector<EpochRecord>& records);
-  void CheckNodeClaim(NodeId node, Epoch epoch);
+  void HandleAcceptorStatus(PeerId sender, const WitnessStatus& status);
+  void HandleClaim(Epoch epoch);
+
+  // Applies the certified and consecutive `records` if they descend from the state, or in any case with `may_abandon`.
+  void AdoptRecords(std::span<const StateRecord> records, bool may_abandon = false);
+  void ReplaceState(const MonitorState& state);
+  // Returns false unless `record` is a valid successor of the state.
+  bool ApplySuccessor(StateRecord record, uint64_t commit_unix_us = 0);
+  void ApplyCertifiedRecord();
+  // Applies a record that this monitor has seen become certified, and passes it to the other monitors.
+  void PublishSuccessor(StateRecord record);
+  void HandleStateChange(const EpochRecord& record, StateRecord encoded, bool is_own);
+  void FinishCommit(const Status& status);
+  void FinishOverride(const Status& status);
+
+  bool CanAppend() const { return IsLoaded() && !is_appending_ && successful_read_ >= required_read_; }
+  void AppendRecord(Epoch expected_head, const StateRecord& record, EpochStore::DoneCallback done);
+  void RepairStore();
+  // Counts the nodes that are in or up, and are not in `reporting_nodes_`.
+  size_t CountSilentNodes() const;
   uint64_t GetNextRead() const { return finished_read_count_ + (is_reading_ ? 2 : 1); }
+  void StartRead();
+  Status HandleStoredRecords(Epoch known_epoch, const EpochRange& range);
   void CompactStore();
-  // Returns an epoch that is at least kMinEpochSkip, and less than `max_skip`, epochs after `epoch`.
-  Epoch SkipEpochs(Epoch epoch, Epoch max_skip) const;
 
   const MonitorOptions& options_;
   const Clock& clock_;
   Network& network_;
   EpochStore& store_;
   const Listener listener_;
-  const std::function<void()> handle_replacement_;
 
   MonitorState state_;
-  std::optional<MonitorState> foreign_state_;
-  Status store_status_;
-  Epoch store_head_ = 0;  // As last read.
-  Epoch claimed_epoch_ = 0;
-  Epoch checked_claim_ = 0;               // The claim for which a read was last scheduled.
-  std::map<NodeId, Epoch> early_claims_;  // Those above the state's epoch when they arrived.
-  std::map<NodeId, Epoch> lost_epoch_claims_;
-  std::map<Epoch, uint64_t> reads_by_checked_epoch_;
+  EpochClaims claims_{state_};
+  AcceptorTable acceptors_;
+  Certifier certifier_;
+  std::optional<StateRecord> backup_;
+  std::set<NodeId> reporting_nodes_;  // Since the start, or the loss of the store. They replace absent witnesses.
+  bool is_confirmed_ = false;
+  TimePoint next_status_time_;
+
   std::mt19937_64 random_;
   uint64_t skip_draw_ = random_();
-  Epoch loaded_epoch_ = 0;     // The head of the store at the first read, or at its replacement.
-  Epoch committed_epoch_ = 0;  // The newest that this process has committed.
+  Epoch created_epoch_ = 0;  // Of the latest Commit.
+  bool has_seen_commit_ = false;
+  EpochStore::DoneCallback commit_done_;
+  EpochStore::DoneCallback override_done_;
+  TimePoint override_deadline_;
+  Epoch override_start_epoch_ = 0;  // `created_epoch_` at that time.
+
+  Status store_status_;
+  Epoch store_head_ = 0;                         // As last read.
+  std::optional<StateRecord> stored_successor_;  // Of the state. The store has held it, but it may be uncertified.
+  bool lacks_state_ = false;                     // `store_head_` does not descend from the state.
+  bool is_store_repaired_ = false;               // Until the next commit, which shows that the state is the newest.
+  std::map<Epoch, uint64_t> reads_by_checked_epoch_;
   uint64_t finished_read_count_ = 0;
   uint64_t successful_read_ = 0;
-  uint64_t connection_id_ = 0;
-  uint64_t session_id_ = 0;
+  uint64_t required_read_ = 0;  // No append starts before this read has succeeded.
+  uint64_t append_count_ = 0;
   size_t uncompacted_count_ = 0;
   TimePoint next_read_time_;
-  TimePoint store_loss_time_;
-  bool is_loaded_ = false;
-  bool is_store_behind_ = false;
-  bool is_outcome_unknown_ = false;  // A commit failed, and no read that began after it has finished.
-  bool is_loading_foreign_state_ = false;
   bool is_reading_ = false;
-  bool is_read_outdated_ = false;  // The store was rebuilt while the current read was in flight.
-  bool is_committing_ = false;
+  bool is_appending_ = false;
   bool is_compacting_ = false;
 };
 

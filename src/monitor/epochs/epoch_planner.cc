@@ -3,32 +3,28 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/instrumentation.h"
 #include "map/quorum.h"
 #include "monitor/former_stores.h"
-#include "monitor/held_groups.h"
 #include "monitor/placement/primary_policy.h"
 #include "monitor/placement/stand_in_policy.h"
 #include "monitor/placement/target_policy.h"
 
 namespace kaskade {
 
-EpochPlanner::EpochPlanner(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+EpochPlanner::EpochPlanner(const MonitorOptions& options, const Clock& clock, const EpochLog& log,
                            const ReportTable& reports, const FailureArbiter& arbiter, const SequenceTable& sequences,
-                           const MapVerifier& verifier, const SessionVerifier& session, const EraPolicy& eras,
                            BootRegistry& boots)
     : options_(options),
       clock_(clock),
-      state_(state),
+      log_(log),
+      state_(log.GetState()),
       reports_(reports),
       arbiter_(arbiter),
-      verifier_(verifier),
-      session_(session),
-      eras_(eras),
       boots_(boots),
       node_policy_(options, clock, reports, arbiter, sequences),
-      row_changes_(state.map),
-      term_requests_(state) {}
+      witness_policy_(options, log, reports, arbiter),
+      row_changes_(state_.map),
+      term_requests_(state_.map) {}
 
 void EpochPlanner::Start() { start_time_ = clock_.now; }
 
@@ -36,7 +32,6 @@ void EpochPlanner::HandleStatus(NodeId node) {
   const NodeStatus* status = reports_.FindStatus(node);
   const NodeRecord& record = state_.map.GetNode(node);
   if (status == nullptr) return;
-  has_urgent_status_ |= !state_.GetLedger(node).held_groups.empty();
   if (!record.up) {
     if (!status->stopping) returning_nodes_.insert(node);
   } else if (status->stopping || (status->slow && !record.slow) ||
@@ -45,19 +40,9 @@ void EpochPlanner::HandleStatus(NodeId node) {
   }
 }
 
-void EpochPlanner::HandleRowChangeRequest(NodeId sender, const RowChangeRequest& request) {
-  if (!AllowsBallots(state_.map.epoch)) {
-    if (!unchanged_builder_) unchanged_builder_.emplace(state_);
-    if (IsRefusalIneffective(*unchanged_builder_, reports_, request)) return;
-  }
-  if (!state_.held_groups.contains(request.group)) row_changes_.AddRequest(sender, request);
-}
-
 void EpochPlanner::HandleDelta(const MapDelta& delta) {
-  unchanged_builder_.reset();
   node_policy_.HandleMapChange(state_.map);
   row_changes_.HandleDelta(delta);
-  for (const GroupId group : state_.held_groups) row_changes_.EraseRequest(group);
   term_requests_.HandleMapChange();
   for (const NodeChange& change : delta.nodes) returning_nodes_.erase(change.node);
   admitted_boots_.clear();
@@ -83,8 +68,8 @@ bool EpochPlanner::IsWarm() {
     up_count += state_.map.nodes[node].up ? 1 : 0;
     reported_count += state_.map.nodes[node].up && reports_.FindStatus(node) != nullptr ? 1 : 0;
   }
-  is_warm_ = reported_count * 2 > up_count || HaveAllNodesAsked() ||
-             clock_.now >= start_time_ + options_.cold_start_quiet_time;
+  is_warm_ =
+      reported_count * 2 > up_count || HaveAllNodesAsked() || clock_.now >= start_time_ + options_.cold_start_timeout;
   return is_warm_;
 }
 
@@ -118,24 +103,25 @@ void EpochPlanner::EvaluateBoots(bool is_leader) {
   next_evaluation_time_ = clock_.now + options_.boot_epoch_interval;
   admitted_boots_ = boots_.EvaluateRequests(is_leader);
   is_cold_start_ = !admitted_boots_.empty() && IsColdStart();
-  is_collecting_boots_ = false;
-  if (!is_cold_start_ || (HaveAllNodesAsked() && admitted_boots_.size() == boots_.CountRequests())) return;
-  const auto [oldest, newest] = boots_.GetArrivalRange();
-  is_collecting_boots_ =
-      clock_.now < newest + options_.cold_start_quiet_time && clock_.now < oldest + options_.cold_start_timeout;
+  if (state_.map.epoch == 0) {
+    // Rule E4: a few new nodes beside an empty store must not begin another history.
+    is_collecting_boots_ = admitted_boots_.size() < options_.initial_node_count;
+  } else {
+    is_collecting_boots_ = is_cold_start_ &&
+                           !(HaveAllNodesAsked() && admitted_boots_.size() == boots_.CountRequests()) &&
+                           clock_.now < boots_.GetOldestArrivalTime() + options_.cold_start_timeout;
+  }
 }
 
 bool EpochPlanner::HasRequestedWork() const {
-  return !is_collecting_boots_ &&
-         (!admitted_boots_.empty() || !arbiter_.GetFailedNodes().empty() || !row_changes_.IsEmpty() ||
-          !term_requests_.IsEmpty() || verifier_.HasUncommittedHolds());
+  return !is_collecting_boots_ && (!admitted_boots_.empty() || !arbiter_.GetFailedNodes().empty() ||
+                                   !row_changes_.IsEmpty() || !term_requests_.IsEmpty() || log_.NeedsEpoch());
 }
 
-std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
+std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   if (is_collecting_boots_) return std::nullopt;
-  const bool is_epoch_awaited = eras_.NeedsEpoch(epoch);
   const bool is_urgent = std::exchange(has_urgent_status_, false) || !arbiter_.GetFailedNodes().empty() ||
-                         !term_requests_.IsEmpty() || verifier_.HasUncommittedHolds() || is_epoch_awaited;
+                         !term_requests_.IsEmpty() || log_.NeedsEpoch();
   const bool has_return = std::ranges::any_of(returning_nodes_, [&](NodeId node) { return arbiter_.MayMarkUp(node); });
   const bool is_boot_due = (!admitted_boots_.empty() || has_return) && clock_.now >= next_boot_epoch_time_;
   // The serial baseline waits for these requests on its critical path, and must not be charged for the rate limit.
@@ -146,61 +132,40 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch(Epoch epoch) {
       clock_.now >= next_background_time_ && (!row_changes_.IsEmpty() || clock_.now >= next_policy_time_);
   if (!is_urgent && !is_boot_due && !is_request_urgent && !is_background_due) return std::nullopt;
 
-  std::optional<EpochBuilder> builder(std::in_place, state_, epoch);
+  std::optional<EpochBuilder> builder = StartEpoch();
   if (state_.map.epoch == 0) builder->GetSettings() = options_.initial_settings;
   node_policy_.ApplyFailures(*builder);
   const bool has_failure = state_.map.epoch != 0 && builder->HasChanges();
-  UpdateHeldGroups(*builder);
-  std::map<GroupId, Member> idle_primaries;
-  if (is_boot_due) idle_primaries = HoldTermsWithoutBallots(*builder, admitted_boots_);
-  if (is_boot_due && idle_primaries.empty()) {
+  if (is_boot_due) {
     next_boot_epoch_time_ = clock_.now + options_.boot_epoch_interval;
     node_policy_.ApplyReturns(*builder);
-    TransferHolds(*builder, admitted_boots_, [&](NodeId node) { return session_.FindWitnessStatus(node) == nullptr; });
     node_policy_.ApplyBoots(*builder, admitted_boots_, is_cold_start_);
-    RestartTermsWithoutBallots(*builder);
     PlaceInitialGroups(*builder, options_);
   }
   const bool runs_background = is_background_due && (!has_failure || clock_.now >= background_deadline_);
   if (runs_background) background_deadline_ = kNever;
   const bool runs_policy = runs_background && clock_.now >= next_policy_time_;
   if (runs_policy) node_policy_.ApplyTimers(*builder);
-  ReleaseSettledGroups(*builder);
   ReinstateReturnedStores(*builder);
   AppointPrimaries(*builder, reports_, options_);
   term_requests_.ApplyRequests(*builder, reports_);
-  if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder, reports_);
+  if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder);
   if (runs_policy) PlanBackgroundChanges(*builder);
-  ApplyHoldRules(*builder);
-  for (const auto& [group, primary] : idle_primaries) builder->StartTerm(group, primary);
-  // No node returns in the epoch that starts ballots, so that epoch must not wait for a change.
-  const bool starts_ballots = state_.map.epoch != 0 && AllowsBallots(epoch) && !AllowsBallots(state_.map.epoch) &&
-                              !KASKADE_PLANTED_BUG("start_ballots_with_a_change");
-  if ((!builder->HasChanges() && !starts_ballots && !is_epoch_awaited) || builder->GetNodes().empty()) builder.reset();
+  if (builder->GetNodes().empty()) return std::nullopt;
+  witness_policy_.UpdateWitnesses(*builder);
+  if (!builder->HasChanges() && !log_.NeedsEpoch()) builder.reset();
   return builder;
 }
 
-void EpochPlanner::FinishEpoch(EpochBuilder& builder) {
-  ReleaseSettledGroups(builder);
-  ReinstateReturnedStores(builder);
-  AppointPrimaries(builder, reports_, options_);
-  ApplyHoldRules(builder);
+EpochBuilder EpochPlanner::StartEpoch() const {
+  if (witness_policy_.MayNameWitnesses()) return {state_, log_.GetNextEpoch(kFirstWideEpoch)};
+  return {state_, log_.GetNextEpoch(options_.uses_takeovers ? kFirstBallotEpoch : 0)};
 }
 
-void EpochPlanner::UpdateHeldGroups(EpochBuilder& builder) const {
-  for (NodeId node = 0; node < state_.ledgers.size(); ++node) {
-    if (state_.ledgers[node].held_groups.empty() || eras_.KeepsHolds(node, builder.GetEpoch())) continue;
-    const NodeStatus* status = session_.FindWitnessStatus(node);
-    if (status != nullptr && EndsHolds(state_, node, *status)) builder.EditLedger(node).ClearHolds();
-  }
-  for (const auto& [node, groups] : verifier_.GetUncommittedHolds()) {
-    KASKADE_COVER("monitor: group held for a silent node");
-    NodeLedger& ledger = builder.EditLedger(node);
-    for (const GroupId group : groups) {
-      ledger.held_groups.push_back(group);
-      if (verifier_.IsPairSufficient(state_.map.groups[group])) ledger.settled_groups.push_back(group);
-    }
-  }
+void EpochPlanner::FinishEpoch(EpochBuilder& builder) {
+  ReinstateReturnedStores(builder);
+  AppointPrimaries(builder, reports_, options_);
+  witness_policy_.UpdateWitnesses(builder);
 }
 
 void EpochPlanner::PlanBackgroundChanges(EpochBuilder& builder) {

@@ -18,11 +18,7 @@ struct StoredEpoch {
 
 struct EpochRange {
   Epoch head = 0;                    // The newest epoch; 0 in an empty store.
-  std::vector<StoredEpoch> records;  // In epoch order, through `head`. The first may be a snapshot.
-  // The store was not restored between two reads that have the same. An Append fails rather than take effect in
-  // another session than that of the latest read.
-  uint64_t session_id = 0;
-  uint64_t connection_id = 0;  // Changes with `session_id`, and also with each new connection or failed request.
+  std::vector<StoredEpoch> records;  // In epoch order, after a compacted snapshot. Some may be of other histories.
 };
 
 // The linearizable log of epochs that all monitors share. No call blocks. Each callback runs exactly once, on the
@@ -37,7 +33,8 @@ class EpochStore {
   virtual ~EpochStore() = default;
 
   // Compare-and-swap: appends `record` and makes it the head if the head is `expected_head`, and otherwise fails with
-  // kConditionFailed, which means that it has not appended `record`. Requires: `record.epoch > expected_head`.
+  // kConditionFailed, which means that it has not appended `record`.
+  // A snapshot that repairs the store may have any epoch, also one of a stored record, which it then replaces.
   virtual void Append(Epoch expected_head, StoredEpoch record, DoneCallback done) = 0;
 
   // Returns the records after `known_epoch`. If some of them are compacted, returns the snapshot and those after it.
@@ -52,9 +49,6 @@ class EpochStore {
   // Stores `value` under `monitor_index`, unless it is empty, and returns the values of all monitors. It does not
   // replace a stored value that no earlier call has returned, so a delayed call cannot undo a later one.
   virtual void ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) = 0;
-
-  // Whether the session of the latest read still lasts.
-  virtual bool IsSessionCurrent() const { return true; }
 };
 
 }  // namespace kaskade

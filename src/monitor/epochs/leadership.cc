@@ -97,7 +97,7 @@ bool Leadership::ShouldLead(uint32_t last_committer) const {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (IsCandidate(index)) return index == options_.index;
   }
-  // No monitor can commit. The first one with the newest map still publishes, answers operators and rebuilds the map.
+  // No monitor can commit. The first one with the newest map still publishes, answers operators and seeks a quorum.
   const Epoch own_epoch = peers_[options_.index].epoch;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     const Epoch epoch = peers_[index].epoch;

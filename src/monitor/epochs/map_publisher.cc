@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/instrumentation.h"
 #include "base/log.h"
+#include "map/ballot.h"
 
 namespace kaskade {
 namespace {
@@ -18,10 +20,12 @@ size_t CountRows(const MapDelta& delta) { return delta.rows.size() + delta.nodes
 
 }  // namespace
 
-MapPublisher::MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, Network& network)
-    : options_(options), clock_(clock), map_(map), network_(network) {}
+MapPublisher::MapPublisher(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+                           Network& network)
+    : options_(options), clock_(clock), state_(state), network_(network) {}
 
 void MapPublisher::HandleSubscription(PeerId peer, Epoch known_epoch) {
+  if (peer.role == Role::kNode && state_.IsSkipped(known_epoch)) return HandleDisconnect(peer);
   Subscriber& subscriber = subscribers_[peer];
   subscriber.is_one_shot = false;
   if (known_epoch == subscriber.large_update_base && clock_.now < subscriber.large_update_expiry) return;
@@ -43,6 +47,11 @@ void MapPublisher::HandleRequest(PeerId peer, Epoch known_epoch) {
 void MapPublisher::HandleDelta(const MapDelta& delta) {
   snapshot_.reset();
   RetainDelta(delta);
+  if (delta.epoch != GetFollowingEpoch(delta.base_epoch) && !KASKADE_PLANTED_BUG("publish_to_lost_subscriber")) {
+    std::erase_if(subscribers_, [&](const auto& entry) {
+      return entry.first.role == Role::kNode && state_.IsSkipped(entry.second.sent_epoch);
+    });
+  }
   const Epoch settled_epoch = GetSettledEpoch();
   std::set<uint64_t> affected_nodes;
   for (const NodeChange& change : delta.nodes) affected_nodes.insert(change.node);

@@ -7,16 +7,18 @@
 #include <utility>
 
 #include "monitor/options.h"
+#include "monitor/state.h"
 #include "wire/network.h"
 
 namespace kaskade {
 
 // Sends committed epochs to subscribers, a bounded amount in each Poll (journal/map-publication.md). Nodes subscribe at
 // every monitor. The leader sends every epoch to all of them; a standby answers a
-// subscription that shows its sender to be behind.
+// subscription that shows its sender to be behind. A node with an epoch of another history gets nothing, since a
+// snapshot would make it delete the groups that it received there.
 class MapPublisher {
  public:
-  MapPublisher(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, Network& network);
+  MapPublisher(const MonitorOptions& options, const Clock& clock, const MonitorState& state, Network& network);
 
   void HandleSubscription(PeerId peer, Epoch known_epoch);
   void HandleRequest(PeerId peer, Epoch known_epoch);
@@ -60,7 +62,8 @@ class MapPublisher {
 
   const MonitorOptions& options_;
   const Clock& clock_;
-  const ClusterMap& map_;
+  const MonitorState& state_;
+  const ClusterMap& map_ = state_.map;
   Network& network_;
   bool is_leader_ = false;
   std::map<PeerId, Subscriber> subscribers_;

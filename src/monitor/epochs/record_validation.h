@@ -4,8 +4,8 @@
 
 namespace kaskade {
 
-// Whether `record`, which another monitor sent, names only nodes and groups that exist once it is applied to `state`,
-// removes no node, and gives each of its rows 3 targets.
-bool IsValidRecord(const MonitorState& state, const EpochRecord& record);
+// Returns the decoded `encoded` if it follows `state`, names only nodes that exist once it is applied, removes no node,
+// and gives each of its rows 3 targets.
+std::optional<EpochRecord> DecodeSuccessor(const MonitorState& state, const StateRecord& encoded);
 
 }  // namespace kaskade

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/instrumentation.h"
-#include "map/ballot.h"
 #include "monitor/former_stores.h"
 #include "monitor/placement/mass_failure.h"
 
@@ -86,7 +85,6 @@ void NodePolicy::ApplyBoots(EpochBuilder& builder, const std::vector<BootRequest
     ledger.store_id = request.store_id;
     ledger.boot_count = request.boot_count;
     ledger.boot_nonce = request.boot_nonce;
-    ledger.ClearHolds();
     if (is_cold_start) ledger.flap_count = 0;
     MarkUp(builder, request.node);
   }
@@ -98,10 +96,6 @@ void NodePolicy::ApplyReturns(EpochBuilder& builder) const {
     const NodeStatus* status = reports_.FindStatus(node);
     if (base_nodes[node].up || status == nullptr || status->stopping) continue;
     if (status->map_epoch < reports_.GetObservation(node).changed_epoch || !arbiter_.MayMarkUp(node)) continue;
-    // An older status may be that of a node of release 0244dab, which must not be up beside ballots.
-    if (AllowsBallots(builder.GetEpoch()) && !AllowsBallots(status->map_epoch) &&
-        !KASKADE_PLANTED_BUG("mark_old_node_up"))
-      continue;
     KASKADE_COVER("monitor: node marked up again");
     MarkUp(builder, node);
   }

@@ -41,7 +41,6 @@ class PolicyTest : public testing::Test {
   const ClusterMap& map_ = cluster_.map;
 };
 
-// As during an upgrade from release 0244dab.
 class PolicyWithoutTakeoversTest : public PolicyTest {
  protected:
   PolicyWithoutTakeoversTest() : PolicyTest(/*uses_takeovers=*/false) {}
@@ -50,8 +49,8 @@ class PolicyWithoutTakeoversTest : public PolicyTest {
 TEST_F(PolicyWithoutTakeoversTest, FailsOverARackAtOnceToTheNextVoters) {
   const ClusterMap before = map_;
   for (const NodeId node : {0, 4, 8}) cluster_.KillNode(node);
-  cluster_.RunFor(2 * MonitorTestCluster::kStoreDelay + 5ms);
-  EXPECT_LE(map_.epoch, before.epoch + 2);
+  cluster_.RunFor(2 * (MonitorTestCluster::kStoreDelay + 2ms) + 5ms);
+  EXPECT_LE(map_.epoch, GetFollowingEpoch(GetFollowingEpoch(before.epoch)));
   for (GroupId group = 0; group < map_.groups.size(); ++group) {
     const GroupRow& old_row = before.groups[group];
     EXPECT_EQ(map_.groups[group].primary, old_row.voters[old_row.primary.node % 4 == 0 ? 1 : 0]);

@@ -5,8 +5,6 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
-#include "map/rack_rule.h"
-#include "monitor/held_groups.h"
 
 namespace kaskade {
 namespace {
@@ -124,6 +122,12 @@ Member ChooseRatifiedPrimary(const EpochBuilder& builder, const ReportTable& rep
 
 }  // namespace
 
+bool IsSettled(const EpochBuilder& builder, const GroupRow& row) {
+  return row.stand_in == kNoNode && std::ranges::all_of(row.targets, [&](NodeId target) {
+           return builder.IsVoter(row, target) && !builder.GetNode(target).evicted;
+         });
+}
+
 Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group) {
   return *std::ranges::min_element(builder.GetRow(group).voters, {},
                                    [&](Member voter) { return RankVoter(builder, reports, group, voter); });
@@ -160,8 +164,6 @@ void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const Moni
     const bool has_fewer_ballots = GetEpochStride(term.value()) < GetEpochStride(builder.GetEpoch());
     const bool is_due = has_fewer_ballots || reports.GetBallotAge(group) >= options.ratification_delay;
     if (!is_due || term == Term(builder.GetEpoch())) continue;
-    // The row of a held group cannot change (rule E), so it must not use up the limit.
-    if (builder.GetBase().held_groups.contains(group) && !KASKADE_PLANTED_BUG("ratify_held_group")) continue;
     const Member primary = reports.GetActingPrimary(group);
     if (!builder.IsLive(primary)) continue;
     KASKADE_COVER("monitor: acting primary appointed");
@@ -181,33 +183,6 @@ void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const M
     KASKADE_COVER("monitor: primary handed off");
     builder.StartTerm(group, *successor);
   }
-}
-
-std::optional<PrimaryReplacement> FindReplacementOfRefusedPrimary(const EpochBuilder& builder,
-                                                                  const ReportTable& reports, GroupId group,
-                                                                  const VoterSet& refused_voters) {
-  const GroupRow& row = builder.GetRow(group);
-  if (Contains(row.targets, row.primary.node) || FitsRackLimit(builder, row, refused_voters, row.primary.node))
-    return std::nullopt;
-  if (const std::optional<Member> target = ChooseHandoff(builder, reports, group)) {
-    return PrimaryReplacement{*target, row.targets};
-  }
-  // In a new term the primary requests itself and the first two targets. The first is the preferred primary, and stays.
-  const auto can_lead = [&](Member voter) {
-    return builder.IsLive(voter) && !SharesRack(builder, voter.node, row.targets[0]) &&
-           reports.IsListed(group, &GroupHealth::current_voters, voter.node);
-  };
-  const auto candidate =
-      can_lead(row.primary) ? std::ranges::find(row.voters, row.primary) : std::ranges::find_if(row.voters, can_lead);
-  if (candidate == row.voters.end()) return std::nullopt;
-  const Member successor = *candidate;
-  TargetSet targets = row.targets;
-  if (SharesRack(builder, successor.node, row.targets[1]) && !SharesRack(builder, successor.node, row.targets[2])) {
-    std::swap(targets[1], targets[2]);
-  } else if (successor == row.primary) {
-    return std::nullopt;
-  }
-  return PrimaryReplacement{successor, targets};
 }
 
 }  // namespace kaskade

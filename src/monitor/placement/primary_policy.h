@@ -7,6 +7,10 @@
 
 namespace kaskade {
 
+// Whether the voters of `row` are its 3 targets, and none is evicted or about to be replaced by a stand-in. The monitor
+// changes the voters of no such row.
+bool IsSettled(const EpochBuilder& builder, const GroupRow& row);
+
 // Returns the voter that is best suited to be the primary, which may be down if all are.
 Member FindBestVoter(const EpochBuilder& builder, const ReportTable& reports, GroupId group);
 
@@ -19,16 +23,5 @@ void RatifyBallots(EpochBuilder& builder, const ReportTable& reports, const Moni
 
 // Moves primaries off voters that are no longer targets, and back to preferred primaries that are past their probation.
 void HandOffPrimaries(EpochBuilder& builder, const ReportTable& reports, const MonitorOptions& options);
-
-struct PrimaryReplacement {
-  Member primary;
-  TargetSet targets;  // Those of the row, perhaps in another order.
-};
-
-// A primary of release 0244dab ignores racks, so one that is no target may request `refused_voters` for ever: itself
-// and its successor in the same rack. Returns a term in which the request will fit the rack limit, if there is one.
-std::optional<PrimaryReplacement> FindReplacementOfRefusedPrimary(const EpochBuilder& builder,
-                                                                  const ReportTable& reports, GroupId group,
-                                                                  const VoterSet& refused_voters);
 
 }  // namespace kaskade

@@ -64,8 +64,6 @@ void UpdateStandIns(EpochBuilder& builder, const MonitorOptions& options, bool m
     const NodeId node = ChooseSubstitute(builder, group, evicted, stand_in_counts);
     if (node == kNoNode) continue;
     if (SharesRackWithOtherTarget(builder, builder.GetRow(group), node, evicted)) {
-      // It votes only in place of that target. A primary of release 0244dab would ask to promote it at once.
-      if (!AllowsBallots(builder.GetRow(group).term)) continue;
       KASKADE_COVER("monitor: stand-in assigned in the rack of a voter");
     }
     KASKADE_COVER("monitor: stand-in assigned");

@@ -126,6 +126,7 @@ TEST_F(LoneVoterTest, GetsATargetInAnotherRackIfTheStandInIsInItsOwn) {
 
 TEST_F(LoneVoterTest, GetsNoTargetInItsOwnRack) {
   KillRack(other_rack_voter_.node % 3);
+  ASSERT_EQ(cluster_->OverrideQuorum(), StatusCode::kOk);
   cluster_->RunFor(kAssignmentTime);
   // A node of the failing rack may become a target before it is marked down itself.
   std::set<uint32_t> racks;
@@ -142,6 +143,7 @@ TEST_F(LoneVoterTest, GetsATargetWhileMostNodesAreDown) {
     if (!remaining_nodes.contains(node) && node != other_rack_voter_.node) cluster_->KillNode(node);
   }
   cluster_->RunFor(10s);
+  ASSERT_EQ(cluster_->OverrideQuorum(), StatusCode::kOk);
   cluster_->KillNode(other_rack_voter_.node);
   cluster_->RunFor(kAssignmentTime);
   EXPECT_TRUE(Contains(GetRow().targets, spare_node));
@@ -156,6 +158,7 @@ TEST_F(StandInPolicyTest, AssignsNoneWhileTwoRacksAreDown) {
   StartCluster(6);
   KillRack(0);
   KillRack(1);
+  ASSERT_EQ(cluster_->OverrideQuorum(), StatusCode::kOk);
   cluster_->RunFor(kAssignmentTime);
   EXPECT_TRUE(CountStandIns().empty());
 }

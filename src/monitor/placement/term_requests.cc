@@ -6,16 +6,13 @@
 
 namespace kaskade {
 
-// The row of a held group cannot change (rule E).
 bool TermRequestQueue::IsCurrent(const TermRequest& request) const {
-  const std::vector<GroupRow>& rows = state_.map.groups;
-  return request.group < rows.size() && RemoveBallot(request.term) == rows[request.group].term &&
-         !state_.held_groups.contains(request.group);
+  const std::vector<GroupRow>& rows = map_.groups;
+  return request.group < rows.size() && RemoveBallot(request.term) == rows[request.group].term;
 }
 
 void TermRequestQueue::AddRequest(NodeId sender, const TermRequest& request) {
-  const ClusterMap& map = state_.map;
-  if (!IsCurrent(request) || !NamesNode(map.groups[request.group], sender) || !map.GetNode(sender).up) return;
+  if (!IsCurrent(request) || !NamesNode(map_.groups[request.group], sender) || !map_.GetNode(sender).up) return;
   TermRequest& queued = requests_[request.group];
   if (request.term >= queued.term) queued = request;
 }

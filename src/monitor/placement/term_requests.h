@@ -10,7 +10,7 @@ namespace kaskade {
 // Rule T: the groups whose voters have asked for a new term, because no ballot can restore them.
 class TermRequestQueue {
  public:
-  explicit TermRequestQueue(const MonitorState& state) : state_(state) {}
+  explicit TermRequestQueue(const ClusterMap& map) : map_(map) {}
 
   // Ignores a request that is outdated, or is not from a member that is up. An evicted voter may still hold a promise.
   void AddRequest(NodeId sender, const TermRequest& request);
@@ -21,7 +21,7 @@ class TermRequestQueue {
  private:
   bool IsCurrent(const TermRequest& request) const;
 
-  const MonitorState& state_;
+  const ClusterMap& map_;
   std::map<GroupId, TermRequest> requests_;  // That with the highest term.
 };
 

@@ -6,7 +6,6 @@
 #include "base/status.h"
 #include "map/quorum.h"
 #include "map/rack_rule.h"
-#include "monitor/held_groups.h"
 #include "monitor/placement/mass_failure.h"
 #include "monitor/placement/primary_policy.h"
 
@@ -15,15 +14,11 @@ namespace {
 
 bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const VoterSet& voters) {
   if (IsSettled(builder, row)) return false;
-  // A primary of release 0244dab keeps a failed voter beside the new one of its rack, until that voter is evicted.
-  VoterSet counted_voters;
-  std::ranges::copy_if(voters, std::back_inserter(counted_voters),
-                       [&](Member voter) { return AllowsBallots(row.term) || builder.IsLive(voter); });
   return voters.size() >= 2 && Contains(voters, row.primary) && std::ranges::all_of(voters, [&](Member voter) {
            const bool may_be_added =
                builder.IsLive(voter) && (Contains(row.targets, voter.node) || voter.node == row.stand_in);
            return std::ranges::count(voters, voter) == 1 && (Contains(row.voters, voter) || may_be_added) &&
-                  (!Contains(counted_voters, voter) || FitsRackLimit(builder, row, counted_voters, voter.node));
+                  FitsRackLimit(builder, row, voters, voter.node);
          });
 }
 
@@ -60,15 +55,6 @@ void KeepFormerLearners(EpochBuilder& builder) {
   }
 }
 
-bool IsRefusalIneffective(const EpochBuilder& builder, const ReportTable& reports, const RowChangeRequest& request) {
-  if (request.group >= builder.GetGroupCount() || request.voters.empty()) return false;
-  const GroupRow& row = builder.GetRow(request.group);
-  const auto is_down = [&](NodeId target) { return !builder.GetNode(target).up; };
-  return request.voters != row.voters && std::ranges::any_of(row.targets, is_down) &&
-         IsQuorum(builder.CountLiveVoters(row)) && !IsValidVoterSet(builder, row, request.voters) &&
-         !FindReplacementOfRefusedPrimary(builder, reports, request.group, request.voters);
-}
-
 void RowChangeQueue::AddRequest(NodeId sender, const RowChangeRequest& request) {
   if (request.group >= map_.groups.size()) return;
   const GroupRow& row = map_.groups[request.group];
@@ -88,19 +74,12 @@ void RowChangeQueue::HandleDelta(const MapDelta& delta) {
   }
 }
 
-void RowChangeQueue::ApplyRequests(EpochBuilder& builder, const ReportTable& reports) const {
+void RowChangeQueue::ApplyRequests(EpochBuilder& builder) const {
   for (const auto& [group, request] : requests_) {
     if (builder.IsRowEdited(group)) continue;
     GroupRow& row = builder.EditRow(group);
     if (!request.voters.empty() && request.voters != row.voters) {
-      if (IsValidVoterSet(builder, row, request.voters)) {
-        SetVoters(row, request.voters);
-      } else if (!AllowsBallots(row.term)) {
-        const auto replacement = FindReplacementOfRefusedPrimary(builder, reports, group, request.voters);
-        if (!replacement) continue;
-        row.targets = replacement->targets;
-        builder.StartTerm(group, replacement->primary);
-      }
+      if (IsValidVoterSet(builder, row, request.voters)) SetVoters(row, request.voters);
     } else if (request.clear_past_members &&
                std::ranges::all_of(row.targets, [&](NodeId target) { return builder.IsVoter(row, target); })) {
       row.past_members.clear();

@@ -8,7 +8,6 @@
 
 #include "kaskade/status.h"
 #include "monitor/epochs/epoch_builder.h"
-#include "monitor/report_table.h"
 #include "wire/monitor_messages.h"
 
 namespace kaskade {
@@ -20,10 +19,6 @@ void SetVoters(GroupRow& row, const VoterSet& voters);
 // last intact copy of a payload.
 void KeepFormerLearners(EpochBuilder& builder);
 
-// Whether a primary of release 0244dab would only repeat `request` after a refusal, because a target is down. Without
-// an answer it keeps serving, and aborts the change itself after its timeout or a failure.
-bool IsRefusalIneffective(const EpochBuilder& builder, const ReportTable& reports, const RowChangeRequest& request);
-
 // Rule V: the requests of primaries that wait for an epoch, at most one for each group.
 class RowChangeQueue {
  public:
@@ -33,14 +28,13 @@ class RowChangeQueue {
   void AddRequest(NodeId sender, const RowChangeRequest& request);
   // Call after `delta` is applied to the map.
   void HandleDelta(const MapDelta& delta);
-  void EraseRequest(GroupId group) { requests_.erase(group); }
   bool IsEmpty() const { return requests_.empty(); }
   // Whether a group without a live quorum has sent a request since the last call. Its writes wait for the change.
   bool TakeUrgency() { return std::exchange(has_urgent_request_, false); }
 
   // Raises the version of each requested row, and makes the change if it is valid. Skips rows that `builder` has
   // edited.
-  void ApplyRequests(EpochBuilder& builder, const ReportTable& reports) const;
+  void ApplyRequests(EpochBuilder& builder) const;
 
  private:
   const ClusterMap& map_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -26,10 +25,6 @@ constexpr Duration kRetryDelay = 10ms;
 size_t AppendResponse(const char* data, size_t size, size_t count, void* response) {
   static_cast<std::string*>(response)->append(data, size * count);
   return size * count;
-}
-
-std::string GetHeaderField(const nlohmann::json& response, const char* name) {
-  return response.value("header", nlohmann::json::object()).value(name, "");
 }
 
 }  // namespace
@@ -69,45 +64,19 @@ Result<nlohmann::json> EtcdClient::Call(const std::string& method, const nlohman
     const size_t endpoint = (first_endpoint + attempt) % endpoints.size();
     if (attempt > 0 && endpoint == first_endpoint) std::this_thread::sleep_for(kRetryDelay);
     if (attempt >= kShortAttemptCount) timeout *= 2;
-    if (HasSessionEnded()) return MakeError(StatusCode::kUnavailable, "etcd was interrupted, and must be read again");
     const TimePoint start_time = ReadSystemClock().now;
-    const uint64_t min_revision = cluster_.session.GetRevision();
     Result<nlohmann::json> response = Post(endpoints[endpoint] + "/v3/kv/" + method, body, access, timeout);
     if (response.ok()) {
       typical_latency_ += (ReadSystemClock().now - start_time - typical_latency_) / 8;
       if (attempt > 0) cluster_.preferred_endpoint = endpoint;
-      const uint64_t revision = std::strtoull(GetHeaderField(*response, "revision").c_str(), nullptr, 10);
-      session_id_ = cluster_.session.HandleResponse(GetHeaderField(*response, "cluster_id"), revision, min_revision,
-                                                    ReadSystemClock().now);
       return response;
     }
-    ++interruption_count_;
     const Status cause = response.status().AddContext("etcd at " + endpoints[endpoint]);
     if (cause.code() == StatusCode::kNoSpace) return cause;
     error = Status(StatusCode::kUnavailable, cause.message());
     if (response.code() == StatusCode::kInvalidArgument) break;
-    KeepSessionAlive(endpoint + 1);
   }
   return error;
-}
-
-void EtcdClient::KeepSessionAlive(size_t first_endpoint) {
-  // A member answers a serializable read without a leader. The key, one zero byte, need not exist.
-  const std::string body = R"({"key":"AA==","serializable":true})";
-  const std::vector<std::string>& endpoints = cluster_.config.endpoints;
-  size_t response_count = 0;
-  for (size_t step = 0; step < endpoints.size() && cluster_.session.NeedsKeepalive(ReadSystemClock().now); ++step) {
-    const Result<nlohmann::json> response =
-        Post(endpoints[(first_endpoint + step) % endpoints.size()] + "/v3/kv/range", body, Access::kRead,
-             std::max(2 * kMinAttemptTimeout, kLatencyFactor * typical_latency_));
-    // A minority may keep answering while the other members are restored.
-    if (response.ok() && 2 * ++response_count >= endpoints.size())
-      cluster_.session.HandleKeepalive(GetHeaderField(*response, "cluster_id"), ReadSystemClock().now);
-  }
-}
-
-bool EtcdClient::HasSessionEnded() const {
-  return required_session_id_ && !cluster_.session.IsCurrent(*required_session_id_, ReadSystemClock().now);
 }
 
 Result<nlohmann::json> EtcdClient::Post(const std::string& url, const std::string& body, Access access,
@@ -140,9 +109,6 @@ Result<nlohmann::json> EtcdClient::Post(const std::string& url, const std::strin
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, error.data());
   const CURLcode code = curl_easy_perform(curl);
   curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, nullptr);
-  long new_connection_count = 0;
-  curl_easy_getinfo(curl, CURLINFO_NUM_CONNECTS, &new_connection_count);
-  interruption_count_ += new_connection_count;
   if (code != CURLE_OK) {
     return MakeError(StatusCode::kUnavailable, "{}", error[0] != '\0' ? error.data() : curl_easy_strerror(code));
   }

@@ -5,7 +5,6 @@
 #include <atomic>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
-#include <optional>
 #include <stop_token>
 #include <string>
 
@@ -13,7 +12,6 @@
 #include "base/config/config.h"
 #include "base/fault_switches.h"
 #include "kaskade/status.h"
-#include "monitor/process/etcd_session.h"
 
 namespace kaskade {
 
@@ -23,7 +21,6 @@ struct EtcdCluster {
   Config::Injection injection;
   std::shared_ptr<FaultSwitches> fault_switches;
   std::atomic<size_t> preferred_endpoint = 0;  // The one that answered last.
-  EtcdSession session;
 };
 
 // A blocking client of etcd's JSON gateway, for one thread.
@@ -37,16 +34,8 @@ class EtcdClient {
   // Posts `request` to /v3/kv/`method`. A member that is slow or fails gets a short timeout and the request goes to the
   // next, so it may run several times. Fails with kUnavailable after some seconds, or at once with kNoSpace.
   Result<nlohmann::json> Call(const std::string& method, const nlohmann::json& request, Access access);
-  // Makes all later calls fail with kUnavailable once the session `session_id` has ended.
-  void RequireSession(uint64_t session_id) { required_session_id_ = session_id; }
-  bool HasSessionEnded() const;
-  // Returns the session of the latest response.
-  uint64_t GetSessionId() const { return session_id_; }
-  // Returns the number of connections that it has opened, plus that of the attempts that have failed.
-  uint64_t GetInterruptionCount() const { return interruption_count_; }
 
  private:
-  void KeepSessionAlive(size_t first_endpoint);
   Result<nlohmann::json> Post(const std::string& url, const std::string& body, Access access, Duration timeout);
 
   EtcdCluster& cluster_;
@@ -54,9 +43,6 @@ class EtcdClient {
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
   const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_;
   Duration typical_latency_{};
-  uint64_t interruption_count_ = 0;
-  uint64_t session_id_ = 0;
-  std::optional<uint64_t> required_session_id_;
 };
 
 }  // namespace kaskade

@@ -34,10 +34,7 @@ void EtcdEpochStore::RunOperation(Channel& channel, Operation operation, std::fu
 void EtcdEpochStore::Append(Epoch expected_head, StoredEpoch record, DoneCallback done) {
   RunOperation<Status>(
       append_channel_,
-      [session_id = session_id_, expected_head, record = std::move(record)](EtcdLog& log) {
-        log.RequireSession(session_id);
-        return log.Append(expected_head, record);
-      },
+      [expected_head, record = std::move(record)](EtcdLog& log) { return log.Append(expected_head, record); },
       [this, start_time = ReadSystemClock().now, done = std::move(done)](const Status& status) {
         commit_seconds_.AddObservation(ToSeconds(ReadSystemClock().now - start_time));
         failed_commit_count_ += status.ok() ? 0 : 1;
@@ -46,12 +43,7 @@ void EtcdEpochStore::Append(Epoch expected_head, StoredEpoch record, DoneCallbac
 }
 
 void EtcdEpochStore::Read(Epoch known_epoch, ReadCallback done) {
-  RunOperation<Result<EpochRange>>(
-      read_channel_, [known_epoch](EtcdLog& log) { return log.Read(known_epoch); },
-      [this, done = std::move(done)](Result<EpochRange> range) {
-        if (range.ok()) session_id_ = range->session_id;
-        done(std::move(range));
-      });
+  RunOperation(read_channel_, [known_epoch](EtcdLog& log) { return log.Read(known_epoch); }, std::move(done));
 }
 
 void EtcdEpochStore::WriteProbe(DoneCallback done) {

@@ -28,7 +28,6 @@ class EtcdEpochStore final : public EpochStore {
   void WriteProbe(DoneCallback done) override;
   void Compact(StoredEpoch snapshot, DoneCallback done) override;
   void ExchangeSequences(uint32_t monitor_index, std::string value, SequencesCallback done) override;
-  bool IsSessionCurrent() const override { return cluster_.session.IsCurrent(session_id_, ReadSystemClock().now); }
 
   const MetricHistogram& GetCommitSeconds() const { return commit_seconds_; }
   uint64_t GetFailedCommitCount() const { return failed_commit_count_; }
@@ -47,7 +46,6 @@ class EtcdEpochStore final : public EpochStore {
   std::stop_source stop_source_;
   MetricHistogram commit_seconds_;
   uint64_t failed_commit_count_ = 0;
-  uint64_t session_id_ = 0;  // Of the latest read whose callback has run.
   Channel append_channel_;
   Channel read_channel_;
   Channel probe_channel_;

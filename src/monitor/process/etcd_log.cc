@@ -121,7 +121,6 @@ Result<json> EtcdLog::PutValues(const KeyValues& key_values, const json& transac
 }
 
 Status EtcdLog::Append(Epoch expected_head, const StoredEpoch& record) {
-  if (client_.HasSessionEnded()) return MakeError(StatusCode::kConditionFailed, "etcd must be read again first");
   const Result<std::string> value = PackValue(record);
   KASKADE_RETURN_IF_ERROR(value.status());
   const std::string head_key = prefix_ + "head";
@@ -173,13 +172,11 @@ Result<EpochRange> EtcdLog::Read(Epoch known_epoch) {
   // All later requests read at this revision, so that a compaction in between changes nothing.
   const std::string revision = response->at("header").at("revision");
   const std::string head = GetFirstValue(GetRangeResponse(*response, 0));
-  EpochRange range{.head = std::strtoull(head.c_str(), nullptr, 10),
-                   .session_id = client_.GetSessionId(),
-                   .connection_id = client_.GetSessionId() + client_.GetInterruptionCount()};
+  EpochRange range{.head = std::strtoull(head.c_str(), nullptr, 10)};
   if (!GetKeyValues(GetRangeResponse(*response, 0)).empty() &&
       (head != FormatEpoch(range.head) || range.head >= kMaxCounter)) {
     return MakeError(StatusCode::kCorrupted,
-                     "the value of {}head in etcd is not an epoch; delete that key and run `kaskade rebuild-map`",
+                     "the value of {}head in etcd is not an epoch; delete that key, and the monitors repair it",
                      prefix_);
   }
   const auto add_records = [&](const json& range_response) {

@@ -14,9 +14,6 @@ class EtcdLog {
  public:
   EtcdLog(EtcdCluster& cluster, const std::string& cluster_id, std::stop_token stop_token);
 
-  // See EtcdClient::RequireSession.
-  void RequireSession(uint64_t session_id) { client_.RequireSession(session_id); }
-
   // Each of these may throw nlohmann::json::exception if etcd's reply is malformed.
   Status Append(Epoch expected_head, const StoredEpoch& record);
   Result<EpochRange> Read(Epoch known_epoch);

@@ -20,7 +20,7 @@ struct BackupFile {
   std::string record;
 };
 
-// Replaces BackupFile while the monitor has forgotten nodes. The checksum covers those too.
+// Release 34df209 may have written this instead. The checksum covers the nodes too, which are otherwise ignored.
 struct ExtendedBackupFile {
   BackupFile file;
   std::vector<NodeId> forgotten_nodes;
@@ -37,7 +37,7 @@ MapBackup::MapBackup(std::filesystem::path path, std::string cluster_id, Monitor
 
 Status MapBackup::LoadFile() {
   // After any other error the file may exist, and reading it reports the cause.
-  if (std::error_code error; !std::filesystem::exists(path_, error) && !error) return WriteSnapshot({}, {});
+  if (std::error_code error; !std::filesystem::exists(path_, error) && !error) return WriteSnapshot({});
   const Result<std::string> contents = ReadFile(path_, kMaxFileSize);
   KASKADE_RETURN_IF_ERROR(contents.status());
   std::optional<BackupFile> file = Decode<BackupFile>(*contents);
@@ -56,18 +56,11 @@ Status MapBackup::LoadFile() {
   const Result<EpochRecord> snapshot = DecodeEpochRecord(file->record);
   KASKADE_RETURN_IF_ERROR(snapshot.status().AddContext(path_.string()));
   saved_epoch_ = snapshot->delta.epoch;
-  saved_forgotten_nodes_.insert(forgotten_nodes.begin(), forgotten_nodes.end());
   monitor_.SetBackup(*snapshot);
-  monitor_.SetForgottenNodes(saved_forgotten_nodes_);
   return {};
 }
 
-bool MapBackup::IsWriteNeeded() const {
-  const std::scoped_lock lock(mutex_);
-  const Epoch epoch = monitor_.GetMap().epoch;
-  return (epoch > saved_epoch_ || (epoch == saved_epoch_ && monitor_.GetForgottenNodes() != saved_forgotten_nodes_)) &&
-         monitor_.IsMapVerified();
-}
+bool MapBackup::IsWriteNeeded() const { return monitor_.GetMap().epoch > saved_epoch_ && monitor_.IsMapVerified(); }
 
 TimePoint MapBackup::Poll(TimePoint now) {
   if (!IsWriteNeeded()) return kNever;
@@ -76,9 +69,8 @@ TimePoint MapBackup::Poll(TimePoint now) {
   if (now < next_write_time_) return next_write_time_;
   next_write_time_ = {};
   if (is_writing_.exchange(true)) return now + kWriteInterval;
-  thread_.Submit([this, snapshot = monitor_.GetState().MakeSnapshot(), nodes = monitor_.GetForgottenNodes()] {
-    if (const Status status = WriteSnapshot(snapshot, nodes); !status.ok())
-      spdlog::error("map backup: {}", status.message());
+  thread_.Submit([this, snapshot = monitor_.GetState().MakeSnapshot()] {
+    if (const Status status = WriteSnapshot(snapshot); !status.ok()) spdlog::error("map backup: {}", status.message());
     is_writing_ = false;
   });
   return now + kWriteInterval;
@@ -86,17 +78,12 @@ TimePoint MapBackup::Poll(TimePoint now) {
 
 Status MapBackup::WriteFinalState() {
   thread_.Stop();
-  return IsWriteNeeded() ? WriteSnapshot(monitor_.GetState().MakeSnapshot(), monitor_.GetForgottenNodes()) : Status();
+  return IsWriteNeeded() ? WriteSnapshot(monitor_.GetState().MakeSnapshot()) : Status();
 }
 
-Status MapBackup::WriteSnapshot(const EpochRecord& snapshot, const std::set<NodeId>& forgotten_nodes) {
+Status MapBackup::WriteSnapshot(const EpochRecord& snapshot) {
   const std::string record = EncodeEpochRecord(snapshot);
-  const std::vector<NodeId> nodes(forgotten_nodes.begin(), forgotten_nodes.end());
-  const BackupFile file{cluster_id_, ComputeChecksum(record, nodes), record};
-  KASKADE_RETURN_IF_ERROR(
-      ReplaceFile(path_, nodes.empty() ? Encode(file) : Encode(ExtendedBackupFile{file, nodes}), 0600));
-  const std::scoped_lock lock(mutex_);
-  saved_forgotten_nodes_ = forgotten_nodes;
+  KASKADE_RETURN_IF_ERROR(ReplaceFile(path_, Encode(BackupFile{cluster_id_, ComputeCrc32c(record), record}), 0600));
   saved_epoch_ = snapshot.delta.epoch;
   return {};
 }

@@ -2,8 +2,6 @@
 
 #include <atomic>
 #include <filesystem>
-#include <mutex>
-#include <set>
 #include <string>
 
 #include "base/worker_pool.h"
@@ -11,7 +9,7 @@
 
 namespace kaskade {
 
-// Keeps a copy of a monitor's state in a local file, for the case that etcd is lost while no node runs.
+// Keeps a copy of a monitor's state in a local file, for the case that etcd and the witnesses are lost.
 class MapBackup {
  public:
   MapBackup(std::filesystem::path path, std::string cluster_id, Monitor& monitor);
@@ -25,15 +23,13 @@ class MapBackup {
 
  private:
   bool IsWriteNeeded() const;
-  Status WriteSnapshot(const EpochRecord& snapshot, const std::set<NodeId>& forgotten_nodes);
+  Status WriteSnapshot(const EpochRecord& snapshot);
 
   const std::filesystem::path path_;
   const std::string cluster_id_;
   Monitor& monitor_;
   TimePoint next_write_time_;
   std::atomic<Epoch> saved_epoch_ = 0;
-  mutable std::mutex mutex_;
-  std::set<NodeId> saved_forgotten_nodes_;  // Guarded by `mutex_`.
   std::atomic<bool> is_writing_ = false;
   WorkerPool thread_{"map-backup", 1};
 };

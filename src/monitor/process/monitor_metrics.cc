@@ -41,15 +41,12 @@ void WriteMonitorMetrics(Monitor& monitor, const EtcdEpochStore& store, MetricsW
   add_groups("unavailable", counts.total - counts.serving - counts.unreported);
   add_gauge("incomplete_groups", "Serving groups of which no live voter holds every object, while a member is down.",
             counts.incomplete);
-  add_gauge("held_groups", "Groups that cannot fail over until a node confirms that etcd has lost no epoch.",
-            monitor.GetState().held_groups.size());
+  add_gauge("witnesses", "Nodes that certify the next epoch.", monitor.GetState().witnesses.nodes.size());
   std::map<NodeId, std::vector<GroupId>> waiting_groups = monitor.ListGroupsByAwaitedNode();
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (nodes[node].address.empty()) continue;
-    std::set<GroupId> groups(waiting_groups[node].begin(), waiting_groups[node].end());
-    for (const GroupId group : monitor.GetState().GetLedger(node).held_groups) groups.insert(group);
-    add_gauge("waiting_groups", "Groups that wait or are held until this node returns, or trust-disks runs.",
-              groups.size(), {{"node", std::to_string(node)}});
+    add_gauge("waiting_groups", "Groups that wait until this node returns, or trust-disks runs.",
+              waiting_groups[node].size(), {{"node", std::to_string(node)}});
   }
   add_gauge("missing_objects", "Payloads that live members lack.", health.missing_count);
   add_gauge("displaced_primaries", "Groups not led by their preferred primary.", health.handoff_count);

@@ -3,10 +3,10 @@
 #include <csignal>
 #include <cstdlib>
 #include <memory>
-#include <random>
 
 #include "base/environment.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "base/service_manager.h"
 #include "base/status.h"
 #include "base/text.h"
@@ -41,7 +41,7 @@ MonitorOptions MakeMonitorOptions(const Config& config, uint32_t index) {
                          .group_count = config.group_count,
                          .initial_node_count = config.initial_node_count,
                          .initial_settings = {.serial_steps = injection.serial_steps},
-                         .seed = std::random_device()(),
+                         .seed = GenerateRandomInteger(),
                          .placement_seed = ReadEnvironmentNumber<uint64_t>("KASKADE_PLACEMENT_SEED"),
                          .initial_primary = ReadEnvironmentNumber<NodeId>("KASKADE_INITIAL_PRIMARY").value_or(kNoNode),
                          .uses_takeovers = config.takeover,

@@ -74,7 +74,7 @@ class FuzzedMonitors {
     record.delta.base_epoch = generator_.Generate<bool>() ? record.delta.epoch : 0;
     ++record.delta.epoch;
     generator_.Mutate(record);
-    cluster_.SendToMonitors(MakeMonitorPeer(1), EpochNotice{Encode(record)});
+    cluster_.SendToMonitors(MakeMonitorPeer(1), EpochNotice{EncodeEpochRecord(record)});
   }
 
   void SendAdminRequest() {

@@ -11,7 +11,10 @@
 
 #include "map/ballot.h"
 #include "monitor/monitor.h"
+#include "support/store/memory_witness_storage.h"
 #include "wire/admin_json.h"
+#include "wire/message_codec.h"
+#include "witness/acceptor.h"
 
 namespace kaskade {
 
@@ -21,8 +24,6 @@ struct TestStoreContents {
   std::map<Epoch, std::string> records;  // The first may be a snapshot.
   std::map<uint32_t, std::string> sequences;
   size_t written_sequence_bytes = 0;
-  uint64_t session_id = 0;
-  uint64_t connection_id = 0;
 };
 
 // A node without a data path. It boots, follows the map, and reports each group that it leads as clean.
@@ -31,12 +32,24 @@ struct ScriptedNode {
   NodeStatus status;
   bool is_running = false;
   bool reports_status = true;
+  bool reports_other_epochs = false;  // Otherwise it reports only on the newest map.
   bool sends_heartbeats = true;
-  bool syncs = false;  // Its durable sequence grows with each tick.
   std::optional<BootReply> last_reply;
   Epoch map_epoch = 0;
-  Epoch lost_epoch = 0;  // If not 0, its statuses claim this epoch until it restarts.
   std::function<void(GroupHealth&)> edit_health = [](GroupHealth&) {};
+  bool has_acceptor = true;    // A node of release 34df209 has none.
+  WitnessImage witness_image;  // What its next process starts with, unless `witness_file` is set.
+  std::shared_ptr<MemoryWitnessStorage> witness_file;
+  std::shared_ptr<Acceptor> acceptor;
+  size_t received_witness_bytes = 0;
+
+  // The next process starts with `image`.
+  void ReplaceWitnessFile(WitnessImage image) {
+    witness_image = std::move(image);
+    acceptor.reset();
+    witness_file.reset();
+    is_running = false;
+  }
 };
 
 // Messages take 1 ms, and store calls 10 ms.
@@ -54,7 +67,8 @@ class MonitorTestCluster {
 
   NodeId AddNode(const std::string& rack) {
     const auto node = static_cast<NodeId>(nodes.size());
-    nodes.push_back({.boot = {node, "host:" + std::to_string(node), rack, 100, ++last_random_}});
+    nodes.push_back(
+        {.boot = {node, "host:" + std::to_string(node), rack, 100, ++last_random_}, .witness_image = {++last_random_}});
     return node;
   }
 
@@ -66,6 +80,7 @@ class MonitorTestCluster {
 
   void StartMonitor(uint32_t index) {
     options.index = index;
+    options.seed = 100 * ++last_random_;
     monitors_[index] = std::make_shared<MonitorProcess>(*this);
   }
   void StopMonitor(uint32_t index) { monitors_.erase(index); }
@@ -76,8 +91,11 @@ class MonitorTestCluster {
     ++scripted.boot.boot_count;
     scripted.boot.boot_nonce = ++last_random_;
     scripted.status = {.store_id = scripted.boot.store_id, .boot_count = scripted.boot.boot_count};
-    scripted.map_epoch = scripted.lost_epoch = 0;
+    scripted.map_epoch = 0;
     scripted.is_running = true;
+    if (scripted.witness_file) scripted.witness_image = scripted.witness_file->GetDurableImage();
+    scripted.witness_file = std::make_shared<MemoryWitnessStorage>(scripted.witness_image);
+    scripted.acceptor = std::make_shared<Acceptor>(scripted.boot.boot_nonce, scripted.witness_file.get());
   }
 
   void KillNode(NodeId node) {
@@ -86,11 +104,13 @@ class MonitorTestCluster {
     ReportFailures();
   }
 
+  void SendToMonitor(PeerId sender, uint32_t index, const Message& message) {
+    if (!monitors_.contains(index) || !is_reachable(sender, MakeMonitorPeer(index))) return;
+    monitors_[index]->Schedule(
+        1ms, [sender, message](Monitor& monitor) { monitor.HandleMessage(sender, Message(message)); });
+  }
   void SendToMonitors(PeerId sender, const Message& message) {
-    for (const auto& [index, process] : monitors_) {
-      if (!is_reachable(sender, MakeMonitorPeer(index))) continue;
-      process->Schedule(1ms, [sender, message](Monitor& monitor) { monitor.HandleMessage(sender, Message(message)); });
-    }
+    for (const auto& [index, process] : monitors_) SendToMonitor(sender, index, message);
   }
 
   // Repeats `request` for up to 10 s, as an AdminClient does.
@@ -109,6 +129,14 @@ class MonitorTestCluster {
     SendToMonitors(kAdmin, AdminRequest{admin_reply_.tag, request.dump()});
     RunFor(duration);
     return admin_reply_;
+  }
+
+  // Runs `kaskade rebuild-map --yes`.
+  StatusCode OverrideQuorum() {
+    const AdminReply plan = CallMonitor({{"command", "rebuild-map"}, {"dry_run", true}});
+    if (plan.code != StatusCode::kOk) return plan.code;
+    const nlohmann::json nodes = nlohmann::json::parse(plan.json).value("missing_witnesses", nlohmann::json::array());
+    return CallMonitorOnce({{"command", "rebuild-map"}, {"missing_witnesses", nodes}}, 5s).code;
   }
 
   void RunFor(Duration duration) {
@@ -175,12 +203,9 @@ class MonitorTestCluster {
         const auto& reply = std::get<AdminReply>(message);
         if (reply.tag == cluster_.admin_reply_.tag) cluster_.admin_reply_ = reply;
       } else if (peer.role == Role::kMonitor) {
-        const auto found = cluster_.monitors_.find(peer.id);
-        if (found == cluster_.monitors_.end()) return;
-        found->second->Schedule(
-            1ms, [self = self_, message](Monitor& other) { other.HandleMessage(self, Message(message)); });
+        cluster_.SendToMonitor(self_, peer.id, message);
       } else if (cluster_.nodes[peer.id].is_running) {
-        Schedule(1ms, [this, peer, message](Monitor&) { cluster_.HandleNodeMessage(peer.id, message); });
+        Schedule(1ms, [this, peer, message](Monitor&) { cluster_.HandleNodeMessage(self_, peer.id, message); });
       } else {
         Schedule(1ms, [peer](Monitor& own) { own.HandleDisconnect(peer, {StatusCode::kIoError, "refused"}); });
       }
@@ -198,9 +223,7 @@ class MonitorTestCluster {
     void Read(Epoch known_epoch, ReadCallback done) override {
       if (cluster_.is_store_hung) return;
       Schedule(kStoreDelay, [&store = cluster_.store, known_epoch, done](Monitor&) {
-        EpochRange range{.head = store.head,
-                         .session_id = store.session_id,
-                         .connection_id = store.session_id + store.connection_id};
+        EpochRange range{.head = store.head};
         for (auto record = store.records.upper_bound(known_epoch); record != store.records.end(); ++record) {
           range.records.push_back({record->first, record->second});
         }
@@ -255,11 +278,14 @@ class MonitorTestCluster {
   void TickNode(NodeId node) {
     ScriptedNode& scripted = nodes[node];
     const PeerId peer = MakeNodePeer(node);
-    if (scripted.status.incarnation == 0) return SendToMonitors(peer, scripted.boot);
-    if (scripted.syncs) scripted.status.durable_sequence = ++scripted.boot.durable_sequence;
+    if (scripted.status.incarnation == 0) {
+      if (scripted.has_acceptor) SendToMonitors(peer, scripted.acceptor->GetStatus());
+      return SendToMonitors(peer, scripted.boot);
+    }
     SendToMonitors(peer, MapSubscription{scripted.map_epoch});
     if (scripted.sends_heartbeats) SendToMonitors(peer, MakeHeartbeat(scripted));
-    if (scripted.reports_status && scripted.map_epoch == map.epoch) SendToMonitors(peer, MakeStatus(node));
+    if (scripted.reports_status && (scripted.map_epoch == map.epoch || scripted.reports_other_epochs))
+      SendToMonitors(peer, MakeStatus(node));
   }
 
   static Heartbeat MakeHeartbeat(const ScriptedNode& scripted) {
@@ -268,7 +294,7 @@ class MonitorTestCluster {
 
   NodeStatus MakeStatus(NodeId node) const {
     NodeStatus status = nodes[node].status;
-    status.map_epoch = std::max(map.epoch, nodes[node].lost_epoch);
+    status.map_epoch = nodes[node].map_epoch;
     status.newest_row_version = std::max(status.newest_row_version, nodes[node].map_epoch);
     for (GroupId group = 0; group < map.groups.size(); ++group) {
       const GroupRow& row = map.groups[group];
@@ -301,7 +327,7 @@ class MonitorTestCluster {
     }
   }
 
-  void HandleNodeMessage(NodeId node, const Message& message) {
+  void HandleNodeMessage(PeerId sender, NodeId node, const Message& message) {
     ScriptedNode& scripted = nodes[node];
     const PeerId peer = MakeNodePeer(node);
     if (const auto* probe = std::get_if<Probe>(&message)) {
@@ -313,12 +339,12 @@ class MonitorTestCluster {
         scripted.map_epoch = delta.epoch;
         update_times[node] = clock.now;
       }
-    } else if (std::holds_alternative<MapRequest>(message)) {
-      SendToMonitors(peer, MakeMapUpdate(map.MakeSnapshot()));
-    } else if (std::holds_alternative<StatusRequest>(message) && scripted.status.incarnation == 0) {
-      SendToMonitors(peer, KnownNodes{.boot_nonce = scripted.boot.boot_nonce, .is_store_intact = true});
-    } else if (const auto* inspect = std::get_if<InspectRequest>(&message)) {
-      SendToMonitors(peer, InspectReply{.tag = inspect->tag});
+    } else if (const auto* request = std::get_if<WitnessRequest>(&message)) {
+      if (!scripted.is_running || !scripted.has_acceptor) return;
+      scripted.received_witness_bytes += MeasureMessage(message);
+      const WitnessReply reply = scripted.acceptor->HandleRequest(*request);
+      SendToMonitor(peer, sender.id,
+                    request->kind == WitnessRequest::Kind::kQuery ? Message(reply.status) : Message(reply));
     } else if (const auto* reply = std::get_if<BootReply>(&message)) {
       scripted.last_reply = *reply;
       if (reply->boot_nonce == scripted.boot.boot_nonce && scripted.status.incarnation == 0)

@@ -1,0 +1,271 @@
+#include "monitor/epochs/certifier.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+namespace {
+
+using enum WitnessRequest::Kind;
+
+// The backoff of a proposer that others keep preempting grows to this many witness timeouts.
+constexpr int kMaxBackoffFactor = 4;
+
+}  // namespace
+
+Certifier::Certifier(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+                     const EpochClaims& claims, const AcceptorTable& acceptors, Network& network)
+    : options_(options),
+      clock_(clock),
+      state_(state),
+      claims_(claims),
+      acceptors_(acceptors),
+      network_(network),
+      random_(~(options.seed + options.index)),
+      acceptor_(random_(), /*storage=*/nullptr) {}
+
+void Certifier::StoreBase(StateRecord record, bool is_own) {
+  if (!state_.HasWitnesses()) return;
+  const Epoch stored_epoch = GetStatus().epoch;
+  if (record.base_epoch != 0 && record.base_epoch != stored_epoch) {
+    acceptor_.HandleRequest(MakeSnapshotRequest(stored_epoch));
+  } else {
+    acceptor_.HandleRequest(
+        {kStore, state_.witnesses.history_id, state_.map.epoch, {std::move(record)}, /*replaced_epoch=*/stored_epoch});
+  }
+  phase_ = is_own || KASKADE_PLANTED_BUG("share_ballot_zero") ? Phase::kPrepared : Phase::kIdle;
+  ballot_ = {};
+  record_.reset();
+  wait_start_time_.reset();
+  next_prepare_time_ = IsPrepared() ? kNever : clock_.now;
+  backoff_ = {};
+  // The next proposal tells the witnesses of this base without another sync. The first witnesses have no state yet.
+  next_send_time_ = clock_.now + (stored_epoch == 0 ? Duration() : options_.witness_retry_interval);
+}
+
+void Certifier::HandleRequest(PeerId sender, WitnessRequest request) {
+  request.records.clear();
+  WitnessReply reply{request.kind, request.base_epoch, request.ballot, GetStatus()};
+  if (request.kind == kFetch || (request.kind != kQuery && request.base_epoch == reply.status.epoch)) {
+    reply = acceptor_.HandleRequest(request);
+  }
+  network_.Send(sender, std::move(reply));
+}
+
+void Certifier::HandleReply(PeerId sender, const WitnessReply& reply) {
+  if (reply.kind < kStore || reply.base_epoch != state_.map.epoch) return;
+  if (reply.status.epoch != reply.base_epoch) return SendMissingRecords(sender, reply.status.epoch);
+  next_transfer_times_.erase(sender);
+  if (!IsWaiting() || reply.ballot != ballot_ || reply.kind != (IsProposing() ? kAccept : kPrepare)) return;
+  CountReply(sender, reply);
+  FinishPhaseOnQuorum();
+}
+
+void Certifier::HandleStatus(PeerId sender) {
+  if (IsWaiting() && state_.FindWitness(sender) != nullptr && !HasGranted(sender)) {
+    network_.Send(sender, MakeRequest());
+  }
+}
+
+void Certifier::Propose(StateRecord record) {
+  record_ = std::move(record);
+  StartPhase(Phase::kAccepting);
+}
+
+const StateRecord* Certifier::FindCertifiedRecord() const {
+  return record_ && (phase_ == Phase::kCertified || claims_.IsClaimed(record_->epoch)) ? &*record_ : nullptr;
+}
+
+void Certifier::SetOverride(bool is_on) {
+  is_override_on_ = is_on;
+  if (is_on && next_prepare_time_ != kNever) next_prepare_time_ = clock_.now;
+}
+
+std::vector<NodeId> Certifier::ListMissingWitnesses() const {
+  std::vector<NodeId> nodes;
+  for (const Witness& witness : state_.witnesses.nodes) {
+    if (!votes_.contains(MakeNodePeer(witness.node))) nodes.push_back(witness.node);
+  }
+  return nodes;
+}
+
+TimePoint Certifier::Lead() {
+  // A higher ballot without a quorum would only preempt another leader, which may have one or an override.
+  if (clock_.now >= next_prepare_time_ && (!IsWaiting() || is_override_on_ || HasQuorum(/*counts_refusals=*/true))) {
+    KASKADE_COVER("monitor: ballot prepared");
+    ballot_ = {++highest_round_, GetStatus().process_nonce};
+    record_.reset();
+    StartPhase(Phase::kPreparing);
+  }
+  if (IsWaiting() && !wait_start_time_) wait_start_time_ = clock_.now;
+  FinishPhaseOnQuorum();
+  if (clock_.now >= next_send_time_) IsWaiting() ? SendToMissingAcceptors() : UpdateIdleAcceptors();
+  return next_prepare_time_ > clock_.now || !IsWaiting() ? std::min(next_send_time_, next_prepare_time_)
+                                                         : next_send_time_;
+}
+
+WitnessRequest Certifier::MakeRequest() const {
+  WitnessRequest request{.kind = kStore, .history_id = state_.witnesses.history_id, .base_epoch = state_.map.epoch};
+  if (!IsWaiting()) return request;
+  request.kind = IsProposing() ? kAccept : kPrepare;
+  request.ballot = ballot_;
+  if (IsProposing()) request.proposal = record_;
+  return request;
+}
+
+void Certifier::StartPhase(Phase phase) {
+  phase_ = phase;
+  phase_start_time_ = clock_.now;
+  next_prepare_time_ = kNever;
+  votes_.clear();
+  are_monitors_asked_ = KASKADE_PLANTED_BUG("ask_monitors_first");
+  if (!KASKADE_PLANTED_BUG("skip_own_acceptor")) {
+    // Rule E2, step 4: no witness may accept what this monitor's acceptor would not report to a monitor quorum.
+    const WitnessReply reply = acceptor_.HandleRequest(MakeRequest());
+    CountReply(MakeMonitorPeer(options_.index), reply);
+    if (!reply.is_granted) {
+      phase_ = Phase::kIdle;
+      return;
+    }
+  }
+  SendToMissingAcceptors();
+}
+
+void Certifier::SendToMissingAcceptors() {
+  next_send_time_ = clock_.now + options_.witness_retry_interval;
+  std::vector<PeerId> peers;
+  for (const Witness& witness : state_.witnesses.nodes) peers.push_back(MakeNodePeer(witness.node));
+  for (const NamedMonitor& monitor : state_.witnesses.monitors) {
+    if (are_monitors_asked_ && monitor.index != options_.index) peers.push_back(MakeMonitorPeer(monitor.index));
+  }
+  std::erase_if(peers, [&](PeerId peer) { return HasGranted(peer) || network_.IsCongested(peer); });
+  network_.Multicast(peers, MakeRequest());
+}
+
+void Certifier::CountReply(PeerId sender, const WitnessReply& reply) {
+  highest_round_ = std::max(highest_round_, reply.promised_ballot.round);
+  if ((sender.role == Role::kNode || are_monitors_asked_) && !HasGranted(sender))
+    votes_[sender] = {reply.status, reply.is_granted};
+  if (!reply.is_granted) {
+    if (next_prepare_time_ != kNever) return;
+    KASKADE_COVER("monitor: ballot preempted");
+    // The others may still grant it. The first retry is at once, since the rival may be a former leader.
+    const Duration delay = is_override_on_ ? Duration() : backoff_ * static_cast<int>(32 + random_() % 32) / 64;
+    next_prepare_time_ = clock_.now + delay;
+    backoff_ = std::min(2 * backoff_ + options_.witness_retry_interval, kMaxBackoffFactor * options_.witness_timeout);
+    return;
+  }
+  if (phase_ == Phase::kPreparing && !reply.records.empty() && (!record_ || reply.accepted_ballot > record_ballot_) &&
+      reply.records[0].base_epoch == state_.map.epoch && !KASKADE_PLANTED_BUG("ignore_accepted_record")) {
+    record_ = reply.records[0];
+    record_ballot_ = reply.accepted_ballot;
+  }
+}
+
+WitnessTally Certifier::CountVotes(bool counts_refusals) const {
+  WitnessTally tally{.witness_count = state_.witnesses.nodes.size()};
+  for (const Witness& witness : state_.witnesses.nodes) {
+    const auto vote = votes_.find(MakeNodePeer(witness.node));
+    if (vote == votes_.end() || !(vote->second.is_granted || counts_refusals)) continue;
+    const WitnessStatus& status = vote->second.status;
+    const bool is_empty = witness.file_id != status.file_id && !KASKADE_PLANTED_BUG("count_all_empty_stores");
+    const bool is_certain =
+        witness.process_nonce == status.process_nonce || KASKADE_PLANTED_BUG("restarted_node_is_certain");
+    ++tally.reply_count;
+    tally.empty_count += is_empty ? 1 : 0;
+    tally.certain_count += is_certain && !is_empty ? 1 : 0;
+  }
+  return tally;
+}
+
+bool Certifier::HasQuorum(bool counts_refusals) const {
+  WitnessTally tally = CountVotes(counts_refusals);
+  const bool is_named =
+      state_.FindMonitor(options_.index) != nullptr || KASKADE_PLANTED_BUG("unnamed_monitor_uses_majority");
+  if (is_named && tally.HasCertainQuorum()) return true;
+  const auto silent_count = std::ranges::count_if(state_.witnesses.monitors, [&](const NamedMonitor& monitor) {
+    const PeerId peer = MakeMonitorPeer(monitor.index);
+    const WitnessStatus own_status = GetStatus();
+    const WitnessStatus* status = monitor.index == options_.index ? &own_status : acceptors_.FindStatus(peer);
+    if (!counts_refusals) status = HasGranted(peer) ? &votes_.at(peer).status : nullptr;
+    return status == nullptr ||
+           (status->process_nonce != monitor.process_nonce && !KASKADE_PLANTED_BUG("restarted_monitor_answers"));
+  });
+  if (tally.HasMajority() && silent_count <= (KASKADE_PLANTED_BUG("omit_one_monitor") ? 1 : 0)) {
+    KASKADE_COVER("monitor: monitor quorum");
+    return true;
+  }
+  if (KASKADE_PLANTED_BUG("shrink_restart_quorum")) ++tally.reply_count;
+  // Rule E4: more witnesses than tolerated may have been restored, if none supplies a reported epoch.
+  if (tally.HasRestartQuorum() && claims_.GetHighestEpoch() == state_.map.epoch) return true;
+  return is_override_on_ && next_prepare_time_ == kNever && !acceptors_.HasUnfetchedOffer() &&
+         clock_.now >= phase_start_time_ + options_.witness_timeout;
+}
+
+void Certifier::FinishPhaseOnQuorum() {
+  if (!IsWaiting()) return;
+  const auto has_quorum = [this] { return HasQuorum(/*counts_refusals=*/false); };
+  if (!has_quorum() && !are_monitors_asked_ && CountVotes(/*counts_refusals=*/false).HasMajority()) {
+    are_monitors_asked_ = true;
+    const WitnessRequest request = MakeRequest();
+    CountReply(MakeMonitorPeer(options_.index), acceptor_.HandleRequest(request));
+    for (const NamedMonitor& monitor : state_.witnesses.monitors) {
+      if (monitor.index != options_.index) network_.Send(MakeMonitorPeer(monitor.index), request);
+    }
+  }
+  if (!has_quorum()) return;
+  wait_start_time_.reset();
+  next_prepare_time_ = kNever;
+  if (IsProposing()) {
+    phase_ = Phase::kCertified;
+  } else if (record_) {
+    KASKADE_COVER("monitor: reported record proposed");
+    StartPhase(Phase::kAccepting);
+  } else {
+    phase_ = Phase::kPrepared;
+  }
+}
+
+void Certifier::SendMissingRecords(PeerId peer, Epoch epoch) {
+  const bool may_replace = state_.MayDescendFrom(epoch) || claims_.IsAbandoned(epoch);
+  if (!may_replace && !KASKADE_PLANTED_BUG("accept_older_base")) return;
+  TimePoint& next_time = next_transfer_times_[peer];
+  if (clock_.now < next_time || network_.IsCongested(peer) || acceptors_.HasOtherHistoryId(peer)) return;
+  next_time = clock_.now + options_.witness_timeout;
+  // A monitor must not answer a phase before a majority of the witnesses has.
+  WitnessRequest request = peer.role == Role::kNode || are_monitors_asked_
+                               ? MakeRequest()
+                               : WitnessRequest{kStore, state_.witnesses.history_id, state_.map.epoch};
+  request.records = acceptor_.ListRecordsAfter(epoch);
+  request.replaced_epoch = epoch;
+  network_.Send(peer, std::move(request));
+}
+
+void Certifier::UpdateIdleAcceptors() {
+  next_send_time_ = clock_.now + options_.witness_retry_interval;
+  std::vector<PeerId> peers = MakeMonitorPeers(options_.monitor_count);
+  for (const Witness& witness : state_.witnesses.nodes) peers.push_back(MakeNodePeer(witness.node));
+  // At most one snapshot is encoded in each interval.
+  bool may_compact = !GetStatus().needs_snapshot;
+  if (!may_compact) acceptor_.HandleRequest(MakeSnapshotRequest(state_.map.epoch));
+  for (const PeerId peer : peers) {
+    const WitnessStatus* status = acceptors_.FindStatus(peer);
+    if (status == nullptr || network_.IsCongested(peer)) continue;
+    if (status->epoch != state_.map.epoch) {
+      network_.Send(peer, MakeRequest());
+    } else if (status->needs_snapshot && peer.role == Role::kNode && clock_.now >= next_transfer_times_[peer] &&
+               std::exchange(may_compact, false)) {
+      next_transfer_times_[peer] = clock_.now + options_.witness_timeout;
+      network_.Send(peer, MakeSnapshotRequest(state_.map.epoch));
+    }
+  }
+}
+
+WitnessRequest Certifier::MakeSnapshotRequest(Epoch replaced_epoch) const {
+  return {
+      kStore, state_.witnesses.history_id, state_.map.epoch, {MakeStateRecord(state_.MakeSnapshot())}, replaced_epoch};
+}
+
+}  // namespace kaskade

@@ -1,0 +1,164 @@
+#include "monitor/placement/witness_policy.h"
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <set>
+#include <tuple>
+
+#include "base/instrumentation.h"
+
+namespace kaskade {
+namespace {
+
+using Selection = std::vector<WitnessCandidate>;
+
+// Takes `candidates` from their racks in turn, and returns the longest prefix that meets the rack limit, if any
+// applies.
+Selection TakeFromRacksInTurn(const Selection& candidates, bool has_rack_limit) {
+  const auto get_rank = [](const WitnessCandidate& candidate) {
+    return std::tuple(candidate.is_failed, !candidate.is_witness, !candidate.is_running, candidate.node);
+  };
+  Selection ranked = candidates;
+  std::ranges::sort(ranked, {}, get_rank);
+  std::map<std::string_view, size_t> rack_sizes;
+  std::vector<Selection> turns;  // Turn N has the Nth best candidate of each rack.
+  for (const WitnessCandidate& candidate : ranked) {
+    const size_t turn = rack_sizes[candidate.rack]++;
+    if (turn == turns.size()) turns.emplace_back();
+    turns[turn].push_back(candidate);
+  }
+  Selection selection;
+  size_t valid_count = 0;
+  for (size_t turn = 0; turn < turns.size(); ++turn) {
+    for (const WitnessCandidate& candidate : turns[turn]) {
+      if (selection.size() == kMaxWitnessCount) break;
+      selection.push_back(candidate);
+      const size_t count = selection.size();
+      if (!has_rack_limit || 3 * (turn + 1) <= count || (count == 5 && turn == 1)) valid_count = count;
+    }
+  }
+  selection.resize(valid_count);
+  return selection;
+}
+
+// Returns how many more witnesses may fail before a majority is lost.
+ptrdiff_t CountToleratedFailures(const Selection& selection) {
+  return std::ranges::count(selection, false, &WitnessCandidate::is_failed) -
+         static_cast<ptrdiff_t>(GetWitnessMajority(selection.size()));
+}
+
+}  // namespace
+
+std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candidates) {
+  std::set<std::string_view> racks;
+  for (const WitnessCandidate& candidate : candidates) racks.insert(candidate.rack);
+  const bool has_rack_limit = racks.size() >= 3;
+  Selection selection = TakeFromRacksInTurn(candidates, has_rack_limit);
+  if (std::ranges::any_of(selection, &WitnessCandidate::is_failed)) {
+    Selection healthy = candidates;
+    std::erase_if(healthy, [](const WitnessCandidate& candidate) { return candidate.is_failed; });
+    healthy = TakeFromRacksInTurn(healthy, has_rack_limit);
+    if (healthy.size() >= kMinWitnessCount && CountToleratedFailures(healthy) > CountToleratedFailures(selection)) {
+      selection = std::move(healthy);
+    }
+  }
+  std::vector<NodeId> nodes(selection.size());
+  std::ranges::transform(selection, nodes.begin(), &WitnessCandidate::node);
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+bool WitnessPolicy::MayNameWitnesses() const {
+  const MonitorState& state = log_.GetState();
+  if (state.HasWitnesses() || state.map.epoch == 0) return true;
+  for (const PeerId peer : MakeMonitorPeers(options_.monitor_count)) {
+    if (peer.id != options_.index && !acceptors_.IsAnswering(peer)) return false;
+  }
+  for (NodeId node = 0; node < state.map.nodes.size(); ++node) {
+    const bool may_run = state.map.nodes[node].up || arbiter_.IsHeard(node);
+    if (may_run && acceptors_.FindStatus(MakeNodePeer(node)) == nullptr) return false;
+  }
+  return !ChooseNodes(EpochBuilder(state)).empty();
+}
+
+void WitnessPolicy::UpdateWitnesses(EpochBuilder& builder) const {
+  if (!MayNameWitnesses()) return;
+  const MonitorState& base = builder.GetBase();
+  WitnessSet witnesses{.history_id = base.witnesses.history_id, .monitors = ListMonitors()};
+  if (witnesses.history_id == 0) witnesses.history_id = std::mt19937_64(options_.seed ^ builder.GetEpoch())() | 1;
+  for (const NodeId node : ChooseNodes(builder)) {
+    // Any process that has started by now will have seen all that its node is asked about this epoch.
+    const WitnessStatus* status = acceptors_.FindStatus(MakeNodePeer(node));
+    const Witness* named = base.FindWitness(MakeNodePeer(node));
+    Witness witness = named != nullptr ? *named : Witness{node};
+    if (status != nullptr) witness = {node, status->file_id, status->process_nonce};
+    witnesses.nodes.push_back(witness);
+  }
+  if (witnesses.nodes.empty()) return;
+  if (base.HasWitnesses() &&
+      !std::ranges::equal(witnesses.nodes, base.witnesses.nodes, {}, &Witness::node, &Witness::node))
+    KASKADE_COVER("monitor: witnesses changed");
+  builder.SetWitnesses(std::move(witnesses));
+}
+
+std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) const {
+  const MonitorState& base = builder.GetBase();
+  const bool is_override = log_.IsOverriding();
+  Selection candidates;
+  Selection out_candidates;
+  std::vector<NodeId> running_nodes;
+  for (NodeId node = 0; node < builder.GetNodes().size(); ++node) {
+    const NodeRecord& record = builder.GetNode(node);
+    const PeerId peer = MakeNodePeer(node);
+    if (record.address.empty()) continue;
+    const bool is_reachable = acceptors_.FindStatus(peer) != nullptr && !acceptors_.HasOtherHistoryId(peer) &&
+                              (arbiter_.IsHeard(node) || acceptors_.IsAnswering(peer));
+    const bool is_booting = record.incarnation == Incarnation(builder.GetEpoch()) && record.up;
+    const bool is_running = is_booting || (is_reachable && (record.up || is_override));
+    const bool has_timed_out = !record.up && !base.map.GetNode(node).up &&
+                               reports_.GetTimeSinceChange(node) >= options_.witness_replacement_delay;
+    const bool is_witness = base.FindWitness(peer) != nullptr;
+    const bool is_failed = !is_running && (is_override || has_timed_out || (!is_witness && record.evicted));
+    (record.in ? candidates : out_candidates).push_back({node, record.rack, is_witness, is_running, is_failed});
+    if (is_running) running_nodes.push_back(node);
+  }
+  std::ranges::sort(out_candidates, {}, [](const WitnessCandidate& candidate) {
+    return std::tuple(!candidate.is_running, !candidate.is_witness, candidate.node);
+  });
+  for (const WitnessCandidate& candidate : out_candidates) {
+    if (candidates.size() < kMinWitnessCount) candidates.push_back(candidate);
+  }
+  std::vector<NodeId> nodes = SelectWitnesses(candidates);
+  const size_t running_count =
+      std::ranges::count_if(nodes, [&](NodeId node) { return std::ranges::binary_search(running_nodes, node); });
+  if (nodes.size() >= kMinWitnessCount && running_count >= GetWitnessMajority(nodes.size())) return nodes;
+  // Rule E5: an override ends with witnesses that can certify, however few and in whichever racks.
+  if (is_override && !running_nodes.empty()) {
+    running_nodes.resize(std::min(running_nodes.size(), kMaxWitnessCount));
+    return running_nodes;
+  }
+  nodes.resize(base.witnesses.nodes.size());
+  std::ranges::transform(base.witnesses.nodes, nodes.begin(), &Witness::node);
+  return nodes;
+}
+
+std::vector<NamedMonitor> WitnessPolicy::ListMonitors() const {
+  std::vector<NamedMonitor> monitors;
+  for (uint32_t index = 0; index < options_.monitor_count; ++index) {
+    const WitnessStatus* status = acceptors_.FindStatus(MakeMonitorPeer(index));
+    const NamedMonitor* named = log_.GetState().FindMonitor(index);
+    if (index == options_.index) {
+      monitors.push_back({index, log_.GetCertifier().GetStatus().process_nonce});
+    } else if (acceptors_.GetSilence(MakeMonitorPeer(index)) >= options_.witness_replacement_delay) {
+      continue;
+    } else if (status != nullptr && acceptors_.IsAnswering(MakeMonitorPeer(index))) {
+      monitors.push_back({index, status->process_nonce});
+    } else if (named != nullptr) {
+      monitors.push_back(*named);
+    }
+  }
+  return monitors;
+}
+
+}  // namespace kaskade

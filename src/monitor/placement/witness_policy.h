@@ -1,0 +1,45 @@
+#pragma once
+
+#include "liveness/failure_arbiter.h"
+#include "monitor/epochs/epoch_builder.h"
+#include "monitor/epochs/epoch_log.h"
+#include "monitor/report_table.h"
+
+namespace kaskade {
+
+struct WitnessCandidate {
+  NodeId node = 0;
+  std::string_view rack;
+  bool is_witness = false;  // Of the base.
+  bool is_running = false;
+  bool is_failed = false;  // It has been down for so long that another node should replace it.
+};
+
+// Rule E1. Returns up to kMaxWitnessCount of `candidates`, in node order, taken from the racks in turn. With three or
+// more racks, none holds over a third of them, or two of five. It keeps the present witnesses where it can.
+std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candidates);
+
+// Names the witnesses and the monitor processes of each epoch, and raises the cluster version once there are witnesses.
+class WitnessPolicy {
+ public:
+  WitnessPolicy(const MonitorOptions& options, const EpochLog& log, const ReportTable& reports,
+                const FailureArbiter& arbiter)
+      : options_(options), log_(log), acceptors_(log.GetAcceptors()), reports_(reports), arbiter_(arbiter) {}
+
+  // Whether the next epoch may have witnesses: the cluster has them or is new, or all its servers have acceptors.
+  bool MayNameWitnesses() const;
+  // Call after the last change of a node.
+  void UpdateWitnesses(EpochBuilder& builder) const;
+
+ private:
+  std::vector<NodeId> ChooseNodes(const EpochBuilder& builder) const;
+  std::vector<NamedMonitor> ListMonitors() const;
+
+  const MonitorOptions& options_;
+  const EpochLog& log_;
+  const AcceptorTable& acceptors_;
+  const ReportTable& reports_;
+  const FailureArbiter& arbiter_;
+};
+
+}  // namespace kaskade
