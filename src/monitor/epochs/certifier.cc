@@ -198,8 +198,9 @@ bool Certifier::HasQuorum(bool counts_refusals) const {
     return true;
   }
   if (KASKADE_PLANTED_BUG("shrink_restart_quorum")) ++tally.reply_count;
-  // Rule E4: more witnesses than tolerated may have been restored, if none supplies a reported epoch.
-  if (tally.HasRestartQuorum() && claims_.GetHighestEpoch() == state_.map.epoch) return true;
+  // Rule E4: more witnesses than tolerated may have been restored, if none supplies a reported epoch. Only
+  // a granted prepare shows whether one does.
+  if (tally.HasRestartQuorum() && (counts_refusals || claims_.GetHighestEpoch() == state_.map.epoch)) return true;
   return is_override_on_ && next_prepare_time_ == kNever && !acceptors_.HasUnfetchedOffer() &&
          clock_.now >= phase_start_time_ + options_.witness_timeout;
 }
