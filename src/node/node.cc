@@ -6,7 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/codec.h"
 #include "base/instrumentation.h"
 #include "base/log.h"
 #include "base/status.h"
@@ -18,7 +17,6 @@
 #include "node/status_reporter.h"
 #include "replication/log/divergence.h"
 #include "replication/log/log.h"
-#include "replication/log/term_ends.h"
 #include "store/loss_mark.h"
 #include "wire/message_validation.h"
 
@@ -33,34 +31,12 @@ StoredLog GetStoredLog(const StoredGroup& stored) {
   return {group, snapshot.lineage, tail.empty() ? snapshot.applied : tail.back().record.position};
 }
 
-InspectReply InspectStoredGroups(const InspectRequest& request, const std::vector<StoredGroup>& groups, Store& store) {
-  InspectReply reply{.tag = request.tag};
-  const std::set<GroupId> requested_groups(request.groups.begin(), request.groups.end());
-  for (const StoredGroup& stored : groups) {
-    if (!requested_groups.contains(stored.group)) continue;
-    const StoredLog log = GetStoredLog(stored);
-    const bool is_unfinished = log.last == kUnfinishedCopyPosition;
-    reply.groups.push_back({.group = stored.group,
-                            .lineage = is_unfinished ? kDamagedLineage : log.lineage,
-                            .last = log.last,
-                            .commit_index = stored.snapshot.applied.index,
-                            .missing_count = store.GetMissingCount(stored.group)});
-    if (!is_unfinished) reply.groups.back().description = Encode(ListLastRequests(store, stored));
-    if (std::ranges::any_of(stored.tail, &LogEntry::LacksPayload))
-      reply.gauges.push_back({kDamagedTailGauge, stored.group});
-  }
-  return reply;
-}
-
 std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, const EpochMark& mark,
                                       DiskProofScope proof_scope) {
   std::vector<StoredLog> logs;
-  if (mark.GetEpoch() != 0 || mark.IsDamaged()) {
-    const LogPosition position = {mark.GetEpoch(), static_cast<LogIndex>(proof_scope)};
-    logs.push_back({kEpochMarkGroup, mark.IsDamaged() ? kDamagedLineage : 0, position});
-  }
+  if (mark.GetEpoch() != 0) logs.push_back({kEpochMarkGroup, 0, {mark.GetEpoch(), static_cast<LogIndex>(proof_scope)}});
   for (const StoredGroup& stored : groups) {
-    if (stored.group != kLossMarkGroup) logs.push_back(GetStoredLog(stored));
+    if (stored.group < kFirstReservedGroup) logs.push_back(GetStoredLog(stored));
   }
   return logs;
 }
@@ -80,7 +56,7 @@ class NodeImpl final : public Node, private ControlPlane {
             [this](const MapDelta& delta) { return data_service_ && data_service_->SkipsKnownRow(delta); }),
         disk_trust_(store, proof_memory),
         recovered_groups_(store.TakeRecoveredGroups()),
-        epoch_mark_(clock, store, std::ranges::count(recovered_groups_, kLossMarkGroup, &StoredGroup::group) != 0),
+        epoch_mark_(clock, store),
         boot_nonce_(options_.seed) {
     std::erase_if(recovered_groups_, [](const StoredGroup& stored) {
       return stored.group == kEpochMarkGroup || stored.group == kStopRecordGroup;
@@ -127,7 +103,7 @@ class NodeImpl final : public Node, private ControlPlane {
   TimePoint Poll() override {
     if (exit_status_) return kNever;
     witness_.Poll();
-    // If etcd has lost the epoch of the boot, no map may ever reach it. Otherwise the same request gets the same reply.
+    // If the epoch of the boot is abandoned, no map may ever reach it. Otherwise the same request gets the same reply.
     if (!data_service_ && clock_.now >= boot_map_deadline_ && !KASKADE_PLANTED_BUG("await_lost_boot"))
       detector_.reset();
     if (!detector_) return PollBoot();
@@ -163,7 +139,7 @@ class NodeImpl final : public Node, private ControlPlane {
     if (!prober_ || !prober_->HandleHint(node)) SuspectNode(node);
   }
 
-  void RecordRow(const GroupRow& row) override { epoch_mark_.RecordRow(row); }
+  void RecordRow(const GroupRow& row) override { epoch_mark_.RecordEpoch(RoundDownToEpoch(row.version)); }
   void RecordEpoch(Epoch epoch) override { epoch_mark_.RecordEpoch(epoch); }
   bool IsMonitored() const override { return detector_->IsMonitored(); }
   void SendToMonitors(Message message) override { network_.Multicast(monitors_, message); }
@@ -191,14 +167,10 @@ class NodeImpl final : public Node, private ControlPlane {
     } else if (const auto* status = std::get_if<StatusRequest>(&message)) {
       map_follower_.ExpectEpoch(status->map_epoch);
       if (data_service_) reporter_->AnswerStatusRequest(sender);
-      // Only a monitor that rebuilds the map sends epoch 0.
-      if (!detector_ && status->map_epoch == 0) network_.Send(sender, epoch_mark_.MakeKnownNodes(boot_nonce_));
     } else if (const auto* beacon = std::get_if<RelayedBeacon>(&message)) {
       if (from_monitor) ForwardBeacon(sender, *beacon);
     } else if (const auto* inspect = std::get_if<InspectRequest>(&message); inspect != nullptr && data_service_) {
       network_.Send(sender, data_service_->Inspect(*inspect));
-    } else if (inspect != nullptr && from_monitor) {
-      network_.Send(sender, InspectStoredGroups(*inspect, recovered_groups_, store_));
     } else {
       return false;
     }
@@ -245,7 +217,7 @@ class NodeImpl final : public Node, private ControlPlane {
     deadline = std::min(deadline, map_follower_.Poll());
     // The status has no timer of its own: the heartbeats wake an idle node often enough.
     if (reporter_ && reporter_->IsCheckDue()) {
-      epoch_mark_.SyncMapAfterDelay(GetMap(), options_.epoch_mark_delay);
+      epoch_mark_.SyncEpochAfterDelay(GetMap().epoch, options_.epoch_mark_delay);
       reporter_->CheckStatus();
     }
     return stop_deadline_ ? std::min(deadline, PollStop()) : deadline;
@@ -323,7 +295,7 @@ class NodeImpl final : public Node, private ControlPlane {
       return;
     }
     generation_ = record.generation;
-    epoch_mark_.RecordMap(map);
+    epoch_mark_.RecordEpoch(map.epoch);
     store_.RequestSync();  // The next boot keeps its proof only if the store has this epoch (rule O).
     ControlPlane& control_plane = *this;
     data_service_ = DataService::Create(options_.group, map.GetMember(options_.id), incarnation_, clock_, map, store_,

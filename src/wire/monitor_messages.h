@@ -83,7 +83,7 @@ struct GroupInspection {
   LogIndex commit_index = 0;
   uint64_t missing_count = 0;
   std::vector<std::string> missing_keys;  // The first few.
-  // Its role, and on whom it waits. A node that is booting sends the encoded result of ListLastRequests instead.
+  // Its role, and on whom it waits.
   std::string description;
 };
 

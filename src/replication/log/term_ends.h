@@ -18,10 +18,6 @@ inline constexpr LogPosition kHistoryStart = {0, 1};
 
 // Returns the saved term ends of `group` that precede the term and the index of `first_result`, in order.
 std::vector<LogPosition> LoadTermEnds(Store& store, GroupId group, LogPosition first_result);
-// Returns the position of the last request of each term in the log of `stored`, committed or not, in order. The oldest
-// terms may be missing. Omits the requests after the last one that may have changed an object. Returns only
-// kHistoryStart if the log is known to have had no such request.
-std::vector<LogPosition> ListLastRequests(Store& store, const StoredGroup& stored);
 // Replaces the saved ones. Requires: `term_ends` is in order, and omits no term that has a committed request.
 void SaveTermEnds(Store& store, GroupId group, std::vector<LogPosition> term_ends);
 
