@@ -32,7 +32,7 @@ BallotCoverage::BallotCoverage(Cluster& cluster) : cluster_(cluster) {
                           [](const auto& /*other*/) {}},
                message);
   });
-  cluster.etcd.AddObserver(std::bind_front(&BallotCoverage::HandleEpoch, this));
+  cluster.history.AddObserver(std::bind_front(&BallotCoverage::HandleEpoch, this));
 }
 
 void BallotCoverage::HandleAppend(PeerId sender, const Append& append) {
@@ -43,7 +43,6 @@ void BallotCoverage::HandleAppend(PeerId sender, const Append& append) {
   const GroupRow& row = cluster_.GetMap().groups[header.group];
   if (row.lineage != 0 && header.term.value() > row.lineage) KASKADE_COVER("ballot: in a new lineage");
   if (cluster_.etcd.WasRestored()) KASKADE_COVER("ballot: after a restore of etcd");
-  if (cluster_.etcd.GetState().held_groups.contains(header.group)) KASKADE_COVER("ballot: in a held group");
   const bool is_relayed = row.term == RemoveBallot(header.term) && AllowsTakeover(row) &&
                           GetBallotOwner(row, header.term).node != sender.id;
   if (is_relayed) KASKADE_COVER("ballot: a relayed append");

@@ -17,6 +17,27 @@ const MemoryGroup* Cluster::FindDurableGroup(Member member, GroupId group) const
   return GetMap().GetMember(member.node) == member ? nodes[member.node].GetDurableImage().FindGroup(group) : nullptr;
 }
 
+bool Cluster::HasExcessWitnessLoss(NodeId lost_node) const {
+  const auto has_lost_state = [&](const Witness& witness) {
+    return witness.node == lost_node || !nodes[witness.node].RemembersProcess(witness.process_nonce);
+  };
+  const auto has_excess_loss = [&](const WitnessSet& witnesses) {
+    return std::cmp_greater(std::ranges::count_if(witnesses.nodes, has_lost_state),
+                            GetToleratedLossCount(witnesses.nodes.size()));
+  };
+  return has_excess_loss(history.GetState().witnesses) || has_excess_loss(history.GetBaseWitnesses());
+}
+
+bool Cluster::CanLoseWitnessFile(NodeId node) const {
+  const Scenario& scenario = environment.scenario;
+  if (!scenario.restores_etcd) return true;
+  return scenario.forgetful_witness == kNoNode ? !HasExcessWitnessLoss(node) : node == scenario.forgetful_witness;
+}
+
+void Cluster::SendCommand(const AdminRequest& request) {
+  for (MonitorProcess& monitor : monitors) monitor.DeliverMessage({Role::kAdmin, 0}, request);
+}
+
 bool HoldsEntry(const MemoryGroup* group, LogPosition position) {
   return group != nullptr &&
          (group->snapshot.applied.index >= position.index || FindTailEntry(*group, position) != nullptr);

@@ -9,6 +9,7 @@
 
 #include "simulation/etcd.h"
 #include "simulation/fabric.h"
+#include "simulation/map_history.h"
 #include "simulation/monitor_process.h"
 #include "simulation/node_process.h"
 
@@ -17,9 +18,9 @@ namespace kaskade::simulation {
 // The processes of a run, and the damage that has been done to them.
 struct Cluster {
   explicit Cluster(Environment& run_environment)
-      : environment(run_environment), fabric(environment), etcd(environment) {}
+      : environment(run_environment), fabric(environment), etcd(environment), history(environment) {}
 
-  const ClusterMap& GetMap() const { return etcd.GetMap(); }
+  const ClusterMap& GetMap() const { return history.GetState().map; }
   // Returns what `member` holds durably of `group`, or held when it was destroyed. Returns null if it holds nothing.
   const MemoryGroup* FindDurableGroup(Member member, GroupId group) const;
   // Returns what `member` held of `group` before the rollback of `rolled_back_disk`, or null.
@@ -37,10 +38,17 @@ struct Cluster {
   bool IsIntact(Member member) const {
     return GetMap().GetMember(member.node) == member && !destroyed_disks.contains(member);
   }
+  // Whether over f witnesses of the newest epoch or of its base have lost state, if `lost_node` counts as one.
+  bool HasExcessWitnessLoss(NodeId lost_node = kNoNode) const;
+  // Whether the fault model lets `node` lose its witness file now.
+  bool CanLoseWitnessFile(NodeId node) const;
+  // Delivers `request` to every monitor.
+  void SendCommand(const AdminRequest& request);
 
   Environment& environment;
   Fabric fabric;
   Etcd etcd;
+  MapHistory history;
   std::deque<NodeProcess> nodes;
   std::deque<MonitorProcess> monitors;
 

@@ -45,6 +45,10 @@ std::string DescribeValue(const T& value) {
   } else if constexpr (std::is_same_v<T, LogPosition> || std::is_same_v<T, ObjectRecord> ||
                        std::is_same_v<T, LogEntry> || std::is_same_v<T, GroupRow>) {
     return Describe(value);
+  } else if constexpr (std::is_same_v<T, StateRecord>) {
+    return fmt::format("<{} after {}>", value.epoch, value.base_epoch);
+  } else if constexpr (std::is_same_v<T, decltype(MonitorOptions::on_certified)>) {
+    return "-";
   } else if constexpr (std::is_same_v<T, GroupHeader>) {
     return fmt::format("G{} t{} v{}{}", value.group, value.term, value.row_version, value.row ? " +row" : "");
   } else if constexpr (requires { value.has_value(); }) {
@@ -89,6 +93,8 @@ std::string Describe(const NodeRecord& record) {
                      record.up ? "up" : "down", record.in ? "in" : "out", record.evicted ? " evicted" : "",
                      record.slow ? " slow" : "", record.full ? " full" : "");
 }
+
+std::string Describe(const WitnessSet& witnesses) { return DescribeValue(witnesses); }
 
 std::string Describe(const Message& message) {
   return std::visit(

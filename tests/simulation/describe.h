@@ -5,6 +5,7 @@
 #include <string>
 
 #include "wire/network.h"
+#include "witness/quorum.h"
 
 namespace kaskade::simulation {
 
@@ -13,6 +14,7 @@ std::string Describe(LogPosition position);
 std::string Describe(const ObjectRecord& record);
 std::string Describe(const LogEntry& entry);
 std::string Describe(const GroupRow& row);
+std::string Describe(const WitnessSet& witnesses);
 std::string Describe(const NodeRecord& record);
 std::string Describe(const Message& message);
 

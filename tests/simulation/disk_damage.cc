@@ -17,7 +17,7 @@ void DiskDamage::TakeSnapshotsPeriodically() {
   Environment& environment = cluster_.environment;
   if (!environment.AreFaultsActive()) return;
   const NodeProcess& node = environment.random.DrawElement(cluster_.nodes);
-  snapshots_[node.GetNodeId()].push_back(node.GetDurableImage());
+  snapshots_[node.GetNodeId()].push_back({node.GetDurableImage(), node.GetWitnessImage()});
   environment.Schedule(environment.scenario.fault_time / 30, [this] { TakeSnapshotsPeriodically(); });
 }
 
@@ -33,11 +33,11 @@ bool DiskDamage::HasOtherCopy(GroupId group, const ObjectRecord& record, NodeId 
 }
 
 bool DiskDamage::CanLoseDisk(const NodeProcess& node) const {
-  if (cluster_.rolled_back_disk) return false;
+  if (cluster_.rolled_back_disk || !cluster_.CanLoseWitnessFile(node.GetNodeId())) return false;
   const ClusterMap& map = cluster_.GetMap();
   for (const NodeProcess& other : cluster_.nodes) {
     const bool is_registered =
-        cluster_.etcd.GetState().GetLedger(other.GetNodeId()).store_id == other.GetImage().identity.store_id;
+        cluster_.history.GetState().GetLedger(other.GetNodeId()).store_id == other.GetImage().identity.store_id;
     if (!is_registered || other.GetImage().identity.store_id == 0 ||
         !cluster_.IsIntact(map.GetMember(other.GetNodeId()))) {
       return false;
@@ -68,12 +68,13 @@ bool DiskDamage::CanLoseDisk(const NodeProcess& node) const {
   return true;
 }
 
-void DiskDamage::ReplaceDisk(NodeProcess& node, MemoryImage image) {
+void DiskDamage::ReplaceDisk(NodeProcess& node, DiskImage image) {
   node.Kill(cluster_.environment.random.DrawFlag(0.3));
   KASKADE_TRACE(cluster_.environment, "FAULT n{} gets a disk at sequence {} instead of {}", node.GetNodeId(),
-                image.sequence, node.GetImage().sequence);
+                image.store.sequence, node.GetImage().sequence);
   cluster_.destroyed_disks.emplace(cluster_.GetMap().GetMember(node.GetNodeId()), node.GetImage());
-  node.ReplaceDisk(std::move(image));
+  node.ReplaceDisk(std::move(image.store));
+  node.ReplaceWitnessFile(std::move(image.witness));
 }
 
 bool DiskDamage::Wipe(NodeProcess& node) {
@@ -83,31 +84,36 @@ bool DiskDamage::Wipe(NodeProcess& node) {
 }
 
 bool DiskDamage::RollBack(NodeProcess& node) {
-  std::vector<MemoryImage>& snapshots = snapshots_[node.GetNodeId()];
+  std::vector<DiskImage>& snapshots = snapshots_[node.GetNodeId()];
   if (snapshots.empty() || !CanLoseDisk(node)) return false;
   if (cluster_.environment.scenario.hides_rollbacks) return RollBackUndetectably(node, snapshots.back());
-  const MemoryImage& snapshot = cluster_.environment.random.DrawElement(snapshots);
+  const DiskImage& disk = cluster_.environment.random.DrawElement(snapshots);
+  const MemoryImage& snapshot = disk.store;
   // The loss of only those writes that the monitors have not yet heard of is left to RollBackUndetectably.
   const bool is_same_store = snapshot.identity.store_id == node.GetImage().identity.store_id;
-  if (is_same_store && snapshot.sequence >= cluster_.etcd.GetSavedSequence(node.GetNodeId())) return false;
-  for (const FormerStore& former : cluster_.etcd.GetState().GetLedger(node.GetNodeId()).former_stores) {
+  if (is_same_store &&
+      snapshot.sequence >= cluster_.etcd.GetSavedSequence(cluster_.GetMap().GetMember(node.GetNodeId())))
+    return false;
+  for (const FormerStore& former : cluster_.history.GetState().GetLedger(node.GetNodeId()).former_stores) {
     if (former.store_id == snapshot.identity.store_id && snapshot.sequence >= former.sequence) return false;
   }
-  ReplaceDisk(node, snapshot);
+  ReplaceDisk(node, disk);
   return true;
 }
 
-bool DiskDamage::RollBackUndetectably(NodeProcess& node, const MemoryImage& snapshot) {
+bool DiskDamage::RollBackUndetectably(NodeProcess& node, const DiskImage& disk) {
+  const MemoryImage& snapshot = disk.store;
   const MemoryImage& image = node.GetDurableImage();
   if (snapshot.identity.store_id != image.identity.store_id ||
       snapshot.identity.boot_count != image.identity.boot_count || snapshot.sequence == image.sequence ||
-      snapshot.sequence < cluster_.etcd.GetSavedSequence(node.GetNodeId())) {
+      snapshot.sequence < cluster_.etcd.GetSavedSequence(cluster_.GetMap().GetMember(node.GetNodeId()))) {
     return false;
   }
   node.Kill(cluster_.environment.random.DrawFlag(0.3));
   KASKADE_TRACE(cluster_.environment, "FAULT n{} silently returns to sequence {}", node.GetNodeId(), snapshot.sequence);
   cluster_.rolled_back_disk.emplace(cluster_.GetMap().GetMember(node.GetNodeId()), node.GetImage());
   node.ReplaceDisk(snapshot);
+  node.ReplaceWitnessFile(disk.witness);
   return true;
 }
 

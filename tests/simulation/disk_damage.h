@@ -30,7 +30,7 @@ class DiskDamage {
   // Whether every group has recovered from all earlier damage so far that it survives the loss of `node`.
   bool CanLoseDisk(const NodeProcess& node) const;
   // Kills `node`, and counts its member as destroyed.
-  void ReplaceDisk(NodeProcess& node, MemoryImage image);
+  void ReplaceDisk(NodeProcess& node, DiskImage image);
 
  private:
   void TakeSnapshotsPeriodically();
@@ -40,12 +40,12 @@ class DiskDamage {
   bool HasPastMemberCopy(GroupId group, const ObjectRecord& record, NodeId lost_node) const;
   void CorruptCopy(NodeProcess& node, GroupId group, const ObjectRecord& record);
   // Requires: the scenario waits for all voters, which promises to survive this.
-  bool RollBackUndetectably(NodeProcess& node, const MemoryImage& snapshot);
+  bool RollBackUndetectably(NodeProcess& node, const DiskImage& disk);
   void CorruptEntry(const NodeProcess& node, GroupId group, LogEntry& entry);
 
   Cluster& cluster_;
   const Invariants& invariants_;
-  std::vector<std::vector<MemoryImage>> snapshots_;  // By node.
+  std::vector<std::vector<DiskImage>> snapshots_;  // By node.
 };
 
 }  // namespace kaskade::simulation

@@ -6,78 +6,58 @@
 
 namespace kaskade::simulation {
 
-std::optional<GroupRow> Etcd::FindRow(GroupId group, RowVersion version) const {
-  const auto found = rows_.find({group, RemoveBallot(version)});
-  if (found == rows_.end()) return std::nullopt;
-  GroupRow row = found->second;
-  row.version = version;
-  return row;
-}
-
-Sequence Etcd::GetSavedSequence(NodeId node) const {
-  if (sequences_.size() < environment_.scenario.monitor.monitor_count) return 0;
+Sequence Etcd::GetSavedSequence(Member member) const {
+  if (contents_.sequences.size() < environment_.scenario.monitor.monitor_count) return 0;
   Sequence lowest = UINT64_MAX;
-  for (const auto& [index, value] : sequences_) {
+  for (const auto& [index, value] : contents_.sequences) {
     const auto entries = Decode<std::vector<SequenceTable::Entry>>(value).value();
-    const bool is_saved = node < entries.size() && entries[node].generation == GetMap().GetNode(node).generation;
-    lowest = std::min(lowest, is_saved ? entries[node].sequence : 0);
+    const bool is_saved = member.node < entries.size() && entries[member.node].generation == member.generation;
+    lowest = std::min(lowest, is_saved ? entries[member.node].sequence : 0);
   }
   return lowest;
 }
 
 Status Etcd::Append(Epoch expected_head, StoredEpoch record) {
-  if (expected_head != GetHead()) return {StatusCode::kConditionFailed, "the head has moved"};
-  const Result<EpochRecord> decoded = DecodeEpochRecord(record.value);
-  const ClusterMap previous = GetMap();
-  AcceptRestoredMap();
-  if (!decoded.ok() || !state_.ApplyRecord(*decoded)) throw Failure("epoch {} is invalid", record.epoch);
-  records_.push_back(std::move(record));
-  for (const NodeChange& change : decoded->delta.nodes) {
-    KASKADE_TRACE(environment_, "EPOCH {} n{} {}", GetMap().epoch, change.node, Describe(change.record));
-  }
-  for (const RowChange& change : decoded->delta.rows) {
-    KASKADE_TRACE(environment_, "EPOCH {} G{} {}", GetMap().epoch, change.group, Describe(change.row));
-    if (!state_.held_groups.contains(change.group)) lost_rows_.erase(change.group);
-    rows_[{change.group, change.row.version}] = change.row;
-  }
-  for (const Observer& observer : observers_) observer(previous, decoded->delta);
+  if (expected_head != contents_.head) return {StatusCode::kConditionFailed, "the head has moved"};
+  KASKADE_TRACE(environment_, "etcd appends {} after {}", record.epoch, expected_head);
+  if (environment_.scenario.restores_etcd) snapshots_.push_back(contents_);
+  contents_.head = record.epoch;
+  contents_.records[record.epoch] = std::move(record.value);
   return {};
 }
 
 EpochRange Etcd::Read(Epoch known_epoch) const {
-  return {GetHead(), {std::ranges::upper_bound(records_, known_epoch, {}, &StoredEpoch::epoch), records_.end()}};
+  EpochRange range{.head = contents_.head};
+  if (contents_.compacted.epoch > known_epoch) range.records.push_back(contents_.compacted);
+  for (auto record = contents_.records.upper_bound(known_epoch); record != contents_.records.end(); ++record) {
+    range.records.push_back({record->first, record->second});
+  }
+  return range;
 }
 
 void Etcd::Compact(StoredEpoch snapshot) {
-  const auto replaced = std::ranges::find(records_, snapshot.epoch, &StoredEpoch::epoch);
-  if (replaced != records_.end()) *records_.erase(records_.begin(), replaced) = std::move(snapshot);
+  if (!contents_.records.contains(snapshot.epoch)) return;
+  contents_.records.erase(contents_.records.begin(), contents_.records.upper_bound(snapshot.epoch));
+  contents_.compacted = std::move(snapshot);
 }
 
 std::vector<std::string> Etcd::ExchangeSequences(uint32_t monitor_index, std::string value,
                                                  const std::vector<std::string>& known_values) {
-  const bool is_known = !sequences_.contains(monitor_index) || Contains(known_values, sequences_[monitor_index]);
-  if (!value.empty() && is_known) sequences_[monitor_index] = std::move(value);
+  std::map<uint32_t, std::string>& sequences = contents_.sequences;
+  const bool is_known = !sequences.contains(monitor_index) || Contains(known_values, sequences[monitor_index]);
+  if (!value.empty() && is_known) sequences[monitor_index] = std::move(value);
   std::vector<std::string> values;
-  values.reserve(sequences_.size());
-  for (const auto& [index, stored] : sequences_) values.push_back(stored);
+  values.reserve(sequences.size());
+  for (const auto& [index, stored] : sequences) values.push_back(stored);
   return values;
 }
 
 void Etcd::RestoreSnapshot() {
-  const Snapshot& snapshot = snapshot_.value();
+  Random& random = environment_.random;
+  contents_ =
+      *random.DrawOneOf({&snapshots_.back(), &snapshots_.back(), &random.DrawElement(snapshots_), &snapshots_[0]});
   was_restored_ = true;
-  restored_state_ = snapshot.state;
-  for (GroupId group = 0; group < GetMap().groups.size(); ++group) lost_rows_[group] = GetMap().groups[group];
-  records_ = snapshot.records;
-  sequences_ = snapshot.sequences;
-}
-
-EpochNotice Etcd::CommitEpoch(const EpochBuilder& builder) {
-  EpochRecord record = builder.MakeRecord();
-  record.leader_index = state_.leader_index;
-  EpochNotice notice{Encode(record)};
-  if (!Append(GetMap().epoch, {record.delta.epoch, notice.record}).ok()) throw Failure("cannot commit an epoch");
-  return notice;
+  KASKADE_TRACE(environment_, "FAULT etcd is restored to head {}", contents_.head);
 }
 
 }  // namespace kaskade::simulation

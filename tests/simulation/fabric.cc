@@ -40,6 +40,12 @@ Fabric::Link& Fabric::GetLink(const Process& sender, const Process& receiver) {
   return links_[sender.GetIndex()][receiver.GetIndex()];
 }
 
+void Fabric::CutLink(const Process& sender, const Process& receiver, bool holds_messages, TimePoint end_time) {
+  Link& link = GetLink(sender, receiver);
+  TimePoint& until = holds_messages ? link.holding_until : link.dropping_until;
+  until = std::max(until, end_time);
+}
+
 bool Fabric::IsCongested(const Process& sender, PeerId peer) const {
   const Process* receiver = FindProcess(peer);
   return receiver != nullptr &&

@@ -43,6 +43,8 @@ class Fabric {
   bool IsConnected(const Process& process, PeerId peer) const;
 
   Link& GetLink(const Process& sender, const Process& receiver);
+  // Until `end_time`, messages from `sender` to `receiver` are delayed if `holds_messages`, and otherwise lost.
+  void CutLink(const Process& sender, const Process& receiver, bool holds_messages, TimePoint end_time);
   // Delays the messages of type `Body` that are sent to `receiver` before `time` until then.
   template <typename Body>
   void HoldMessages(const Process& receiver, TimePoint time) {

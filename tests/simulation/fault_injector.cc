@@ -41,7 +41,11 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
       editor_(cluster) {
   cluster.fabric.AddObserver(std::bind_front(&FaultInjector::HandleMessage, this));
   ScheduleRandomFault();
-  if (environment_.scenario.restores_etcd) etcd_restore_.emplace(cluster, invariants);
+  if (environment_.scenario.restores_etcd) {
+    history_faults_.emplace(cluster);
+  } else {
+    overriding_operator_.emplace(cluster);
+  }
   if (environment_.scenario.trusts_disks) trusting_operator_.emplace(cluster);
   if (environment_.scenario.unmounts_disks) unmounted_disks_.emplace(cluster, damage_);
 }
@@ -143,8 +147,7 @@ void FaultInjector::InjectFault(NodeProcess& node, GroupId group) {
     case FaultKind::kRetarget:
       return editor_.ReplaceTarget(group);
     case FaultKind::kDrain:
-      editor_.Drain(id);
-      return environment_.ScheduleAt(end_time, [this, id] { editor_.Add(id); });
+      return editor_.DrainUntil(id, end_time);
     case FaultKind::kKillMonitor:
       return KillUntil(DrawProcess(Role::kMonitor), random_.DrawFlag(0.5), end_time);
     case FaultKind::kEtcdOutage:
@@ -174,8 +177,8 @@ void FaultInjector::InjectNetworkFault(FaultKind kind, NodeProcess& node, TimePo
   const bool cuts_outgoing = random_.DrawFlag(0.7);
   const bool cuts_incoming = !cuts_outgoing || random_.DrawFlag(0.6);
   const auto separate = [&](const Process& inside, const Process& outside) {
-    if (cuts_outgoing) CutLink(inside, outside, holds_messages, end_time);
-    if (cuts_incoming) CutLink(outside, inside, holds_messages, end_time);
+    if (cuts_outgoing) cluster_.fabric.CutLink(inside, outside, holds_messages, end_time);
+    if (cuts_incoming) cluster_.fabric.CutLink(outside, inside, holds_messages, end_time);
   };
   if (kind == FaultKind::kIsolate) {
     // Clients that still reach an isolated primary are what makes it dangerous.
@@ -212,8 +215,9 @@ void FaultInjector::OfferBallot(GroupId group) {
     const NodeId successor = random_.DrawElement(successors);
     const TimePoint end_time = environment_.GetFaultEnd(random_.DrawDuration(5ms, 500ms));
     if (random_.DrawFlag(0.3)) cluster_.fabric.HoldMessages<Offer>(cluster_.nodes[successor], end_time);
-    if (random_.DrawFlag(0.4)) CutLink(cluster_.nodes[successor], cluster_.nodes[primary], true, end_time);
-    if (random_.DrawFlag(0.4)) CutLink(cluster_.nodes[successor], node, true, end_time);
+    if (random_.DrawFlag(0.4))
+      cluster_.fabric.CutLink(cluster_.nodes[successor], cluster_.nodes[primary], true, end_time);
+    if (random_.DrawFlag(0.4)) cluster_.fabric.CutLink(cluster_.nodes[successor], node, true, end_time);
     node.Run([&node, primary, successor] { node.GetNode()->GetDataService()->ReplacePrimary(primary, successor); });
     if (!random_.DrawFlag(0.4)) continue;
     environment_.ScheduleAt(environment_.GetFaultEnd(DrawProtocolDelay(1)),
@@ -275,12 +279,6 @@ void FaultInjector::DeclareLostPeriodically(std::vector<Member> lost) {
 void FaultInjector::KillUntil(Process& process, bool is_power_loss, TimePoint end_time) {
   process.Kill(is_power_loss);
   environment_.ScheduleAt(end_time, [&process] { process.Start(); });
-}
-
-void FaultInjector::CutLink(const Process& sender, const Process& receiver, bool holds_messages, TimePoint end_time) {
-  Fabric::Link& link = cluster_.fabric.GetLink(sender, receiver);
-  TimePoint& until = holds_messages ? link.holding_until : link.dropping_until;
-  until = std::max(until, end_time);
 }
 
 Duration FaultInjector::DrawProtocolDelay(int step_count) {

@@ -4,8 +4,9 @@
 
 #include "simulation/cluster.h"
 #include "simulation/disk_damage.h"
-#include "simulation/etcd_restore.h"
+#include "simulation/history_faults.h"
 #include "simulation/map_editor.h"
+#include "simulation/overriding_operator.h"
 #include "simulation/trusting_operator.h"
 #include "simulation/unmounted_disks.h"
 
@@ -40,7 +41,6 @@ class FaultInjector {
   void DeclareLostPeriodically(std::vector<Member> lost);
 
   void KillUntil(Process& process, bool is_power_loss, TimePoint end_time);
-  void CutLink(const Process& sender, const Process& receiver, bool holds_messages, TimePoint end_time);
   Process& DrawProcess(Role role);
   // Returns a time of up to `step_count` exchanges with a sync each.
   Duration DrawProtocolDelay(int step_count);
@@ -52,7 +52,8 @@ class FaultInjector {
   MapEditor editor_;
   std::optional<FollowerCut> planned_cut_;
   uint32_t triggered_fault_count_ = 0;
-  std::optional<EtcdRestore> etcd_restore_;
+  std::optional<HistoryFaults> history_faults_;
+  std::optional<OverridingOperator> overriding_operator_;
   std::optional<TrustingOperator> trusting_operator_;
   std::optional<UnmountedDisks> unmounted_disks_;
 };

@@ -9,7 +9,7 @@ namespace kaskade::simulation {
 
 Invariants::Invariants(Cluster& cluster) : cluster_(cluster), logs_(cluster.environment.scenario.monitor.group_count) {
   cluster.fabric.AddObserver(std::bind_front(&Invariants::HandleMessage, this));
-  cluster.etcd.AddObserver(std::bind_front(&Invariants::HandleEpoch, this));
+  cluster.history.AddObserver(std::bind_front(&Invariants::HandleEpoch, this));
   CheckAllPayloadsPeriodically();
 }
 
@@ -118,7 +118,7 @@ void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) 
 }
 
 void Invariants::CheckRacks(const MapDelta& delta) {
-  const MonitorState& state = cluster_.etcd.GetState();
+  const MonitorState& state = cluster_.history.GetState();
   std::set<std::string> planned_racks;
   std::set<std::string> remaining_racks;
   for (NodeId node = 0; node < state.map.nodes.size(); ++node) {
@@ -128,8 +128,7 @@ void Invariants::CheckRacks(const MapDelta& delta) {
   }
   has_lacked_racks_ |=
       !state.map.groups.empty() && (planned_racks.size() < kReplicaCount || remaining_racks.size() < 2);
-  // `rebuild-map` must take the voters from the logs that it finds, whatever their racks.
-  if (has_lacked_racks_ || cluster_.etcd.WasRestored()) return;
+  if (has_lacked_racks_) return;
   for (const auto& [group, row] : delta.rows) {
     if (cluster_.misplaced_groups.contains(group)) continue;
     std::set<std::string> voter_racks;
@@ -149,10 +148,7 @@ void Invariants::CheckEntryCopies(GroupId group, LogPosition position) const {
     return HoldsEntry(cluster_.FindDurableGroup(voter, group), position) ||
            HoldsEntry(cluster_.FindRolledBackGroup(voter, group), position);
   };
-  ptrdiff_t count = std::ranges::count_if(row.voters, holds_entry);
-  if (const GroupRow* lost_row = cluster_.etcd.FindLostRow(group)) {
-    count = std::max(count, std::ranges::count_if(lost_row->voters, holds_entry));
-  }
+  const ptrdiff_t count = std::ranges::count_if(row.voters, holds_entry);
   if (count < 2) {
     throw Failure("entry copies: committed entry {} of G{} is durable on {} voters of {}", Describe(position), group,
                   count, Describe(row));

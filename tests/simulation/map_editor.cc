@@ -4,56 +4,64 @@
 
 #include "map/rack_rule.h"
 #include "monitor/admin/admin_changes.h"
-#include "monitor/held_groups.h"
 #include "monitor/placement/voter_changes.h"
 #include "wire/copy_progress.h"
 
 namespace kaskade::simulation {
 
-void MapEditor::Commit(EpochBuilder& builder) {
-  ApplyHoldRules(builder);
-  // The map of a restored etcd may lack an epoch that a node has seen, which only monitors check.
-  if (!builder.HasChanges() || cluster_.etcd.WasRestored()) return;
-  const EpochNotice notice = cluster_.etcd.CommitEpoch(builder);
-  for (MonitorProcess& monitor : cluster_.monitors) {
-    const auto sender = static_cast<uint32_t>((monitor.GetId().id + 1) % cluster_.monitors.size());
-    monitor.DeliverMessage(MakeMonitorPeer(sender), notice);
-  }
+void MapEditor::SubmitEdit(const std::function<Status(EpochBuilder&)>& edit) {
+  // A monitor beside an emptied etcd may have no map yet.
+  const auto edit_map = [edit](EpochBuilder& builder) {
+    return builder.GetGroupCount() == 0 ? Status() : edit(builder);
+  };
+  for (MonitorProcess& monitor : cluster_.monitors) monitor.SubmitEdit(edit_map);
+}
+
+void MapEditor::SubmitFault(std::function<void(EpochBuilder&)> edit) {
+  SubmitEdit([this, edit = std::move(edit)](EpochBuilder& builder) {
+    if (cluster_.environment.AreFaultsActive()) edit(builder);
+    return Status();
+  });
 }
 
 void MapEditor::AppointPrimary(GroupId group) {
-  EpochBuilder builder(cluster_.etcd.GetState());
-  builder.StartTerm(group, cluster_.environment.random.DrawElement(builder.GetRow(group).voters));
-  Commit(builder);
+  SubmitFault([this, group](EpochBuilder& builder) {
+    builder.StartTerm(group, cluster_.environment.random.DrawElement(builder.GetRow(group).voters));
+  });
 }
 
 void MapEditor::MarkDown(NodeId node) {
-  EpochBuilder builder(cluster_.etcd.GetState());
-  NodeRecord& record = builder.EditNode(node);
-  record.up = false;
-  if (cluster_.environment.random.DrawFlag(0.5)) record.evicted = true;
-  Commit(builder);
+  SubmitFault([this, node](EpochBuilder& builder) {
+    NodeRecord& record = builder.EditNode(node);
+    record.up = false;
+    if (cluster_.environment.random.DrawFlag(0.5)) record.evicted = true;
+  });
 }
 
 void MapEditor::ReplaceTarget(GroupId group) {
-  Random& random = cluster_.environment.random;
-  EpochBuilder builder(cluster_.etcd.GetState());
-  const NodeId node = random.DrawIndex(cluster_.nodes.size());
-  TargetSet& targets = builder.EditRow(group).targets;
-  if (!Contains(targets, node) && builder.GetNode(node).in) random.DrawElement(targets) = node;
-  if (GetRackLimit(builder, builder.GetRow(group)) > 1) cluster_.misplaced_groups.insert(group);
-  KeepFormerLearners(builder);
-  Commit(builder);
+  SubmitFault([this, group](EpochBuilder& builder) {
+    Random& random = cluster_.environment.random;
+    const NodeId node = random.DrawIndex(cluster_.nodes.size());
+    TargetSet& targets = builder.EditRow(group).targets;
+    if (!Contains(targets, node) && builder.GetNode(node).in) random.DrawElement(targets) = node;
+    if (GetRackLimit(builder, builder.GetRow(group)) > 1) cluster_.misplaced_groups.insert(group);
+    KeepFormerLearners(builder);
+  });
 }
 
-void MapEditor::Drain(NodeId node) {
-  EpochBuilder builder(cluster_.etcd.GetState());
-  if (ChangeMembership(builder, {}, {node}).ok()) Commit(builder);
+void MapEditor::DrainUntil(NodeId node, TimePoint end_time) {
+  SubmitEdit([node](EpochBuilder& builder) { return ChangeMembership(builder, {}, {node}); });
+  if (drain_end_times_.insert_or_assign(node, end_time).second) AddNodePeriodically(node);
 }
 
-void MapEditor::Add(NodeId node) {
-  EpochBuilder builder(cluster_.etcd.GetState());
-  if (ChangeMembership(builder, {node}, {}).ok()) Commit(builder);
+void MapEditor::AddNodePeriodically(NodeId node) {
+  Environment& environment = cluster_.environment;
+  environment.ScheduleAt(std::max(drain_end_times_.at(node), environment.GetTime() + 100ms), [this, node] {
+    const MonitorState& state = cluster_.history.GetState();
+    if (!state.map.GetNode(node).in && !state.GetLedger(node).out_while_down)
+      SubmitEdit([node](EpochBuilder& builder) { return ChangeMembership(builder, {node}, {}); });
+    AddNodePeriodically(node);
+  });
 }
 
 std::vector<NodeId> MapEditor::RankSurvivors(GroupId group) const {
@@ -87,8 +95,7 @@ void MapEditor::DeclareLost(const std::vector<Member>& lost) {
                     .row_version = cluster_.GetMap().groups[group].version,
                     .survivors = survivors};
   }
-  EpochBuilder builder(cluster_.etcd.GetState());
-  if (kaskade::DeclareLost(builder, lost, plans).ok()) Commit(builder);
+  SubmitEdit([lost, plans](EpochBuilder& builder) { return kaskade::DeclareLost(builder, lost, plans); });
 }
 
 }  // namespace kaskade::simulation

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <vector>
 
 #include "simulation/cluster.h"
 
 namespace kaskade::simulation {
 
-// Commits epochs behind the monitors' backs: an operator's commands, and decisions that are legal but unwise.
+// Has the leading monitor commit an operator's commands, and decisions that are legal but unwise. An edit may be lost.
 class MapEditor {
  public:
   explicit MapEditor(Cluster& cluster) : cluster_(cluster) {}
@@ -16,16 +18,20 @@ class MapEditor {
   // Marks a node down whatever its health, and maybe evicts it at once.
   void MarkDown(NodeId node);
   void ReplaceTarget(GroupId group);
-  void Drain(NodeId node);
-  void Add(NodeId node);
+  // Drains `node`, and adds it again from `end_time` on.
+  void DrainUntil(NodeId node, TimePoint end_time);
   // Rule X. Declares `lost` lost, and restarts each group that can never peer from its best running survivor.
   void DeclareLost(const std::vector<Member>& lost);
 
  private:
   std::vector<NodeId> RankSurvivors(GroupId group) const;
-  void Commit(EpochBuilder& builder);
+  void AddNodePeriodically(NodeId node);
+  void SubmitEdit(const std::function<Status(EpochBuilder&)>& edit);
+  // Like SubmitEdit, but `edit` runs only while the faults last.
+  void SubmitFault(std::function<void(EpochBuilder&)> edit);
 
   Cluster& cluster_;
+  std::map<NodeId, TimePoint> drain_end_times_;
 };
 
 }  // namespace kaskade::simulation

@@ -7,6 +7,7 @@ Actor& MonitorProcess::CreateActor() {
   MonitorOptions options = environment_.scenario.monitor;
   options.index = GetId().id;
   options.seed = environment_.random.DrawBits();
+  options.on_certified = [this](const EpochRecord& record) { history_.HandleCertifiedRecord(record); };
   monitor_ = Monitor::Create(options, clock_, *this, *this);
   if (backup_.delta.epoch != 0) monitor_->SetBackup(backup_);
   return *monitor_;
@@ -20,13 +21,7 @@ void MonitorProcess::Flush() {
 }
 
 template <typename Call, typename Done>
-void MonitorProcess::CallEtcd(const Call& etcd_call, Done done) {
-  // A request to the former etcd cluster does not reach the restored one.
-  const auto call = [etcd_call, &etcd = etcd_,
-                     was_restored = etcd_.WasRestored()]() -> std::optional<decltype(etcd_call())> {
-    if (etcd.WasRestored() != was_restored) return std::nullopt;
-    return etcd_call();
-  };
+void MonitorProcess::CallEtcd(const Call& call, Done done) {
   Random& random = environment_.random;
   const Duration delay = random.AddJitter(environment_.scenario.etcd_delay);
   if (environment_.GetTime() < etcd_.unavailable_until ||
@@ -38,7 +33,7 @@ void MonitorProcess::CallEtcd(const Call& etcd_call, Done done) {
   }
   environment_.Schedule(delay, [this, delay, instance = GetInstance(), call, done = std::move(done)] {
     auto result = call();
-    if (result && GetInstance() == instance) RunLater(delay, [done, result = *std::move(result)] { done(result); });
+    if (GetInstance() == instance) RunLater(delay, [done, result = std::move(result)] { done(result); });
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "monitor/monitor.h"
 #include "simulation/etcd.h"
+#include "simulation/map_history.h"
 #include "simulation/process.h"
 
 namespace kaskade::simulation {
@@ -11,12 +12,15 @@ namespace kaskade::simulation {
 // A monitor, and its unreliable connection to etcd.
 class MonitorProcess final : public Process, private EpochStore {
  public:
-  MonitorProcess(Environment& environment, Fabric& fabric, Etcd& etcd, uint32_t index)
-      : Process(environment, fabric, MakeMonitorPeer(index)), etcd_(etcd) {}
+  MonitorProcess(Environment& environment, Fabric& fabric, Etcd& etcd, MapHistory& history, uint32_t index)
+      : Process(environment, fabric, MakeMonitorPeer(index)), etcd_(etcd), history_(history) {}
 
   // Returns null unless it is running.
   const Monitor* GetMonitor() const { return monitor_.get(); }
-  void SetBackup(EpochRecord backup) { backup_ = std::move(backup); }
+  void DeleteBackup() { backup_ = {}; }
+  void SubmitEdit(const std::function<Status(EpochBuilder&)>& edit) {
+    Run([this, edit] { monitor_->SubmitEdit(edit); });
+  }
 
  private:
   Actor& CreateActor() override;
@@ -35,6 +39,7 @@ class MonitorProcess final : public Process, private EpochStore {
   void CallEtcd(const Call& call, Done done);
 
   Etcd& etcd_;
+  MapHistory& history_;
   std::vector<std::string> known_sequences_;
   EpochRecord backup_;
   TimePoint next_backup_time_;

@@ -41,26 +41,44 @@ Actor& NodeProcess::CreateActor() {
   store_ = std::make_unique<ObservedStore>(std::move(disk_), store_options, observer_, id_);
   store_->SetSpaceState(space_state_);
 
-  NodeOptions options = scenario.node;
-  options.id = id_;
-  options.address = fmt::format("node-{}:1", id_);
-  options.rack = fmt::format("rack-{}", id_ % scenario.rack_count);
-  options.seed = environment_.random.DrawBits();
-  witness_.emplace(options.seed, witness_storage_.emplace(), *this);
-  node_ = Node::Create(options, clock_, *store_, proof_memory_, *witness_, *this);
+  Random& random = environment_.random;
+  options_ = scenario.node;
+  options_.id = id_;
+  options_.address = fmt::format("node-{}:1", id_);
+  options_.rack = fmt::format("rack-{}", id_ % scenario.rack_count);
+  options_.seed = random.DrawBits();
+  if (witness_image_.file_id == 0) witness_image_.file_id = random.DrawBits() | 1;
+  witness_storage_.emplace(std::move(witness_image_), /*syncs_at_once=*/false);
+  witness_.emplace(*remembered_nonces_.insert(random.DrawBits()).first, *witness_storage_, *this);
+  node_ = Node::Create(options_, clock_, *store_, proof_memory_, *witness_, *this);
   RunBackgroundWork();
-  return *node_;
+  if (random.DrawFlag(0.7)) return *node_;
+  RunLater(random.DrawDuration(100us, 300ms), [this] { ReplaceActor(*node_); });
+  return starting_node_.emplace(options_, clock_, *witness_, *this);
 }
 
 void NodeProcess::DestroyActor() {
   const bool is_clean_close = node_->GetExitStatus().has_value();
   node_.reset();
+  starting_node_.reset();
+  witness_.reset();
+  const Sequence durable_sequence = witness_storage_->GetDurableSequence();
+  witness_storage_->CompleteSync(
+      durable_sequence + environment_.random.DrawIndex(witness_storage_->GetLastSequence() - durable_sequence + 1));
+  witness_image_ = witness_storage_->GetDurableImage();
+  witness_storage_.reset();
+  is_witness_syncing_ = false;
   disk_ = is_clean_close ? store_->GetImage() : store_->MakeCrashImage();
   has_rebooted_ = !HasPower() || (is_clean_close && environment_.random.DrawFlag(0.5));
   store_.reset();
   sync_start_time_.reset();
   scheduled_callback_count_ = 0;
   observer_.HandleDurableChange(id_);
+}
+
+void NodeProcess::ReplaceWitnessFile(WitnessImage image) {
+  witness_image_ = std::move(image);
+  remembered_nonces_.clear();
 }
 
 void NodeProcess::RequestStop() {
@@ -97,6 +115,8 @@ void NodeProcess::Flush() {
   if (const std::optional<DiskProof> proof = proof_memory_.LoadProof())
     has_been_untrusted_ |= !proof->untrusted_groups.empty();
   if (!sync_start_time_ && store_->GetRequestedSequence() > store_->GetDurableSequence()) StartSync();
+  if (!is_witness_syncing_ && witness_storage_->GetLastSequence() > witness_storage_->GetDurableSequence())
+    StartWitnessSync();
   store_->SetSyncTimes(environment_.GetTime() - sync_start_time_.value_or(environment_.GetTime()), last_sync_time_);
   for (; scheduled_callback_count_ < store_->GetLateCallbackCount(); ++scheduled_callback_count_) {
     RunLater(DrawDiskDelay() / environment_.random.DrawOneOf({1, 20}), [this] {
@@ -114,6 +134,15 @@ void NodeProcess::StartSync() {
     last_sync_time_ = environment_.GetTime() - *std::exchange(sync_start_time_, std::nullopt);
     store_->CompleteSync(sequence);
     observer_.HandleDurableChange(id_);
+  });
+}
+
+void NodeProcess::StartWitnessSync() {
+  is_witness_syncing_ = true;
+  RunLater(DrawDiskDelay(), [this, sequence = witness_storage_->GetLastSequence()] {
+    if (id_ == environment_.scenario.forgetful_witness) past_witness_images_.push_back(GetWitnessImage());
+    witness_storage_->CompleteSync(sequence);
+    is_witness_syncing_ = false;
   });
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "memory_store/memory_store.h"
 #include "node/node.h"
+#include "node/starting_node.h"
 #include "simulation/process.h"
 #include "support/replication/volatile_proof_memory.h"
 #include "support/store/memory_witness_storage.h"
@@ -23,6 +25,12 @@ class StoreObserver {
   virtual void HandleDurableChange(NodeId node) = 0;
 };
 
+// A copy of a node's data directory.
+struct DiskImage {
+  MemoryImage store;
+  WitnessImage witness;
+};
+
 // A node and its disk.
 class NodeProcess final : public Process {
  public:
@@ -39,6 +47,16 @@ class NodeProcess final : public Process {
   // Requires: it is not running.
   void ReplaceDisk(MemoryImage image) { disk_ = std::move(image); }
 
+  const WitnessImage& GetWitnessImage() const {
+    return witness_storage_ ? witness_storage_->GetDurableImage() : witness_image_;
+  }
+  // Returns the file before each of its syncs, if this node is the scenario's `forgetful_witness`.
+  const std::vector<WitnessImage>& GetPastWitnessImages() const { return past_witness_images_; }
+  // Requires: it is not running. A file with ID 0 is an absent one.
+  void ReplaceWitnessFile(WitnessImage image);
+  // Whether the witness file has lost nothing since the start of the process with `process_nonce`.
+  bool RemembersProcess(uint64_t process_nonce) const { return remembered_nonces_.contains(process_nonce); }
+
   // Whether any of its starts has lacked a proof that the disk is intact.
   bool HasBeenUntrusted() const { return has_been_untrusted_; }
 
@@ -54,24 +72,31 @@ class NodeProcess final : public Process {
   void DestroyActor() override;
   void Flush() override;
   void StartSync();
+  void StartWitnessSync();
   void RunBackgroundWork();
   Duration DrawDiskDelay();
 
   StoreObserver& observer_;
   const NodeId id_;
-  MemoryImage disk_;  // While it is not running.
+  MemoryImage disk_;            // While it is not running.
+  WitnessImage witness_image_;  // Likewise.
+  std::vector<WitnessImage> past_witness_images_;
+  std::set<uint64_t> remembered_nonces_;
   VolatileProofMemory proof_memory_;
   bool has_rebooted_ = false;
   bool has_been_untrusted_ = false;
   std::unique_ptr<MemoryStore> store_;
+  NodeOptions options_;
   std::optional<MemoryWitnessStorage> witness_storage_;
   std::optional<WitnessService> witness_;
+  std::optional<StartingNode> starting_node_;
   std::unique_ptr<Node> node_;
 
   SpaceState space_state_ = SpaceState::kNormal;
   TimePoint slow_until_;
   std::optional<TimePoint> sync_start_time_;
   Duration last_sync_time_{};
+  bool is_witness_syncing_ = false;
   size_t scheduled_callback_count_ = 0;
 };
 

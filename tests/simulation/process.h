@@ -61,6 +61,8 @@ class Process : public Network {
  protected:
   virtual Actor& CreateActor() = 0;
   virtual void DestroyActor() = 0;
+  // Requires: it is running.
+  void ReplaceActor(Actor& actor) { actor_ = &actor; }
   // Called after each Poll of the actor.
   virtual void Flush() {}
 

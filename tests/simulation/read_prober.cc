@@ -82,7 +82,7 @@ void ReadProber::HandleReply(const ReadReply& reply) {
   Answer answer{reply, question.bound};
   if (question.path == ReadPath::kPrimary) return CheckResult(state, reply, answer, answer);
 
-  const std::optional<GroupRow> row = cluster_.etcd.FindRow(group, reply.header.row_version);
+  const std::optional<GroupRow> row = cluster_.history.FindRow(group, reply.header.row_version);
   if (!row) throw Failure("{} names a row that does not exist", Describe(reply));
   for (const Answer& other : state.answers) {
     if (const ReadReply* result = DecidePairRead(*row, other.reply, reply)) CheckResult(state, *result, other, answer);

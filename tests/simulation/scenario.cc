@@ -93,9 +93,10 @@ void DrawMonitorOptions(KeyedRandom& random, MonitorOptions& monitor) {
   ShrinkLimit(random, monitor.retained_epoch_count, 1, 20);
   ShrinkLimit(random, monitor.retained_row_count, 1, 20);
   monitor.sequence_save_interval = random.DrawDuration(50ms, 500ms);
-  monitor.cold_start_quiet_time = random.DrawDuration(10ms, 200ms);
-  monitor.witness_timeout = random.DrawDuration(4ms, 200ms);
-  monitor.cold_start_timeout = 500ms;
+  monitor.witness_retry_interval = random.DrawDuration(30ms, 200ms);
+  monitor.witness_timeout = random.DrawDuration(200ms, 1s);
+  monitor.witness_replacement_delay = random.DrawDuration(100ms, 5s);
+  monitor.cold_start_timeout = random.DrawDuration(10ms, 500ms);
   monitor.eviction_delay = random.DrawDuration(5ms, 2s);
   monitor.retarget_delay = monitor.eviction_delay + random.DrawDuration(10ms, 5s);
   monitor.max_down_percent = random.DrawOneOf({10, 100});
@@ -267,14 +268,36 @@ void FocusOnThrottledRecovery(KeyedRandom& random, Scenario& scenario) {
   GetWeight(scenario, FaultKind::kRetarget) = 20;
 }
 
-// Voters change after a snapshot of etcd. No disk is lost, so that no operator must name a destroyed node.
-void FocusOnEtcdRestore(Scenario& scenario) {
-  scenario.restores_etcd = true;
-  GetWeight(scenario, FaultKind::kRetarget) = 20;
-  for (const FaultKind kind : {FaultKind::kWipe, FaultKind::kRollBack, FaultKind::kDestroyVoters,
-                               FaultKind::kDamageGroups, FaultKind::kDestroyUncommittedPayloads, FaultKind::kDrain}) {
-    GetWeight(scenario, kind) = 0;
+// etcd is restored while at most f witnesses lose their state. The sequences that it loses would reveal rollbacks.
+void AddEtcdRestores(KeyedRandom& random, Scenario& scenario) {
+  scenario.restores_etcd = scenario.hides_rollbacks = true;
+  scenario.ballot_interruption_probability = random.DrawOneOf({0.0, 0.01, 0.05});
+  if (random.DrawFlag(0.8)) {
+    scenario.forgetful_witness = random.DrawInteger(0, 2);
+  } else {
+    GetWeight(scenario, FaultKind::kRollBack) = 0;
+    GetWeight(scenario, FaultKind::kWipe) = 10;
   }
+  GetWeight(scenario, FaultKind::kDestroyVoters) = 0;
+}
+
+// Several monitors propose at once, and most ballots meet a restore. Few other faults keep them from a quorum.
+void FocusOnBallots(KeyedRandom& random, Scenario& scenario) {
+  scenario.ballot_interruption_probability = random.DrawOneOf({0.05, 0.2, 0.5});
+  scenario.fault_time = 4s;
+  scenario.fault_gap = random.DrawDuration(20ms, 200ms);
+  scenario.request_gap = 200ms;
+  scenario.trigger_probability = scenario.etcd_failure_probability = 0;
+  scenario.fault_weights = {};
+  scenario.loss_probabilities = scenario.delay_probabilities = {};
+  GetWeight(scenario, FaultKind::kAppointPrimary) = 20;
+  for (const FaultKind kind : {FaultKind::kWipe, FaultKind::kDrain, FaultKind::kRetarget, FaultKind::kKillMonitor})
+    GetWeight(scenario, kind) = random.DrawOneOf({0, 0, 3});
+  for (const Message& message : {Message(MonitorBeacon()), Message(RelayedBeacon()), Message(EpochNotice())})
+    scenario.loss_probabilities[message.index()] = random.DrawOneOf({0.0, 0.9, 1.0});
+  for (const Message& message : {Message(WitnessRequest()), Message(WitnessReply()), Message(MapUpdate())})
+    scenario.delay_probabilities[message.index()] = random.DrawOneOf({0.0, 0.1, 0.4});
+  scenario.monitor.store_read_interval = random.DrawDuration(20ms, 200ms);
 }
 
 // Voters lose power together, and an operator releases the groups that wait, in half of the runs after a rollback.
@@ -328,7 +351,10 @@ Scenario DrawScenario(uint32_t seed) {
     FocusOnTakeovers(fork, scenario);
     GetWeight(scenario, FaultKind::kDestroyVoters) = 40;
   }
-  if (random.Fork("etcd restore").DrawFlag(0.05)) FocusOnEtcdRestore(scenario);
+  if (KeyedRandom fork = random.Fork("etcd restore"); fork.DrawFlag(0.3)) {
+    AddEtcdRestores(fork, scenario);
+    if (fork.DrawFlag(0.4)) FocusOnBallots(fork, scenario);
+  }
   scenario.unmounts_disks = random.Fork("unmounted disks").DrawFlag(0.1) && !scenario.restores_etcd;
   if (KeyedRandom fork = random.Fork("releases"); !scenario.restores_etcd && fork.DrawFlag(0.05))
     FocusOnReleases(fork, scenario);

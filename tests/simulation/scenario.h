@@ -89,7 +89,11 @@ struct Scenario {
   double etcd_failure_probability = 0;
   bool trusts_disks = false;
   bool hides_rollbacks = false;  // A disk loses only writes that no monitor knows of.
-  bool restores_etcd = false;    // Once, from a snapshot of this run.
+  bool restores_etcd = false;    // Any number of times, from snapshots of this run.
+  // With `restores_etcd`, the only node whose witness file is wiped or rolled back. Without one, any file is wiped once
+  // the others have recovered.
+  NodeId forgetful_witness = kNoNode;
+  double ballot_interruption_probability = 0;  // For each request to a witness.
   bool unmounts_disks = false;
 };
 

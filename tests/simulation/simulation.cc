@@ -50,7 +50,7 @@ class Simulation {
       cluster_.nodes.emplace_back(environment_, cluster_.fabric, invariants_, node);
     }
     for (uint32_t index = 0; index < scenario.monitor.monitor_count; ++index) {
-      cluster_.monitors.emplace_back(environment_, cluster_.fabric, cluster_.etcd, index);
+      cluster_.monitors.emplace_back(environment_, cluster_.fabric, cluster_.etcd, cluster_.history, index);
     }
     for (Process* process : cluster_.fabric.GetProcesses()) {
       environment_.Schedule(environment_.random.DrawDuration(10us, 10ms), [process] { process->Start(); });
@@ -104,7 +104,7 @@ class Simulation {
   void OverwriteLostKeys(ClientProcess& client) {
     const std::vector<std::string>& keys = history_.GetKeys();
     history_.ForgetLostKeys();
-    // A damaged sole copy may become unreadable only later, by an untrusted start during `rebuild-map`.
+    // A damaged sole copy may become unreadable only later, by an untrusted start.
     RunRequests(client, RequestKind::kPut, [&](uint32_t key) {
       return cluster_.MayLoseWrites(keys[key]) || cluster_.MayBeUnreadable(keys[key]) ||
              cluster_.damaged_sole_copies.contains(keys[key]);

@@ -21,7 +21,7 @@ TrustingOperator::TrustingOperator(Cluster& cluster) : cluster_(cluster) {
 void TrustingOperator::RequestStatusPeriodically() {
   Environment& environment = cluster_.environment;
   if (!environment.AreFaultsActive()) return;
-  SendCommand(R"({"command": "status"})");
+  cluster_.SendCommand({.json = R"({"command": "status"})"});
   environment.Schedule(environment.random.DrawDuration(20ms, 200ms), [this] { RequestStatusPeriodically(); });
 }
 
@@ -55,14 +55,8 @@ void TrustingOperator::ReleaseGroups(const std::vector<GroupId>& groups) {
       const bool is_new = cluster_.lost_groups.insert(group).second;
       if (is_new && !cluster_.rolled_back_disk) cluster_.intact_released_groups.insert(group);
     }
-    SendCommand(MakeReleaseRequest(plan).dump());
+    cluster_.SendCommand({.json = MakeReleaseRequest(plan).dump()});
   });
-}
-
-void TrustingOperator::SendCommand(const std::string& command) {
-  for (MonitorProcess& monitor : cluster_.monitors) {
-    monitor.DeliverMessage({Role::kAdmin, 0}, AdminRequest{.json = command});
-  }
 }
 
 }  // namespace kaskade::simulation

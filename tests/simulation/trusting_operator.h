@@ -14,7 +14,6 @@ class TrustingOperator {
   std::map<NodeId, InspectReply> InspectVoters(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                bool is_fenced);
   void ReleaseGroups(const std::vector<GroupId>& groups);
-  void SendCommand(const std::string& command);
 
   Cluster& cluster_;
 };

@@ -7,7 +7,7 @@
 namespace kaskade::simulation {
 
 UnmountedDisks::UnmountedDisks(Cluster& cluster, DiskDamage& damage) : cluster_(cluster), damage_(damage) {
-  cluster.etcd.AddObserver([this](const ClusterMap& /*previous*/, const MapDelta& /*delta*/) {
+  cluster.history.AddObserver([this](const ClusterMap& /*previous*/, const MapDelta& /*delta*/) {
     if (!awaiting_registration_.empty()) cluster_.environment.Schedule({}, [this] { MountRegisteredNodes(); });
   });
   ScheduleFault();
@@ -33,19 +33,19 @@ void UnmountedDisks::UnmountVoters() {
   for (const Member voter : voters) {
     NodeProcess& node = cluster_.nodes[voter.node];
     node.Kill(random.DrawFlag(0.5));
-    MemoryImage image = node.GetImage();
+    DiskImage image = {node.GetImage(), node.GetWitnessImage()};
     RestartNode(node, {});
     if (voters.size() == 1) return ScheduleMount(node, std::move(image));
     awaiting_registration_[voter.node] = std::move(image);
   }
 }
 
-void UnmountedDisks::ScheduleMount(NodeProcess& node, MemoryImage image) {
+void UnmountedDisks::ScheduleMount(NodeProcess& node, DiskImage image) {
   Environment& environment = cluster_.environment;
   environment.Schedule(environment.random.DrawDuration(10ms, 1s), [this, &node, image = std::move(image)] {
     if (!cluster_.environment.AreFaultsActive()) return;
     // After a snapshot of the same store has run, this would be a rollback that the monitors cannot detect.
-    if (node.GetImage().identity.store_id == image.identity.store_id) return;
+    if (node.GetImage().identity.store_id == image.store.identity.store_id) return;
     if (!damage_.CanLoseDisk(node)) return ScheduleMount(node, image);
     RestartNode(node, image);
   });
@@ -54,14 +54,14 @@ void UnmountedDisks::ScheduleMount(NodeProcess& node, MemoryImage image) {
 void UnmountedDisks::MountRegisteredNodes() {
   std::erase_if(awaiting_registration_, [&](const auto& entry) {
     const auto& [node, image] = entry;
-    const uint64_t store_id = cluster_.etcd.GetState().GetLedger(node).store_id;
-    if (store_id == image.identity.store_id) return false;
+    const uint64_t store_id = cluster_.history.GetState().GetLedger(node).store_id;
+    if (store_id == image.store.identity.store_id) return false;
     RestartNode(cluster_.nodes[node], image);
     return true;
   });
 }
 
-void UnmountedDisks::RestartNode(NodeProcess& node, MemoryImage image) {
+void UnmountedDisks::RestartNode(NodeProcess& node, DiskImage image) {
   damage_.ReplaceDisk(node, std::move(image));
   Environment& environment = cluster_.environment;
   environment.Schedule(environment.random.DrawDuration(1ms, 200ms), [&node] { node.Start(); });

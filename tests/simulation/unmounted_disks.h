@@ -16,13 +16,13 @@ class UnmountedDisks {
   void ScheduleFault();
   void UnmountVoters();
   // Mounts the disk once the loss of the node's current store is within the fault model.
-  void ScheduleMount(NodeProcess& node, MemoryImage image);
+  void ScheduleMount(NodeProcess& node, DiskImage image);
   void MountRegisteredNodes();
-  void RestartNode(NodeProcess& node, MemoryImage image);
+  void RestartNode(NodeProcess& node, DiskImage image);
 
   Cluster& cluster_;
   DiskDamage& damage_;
-  std::map<NodeId, MemoryImage> awaiting_registration_;
+  std::map<NodeId, DiskImage> awaiting_registration_;
 };
 
 }  // namespace kaskade::simulation

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "monitor/state.h"
+#include "simulation/environment.h"
+
+namespace kaskade::simulation {
+
+// The epochs that any monitor has regarded as certified, and so the true cluster map.
+class MapHistory {
+ public:
+  // Runs after each new epoch. `previous` is the map before it.
+  using Observer = std::function<void(const ClusterMap& previous, const MapDelta& delta)>;
+
+  explicit MapHistory(Environment& environment) : environment_(environment) {}
+
+  const MonitorState& GetState() const { return state_; }
+  // Returns the witnesses that have certified the newest epoch. The first epoch has none.
+  const WitnessSet& GetBaseWitnesses() const { return base_witnesses_; }
+  // Returns nothing if `group` never had a row of `version`.
+  // For the version of a ballot, only the members and the version of the result are right.
+  std::optional<GroupRow> FindRow(GroupId group, RowVersion version) const;
+  void AddObserver(Observer observer) { observers_.push_back(std::move(observer)); }
+
+  // Rule E. Throws a Failure unless `record` is in the history, or follows its newest epoch.
+  void HandleCertifiedRecord(EpochRecord record);
+
+ private:
+  Environment& environment_;
+  MonitorState state_;
+  WitnessSet base_witnesses_;
+  std::map<Epoch, std::string> encoded_records_;
+  std::map<std::pair<GroupId, RowVersion>, GroupRow> rows_;
+  std::vector<Observer> observers_;
+};
+
+}  // namespace kaskade::simulation

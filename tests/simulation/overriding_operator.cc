@@ -1,0 +1,33 @@
+#include "simulation/overriding_operator.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/instrumentation.h"
+
+namespace kaskade::simulation {
+
+OverridingOperator::OverridingOperator(Cluster& cluster) : cluster_(cluster) {
+  cluster.fabric.AddObserver([this](PeerId /*sender*/, PeerId /*receiver*/, const Message& message) {
+    const auto* reply = std::get_if<AdminReply>(&message);
+    if (reply == nullptr || reply->code != StatusCode::kOk || reply->tag != kTag) return;
+    nlohmann::json command = nlohmann::json::parse(reply->json);
+    if (!command.contains("missing_witnesses")) return;
+    KASKADE_COVER("operator: override of the quorum");
+    command["command"] = "rebuild-map";
+    cluster_.environment.Schedule(1ms, [this, json = command.dump()] { cluster_.SendCommand({kTag, json}); });
+  });
+  OverridePeriodically();
+}
+
+void OverridingOperator::OverridePeriodically() {
+  Environment& environment = cluster_.environment;
+  is_needed_ |= cluster_.HasExcessWitnessLoss();
+  const auto lacks_quorum = [](const MonitorProcess& process) {
+    return process.IsRunning() && process.GetMonitor()->GetMapStoreHealth().state == MapStoreState::kNoQuorum;
+  };
+  if (is_needed_ && std::ranges::any_of(cluster_.monitors, lacks_quorum))
+    cluster_.SendCommand({kTag, R"({"command": "rebuild-map", "dry_run": true})"});
+  environment.Schedule(environment.random.DrawDuration(200ms, 1s), [this] { OverridePeriodically(); });
+}
+
+}  // namespace kaskade::simulation
