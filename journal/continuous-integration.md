@@ -1,28 +1,64 @@
-# Keeping the checks within their time limit
+# A gate of 15 minutes
 
 ## Problem
 
-`.ci/run` must finish in 90 minutes on 2 cores, and should take under 20 on 32. Each stage had only run by itself.
+`.ci/run` took 31 minutes on 32 cores, ran its stages one after another, and skipped 202 cases. Of 9 runs of the cluster tests, 7 passed. A hung
+test could take 20 minutes, and a failed cluster was deleted except for 12 log lines of each process.
 
-## What each stage costs
+All figures below are from one 32-core machine that other builds and tests shared, at load averages of 20 to 130. Wall times therefore overstate, and
+core-seconds are the better measure.
 
-Sums of the wall time of each file or test, on a 32-core machine with a load average between 20 and 60, so they overstate.
+## What each change saved
 
-| Stage | Seconds | Longest piece |
+| Change | Before | After |
 |---|---|---|
-| clang-tidy, 263 files | 3,738 | Over 50 s for three command files; CLI11 is header-only |
-| Build with ASan, 283 steps | 2,483 | The same files |
-| Build with TSan, 283 steps | 1,560 | |
-| GoogleTest programs: release, TSan | 63, 382 | Under ASan `gateway_test` alone takes 47 s |
-| pytest, without the S3, deployment and clone tests | 530 | 32 s |
-| Simulator, in CPU seconds | 87 | |
-| Model, in CPU seconds | about 220 | |
+| Special members of `Message` out of line: compile time of `writer.cc`, `catch_up.cc`, `group.cc`, `follower.cc` | 9.5, 10.6, 12.7, 9.0 s | 4.5, 5.4, 6.1, 4.4 s |
+| The same, for files that send little: `client_context.cc`, `failure_arbiter.cc` | 6.5, 9.4 s | 5.1, 8.4 s |
+| etcd members start one after another: `cluster start` of 3 nodes, about 620 times in a run | 0.8 to 2.9 s (mean 2.0, 12 starts) | 0.54 to 0.74 s (6 starts) |
+| `explain` for 48 groups in parallel: `test_drain_and_remove` | 57 s | 12.8 s |
+| One pytest worker for each core, longest case first, no compiler beside them | 22 minutes on 8 workers | 549 s on 16, 330 s on 32 |
+| clang-tidy results cached by content: a file with unchanged inputs | 14 core-seconds (7,649 for 548 files) | A lint of 2 such files takes 1.9 s in all, instead of about 50 s |
+| The last release cached outside the clone | A build in each run, and 5 more packages | Once for each machine |
+| Lint and Spin beside the builds, with 8 verifiers instead of 4 | The sum: 168 + 560 + 83 s | The longest: 560 s, with no cached lint result |
+| Sanitizers, fuzzers and installation in `scripts/test all` | Four more builds in each run | None |
 
-On 2 cores clang-tidy alone would take about 30 minutes, next to a release build of about the same cost. Like the sanitizer stages,
-it is therefore skipped with fewer than 8 jobs. Checking each module as one translation unit would save the repeated parsing of
-headers; it was not tried, because files of one module reuse names in anonymous namespaces.
+The cluster cases wait far more than they compute: 887 cases took 7,152 s and 2,743 core-seconds, or 0.38 cores each. Only 10 functions averaged over
+1.3 cores, and these now reserve theirs. Only three gate cases exceed 60 s. They start first and end long before the rest, so they stay in the gate.
 
-## What repeating the tests found
+**`Message`.** The variant of 72 types expanded its move constructor and destructor in every file that passed one by value. `Message` now derives from it, and
+defines those in `message.cc`. An inline constructor with `std::in_place_index` would still instantiate the base's destructor, so the conversion passes the
+type's index and a pointer to one function. That costs one indexed jump for each message sent; its effect on throughput was not measured.
+
+**etcd.** My first guess was that one choice of primary slowed the start, since the times alternated with it. The logs showed etcd instead: each new member binds its
+peer port, and then queries its peers before it answers them, so members that start together wait for each other's timeouts.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which files clang-tidy checks | Those whose hash of tool, configuration, command and included files has not passed. `clang-scan-deps` lists the files. | The files affected since a base commit: a fresh clone does not know which commit passed, so one unchecked commit would leave a gap. |
+| Scheduling | xdist's `loadgroup`, a sorted collection, and byte-range locks for cores. Cases that share a cluster stay together. | A process for each case under CTest, which has costs and processor counts: each would import and collect again, and none could share a cluster. |
+| Tier of a new test | The gate, unless it is marked | A list of gate tests, which would silently omit new ones |
+| How a seed reaches the monitors | An environment variable, for the placement only | A key in `[injection]`, which deployments that tests build with `init` lack, and the last release does not know. The monitor's own seed, which also draws values that must differ between processes. |
+| Sharing objects between the release and simulation builds | Build them in that order. ccache then finds each file whose preprocessed text is equal. | A second set of CMake targets for the 87 instrumented files, which would gain only the preprocessing. |
+| The time limit | Twice the target, scaled by the cores | 15 minutes exactly, which would fail a correct change on a busy machine |
+
+A change to a header in `base/`, `map/` or `wire/` still invalidates most lint results, so lint is then the longest stage.
+
+## Causes of intermittent failures
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `test_replace_a_node_and_add_it_again` failed in 0.5% of runs | A known bug of some placements | Placements are seeded. Rebalancing also added the epoch to its seed, and the first epoch is random, so a test's seed now replaces that sum. |
+| `test_batch_deletes_the_keys_of_available_groups` found 37 or 40 unavailable keys, not over 40 | The two killed voters shared only one group of 24, which holds 42 of 1,000 keys on average. A fixed seed made this frequent, and changing the seed would only have hidden it. | The setup kills the pair of that group's voters that shares the most keys. |
+| A put that the test had paused returned 0, in 1 of 24 runs under load | SIGSTOP goes to one thread, and the others run until that one is scheduled. The journals showed that the restarted followers had received the put. I first suspected the followers' own pause, and a recent client change. | `pause_process` signals every thread. 21 test files use it. |
+| Two S3 tests killed a gateway 0.5 s into a sync of 1 s | Under load the kill could precede the write or follow its commit, and the test then checked nothing. | The fault `block-disk` holds the syncs, and the test waits for the append. |
+
+Most of the other sleeps wait for one of the product's timers, or space random faults. They order no race, and stay.
+
+## Earlier findings
+
+### What repeating the tests found
 
 `test_corrupted_payloads_are_never_returned_and_are_repaired` timed out in 4 of 5 runs. The cause was in the store. Damage starts a
 scrub pass, which reads the index. A follower learns of a group's last commit only seconds later, so that entry was still in the
@@ -34,14 +70,17 @@ log tail, the pass missed it, and no read reached it because the primary serves 
 Real clusters under TSan (benchmarks with faults, power loss, S3 with TLS) and under ASan (a fault campaign, S3 with TLS) gave no
 report.
 
-## Building the last release
+### Building the last release
 
-The tests of an upgrade need the program of 0244dab, and CI skipped them as long as it had to be supplied. Committing that program would add
-megabytes to every clone, and tie the tests to one architecture. So the cluster stage extracts the commit from the history and builds it, through
-the same ccache. That is one more release build without tests, and keeps RocksDB among the packages of the tests. A source tree without the history still
-skips those tests, except in CI.
+Committing the program of the last release would add megabytes to every clone, and tie the tests to one architecture. So the build stage extracts the
+commit from the history and builds it. A source tree without the history skips those tests, except in CI.
 
-## A fresh system
+### clang-tidy on small machines
+
+On 2 cores clang-tidy alone takes about an hour without cached results, so it is skipped with fewer than 8 jobs, except in CI. Checking each module as one translation
+unit would save the repeated parsing of headers; it was not tried, because files of one module reuse names in anonymous namespaces.
+
+### A fresh system
 
 In a new minimal Debian 12 root, `scripts/test` as the only command passed on 2 cores in 44 minutes (release 0.1.0). `scripts/demo` passed the same way on
 16 cores with disk format 2.

@@ -45,4 +45,5 @@ def test_overwrites_do_not_fill_a_paused_follower(start_cluster, pauses_follower
         while not has_released_blobs(nodes := list(cluster.get_nodes().values())) and time.monotonic() < deadline:
             time.sleep(0.2)
     usage = [(node["used_bytes"], node["full"], node["load_percent"]) for node in nodes]
-    assert_promise(has_released_blobs(nodes), f"(used_bytes, full, load_percent) of each node: {usage}")
+    explanation = cluster.run("explain", 0).stdout.decode()
+    assert_promise(has_released_blobs(nodes), f"(used_bytes, full, load_percent) of each node: {usage}\n{explanation}")
