@@ -33,3 +33,20 @@ The line is written when the response starts, because a download may last for ho
 
 The native key contains the bucket's random ID, so the command needs a read. It asks for all 9 records and takes the first,
 because it is used when some group is slow or down.
+
+## What direct serving costs a plain request
+
+This covers scopes, public reads, CORS, the order of puts and the log together. Gateways of each kind ran at the same time on one cluster of 3 nodes, with one
+thread and 16 connections of `s3_load_benchmark` each, for 25 rounds of 2 s with 4 KiB objects. The machine was overloaded, so the figures are medians of each round's ratio of gateway CPU a
+request to that of release 0.2.0. Builds without the change were up to 3% from 1.
+
+| Gateway | PUT | GET |
+|---|---|---|
+| Release 0.2.0, range of the rounds | 68 to 121 us | 44 to 57 us |
+| As first written | 1.048 | 1.042 |
+| That without kernel timestamps (12 rounds) | 1.035 | 0.994 |
+| After removing allocations and run-time format strings from the same path | 1.019 | 1.000 |
+| That with `--access-log` | 1.049 | 1.073 |
+
+I had expected the timestamps to be free, and callgrind, which counted 1 to 2% more instructions, does not see the kernel. The log costs 3 to 4 us, which is over 3% of
+the gateway's CPU, and 1 to 3% of that of all servers in `docs/performance.md`.

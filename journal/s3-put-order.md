@@ -38,4 +38,4 @@ The watchdog takes memory from requests that wait for an unavailable group, and 
 one: 10 of 12 puts of one key failed on a slow link. Counting every waiter as served would let a hung key hold memory for 2 s for
 each of its puts. A waiter now has the state of the put that it waits for.
 
-With the change, 0 of 10 playlists were stale in the same setup, on a loaded machine.
+With the change, 0 of 10 playlists were stale in the same setup, on a loaded machine. The rate of one contended key was not measured.

@@ -18,7 +18,7 @@ std::string GetIntentKey(std::string_view object_key) {
 }
 
 std::string FormatEtag(const Content& content, uint32_t part_count) {
-  if (part_count == 0) return fmt::format("\"{}\"", EncodeHex(content.md5));
+  if (part_count == 0) return fmt::format(FMT_COMPILE("\"{}\""), EncodeHex(content.md5));
   return fmt::format("\"{}-{}\"", EncodeHex(content.md5), part_count);
 }
 

@@ -3,6 +3,8 @@
 // How S3 data is stored in native objects (docs/s3.md). Each record is encoded with base/codec.h in the metadata of
 // its native object, so a listing returns it; a change to a record's fields changes the stored format.
 
+#include <fmt/compile.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -36,7 +38,7 @@ inline constexpr std::string_view kAfterAllKeys = "\xFF";
 // One lifetime of a bucket. A bucket that is created again has another `id`, and so none of the old keys.
 struct BucketIdentity {
   std::string GetObjectKey(std::string_view key) const {
-    return fmt::format("{}{}/{}/{}", kObjectPrefix, name, id, key);
+    return fmt::format(FMT_COMPILE("{}{}/{}/{}"), kObjectPrefix, name, id, key);
   }
   std::string GetUploadIndexPrefix() const { return fmt::format("{}{}/{}/", kUploadIndexPrefix, name, id); }
   std::string GetUploadIndexKey(std::string_view key, std::string_view upload_id) const {

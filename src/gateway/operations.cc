@@ -206,6 +206,8 @@ void CheckParameter(const Operation& operation, const S3Request& request, const 
 
 void CheckHeader(const Operation& operation, const S3Request& request, const Field& header) {
   const std::string_view name = header.name;
+  // Nearly every request has these two, and only the query could contradict them.
+  if (request.query_headers.empty() && (name == "x-amz-date" || name == "x-amz-content-sha256")) return;
   if (!name.starts_with("x-amz-") && !name.starts_with("if-") && name != "range" && name != "content-range") return;
   if (operation.method != "PUT" && operation.method != "POST" && name.starts_with("x-amz-") &&
       ContainsName(kCreationHeaders, name))

@@ -103,6 +103,8 @@ std::optional<uint32_t> FindPartNumber(const S3Request& request) {
 }
 
 bool CheckReadConditions(const S3Request& request, std::string_view prefix, const StoredObject& object) {
+  const auto is_condition = [](const Field& header) { return header.name.starts_with("if-"); };
+  if (prefix.empty() && std::ranges::none_of(request.http.headers, is_condition)) return true;
   const auto find_etags = [&](std::string_view name) { return FindEtags(request, std::string(prefix).append(name)); };
   const auto find_date = [&](std::string_view name) { return FindDate(request, std::string(prefix).append(name)); };
   if (const auto etags = find_etags("if-match")) {

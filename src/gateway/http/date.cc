@@ -1,7 +1,9 @@
 #include "gateway/http/date.h"
 
 #include <fmt/chrono.h>
+#include <fmt/compile.h>
 
+#include <array>
 #include <ctime>
 
 namespace kaskade::gateway {
@@ -14,7 +16,13 @@ std::tm ConvertToUtc(uint64_t unix_us) {
 }  // namespace
 
 std::string FormatHttpDate(uint64_t unix_us) {
-  return fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", ConvertToUtc(unix_us));
+  // Each download needs it, and fmt's formatter of times takes the names from a locale.
+  static constexpr std::array kDays = {"Sun", "Mon", "Tue", "Wed", "Thu", "Fri", "Sat"};
+  static constexpr std::array kMonths = {"Jan", "Feb", "Mar", "Apr", "May", "Jun",
+                                         "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"};
+  const std::tm time = ConvertToUtc(unix_us);
+  return fmt::format(FMT_COMPILE("{}, {:02} {} {} {:02}:{:02}:{:02} GMT"), kDays.at(time.tm_wday), time.tm_mday,
+                     kMonths.at(time.tm_mon), time.tm_year + 1900, time.tm_hour, time.tm_min, time.tm_sec);
 }
 
 std::string FormatIsoDate(uint64_t unix_us) { return fmt::format("{:%Y-%m-%dT%H:%M:%S}.000Z", ConvertToUtc(unix_us)); }

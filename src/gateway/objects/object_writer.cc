@@ -123,19 +123,19 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
   const Bucket bucket = co_await buckets.GetCurrent(name.bucket);
   co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);  // Fails before the body is sent.
 
-  ContentWriter writer(storage, bucket.GetObjectKey(name.key));
+  const std::string native_key = bucket.GetObjectKey(name.key);
+  ContentWriter writer(storage, native_key);
   ObjectRecord record;
   record.content = co_await writer.Receive(source);
   record.headers = std::move(headers);
   Metadata metadata = EncodeObjectRecord(record);
   if (condition.IsEmpty() || KASKADE_PLANTED_BUG("s3_conditional_put_supersedes"))
     metadata.try_emplace(kUnconditionalName);
-  const bool is_repeated =
-      recent_puts != nullptr && recent_puts->RecordPut(bucket.GetObjectKey(name.key), record.content.md5);
+  const bool is_repeated = recent_puts != nullptr && recent_puts->RecordPut(native_key, record.content.md5);
   for (int attempt = 0;; ++attempt) {
     co_await storage.WaitBeforeAttempt(attempt);
     if ((is_repeated || !condition.IsEmpty()) && !condition.copied_version) {
-      co_await YieldToCompletion(storage, bucket.GetObjectKey(name.key));
+      co_await YieldToCompletion(storage, native_key);
     }
     const Condition native_condition = co_await EvaluateCondition(storage, buckets, bucket, name.key, condition);
     if (attempt > 0 && !writer.IsBuffered()) ThrowConcurrentWrite();
@@ -151,7 +151,7 @@ Task<WrittenContent> WriteObject(Storage& storage, BucketCatalog& buckets, const
     const bool retained = co_await buckets.RetainAfterWrite(bucket, name.key, *version);
     if (!retained) ThrowNoSuchBucket(name.bucket);
     if (sequenced_put != nullptr) sequenced_put->RecordCommit();
-    co_return WrittenContent{std::move(record.content), bucket.GetObjectKey(name.key), *version};
+    co_return WrittenContent{std::move(record.content), native_key, *version};
   }
 }
 
