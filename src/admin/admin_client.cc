@@ -25,8 +25,9 @@ constexpr Duration kHealthPollInterval = 50ms;
 // reply may then take kCommitTimeout.
 constexpr Duration kMinAttemptLifetime = 3s;
 constexpr Duration kCommitTimeout = 2s;
-constexpr auto kChangeCommands = std::to_array<std::string_view>(
-    {"change-membership", "remove", "maintenance", "throttle", "trust-disks", "declare-lost", "rebuild-map"});
+constexpr auto kChangeCommands =
+    std::to_array<std::string_view>({"change-membership", "remove", "maintenance", "throttle", "trust-disks",
+                                     "declare-lost", "rebuild-map", "finish-upgrade"});
 
 Result<nlohmann::json> ParseReply(const AdminReply& reply) {
   if (reply.code != StatusCode::kOk) return Status(reply.code, reply.json);
@@ -106,6 +107,20 @@ class AdminClientImpl final : public AdminClient, private Actor {
       }
     }
     return std::nullopt;
+  }
+
+  std::map<PeerId, std::vector<OutdatedClient>> ListOutdatedClients(const std::vector<PeerId>& servers,
+                                                                    Duration timeout) override {
+    const TimePoint deadline = ReadSystemClock().now + timeout;
+    std::unique_lock lock(mutex_);
+    const uint64_t tag = ++last_tag_;
+    const auto& replies = outdated_client_replies_[tag];
+    do {
+      for (const PeerId server : servers) {
+        if (!replies.contains(server)) PostMessage(server, OutdatedClientRequest{tag});
+      }
+    } while (!WaitForResend(lock, deadline, [&] { return replies.size() == servers.size(); }));
+    return std::move(outdated_client_replies_.extract(tag).mapped());
   }
 
   Status GetConnectionStatus(PeerId peer) override {
@@ -191,6 +206,18 @@ class AdminClientImpl final : public AdminClient, private Actor {
     return MakeError(StatusCode::kOutcomeUnknown, "monitor {} has not answered", monitor_index);
   }
 
+  // Drops `message` if `server` is a node that the map lacks.
+  void PostMessage(PeerId server, Message message) {
+    loop_->Post([this, server, message = std::move(message)] {
+      if (server.role == Role::kNode) {
+        const std::string& address = map_.GetNode(static_cast<NodeId>(server.id)).address;
+        if (address.empty()) return;
+        transport_->SetAddress(server, address);
+      }
+      transport_->Send(server, message);
+    });
+  }
+
   uint64_t TakeTag() {
     const std::scoped_lock lock(mutex_);
     return ++last_tag_;
@@ -204,12 +231,9 @@ class AdminClientImpl final : public AdminClient, private Actor {
     std::map<NodeId, InspectReply>& replies = inspect_replies_[tag];
     do {
       for (const auto& [node, groups] : groups_by_node) {
-        const std::string& address = map_.GetNode(node).address;
-        if (replies.contains(node) || address.empty()) continue;
-        loop_->Post([this, peer = MakeNodePeer(node), address, is_fenced, request = InspectRequest{tag, groups}] {
-          transport_->SetAddress(peer, address);
-          transport_->Send(peer, is_fenced ? Message(FenceRequest{request}) : Message(request));
-        });
+        if (replies.contains(node)) continue;
+        const InspectRequest request{tag, groups};
+        PostMessage(MakeNodePeer(node), is_fenced ? Message(FenceRequest{request}) : Message(request));
       }
     } while (!WaitForResend(lock, deadline, [&] { return replies.size() == groups_by_node.size(); }));
     return std::move(inspect_replies_.extract(tag).mapped());
@@ -267,6 +291,9 @@ class AdminClientImpl final : public AdminClient, private Actor {
     } else if (auto* inspection = std::get_if<InspectReply>(&message)) {
       const auto call = inspect_replies_.find(inspection->tag);
       if (call != inspect_replies_.end()) call->second[static_cast<NodeId>(sender.id)] = std::move(*inspection);
+    } else if (auto* outdated = std::get_if<OutdatedClientReply>(&message)) {
+      const auto call = outdated_client_replies_.find(outdated->tag);
+      if (call != outdated_client_replies_.end()) call->second[sender] = std::move(outdated->clients);
     }
     changed_.notify_all();
   }
@@ -315,6 +342,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   uint64_t last_tag_ = 0;
   std::map<uint64_t, std::optional<Result<nlohmann::json>>> admin_replies_;
   std::map<uint64_t, std::map<NodeId, InspectReply>> inspect_replies_;
+  std::map<uint64_t, std::map<PeerId, std::vector<OutdatedClient>>> outdated_client_replies_;
 
   std::jthread thread_;
 };

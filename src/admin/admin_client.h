@@ -42,13 +42,17 @@ class AdminClient {
   virtual std::map<NodeId, InspectReply> InspectNodes(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                       Duration timeout) = 0;
 
-  // Like InspectNodes, with a FenceRequest. Nodes of release 0244dab are only inspected.
+  // Like InspectNodes, with a FenceRequest.
   virtual std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                      Duration timeout) = 0;
 
   // Returns one of `nodes` whose process answers, even if it is still starting. Otherwise it waits until the connection
   // to each has failed, for at most 6 s.
   virtual std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes) = 0;
+
+  // Asks each of `servers`, and leaves out those that do not answer.
+  virtual std::map<PeerId, std::vector<OutdatedClient>> ListOutdatedClients(const std::vector<PeerId>& servers,
+                                                                            Duration timeout) = 0;
 
   // Returns the error of the last connection to `peer`, unless it has sent a message since.
   virtual Status GetConnectionStatus(PeerId peer) = 0;

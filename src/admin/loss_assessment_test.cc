@@ -24,6 +24,10 @@ class ScriptedAdminClient final : public AdminClient {
     for (const auto& [node, groups] : groups_by_node) replies[node] = cluster_.Inspect(node, {.groups = groups});
     return replies;
   }
+  std::map<PeerId, std::vector<OutdatedClient>> ListOutdatedClients(const std::vector<PeerId>& /*servers*/,
+                                                                    Duration /*timeout*/) override {
+    return {};
+  }
   std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& /*groups_by_node*/,
                                              Duration /*timeout*/) override {
     return {};

@@ -35,10 +35,15 @@ CLI::App& AddAdminCommand(CommandLine& command_line, const std::string& name, co
 // Asks the operator to type `phrase`. Fails with kCancelled on any other answer.
 Status AskForConfirmation(std::string_view phrase);
 
+// Both take the reply to the command "status". The text names the next step of an unfinished upgrade.
+ClusterVersion GetClusterVersion(const nlohmann::json& status);
+std::string FormatClusterVersion(const nlohmann::json& status);
+
 void AddMonitorCommands(CommandLine& command_line);
 void AddStatusCommands(CommandLine& command_line);
 void AddMembershipCommands(CommandLine& command_line);
 void AddRecoveryCommands(CommandLine& command_line);
 void AddTrustCommand(CommandLine& command_line);
+void AddUpgradeCommand(CommandLine& command_line);
 
 }  // namespace kaskade

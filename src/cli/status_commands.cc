@@ -162,12 +162,13 @@ Status ShowStatus(const AdminSession& session) {
   if (health.IsServing() && status->value("incomplete_group_count", 0) > 0) summary = "OBJECTS MAY BE UNREADABLE";
   if (!health.is_map_store_ok) summary = "THE MAP CANNOT CHANGE, and this report may be outdated";
   session.PrintResult(
-      *status, fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"
-                           "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available",
-                           summary, status->at("maintenance") ? ", in maintenance" : "", health.epoch,
-                           FormatMonitors(*status), health.up_node_count, health.node_count,
-                           FormatNodeConditions(status->at("nodes")), FormatGroups(*status, health),
-                           FormatRecovery(*status, health), used_bytes / kGibibyte, available_bytes / kGibibyte));
+      *status,
+      fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"
+                  "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available\nversion    {}",
+                  summary, status->at("maintenance") ? ", in maintenance" : "", health.epoch, FormatMonitors(*status),
+                  health.up_node_count, health.node_count, FormatNodeConditions(status->at("nodes")),
+                  FormatGroups(*status, health), FormatRecovery(*status, health), used_bytes / kGibibyte,
+                  available_bytes / kGibibyte, FormatClusterVersion(*status)));
   return {};
 }
 

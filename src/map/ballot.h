@@ -23,13 +23,6 @@ constexpr Epoch GetEpochStride(Epoch epoch) {
   return AllowsBallots(epoch) ? kEpochStride : 1;
 }
 
-// With ballots no primary holds a read lease, so ClusterSettings::read_lease_us only marks a map that had earlier
-// epochs without them. Clients of release 0244dab could not decode a further field.
-inline constexpr uint32_t kUpgradeMark = 1;
-inline bool HasUpgradeMark(const ClusterMap& map) {
-  return AllowsBallots(map.epoch) && map.settings.read_lease_us == kUpgradeMark;
-}
-
 template <typename T>
 concept HasBallot = std::same_as<T, Term> || std::same_as<T, RowVersion>;
 

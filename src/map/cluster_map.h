@@ -10,6 +10,7 @@
 
 #include "base/records.h"
 #include "base/types.h"
+#include "map/cluster_version.h"
 
 namespace kaskade {
 
@@ -78,9 +79,16 @@ struct ClusterSettings {
   uint32_t inline_limit = 128 * 1024;  // Larger payloads are staged as blobs (rule L).
   uint64_t recovery_bytes_per_s = 0;   // Limit for what one node pulls; 0 leaves the rate to the node's pacing.
   bool maintenance = false;            // No data moves because of down nodes.
-  // Set only by release 0244dab, whose primaries may hold a lease of this length. A new primary waits for that long.
-  // Once every node is upgraded, it is kUpgradeMark and no lease (map/ballot.h).
-  uint32_t read_lease_us = 0;
+  // Clients of release 0.2.0 could not decode a further field, so this is their unused length of a read lease. At
+  // version 1 it keeps what earlier releases wrote: 0, 1 or a multiple of 1,000.
+  uint32_t encoded_version = 0;
+
+  ClusterVersion GetVersion() const {
+    const auto version = static_cast<ClusterVersion>(encoded_version);
+    const bool is_raised = version == ClusterVersion::kUpgradedServers || version == ClusterVersion::kUpgradedClients;
+    return is_raised ? version : ClusterVersion::kMixedServers;
+  }
+  void SetVersion(ClusterVersion version) { encoded_version = static_cast<uint32_t>(version); }
 
   bool operator==(const ClusterSettings&) const = default;
 };
@@ -110,6 +118,9 @@ struct ClusterMap {
   ClusterSettings settings;
   std::vector<NodeRecord> nodes;
   std::vector<GroupRow> groups;  // Empty until the monitor has placed the groups.
+
+  // Whether the cluster version is at least `version`. A certified history never lowers it.
+  bool HasVersion(ClusterVersion version) const { return settings.GetVersion() >= version; }
 
   // Returns an unused record for an unknown `node`.
   const NodeRecord& GetNode(NodeId node) const;

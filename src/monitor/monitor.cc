@@ -183,6 +183,7 @@ class MonitorImpl final : public Monitor {
   void HandleRecord(const EpochRecord& record) {
     if (options_.on_certified) options_.on_certified(record);
     if (record.delta.base_epoch == 0 && !log_.IsConfirmed()) sequences_.Reload();
+    network_.SetClusterVersion(GetMap().settings.GetVersion());
     for (const auto& [node, changed] : record.delta.nodes) {
       if (!changed.address.empty()) network_.SetAddress(MakeNodePeer(node), changed.address);
     }

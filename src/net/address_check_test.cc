@@ -35,6 +35,7 @@ class AddressCheckTest : public testing::Test, private Transport {
   PeerId GetSelf() const override { return MakeNodePeer(7); }
   uint64_t GetInstance() const override { return 1; }
   std::string FindDifferentKey(PeerId /*peer*/) const override { return ""; }
+  std::vector<OutdatedClient> ListOutdatedClients() const override { return {}; }
   void IdentifyProcess(PeerId /*peer*/, const std::string& /*address*/,
                        std::function<void(const Result<uint64_t>&)> /*done*/) override {}
 };

@@ -15,14 +15,7 @@ namespace {
 constexpr std::string_view kMagic = "KASKADE";
 constexpr uint32_t kMinVersion = 1;
 constexpr uint32_t kMaxVersion = 1;
-constexpr uint64_t kFeatures = kRequiredFeatures;
-
-Status CheckFeatures(PeerId peer, uint64_t features) {
-  if ((features & kRequiredFeatures) == kRequiredFeatures) return {};
-  return MakeError(StatusCode::kPermissionDenied,
-                   "{} runs a release before 0.2.0 (commit 34df209), which cannot run beside this one; upgrade it",
-                   DescribePeer(peer));
-}
+constexpr uint64_t kFeatures = kRequiredFeatures | kClusterVersionFeature;
 constexpr size_t kMacSize = 32;
 constexpr size_t kNonceSize = 16;
 
@@ -102,6 +95,22 @@ Result<Authenticator> Authenticator::Create(const Config& config, PeerId self) {
   return result;
 }
 
+Status Authenticator::CheckRelease(const Handshake& handshake) const {
+  const bool is_server = IsServerRole(handshake.peer.role);
+  const auto refuse = [&](std::string_view cause) {
+    return MakeError(StatusCode::kPermissionDenied, "{} runs {}; upgrade it",
+                     is_server ? DescribePeer(handshake.peer) : "the client or gateway", cause);
+  };
+  if ((handshake.features & kRequiredFeatures) != kRequiredFeatures) {
+    return refuse("a release before 0.2.0 (commit 34df209), which cannot run beside this one");
+  }
+  const ClusterVersion refusing_version =
+      is_server ? ClusterVersion::kUpgradedServers : ClusterVersion::kUpgradedClients;
+  if (!handshake.IsOutdated() || cluster_version_ < refusing_version) return {};
+  return refuse(fmt::format("release 0.2.0, but cluster version {} needs 0.3.0 or later",
+                            static_cast<uint32_t>(cluster_version_)));
+}
+
 std::string Authenticator::MakeHello(Handshake& handshake) {
   handshake.transcript = Encode(Hello{std::string(kMagic), kMinVersion, kMaxVersion, kFeatures, cluster_id_, self_,
                                       handshake.peer, handshake.channel, instance_, GenerateNonce()}) +
@@ -136,7 +145,6 @@ Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) 
     return MakeError(StatusCode::kUnavailable, "the address belongs to {}, not to {}", DescribePeer(self_),
                      DescribePeer(hello.acceptor));
   }
-  KASKADE_RETURN_IF_ERROR(CheckFeatures(hello.initiator, hello.features));
   handshake = {.peer = hello.initiator,
                .channel = hello.channel,
                .peer_instance = hello.instance,
@@ -144,7 +152,7 @@ Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) 
                .features = hello.features & kFeatures,
                .different_key = CompareKeyDigests(decoder),
                .transcript = std::string(frame)};
-  return {};
+  return CheckRelease(handshake);
 }
 
 std::string Authenticator::MakeChallenge(Handshake& handshake) {
@@ -174,13 +182,12 @@ Status Authenticator::VerifyChallenge(std::string_view frame, Handshake& handsha
     return MakeError(StatusCode::kPermissionDenied, "the acceptor chose unsupported wire version {}",
                      challenge.version);
   }
-  KASKADE_RETURN_IF_ERROR(CheckFeatures(handshake.peer, challenge.features));
   handshake.peer_instance = challenge.instance;
   handshake.version = challenge.version;
   handshake.features = challenge.features & kFeatures;
   handshake.already_connected = challenge.already_connected;
   handshake.different_key = CompareKeyDigests(decoder);
-  return {};
+  return CheckRelease(handshake);
 }
 
 std::string Authenticator::MakeProof(const Handshake& handshake) {
@@ -189,7 +196,7 @@ std::string Authenticator::MakeProof(const Handshake& handshake) {
 
 Status Authenticator::VerifyProof(std::string_view frame, const Handshake& handshake) {
   const Role role = handshake.peer.role;
-  return VerifyMac(frame, role, {"P", handshake.transcript}) ? Status() : MakeWrongKeyError(role);
+  return VerifyMac(frame, role, {"P", handshake.transcript}) ? CheckRelease(handshake) : MakeWrongKeyError(role);
 }
 
 std::string Authenticator::MakeRefusal(const Status& cause) {

@@ -25,6 +25,8 @@ inline constexpr size_t kMaxHandshakeFrameSize = 1024;
 
 // The bits of Handshake::features that release 34df209 sets. It reduces its protocol for a peer without them.
 inline constexpr uint64_t kRequiredFeatures = 1 | 4 | 8 | 16;
+// Set from release 0.3.0 on: the process knows the cluster versions up to 3.
+inline constexpr uint64_t kClusterVersionFeature = 32;
 
 // The state of one connection's three-frame handshake, and its outcome.
 struct Handshake {
@@ -36,6 +38,9 @@ struct Handshake {
   bool already_connected = false;  // The acceptor has another connection to the initiator on this channel.
   std::string different_key;       // The setting of a key that the peer, a server, holds and this server does not.
   std::string transcript;
+
+  // Whether the peer runs release 0.2.0.
+  bool IsOutdated() const { return (features & kClusterVersionFeature) == 0; }
 };
 
 // Holds the identity and keys of a process. Not thread-safe.
@@ -46,6 +51,11 @@ class Authenticator {
 
   PeerId GetSelf() const { return self_; }
   uint64_t GetInstance() const { return instance_; }
+
+  ClusterVersion GetClusterVersion() const { return cluster_version_; }
+  void SetClusterVersion(ClusterVersion version) { cluster_version_ = version; }
+  // Fails with kPermissionDenied if the peer's release cannot run at the cluster version.
+  Status CheckRelease(const Handshake& handshake) const;
 
   // The steps of a handshake in order, alternating between initiator and acceptor. MakeHello needs `peer` and
   // `channel`, and MakeChallenge needs `already_connected`. A wrong key or another cluster gives kPermissionDenied.
@@ -80,6 +90,7 @@ class Authenticator {
   std::string cluster_id_;
   PeerId self_;
   uint64_t instance_ = 0;
+  ClusterVersion cluster_version_ = ClusterVersion::kMixedServers;
   std::array<MacContext, 3> contexts_;  // For the cluster, client and admin keys.
 };
 

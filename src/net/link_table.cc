@@ -50,6 +50,17 @@ Status Session::HandleFrame(const Frame& frame) { return table_.HandleFrame(*thi
 
 void Session::HandleFailure(const Status& cause) { table_.FailSession(*this, cause); }
 
+void Link::AppendFrame(const Bytes& frame) {
+  if (!IsEstablished()) {
+    waiting_frames.push_back(frame);
+    waiting_size += frame.size();
+    return;
+  }
+  size_t type = 0;
+  Decoder(frame.view().substr(kFrameHeaderSize)).Read(type);
+  if (!RejectsType(type)) session->PrepareOutput().AppendFrame(frame);
+}
+
 LinkTable::LinkTable(EventLoop& loop, Authenticator& authenticator, const NetworkInjection& injection, Inbox& inbox,
                      size_t client_memory_bytes)
     : clock_(loop.GetClock()),
@@ -75,6 +86,16 @@ void LinkTable::SetAddress(PeerId id, const std::string& address) {
     if (link.IsEstablished()) ReportDisconnect(id, {StatusCode::kUnavailable, "the address changed"});
     CloseSession(*link.session);
     QueueDial(id, channel, link);
+  }
+}
+
+void LinkTable::SetClusterVersion(ClusterVersion version) {
+  if (authenticator_.GetClusterVersion() == version) return;
+  authenticator_.SetClusterVersion(version);
+  for (const std::shared_ptr<Session>& session : std::vector(established_.begin(), established_.end())) {
+    if (const Status status = authenticator_.CheckRelease(session->handshake); !status.ok()) {
+      FailSession(*session, status);
+    }
   }
 }
 
@@ -140,6 +161,17 @@ std::string LinkTable::FindDifferentKey(PeerId id) const {
   return peer != nullptr && peer->links[0].IsEstablished() ? peer->links[0].session->handshake.different_key : "";
 }
 
+std::vector<OutdatedClient> LinkTable::ListOutdatedClients() const {
+  std::vector<OutdatedClient> clients;
+  for (const std::shared_ptr<Session>& session : established_) {
+    if (IsServerRole(session->handshake.peer.role) || !session->handshake.IsOutdated()) continue;
+    const std::string address = DescribeRemoteAddress(session->GetSocket());
+    clients.push_back({session->handshake.peer_instance, address.substr(0, address.rfind(':'))});
+    if (clients.size() == kMaxOutdatedClientCount) break;
+  }
+  return clients;
+}
+
 // The sender of a request that is dropped here repeats it.
 void LinkTable::IdentifyProcess(PeerId id, const std::string& address, IdentityCallback done) {
   if (identifications_.size() + handshakes_.size() >= kMaxHandshakeCount) return;
@@ -150,7 +182,7 @@ void LinkTable::QueueMessage(PeerId id, const Message& message) {
   Link* link = PrepareLink(id, GetChannel(message));
   // A client that uploads may have only one of the two connections.
   if (link == nullptr && std::holds_alternative<StageReply>(message)) link = PrepareLink(id, Channel::kBulk);
-  if (link == nullptr) return;
+  if (link == nullptr || link->RejectsType(message.index())) return;
   // The request for a chunk must not wait behind the chunks of uploads. Its reply needs only an open bulk connection.
   if (std::holds_alternative<PayloadRequest>(message) && link->IsEstablished() &&
       link->GetQueuedSize() > Chunk::kMinAttachmentSize) {

@@ -47,11 +47,12 @@ class Session final : public Connection {
 struct Link {
   bool IsEstablished() const { return session != nullptr && session->state == Session::State::kEstablished; }
   size_t GetQueuedSize() const { return IsEstablished() ? session->GetOutputSize() : waiting_size; }
-  void AppendFrame(const Bytes& frame) {
-    if (IsEstablished()) return session->PrepareOutput().AppendFrame(frame);
-    waiting_frames.push_back(frame);
-    waiting_size += frame.size();
+  // Whether the peer is known not to understand the message type `type`.
+  bool RejectsType(size_t type) const {
+    return type >= kFirstUpgradedMessageType && IsEstablished() && session->handshake.IsOutdated();
   }
+  // `frame` is a result of MakeMessageFrame. It is dropped, now or after the handshake, if RejectsType holds.
+  void AppendFrame(const Bytes& frame);
   std::vector<Bytes> TakeWaitingFrames() {
     waiting_size = 0;
     return std::exchange(waiting_frames, {});
@@ -78,6 +79,7 @@ class LinkTable {
 
   // As in Network.
   void SetAddress(PeerId id, const std::string& address);
+  void SetClusterVersion(ClusterVersion version);
   void Connect(PeerId id);
   bool IsCongested(PeerId id) const;
   BulkProgress GetBulkProgress(PeerId id) const;
@@ -86,6 +88,7 @@ class LinkTable {
 
   // As in Transport.
   std::string FindDifferentKey(PeerId id) const;
+  std::vector<OutdatedClient> ListOutdatedClients() const;
   void IdentifyProcess(PeerId id, const std::string& address, IdentityCallback done);
 
   // Both drop their argument if `id` is a client without a connection, or too much is queued for it. A reply whose

@@ -73,6 +73,8 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, FenceRequest>) return kAdminToNode;
   if (kIsOneOf<T, InspectReply>) return kNodeToAdmin | kNodeToMonitor;
   if (kIsOneOf<T, AddressCheckRequest, AddressCheckReply>) return kNodeToMonitor | kMonitorToNode;
+  if (kIsOneOf<T, OutdatedClientRequest>) return kAdminToMonitor | kAdminToNode;
+  if (kIsOneOf<T, OutdatedClientReply>) return kMonitorToAdmin | kNodeToAdmin;
   if (kIsOneOf<T, AdminRequest>) return kAdminToMonitor;
   if (kIsOneOf<T, AdminReply>) return kMonitorToAdmin;
   if (kIsOneOf<T, Heartbeat, Probe, ProbeReply>) return kServerToServer;

@@ -63,6 +63,10 @@ class SocketTransport final : public Transport {
 
   void SetAddress(PeerId id, const std::string& address) override { links_.SetAddress(id, address); }
 
+  std::vector<OutdatedClient> ListOutdatedClients() const override { return links_.ListOutdatedClients(); }
+
+  void SetClusterVersion(ClusterVersion version) override { links_.SetClusterVersion(version); }
+
   void Connect(PeerId id) override { links_.Connect(id); }
 
   void Send(PeerId id, Message message) override {

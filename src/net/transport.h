@@ -40,6 +40,16 @@ class Transport : public Network {
   // and otherwise an empty string.
   virtual std::string FindDifferentKey(PeerId peer) const = 0;
 
+  // Returns the connections of clients and admins that run release 0.2.0, up to kMaxOutdatedClientCount.
+  virtual std::vector<OutdatedClient> ListOutdatedClients() const = 0;
+
+  // Answers `message` and returns true if it is an OutdatedClientRequest.
+  bool AnswerClientQuery(PeerId sender, const Message& message) {
+    const auto* request = std::get_if<OutdatedClientRequest>(&message);
+    if (request != nullptr) Send(sender, OutdatedClientReply{request->tag, ListOutdatedClients()});
+    return request != nullptr;
+  }
+
   // Dials `address` and yields the instance of the process that authenticates there as `peer`. The connection ends
   // before the handshake does, so it replaces no other one. `done` runs later, or never under overload.
   virtual void IdentifyProcess(PeerId peer, const std::string& address,

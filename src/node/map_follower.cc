@@ -59,6 +59,7 @@ void MapFollower::HandleUpdate(PeerId sender, MapUpdate&& update) {
       return;
     }
     snapshot_.reset();
+    network_.SetClusterVersion(map_.settings.GetVersion());
     for (const NodeChange& change : delta.nodes) {
       if (!change.record.address.empty()) network_.SetAddress(MakeNodePeer(change.node), change.record.address);
     }

@@ -13,6 +13,7 @@
 #include "wire/monitor_messages.h"
 #include "wire/stage_messages.h"
 #include "wire/takeover_messages.h"
+#include "wire/upgrade_messages.h"
 #include "wire/witness_messages.h"
 
 namespace kaskade {
@@ -72,7 +73,13 @@ using MessageVariant = std::variant<
     // witness_messages.h
     WitnessRequest, WitnessReply, WitnessStatus,
     // group_messages.h
-    TimeFloorNotice>;
+    TimeFloorNotice,
+    // upgrade_messages.h
+    OutdatedClientRequest, OutdatedClientReply>;
+
+// The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
+// sender that depends on their delivery waits for the cluster version that refuses such peers.
+inline constexpr size_t kFirstUpgradedMessageType = boost::mp11::mp_find<MessageVariant, WitnessRequest>::value;
 
 template <typename Body>
 concept MessageBody = boost::mp11::mp_contains<MessageVariant, Body>::value;

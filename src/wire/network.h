@@ -59,6 +59,9 @@ class Network {
   // Sets the "host:port" of a node. The driver knows the monitors' addresses.
   virtual void SetAddress(PeerId peer, const std::string& address) = 0;
 
+  // A server calls this with each map. It disconnects and refuses the peers whose release `version` excludes.
+  virtual void SetClusterVersion(ClusterVersion /*version*/) {}
+
   // Opens a connection ahead of its first use, unless one is open or opening. Replaces one that has stalled.
   virtual void Connect(PeerId peer) = 0;
 

@@ -9,7 +9,9 @@
 #include "base/status.h"
 #include "map/quorum.h"
 #include "monitor/id_list.h"
+#include "monitor/upgrade_policy.h"
 #include "wire/admin_json.h"
+#include "wire/names.h"
 
 namespace kaskade {
 namespace {
@@ -263,6 +265,11 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
   result["degraded_group_count"] = health.serving_group_count - health.clean_group_count;
   result["unavailable_group_count"] = health.group_count - health.serving_group_count;
   result["initial_node_count"] = view.options.initial_node_count;
+  result["cluster_version"] = map.settings.GetVersion();
+  json& outdated = result["outdated_servers"] = json::array();
+  for (const PeerId server : ListOutdatedServers(view.options, view.log, view.arbiter)) {
+    outdated.push_back(DescribePeer(server));
+  }
   result["maintenance"] = map.settings.maintenance;
   result["recovery_bytes_per_s"] = map.settings.recovery_bytes_per_s;
   const double recovery_rate = view.reports.GetRecoveryRate();

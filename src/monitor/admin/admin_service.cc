@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "monitor/admin/admin_changes.h"
 #include "monitor/admin/group_release.h"
+#include "monitor/upgrade_policy.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {
@@ -231,6 +232,7 @@ AdminService::Change AdminService::ParseChange(const std::string& command, const
       return Status();
     };
   }
+  if (command == "finish-upgrade") return FinishUpgrade;
   if (command == "throttle") {
     return [rate = request.at("bytes_per_s").get<uint64_t>()](EpochBuilder& builder) {
       builder.GetSettings().recovery_bytes_per_s = rate;

@@ -365,6 +365,7 @@ class UpgradeTest : public CertificationTest {
   UpgradeTest() {
     MonitorState state = GetState();
     state.witnesses = {};
+    state.map.settings.encoded_version = 1;  // The mark of an upgrade from 0244dab.
     cluster_.store = {.head = state.map.epoch, .records = {{state.map.epoch, EncodeEpochRecord(state.MakeSnapshot())}}};
     for (NodeId node = 0; node < 3; ++node) cluster_.nodes[node].ReplaceWitnessFile({.file_id = 1});
     cluster_.nodes[2].has_acceptor = false;
@@ -381,12 +382,18 @@ TEST_F(UpgradeTest, FirstWitnessesWaitForAllServers) {
   cluster_.StartNode(2);
   cluster_.RunFor(3s);
   EXPECT_FALSE(GetState().HasWitnesses());
+  EXPECT_EQ(GetStatus().at("outdated_servers"), json::array({"monitor 2"}));
+  EXPECT_EQ(cluster_.CallMonitorOnce({{"command", "finish-upgrade"}}, 5s).code, StatusCode::kConditionFailed);
+  EXPECT_EQ(GetStatus().at("cluster_version"), 1);
   cluster_.StartMonitor(2);
   cluster_.RunFor(3s);
+  EXPECT_EQ(GetStatus().at("cluster_version"), 2);
+  EXPECT_EQ(cluster_.CallMonitorOnce({{"command", "finish-upgrade"}}, 5s).code, StatusCode::kOk);
   EXPECT_THAT(ListWitnesses(), ElementsAre(0, 1, 2));
   cluster_.store = {};
   RestartSite({0, 1, 2});
   EXPECT_EQ(GetRate(), 1);
+  EXPECT_EQ(GetStatus().at("cluster_version"), 3);
 }
 
 TEST_F(UpgradeTest, RepairNeedsAllNodes) {

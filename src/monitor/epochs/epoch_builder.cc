@@ -38,11 +38,7 @@ bool EpochBuilder::HasChanges() const {
 
 EpochRecord EpochBuilder::MakeRecord() const {
   EpochRecord record{.delta = {.base_epoch = base_.map.epoch, .epoch = GetEpoch()}};
-  ClusterSettings settings = next_.settings;
-  if (base_.map.epoch != 0 && !AllowsBallots(base_.map.epoch) && AllowsBallots(GetEpoch())) {
-    settings.read_lease_us = kUpgradeMark;
-  }
-  if (base_.map.epoch == 0 || settings != base_.map.settings) record.delta.settings = settings;
+  if (base_.map.epoch == 0 || next_.settings != base_.map.settings) record.delta.settings = next_.settings;
   for (NodeId node = 0; node < next_.nodes.size(); ++node) {
     if (next_.nodes[node] != base_.map.GetNode(node)) record.delta.nodes.push_back({node, next_.nodes[node]});
     if (ledgers_[node] != base_.GetLedger(node)) record.ledgers.push_back({node, ledgers_[node]});

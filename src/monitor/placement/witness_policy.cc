@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/instrumentation.h"
+#include "monitor/upgrade_policy.h"
 
 namespace kaskade {
 namespace {
@@ -72,14 +73,7 @@ std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candida
 bool WitnessPolicy::MayNameWitnesses() const {
   const MonitorState& state = log_.GetState();
   if (state.HasWitnesses() || state.map.epoch == 0) return true;
-  for (const PeerId peer : MakeMonitorPeers(options_.monitor_count)) {
-    if (peer.id != options_.index && !acceptors_.IsAnswering(peer)) return false;
-  }
-  for (NodeId node = 0; node < state.map.nodes.size(); ++node) {
-    const bool may_run = state.map.nodes[node].up || arbiter_.IsHeard(node);
-    if (may_run && acceptors_.FindStatus(MakeNodePeer(node)) == nullptr) return false;
-  }
-  return !ChooseNodes(EpochBuilder(state)).empty();
+  return ListOutdatedServers(options_, log_, arbiter_).empty() && !ChooseNodes(EpochBuilder(state)).empty();
 }
 
 void WitnessPolicy::UpdateWitnesses(EpochBuilder& builder) const {
@@ -99,6 +93,7 @@ void WitnessPolicy::UpdateWitnesses(EpochBuilder& builder) const {
   if (base.HasWitnesses() &&
       !std::ranges::equal(witnesses.nodes, base.witnesses.nodes, {}, &Witness::node, &Witness::node))
     KASKADE_COVER("monitor: witnesses changed");
+  if (!base.HasWitnesses()) RaiseVersionForWitnesses(builder);
   builder.SetWitnesses(std::move(witnesses));
 }
 

@@ -19,7 +19,7 @@ struct WitnessCandidate {
 // more racks, none holds over a third of them, or two of five. It keeps the present witnesses where it can.
 std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candidates);
 
-// Names the witnesses and the monitor processes of each epoch, and raises the cluster version once there are witnesses.
+// Names the witnesses and the monitor processes of each epoch, and raises the cluster version with the first witnesses.
 class WitnessPolicy {
  public:
   WitnessPolicy(const MonitorOptions& options, const EpochLog& log, const ReportTable& reports,

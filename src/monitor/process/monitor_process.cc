@@ -50,13 +50,14 @@ MonitorOptions MakeMonitorOptions(const Config& config, uint32_t index) {
   return options;
 }
 
-// Answers address checks, and passes all else to the monitor.
+// Answers address checks and queries about connections, and passes all else to the monitor.
 class MonitorActor final : public Actor {
  public:
   MonitorActor(Monitor& monitor, Transport& transport, const Clock& clock)
-      : monitor_(monitor), address_server_(transport, clock, monitor.GetMap()) {}
+      : monitor_(monitor), transport_(transport), address_server_(transport, clock, monitor.GetMap()) {}
 
   void HandleMessage(PeerId sender, Message&& message) override {
+    if (transport_.AnswerClientQuery(sender, message)) return;
     if (!address_server_.HandleMessage(sender, message)) monitor_.HandleMessage(sender, std::move(message));
   }
   void HandleDisconnect(PeerId peer, const Status& cause) override { monitor_.HandleDisconnect(peer, cause); }
@@ -64,6 +65,7 @@ class MonitorActor final : public Actor {
 
  private:
   Monitor& monitor_;
+  Transport& transport_;
   AddressCheckServer address_server_;
 };
 

@@ -191,6 +191,7 @@ class NodeProcess final : private Actor {
 
   void HandleMessage(PeerId sender, Message&& message) override {
     if (fault_switches_ && sender.role == Role::kNode && fault_switches_->drop_peer_messages) return;
+    if (transport_->AnswerClientQuery(sender, message)) return;
     if (!node_) return starting_node_->HandleMessage(sender, std::move(message));
     if (const auto* reply = std::get_if<AddressCheckReply>(&message))
       return address_check_->HandleReply(sender, *reply);
