@@ -8,8 +8,9 @@ bug, named after its symptom.
 
 - [Peering: where the serial steps come from, and why each can go](peering.md)
 - [Replacing a primary without the monitors](takeover.md)
-- [The range of ballots](ballot-range.md)
 - [When a takeover starts](takeover-trigger.md)
+- [The range of ballots](ballot-range.md)
+- [One rule for modification times](group-clock.md)
 - [Two copies at the acknowledgement](acknowledgement.md)
 - [Reads: pairs, confirmations and leases](reads.md)
 - [Duplicate detection: timestamps instead of a commit index](duplicates.md)
@@ -32,6 +33,8 @@ bug, named after its symptom.
 
 ## The map and its history
 
+- [One map history, certified by witnesses](map-witnesses.md)
+- [One cluster version](cluster-version.md)
 - [Ending live operation beside release 0244dab](dropping-an-old-release.md)
 - [The return after a site-wide power cut](site-restart.md)
 - [Committing the map: compare-and-swap, no lease](map-commit.md)
@@ -111,7 +114,7 @@ bug, named after its symptom.
 ## S3
 
 - [Keys limited to buckets and prefixes](s3-access-keys.md)
-- [One rule for modification times](group-clock.md)
+- [Form uploads and CORS](s3-browsers.md)
 - [No group gates a bucket](s3-bucket-copies.md)
 - [S3 buckets without locks](s3-buckets.md)
 - [Gateway: cancellation, one timeout, and slots for waiting requests](s3-cancellation.md)
@@ -119,6 +122,9 @@ bug, named after its symptom.
 - [A completion that takes effect once](s3-completion.md)
 - [The gateway's memory budget](s3-memory.md)
 - [Multipart uploads on compare-and-swap](s3-multipart.md)
+- [Readiness, the access log and `locate`](s3-operation.md)
+- [Public reads](s3-public-reads.md)
+- [The order of overlapping puts](s3-put-order.md)
 - [A deterministic simulator for the S3 gateway](s3-simulator.md)
 - [The gateway's CPU time](s3-speed.md)
 - [The sweeper: proof, time and full disks](s3-sweeper.md)
@@ -126,7 +132,7 @@ bug, named after its symptom.
 
 ## Testing and measurement
 
-- [Keeping the checks within their time limit](continuous-integration.md)
+- [A gate of 15 minutes](continuous-integration.md)
 - [The simulator's design](simulator.md)
 - [350,000 new seeds on commit fda548c](simulator-seeds-of-fda548c.md)
 - [Making the Spin model small enough for CI](model-checking.md)

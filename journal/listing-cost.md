@@ -98,3 +98,16 @@ again, but there a page ends at its limit.
 ## ListBuckets (cause 6)
 
 A complete index now answers alone, which saves two listings of every group. Only an incomplete one, before the first sweep or after a loss, needs them.
+
+## At 1,500 nodes
+
+`workloads/listings-large-cluster.json` offers 20 pages a second to 1,500 nodes with 50,000 groups on one 32-core machine, through a
+rack's crash and return. Release 34df209 and commit 30baef3 ran alternately, three times each, with a limit of 110 s for a run of 25 s.
+
+| Run | CPU-seconds that the host withheld | Result |
+|---|---|---|
+| 34df209, all three | 135, 268, 1,928 | Did not end |
+| 30baef3, first | 112 | No failed request or false down mark, but 670 false takeovers. Read p99 34 ms, write p99 50 ms, page p50 7.9 s. Write stall p99 130 ms at the crash, 264 ms at the return. |
+| 30baef3, second and third | 2,225, 1,809 | Did not end. The host withheld half of the cores, so these say nothing about the code. |
+
+So the collapse is gone in the one usable run, but listings that saturate the cores that all nodes share may still cause takeovers. That run has no control without listings.
