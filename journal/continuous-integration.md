@@ -51,7 +51,8 @@ A change to a header in `base/`, `map/` or `wire/` still invalidates most lint r
 |---|---|---|
 | `test_replace_a_node_and_add_it_again` failed in 0.5% of runs | A known bug of some placements | Placements are seeded. Rebalancing also added the epoch to its seed, and the first epoch is random, so a test's seed now replaces that sum. |
 | `test_batch_deletes_the_keys_of_available_groups` found 37 or 40 unavailable keys, not over 40 | The two killed voters shared only one group of 24, which holds 42 of 1,000 keys on average. A fixed seed made this frequent, and changing the seed would only have hidden it. | The setup kills the pair of that group's voters that shares the most keys. |
-| A put that the test had paused returned 0, in 1 of 24 runs under load | SIGSTOP goes to one thread, and the others run until that one is scheduled. The journals showed that the restarted followers had received the put. I first suspected the followers' own pause, and a recent client change. | `pause_process` signals every thread. 21 test files use it. |
+| A put that the test had paused returned 0, in 1 of 24 runs under load | SIGSTOP goes to one thread, and the others run until that one is scheduled. The journals showed that the restarted followers had received the put. I first suspected the followers' own pause, and a recent client change. | `pause_process` signals every thread. 21 test files use it. 60 of 60 runs then passed, with 8 copies on 4 cores. |
+| A paused follower stayed full of replaced blobs | [A product bug](bugs/late-blobs-fill-paused-voter.md): a dropped request was repeated only after 37.5 s | Fixed. Running 12 copies of the test on 4 cores with `taskset` reproduced it; 24 runs on the whole machine had not. |
 | Two S3 tests killed a gateway 0.5 s into a sync of 1 s | Under load the kill could precede the write or follow its commit, and the test then checked nothing. | The fault `block-disk` holds the syncs, and the test waits for the append. |
 
 Most of the other sleeps wait for one of the product's timers, or space random faults. They order no race, and stay.

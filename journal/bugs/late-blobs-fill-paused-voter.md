@@ -9,6 +9,10 @@
 **Follow-up.** Another such tester noticed by reading that a release has no timestamp, so it counted as old, and a very busy group could keep its results for under 10 s. A retry
 would then end with code 5, and never apply twice. Such a result no longer counts as old. `tests/promises/test_results_beside_blob_releases.py` shows this. A client whose clock is behind [has the same effect](slow-clock-shortens-result-retention.md).
 
+**Lost requests.** The test then failed in 9 of 84 runs when 12 copies shared 4 cores. A temporary log showed that the follower had asked for the release of all 95 blobs,
+and that the primary had appended 2: it drops such requests while its log is full, or while it peers. The repetition came after 37.5 s. For a replaced blob it now comes after 2.3 s, and 72 of 72
+runs passed. Other unused blobs keep the long interval, since a member that cannot apply a release would add two entries for each repetition, for as long as it lags.
+
 **Not changed.** The store can still be marked full for those seconds, and then keeps the lower share until `add`. A blob whose result the group has already forgotten waits for its expiry.
 
 **Cost.** While a group has unused blobs, each sweep visits its results. The two entries of each release come earlier.

@@ -9,6 +9,8 @@ namespace {
 
 // A request for a release is repeated after this fraction of `blob_expiry`.
 constexpr int kExpiryRepeatDivisor = 8;
+// The same for a replaced blob. The primary drops requests while its log is full, as it is when such blobs pile up.
+constexpr int kReplacedRepeatDivisor = 128;
 
 }  // namespace
 
@@ -36,12 +38,14 @@ void StagedBlobs::HandleRequest(const BlobRequest& request) {
 void StagedBlobs::ExpireReplaced() {
   if (expiry_times_.empty() || !replica_.HasHistory()) return;
   const TimePoint repeat_time = replica_.now() + replica_.options().blob_expiry / kExpiryRepeatDivisor;
+  const TimePoint early_repeat_time = replica_.now() + replica_.options().blob_expiry / kReplacedRepeatDivisor;
   for (const RequestResult& result : replica_.log.results().results()) {
     const auto blob = expiry_times_.find(result.request);
-    // Up to `repeat_time`, the release may already have been requested.
-    if (blob == expiry_times_.end() || blob->second <= repeat_time || result.result != StatusCode::kOk) continue;
+    if (blob == expiry_times_.end() || blob->second <= early_repeat_time || result.result != StatusCode::kOk) continue;
     const auto records = replica_.context.store.ScanByIndex(replica_.group, result.position.index - 1, 1);
-    if (records.empty() || records[0].position.index != result.position.index) blob->second = replica_.now();
+    if (!records.empty() && records[0].position.index == result.position.index) continue;
+    // Up to `repeat_time`, the release may already have been requested.
+    blob->second = blob->second <= repeat_time ? early_repeat_time : replica_.now();
   }
 }
 
