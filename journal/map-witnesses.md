@@ -32,7 +32,7 @@ nodes of three cannot be told from the undetectable case.
 | How are states offered? | Each node sends its state on connecting: 30 snapshots to each monitor, and more from former witnesses | It sends its epoch, and the monitor fetches the highest that it lacks, as deltas if possible |
 | When is a node's epoch abandoned? | Once the monitor's state skips it. A monitor that is itself on an abandoned fork would then make all good nodes discard their trust. | Once an epoch that was created after the report, and skips it, is certified. That costs one empty epoch. The same rule lets a leader overwrite a witness or another monitor. |
 | How long does an override last? | Until a normal quorum exists. With one node of three it would last indefinitely, in one process's memory. | One epoch, which may name fewer than 3 witnesses. The set grows as nodes return. |
-| How does an upgrade publish its first witnesses? | A special phase that waits for R of them to store the state | Two ordinary epochs. The first only names them, and they certify the second. |
+| How does an upgrade publish its first witnesses? | A special phase that waits for R of them to store the state | One ordinary epoch, which etcd alone certifies. They store it at once, and an older snapshot is outside the fault model anyway. |
 | Must a new leader prepare before it writes to etcd? | Yes: one more sync in a failover that also loses the leader | Both run at once. A record in etcd is only a candidate. |
 
 The monitor needs no flag in etcd for "certified": only a certified epoch is extended or written as a snapshot, so all but the head are. Any report of the head's epoch proves the head too.

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <ranges>
+#include <thread>
 
 #include "admin/loss_assessment.h"
 #include "base/log.h"
@@ -19,6 +20,7 @@ using nlohmann::json;
 
 constexpr double kDefaultRebuildTimeoutSeconds = 30;
 constexpr Duration kDownMarkTimeout = 30s;
+constexpr Duration kQuorumPollInterval = 200ms;
 constexpr const char* kConfirmation = "lose data";
 
 struct LossOptions {
@@ -183,13 +185,23 @@ Result<json> CommitLoss(const AdminSession& session, ClusterMap map, const std::
 Status OverrideQuorumOfLostNodes(const AdminSession& session, const LossOptions& options) {
   const Result<ClusterHealth> health = session.client.GetHealth(session.timeout);
   if (!health.ok() || health->is_map_store_ok) return health.status();
-  const Result<std::optional<QuorumOverride>> plan = PlanQuorumOverride(session);
-  if (!plan.ok() || !*plan) return plan.status();
   const Result<ClusterMap> map = session.GetMap(/*allows_outdated_map=*/true);
   KASKADE_RETURN_IF_ERROR(map.status());
   const Result<std::vector<NodeId>> nodes = SelectNodes(*map, options.selectors);
   KASKADE_RETURN_IF_ERROR(nodes.status());
-  if (!std::ranges::all_of((*plan)->missing_witnesses, [&](NodeId node) { return Contains(*nodes, node); })) return {};
+  const auto is_lost = [&](NodeId node) { return Contains(*nodes, node); };
+  const TimePoint deadline = ReadSystemClock().now + session.timeout;
+  Result<std::optional<QuorumOverride>> plan = PlanQuorumOverride(session);
+  // The other witnesses may be starting.
+  for (; plan.ok() && *plan && !std::ranges::all_of((*plan)->missing_witnesses, is_lost);
+       plan = PlanQuorumOverride(session)) {
+    if (ReadSystemClock().now >= deadline) {
+      return MakeError(StatusCode::kUnavailable, "{}\nStart or name those nodes, or run `kaskade rebuild-map` first",
+                       (*plan)->warning);
+    }
+    std::this_thread::sleep_for(kQuorumPollInterval);
+  }
+  if (!plan.ok() || !*plan) return plan.status();
   if (options.is_dry_run) {
     return MakeError(StatusCode::kUnavailable, "{}\nRun `kaskade rebuild-map` first, or omit --dry-run",
                      (*plan)->warning);

@@ -104,6 +104,7 @@ class MonitorImpl final : public Monitor {
     UpdateLeadership(is_ready);
     const bool is_acting = is_leader_ && !leadership_.IsYielding();
     if (is_acting) deadline = std::min(deadline, log_.Lead());
+    reports_.SetUnrecordedFailures(log_.LacksQuorum() ? ListUnheardNodes() : std::vector<NodeId>());
     arbiter_->SetEchoing(is_acting && is_ready && sequences_.IsSaving() && probe_.GetStatus().ok() &&
                          !log_.LacksQuorum());
     if (is_acting && is_ready && log_.CanCommit()) CommitNextEpoch();
@@ -197,6 +198,15 @@ class MonitorImpl final : public Monitor {
       leadership_.HandleRivalCommit(record.leader_index, arbiter_->CompareHeardNodes());
     }
     if (log_.IsLoaded()) LogRecord(record);
+  }
+
+  std::vector<NodeId> ListUnheardNodes() const {
+    std::vector<NodeId> nodes;
+    for (NodeId node = 0; node < GetMap().nodes.size(); ++node) {
+      if (!arbiter_->IsHeard(node) || std::ranges::binary_search(arbiter_->GetFailedNodes(), node))
+        nodes.push_back(node);
+    }
+    return nodes;
   }
 
   void Start() {

@@ -111,6 +111,14 @@ void ReportTable::HandleDelta(const MapDelta& delta) {
   }
 }
 
+bool ReportTable::IsUp(NodeId node) const {
+  return state_.map.GetNode(node).up && !std::ranges::binary_search(unrecorded_failures_, node);
+}
+
+size_t ReportTable::CountLiveVoters(const GroupRow& row) const {
+  return std::ranges::count_if(row.voters, [&](Member voter) { return IsLive(voter); });
+}
+
 const NodeObservation& ReportTable::GetObservation(NodeId node) const {
   static const NodeObservation kEmpty;
   return node < nodes_.size() ? nodes_[node] : kEmpty;
@@ -179,7 +187,7 @@ bool ReportTable::IsListed(GroupId group, TargetSet GroupHealth::* list, NodeId 
 }
 
 bool ReportTable::HasCompleteCopy(GroupId group, NodeId node) const {
-  return state_.map.GetNode(node).up && IsListed(group, &GroupHealth::complete_members, node) &&
+  return IsUp(node) && IsListed(group, &GroupHealth::complete_members, node) &&
          GetObservation(node).status.space != SpaceState::kExhausted;
 }
 
@@ -211,11 +219,10 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
   const ClusterMap& map = state_.map;
   const GroupRow& row = map.groups[group];
   const GroupHealth* health = FindHealth(group);
-  if (health == nullptr || !IsServing(health->state) || !map.IsLive(GetActingPrimary(group))) {
+  if (health == nullptr || !IsServing(health->state) || !IsLive(GetActingPrimary(group))) {
     return GroupState::kPeering;
   }
-  if (!IsQuorum(map.CountLiveVoters(row)) || GetObservation(groups_[group].reporter).is_silent)
-    return GroupState::kPeering;
+  if (!IsQuorum(CountLiveVoters(row)) || GetObservation(groups_[group].reporter).is_silent) return GroupState::kPeering;
   const bool is_clean = health->state == GroupState::kClean && RemoveBallot(health->row_version) == row.version &&
                         row.past_members.empty() && map.AreTargetsLiveVoters(row) &&
                         std::ranges::all_of(row.targets, [&](NodeId target) {
@@ -226,7 +233,7 @@ GroupState ReportTable::GetGroupState(GroupId group) const {
 
 bool ReportTable::IsReportPending(GroupId group) const {
   return GetGroupState(group) == GroupState::kPeering && clock_.now < serving_times_[group] + kMaxReportDelay &&
-         IsQuorum(state_.map.CountLiveVoters(state_.map.groups[group]));
+         IsQuorum(CountLiveVoters(state_.map.groups[group]));
 }
 
 GroupCounts ReportTable::CountGroups() const {

@@ -43,6 +43,12 @@ class ReportTable {
   // Call in each `policy_interval` for each node that is up.
   void UpdateSilence(NodeId node, bool is_heard);
 
+  // `nodes`, in order, have failed while the witnesses form no quorum to record that.
+  void SetUnrecordedFailures(std::vector<NodeId> nodes) { unrecorded_failures_ = std::move(nodes); }
+  // Like those of the map, but with these failures.
+  bool IsUp(NodeId node) const;
+  bool IsLive(Member member) const { return state_.map.IsCurrent(member) && IsUp(member.node); }
+
   size_t GetNodeCount() const { return nodes_.size(); }
   // Returns Duration::max() if FindStatus returns null.
   Duration GetStatusAge(NodeId node) const;
@@ -102,6 +108,7 @@ class ReportTable {
   // Whether `status` was sent before the one in `observation`.
   bool IsReordered(const NodeStatus& status, const NodeObservation& observation) const;
   bool IsReordered(const GroupHealth& health) const;
+  size_t CountLiveVoters(const GroupRow& row) const;
   void RecordDisplacement(NodeObservation& observation) const;
   void AddRecoveredObjects(uint64_t count, TimePoint since);
 
@@ -109,6 +116,7 @@ class ReportTable {
   const Clock& clock_;
   const MonitorState& state_;
   std::vector<NodeObservation> nodes_;
+  std::vector<NodeId> unrecorded_failures_;
   std::vector<GroupReport> groups_;
   std::vector<TimePoint> serving_times_;         // By group: of the latest report that it serves.
   std::deque<RecoverySample> recovery_samples_;  // Objects recovered since each time, until the next.

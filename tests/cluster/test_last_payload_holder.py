@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 
@@ -11,7 +12,6 @@ from cluster.deployment import Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.processes import pause_process
-from cluster.test_rebuild_after_rollback import start_one_group
 
 OBJECT_COUNT = 8
 
@@ -46,29 +46,47 @@ def replace_disks(deployment, nodes):
 @pytest.fixture
 def one_group():
     with Deployment() as deployment:
-        start_one_group(deployment)
+        deployment.create(group_count=1, node_count=3)
+        deployment.start_etcd()
+        deployment.start_monitors()
+        for node in range(3):
+            deployment.start_node(node)
+        deployment.wait_until_clean()
         put_objects_and_throttle_recovery(deployment)
         yield deployment
 
 
+def empty_etcd(deployment):
+    epoch = deployment.run_json("status")["epoch"]
+    deployment.replace_etcd(restores_snapshot=False)
+    wait_until(lambda: deployment.run_json("status")["epoch"] > epoch, "the epoch after the repair")
+
+
+def list_groups_that_need_node_1(deployment):
+    deployment.wait_for_node(1, up=False)
+    command = ("declare-lost", "node:1", "--dry-run", "--json")
+    result = wait_until(lambda: (run := deployment.run(*command, check=False)).returncode == 0 and run, "the plan")
+    return [group["group"] for group in json.loads(result.stdout)["groups"]]
+
+
 @pytest.mark.parametrize("restarts_survivors", [False, True], ids=["running", "restarted"])
 @pytest.mark.parametrize("replaced_nodes", [[0], [0, 2]], ids=["one_disk", "two_disks"])
-def test_rebuild_lists_the_group_only_if_no_survivor_has_its_payloads(one_group, replaced_nodes, restarts_survivors):
+def test_a_loss_lists_the_group_only_if_no_survivor_has_its_payloads(one_group, replaced_nodes, restarts_survivors):
     replace_disks(one_group, replaced_nodes)
-    one_group.replace_etcd(restores_snapshot=False)
-    one_group.wait_until_store_is_behind()
+    empty_etcd(one_group)
     kill_nodes(one_group, 1)
     if restarts_survivors:
         kill_nodes(one_group, 0, 2)
         for node in (0, 2):
             one_group.start_node(node)
-    loss = one_group.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
-    assert_promise(loss["groups"] == ([] if replaced_nodes == [0] else [0]), loss)
+    groups = list_groups_that_need_node_1(one_group)
+    assert_promise(groups == ([] if replaced_nodes == [0] else [0]), groups)
 
 
 def assert_loss_of_node_1_is_not_called_safe(deployment):
     result = deployment.run("declare-lost", "node:1", "--dry-run", "--json", "--timeout-s", 3, check=False)
-    assert_promise(b"node 0" in result.stderr if result.returncode else json.loads(result.stdout)["groups"], result)
+    is_named = re.search(rb"nodes? 0", result.stderr)
+    assert_promise(is_named if result.returncode else json.loads(result.stdout)["groups"], result)
 
 
 def test_declare_lost_does_not_take_absent_voters_for_complete(one_group):
@@ -84,7 +102,7 @@ def test_declare_lost_does_not_take_absent_voters_for_complete(one_group):
     assert_loss_of_node_1_is_not_called_safe(one_group)
 
 
-def test_rebuild_lists_a_group_of_which_no_running_node_has_a_copy(one_group):
+def test_a_loss_lists_a_group_of_which_no_running_node_has_a_copy(one_group):
     kill_nodes(one_group, 0, 1, 2)
     for node in (0, 2):
         shutil.rmtree(one_group.directory / f"data-{node}")
@@ -93,11 +111,10 @@ def test_rebuild_lists_a_group_of_which_no_running_node_has_a_copy(one_group):
     for node in range(3):
         one_group.wait_for_node(node, up=True, generation=1 if node == 1 else 2)
     wait_until(lambda: one_group.run("explain", 0).stdout.count(b"does not answer") == 0, "all nodes have their map")
-    one_group.replace_etcd(restores_snapshot=False)
-    one_group.wait_until_store_is_behind()
+    empty_etcd(one_group)
     kill_nodes(one_group, 1)
-    loss = one_group.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
-    assert_promise(loss["groups"] == [0], loss)
+    groups = list_groups_that_need_node_1(one_group)
+    assert_promise(groups == [0], groups)
 
 
 def leave_last_payloads_on_former_member(one_group):
@@ -121,10 +138,9 @@ def test_ok_to_stop_refuses_a_former_member_with_the_last_payloads(one_group):
     assert_promise(b"fewer than 2 complete live voters" in result.stderr, result)
 
 
-def test_both_commands_list_a_group_whose_last_payloads_are_on_a_former_member(one_group):
+def test_a_loss_lists_a_group_whose_last_payloads_are_on_a_former_member(one_group):
     leave_last_payloads_on_former_member(one_group)
     assert_promise(one_group.run_json("declare-lost", "node:1", "--dry-run")["groups"], "declare-lost lists nothing")
-    one_group.replace_etcd(restores_snapshot=False)
-    one_group.wait_until_store_is_behind()
-    loss = one_group.run_json("rebuild-map", "node:1", "--dry-run", "--timeout-s", 100)
-    assert_promise(loss["groups"] == [0], loss)
+    empty_etcd(one_group)
+    groups = list_groups_that_need_node_1(one_group)
+    assert_promise(groups == [0], groups)

@@ -99,7 +99,7 @@ def test_bad_arguments_change_nothing(cluster):
     assert_refused(cluster, "locate", "", message="key size is 0")
     assert cluster.run("throttle", "fast", check=False).returncode != 0
     assert b"not a non-negative" in cluster.run("throttle", "-1", check=False).stderr
-    assert cluster.run_json("rebuild-map")["epoch"] == epoch
+    assert cluster.run_json("status")["epoch"] == epoch
 
 
 @pytest.mark.parametrize("target, nodes", [("node:5", {5}), ("rack:1", {1, 5})])

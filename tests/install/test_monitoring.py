@@ -119,7 +119,7 @@ def test_alert_rules_follow_the_exported_metrics(unit_cluster, package_prefix):
     unit_cluster.apply_fault("kill", "node:1")
     wait_for_alerts("NodesDown", "GroupsDegraded")
     unit_cluster.apply_fault("kill", "node:2")
-    wait_for_alerts("NodesDown", "GroupsUnavailable")
+    wait_for_alerts("NodesDown", "GroupsUnavailable", "NoWitnessQuorum")
     (unit_cluster.directory / "node-1/proof").unlink()
     unit_cluster.apply_fault("restart", "node:1")
     wait_until(lambda: "KaskadeNodeAwaited" in list_alerts(unit_cluster, rules_path), "node 2 is awaited")

@@ -329,16 +329,7 @@ def test_etcd_and_backups_are_restored(record_load, generator):
         apply_monitor_faults(cluster, "restart")
         schedule.run_steps(12, ALL_ACTIONS)
         schedule.end_all_faults()
-
-        def is_recovered():
-            result = cluster.run("rebuild-map", "--timeout-s", 3, check=False)
-            print(result.returncode, result.stdout[-300:], result.stderr[-300:])
-            if b"restart" in result.stderr:
-                apply_faults(cluster, "kill", *schedule.nodes)
-                schedule.end_all_faults()
-            return cluster.run("wait-clean", "--timeout-s", 3, check=False).returncode == 0
-
-        wait_until(is_recovered, "the cluster is clean after rebuild-map", timeout_s=60)
+        cluster.run("wait-clean", "--timeout-s", 60)
 
 
 @requires_rounds

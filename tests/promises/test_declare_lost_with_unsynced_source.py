@@ -4,7 +4,7 @@ import pytest
 
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from promises.faults import apply_faults
+from promises.faults import apply_faults, override_witness_quorum
 
 
 @pytest.mark.parametrize("loses_power", [False, True])
@@ -22,6 +22,7 @@ def test_declare_lost_keeps_a_write_of_a_former_voter(start_cluster, loses_power
     cluster.run("drain", f"node:{former_voter}")
     wait_until(lambda: new_voter in cluster.run_json("locate", "clip")["voters"], "the voter change")
     apply_faults(cluster, "kill", primary, new_voter)
+    override_witness_quorum(cluster)
     for node in range(4):
         cluster.wait_for_node(node, up=node in (source, former_voter))
     arguments = "declare-lost", f"node:{primary}", f"node:{new_voter}", "--yes"

@@ -1,6 +1,5 @@
 """`trust-disks` succeeds only if it has left no group waiting, however soon after a power cut it runs."""
 
-from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from promises.faults import apply_faults, apply_monitor_faults
 
@@ -13,7 +12,6 @@ def test_trust_disks_waits_for_the_down_mark_of_the_absent_node(start_cluster):
     cluster.apply_fault("power-loss", "all")
     apply_monitor_faults(cluster, "restart")
     apply_faults(cluster, "restart", 0, 1)
-    wait_until(lambda: cluster.run_json("status")["is_map_store_ok"], "the monitors can change the map")
     output = cluster.run("trust-disks", "--yes").stdout
     result = cluster.run("get", "--timeout-s", 10, "key", "-", check=False)
     assert_promise(result.stdout == b"value", (output, result.stderr))

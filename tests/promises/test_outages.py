@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from cluster.harness import RECOVERY_ACTIONS, wait_until
+from cluster.harness import RECOVERY_ACTIONS
 from promises.clients import NativeClient
 from promises.faults import (
     apply_faults,
@@ -45,8 +45,6 @@ def test_graceful_stop_of_a_group_that_ran_on_two_voters(record_load, generator)
 def test_power_cut_after_which_a_rack_and_a_monitor_never_return(record_load, generator, command):
     with record_load(nodes=8, racks=4, groups=24) as (cluster, recorder):
         lost_rack, lost_monitor = generator.randrange(4), generator.randrange(3)
-        backup_paths = list(cluster.directory.glob("monitor-*/map-backup"))
-        wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
         cluster.apply_fault("power-loss", "all")
         cluster.apply_fault("wipe", f"rack:{lost_rack}")
         targets = [f"rack:{rack}" for rack in range(4) if rack != lost_rack]
@@ -81,10 +79,6 @@ def test_etcd_is_restored_to_voters_that_no_longer_hold_the_data(record_load, ge
         apply_monitor_faults(cluster, "kill")
         copy_etcd_directories(cluster, "snapshot", "data")
         cluster.apply_fault("restart", "all")
-        cluster.wait_until_store_is_behind()
-        if not has_power_cut:
-            recorder.wait_for_writes()
-        cluster.run("rebuild-map")
         recorder.wait_for_writes()
         cluster.wait_until_clean()
         node = generator.choice(sorted(set(range(6)) - set(drained_nodes)))

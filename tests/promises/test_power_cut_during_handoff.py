@@ -9,7 +9,7 @@ SLOW_NODES = (0, 2, 3, 5)  # All but one rack.
 
 
 @requires_rounds
-def test_rebuild_map_lists_no_group(record_load):
+def test_restored_etcd_is_repaired(record_load):
     with record_load(nodes=6, groups=24) as (cluster, _):
         apply_monitor_faults(cluster, "kill")
         copy_etcd_directories(cluster, "data", "snapshot")
@@ -24,5 +24,4 @@ def test_rebuild_map_lists_no_group(record_load):
         apply_monitor_faults(cluster, "kill")
         copy_etcd_directories(cluster, "snapshot", "data")
         cluster.apply_fault("restart", "all")
-        cluster.wait_until_store_is_behind()
-        cluster.run("rebuild-map")
+        cluster.wait_until_clean()

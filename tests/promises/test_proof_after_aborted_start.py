@@ -8,7 +8,7 @@ import pytest
 
 from cluster.harness import run_kaskade, wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
-from promises.faults import apply_faults, apply_monitor_faults
+from promises.faults import apply_faults, apply_monitor_faults, override_witness_quorum
 
 REASON = "a node counts its boot before its first request to register, and renews its proof only after the reply"
 
@@ -56,6 +56,7 @@ def test_two_voters_serve_after_an_aborted_start(start_cluster, abort_start):
     for monitor in range(3):
         cluster.apply_fault("restart", f"monitor:{monitor}")
     apply_faults(cluster, "restart", 0, 1)
+    override_witness_quorum(cluster)
     for node, is_up in enumerate((True, True, False)):
         cluster.wait_for_node(node, up=is_up)
     result = cluster.run("get", "key", "-", "--timeout-s", 10, check=False)

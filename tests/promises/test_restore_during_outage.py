@@ -8,7 +8,6 @@ import time
 
 import pytest
 
-from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.processes import pause_process
 from promises.faults import apply_faults, apply_monitor_faults, wait_for_awaited_nodes
@@ -23,9 +22,7 @@ def retain_old_value(cluster):
     cluster.wait_until_clean()
     row = cluster.run_json("locate", "key")
     primary, source, holder = sorted(row["voters"], key=lambda node: node != row["primary"])
-    backup_paths = list(cluster.directory.glob("monitor-*/map-backup"))
     cluster.run("throttle", "50KB")  # Stands for a backlog of recovery.
-    wait_until(lambda: all(b"127." in path.read_bytes() for path in backup_paths), "each backup lists the nodes")
     apply_faults(cluster, "fill-disk", source)
     cluster.wait_for_node(source, full=True)
     cluster.put_object("key", NEW_VALUE)

@@ -79,15 +79,17 @@ def is_only_survivor_registered(cluster):
 @with_and_without_release
 @pytest.mark.parametrize(
     "recovery, is_damaged",
-    [("peering", True), ("declare-lost", False), ("declare-lost", True), ("rebuild-map", False), ("rebuild-map", True)],
+    [("peering", True), ("declare-lost", False), ("declare-lost", True), ("restore", False), ("restore", True)],
 )
 def test_retry_of_a_write_with_one_copy_is_not_acknowledged(
-    start_cluster, generator, request, select_build, recovery, is_damaged
+    start_cluster, generator, request, select_build, is_mixed, recovery, is_damaged
 ):
     """Only the primary syncs the writes. Both followers lose their disks, or with `peering` one does, and the other
     never receives the writes. In a mixed cluster, the wiped nodes and the monitors run the release."""
-    cluster = start_cluster(nodes=4, racks=4, groups=1)  # rebuild-map needs 2 surviving stores.
-    if recovery == "rebuild-map":
+    if is_mixed and recovery == "restore":
+        pytest.skip("etcd must not be restored during an upgrade")
+    cluster = start_cluster(nodes=4, racks=4, groups=1)
+    if recovery == "restore":
         apply_monitor_faults(cluster, "kill")
         copy_etcd_directories(cluster, "data", "snapshot")
         apply_monitor_faults(cluster, "restart")
@@ -121,17 +123,14 @@ def test_retry_of_a_write_with_one_copy_is_not_acknowledged(
         apply_faults(cluster, "wipe", *wiped_nodes)
         if is_damaged:
             damage_payloads(cluster, primary, payloads)
-        if recovery == "rebuild-map":
+        if recovery == "restore":
             apply_monitor_faults(cluster, "kill")
             copy_etcd_directories(cluster, "snapshot", "data")
         apply_monitor_faults(cluster, "restart")
         apply_faults(cluster, "restart", *wiped_nodes)
         select_build("new")
         cluster.apply_fault("restart", "all")
-        if recovery == "rebuild-map":
-            cluster.wait_until_store_is_behind()
-            cluster.run("rebuild-map", "--yes", *(f"node:{node}" for node in wiped_nodes))
-        elif recovery == "declare-lost":
+        if recovery != "peering":
             wait_until(lambda: is_only_survivor_registered(cluster), "all voters have registered")
             cluster.run("declare-lost", "--yes")
 

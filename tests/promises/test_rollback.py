@@ -12,6 +12,7 @@ from promises.faults import (
     apply_faults,
     apply_monitor_faults,
     assert_no_new_members,
+    override_witness_quorum,
     send_signal,
     wait_for_awaited_nodes,
 )
@@ -36,6 +37,7 @@ def test_rollback_waits_for_the_other_holder(record_load, generator, has_monitor
             apply_faults(cluster, "rollback", damaged_node)
             apply_monitor_faults(cluster, "restart")
             apply_faults(cluster, "restart", damaged_node, stale_node)
+            override_witness_quorum(cluster)
             cluster.wait_for_node(intact_node, up=False)
             cluster.wait_for_node(stale_node, up=True)
             cluster.wait_for_node(damaged_node, up=True)
@@ -77,6 +79,7 @@ def test_voters_with_a_proof_serve_without_the_third(record_load, generator, act
             assert not [node for node in returning_nodes if (cluster.directory / f"node-{node}/proof").exists()]
         apply_monitor_faults(cluster, "restart")
         apply_faults(cluster, "restart", *returning_nodes)
+        override_witness_quorum(cluster)
         recorder.wait_for_writes()
         recorder.read_all_keys()
         apply_faults(cluster, "restart", absent_node)
@@ -90,6 +93,7 @@ def test_power_cut_waits_for_the_absent_voter(record_load, generator):
         with recorder.expect_outage():
             apply_monitor_faults(cluster, "restart")
             apply_faults(cluster, "restart", *returning_nodes)
+            override_witness_quorum(cluster)
             cluster.wait_for_node(absent_node, up=False)
             time.sleep(1.5)
         assert f"waiting for node {absent_node}, since another voter" in cluster.run("explain", "0").stdout.decode()
@@ -98,7 +102,6 @@ def test_power_cut_waits_for_the_absent_voter(record_load, generator):
 
 @pytest.mark.parametrize("voter_count", [2, 3])
 def test_release_with_intact_disks_loses_nothing(record_load, generator, voter_count):
-    """With 2 voters, the groups are first held, since the absent voter may know of epochs that etcd has lost."""
     with record_load(nodes=3, eviction_delay_ms=500 if voter_count == 2 else 30_000) as (cluster, recorder):
         absent_node, stale_node, current_node = generator.sample(range(3), 3)
         apply_faults(cluster, "power-loss", stale_node)

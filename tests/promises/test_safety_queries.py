@@ -1,6 +1,6 @@
 """`safe-to-destroy` and `ok-to-stop` never succeed for nodes that a group needs."""
 
-from promises.faults import apply_monitor_faults, copy_etcd_directories
+from promises.faults import apply_faults, apply_monitor_faults, copy_etcd_directories
 
 
 def test_safety_queries_fail_while_etcd_has_lost_epochs(start_cluster):
@@ -17,12 +17,15 @@ def test_safety_queries_fail_while_etcd_has_lost_epochs(start_cluster):
     cluster.wait_until_clean()
     apply_monitor_faults(cluster, "kill")
     copy_etcd_directories(cluster, "snapshot", "data")
+    for path in cluster.directory.glob("monitor-*/map-backup"):
+        path.unlink()
+    apply_faults(cluster, "kill", 3, 4, 5)
     apply_monitor_faults(cluster, "restart")
-    cluster.wait_until_store_is_behind()
-    for command in ("safe-to-destroy", "ok-to-stop"):
-        result = cluster.run(command, *new_holders, "--timeout-s", 2, check=False)
-        assert result.returncode != 0, result.stdout
-    cluster.run("rebuild-map")
+    for action in ("kill", "restart"):
+        apply_faults(cluster, action, 3, 4, 5)
+        for command in ("safe-to-destroy", "ok-to-stop"):
+            result = cluster.run(command, *new_holders, "--timeout-s", 2, check=False)
+            assert result.returncode != 0, result.stdout
     cluster.wait_until_clean()
     for command in ("safe-to-destroy", "ok-to-stop"):
         cluster.run(command, *old_holders)

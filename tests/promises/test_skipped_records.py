@@ -9,7 +9,7 @@ from cluster.bulk_client import BulkClient, count_codes, make_keys, run_requests
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
-from promises.faults import apply_faults
+from promises.faults import apply_faults, override_witness_quorum
 
 PAYLOAD = os.urandom(4096)
 FULL_NODE = 2  # Nodes 0 and 3 share a rack, and nodes 1 and 2 each have their own.
@@ -43,6 +43,7 @@ def test_declare_lost_keeps_the_puts_that_a_full_voter_skipped(start_cluster, de
     settings_path = cluster.directory / "cluster.json"
     settings_path.write_text(settings_path.read_text().replace("10000000", "1000000000"))
     apply_faults(cluster, "restart", survivor, FULL_NODE)
+    override_witness_quorum(cluster)
     for node in (survivor, FULL_NODE):
         cluster.wait_for_node(node, up=True)
     command = ("declare-lost", "node:1", f"node:{stand_in}", "--yes")

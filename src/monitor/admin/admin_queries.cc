@@ -53,12 +53,6 @@ size_t CountFullGroups(const ClusterView& view) {
   });
 }
 
-// Without a quorum no epoch can mark a node down, so reports show the verdict of this monitor.
-bool IsReportedUp(const ClusterView& view, NodeId node) {
-  const bool has_failed = !view.arbiter.IsHeard(node) || Contains(view.arbiter.GetFailedNodes(), node);
-  return view.GetMap().nodes[node].up && !(view.log.LacksQuorum() && has_failed);
-}
-
 json DescribeNodes(const ClusterView& view) {
   const ClusterMap& map = view.GetMap();
   std::vector<size_t> target_counts(map.nodes.size());
@@ -80,9 +74,9 @@ json DescribeNodes(const ClusterView& view) {
                      {"weight", record.weight},
                      {"generation", record.generation},
                      {"incarnation", record.incarnation.value()},
-                     {"up", IsReportedUp(view, node)},
+                     {"up", view.reports.IsUp(node)},
                      {"witness", view.log.GetState().FindWitness(MakeNodePeer(node)) != nullptr},
-                     {"silent", IsReportedUp(view, node) && observation.is_silent},
+                     {"silent", view.reports.IsUp(node) && observation.is_silent},
                      {"in", record.in},
                      {"joining", ledger.is_joining},
                      {"evicted", record.evicted},
@@ -143,7 +137,7 @@ std::string ExplainDegradation(const ClusterView& view, GroupId group) {
   const ClusterMap& map = view.GetMap();
   const GroupRow& row = map.groups[group];
   for (const NodeId target : row.targets) {
-    if (!map.GetNode(target).up) return fmt::format("it serves, but its target, node {}, is down", target);
+    if (!view.reports.IsUp(target)) return fmt::format("it serves, but its target, node {}, is down", target);
   }
   for (const NodeId target : row.targets) {
     if (map.IsVoter(row, target)) continue;
@@ -237,7 +231,7 @@ ClusterHealth SummarizeHealth(const ClusterView& view) {
       std::ranges::count_if(map.groups, [](const GroupRow& row) { return row.primary.node != row.targets[0]; });
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
     health.node_count += map.nodes[node].address.empty() ? 0 : 1;
-    if (!IsReportedUp(view, node)) continue;
+    if (!view.reports.IsUp(node)) continue;
     ++health.up_node_count;
     health.oldest_status_age_us =
         std::max(health.oldest_status_age_us, ToMicroseconds(view.reports.GetCopyStateAge(node)));
@@ -306,7 +300,7 @@ json ExplainGroup(const ClusterView& view, GroupId group, std::optional<Epoch> c
   const GroupRow& row = map.groups[group];
   std::vector<NodeId> absent_voters;
   for (const Member voter : row.voters) {
-    if (!map.IsLive(voter)) absent_voters.push_back(voter.node);
+    if (!view.reports.IsLive(voter)) absent_voters.push_back(voter.node);
   }
   GroupState state = view.reports.GetGroupState(group);
   std::string reason = "it serves, and all 3 targets hold every object";

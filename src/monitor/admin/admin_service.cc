@@ -73,7 +73,11 @@ void AdminService::HandleRequest(PeerId sender, const AdminRequest& request, boo
 void AdminService::RunWaitingRequests() {
   if (waiting_requests_.empty() && changes_.empty()) return;
   const MapStoreHealth store = AssessMapStore(view_);
-  RefuseRequests([&](const PendingRequest& pending) { return pending.expiry < view_.clock.now; },
+  // A queued change waits for no quorum, so that its repetition learns the cause.
+  const auto has_ended = [&](const PendingRequest& pending) {
+    return pending.expiry < view_.clock.now || ((pending.change || pending.query) && view_.log.LacksQuorum());
+  };
+  RefuseRequests(has_ended,
                  store.state == MapStoreState::kOk ? "the monitor has not started the change in time" : store.cause);
   while (!waiting_requests_.empty() && view_.probe.HasFinished(waiting_requests_.front().probe_round)) {
     RunRequest(waiting_requests_.front());

@@ -169,6 +169,31 @@ TEST_F(CertificationTest, ReportedEpochThatNoWitnessSuppliesVoidsARestartQuorum)
   EXPECT_EQ(cluster_.nodes[0].last_reply->outcome, BootReply::Outcome::kDiverged);
 }
 
+TEST_F(CertificationTest, PreemptedLeaderLearnsAReportedRecordThatNoStoreHolds) {
+  ASSERT_TRUE(SetRate(1));
+  const Epoch epoch = cluster_.store.head;
+  const StateRecord record = MakeStateRecord(EpochBuilder(GetState()).MakeRecord());
+  // A monitor of an earlier start has had `record` certified in a high ballot, and has published it to node 0.
+  const WitnessRequest request{.kind = WitnessRequest::Kind::kAccept,
+                               .history_id = GetState().witnesses.history_id,
+                               .base_epoch = epoch,
+                               .ballot = {100},
+                               .proposal = record};
+  for (ScriptedNode& node : cluster_.nodes) ASSERT_TRUE(node.acceptor->HandleRequest(request).is_granted);
+  cluster_.nodes[0].boot.logs = {{.group = kEpochMarkGroup, .last = {.term = record.epoch}}};
+  RestartSite({0, 1, 2});
+  EXPECT_EQ(successors_[epoch], record.epoch);
+  EXPECT_TRUE(SetRate(2));
+}
+
+TEST_F(CertificationTest, OverrideNamesNoWitnessWhoseDiskHangs) {
+  cluster_.nodes[1].has_acceptor = false;
+  cluster_.nodes[1].status.slow = true;
+  cluster_.KillNode(2);
+  EXPECT_EQ(cluster_.OverrideQuorum(), StatusCode::kOk);
+  EXPECT_TRUE(SetRate(1));
+}
+
 TEST_F(CertificationTest, OverrideByOneNodeNeedsConfirmationAndLeavesAQuorum) {
   ASSERT_TRUE(SetRate(1));
   RestartSite({0});
@@ -298,6 +323,17 @@ TEST_F(CertificationTest, ClientWithAnEpochThatTheStoreLacksGetsASnapshot) {
   cluster_.RunFor(100ms);
   ASSERT_EQ(cluster_.client_deltas.size(), 1);
   EXPECT_EQ(cluster_.client_deltas[0].base_epoch, 0);
+}
+
+TEST_F(CertificationTest, StatusShowsTheFailuresThatNoEpochCanRecord) {
+  cluster_.KillNode(1);
+  cluster_.RunFor(2s);
+  cluster_.KillNode(2);
+  cluster_.RunFor(5s);
+  ASSERT_TRUE(GetState().map.nodes[2].up);
+  const json status = GetStatus();
+  EXPECT_EQ(status.at("up_node_count"), 1);
+  EXPECT_EQ(status.at("serving_group_count"), 0);
 }
 
 TEST_F(CertificationTest, SafetyQueriesNeedAQuorum) {

@@ -100,6 +100,8 @@ void WitnessPolicy::UpdateWitnesses(EpochBuilder& builder) const {
 std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) const {
   const MonitorState& base = builder.GetBase();
   const bool is_override = log_.IsOverriding();
+  const std::vector<NodeId> silent_witnesses =
+      is_override ? log_.GetCertifier().ListMissingWitnesses() : std::vector<NodeId>();
   Selection candidates;
   Selection out_candidates;
   std::vector<NodeId> running_nodes;
@@ -110,7 +112,9 @@ std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) cons
     const bool is_reachable = acceptors_.FindStatus(peer) != nullptr && !acceptors_.HasOtherHistoryId(peer) &&
                               (arbiter_.IsHeard(node) || acceptors_.IsAnswering(peer));
     const bool is_booting = record.incarnation == Incarnation(builder.GetEpoch()) && record.up;
-    const bool is_running = is_booting || (is_reachable && (record.up || is_override));
+    const NodeStatus* status = reports_.FindStatus(node);
+    const bool may_sync = !Contains(silent_witnesses, node) && (status == nullptr || !status->slow);
+    const bool is_running = is_booting || (is_reachable && may_sync && (record.up || is_override));
     const bool has_timed_out = !record.up && !base.map.GetNode(node).up &&
                                reports_.GetTimeSinceChange(node) >= options_.witness_replacement_delay;
     const bool is_witness = base.FindWitness(peer) != nullptr;
