@@ -12,6 +12,13 @@ namespace kaskade::simulation {
 // The keys of etcd, with the semantics of EtcdLog. Its calls take effect at once.
 class Etcd {
  public:
+  struct Contents {
+    Epoch head = 0;
+    StoredEpoch compacted;  // With epoch 0 until the first compaction.
+    std::map<Epoch, std::string> records;
+    std::map<uint32_t, std::string> sequences;
+  };
+
   explicit Etcd(Environment& environment) : environment_(environment) {}
 
   // Returns the lowest durable sequence that the monitors have saved for the store of `member`.
@@ -29,20 +36,22 @@ class Etcd {
   void RestoreSnapshot();
   bool WasRestored() const { return was_restored_; }
 
+  const Contents& GetContents() const { return contents_; }
+  // No request that was sent before this call may take effect, which GetClusterId lets its sender check.
+  void ReplaceCluster(Contents contents) {
+    contents_ = std::move(contents);
+    ++cluster_id_;
+  }
+  uint32_t GetClusterId() const { return cluster_id_; }
+
   TimePoint unavailable_until;
 
  private:
-  struct Contents {
-    Epoch head = 0;
-    StoredEpoch compacted;  // With epoch 0 until the first compaction.
-    std::map<Epoch, std::string> records;
-    std::map<uint32_t, std::string> sequences;
-  };
-
   Environment& environment_;
   Contents contents_;
   std::vector<Contents> snapshots_;
   bool was_restored_ = false;
+  uint32_t cluster_id_ = 0;
 };
 
 }  // namespace kaskade::simulation

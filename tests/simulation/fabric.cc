@@ -96,6 +96,7 @@ void Fabric::ResetConnections(Process& process, bool loses_messages) {
 }
 
 std::optional<TimePoint> Fabric::DrawArrivalTime(Link& link, const Message& message) {
+  if (link.is_severed) return std::nullopt;
   const Scenario& scenario = environment_.scenario;
   Random& random = environment_.random;
   const TimePoint now = environment_.GetTime();

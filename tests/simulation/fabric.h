@@ -25,6 +25,7 @@ class Fabric {
     TimePoint last_arrival_time;
     uint32_t connection = 0;  // A message in flight is lost if this changes.
     bool is_open = false;
+    bool is_severed = false;  // Drops all messages, also after the faults have ended.
     bool is_refusal_pending = false;
   };
 

@@ -46,6 +46,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
   } else {
     overriding_operator_.emplace(cluster);
   }
+  if (environment_.scenario.restores_site) site_restore_.emplace(cluster);
   if (environment_.scenario.trusts_disks) trusting_operator_.emplace(cluster);
   if (environment_.scenario.unmounts_disks) unmounted_disks_.emplace(cluster, damage_);
 }
@@ -278,7 +279,7 @@ void FaultInjector::DeclareLostPeriodically(std::vector<Member> lost) {
 
 void FaultInjector::KillUntil(Process& process, bool is_power_loss, TimePoint end_time) {
   process.Kill(is_power_loss);
-  environment_.ScheduleAt(end_time, [&process] { process.Start(); });
+  process.StartAt(end_time);
 }
 
 Duration FaultInjector::DrawProtocolDelay(int step_count) {

@@ -7,6 +7,7 @@
 #include "simulation/history_faults.h"
 #include "simulation/map_editor.h"
 #include "simulation/overriding_operator.h"
+#include "simulation/site_restore.h"
 #include "simulation/trusting_operator.h"
 #include "simulation/unmounted_disks.h"
 
@@ -54,6 +55,7 @@ class FaultInjector {
   uint32_t triggered_fault_count_ = 0;
   std::optional<HistoryFaults> history_faults_;
   std::optional<OverridingOperator> overriding_operator_;
+  std::optional<SiteRestore> site_restore_;
   std::optional<TrustingOperator> trusting_operator_;
   std::optional<UnmountedDisks> unmounted_disks_;
 };

@@ -98,8 +98,7 @@ void HistoryFaults::RollBackWitnessFile(NodeProcess& node) {
 void HistoryFaults::RestartProcess(Process& process) {
   if (!process.IsRunning()) return;
   process.Kill(/*is_power_loss=*/random_.DrawFlag(0.5));
-  environment_.ScheduleAt(environment_.GetFaultEnd(random_.DrawDuration(100us, 200ms)),
-                          [&process] { process.Start(); });
+  process.StartAt(environment_.GetFaultEnd(random_.DrawDuration(100us, 200ms)));
 }
 
 }  // namespace kaskade::simulation

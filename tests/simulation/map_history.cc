@@ -14,18 +14,19 @@ std::optional<GroupRow> MapHistory::FindRow(GroupId group, RowVersion version) c
 }
 
 void MapHistory::HandleCertifiedRecord(EpochRecord record) {
+  auto& [state, base_witnesses, encoded_records] = head_;
   const MapDelta& delta = record.delta;
   record.delta.commit_unix_us = 0;
-  const auto known = encoded_records_.find(delta.epoch);
-  if (known != encoded_records_.end() && (delta.base_epoch == 0 || known->second == EncodeEpochRecord(record))) return;
-  if (delta.base_epoch != state_.map.epoch) {
+  const auto known = encoded_records.find(delta.epoch);
+  if (known != encoded_records.end() && (delta.base_epoch == 0 || known->second == EncodeEpochRecord(record))) return;
+  if (delta.base_epoch != state.map.epoch) {
     throw Failure("map fork: epoch {} is certified on base {}, but the history ends at epoch {}", delta.epoch,
-                  delta.base_epoch, state_.map.epoch);
+                  delta.base_epoch, state.map.epoch);
   }
-  const ClusterMap previous = state_.map;
-  base_witnesses_ = state_.witnesses;
-  if (!state_.ApplyRecord(record)) throw Failure("epoch {} is invalid", delta.epoch);
-  encoded_records_[delta.epoch] = EncodeEpochRecord(record);
+  const ClusterMap previous = state.map;
+  base_witnesses = state.witnesses;
+  if (!state.ApplyRecord(record)) throw Failure("epoch {} is invalid", delta.epoch);
+  encoded_records[delta.epoch] = EncodeEpochRecord(record);
   KASKADE_TRACE(environment_, "EPOCH {} by m{} {}", delta.epoch, record.leader_index,
                 record.witnesses ? Describe(*record.witnesses) : "");
   for (const NodeChange& change : delta.nodes) {

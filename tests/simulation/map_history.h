@@ -18,11 +18,17 @@ class MapHistory {
   // Runs after each new epoch. `previous` is the map before it.
   using Observer = std::function<void(const ClusterMap& previous, const MapDelta& delta)>;
 
+  struct Checkpoint {
+    MonitorState state;
+    WitnessSet base_witnesses;
+    std::map<Epoch, std::string> encoded_records;
+  };
+
   explicit MapHistory(Environment& environment) : environment_(environment) {}
 
-  const MonitorState& GetState() const { return state_; }
+  const MonitorState& GetState() const { return head_.state; }
   // Returns the witnesses that have certified the newest epoch. The first epoch has none.
-  const WitnessSet& GetBaseWitnesses() const { return base_witnesses_; }
+  const WitnessSet& GetBaseWitnesses() const { return head_.base_witnesses; }
   // Returns nothing if `group` never had a row of `version`.
   // For the version of a ballot, only the members and the version of the result are right.
   std::optional<GroupRow> FindRow(GroupId group, RowVersion version) const;
@@ -31,11 +37,13 @@ class MapHistory {
   // Rule E. Throws a Failure unless `record` is in the history, or follows its newest epoch.
   void HandleCertifiedRecord(EpochRecord record);
 
+  const Checkpoint& GetCheckpoint() const { return head_; }
+  // Abandons the epochs after `checkpoint`.
+  void RewindTo(Checkpoint checkpoint) { head_ = std::move(checkpoint); }
+
  private:
   Environment& environment_;
-  MonitorState state_;
-  WitnessSet base_witnesses_;
-  std::map<Epoch, std::string> encoded_records_;
+  Checkpoint head_;
   std::map<std::pair<GroupId, RowVersion>, GroupRow> rows_;
   std::vector<Observer> observers_;
 };

@@ -22,16 +22,20 @@ void MonitorProcess::Flush() {
 
 template <typename Call, typename Done>
 void MonitorProcess::CallEtcd(const Call& call, Done done) {
+  const auto is_same_cluster = [this, id = etcd_.GetClusterId()] { return etcd_.GetClusterId() == id; };
   Random& random = environment_.random;
   const Duration delay = random.AddJitter(environment_.scenario.etcd_delay);
   if (environment_.GetTime() < etcd_.unavailable_until ||
       (environment_.AreFaultsActive() && random.DrawFlag(environment_.scenario.etcd_failure_probability))) {
     if (random.DrawFlag(0.5))
-      environment_.ScheduleAt(environment_.GetFaultEnd(random.DrawDuration(delay, 1s)), [call] { (void)call(); });
+      environment_.ScheduleAt(environment_.GetFaultEnd(random.DrawDuration(delay, 1s)), [call, is_same_cluster] {
+        if (is_same_cluster()) (void)call();
+      });
     return RunLater(random.DrawDuration(delay, 200ms),
                     [done = std::move(done)] { done(Status(StatusCode::kUnavailable, "timeout")); });
   }
-  environment_.Schedule(delay, [this, delay, instance = GetInstance(), call, done = std::move(done)] {
+  environment_.Schedule(delay, [this, delay, instance = GetInstance(), call, is_same_cluster, done = std::move(done)] {
+    if (!is_same_cluster()) return;
     auto result = call();
     if (GetInstance() == instance) RunLater(delay, [done, result = std::move(result)] { done(result); });
   });

@@ -27,6 +27,9 @@ class Process : public Network {
 
   // Does nothing if it is running.
   void Start();
+  void StartAt(TimePoint time) {
+    environment_.ScheduleAt(time, [this] { Start(); });
+  }
   // Peers see their connections reset at once, or after a power loss only when it starts again.
   void Kill(bool is_power_loss);
   void PauseUntil(TimePoint time);

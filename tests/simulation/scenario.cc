@@ -300,6 +300,18 @@ void FocusOnBallots(KeyedRandom& random, Scenario& scenario) {
   scenario.monitor.store_read_interval = random.DrawDuration(20ms, 200ms);
 }
 
+// No other disk is damaged, so that no operator must declare a loss.
+void FocusOnSiteRestore(Scenario& scenario) {
+  scenario.restores_site = true;
+  scenario.unmounts_disks = scenario.trusts_disks = false;
+  GetWeight(scenario, FaultKind::kAppointPrimary) = GetWeight(scenario, FaultKind::kRetarget) = 20;
+  for (const FaultKind kind :
+       {FaultKind::kWipe, FaultKind::kRollBack, FaultKind::kDestroyVoters, FaultKind::kDamageGroups,
+        FaultKind::kDestroyUncommittedPayloads, FaultKind::kCorruptPayload, FaultKind::kCorruptTail}) {
+    GetWeight(scenario, kind) = 0;
+  }
+}
+
 // Voters lose power together, and an operator releases the groups that wait, in half of the runs after a rollback.
 void FocusOnReleases(KeyedRandom& random, Scenario& scenario) {
   scenario.trusts_disks = true;
@@ -358,6 +370,7 @@ Scenario DrawScenario(uint32_t seed) {
   scenario.unmounts_disks = random.Fork("unmounted disks").DrawFlag(0.1) && !scenario.restores_etcd;
   if (KeyedRandom fork = random.Fork("releases"); !scenario.restores_etcd && fork.DrawFlag(0.05))
     FocusOnReleases(fork, scenario);
+  if (!scenario.restores_etcd && random.Fork("site restore").DrawFlag(0.04)) FocusOnSiteRestore(scenario);
   return scenario;
 }
 

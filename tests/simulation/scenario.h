@@ -94,6 +94,7 @@ struct Scenario {
   // the others have recovered.
   NodeId forgetful_witness = kNoNode;
   double ballot_interruption_probability = 0;  // For each request to a witness.
+  bool restores_site = false;
   bool unmounts_disks = false;
 };
 
