@@ -118,6 +118,8 @@ std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) cons
     const bool has_timed_out = !record.up && !base.map.GetNode(node).up &&
                                reports_.GetTimeSinceChange(node) >= options_.witness_replacement_delay;
     const bool is_witness = base.FindWitness(peer) != nullptr;
+    // Without its file ID a new witness would count as empty, and so use up a tolerated loss.
+    if (!is_witness && acceptors_.FindStatus(peer) == nullptr && !KASKADE_PLANTED_BUG("name_unknown_witness")) continue;
     const bool is_failed = !is_running && (is_override || has_timed_out || (!is_witness && record.evicted));
     (record.in ? candidates : out_candidates).push_back({node, record.rack, is_witness, is_running, is_failed});
     if (is_running) running_nodes.push_back(node);
