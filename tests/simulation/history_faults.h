@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "simulation/cluster.h"
@@ -13,10 +14,31 @@ class HistoryFaults {
   explicit HistoryFaults(Cluster& cluster);
 
  private:
+  // A partition between a proposer and its rivals.
+  struct Split {
+    std::vector<const Process*> proposer_side;
+    WitnessImage forgetful_witness_image;  // From before the split.
+    TimePoint end_time;
+  };
+
+  struct WithheldReplies {
+    Process* proposer = nullptr;
+    uint32_t instance = 0;  // Of `proposer`.
+    TimePoint end_time;
+    std::vector<ReceivedMessage> replies;
+  };
+
   void RestoreEtcdPeriodically();
-  void HandleMessage(PeerId sender, const Message& message);
+  void HandleMessage(PeerId sender, PeerId receiver, const Message& message);
+  void HandleEpoch();
   // Lets the requests that `proposer` has just sent reach only some acceptors, and hides their outcome from the rest.
   void InterruptBallot(Process& proposer);
+  // Leaves `proposer` with a minority, while the others certify another record on a restored etcd.
+  void SplitBallot(Process& proposer);
+  // Once they have, the forgetful witness returns to its state before `split`, and changes sides.
+  void MoveForgetfulWitness(const Split& split);
+  // Delays the witnesses' replies to `proposer` until a rival, which still reaches it, has certified an epoch.
+  void WithholdReplies(Process& proposer);
   void ScheduleFault(double probability, Duration delay, Task fault);
   void IsolateProcess(const Process& process, bool is_one_way, TimePoint end_time);
   void RestartMonitor(MonitorProcess& monitor);
@@ -27,6 +49,8 @@ class HistoryFaults {
   Environment& environment_;
   Random& random_;
   TimePoint next_interruption_time_;
+  std::optional<Split> split_;
+  WithheldReplies withheld_;
 };
 
 }  // namespace kaskade::simulation
