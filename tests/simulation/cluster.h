@@ -67,7 +67,7 @@ struct Cluster {
   std::set<GroupId> intact_released_groups;
   // Groups to which a fault has given two targets in one rack.
   std::set<GroupId> misplaced_groups;
-  bool was_site_restored = false;  // See SiteRestore.
+  NodeId late_node = kNoNode;  // Once a SiteRestore has forked the map, the node that it has left unchanged.
 };
 
 // Whether `group`, which may be null, has the log entry at `position` in its tail or has applied it.

@@ -12,7 +12,7 @@ SiteRestore::SiteRestore(Cluster& cluster)
     environment_.Schedule(environment_.random.DrawDuration(10ms, third), [this] { RestoreSnapshot(); });
   });
   cluster.history.AddObserver([this](const ClusterMap& /*previous*/, const MapDelta& delta) {
-    if (!cluster_.was_site_restored) abandoned_epochs_.insert(delta.epoch);
+    if (cluster_.late_node == kNoNode) abandoned_epochs_.insert(delta.epoch);
     if (!is_late_node_severed_ || abandoned_epochs_.contains(delta.epoch)) return;
     is_late_node_severed_ = false;
     environment_.Schedule(environment_.random.DrawDuration(300ms, 2s), [this] { SeverLateNode(false); });
@@ -45,7 +45,8 @@ void SiteRestore::RestoreSnapshot() {
   for (MonitorProcess& monitor : cluster_.monitors) monitor.DeleteBackup();
   cluster_.etcd.ReplaceCluster(etcd_contents_);
   cluster_.history.RewindTo(history_checkpoint_);
-  cluster_.was_site_restored = is_late_node_severed_ = true;
+  cluster_.late_node = late_node_.GetNodeId();
+  is_late_node_severed_ = true;
   for (GroupId group = 0; group < cluster_.GetMap().groups.size(); ++group) cluster_.lost_groups.insert(group);
   SeverLateNode(true);
 }
