@@ -49,4 +49,14 @@ The monitor needs no flag in etcd for "certified": only a certified epoch is ext
 
 ## Cost
 
-Not measured yet.
+36 nodes in 6 racks with 30 witnesses, syncs of 8 ms and 1 ms each way, three alternating runs of `kaskade bench`. The machine had a load of 40 to 90 on 32 cores, so these are rough.
+
+| Milliseconds | 0.2.0 | With witnesses |
+|---|---|---|
+| From the kill of a node to its epoch | 227, 226, 232 | 259, 241, 239 |
+| The same for a rack of 6 | 236, 252, 242 | 278, 284, 257 |
+| Write stall p99, node | 37, 32, 56 | 36, 40, 39 |
+| Write stall p99, rack | 51, 45, 39 | 40, 268, 60 |
+
+The round trip and the sync account for 10 ms. Takeovers need no epoch, so the stalls should not differ; the run with 268 ms also stalled at both restarts, and its cause was not examined.
+A unit test checks that an epoch without row changes sends a witness under 100 bytes and causes one write. `src/monitor` shrank from 12,094 lines to about 9,600.
