@@ -47,6 +47,20 @@ The monitor needs no flag in etcd for "certified": only a certified epoch is ext
 - **Without takeovers nothing else changes when epochs get ballots.** The failure arbiter inferred from a term without ballots that a group waits for its verdict. Verdicts on crashed nodes then took 206 ms instead of 6 ms, so it is now told.
 - **Most nodes were the only cause of the wait after a staggered return.** The monitors also collected boots until none had arrived for 2 s, or for 20 s. That is now 1 s at most.
 
+- **Status can rely on the map.** Without a quorum no epoch marks a node down, so idle groups with one live voter counted as serving. The leader now applies its own verdicts to its reports.
+- **A witness that sends heartbeats can vote.** An override named one whose disk hung, and the map stopped again at once. Silent and slow witnesses no longer count as running.
+
+## Not done: a start that ends before its registration
+
+A repeated boot request gets the same reply, and the certified history no longer forgets a boot. But a start that has raised the boot count and then ends still voids the proof of its intact disk, which remains a known issue.
+
+| Option | Problem |
+|---|---|
+| Carry the proof to the next count | An image of an earlier stop, started twice, passes the monitors' check with a proof |
+| Raise the count only after the reply | A start that ends between the two looks like a rollback, and loses its generation, which is worse |
+| Let the monitors compare the proof's boot with their ledger | Damage voids a proof by raising the count by 2, and monitors of 0.2.0 would ignore the comparison |
+| Mark the count as unused until the first mutation, reuse it, and raise it if the monitors refuse it | Looks sound, and needs no new message. It costs three more syncs in each start, and changes rule O, so it needs the model first. |
+
 ## Cost
 
 36 nodes in 6 racks with 30 witnesses, syncs of 8 ms and 1 ms each way, three alternating runs of `kaskade bench`. The machine had a load of 40 to 90 on 32 cores, so these are rough.

@@ -88,7 +88,8 @@ std::optional<BootReply> BootRegistry::EvaluateRequest(const WaitingBoot& boot) 
     return BootReply{.outcome = kRefused,
                      .reason = "its data belongs to another history of this cluster ID, which began on an empty etcd"};
   }
-  if (log_.GetClaims().IsAbandoned(FindNewestEpoch(request))) {
+  const bool has_known_history = log_.GetAcceptors().FindStatus(MakeNodePeer(request.node)) != nullptr;
+  if (has_known_history && log_.GetClaims().IsAbandoned(FindNewestEpoch(request))) {
     return BootReply{.outcome = kDiverged,
                      .reason = fmt::format("it has seen epoch {}, which is abandoned", FindNewestEpoch(request))};
   }
