@@ -86,8 +86,8 @@ class EpochLog {
   // Applies the certified and consecutive `records` if they descend from the state, or in any case with `may_abandon`.
   void AdoptRecords(std::span<const StateRecord> records, bool may_abandon = false);
   void ReplaceState(const MonitorState& state);
-  // Returns false unless `record` is a valid successor of the state.
-  bool ApplySuccessor(StateRecord record, uint64_t commit_unix_us = 0);
+  // Returns false unless `encoded` is a valid successor of the state.
+  bool ApplySuccessor(StateRecord encoded, uint64_t commit_unix_us = 0);
   void ApplyCertifiedRecord();
   // Applies a record that this monitor has seen become certified, and passes it to the other monitors.
   void PublishSuccessor(StateRecord record);

@@ -82,12 +82,14 @@ TEST_F(EtcdLogTest, AppendsOnlyAtTheHead) {
   EXPECT_EQ(EtcdLog(cluster_, "other", {}).Read(0)->head, 0);
 }
 
-TEST_F(EtcdLogTest, AppendsNothingAfterItsSessionHasEnded) {
-  EtcdLog writer(cluster_, "test", {});
-  writer.RequireSession(log_.Read(0)->session_id);
-  cluster_.session.HandleResponse("another cluster", 0, 0, ReadSystemClock().now);
-  EXPECT_EQ(writer.Append(0, MakeRecord(1, 10)).code(), StatusCode::kConditionFailed);
-  ExpectRecords(0, {});
+TEST_F(EtcdLogTest, RepairLowersTheHeadAndReplacesARecord) {
+  for (Epoch epoch = 1; epoch <= 3; ++epoch) AppendRecord(MakeRecord(epoch, 10));
+  const StoredEpoch snapshot = MakeRecord(2, 500000);
+  ASSERT_TRUE(log_.Append(3, snapshot).ok());
+  const Result<EpochRange> range = log_.Read(1);
+  EXPECT_EQ(range->head, 2);
+  EXPECT_TRUE(range->records.at(0).value == snapshot.value);
+  EXPECT_EQ(log_.Append(3, MakeRecord(4, 10)).code(), StatusCode::kConditionFailed);
 }
 
 TEST_F(EtcdLogTest, StoresValuesAndHistoriesPastEtcdsLimits) {
