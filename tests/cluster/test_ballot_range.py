@@ -4,11 +4,12 @@ import contextlib
 
 import pytest
 
-from cluster import c_api
+from cluster import c_api, harness
 from cluster.releases import BINARIES, requires_release
 from promises.clients import NativeClient
 from promises.history import Outcome
 
+FIRST_WIDE_EPOCH = 9 << 58
 EPOCH_STRIDE = 1 << 22
 BALLOT_INCREMENT = 300_000
 TAKEOVER_COUNT = 6
@@ -19,7 +20,14 @@ def test_group_fails_over_at_high_ballots(start_cluster, monkeypatch, client_rel
     monkeypatch.setattr(c_api, "LIBRARY_PATH", BINARIES[client_release].parents[1] / "lib/libkaskade.so")
     monkeypatch.setattr("promises.clients.load_library", c_api.load_library.__wrapped__)
     monkeypatch.setenv("KASKADE_BALLOT_INCREMENT", str(BALLOT_INCREMENT))
+    # An older client works only in a cluster that has been upgraded, until `finish-upgrade`.
+    monkeypatch.setattr(harness, "BINARY", BINARIES[client_release])
     cluster = start_cluster(nodes=3, groups=1)
+    if client_release == "old":
+        cluster.stop()
+        monkeypatch.setattr(harness, "BINARY", BINARIES["new"])
+        cluster.start()
+        harness.wait_until(lambda: cluster.run_json("locate", "key")["term"] >= FIRST_WIDE_EPOCH, "a wide term")
     cluster.wait_until_clean()
     with contextlib.closing(NativeClient(cluster.config_path, timeout_ms=20_000)) as client:
         assert client.put("key", "first:100", None).outcome is Outcome.OK
