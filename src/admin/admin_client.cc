@@ -44,6 +44,10 @@ bool Supersedes(const Result<nlohmann::json>& reply, const Result<nlohmann::json
          (IsProvisional(previous) && reply.code() != StatusCode::kUnavailable);
 }
 
+// The replies so far, by tag and node.
+template <typename Reply>
+using NodeCalls = std::map<uint64_t, std::map<NodeId, Reply>>;
+
 class AdminClientImpl final : public AdminClient, private Actor {
  public:
   AdminClientImpl(const Config& config, std::unique_ptr<EventLoop> loop, std::unique_ptr<Transport> transport,
@@ -83,6 +87,14 @@ class AdminClientImpl final : public AdminClient, private Actor {
   std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                              Duration timeout) override {
     return RemoveRefusals(CollectInspections(groups_by_node, timeout, /*is_fenced=*/true));
+  }
+
+  std::map<NodeId, QuarantineReply> CallQuarantines(const std::map<NodeId, QuarantineRequest>& requests,
+                                                    Duration timeout) override {
+    return CallNodes<QuarantineReply>(requests, timeout, [](uint64_t tag, QuarantineRequest request) {
+      request.tag = tag;
+      return request;
+    });
   }
 
   std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes) override {
@@ -225,18 +237,34 @@ class AdminClientImpl final : public AdminClient, private Actor {
 
   std::map<NodeId, InspectReply> CollectInspections(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                     Duration timeout, bool is_fenced) {
+    return CallNodes<InspectReply>(groups_by_node, timeout, [=](uint64_t tag, const std::vector<GroupId>& groups) {
+      const InspectRequest request{tag, groups};
+      return is_fenced ? Message(FenceRequest{request}) : Message(request);
+    });
+  }
+
+  // Repeats the message that `make_message` returns for a tag and a node's element of `requests`, until it answers.
+  template <typename Reply, typename Request, typename MakeMessage>
+  std::map<NodeId, Reply> CallNodes(const std::map<NodeId, Request>& requests, Duration timeout,
+                                    MakeMessage make_message) {
     const TimePoint deadline = ReadSystemClock().now + timeout;
     std::unique_lock lock(mutex_);
     const uint64_t tag = ++last_tag_;
-    std::map<NodeId, InspectReply>& replies = inspect_replies_[tag];
+    auto& calls = std::get<NodeCalls<Reply>>(node_calls_);
+    std::map<NodeId, Reply>& replies = calls[tag];
     do {
-      for (const auto& [node, groups] : groups_by_node) {
-        if (replies.contains(node)) continue;
-        const InspectRequest request{tag, groups};
-        PostMessage(MakeNodePeer(node), is_fenced ? Message(FenceRequest{request}) : Message(request));
+      for (const auto& [node, request] : requests) {
+        if (!replies.contains(node)) PostMessage(MakeNodePeer(node), make_message(tag, request));
       }
-    } while (!WaitForResend(lock, deadline, [&] { return replies.size() == groups_by_node.size(); }));
-    return std::move(inspect_replies_.extract(tag).mapped());
+    } while (!WaitForResend(lock, deadline, [&] { return replies.size() == requests.size(); }));
+    return std::move(calls.extract(tag).mapped());
+  }
+
+  template <typename Reply>
+  void RecordNodeReply(PeerId sender, Reply reply) {
+    auto& calls = std::get<NodeCalls<Reply>>(node_calls_);
+    if (const auto call = calls.find(reply.tag); call != calls.end())
+      call->second[static_cast<NodeId>(sender.id)] = std::move(reply);
   }
 
   static std::map<NodeId, InspectReply> RemoveRefusals(std::map<NodeId, InspectReply> replies) {
@@ -289,8 +317,9 @@ class AdminClientImpl final : public AdminClient, private Actor {
         call->second = std::move(result);
       }
     } else if (auto* inspection = std::get_if<InspectReply>(&message)) {
-      const auto call = inspect_replies_.find(inspection->tag);
-      if (call != inspect_replies_.end()) call->second[static_cast<NodeId>(sender.id)] = std::move(*inspection);
+      RecordNodeReply(sender, std::move(*inspection));
+    } else if (auto* quarantine = std::get_if<QuarantineReply>(&message)) {
+      RecordNodeReply(sender, std::move(*quarantine));
     } else if (auto* outdated = std::get_if<OutdatedClientReply>(&message)) {
       const auto call = outdated_client_replies_.find(outdated->tag);
       if (call != outdated_client_replies_.end()) call->second[sender] = std::move(outdated->clients);
@@ -341,7 +370,7 @@ class AdminClientImpl final : public AdminClient, private Actor {
   std::map<PeerId, Status> connections_;  // Ok after a message from the peer, or the cause of a later disconnect.
   uint64_t last_tag_ = 0;
   std::map<uint64_t, std::optional<Result<nlohmann::json>>> admin_replies_;
-  std::map<uint64_t, std::map<NodeId, InspectReply>> inspect_replies_;
+  std::tuple<NodeCalls<InspectReply>, NodeCalls<QuarantineReply>> node_calls_;
   std::map<uint64_t, std::map<PeerId, std::vector<OutdatedClient>>> outdated_client_replies_;
 
   std::jthread thread_;

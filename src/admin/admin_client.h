@@ -46,6 +46,10 @@ class AdminClient {
   virtual std::map<NodeId, InspectReply> FenceGroups(const std::map<NodeId, std::vector<GroupId>>& groups_by_node,
                                                      Duration timeout) = 0;
 
+  // Sends each node its request at once, with a new tag. Nodes that do not answer are left out.
+  virtual std::map<NodeId, QuarantineReply> CallQuarantines(const std::map<NodeId, QuarantineRequest>& requests,
+                                                            Duration timeout) = 0;
+
   // Returns one of `nodes` whose process answers, even if it is still starting. Otherwise it waits until the connection
   // to each has failed, for at most 6 s.
   virtual std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& nodes) = 0;

@@ -32,6 +32,10 @@ class ScriptedAdminClient final : public AdminClient {
                                              Duration /*timeout*/) override {
     return {};
   }
+  std::map<NodeId, QuarantineReply> CallQuarantines(const std::map<NodeId, QuarantineRequest>& /*requests*/,
+                                                    Duration /*timeout*/) override {
+    return {};
+  }
   std::optional<NodeId> FindRunningNode(const std::vector<NodeId>& /*nodes*/) override { return std::nullopt; }
   Status GetConnectionStatus(PeerId /*peer*/) override { return {}; }
 

@@ -15,7 +15,7 @@ struct AdminOptions {
   bool prints_json = false;
 };
 
-Status RunAction(const CommandLine& command_line, const AdminOptions& options,
+Status RunAction(const CommandLine& command_line, AdminOptions& options,
                  const std::function<Status(const AdminSession&)>& action) {
   const Result<std::string> path = command_line.GetConfigPath();
   KASKADE_RETURN_IF_ERROR(path.status());
@@ -25,7 +25,10 @@ Status RunAction(const CommandLine& command_line, const AdminOptions& options,
   KASKADE_RETURN_IF_ERROR(client.status());
   const auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_s));
   try {
-    return action({**client, timeout, options.prints_json});
+    const AdminSession session{**client, timeout, options.prints_json};
+    Status status = action(session);
+    options.prints_json &= !session.has_printed_result;  // The output is one JSON document.
+    return status;
   } catch (const nlohmann::json::exception& error) {
     return MakeError(StatusCode::kCorrupted, "malformed reply from the monitor: {}", error.what());
   }
@@ -53,6 +56,7 @@ Result<std::vector<NodeId>> AdminSession::SelectNodes(const std::vector<std::str
 }
 
 void AdminSession::PrintResult(const nlohmann::json& result, const std::string& text) const {
+  has_printed_result = true;
   fmt::print("{}\n", prints_json ? FormatJson(result, 2) : text);
 }
 
@@ -64,10 +68,11 @@ Status AskForConfirmation(std::string_view phrase) {
 }
 
 CLI::App& AddAdminCommand(CommandLine& command_line, const std::string& name, const std::string& description,
-                          std::function<Status(const AdminSession&)> action, double default_timeout_s) {
+                          std::function<Status(const AdminSession&)> action, double default_timeout_s,
+                          CLI::App* parent) {
   constexpr double kMaxTimeoutSeconds = 1e7;
   auto options = std::make_shared<AdminOptions>(AdminOptions{default_timeout_s});
-  CLI::App& command = command_line.AddCommand(command_line.GetRoot(), name, description,
+  CLI::App& command = command_line.AddCommand(parent != nullptr ? *parent : command_line.GetRoot(), name, description,
                                               [&command_line, options, action = std::move(action)] {
                                                 Status status = RunAction(command_line, *options, action);
                                                 if (!status.ok() && options->prints_json)

@@ -17,6 +17,7 @@ struct AdminSession {
   AdminClient& client;
   Duration timeout;
   bool prints_json = false;
+  mutable bool has_printed_result = false;
 
   Result<nlohmann::json> CallMonitor(const nlohmann::json& request) const;
   // Returns a map that is at least as new as the leading monitor's. Unless `allows_outdated_map`, it fails with the
@@ -28,9 +29,11 @@ struct AdminSession {
   void PrintResult(const nlohmann::json& result, const std::string& text) const;
 };
 
-// Adds a command with the options --json and --timeout-s. With --json it prints an error as {"error": MESSAGE} too.
+// Adds a command with the options --json and --timeout-s. With --json it prints an error as {"error": MESSAGE} too,
+// unless `action` has printed a result. A null `parent` stands for the root.
 CLI::App& AddAdminCommand(CommandLine& command_line, const std::string& name, const std::string& description,
-                          std::function<Status(const AdminSession&)> action, double default_timeout_s = 10);
+                          std::function<Status(const AdminSession&)> action, double default_timeout_s = 10,
+                          CLI::App* parent = nullptr);
 
 // Asks the operator to type `phrase`. Fails with kCancelled on any other answer.
 Status AskForConfirmation(std::string_view phrase);
@@ -43,6 +46,7 @@ void AddMonitorCommands(CommandLine& command_line);
 void AddStatusCommands(CommandLine& command_line);
 void AddMembershipCommands(CommandLine& command_line);
 void AddRecoveryCommands(CommandLine& command_line);
+void AddQuarantineCommands(CommandLine& command_line);
 void AddTrustCommand(CommandLine& command_line);
 void AddUpgradeCommand(CommandLine& command_line);
 

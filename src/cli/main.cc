@@ -10,6 +10,7 @@ int main(int argc, char** argv) {
   kaskade::AddRecoveryCommands(command_line);
   kaskade::AddTrustCommand(command_line);
   kaskade::AddUpgradeCommand(command_line);
+  kaskade::AddQuarantineCommands(command_line);
   kaskade::AddMonitorCommands(command_line);
   kaskade::AddClusterCommands(command_line);
   kaskade::AddBenchCommands(command_line);

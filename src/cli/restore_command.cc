@@ -34,7 +34,8 @@ Result<ObjectInfo> FindRetainedValue(Client& client, const ObjectInfo& current) 
                    FormatVersion(current.version));
 }
 
-// The primary retains a value until it has the payload itself, so another voter may already serve the key.
+}  // namespace
+
 Status ReadWholeObject(Client& client, const std::string& key) {
   const auto download =
       WaitForCallback<Result<std::shared_ptr<Download>>>([&](auto done) { client.StartDownload(key, {}, done); });
@@ -45,8 +46,6 @@ Status ReadWholeObject(Client& client, const std::string& key) {
   return download.status();
 }
 
-}  // namespace
-
 Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, bool is_dry_run) {
   auto current = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client.Head(key, done); });
   KASKADE_RETURN_IF_ERROR(current.status());
@@ -54,6 +53,7 @@ Result<ObjectInfo> RestorePreviousValue(Client& client, const std::string& key, 
   Result<ObjectInfo> retained = FindRetainedValue(client, *current);
   KASKADE_RETURN_IF_ERROR(retained.status());
   const std::string retained_key = std::exchange(retained->key, key);
+  // The primary retains a value until it has the payload itself, so another voter may already serve the key.
   const Status read_status = ReadWholeObject(client, key);
   if (read_status.ok()) {
     return MakeError(StatusCode::kConditionFailed, "the current version, {}, is readable",

@@ -129,6 +129,17 @@ std::string FormatRecovery(const json& status, const ClusterHealth& health) {
   return text;
 }
 
+std::string FormatQuarantine(const json& status) {
+  std::vector<NodeId> nodes;
+  for (const json& node : status.at("nodes")) {
+    if (node.value("quarantined_count", uint64_t{0}) != 0) nodes.push_back(node.at("id"));
+  }
+  if (nodes.empty()) return "";
+  return fmt::format(
+      "\nquarantine {} COPIES OF WRITES THAT MAY BE LOST, on the nodes {}; see `kaskade quarantine list`",
+      status.at("quarantined_count").get<uint64_t>(), FormatNodeList(nodes));
+}
+
 // The monitor counts a group as unavailable until its new primary reports, and nodes postpone their reports during a
 // failover. It counts a group as clean by reports from before the latest writes. So a reply to `request` for which
 // `needs_confirmation` holds is confirmed with new reports.
@@ -164,11 +175,11 @@ Status ShowStatus(const AdminSession& session) {
   session.PrintResult(
       *status,
       fmt::format("health     {}{}, at epoch {}\nmonitors   {}\nnodes      {} of {} up{}\ngroups     {}\n"
-                  "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available\nversion    {}",
+                  "recovery   {}\nspace      {:.1f} GiB used, {:.1f} GiB available\nversion    {}{}",
                   summary, status->at("maintenance") ? ", in maintenance" : "", health.epoch, FormatMonitors(*status),
                   health.up_node_count, health.node_count, FormatNodeConditions(status->at("nodes")),
                   FormatGroups(*status, health), FormatRecovery(*status, health), used_bytes / kGibibyte,
-                  available_bytes / kGibibyte, FormatClusterVersion(*status)));
+                  available_bytes / kGibibyte, FormatClusterVersion(*status), FormatQuarantine(*status)));
   return {};
 }
 

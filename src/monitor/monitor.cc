@@ -158,6 +158,8 @@ class MonitorImpl final : public Monitor {
       waiting_groups_.HandleReport(node, *waits);
     } else if (const auto* lag = std::get_if<CopyLagReport>(&message)) {
       reports_.HandleCopyLag(node, *lag);
+    } else if (const auto* quarantine = std::get_if<QuarantineReport>(&message)) {
+      reports_.HandleQuarantineReport(node, *quarantine);
     } else if (const auto* batch = std::get_if<RowChangeBatch>(&message)) {
       for (const RowChangeRequest& request : batch->requests) planner_.HandleRowChangeRequest(node, request);
     } else if (const auto* terms = std::get_if<TermRequestBatch>(&message)) {

@@ -49,6 +49,7 @@ void ReportTable::HandleStatus(NodeId node, NodeStatus&& status) {
   observation.status = std::move(status);
   observation.status_time = clock_.now;
   observation.copy_lag = std::exchange(observation.next_copy_lag, {});
+  observation.quarantined_count = std::exchange(observation.next_quarantined_count, 0);
   observation.is_silent = false;
   for (const NodeId displaced_node : displaced_nodes) RecordDisplacement(EditObservation(displaced_node));
 }
@@ -76,6 +77,10 @@ void ReportTable::UpdateSilence(NodeId node, bool is_heard) {
   const Duration timeout = 3 * options_.policy_interval;
   observation.is_silent =
       clock_.now > std::max({observation.heard_time, observation.status_time, observation.changed_time}) + timeout;
+}
+
+void ReportTable::HandleQuarantineReport(NodeId node, const QuarantineReport& report) {
+  EditObservation(node).next_quarantined_count = report.version_count;
 }
 
 void ReportTable::HandleCopyLag(NodeId node, const CopyLagReport& report) {

@@ -7,6 +7,7 @@
 #include "monitor/monitor.h"
 #include "monitor/options.h"
 #include "monitor/state.h"
+#include "wire/quarantine_messages.h"
 
 namespace kaskade {
 
@@ -14,9 +15,11 @@ namespace kaskade {
 struct NodeObservation {
   NodeStatus status;  // The newest, without its groups.
   TimePoint status_time;
-  Duration copy_lag{};       // From the CopyLagReport before `status`.
-  Duration next_copy_lag{};  // From one after it.
-  TimePoint slow_time;       // When it last reported that condition.
+  Duration copy_lag{};             // From the CopyLagReport before `status`.
+  Duration next_copy_lag{};        // From one after it.
+  uint64_t quarantined_count = 0;  // From the QuarantineReport before `status`.
+  uint64_t next_quarantined_count = 0;
+  TimePoint slow_time;  // When it last reported that condition.
   TimePoint full_time;
   TimePoint heard_time;    // When its heartbeats were last seen to arrive.
   bool is_silent = false;  // It is up, but neither its heartbeats nor its statuses arrive, relayed ones included.
@@ -37,6 +40,7 @@ class ReportTable {
 
   void HandleStatus(NodeId node, NodeStatus&& status);
   void HandleCopyLag(NodeId node, const CopyLagReport& report);
+  void HandleQuarantineReport(NodeId node, const QuarantineReport& report);
   // Call after `delta` is applied to the map.
   void HandleDelta(const MapDelta& delta);
 

@@ -70,7 +70,9 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, WitnessReply, WitnessStatus>) return kNodeToMonitor | kMonitorToMonitor;
   if (kIsOneOf<T, RelayedBeacon>) return kMonitorToNode | kNodeToMonitor;
   if (kIsOneOf<T, InspectRequest>) return kAdminToNode | kMonitorToNode;
-  if (kIsOneOf<T, FenceRequest>) return kAdminToNode;
+  if (kIsOneOf<T, FenceRequest, QuarantineRequest>) return kAdminToNode;
+  if (kIsOneOf<T, QuarantineReply>) return kNodeToAdmin;
+  if (kIsOneOf<T, QuarantineReport>) return kNodeToMonitor;
   if (kIsOneOf<T, InspectReply>) return kNodeToAdmin | kNodeToMonitor;
   if (kIsOneOf<T, AddressCheckRequest, AddressCheckReply>) return kNodeToMonitor | kMonitorToNode;
   if (kIsOneOf<T, OutdatedClientRequest>) return kAdminToMonitor | kAdminToNode;
@@ -91,7 +93,8 @@ constexpr MessageRule MakeRule() {
   static_assert(GetRoutes<T>() != 0, "add the message type to GetRoutes");
   constexpr bool kIsBulk =
       kIsOneOf<T, StageRequest, ForwardedStageRequest, PayloadRequest, PayloadReply, CatchUpRequest, CatchUpReply,
-               RecoveryRequest, RecoveryReply, RefillRequest, RefillReply, CatchUpSeriesRequest, TimeFloorNotice>;
+               RecoveryRequest, RecoveryReply, RefillRequest, RefillReply, CatchUpSeriesRequest, TimeFloorNotice,
+               QuarantineRequest, QuarantineReply>;
   return {GetRoutes<T>(), kIsBulk ? Channel::kBulk : Channel::kControl};
 }
 

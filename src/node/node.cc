@@ -17,7 +17,7 @@
 #include "node/status_reporter.h"
 #include "replication/log/divergence.h"
 #include "replication/log/log.h"
-#include "store/loss_mark.h"
+#include "store/reserved_groups.h"
 #include "wire/message_validation.h"
 
 namespace kaskade {
@@ -36,7 +36,7 @@ std::vector<StoredLog> ListStoredLogs(const std::vector<StoredGroup>& groups, co
   std::vector<StoredLog> logs;
   if (mark.GetEpoch() != 0) logs.push_back({kEpochMarkGroup, 0, {mark.GetEpoch(), static_cast<LogIndex>(proof_scope)}});
   for (const StoredGroup& stored : groups) {
-    if (stored.group < kFirstReservedGroup) logs.push_back(GetStoredLog(stored));
+    if (IsPlacementGroup(stored.group)) logs.push_back(GetStoredLog(stored));
   }
   return logs;
 }

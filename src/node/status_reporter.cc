@@ -56,6 +56,7 @@ void StatusReporter::SendStatus(const std::vector<PeerId>& monitors, const NodeS
     if (!network_.IsConnected(monitor)) continue;
     if (!waits.empty() || !sent_waits_.empty()) network_.Send(monitor, WaitReport{map_.epoch, waits});
     if (lag_us != 0) network_.Send(monitor, CopyLagReport{lag_us});
+    if (const uint64_t count = data_service_.GetQuarantinedCount()) network_.Send(monitor, QuarantineReport{count});
   }
   network_.Multicast(monitors, status);
 }

@@ -31,6 +31,7 @@ void Group::HandleRow(const GroupRow& row) {
   const Term old_term = replica_.row().term;
   const VoterSet old_voters = replica_.row().voters;
   replica_.MergeRow(row);
+  former_copy_check_.reset();
   const bool is_new_term = replica_.row().term != old_term;
   if (primary_ && !is_new_term && replica_.row().voters != old_voters) primary_->replicator.HandleVoterSwap();
   if (primary_ && is_new_term && GetBallot(replica_.row().term) != 0) ++replica_.context.counters.depositions;
@@ -116,6 +117,7 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                         [&](RefillReply& reply) {
                           if (follower_) follower_->HandleCatchUpReply(reply.page, reply.payloads);
                           if (peering_) peering_->HandleCatchUpReply(reply.page);
+                          if (former_copy_check_) former_copy_check_->HandleReply(reply.page);
                         },
                         [&](BlobRequest& request) { staged_blobs_.HandleRequest(request); },
                         [&](BlobReply& reply) {
@@ -164,6 +166,12 @@ void Group::AwaitReadBarrier(std::string_view prefix, ReadBarriers::Callback don
   primary_->read_barriers.AddForListing(index, std::move(done));
 }
 
+bool Group::PrepareDeletion() {
+  if (!former_copy_check_) former_copy_check_ = std::make_unique<FormerCopyCheck>(replica_);
+  former_copy_check_->RequestTermEnds();
+  return former_copy_check_->IsDone();
+}
+
 void Group::Sweep() {
   replica_.log.ExpireResults();
   fence_.Sweep(replica_);
@@ -191,6 +199,7 @@ TimePoint Group::Poll() {
   copy_reporter_.Poll();
   TimePoint deadline = kNever;
   if (!replica_.HasHistory() && !adopter_.Poll(IsLineageKnownUnstarted(replica_))) deadline = replica_.now() + 1ms;
+  if (former_copy_check_) deadline = std::min(deadline, former_copy_check_->Poll());
   if (peering_) {
     deadline = std::min(deadline, peering_->Poll());
     if (peering_->IsDone()) {

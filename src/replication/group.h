@@ -12,6 +12,7 @@
 #include "replication/election/peering.h"
 #include "replication/log/follower.h"
 #include "replication/primary.h"
+#include "replication/quarantine/former_copy_check.h"
 #include "replication/replica.h"
 
 namespace kaskade {
@@ -44,6 +45,9 @@ class Group {
   void StartFence() { fence_.Start(replica_); }
 
   // Call every GroupOptions::sweep_interval.
+  // Rule Q. Call it when the primary has released this copy. Returns whether the copy holds nothing that must be
+  // quarantined first. Otherwise it asks for the release again once that is so.
+  bool PrepareDeletion();
   void Sweep();
   void ExpireBlob(RequestId blob) { staged_blobs_.Expire(blob); }
   TimePoint Poll();
@@ -89,6 +93,7 @@ class Group {
   Replica replica_;
   // Exactly one of the three roles exists.
   std::unique_ptr<Follower> follower_;
+  std::unique_ptr<FormerCopyCheck> former_copy_check_;
   std::unique_ptr<Peering> peering_;
   std::unique_ptr<Primary> primary_;
   Fence fence_;

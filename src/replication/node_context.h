@@ -12,6 +12,7 @@
 #include "objects/records/modification_clock.h"
 #include "replication/election/disk_trust.h"
 #include "replication/options.h"
+#include "replication/quarantine/quarantine.h"
 #include "store/store.h"
 #include "wire/network.h"
 
@@ -120,6 +121,7 @@ struct NodeContext {
   std::map<NodeId, uint64_t> answered_tags;  // The highest tag of a bulk reply from each node.
   // The nodes that have sent no bulk reply since a catch-up request timed out, with the time for the next request.
   std::map<NodeId, TimePoint> silent_sources;
+  Quarantine quarantine{store, clock};
   ModificationClock modification_clock{clock};
 };
 

@@ -113,7 +113,7 @@ struct CatchUpReply {
   LogIndex after_index = 0;           // `records` is every record after this index, through the last one's.
   std::vector<ObjectRecord> records;  // In index order.
   bool is_last = false;               // No record follows.
-  GroupSnapshot snapshot;             // Of the source; with results on the last page only.
+  GroupSnapshot snapshot;             // Of the source. The last page has its results, and a first one its term ends.
 };
 
 // Rule M. Precedes the last page of a catch-up, whose receiver never sees the tombstones that the source has purged.

@@ -11,6 +11,7 @@
 #include "wire/group_messages.h"
 #include "wire/liveness_messages.h"
 #include "wire/monitor_messages.h"
+#include "wire/quarantine_messages.h"
 #include "wire/stage_messages.h"
 #include "wire/takeover_messages.h"
 #include "wire/upgrade_messages.h"
@@ -75,7 +76,9 @@ using MessageVariant = std::variant<
     // group_messages.h
     TimeFloorNotice,
     // upgrade_messages.h
-    OutdatedClientRequest, OutdatedClientReply>;
+    OutdatedClientRequest, OutdatedClientReply,
+    // quarantine_messages.h
+    QuarantineRequest, QuarantineReply, QuarantineReport>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

@@ -247,6 +247,15 @@ class Validator {
     Require(request.node < kMaxNodeCount && request.address.size() <= 1024, "a node ID or an address is too large");
   }
 
+  void CheckRules(const QuarantineRequest& request) {
+    using enum QuarantineRequest::Action;
+    RequireKeySize(request.prefix);
+    Require(request.action <= kDiscard, "the quarantine action is unknown");
+    Require(request.action == kList || !request.versions.empty(), "a quarantine request names no version");
+    Require(request.versions.size() <= (request.action == kDiscard ? kMaxQuarantinePageSize : 1),
+            "a quarantine request names too many versions");
+  }
+
   void CheckRules(const AdminRequest& request) {
     Require(request.json.size() <= kMaxAdminRequestSize, "an admin request exceeds 4 MiB");
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "simulation/describe.h"
-#include "store/loss_mark.h"
+#include "store/reserved_groups.h"
 
 namespace kaskade::simulation {
 

@@ -15,6 +15,7 @@ Invariants::Invariants(Cluster& cluster) : cluster_(cluster), logs_(cluster.envi
 
 void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) {
   if (node == cluster_.late_node) return;  // It may still apply entries of the abandoned history.
+  last_copies_.HandleApply(node, group, entry);
   if (IsLost(group)) return unchecked_entries_.push_back({node, group, lineage, entry.record});
   CommittedLog& log = logs_[group];
   if (entry.index() <= log.GetLastPosition().index) {
@@ -40,6 +41,7 @@ void Invariants::HandleInstallRecord(NodeId node, GroupId group, const ObjectRec
 }
 
 void Invariants::HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) {
+  if (group >= logs_.size()) return;
   KASKADE_TRACE(cluster_.environment, "n{} installs G{} snapshot {}", node, group, Describe(snapshot.applied));
   // Rule X: the source of a lineage applies its tail directly before the snapshot that starts that lineage.
   for (AppliedEntry& applied : unchecked_entries_) {
@@ -84,6 +86,7 @@ void Invariants::HandleWriteReply(const NodeProcess& primary, PeerId client, con
   }
   const WriteRequest& request = requests_.at(requests_by_tag_.at({client, reply.header.tag}));
   if (client.role == Role::kNode) relay_acknowledgements_.emplace(request.request, reply.position);
+  last_copies_.AddAcknowledgement(request.key, reply.position);
   const GroupId group = request.header.group;
   const Epoch lineage = cluster_.GetMap().groups[group].lineage;
   if (reply.header.row_version.value() >= lineage && reply.position.term < lineage) {

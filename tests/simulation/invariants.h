@@ -9,6 +9,7 @@
 
 #include "simulation/cluster.h"
 #include "simulation/committed_log.h"
+#include "simulation/last_copy_check.h"
 
 namespace kaskade::simulation {
 
@@ -28,6 +29,9 @@ class Invariants final : public StoreObserver {
   void HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) override;
   void HandleInstallRecord(NodeId node, GroupId group, const ObjectRecord& record) override;
   void HandleInstallSnapshot(NodeId node, GroupId group, const GroupSnapshot& snapshot) override;
+  void HandleDrop(NodeId node, GroupId group, const ObjectRecord& record) override {
+    last_copies_.HandleDrop(node, group, record);
+  }
   void HandleEventEnd() override;
   void HandleDurableChange(NodeId node) override;
 
@@ -69,6 +73,7 @@ class Invariants final : public StoreObserver {
   std::map<std::pair<PeerId, uint64_t>, RequestId> relayed_requests_;   // By client and tag.
   std::set<std::pair<RequestId, LogPosition>> relay_acknowledgements_;  // Sent by primaries to relaying nodes.
   std::vector<Claim> claims_;
+  LastCopyCheck last_copies_{cluster_};
   bool has_lacked_racks_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "simulation/node_process.h"
 
 #include "simulation/describe.h"
+#include "store/reserved_groups.h"
 
 namespace kaskade::simulation {
 namespace {
@@ -18,15 +19,57 @@ class ObservedStore final : public MemoryStore {
 
   void InstallObject(GroupId group, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override {
     observer_.HandleInstallRecord(node_, group, record);
-    MemoryStore::InstallObject(group, record, replace_newer, payload);
+    ObserveDrops(group, [&] { MemoryStore::InstallObject(group, record, replace_newer, payload); });
+  }
+
+  void AppendEntry(GroupId group, const LogEntry& entry) override {
+    const MemoryGroup* stored = GetImage().FindGroup(group);
+    const bool truncates = stored != nullptr && entry.index() <= stored->snapshot.applied.index + stored->tail.size();
+    if (!truncates) return MemoryStore::AppendEntry(group, entry);
+    ObserveDrops(group, [&] { MemoryStore::AppendEntry(group, entry); });
+  }
+
+  void EraseRecord(GroupId group, std::string_view key) override {
+    ObserveDrops(group, [&] { MemoryStore::EraseRecord(group, key); });
+  }
+
+  void DeleteGroup(GroupId group) override {
+    ObserveDrops(group, [&] { MemoryStore::DeleteGroup(group); });
   }
 
   void InstallSnapshot(GroupId group, const GroupSnapshot& snapshot) override {
     observer_.HandleInstallSnapshot(node_, group, snapshot);
-    MemoryStore::InstallSnapshot(group, snapshot);
+    ObserveDrops(group, [&] { MemoryStore::InstallSnapshot(group, snapshot); });
   }
 
  private:
+  // Rule Q keeps no truncated entry on a disk that is short of space.
+  std::vector<ObjectRecord> ListIntactPuts(GroupId group) const {
+    std::vector<ObjectRecord> puts;
+    const MemoryGroup* stored = GetImage().FindGroup(group);
+    if (stored == nullptr || !IsPlacementGroup(group)) return puts;
+    const auto add_put = [&](const ObjectRecord& record, bool has_inline_payload) {
+      const auto blob = stored->blobs.find(record.blob.value_or(RequestId()));
+      const bool is_intact = record.blob ? blob != stored->blobs.end() && !blob->second.is_corrupt : has_inline_payload;
+      if (record.kind == EntryKind::kPut && is_intact) puts.push_back(record);
+    };
+    for (const auto& [key, object] : stored->objects) {
+      if (!object.stored.missing) add_put(object.stored.record, !object.payload.is_corrupt);
+    }
+    if (NeedsTombstonePurge() || GetWriteLimit() != WriteLimit::kNone) return puts;
+    for (const LogEntry& entry : stored->tail) add_put(entry.record, !entry.LacksPayload());
+    return puts;
+  }
+
+  void ObserveDrops(GroupId group, const std::function<void()>& mutate) {
+    const std::vector<ObjectRecord> puts = ListIntactPuts(group);
+    mutate();
+    const std::vector<ObjectRecord> remaining_puts = ListIntactPuts(group);
+    for (const ObjectRecord& record : puts) {
+      if (!Contains(remaining_puts, record)) observer_.HandleDrop(node_, group, record);
+    }
+  }
+
   StoreObserver& observer_;
   const NodeId node_;
 };

@@ -89,6 +89,7 @@ json DescribeNodes(const ClusterView& view) {
                      {"state_age_s", ToMicroseconds(view.clock.now - observation.changed_time) / 1000000},
                      {"target_count", target_counts[node]},
                      {"primary_count", primary_counts[node]},
+                     {"quarantined_count", observation.quarantined_count},
                      {"used_bytes", observation.status.used_bytes},
                      {"available_bytes", observation.status.available_bytes}});
   }
@@ -255,6 +256,10 @@ json DescribeCluster(const ClusterView& view, std::optional<Epoch> confirmed_epo
   result["serving"] = health.IsServing();
   const size_t full_group_count = CountFullGroups(view);
   result["full_group_count"] = full_group_count;
+  uint64_t quarantined_count = 0;
+  for (NodeId node = 0; node < map.nodes.size(); ++node)
+    quarantined_count += map.nodes[node].address.empty() ? 0 : view.reports.GetObservation(node).quarantined_count;
+  result["quarantined_count"] = quarantined_count;
   result["clean"] = health.IsClean() && health.is_map_store_ok && full_group_count == 0;
   result["degraded_group_count"] = health.serving_group_count - health.clean_group_count;
   result["unavailable_group_count"] = health.group_count - health.serving_group_count;

@@ -23,6 +23,7 @@
 #include "replication/group_table.h"
 #include "replication/log/term_ends.h"
 #include "replication/membership/copy_release.h"
+#include "replication/quarantine/quarantine_server.h"
 #include "store/time_floor.h"
 #include "wire/copy_progress.h"
 #include "wire/message_validation.h"
@@ -70,6 +71,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
       : context_{options, self, incarnation, clock, map, store, disk_trust, network, *this},
         control_plane_(control_plane),
         next_sweep_time_(clock.now) {
+    context_.quarantine.Load(recovered_groups);
     MarkLostGroups(map, self.node, store, recovered_groups);
     // A group that this node leads starts its peering in its constructor, which reads `disk_trust`.
     disk_trust.Start(ListBootGroups(map, self.node, recovered_groups));
@@ -126,6 +128,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
             [&](PayloadRequest& request) { payload_server_.HandlePayloadRequest(sender, request); },
             [&](DamageReport& report) { payload_server_.HandleDamageReport(report); },
             [&](FenceRequest& request) { HandleFenceRequest(sender, request.inspection); },
+            [&](QuarantineRequest& request) { quarantine_server_.HandleRequest(sender, std::move(request)); },
             [&](PayloadReply& reply) {
               if (!payload_server_.HandleRelayedReply(reply)) blob_fetcher_.HandleReply(std::move(reply));
             },
@@ -171,6 +174,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
                            verifier_.Poll(), next_sweep_time_});
     } while (!loopback_.empty() || groups_.HasWokenGroups());
     context_.disk_trust.SaveChanges();
+    deadline = std::min(deadline, context_.quarantine.Poll());
+    quarantine_server_.Poll();
     deadline = std::min(deadline, listing_server_.Poll());
     if (!term_requests_.requests.empty()) control_plane_.SendToMonitors(std::exchange(term_requests_, {}));
     if (!row_changes_.requests.empty()) control_plane_.SendToMonitors(std::exchange(row_changes_, {}));
@@ -187,6 +192,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   std::vector<GroupHealth> CollectHealth() const override { return groups_.health(); }
+
+  uint64_t GetQuarantinedCount() const override { return context_.quarantine.GetReportedCount(); }
 
   Duration GetCopyLag() const override {
     TimePoint covered_time = context_.clock.now;
@@ -254,6 +261,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
                                     {"verified_payload_bytes", counters.verified_payload_bytes}},
                        .gauges = {{"groups", groups_.ids().size()},
                                   {"missing_payloads", missing_count},
+                                  {"quarantined_versions", GetQuarantinedCount()},
                                   {kUploadGroupsGauge, upload_group_count},
                                   {"untrusted_groups", context_.disk_trust.CountUntrustedGroups()}}};
     std::set<GroupId> inspected_groups;
@@ -354,6 +362,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     peers_.RemoveGroup(group_id);
     blob_fetcher_.CancelGroup(group_id);
     context_.store.DeleteGroup(group_id);
+    EraseForkMark(context_.store, group_id);
     context_.disk_trust.MarkTrusted(group_id);
   }
 
@@ -481,7 +490,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
     groups_.Wake(header.group);
     if (has_newer_row) UpdatePeers(header.group, *group);
     const bool is_release = std::holds_alternative<ReleaseReply>(message) && header.sender == group->row().primary;
-    if (is_release && header.row_version == group->row().version && !IsCopyInUse(group->replica())) {
+    if (is_release && header.row_version == group->row().version && !IsCopyInUse(group->replica()) &&
+        group->PrepareDeletion()) {
       DeleteOmittedGroup(header.group);
     }
   }
@@ -511,6 +521,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
   PayloadRecovery recovery_{context_, groups_, blob_fetcher_, recovery_pacer_};
   PayloadVerifier verifier_{context_, groups_, recovery_pacer_};
   PayloadServer payload_server_{context_, groups_, recovery_pacer_};
+  QuarantineServer quarantine_server_{context_};
   std::vector<StoredGroup> unmapped_groups_;
   PeerIndex peers_{context_.self.node};
   std::vector<Message> loopback_;

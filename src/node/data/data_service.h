@@ -40,6 +40,9 @@ class DataService : public Actor, public TakeoverStarter {
   // Returns an upper bound on the age of the commits that a complete copy in CollectHealth lacks.
   virtual Duration GetCopyLag() const = 0;
 
+  // Rule Q: returns the number of quarantined versions that `status` reports.
+  virtual uint64_t GetQuarantinedCount() const = 0;
+
   // Covers the groups that this node leads, in group order.
   virtual std::vector<AwaitedNodes> ListAwaitedNodes() const = 0;
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/instrumentation.h"
-#include "store/loss_mark.h"
+#include "store/reserved_groups.h"
 
 namespace kaskade {
 

@@ -48,6 +48,8 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   reply.is_last = count == reply.records.size() && count < max_count;
   reply.records.resize(count);
   reply.snapshot = replica.log.MakeSnapshot(reply.is_last);
+  const bool is_first_page = reply.after_index == 0 || request.cursor == request.previous_applied;
+  if (is_first_page && !reply.is_last) reply.snapshot.results = replica.log.ListTermEnds();
   if (reply.is_last) {
     replica.log.ExtendRetention();
     SendTimeFloor(replica, request.header.sender, reply.header);
@@ -158,7 +160,8 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
     StartRebuild();
     return false;
   }
-  if (IsRebuilding() && !EraseUnlistedRecords(reply)) return false;
+  if (IsRebuilding() && (reply.after_index == 0 || !drop_guard_)) drop_guard_.emplace(replica_, reply);
+  if (IsRebuilding() && !(EraseUnlistedRecords(reply) && SecureReplacedRecords(reply))) return false;
   if (is_last_request_unproven_ && has_rewound_to_start_) CollectUnlistedRecords(reply);
   std::vector<Bytes> received = payloads.SplitChunk();
   received.resize(reply.records.size());
@@ -227,18 +230,20 @@ bool CatchUp::VerifyHistory(const CatchUpReply& page) {
   if (std::ranges::any_of(page.records, contradicts_commits, &ObjectRecord::position) ||
       contradicts_commits(page.snapshot.applied))
     return false;
-  if (!page.is_last) return true;
+  // The term ends of a first page show a divergence before a record of the source replaces a forked one (rule Q).
+  if (page.snapshot.results.empty() && !page.is_last) return true;
   const auto verify_position = [&](LogPosition position, bool is_request) {
     if (position.index > page.snapshot.applied.index) return true;
     const RequestPresence presence = FindRequestInHistory(page.snapshot, position);
     // A voter never gives up its position without evidence.
-    needs_rebuild_ |= presence != RequestPresence::kPresent && !replica_.IsVoter();
+    needs_rebuild_ |= presence != RequestPresence::kPresent && !replica_.IsVoter() && page.is_last;
     return presence != RequestPresence::kAbsent || !is_request;
   };
   const auto verify_record = [&](const ObjectRecord& record) {
     return verify_position(record.position, !IsRetainedKey(record.key));
   };
-  is_last_request_unproven_ = FindRequestInHistory(page.snapshot, GetLastRequest(log)) == RequestPresence::kUnknown;
+  if (page.is_last)
+    is_last_request_unproven_ = FindRequestInHistory(page.snapshot, GetLastRequest(log)) == RequestPresence::kUnknown;
   return verify_position(GetLastRequest(log), /*is_request=*/true) &&
          (!copied_record_ || verify_record(*copied_record_)) && std::ranges::all_of(copied_term_ends_, verify_record);
 }
@@ -278,6 +283,11 @@ TimePoint CatchUp::Poll() {
   }
   if (replica_.now() < next_request_time_) return next_request_time_;
   if (context.store.GetWriteLimit() == WriteLimit::kPaused) return replica_.now() + kQueuePollInterval;
+  is_awaiting_quarantine_ = is_awaiting_quarantine_ && context.quarantine.IsBusy();
+  if (is_awaiting_quarantine_) {
+    StopRunning();
+    return replica_.now() + kQueuePollInterval;
+  }
   if (!TryStartRunning()) return replica_.now() + kQueuePollInterval;
   if (!urgent_ && context.store.IsBacklogged()) return replica_.now() + kQueuePollInterval;
   const bool is_series = window_.page_count() > 1 && !KASKADE_PLANTED_BUG("fixed_catch_up_page") &&
@@ -373,6 +383,7 @@ bool CatchUp::ShouldRefill() const {
 // records, and stays until the last page, since peering needs its position and its tail.
 void CatchUp::StartRebuild() {
   GroupLog& log = replica_.log;
+  if (!IsRebuilding() && !replica_.HasHistory()) WriteForkMark(replica_.context.store, replica_.group);
   if (!KASKADE_PLANTED_BUG("rebuild_drops_own_tail")) dropped_tail_ = log.CopyUnappliedEntries();
   if (!IsRebuilding() || (log.last().index != 0 && KASKADE_PLANTED_BUG("rebuild_drops_damaged_log"))) {
     log.GiveUpPosition();
@@ -430,22 +441,45 @@ bool CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
   Store& store = replica_.context.store;
   const size_t limit = replica_.options().catch_up_page_records;
   const LogIndex page_end = page.records.empty() ? page.after_index : page.records.back().position.index;
-  for (LogIndex cursor = page.after_index;;) {
+  size_t unsecured_count = 0;
+  for (LogIndex cursor = page.after_index; unsecured_count < limit;) {
     const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, cursor, limit);
     for (const ObjectRecord& record : records) {
       cursor = record.position.index;
-      if (!page.is_last && cursor > page_end) return true;
+      if (!page.is_last && cursor > page_end) return unsecured_count == 0;
       const auto listed =
           std::partition_point(page.records.begin(), page.records.end(),
                                [&](const ObjectRecord& other) { return other.position.index < cursor; });
       if (listed != page.records.end() && (listed->position == record.position || IsSalvagedCopy(record, *listed)))
         continue;
       if (store.GetWriteLimit() == WriteLimit::kPaused) return false;
+      if (!SecureRecord(record)) {
+        ++unsecured_count;
+        continue;
+      }
       KASKADE_COVER("catch-up: erase a record that the source does not list");
       store.EraseRecord(replica_.group, record.key);
     }
-    if (records.size() < limit) return true;
+    if (records.size() < limit) break;
   }
+  return unsecured_count == 0;
+}
+
+bool CatchUp::SecureReplacedRecords(const CatchUpReply& page) {
+  bool is_secured = true;
+  for (const ObjectRecord& record : page.records) {
+    if (drop_guard_->AreRecordsContained()) break;
+    const std::optional<StoredObject> stored = replica_.context.store.Lookup(replica_.group, record.key);
+    // EraseUnlistedRecords has left no other record within the range of this page or an earlier one.
+    if (stored && stored->record.position.index > record.position.index) is_secured &= SecureRecord(stored->record);
+  }
+  return is_secured;
+}
+
+bool CatchUp::SecureRecord(const ObjectRecord& record) {
+  const bool is_secured = drop_guard_->SecureRecord(record);
+  is_awaiting_quarantine_ |= !is_secured;
+  return is_secured;
 }
 
 bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
@@ -487,10 +521,14 @@ void CatchUp::Finish(GroupSnapshot snapshot) {
   if (!IsRebuilding() && log.Matches(snapshot.applied)) {
     log.CommitThrough(snapshot.applied.index);
   } else {
+    is_awaiting_quarantine_ = !SecureTail(replica_, snapshot);
+    if (is_awaiting_quarantine_) return;
     KASKADE_COVER("catch-up: install snapshot");
     if (KASKADE_PLANTED_BUG("catch_up_without_results")) snapshot.results.clear();
     if (!IsRebuilding()) snapshot.purge_horizon = std::max(snapshot.purge_horizon, log.purge_horizon());
+    const bool was_rebuilding = IsRebuilding();
     log.InstallSnapshot(snapshot);
+    if (was_rebuilding) EraseForkMark(replica_.context.store, replica_.group);
   }
   ClearSkipMark(replica_);
   done_ = true;

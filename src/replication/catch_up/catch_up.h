@@ -9,6 +9,7 @@
 
 #include "replication/catch_up/page_window.h"
 #include "replication/catch_up/recovery_pacer.h"
+#include "replication/quarantine/drop_guard.h"
 #include "replication/replica.h"
 
 namespace kaskade {
@@ -56,8 +57,10 @@ class CatchUp {
   bool IsPaced() const;
   bool ShouldRefill() const;
   void StartRebuild();
-  // Both return false if the store is paused. The page is then requested again.
+  // These return false if the store is paused, or the quarantine needs time. The page is then requested again.
   bool EraseUnlistedRecords(const CatchUpReply& page);
+  bool SecureReplacedRecords(const CatchUpReply& page);
+  bool SecureRecord(const ObjectRecord& record);
   bool InstallRecord(const ObjectRecord& record, const Bytes& payload);
   bool HasSpaceForRecords() const;
   // Whether this store holds the payload of `record`, and would free it if the record were skipped.
@@ -67,6 +70,7 @@ class CatchUp {
   void ApplyBlobRelease(const ObjectRecord& record);
   // Starts again at the first record that may have been skipped.
   void RepeatPass();
+  // Does nothing while the tail waits for the quarantine.
   void Finish(GroupSnapshot snapshot);
   void StopRunning();
   bool IsRebuilding() const {
@@ -84,6 +88,8 @@ class CatchUp {
   // Records did not fit. The pass goes on with those that free space, and is repeated once there is some.
   bool has_skipped_records_ = false;
   bool is_awaiting_space_ = false;
+  bool is_awaiting_quarantine_ = false;
+  std::optional<DropGuard> drop_guard_;  // From the first page of a rebuild on.
   // The unused blobs at the first skip of the pass, by their release key. No skipped record or entry uses one.
   std::map<std::string, RequestId> releasable_blobs_;
   TimePoint next_request_time_;                   // Set when such a pass has reached the source's newest record.

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "store/loss_mark.h"
+#include "store/reserved_groups.h"
 #include "support/node/scripted_cluster.h"
 
 namespace kaskade {

@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "replication/catch_up/skip_mark.h"
+#include "replication/quarantine/drop_guard.h"
 
 namespace kaskade {
 
@@ -61,7 +62,9 @@ void AdoptLineage(Replica& replica) {
   GroupLog& log = replica.log;
   KASKADE_COVER("group: start a new lineage");
   log.CommitThrough(log.last().index);
-  GroupSnapshot snapshot = log.MakeSnapshot(/*with_results=*/true);
+  QuarantineForkedTail(replica);  // A copy without a position cannot commit its tail.
+  // A damaged copy may lack records that its results would prove to be in the history (rule Q).
+  GroupSnapshot snapshot = log.MakeSnapshot(/*with_results=*/log.lineage() != kDamagedLineage);
   // Just below the first term of the lineage, and above every term before it.
   snapshot.applied = {replica.row().lineage - 1, FindHighestIndex(replica) + 1};
   snapshot.lineage = replica.row().lineage;
@@ -74,6 +77,7 @@ void AdoptLineage(Replica& replica) {
     }
   }
   log.InstallSnapshot(snapshot);
+  EraseForkMark(replica.context.store, replica.group);
   replica.ClearAcknowledgement();
   replica.RequireSync();
 }

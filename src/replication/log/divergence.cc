@@ -5,7 +5,8 @@
 #include <algorithm>
 
 #include "replication/election/lineage.h"
-#include "store/loss_mark.h"
+#include "replication/quarantine/drop_guard.h"
+#include "store/reserved_groups.h"
 
 namespace kaskade {
 
@@ -56,10 +57,9 @@ LogPosition GetLastRequest(const GroupLog& log) {
 }
 
 RequestPresence FindRequestInHistory(const GroupSnapshot& snapshot, LogPosition position) {
-  const auto is_descendant = [&](const RequestResult& result) {
-    return result.position.term == position.term && result.position.index >= position.index;
-  };
-  if (position.index == 0 || std::ranges::any_of(snapshot.results, is_descendant)) return RequestPresence::kPresent;
+  const auto next = std::ranges::lower_bound(snapshot.results, position, {}, &RequestResult::position);
+  if (position.index == 0 || (next != snapshot.results.end() && next->position.term == position.term))
+    return RequestPresence::kPresent;
   // The list omits no term after its first element.
   const bool covers_position = !snapshot.results.empty() && snapshot.results.front().position < position;
   return covers_position ? RequestPresence::kAbsent : RequestPresence::kUnknown;
@@ -71,18 +71,23 @@ void MarkDiverged(Replica& replica) {
   spdlog::warn("group {} has continued without the entries that this store committed through term {} index {}",
                replica.group, applied.term, applied.index);
   replica.diverged_lineage = log.lineage();
+  WriteForkMark(replica.context.store, replica.group);
+  QuarantineForkedTail(replica);
   log.InstallSnapshot({.applied = applied, .lineage = kDamagedLineage});
   replica.ClearAcknowledgement();
 }
 
-void MarkCopiesDiverged(Store& store, std::vector<StoredGroup>& groups) {
-  for (StoredGroup& stored : groups) {
-    if (stored.group >= kFirstReservedGroup) continue;
+void MarkCopiesDiverged(Store& store, std::vector<StoredGroup>& recovered_groups) {
+  for (StoredGroup& stored : recovered_groups) {
+    if (!IsPlacementGroup(stored.group)) continue;
+    WriteForkMark(store, stored.group);
+    // A damaged copy has no history either, and only that lineage keeps its unclaimed payloads.
+    if (stored.snapshot.lineage == kDamagedLineage) continue;
     stored.snapshot = {.applied = stored.snapshot.applied, .lineage = kNoLineage};
     store.InstallSnapshot(stored.group, stored.snapshot);
   }
-  if (std::ranges::count(groups, kLossMarkGroup, &StoredGroup::group) != 0) return;
-  groups.push_back({kLossMarkGroup});
+  if (std::ranges::count(recovered_groups, kLossMarkGroup, &StoredGroup::group) != 0) return;
+  recovered_groups.push_back({kLossMarkGroup});
   store.PurgeTombstones(kLossMarkGroup, 0);
 }
 

@@ -38,8 +38,9 @@ RequestPresence FindRequestInHistory(const GroupSnapshot& snapshot, LogPosition 
 // Makes the copy a damaged one, which counts for nothing until it has been rebuilt and never starts a lineage again.
 void MarkDiverged(Replica& replica);
 
-// Rule E6, before a node loads `groups`. Each placement group gives up its position, and keeps its records and tail.
-// Adds the loss mark, since the abandoned history may have deleted copies.
-void MarkCopiesDiverged(Store& store, std::vector<StoredGroup>& groups);
+// Rule E6, for a node that has seen an abandoned epoch: takes the history from each of its copies, in `store` and in
+// `recovered_groups`. They keep their records and tails until rule Q has compared them with a source. Adds the loss
+// mark, since the abandoned history may have deleted copies. Call it before the DataService exists.
+void MarkCopiesDiverged(Store& store, std::vector<StoredGroup>& recovered_groups);
 
 }  // namespace kaskade

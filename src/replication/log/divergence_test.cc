@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "store/reserved_groups.h"
 #include "support/node/scripted_cluster.h"
 
 namespace kaskade {
@@ -57,6 +58,10 @@ TEST_P(DivergenceTest, ReturnedStoreHoldsExactlyTheHistoryOfItsGroup) {
   EXPECT_EQ(list_records(0).size(), later_put_count + 2);
   EXPECT_EQ(list_records(1), list_records(0));
   EXPECT_EQ(cluster_.GetState(), GroupState::kClean);
+  // Rule Q: it keeps the newest lost put, and nothing that the history contains.
+  EXPECT_EQ(cluster_.GetStore(1).ScanByKey(kQuarantineGroup, "", "", 100).size(), std::min(lost_put_count, 1));
+  EXPECT_EQ(cluster_.GetStore(1).ScanByKey(kQuarantineGroup, "lost", "", 100).size(), std::min(lost_put_count, 1));
+  EXPECT_EQ(cluster_.GetStore(1).GetMissingCount(kQuarantineGroup), 0);
 }
 
 TEST_F(DivergenceTest, LearnerErasesALostRecordOfItsUnfinishedCatchUp) {

@@ -139,6 +139,23 @@ GroupSnapshot GroupLog::MakeSnapshot(bool with_results) const {
   return snapshot;
 }
 
+std::vector<RequestResult> GroupLog::ListTermEnds() const {
+  const std::deque<RequestResult>& results = results_.results();
+  std::vector<LogPosition> positions;
+  if (!results.empty()) positions = LoadTermEnds(context_.store, group_, results.front().position);
+  const LogIndex first_index = results.empty() ? commit_index_ + 1 : results.front().position.index;
+  if (results_.horizon_unix_us() == 0 && first_index > kHistoryStart.index) positions = {kHistoryStart};
+  for (auto next = results.begin(); next != results.end();) {
+    const uint64_t term = next->position.term;
+    next = std::partition_point(next, results.end(),
+                                [&](const RequestResult& result) { return result.position.term == term; });
+    positions.push_back(std::prev(next)->position);
+  }
+  std::vector<RequestResult> term_ends(positions.size());
+  std::ranges::transform(positions, term_ends.begin(), [](LogPosition end) { return RequestResult{.position = end}; });
+  return term_ends;
+}
+
 void GroupLog::Append(LogEntry entry) {
   ++context_.counters.appended_entries;
   context_.counters.appended_requests += entry.record.kind != EntryKind::kNoop;
@@ -282,7 +299,11 @@ void GroupLog::TruncateAfter(LogIndex index) {
   KASKADE_CHECK(index >= commit_index_);
   uncommitted_keys_.clear();
   uncommitted_bytes_ = 0;
-  while (base_.index + entries_.size() > index) entries_.pop_back();
+  // Rule Q: this member cannot tell whether a history that was abandoned has acknowledged them.
+  for (; base_.index + entries_.size() > index; entries_.pop_back()) {
+    context_.quarantine.SecureVersion(group_, entries_.back().record, QuarantineCause::kTruncated,
+                                      entries_.back().payload);
+  }
   last_ = GetPosition(index);
   for (LogIndex kept = commit_index_ + 1; kept <= index; ++kept) TrackUncommitted(GetEntry(kept));
   durable_index_ = std::min(durable_index_, index);

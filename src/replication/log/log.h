@@ -72,6 +72,8 @@ class GroupLog {
   // Returns the lowest index after which all entries fit into a message.
   LogIndex FindTailStart() const;
   GroupSnapshot MakeSnapshot(bool with_results) const;
+  // Returns the position of the last committed request of each term, in the form that a snapshot lists them in.
+  std::vector<RequestResult> ListTermEnds() const;
 
   // Requires: `entry.index() == last().index + 1`.
   void Append(LogEntry entry);

@@ -1,8 +1,8 @@
 #pragma once
 
 // The position of the last committed request of each term outlives that request's result. A snapshot lists these term
-// ends before its results, so that its receiver can tell which of the entries that it drops were committed. Only a
-// salvage depends on that.
+// ends before its results, so that its receiver can tell which of the versions that it drops are in that history
+// (rule Q).
 
 #include <vector>
 

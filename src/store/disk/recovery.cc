@@ -9,7 +9,7 @@
 #include "store/blob/pack_store.h"
 #include "store/index/checkpointer.h"
 #include "store/journal/sync_mark.h"
-#include "store/loss_mark.h"
+#include "store/reserved_groups.h"
 #include "store/salvage/read_error_guard.h"
 #include "store/salvage/record_salvage.h"
 #include "store/salvage/unclaimed_payloads.h"

@@ -15,7 +15,7 @@
 #include "store/index/index_keys.h"
 #include "store/index/index_manifest.h"
 #include "store/journal/sync_mark.h"
-#include "store/loss_mark.h"
+#include "store/reserved_groups.h"
 #include "support/store/random_workload.h"
 
 namespace kaskade {

@@ -1,0 +1,120 @@
+#include "admin/quarantine_client.h"
+
+#include <set>
+
+#include "base/checksum.h"
+#include "base/status.h"
+#include "client/object_codec.h"
+#include "kaskade/blocking.h"
+
+namespace kaskade {
+namespace {
+
+using Action = QuarantineRequest::Action;
+
+void AddHolder(QuarantineItem& item, QuarantinedVersion version, NodeId node, bool is_truncated) {
+  item.holders.push_back({node, is_truncated, version.lacks_payload});
+  // The reported versions are listed first, so their cause takes precedence.
+  if (item.holders.size() > 1) version.cause = item.version.cause;
+  if (item.holders.size() == 1 || item.version.lacks_payload) item.version = std::move(version);
+}
+
+}  // namespace
+
+QuarantineListing QuarantineClient::ListVersions(const ClusterMap& map, const std::string& prefix,
+                                                 bool includes_truncated) {
+  std::map<std::pair<std::string, LogPosition>, QuarantineItem> items;
+  std::set<NodeId> silent_nodes;
+  for (const bool is_truncated : {false, true}) {
+    if (is_truncated && !includes_truncated) break;
+    std::map<NodeId, QuarantineRequest> requests;
+    for (NodeId node = 0; node < map.nodes.size(); ++node) {
+      if (map.nodes[node].address.empty() || silent_nodes.contains(node)) continue;
+      if (map.nodes[node].up) {
+        requests[node] = {.action = Action::kList, .is_truncated = is_truncated, .prefix = prefix};
+      } else {
+        silent_nodes.insert(node);
+      }
+    }
+    while (!requests.empty()) {
+      std::map<NodeId, QuarantineReply> replies = admin_.CallQuarantines(requests, timeout_);
+      for (auto& [node, request] : std::exchange(requests, {})) {
+        if (!replies.contains(node)) silent_nodes.insert(node);
+        std::vector<QuarantinedVersion>& page = replies[node].versions;
+        if (page.empty()) continue;
+        request.versions = {{page.back().record.key, page.back().record.position}};
+        requests[node] = std::move(request);
+        for (QuarantinedVersion& version : page) {
+          QuarantineItem& item = items[{version.record.key, version.record.position}];
+          AddHolder(item, std::move(version), node, is_truncated);
+        }
+      }
+    }
+  }
+  QuarantineListing listing{.silent_nodes = {silent_nodes.begin(), silent_nodes.end()}};
+  for (auto& [id, item] : items) {
+    // A prefix that contains a zero byte can also match the suffix of a stored key.
+    if (id.first.starts_with(prefix)) listing.items.push_back(std::move(item));
+  }
+  return listing;
+}
+
+Result<QuarantineReply> QuarantineClient::CallNode(NodeId node, const QuarantineRequest& request) {
+  std::map<NodeId, QuarantineReply> replies = admin_.CallQuarantines({{node, request}}, timeout_);
+  if (replies.empty()) return MakeError(StatusCode::kUnavailable, "node {} does not answer", node);
+  const StatusCode code = replies[node].code;
+  if (code != StatusCode::kOk) return MakeError(code, "node {} cannot read its quarantined copy", node);
+  return std::move(replies[node]);
+}
+
+Status QuarantineClient::DiscardVersions(std::span<const QuarantineItem> items) {
+  std::map<std::pair<NodeId, bool>, std::vector<QuarantineRequest>> requests;
+  for (const QuarantineItem& item : items) {
+    for (const QuarantineItem::Holder& holder : item.holders) {
+      std::vector<QuarantineRequest>& pages = requests[{holder.node, holder.is_truncated}];
+      if (pages.empty() || pages.back().versions.size() == kMaxQuarantinePageSize)
+        pages.push_back({.action = Action::kDiscard, .is_truncated = holder.is_truncated});
+      pages.back().versions.push_back({item.version.record.key, item.version.record.position});
+    }
+  }
+  for (const auto& [holder, pages] : requests) {
+    for (const QuarantineRequest& page : pages) KASKADE_RETURN_IF_ERROR(CallNode(holder.first, page).status());
+  }
+  return {};
+}
+
+Status QuarantineClient::ReadPayload(const ObjectRecord& record, const QuarantineItem::Holder& holder, Upload& upload) {
+  QuarantineRequest request{
+      .action = Action::kRead, .is_truncated = holder.is_truncated, .versions = {{record.key, record.position}}};
+  uint32_t crc32c = 0;
+  while (request.offset < record.size) {
+    const Result<QuarantineReply> reply = CallNode(holder.node, request);
+    KASKADE_RETURN_IF_ERROR(reply.status());
+    const Bytes& data = reply->chunk.data;
+    if (data.empty()) break;
+    crc32c = ComputeCrc32c(data.view(), crc32c);
+    request.offset += data.size();
+    KASKADE_RETURN_IF_ERROR(WaitForCallback<Status>([&](auto done) { upload.Write(data, done); }));
+  }
+  if (request.offset == record.size && crc32c == record.crc32c) return {};
+  return MakeError(StatusCode::kCorrupted, "the copy on node {} does not match size {} and crc32c {:08x}", holder.node,
+                   record.size, record.crc32c);
+}
+
+Status QuarantineClient::CopyVersion(const QuarantineItem& item, Client& client, const std::string& key,
+                                     const Condition& condition) {
+  const Result<ObjectInfo> info = MakeObjectInfo(key, item.version.record);
+  KASKADE_RETURN_IF_ERROR(info.status());
+  Status status = MakeError(StatusCode::kCorrupted, "no node that answers holds its payload");
+  for (const QuarantineItem::Holder& holder : item.holders) {
+    if (holder.lacks_payload) continue;
+    const std::shared_ptr<Upload> upload = client.StartUpload(key);
+    status = ReadPayload(item.version.record, holder, *upload);
+    if (!status.ok()) continue;
+    return WaitForCallback<Result<Version>>([&](auto done) { upload->Finish({info->metadata, condition}, done); })
+        .status();
+  }
+  return status;
+}
+
+}  // namespace kaskade

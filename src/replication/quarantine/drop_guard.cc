@@ -1,0 +1,102 @@
+#include "replication/quarantine/drop_guard.h"
+
+#include "replication/election/lineage.h"
+#include "replication/log/divergence.h"
+#include "replication/log/term_ends.h"
+#include "store/local_record.h"
+
+namespace kaskade {
+namespace {
+
+constexpr LogIndex kFirstMarkIndex = LogIndex{1} << 36;  // Above those of the other local records.
+
+std::string MakeMarkKey(GroupId group) { return "forked " + std::to_string(group); }
+
+RequestPresence FindVersionInHistory(const GroupSnapshot& source, LogPosition position) {
+  if (position.term == 0) return RequestPresence::kUnknown;  // A salvage has lost the term.
+  if (position.index > source.applied.index && position.term >= source.applied.term) return RequestPresence::kUnknown;
+  return position.term == source.applied.term ? RequestPresence::kPresent : FindRequestInHistory(source, position);
+}
+
+// A last page has the results instead of the term ends, and no first element that shows them to be complete.
+GroupSnapshot GetSourceHistory(const CatchUpReply& page) {
+  GroupSnapshot history = page.snapshot;
+  if (page.is_last && history.result_horizon_unix_us == 0)
+    history.results.insert(history.results.begin(), {.position = kHistoryStart});
+  return history;
+}
+
+}  // namespace
+
+bool MayHoldForkedWrites(const Replica& replica) {
+  const GroupLog& log = replica.log;
+  if (replica.HasHistory()) return false;
+  if (log.lineage() != kNoLineage && log.lineage() != kDamagedLineage) return true;
+  // A lineage starts with a snapshot in the term below it.
+  if (log.lineage() == kDamagedLineage && log.last().term + 1 < replica.row().lineage) return true;
+  return ReadLocalRecord(replica.context.store, MakeMarkKey(replica.group)).has_value();
+}
+
+void WriteForkMark(Store& store, GroupId group) {
+  WriteLocalRecord(store, MakeMarkKey(group), kFirstMarkIndex + group, {});
+}
+
+void EraseForkMark(Store& store, GroupId group) { EraseLocalRecord(store, MakeMarkKey(group)); }
+
+// The same mutations make the entries garbage, so they need no space.
+void QuarantineForkedTail(Replica& replica) {
+  for (const LogEntry& entry : replica.log.CopyUnappliedEntries()) {
+    replica.context.quarantine.SecureVersion(replica.group, entry.record, QuarantineCause::kForked, entry.payload,
+                                             /*ignores_space=*/true);
+  }
+}
+
+DropGuard::DropGuard(Replica& replica, const CatchUpReply& first_page)
+    : replica_(replica), source_(GetSourceHistory(first_page)), may_hold_forked_writes_(MayHoldForkedWrites(replica)) {
+  const auto match_record = [this](const ObjectRecord& record) {
+    const bool is_contained = FindVersionInHistory(source_, record.position) == RequestPresence::kPresent;
+    if (is_contained) matched_index_ = std::max(matched_index_, record.position.index);
+    return is_contained;
+  };
+  const std::optional<ObjectRecord> newest = FindNewestRecord(replica, 0);
+  if (!newest || match_record(*newest)) {
+    // An unfinished rebuild has records of two histories.
+    are_records_contained_ =
+        !newest || (replica.log.lineage() != kNoLineage && replica.log.lineage() != kDamagedLineage);
+  } else if (source_.results.empty()) {
+    // A source of release 34df209 sends no term ends, and no other evidence suggests a fork.
+    are_records_contained_ = !may_hold_forked_writes_;
+  } else {
+    const uint64_t first_term = source_.results.front().position.term;
+    const std::optional<ObjectRecord> older =
+        first_term == 0 ? std::nullopt : FindNewestRecord(replica, 0, first_term - 1);
+    for (const ObjectRecord& next :
+         replica.context.store.ScanByIndex(replica.group, older ? older->position.index : 0, 1))
+      match_record(next);
+  }
+}
+
+bool DropGuard::SecureRecord(const ObjectRecord& record) {
+  const RequestPresence presence = FindVersionInHistory(source_, record.position);
+  if (are_records_contained_ || presence == RequestPresence::kPresent) return true;
+  if (presence == RequestPresence::kUnknown && record.position.index <= matched_index_) return true;
+  // An applied record was committed, so its absence proves a fork.
+  const bool is_forked = presence == RequestPresence::kAbsent || may_hold_forked_writes_;
+  return replica_.context.quarantine.SecureVersion(replica_.group, record,
+                                                   is_forked ? QuarantineCause::kForked : QuarantineCause::kTruncated);
+}
+
+bool SecureTail(Replica& replica, const GroupSnapshot& source) {
+  const std::vector<LogEntry> tail = replica.log.CopyUnappliedEntries();
+  const bool is_forked = !tail.empty() && MayHoldForkedWrites(replica);
+  bool is_secured = true;
+  for (const LogEntry& entry : tail) {
+    if (FindVersionInHistory(source, entry.record.position) == RequestPresence::kPresent) continue;
+    is_secured &= replica.context.quarantine.SecureVersion(
+        replica.group, entry.record, is_forked ? QuarantineCause::kForked : QuarantineCause::kTruncated, entry.payload);
+  }
+  // A truncated entry delays nothing. Its blob stays as an unused one while it is copied.
+  return is_secured || !is_forked;
+}
+
+}  // namespace kaskade

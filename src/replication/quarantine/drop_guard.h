@@ -1,0 +1,42 @@
+#pragma once
+
+// Rule Q: decides which versions a copy must quarantine before it drops them.
+
+#include "replication/replica.h"
+
+namespace kaskade {
+
+// Whether the copy may hold acknowledged writes that the group's history lacks: it has diverged, or is of another
+// lineage. That stays known, also through restarts, until it has been rebuilt.
+bool MayHoldForkedWrites(const Replica& replica);
+void WriteForkMark(Store& store, GroupId group);
+void EraseForkMark(Store& store, GroupId group);
+
+// Quarantines the unapplied entries of `replica`, which must drop them now, as forked.
+void QuarantineForkedTail(Replica& replica);
+
+// Compares one copy with the history of a source. Each `Secure` method returns whether the copy may drop those versions
+// now. If not, call it again once the Quarantine is no longer busy.
+class DropGuard {
+ public:
+  // The snapshot of `first_page` has the source's term ends.
+  DropGuard(Replica& replica, const CatchUpReply& first_page);
+
+  // For an applied record.
+  bool SecureRecord(const ObjectRecord& record);
+  // Whether no applied record needs SecureRecord.
+  bool AreRecordsContained() const { return are_records_contained_; }
+
+ private:
+  Replica& replica_;
+  const GroupSnapshot source_;
+  const bool may_hold_forked_writes_;
+  // Two logs agree before a position that both hold. That proves the records that are older than all term ends.
+  LogIndex matched_index_ = 0;
+  bool are_records_contained_ = false;
+};
+
+// Secures the unapplied entries of `replica` that the history of `source`, which has its term ends, does not contain.
+bool SecureTail(Replica& replica, const GroupSnapshot& source);
+
+}  // namespace kaskade

@@ -1,0 +1,260 @@
+#include "replication/quarantine/quarantine.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/instrumentation.h"
+#include "map/retained_key.h"
+#include "wire/client_messages.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kPageSize = 128;
+constexpr size_t kHexNumberSize = 16;
+constexpr size_t kKeySuffixSize = 1 + 2 * kHexNumberSize;
+constexpr Duration kSpacePollInterval = 100ms;
+constexpr Duration kExpiryPollInterval = 1s;
+
+// The metadata of a quarantine record.
+struct VersionHeader {
+  GroupId group = 0;
+  QuarantineCause cause = QuarantineCause::kUnproven;
+  EntryKind kind = EntryKind::kPut;
+  uint64_t modified_unix_us = 0;
+  std::string metadata;
+  std::optional<RequestId> blob;  // In `group`.
+};
+
+uint64_t ParseHexNumber(std::string_view text) {
+  uint64_t number = 0;
+  std::from_chars(text.begin(), text.end(), number, 16);
+  return number;
+}
+
+}  // namespace
+
+std::string MakeQuarantineKey(const ObjectReference& version) {
+  return fmt::format("{}{}{:016x}{:016x}", version.key, '\0', version.position.term, version.position.index);
+}
+
+QuarantinedVersion ParseQuarantinedVersion(const StoredObject& stored) {
+  const std::string_view key = stored.record.key;
+  const std::string_view position = key.substr(key.size() - 2 * kHexNumberSize);
+  // A salvage of the quarantine itself may have kept only the key and the payload.
+  VersionHeader header = Decode<VersionHeader>(stored.record.metadata).value_or(VersionHeader());
+  return {.record = {.position = {ParseHexNumber(position.substr(0, kHexNumberSize)),
+                                  ParseHexNumber(position.substr(kHexNumberSize))},
+                     .kind = header.kind,
+                     .key = std::string(key.substr(0, key.size() - kKeySuffixSize)),
+                     .size = stored.record.size,
+                     .crc32c = stored.record.crc32c,
+                     .modified_unix_us = header.modified_unix_us,
+                     .metadata = std::move(header.metadata),
+                     .blob = header.blob},
+          .group = header.group,
+          .cause = header.cause,
+          .quarantined_unix_us = stored.record.position.index,
+          .lacks_payload = stored.missing};
+}
+
+void QuarantineArea::Load(std::vector<StoredGroup>& recovered_groups) {
+  const auto stored = std::ranges::find(recovered_groups, group_, &StoredGroup::group);
+  if (stored == recovered_groups.end()) return;
+  // No peer has this group, so what a salvage has found is all that remains of it.
+  if (stored->snapshot.lineage == kDamagedLineage) store_.InstallSnapshot(group_, {});
+  recovered_groups.erase(stored);
+  has_unscanned_records_ = true;
+  next_poll_time_ = {};
+}
+
+bool QuarantineArea::HasSpace() const {
+  return store_.GetSpaceState() == SpaceState::kNormal && store_.GetWriteLimit() == WriteLimit::kNone &&
+         !(expires_ && store_.NeedsTombstonePurge());
+}
+
+bool QuarantineArea::SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
+                                   const std::optional<Bytes>& payload, bool ignores_space) {
+  if (expires_ && !HasSpace()) return true;
+  std::optional<StoredObject> stored = FindVersion({record.key, record.position});
+  if (!stored) {
+    is_awaiting_space_ = !ignores_space && !HasSpace();
+    if (is_awaiting_space_) return false;
+    KASKADE_COVER("quarantine: add a version");
+    last_index_ = std::max({last_index_ + 1, scanned_index_ + 1, clock_.unix_us});
+    stored = {.record = {.position = {1, last_index_},
+                         .kind = EntryKind::kPut,
+                         .key = MakeQuarantineKey({record.key, record.position}),
+                         .size = record.size,
+                         .crc32c = record.crc32c,
+                         .metadata = Encode(VersionHeader{group, cause, record.kind, record.modified_unix_us,
+                                                          record.metadata, record.blob}),
+                         // A truncated put and its retry have the same blob ID.
+                         .blob = record.blob ? std::optional(RequestId{last_index_, 1}) : std::nullopt},
+              .missing = record.blob || (!payload && record.size != 0)};
+    store_.InstallObject(group_, stored->record, /*replace_newer=*/true, payload.value_or(Bytes()));
+    has_unscanned_records_ = true;
+    next_poll_time_ = {};
+  }
+  if (!stored->missing || stored->record.position.index <= secured_index_) return true;
+  last_missing_index_ = std::max(last_missing_index_, stored->record.position.index);
+  return false;
+}
+
+std::optional<StoredObject> QuarantineArea::FindVersion(const ObjectReference& version) const {
+  return store_.Lookup(group_, MakeQuarantineKey(version));
+}
+
+void QuarantineArea::EraseVersion(const ObjectReference& version) {
+  if (const std::optional<StoredObject> stored = FindVersion(version)) EraseRecord(stored->record);
+}
+
+void QuarantineArea::EraseRecord(const ObjectRecord& stored) {
+  if (stored.position.index <= scanned_index_) --version_count_;
+  store_.EraseRecord(group_, stored.key);
+  if (stored.blob) store_.ReleaseUnusedBlob(group_, *stored.blob);
+}
+
+TimePoint QuarantineArea::StartStep() {
+  next_poll_time_ = kNever;
+  if (is_step_running_) return kNever;
+  if (expires_ && store_.NeedsTombstonePurge()) {
+    KASKADE_COVER("quarantine: drop the truncated versions for lack of space");
+    store_.DeleteGroup(group_);
+    store_.RequestSync();
+    missing_records_.clear();
+    has_unscanned_records_ = false;
+    version_count_ = 0;
+    secured_index_ = scanned_index_ = std::max({scanned_index_, last_index_, last_missing_index_});
+    return kNever;
+  }
+  const bool is_expiry_due =
+      expires_ && version_count_ != 0 && clock_.unix_us >= oldest_index_ + ToMicroseconds(kTruncatedVersionLifetime);
+  if (!missing_records_.empty() && (!HasSpace() || store_.IsBacklogged()))
+    return next_poll_time_ = clock_.now + kSpacePollInterval;
+  if (missing_records_.empty() && !has_unscanned_records_ && !is_expiry_due)
+    return next_poll_time_ = expires_ && version_count_ != 0 ? clock_.now + kExpiryPollInterval : kNever;
+
+  is_step_running_ = true;
+  if (!missing_records_.empty()) {
+    missing_records_.front().blob ? CopyBlob(0) : CopyInlinePayloads();
+  } else if (has_unscanned_records_) {
+    store_.PrefetchScan(group_, {.after_index = scanned_index_, .limit = kPageSize}, [this] { ScanNewRecords(); });
+  } else {
+    store_.PrefetchScan(group_, {.limit = kPageSize}, [this] { ExpireRecords(); });
+  }
+  return is_step_running_ ? kNever : clock_.now;
+}
+
+void QuarantineArea::FinishStep() {
+  secured_index_ = missing_records_.empty() ? scanned_index_ : missing_records_.front().position.index - 1;
+  is_step_running_ = false;
+  next_poll_time_ = {};
+}
+
+void QuarantineArea::ScanNewRecords() {
+  std::vector<ObjectRecord> records = store_.ScanByIndex(group_, scanned_index_, kPageSize);
+  has_unscanned_records_ = records.size() == kPageSize;
+  if (!records.empty()) {
+    if (version_count_ == 0) oldest_index_ = records.front().position.index;
+    version_count_ += records.size();
+    for (ObjectRecord& record : store_.ScanMissing(group_, scanned_index_, kPageSize)) {
+      if (record.position.index <= records.back().position.index) missing_records_.push_back(std::move(record));
+    }
+    scanned_index_ = records.back().position.index;
+  }
+  // The records that SecureVersion waits for may have been discarded.
+  if (!has_unscanned_records_) scanned_index_ = std::max(scanned_index_, last_missing_index_);
+  FinishStep();
+}
+
+void QuarantineArea::ExpireRecords() {
+  for (const ObjectRecord& record : store_.ScanByIndex(group_, 0, kPageSize)) {
+    oldest_index_ = record.position.index;
+    if (clock_.unix_us < oldest_index_ + ToMicroseconds(kTruncatedVersionLifetime)) break;
+    EraseRecord(record);
+  }
+  FinishStep();
+}
+
+void QuarantineArea::CopyInlinePayloads() {
+  const GroupId source_group = ParseQuarantinedVersion({missing_records_.front()}).group;
+  std::vector<ObjectReference> objects;
+  uint64_t byte_count = 0;
+  for (const ObjectRecord& stored : missing_records_) {
+    QuarantinedVersion version = ParseQuarantinedVersion({stored});
+    if (stored.blob || version.group != source_group || byte_count >= kMaxChunkSize) break;
+    objects.push_back({std::move(version.record.key), version.record.position});
+    byte_count += stored.size;
+  }
+  store_.ReadPackedPayloads(source_group, std::move(objects), [this](const PackedPayloads& packed) {
+    for (const Bytes& payload : packed.SplitChunk()) {
+      ObjectRecord stored = std::move(missing_records_.front());
+      missing_records_.pop_front();
+      const std::optional<StoredObject> current = store_.Lookup(group_, stored.key);
+      if (payload.size() != stored.size || !current || current->record.position != stored.position) continue;
+      const uint32_t crc32c = ComputeCrc32c(payload.view());
+      if (crc32c != stored.crc32c && ParseQuarantinedVersion({stored}).cause != QuarantineCause::kUnverified) continue;
+      stored.crc32c = crc32c;
+      ++stored.position.term;
+      store_.InstallObject(group_, stored, /*replace_newer=*/true, payload);
+    }
+    FinishStep();
+  });
+}
+
+void QuarantineArea::CopyBlob(uint64_t offset) {
+  const ObjectRecord& stored = missing_records_.front();
+  const RequestId blob = *stored.blob;
+  if (store_.HasCompleteBlob(group_, blob)) return FinishBlobCopy({});
+  if (offset >= stored.size) {
+    return store_.CompleteBlob(group_, blob, stored.size, stored.crc32c,
+                               [this](const Status& status) { FinishBlobCopy(status); });
+  }
+  const Status no_space(StatusCode::kNoSpace, {});
+  if (!HasSpace()) return FinishBlobCopy(no_space);
+  const QuarantinedVersion version = ParseQuarantinedVersion({stored});
+  offset = store_.GetStagedSize(group_, blob);
+  store_.ReadBlob(
+      version.group, version.record.blob.value_or(RequestId()), offset, kMaxChunkSize, [=, this](Result<Chunk> chunk) {
+        if (!chunk.ok()) return FinishBlobCopy(chunk.status());
+        // The store drops an incomplete blob that has been idle.
+        if (store_.GetStagedSize(group_, blob) < offset) return FinishBlobCopy(no_space);
+        const uint64_t end = chunk->size() == 0 ? UINT64_MAX : offset + chunk->size();
+        store_.StageChunk(group_, blob, offset, *std::move(chunk),
+                          [=, this](const Status& status) { status.ok() ? CopyBlob(end) : FinishBlobCopy(no_space); });
+      });
+}
+
+void QuarantineArea::FinishBlobCopy(const Status& status) {
+  if (status.code() == StatusCode::kNoSpace) {
+    FinishStep();
+    next_poll_time_ = clock_.now + kSpacePollInterval;
+    return;
+  }
+  const ObjectRecord& stored = missing_records_.front();
+  if (status.ok()) store_.RepairPayload(group_, stored.key, stored.position, {});
+  store_.ReleaseUnusedBlob(group_, *stored.blob);  // If the version was discarded meanwhile.
+  missing_records_.pop_front();
+  FinishStep();
+}
+
+bool Quarantine::SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
+                               const std::optional<Bytes>& payload, bool ignores_space) {
+  if (!record.ChangesKey()) return true;
+  // No client has written these records, or can restore them.
+  if (IsRetainedKey(record.key)) {
+    if (record.kind == EntryKind::kDelete) return true;
+    cause = QuarantineCause::kTruncated;
+  }
+  const bool is_truncated = cause == QuarantineCause::kTruncated;
+  if (is_truncated ? KASKADE_PLANTED_BUG("erase_truncated_entries") : KASKADE_PLANTED_BUG("erase_other_lineage"))
+    return true;
+  return GetArea(is_truncated).SecureVersion(group, record, cause, payload, ignores_space);
+}
+
+}  // namespace kaskade

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/reserved_groups.h"
+#include "store/store.h"
+#include "wire/quarantine_messages.h"
+
+namespace kaskade {
+
+inline constexpr Duration kTruncatedVersionLifetime = 7 * 24h;
+
+// Returns the key of the record that holds `version` in a quarantine group. It starts with the object's key.
+std::string MakeQuarantineKey(const ObjectReference& version);
+// Returns the version that the record `stored` of a quarantine group holds.
+QuarantinedVersion ParseQuarantinedVersion(const StoredObject& stored);
+
+// One reserved group of the store, with a record for each quarantined version (docs/formats.md). A crash keeps a prefix
+// of the store's mutations, so a version that is secured here before its group drops it needs no sync of its own.
+//
+// A version enters as a record. Unless the caller has its payload in memory, that record is missing until Poll has
+// copied the payload from the version's group. A start resumes those copies.
+class QuarantineArea {
+ public:
+  // The versions of an area that `expires` are erased after kTruncatedVersionLifetime, or when space is short.
+  QuarantineArea(Store& store, const Clock& clock, GroupId group, bool expires)
+      : store_(store), clock_(clock), group_(group), expires_(expires) {}
+  QuarantineArea(const QuarantineArea&) = delete;
+  QuarantineArea& operator=(const QuarantineArea&) = delete;
+
+  // Takes this area's group out of `recovered_groups`. Call it once, before all else.
+  void Load(std::vector<StoredGroup>& recovered_groups);
+
+  // Adds the version unless it is here, and returns whether it is secured, so that `group` may drop it. That holds once
+  // its payload is here or has proved unreadable, and at once if it would expire for lack of space. Without space, an
+  // area that does not expire adds it only if `ignores_space`.
+  bool SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
+                     const std::optional<Bytes>& payload, bool ignores_space);
+  std::optional<StoredObject> FindVersion(const ObjectReference& version) const;
+  void EraseVersion(const ObjectReference& version);
+
+  // Starts one bounded step of background work, unless one runs. Returns the next deadline.
+  TimePoint Poll() { return clock_.now < next_poll_time_ ? next_poll_time_ : StartStep(); }
+
+  // Whether a SecureVersion that has returned false would still do so.
+  bool IsBusy() const { return IsCopying() || (is_awaiting_space_ && !HasSpace()); }
+  bool IsCopying() const { return secured_index_ < last_missing_index_; }
+  GroupId group() const { return group_; }
+  // It lags the additions, and the start, by the steps of Poll.
+  uint64_t version_count() const { return version_count_; }
+
+ private:
+  bool HasSpace() const;
+  TimePoint StartStep();
+  void FinishStep();
+  // Counts the next page of records, and queues the missing ones.
+  void ScanNewRecords();
+  void ExpireRecords();
+  void EraseRecord(const ObjectRecord& stored);
+  void CopyInlinePayloads();
+  void CopyBlob(uint64_t offset);
+  // Ends the attempt on the first of `missing_records_`. It stays queued if `status` shows a shortage of space.
+  void FinishBlobCopy(const Status& status);
+
+  Store& store_;
+  const Clock& clock_;
+  const GroupId group_;
+  const bool expires_;
+  // The index of a record is the time of its addition in microseconds, raised to exceed all known ones.
+  LogIndex last_index_ = 0;
+  LogIndex last_missing_index_ = 0;  // Of those that SecureVersion has met.
+  LogIndex scanned_index_ = 0;       // `version_count_` covers the records through it.
+  LogIndex secured_index_ = 0;       // The payloads through it are copied or unreadable.
+  LogIndex oldest_index_ = 0;        // A lower bound.
+  uint64_t version_count_ = 0;
+  std::deque<ObjectRecord> missing_records_;  // Of the last page that was scanned.
+  bool has_unscanned_records_ = false;
+  bool is_step_running_ = false;
+  bool is_awaiting_space_ = false;
+  TimePoint next_poll_time_ = kNever;
+};
+
+// Rule Q: the versions that this node's copies have dropped without proof that their group's history contains them.
+class Quarantine {
+ public:
+  Quarantine(Store& store, const Clock& clock)
+      : reported_(store, clock, kQuarantineGroup, /*expires=*/false),
+        truncated_(store, clock, kExpiringQuarantineGroup, /*expires=*/true) {}
+
+  QuarantineArea& GetArea(bool is_truncated) { return is_truncated ? truncated_ : reported_; }
+
+  void Load(std::vector<StoredGroup>& recovered_groups) {
+    reported_.Load(recovered_groups);
+    truncated_.Load(recovered_groups);
+  }
+  // See QuarantineArea::SecureVersion.
+  bool SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
+                     const std::optional<Bytes>& payload = std::nullopt, bool ignores_space = false);
+  TimePoint Poll() { return std::min(reported_.Poll(), truncated_.Poll()); }
+  bool IsBusy() const { return reported_.IsBusy() || truncated_.IsBusy(); }
+  bool IsCopying() const { return reported_.IsCopying() || truncated_.IsCopying(); }
+  uint64_t GetReportedCount() const { return reported_.version_count(); }
+
+ private:
+  QuarantineArea reported_;
+  QuarantineArea truncated_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,62 @@
+#include "replication/quarantine/quarantine_server.h"
+
+#include <memory>
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxUnsyncedReplyCount = 64;
+
+}  // namespace
+
+void QuarantineServer::HandleRequest(PeerId sender, QuarantineRequest request) {
+  QuarantineArea& area = context_.quarantine.GetArea(request.is_truncated);
+  if (request.action == QuarantineRequest::Action::kList) return ListVersions(sender, request, area.group());
+  // The lookups that follow must not wait for the disk.
+  const auto shared = std::make_shared<QuarantineRequest>(std::move(request));
+  const auto pending_count = std::make_shared<size_t>(shared->versions.size());
+  for (const ObjectReference& version : shared->versions) {
+    context_.store.Prefetch(area.group(), MakeQuarantineKey(version), [=, this, &area] {
+      const bool is_last = --*pending_count == 0;
+      if (shared->action == QuarantineRequest::Action::kRead) return ReadPayload(sender, *shared, area);
+      area.EraseVersion(version);
+      // The sender repeats a request that gets no reply.
+      if (is_last && unsynced_replies_.size() < kMaxUnsyncedReplyCount)
+        unsynced_replies_.push_back({sender, shared->tag, context_.store.RequestSync()});
+    });
+  }
+}
+
+void QuarantineServer::Poll() {
+  while (!unsynced_replies_.empty() && unsynced_replies_.front().sequence <= context_.store.GetDurableSequence()) {
+    context_.network.Send(unsynced_replies_.front().receiver, QuarantineReply{unsynced_replies_.front().tag});
+    unsynced_replies_.pop_front();
+  }
+}
+
+void QuarantineServer::ListVersions(PeerId sender, const QuarantineRequest& request, GroupId group) {
+  const ScanQuery query{.kind = ScanQuery::Kind::kByKey,
+                        .prefix = request.prefix,
+                        .start_after = request.versions.empty() ? "" : MakeQuarantineKey(request.versions.front()),
+                        .limit = kMaxQuarantinePageSize};
+  context_.store.PrefetchScan(group, query, [this, sender, group, query, tag = request.tag] {
+    QuarantineReply reply{tag};
+    for (const ObjectRecord& record : context_.store.ScanByKey(group, query.prefix, query.start_after, query.limit)) {
+      reply.versions.push_back(ParseQuarantinedVersion(context_.store.Lookup(group, record.key).value()));
+    }
+    context_.network.Send(sender, std::move(reply));
+  });
+}
+
+void QuarantineServer::ReadPayload(PeerId sender, const QuarantineRequest& request, QuarantineArea& area) {
+  const std::optional<StoredObject> stored = area.FindVersion(request.versions.front());
+  if (!stored) return context_.network.Send(sender, QuarantineReply{request.tag, StatusCode::kNotFound});
+  context_.store.ReadPayload(area.group(), *stored, request.offset, kMaxChunkSize,
+                             [this, sender, tag = request.tag](Result<Chunk> chunk) {
+                               QuarantineReply reply{tag, chunk.code()};
+                               if (chunk.ok()) reply.chunk = *std::move(chunk);
+                               context_.network.Send(sender, std::move(reply));
+                             });
+}
+
+}  // namespace kaskade

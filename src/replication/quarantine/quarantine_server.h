@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+
+#include "replication/node_context.h"
+
+namespace kaskade {
+
+// Answers the requests of `kaskade quarantine`.
+class QuarantineServer {
+ public:
+  explicit QuarantineServer(NodeContext& context) : context_(context) {}
+
+  void HandleRequest(PeerId sender, QuarantineRequest request);
+  // Answers the discards that have become durable.
+  void Poll();
+
+ private:
+  struct UnsyncedReply {
+    PeerId receiver;
+    uint64_t tag = 0;
+    Sequence sequence = 0;
+  };
+
+  void ListVersions(PeerId sender, const QuarantineRequest& request, GroupId group);
+  void ReadPayload(PeerId sender, const QuarantineRequest& request, QuarantineArea& area);
+
+  NodeContext& context_;
+  std::deque<UnsyncedReply> unsynced_replies_;
+};
+
+}  // namespace kaskade

@@ -1,0 +1,57 @@
+#include "simulation/last_copy_check.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "replication/quarantine/quarantine.h"
+#include "simulation/describe.h"
+
+namespace kaskade::simulation {
+namespace {
+
+bool HoldsVersion(const MemoryImage& image, GroupId group, const ObjectRecord& record) {
+  const MemoryGroup* copy = image.FindGroup(group);
+  if (copy == nullptr) return false;
+  const MemoryObject* object = copy->FindObject(record.key);
+  return (object != nullptr && object->stored.record == record) ||
+         std::ranges::count(copy->tail, record, &LogEntry::record) != 0;
+}
+
+// A blob that the quarantine has yet to copy must still be in its group.
+bool HasQuarantined(const MemoryImage& image, GroupId group, const ObjectRecord& record) {
+  return std::ranges::any_of(std::array{kQuarantineGroup, kExpiringQuarantineGroup}, [&](GroupId area) {
+    const MemoryGroup* versions = image.FindGroup(area);
+    const MemoryObject* object =
+        versions != nullptr ? versions->FindObject(MakeQuarantineKey({record.key, record.position})) : nullptr;
+    const MemoryGroup* copy = image.FindGroup(group);
+    return object != nullptr &&
+           (!object->stored.missing || (record.blob && copy != nullptr && copy->blobs.contains(*record.blob)));
+  });
+}
+
+}  // namespace
+
+void LastCopyCheck::HandleApply(NodeId node, GroupId group, const LogEntry& entry) {
+  const MemoryGroup* copy = cluster_.nodes[node].GetImage().FindGroup(group);
+  const MemoryObject* current = entry.record.ChangesKey() ? copy->FindObject(entry.record.key) : nullptr;
+  if (current != nullptr && current->stored.record.position.index < entry.index())
+    superseded_.emplace(entry.record.key, current->stored.record.position);
+}
+
+void LastCopyCheck::HandleDrop(NodeId node, GroupId group, const ObjectRecord& record) const {
+  const std::pair version(record.key, record.position);
+  if (!acknowledged_.contains(version) || superseded_.contains(version)) return;
+  const auto holds_version = [&](const MemoryImage& image) { return HoldsVersion(image, group, record); };
+  // A fault that has destroyed the other copies is not this store's doing.
+  if (std::ranges::any_of(cluster_.nodes, holds_version, &NodeProcess::GetImage) ||
+      std::ranges::any_of(cluster_.destroyed_disks, [&](const auto& disk) { return holds_version(disk.second); }) ||
+      (cluster_.rolled_back_disk && holds_version(cluster_.rolled_back_disk->second))) {
+    return;
+  }
+  if (std::ranges::none_of(cluster_.nodes,
+                           [&](const NodeProcess& holder) { return HasQuarantined(holder.GetImage(), group, record); }))
+    throw Failure("last copy: n{} erases the acknowledged {} of G{}", node, Describe(record), group);
+  KASKADE_COVER("simulation: only a quarantine holds an acknowledged write");
+}
+
+}  // namespace kaskade::simulation
