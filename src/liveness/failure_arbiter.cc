@@ -151,6 +151,10 @@ class FailureArbiterImpl final : public FailureArbiter {
     return node < nodes_.size() ? nodes_[node].durable_sequence : 0;
   }
 
+  void ForgetDurableSequences() override {
+    for (NodeState& state : nodes_) state.durable_sequence = 0;
+  }
+
  private:
   TimePoint GetTime() const { return lag_meter_.GetRunningTime(); }
   // The next heartbeat is overdue if the latest one arrived before this time.

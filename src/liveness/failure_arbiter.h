@@ -60,6 +60,8 @@ class FailureArbiter {
   virtual void SetEchoing(bool is_echoing) = 0;
   // Rule O. Returns the highest durable sequence seen of the store generation that the map names for `node`, or 0.
   virtual Sequence GetDurableSequence(NodeId node) const = 0;
+  // Call when the map is replaced by one of another history, in which the stores have other sequences.
+  virtual void ForgetDurableSequences() = 0;
 };
 
 }  // namespace kaskade

@@ -49,7 +49,7 @@ class MonitorImpl final : public Monitor {
         reports_(options_, clock, GetState()),
         status_relay_(options_, clock, GetMap(), reports_, *arbiter_, network),
         waiting_groups_(GetMap(), reports_),
-        sequences_(options_, clock, GetMap(), *arbiter_, store),
+        sequences_(options_, clock, GetState(), *arbiter_, store),
         boots_(options_, clock, log_, sequences_, network),
         planner_(options_, clock, log_, reports_, *arbiter_, sequences_, boots_),
         admin_({options_, clock, log_, reports_, leadership_, planner_, probe_, sequences_, waiting_groups_, *arbiter_},
@@ -186,6 +186,8 @@ class MonitorImpl final : public Monitor {
   void HandleRecord(const EpochRecord& record) {
     if (options_.on_certified) options_.on_certified(record);
     if (record.delta.base_epoch == 0 && !log_.IsConfirmed()) sequences_.Reload();
+    if (!GetState().MayDescendFrom(previous_epoch_)) arbiter_->ForgetDurableSequences();
+    previous_epoch_ = GetMap().epoch;
     network_.SetClusterVersion(GetMap().settings.GetVersion());
     for (const auto& [node, changed] : record.delta.nodes) {
       if (!changed.address.empty()) network_.SetAddress(MakeNodePeer(node), changed.address);
@@ -272,6 +274,7 @@ class MonitorImpl final : public Monitor {
   EpochPlanner planner_;
   AdminService admin_;
 
+  Epoch previous_epoch_ = 0;  // Of the state before the record that is being handled.
   bool is_started_ = false;
   bool is_elected_ = false;
   bool is_leader_ = false;  // It is elected, or requested work has waited too long for the elected one.

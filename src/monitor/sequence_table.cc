@@ -14,9 +14,14 @@ constexpr size_t kSavedBytesPerInterval = 1024;
 
 }  // namespace
 
-SequenceTable::SequenceTable(const MonitorOptions& options, const Clock& clock, const ClusterMap& map,
+SequenceTable::SequenceTable(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
                              const FailureArbiter& arbiter, EpochStore& store)
-    : options_(options), clock_(clock), map_(map), arbiter_(arbiter), store_(store), next_exchange_time_(clock.now) {}
+    : options_(options),
+      clock_(clock),
+      state_(state),
+      arbiter_(arbiter),
+      store_(store),
+      next_exchange_time_(clock.now) {}
 
 Sequence SequenceTable::GetSequence(NodeId node) const {
   const bool is_known = node < entries_.size() && entries_[node].generation == map_.GetNode(node).generation;
@@ -41,6 +46,7 @@ void SequenceTable::MergeEntry(NodeId node, const Entry& entry) {
   if (node >= map_.nodes.size() || entry.generation != record.generation || entry.incarnation > record.incarnation) {
     return;
   }
+  if (state_.IsSkipped(entry.incarnation.value())) return;  // It was reached in an abandoned history.
   entries_.resize(map_.nodes.size());
   entries_[node] = {record.generation, record.incarnation, std::max(entry.sequence, GetSequence(node))};
 }

@@ -6,6 +6,7 @@
 #include "liveness/failure_arbiter.h"
 #include "monitor/epochs/epoch_store.h"
 #include "monitor/options.h"
+#include "monitor/state.h"
 
 namespace kaskade {
 
@@ -19,8 +20,8 @@ class SequenceTable {
     Sequence sequence = 0;
   };
 
-  SequenceTable(const MonitorOptions& options, const Clock& clock, const ClusterMap& map, const FailureArbiter& arbiter,
-                EpochStore& store);
+  SequenceTable(const MonitorOptions& options, const Clock& clock, const MonitorState& state,
+                const FailureArbiter& arbiter, EpochStore& store);
 
   // Whether the saved sequences have been read. No boot may be judged before that.
   bool IsLoaded() const { return is_loaded_; }
@@ -44,7 +45,8 @@ class SequenceTable {
 
   const MonitorOptions& options_;
   const Clock& clock_;
-  const ClusterMap& map_;
+  const MonitorState& state_;
+  const ClusterMap& map_ = state_.map;
   const FailureArbiter& arbiter_;
   EpochStore& store_;
   std::vector<Entry> entries_;
