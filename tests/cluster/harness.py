@@ -200,9 +200,6 @@ class Cluster:
     def wait_until_clean(self) -> None:
         self.run("wait-clean", "--timeout-s", TIMEOUT_S - 10)
 
-    def wait_until_store_is_behind(self) -> None:
-        wait_until(lambda: self.run_json("status")["map_store"] == "behind", "the monitors notice the lost epochs")
-
     def get_pid(self, name: str) -> int:
         """`name` is that of the process's directory, such as "node-3" or "monitor-0"."""
         return int((self.directory / name / "pid").read_text())

@@ -4,22 +4,22 @@ import signal
 
 from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
-from cluster.test_rebuild_from_node_backups import (
+from cluster.restores import (
     KEYS,
-    copy_paused_store,
+    copy_store,
     put_objects,
     read_during_restarts,
     read_values,
     restore_store,
-    start_cluster,
+    start_with_objects,
 )
 
 
 def restore_without_node_1(deployment, group_count, overwrite_count):
     """Restores etcd and nodes 0 and 2, and gives up node 1, which is ahead by `overwrite_count` puts of each key."""
-    start_cluster(deployment, group_count)
+    start_with_objects(deployment, group_count)
     for node in (0, 2):
-        copy_paused_store(deployment, node)
+        copy_store(deployment, node)
     deployment.run_etcdctl("snapshot save etcd.snapshot")
     for _ in range(overwrite_count):
         put_objects(deployment, b"second")

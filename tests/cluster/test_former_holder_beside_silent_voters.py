@@ -8,12 +8,12 @@ from cluster.test_last_payload_holder import (
     put_objects_and_throttle_recovery,
     replace_disks,
 )
-from cluster.test_rebuild_after_rollback import start_one_group
+from cluster.restores import start_three_nodes
 
 
 def test_declare_lost_of_a_former_member_does_not_take_silent_voters_for_complete():
     with Deployment() as deployment:
-        start_one_group(deployment)
+        start_three_nodes(deployment)
         put_objects_and_throttle_recovery(deployment)
         deployment.run("throttle", 0)
         deployment.wait_until_clean()

@@ -4,7 +4,6 @@ import json
 import os
 import re
 import shutil
-import signal
 
 import pytest
 
@@ -12,12 +11,9 @@ from cluster.deployment import Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.processes import pause_process
+from cluster.restores import kill_nodes, list_endangered_groups, replace_etcd_and_wait, start_three_nodes
 
 OBJECT_COUNT = 8
-
-
-def kill_nodes(deployment, *nodes):
-    deployment.stop_processes(*(f"node-{node}" for node in nodes), signal_number=signal.SIGKILL)
 
 
 def put_objects_and_throttle_recovery(deployment):
@@ -46,40 +42,22 @@ def replace_disks(deployment, nodes):
 @pytest.fixture
 def one_group():
     with Deployment() as deployment:
-        deployment.create(group_count=1, node_count=3)
-        deployment.start_etcd()
-        deployment.start_monitors()
-        for node in range(3):
-            deployment.start_node(node)
-        deployment.wait_until_clean()
+        start_three_nodes(deployment)
         put_objects_and_throttle_recovery(deployment)
         yield deployment
-
-
-def empty_etcd(deployment):
-    epoch = deployment.run_json("status")["epoch"]
-    deployment.replace_etcd(restores_snapshot=False)
-    wait_until(lambda: deployment.run_json("status")["epoch"] > epoch, "the epoch after the repair")
-
-
-def list_groups_that_need_node_1(deployment):
-    deployment.wait_for_node(1, up=False)
-    command = ("declare-lost", "node:1", "--dry-run", "--json")
-    result = wait_until(lambda: (run := deployment.run(*command, check=False)).returncode == 0 and run, "the plan")
-    return [group["group"] for group in json.loads(result.stdout)["groups"]]
 
 
 @pytest.mark.parametrize("restarts_survivors", [False, True], ids=["running", "restarted"])
 @pytest.mark.parametrize("replaced_nodes", [[0], [0, 2]], ids=["one_disk", "two_disks"])
 def test_a_loss_lists_the_group_only_if_no_survivor_has_its_payloads(one_group, replaced_nodes, restarts_survivors):
     replace_disks(one_group, replaced_nodes)
-    empty_etcd(one_group)
+    replace_etcd_and_wait(one_group)
     kill_nodes(one_group, 1)
     if restarts_survivors:
         kill_nodes(one_group, 0, 2)
         for node in (0, 2):
             one_group.start_node(node)
-    groups = list_groups_that_need_node_1(one_group)
+    groups = list_endangered_groups(one_group, 1)
     assert_promise(groups == ([] if replaced_nodes == [0] else [0]), groups)
 
 
@@ -111,9 +89,9 @@ def test_a_loss_lists_a_group_of_which_no_running_node_has_a_copy(one_group):
     for node in range(3):
         one_group.wait_for_node(node, up=True, generation=1 if node == 1 else 2)
     wait_until(lambda: one_group.run("explain", 0).stdout.count(b"does not answer") == 0, "all nodes have their map")
-    empty_etcd(one_group)
+    replace_etcd_and_wait(one_group)
     kill_nodes(one_group, 1)
-    groups = list_groups_that_need_node_1(one_group)
+    groups = list_endangered_groups(one_group, 1)
     assert_promise(groups == [0], groups)
 
 
@@ -141,6 +119,6 @@ def test_ok_to_stop_refuses_a_former_member_with_the_last_payloads(one_group):
 def test_a_loss_lists_a_group_whose_last_payloads_are_on_a_former_member(one_group):
     leave_last_payloads_on_former_member(one_group)
     assert_promise(one_group.run_json("declare-lost", "node:1", "--dry-run")["groups"], "declare-lost lists nothing")
-    empty_etcd(one_group)
-    groups = list_groups_that_need_node_1(one_group)
+    replace_etcd_and_wait(one_group)
+    groups = list_endangered_groups(one_group, 1)
     assert_promise(groups == [0], groups)

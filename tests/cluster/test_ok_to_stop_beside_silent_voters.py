@@ -5,12 +5,12 @@ import time
 from cluster.deployment import Deployment
 from cluster.known_issues import assert_promise
 from cluster.test_last_payload_holder import leave_last_payloads_on_former_member, put_objects_and_throttle_recovery
-from cluster.test_rebuild_after_rollback import start_one_group
+from cluster.restores import start_three_nodes
 
 
 def test_ok_to_stop_refuses_the_last_payload_holder_while_voters_restart():
     with Deployment() as deployment:
-        start_one_group(deployment)
+        start_three_nodes(deployment)
         put_objects_and_throttle_recovery(deployment)
         leave_last_payloads_on_former_member(deployment)
         deployment.start_node(1)

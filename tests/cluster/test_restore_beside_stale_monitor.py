@@ -1,159 +1,219 @@
-"""P1, P2, P57, P58: a monitor that was cut off does not vouch for a restored etcd to monitors without a backup."""
+"""P1, P2, P57, P58: etcd and a disk are restored to the epoch of a monitor that was cut off and keeps running.
+
+Only node 1, which is down, and a destroyed machine of node 0 have acknowledged the newest write.
+"""
 
 import contextlib
-import shutil
+import ctypes
+import http.client
+import http.server
 import signal
+import ssl
+import threading
 import time
 
 import pytest
 
+from cluster import harness, restores
 from cluster.deployment import MONITORS
-from cluster.harness import fetch_metrics, wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.harness import wait_until
+from cluster.restores import assert_no_stale_read, assert_value_is_served, kill_nodes, save_snapshot, start_nodes
+from cluster.status_codes import NOT_FOUND
 from cluster.test_partial_partitions import PartitionedDeployment, cut_links
 
+PROXY_PORT = 9378
+CONNECT_TIMEOUT_S = 0.02  # Below a monitor's own timeout, after which it would open a new connection.
+RESULT_EXPIRY_S = 140
 
-def restore_to_the_epoch_of_the_cut(deployment, network, other_monitors="replaced", has_old_value=True):
-    """Only node 1, which is down, and a destroyed machine of node 0 have the value "new".
 
-    Starts no node. Returns the epoch of the snapshot.
-    """
+def write_and_restore(deployment, network, other_monitors="replaced", backups=None, restores_snapshot=True):
+    """Puts "new" on nodes 0 and 1, destroys them and monitors 0 and 1, and heals the cut. Starts no node."""
+    restores.start_on_another_machine(deployment, 0)
+    restores.put_with_trusted_disks(deployment, b"new")
+    deployment.stop_processes(*MONITORS[:2], "node-0", "node-1", signal_number=signal.SIGKILL)
+    restores.restore_store(deployment, 0)
+    deployment.replace_etcd(restores_snapshot)
+    network.load_firewall_rules("flush chain inet fault input\n")
+    for index, name in enumerate(MONITORS[:2] if other_monitors != "down" else []):
+        path = deployment.directory / f"{name}.map"
+        path.write_bytes(backups[path]) if other_monitors == "restored" else path.unlink()
+        deployment.start_monitor(index)
+    if other_monitors != "down":
+        wait_until(lambda: all(b"127." in data for data in read_all_backups(deployment)), "the backups have a map")
+        deployment.wait_until_monitors_are_up()
+
+
+def read_all_backups(deployment):
+    backups = restores.read_backups(deployment)
+    return [backups.get(deployment.directory / f"{name}.map", b"") for name in MONITORS]
+
+
+def start_and_kill_two_voters(deployment, network, has_old_value=True):
     deployment.start_with_isolable_monitor(network)
     if has_old_value:
         deployment.put_object("key", b"old")
+    restores.wait_until_monitors_are_named(deployment)
     deployment.wait_until_clean()
-    deployment.stop_processes("node-0", "node-2", signal_number=signal.SIGKILL)
-    shutil.copytree(deployment.directory / "data-0", deployment.directory / "copy-0")
-    time.sleep(4)  # The epochs of these failures precede the snapshot.
-    snapshot_epoch = deployment.run_json("status")["epoch"]
-    deployment.run_etcdctl("snapshot save etcd.snapshot")
-    for name in MONITORS:
-        shutil.copy(deployment.directory / f"{name}.map", deployment.directory / f"{name}.saved")
+    kill_nodes(deployment, 0, 2)
+    restores.wait_for_missing_witnesses(deployment, 0, 2)
+
+
+def restore_to_the_epoch_of_the_cut(deployment, network, other_monitors="replaced", has_old_value=True, **options):
+    start_and_kill_two_voters(deployment, network, has_old_value)
+    restores.copy_store(deployment, 0)
+    save_snapshot(deployment)
+    backups = restores.read_backups(deployment)
     cut_links(network)
-    deployment.start_node(0, "--proof-file", deployment.directory / "proof")
-
-    def release_and_put():
-        deployment.run("trust-disks", "--yes", check=False)  # Node 0 has no proof on that machine.
-        return deployment.run("put", "key", "-", "--timeout-s", 2, stdin=b"new", check=False).returncode == 0
-
-    wait_until(release_and_put, "nodes 0 and 1 take a write")
-    lost_monitors = MONITORS[:2]
-    deployment.stop_processes(*lost_monitors, "node-0", "node-1", signal_number=signal.SIGKILL)
-    shutil.rmtree(deployment.directory / "data-0")
-    (deployment.directory / "copy-0").rename(deployment.directory / "data-0")
-    deployment.replace_etcd(restores_snapshot=True)
-    network.load_firewall_rules("flush chain inet fault input\n")
-    if other_monitors == "down":
-        return snapshot_epoch
-    for index, name in enumerate(lost_monitors):
-        (deployment.directory / f"{name}.map").unlink()
-        if other_monitors == "restored":
-            (deployment.directory / f"{name}.saved").rename(deployment.directory / f"{name}.map")
-        deployment.start_monitor(index)
-    wait_until(lambda: all(deployment.read_log(name).count("loaded the map") == 2 for name in lost_monitors), "loads")
-    time.sleep(4)  # Monitor 2 reconnects.
-    return snapshot_epoch
+    write_and_restore(deployment, network, other_monitors, backups, **options)
 
 
-def has_detected_the_restore(deployment):
-    """A message that the cut has delayed may reveal the lost epochs to monitor 2, which need not lead."""
-    with contextlib.suppress(OSError):
-        return 'kaskade_monitor_map_store{state="behind"} 1' in fetch_metrics(f"{deployment.host}:9052")
-    return False
-
-
-def boot_the_older_copies(deployment, snapshot_epoch):
-    for node in (0, 2):
-        deployment.start_node(node)
-
-    def have_booted():
-        status = deployment.run_json("status")
-        is_behind = status["map_store"] == "behind" or has_detected_the_restore(deployment)  # No node boots then.
-        return is_behind or all(status["nodes"][node]["incarnation"] > snapshot_epoch for node in (0, 2))
-
-    wait_until(have_booted, "nodes 0 and 2 boot")
-
-
-def assert_get_returns_no_replaced_value(deployment, snapshot_epoch):
-    boot_the_older_copies(deployment, snapshot_epoch)
-    value = deployment.run("get", "key", "-", "--timeout-s", 8, check=False).stdout
-    assert_promise(value != b"old", value)
+def assert_older_copies_wait_for_the_holder(deployment):
+    start_nodes(deployment, (0, 2))
+    restores.assert_override_needs_confirmation(deployment, 1)
+    assert_no_stale_read(deployment)
+    deployment.start_node(1)
+    assert_value_is_served(deployment)
 
 
 @pytest.mark.parametrize(
-    "other_monitors, restarts_monitor", [("replaced", False), ("replaced", True), ("down", False), ("down", True)]
+    "other_monitors, restarted_monitors",
+    [("replaced", []), ("replaced", [2]), ("replaced", [0, 1, 2]), ("down", []), ("down", [2]), ("restored", [])],
+    ids=["replaced", "replaced-one_restart", "replaced-all_restart", "down", "down-one_restart", "restored"],
 )
-def test_a_get_after_the_restore_returns_no_replaced_value(network, other_monitors, restarts_monitor):
+def test_the_older_copies_wait_for_the_holder(network, other_monitors, restarted_monitors):
     with PartitionedDeployment() as deployment:
-        snapshot_epoch = restore_to_the_epoch_of_the_cut(deployment, network, other_monitors)
-        if restarts_monitor:
-            deployment.stop_processes(MONITORS[2])
-            deployment.start_monitor(2)
-        assert_get_returns_no_replaced_value(deployment, snapshot_epoch)
+        restore_to_the_epoch_of_the_cut(deployment, network, other_monitors)
+        deployment.stop_processes(*(MONITORS[index] for index in restarted_monitors))
+        for index in restarted_monitors:
+            deployment.start_monitor(index)
+        assert_older_copies_wait_for_the_holder(deployment)
 
 
-def assert_rebuild_keeps_the_write_of_the_holder(deployment):
-    deployment.start_node(1)
-    deployment.wait_until_store_is_behind()
-    deployment.stop_processes("node-0", "node-1", "node-2")
-    for node in range(3):
-        deployment.start_node(node)
-    assert deployment.run_json("rebuild-map", "--dry-run", "--timeout-s", 60)["groups"] == [0]
-    deployment.run("rebuild-map", "--yes", "--timeout-s", 60)
-    result = deployment.run("get", "key", "-", check=False)
-    assert_promise(result.stdout == b"new", result)
-
-
-def restore_and_boot_the_older_copies(deployment, network, has_old_value=True):
-    snapshot_epoch = restore_to_the_epoch_of_the_cut(deployment, network, has_old_value=has_old_value)
-    deployment.stop_processes(MONITORS[2])
-    deployment.start_monitor(2)
-    boot_the_older_copies(deployment, snapshot_epoch)
-
-
-@pytest.mark.parametrize("has_old_value", [True, False])
-def test_a_rebuild_after_the_return_of_the_holder_keeps_its_write(network, has_old_value):
+def test_the_older_copies_do_not_report_a_new_key_as_absent(network):
     with PartitionedDeployment() as deployment:
-        restore_and_boot_the_older_copies(deployment, network, has_old_value)
-        assert_rebuild_keeps_the_write_of_the_holder(deployment)
+        restore_to_the_epoch_of_the_cut(deployment, network, has_old_value=False)
+        assert_older_copies_wait_for_the_holder(deployment)
 
 
-def test_a_rebuild_after_a_failed_delete_keeps_the_write_of_the_holder(network):
+@pytest.mark.parametrize("other_monitors", ["replaced", "down"])
+def test_the_older_copies_wait_for_the_holder_beside_an_empty_etcd(network, other_monitors):
     with PartitionedDeployment() as deployment:
-        restore_and_boot_the_older_copies(deployment, network)
-        deployment.run("trust-disks", "--yes", check=False)
-        deployment.run("rm", "absent-key", "--timeout-s", 5, check=False)
-        assert_rebuild_keeps_the_write_of_the_holder(deployment)
+        restore_to_the_epoch_of_the_cut(deployment, network, other_monitors, restores_snapshot=False)
+        assert_older_copies_wait_for_the_holder(deployment)
 
 
-@mark_known_issue("a monitor takes a restored backup for its latest", is_certain=False)
-def test_a_get_after_a_restore_with_the_backups_returns_no_replaced_value(network):
+def test_the_older_copies_wait_for_the_holder_after_a_second_restore(network):
+    """The second snapshot has later boots than the first, but not the one that took the write."""
     with PartitionedDeployment() as deployment:
-        snapshot_epoch = restore_to_the_epoch_of_the_cut(deployment, network, "restored")
-        assert_get_returns_no_replaced_value(deployment, snapshot_epoch)
+        start_and_kill_two_voters(deployment, network)
+        save_snapshot(deployment)
+        cut_links(network)
+        for _ in range(2):
+            start_nodes(deployment, (0, 2))
+            deployment.wait_until_clean()
+            kill_nodes(deployment, 0, 2)
+            restores.wait_for_missing_witnesses(deployment, 0, 2)
+        restores.copy_store(deployment, 0)
+        save_snapshot(deployment, "later.snapshot")
+        write_and_restore(deployment, network)
+        deployment.stop_processes(*MONITORS)
+        (deployment.directory / "later.snapshot").rename(deployment.directory / "etcd.snapshot")
+        deployment.replace_etcd(restores_snapshot=True)
+        deployment.start_monitors()
+        assert_older_copies_wait_for_the_holder(deployment)
 
 
-def test_a_restart_of_etcd_voids_no_proof_if_all_monitors_run(network):
+@pytest.mark.parametrize(
+    "has_failed_delete, delay_s",
+    [(True, 0), *(pytest.param(deletes, RESULT_EXPIRY_S, marks=pytest.mark.long) for deletes in (False, True))],
+)
+def test_a_false_confirmation_leaves_the_write_in_quarantine(network, has_failed_delete, delay_s):
     with PartitionedDeployment() as deployment:
-        deployment.start_with_isolable_monitor(network)
-        time.sleep(3)  # Each monitor hears each node.
-        deployment.stop_processes("node-1", signal_number=signal.SIGKILL)
-        deployment.put_object("key", b"old")
-        deployment.stop_processes("node-0", "etcd", signal_number=signal.SIGKILL)
-        deployment.start_etcd()
-        deployment.start_node(0)
-        deployment.put_object("key", b"new")
+        restore_to_the_epoch_of_the_cut(deployment, network, "down")
+        # A message that the cut has delayed could tell monitor 2 of the lost epochs.
+        restores.lose_etcd(deployment, backups={})
+        start_nodes(deployment, (0, 2))
+        restores.wait_for_missing_witnesses(deployment, 1)
+        deployment.run("trust-disks", "--yes")
+        if has_failed_delete:
+            assert deployment.run("rm", "absent-key", "--timeout-s", 10, check=False).returncode == NOT_FOUND
+        time.sleep(delay_s)
+        deployment.start_node(1)
+        restores.assert_write_is_quarantined(deployment)
 
 
-def test_a_rebuild_after_the_restore_lists_the_group(network):
-    with PartitionedDeployment() as deployment:
-        restore_to_the_epoch_of_the_cut(deployment, network)
-        deployment.replace_etcd(restores_snapshot=False)
-        deployment.wait_until_store_is_behind()
-        for node in (0, 2):
-            deployment.start_node(node)
-        loss = deployment.run_json("rebuild-map", "node:1", "--dry-run")
-        if not loss["groups"]:
-            deployment.run("rebuild-map", "node:1", "--yes")
-            value = deployment.get_object("key")
-            assert_promise(value == b"new", (loss, value))
+class EtcdProxyHandler(http.server.BaseHTTPRequestHandler):
+    """Forwards each request on a new connection, and answers 503 while etcd is unreachable."""
+
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_POST(self):
+        deployment = self.server.deployment
+        request = self.rfile.read(int(self.headers["Content-Length"]))
+        ctypes.CDLL(None).setfsgid(deployment.group_ids[MONITORS[2]])  # The firewall cuts this thread off with it.
+        upstream = http.client.HTTPConnection(deployment.host, deployment.ports["etcd"], timeout=CONNECT_TIMEOUT_S)
+        status, body = 503, b"etcd is unreachable"
+        with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(upstream):
+            if not deployment.is_etcd_healthy:
+                raise ConnectionError("etcd fails its health check")
+            upstream.connect()
+            upstream.sock.settimeout(1)
+            upstream.sock = self.server.tls_context.wrap_socket(upstream.sock, server_hostname=deployment.host)
+            upstream.request("POST", self.path, request)
+            response = upstream.getresponse()
+            status, body = response.status, response.read()
+        with contextlib.suppress(OSError):
+            self.send_response_only(status)
+            self.send_header("Content-Length", str(len(body)))
+            if not deployment.keeps_connections:
+                self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(body)
+
+
+class DeploymentWithEtcdProxy(PartitionedDeployment):
+    """Monitor 2 reaches etcd through an HTTP proxy on its own machine."""
+
+    def __init__(self, network, keeps_connections):
+        super().__init__()
+        self.network = network
+        self.keeps_connections = keeps_connections
+        self.is_etcd_healthy = True
+        self.proxy = None
+
+    def replace_etcd(self, restores_snapshot):
+        """The connections from before stay cut, since a retransmission would reveal the lost epochs."""
+        self.is_etcd_healthy = False
+        super().replace_etcd(restores_snapshot)
+        self.run_etcdctl("--dial-timeout=60s --command-timeout=60s get key")
+        self.is_etcd_healthy = True
+        self.network.load_firewall_rules(
+            "flush chain inet fault output\nadd rule inet fault output meta l4proto tcp ct mark 1 drop\n"
+        )
+
+    def __exit__(self, *exception):
+        super().__exit__(*exception)
+        if self.proxy:
+            self.proxy.shutdown()
+            self.proxy.server_close()
+
+    def start_monitor(self, index):
+        if index != 2:
+            return super().start_monitor(index)
+        self.proxy = http.server.ThreadingHTTPServer((self.host, PROXY_PORT), EtcdProxyHandler)
+        self.proxy.deployment = self
+        self.proxy.tls_context = ssl.create_default_context(cafile=self.directory / "ca.pem")
+        self.proxy.tls_context.load_cert_chain(self.directory / "tls.pem", self.directory / "tls.key")
+        threading.Thread(target=self.proxy.serve_forever, daemon=True).start()
+        config_path = self.directory / "proxied.toml"
+        config_path.touch(mode=0o600)
+        config_path.write_text(self.config_path.read_text().replace(self.etcd_url, f"http://{self.host}:{PROXY_PORT}"))
+        self.start_process(MONITORS[2], harness.BINARY, "-c", config_path, "monitor", "--index", index)
+
+
+@pytest.mark.parametrize("keeps_connections", [False, True])
+def test_the_older_copies_wait_for_the_holder_behind_an_etcd_proxy(network, keeps_connections):
+    with DeploymentWithEtcdProxy(network, keeps_connections) as deployment:
+        restore_to_the_epoch_of_the_cut(deployment, network, "down")
+        assert_older_copies_wait_for_the_holder(deployment)

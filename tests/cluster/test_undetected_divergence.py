@@ -14,9 +14,17 @@ from cluster.deployment import MONITORS, Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.processes import pause_process
+from cluster.restores import (
+    KEYS,
+    copy_store,
+    count_copied_records,
+    override_quorum,
+    put_objects,
+    restore_store,
+    start_slow_catch_up,
+    start_with_objects,
+)
 from cluster.status_codes import OK
-from cluster.test_rebuild_from_node_backups import KEYS, copy_paused_store, put_objects, restore_store, start_cluster
-from cluster.test_restore_beside_unfinished_catch_up import count_copied_records, start_slow_catch_up
 from promises.markers import requires_rounds
 
 COMMIT_NOTICE_DELAY_S = 5
@@ -39,7 +47,7 @@ def create_backups(deployment):
     time.sleep(0.3)  # The monitors write their backups of the map.
     deployment.stop_processes(*MONITORS, signal_number=signal.SIGKILL)
     for node in (0, 2):
-        copy_paused_store(deployment, node)
+        copy_store(deployment, node)
 
 
 def restore_backups(deployment):
@@ -49,6 +57,7 @@ def restore_backups(deployment):
     for node in (0, 2):
         restore_store(deployment, node)
         deployment.start_node(node)
+    override_quorum(deployment, 1)
     deployment.wait_for_node(1, up=False)
 
 
@@ -74,7 +83,7 @@ def wait_for_copied_records(deployment, record_count):
 @pytest.mark.parametrize("is_interrupted_again", [False, True])
 def test_second_unfinished_catch_up_hides_no_lost_record(is_interrupted_again):
     with Deployment() as deployment:
-        start_cluster(deployment, group_count=1)
+        start_with_objects(deployment, group_count=1)
         with BulkClient(deployment) as client:
             deployment.stop_processes("node-1")
             put_fillers(client, make_keys(SHARED_COUNT, 20))
@@ -82,7 +91,7 @@ def test_second_unfinished_catch_up_hides_no_lost_record(is_interrupted_again):
             deployment.stop_processes(*MONITORS, signal_number=signal.SIGKILL)
             pause_process(deployment.processes["node-1"].pid)
             for node in (0, 2):
-                copy_paused_store(deployment, node)
+                copy_store(deployment, node)
             assert {client.put_object(key.encode(), b"second") for key in KEYS} == {OK}
             put_fillers(client, make_keys(15_000, 200, b"lost"), size=10)
         deployment.processes["node-1"].send_signal(signal.SIGCONT)
@@ -114,7 +123,7 @@ def list_first_key(client):
 @pytest.mark.parametrize("pause_count", [0, 6])
 def test_voter_that_lost_only_no_ops_copies_later_puts(pause_count):
     with SnapshotDeployment() as deployment:
-        start_cluster(deployment, group_count=1)
+        start_with_objects(deployment, group_count=1)
         with BulkClient(deployment, timeout_s=3) as client:
             time.sleep(COMMIT_NOTICE_DELAY_S)
             create_backups(deployment)

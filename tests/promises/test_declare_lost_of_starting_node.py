@@ -10,7 +10,7 @@ from cluster import harness
 from cluster.deployment import Deployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from cluster.test_rebuild_after_rollback import start_one_group
+from cluster.restores import start_three_nodes
 
 
 def is_listening(host, port):
@@ -62,7 +62,7 @@ def test_declare_lost_fails_if_a_named_node_answers(is_registration_delayed, net
 
 def test_declare_lost_ignores_a_process_of_another_cluster():
     with Deployment() as cluster, Deployment() as other_cluster:
-        start_one_group(cluster)
+        start_three_nodes(cluster)
         cluster.stop_processes("node-0", signal_number=signal.SIGKILL)
         cluster.wait_for_node(0, up=False)
         other_cluster.create(group_count=1)

@@ -21,7 +21,7 @@ TIMEOUT_COUNT = 8
 
 @requires_rounds
 @pytest.mark.parametrize("has_other_puts", [False, True])
-def test_put_to_a_held_group_times_out(start_cluster, has_other_puts):
+def test_put_to_a_waiting_group_times_out(start_cluster, has_other_puts):
     cluster = start_cluster(nodes=NODE_COUNT, racks=NODE_COUNT, groups=16)
     cluster.wait_until_clean()
     apply_monitor_faults(cluster, "power-loss")
@@ -33,8 +33,8 @@ def test_put_to_a_held_group_times_out(start_cluster, has_other_puts):
     rows = [cluster.run_json("locate", index) for index in range(40)]
     serving_row = next(row for row in rows if ABSENT_NODE not in row["voters"])
     # A client sends its chunks to the primary, so the two groups then share that connection.
-    held_row = next(row for row in rows if {ABSENT_NODE, serving_row["primary"]} <= set(row["voters"]))
-    held_key, serving_key = held_row["key"].encode(), serving_row["key"].encode()
+    waiting_row = next(row for row in rows if {ABSENT_NODE, serving_row["primary"]} <= set(row["voters"]))
+    waiting_key, serving_key = waiting_row["key"].encode(), serving_row["key"].encode()
     library, client = load_library(), ctypes.c_void_p()
     assert library.kaskade_open_with_timeout(bytes(cluster.config_path), 1000 * TIMEOUT_S, ctypes.byref(client)) == 0
 
@@ -44,7 +44,7 @@ def test_put_to_a_held_group_times_out(start_cluster, has_other_puts):
     with contextlib.ExitStack() as stack:
         stack.callback(library.kaskade_close, client)
         wait_until(lambda: put_object(serving_key) == 0, "the other group serves")
-        put = stack.enter_context(ThreadPoolExecutor(1)).submit(put_object, held_key)
+        put = stack.enter_context(ThreadPoolExecutor(1)).submit(put_object, waiting_key)
         for _ in range(2 * TIMEOUT_COUNT * TIMEOUT_S):
             if has_other_puts:
                 put_object(serving_key)

@@ -1,10 +1,11 @@
-"""P1, P2: a running monitor must set holds after a restore of etcd that has erased a voter change."""
+"""P1, P2: a restore of etcd erases a voter change that only servers which are down have seen (rule E2)."""
 
 import base64
 import contextlib
 import http.client
 import http.server
 import re
+import shutil
 import signal
 import ssl
 import threading
@@ -14,16 +15,142 @@ import pytest
 
 from cluster import harness
 from cluster.deployment import MONITORS, NODES
+from cluster.firewalled_deployment import LINKS, SERVERS, FirewalledDeployment
 from cluster.harness import wait_until
-from cluster.known_issues import mark_known_issue
-from cluster.test_holds_after_etcd_election import DeploymentWithThreeEtcdMembers
-from cluster.test_new_monitor_after_restore import WARM_UP_TIME_S
-from cluster.test_restore_beneath_running_monitor import PROXY_PORT, SYNC_DELAY_S, RestorableDeployment
-from promises.markers import requires_rounds
+from cluster.restores import assert_no_stale_read, assert_value_is_served
+from cluster.test_etcd_election import DeploymentWithThreeEtcdMembers
 
-pytestmark = requires_rounds
+pytestmark = pytest.mark.long
 
-SESSION_TIMEOUT_S = 2
+PROXY_PORT = 9378
+SYNC_DELAY_S = 2  # A primary aborts a voter change after 5 s.
+OUTAGE_TIME_S = 2
+WARM_UP_TIME_S = 2  # Longer than cold_start_timeout, after which a new monitor may lead.
+
+
+class RestorableDeployment(FirewalledDeployment):
+    """Loses a voter change of its only group in a restore of etcd."""
+
+    etcd_names = ("etcd",)  # The members that are restored.
+    stale_monitors = (MONITORS[2],)  # They miss the change, and keep running.
+
+    def signal_processes(self, signal_number, *names):
+        for name in names:
+            self.processes[name].send_signal(signal_number)
+
+    def copy_etcd_data(self):
+        for name in self.etcd_names:
+            shutil.rmtree(self.directory / name / "copy", ignore_errors=True)
+            self.signal_processes(signal.SIGSTOP, name)
+            shutil.copytree(self.directory / name / "data", self.directory / name / "copy")
+            self.signal_processes(signal.SIGCONT, name)
+
+    def start_voter_change(self):
+        """Copies the data of etcd while the change waits for a sync of a follower."""
+        self.mark_links(self.network, {link: mark for mark, link in enumerate(LINKS, start=1)})
+        self.create(1, 4)
+        self.start_etcd()
+        self.start_monitors()
+        for node in range(4):
+            self.start_node(node, rack=f"r{node}")
+        self.wait_until_clean()
+        self.put_object("key", b"old")
+        self.wait_until_clean()
+        self.row = self.get_row()
+        self.followers = sorted(set(self.row["voters"]) - {self.row["primary"]})
+        for node in self.followers:
+            self.set_sync_delay(node, SYNC_DELAY_S * 10**6)
+        self.run("drain", f"node:{self.followers[0]}")
+        time.sleep(SYNC_DELAY_S / 2)  # The learner catches up, and the primary marks the change as pending.
+        self.copy_etcd_data()
+        assert self.get_row()["voters"] == self.row["voters"]
+
+    def clear_sync_delays(self):
+        for node in self.followers:
+            self.set_sync_delay(node, 0)
+
+    def delay_voter_change(self):
+        self.cut_only((self.stale_monitors, SERVERS), ([NODES[self.row["primary"]]], MONITORS))
+        self.clear_sync_delays()
+        time.sleep(SYNC_DELAY_S * 0.75)  # The followers acknowledge the mark.
+
+    def finish_voter_change(self, paused_monitors=()):
+        """Hides the change from `stale_monitors` and the followers, puts "new", and kills all that know of either."""
+        survivors = [*self.stale_monitors, *(NODES[node] for node in self.followers)]
+        self.lost_servers = [name for name in SERVERS if name in self.processes and name not in survivors]
+        self.cut_only((survivors, self.lost_servers))
+        self.signal_processes(signal.SIGCONT, *paused_monitors)
+        wait_until(lambda: self.followers[0] not in self.get_row()["voters"], "the voter change", timeout_s=15)
+        self.put_object("key", b"new")
+        self.stop_processes(*self.etcd_names, *self.lost_servers, signal_number=signal.SIGKILL)
+
+    def restore_etcd(self):
+        for name in self.etcd_names:
+            shutil.rmtree(self.directory / name / "data")
+            (self.directory / name / "copy").rename(self.directory / name / "data")
+        self.start_etcd()
+
+    def lose_a_voter_change(self):
+        """Only the primary and a new voter, which are down, have the value "new". Only `stale_monitors` run."""
+        self.start_voter_change()
+        self.signal_processes(signal.SIGSTOP, *self.stale_monitors)
+        self.delay_voter_change()
+        self.finish_voter_change()
+        self.restore_etcd()
+        self.signal_processes(signal.SIGCONT, *self.stale_monitors)
+
+    def assert_replaced_value_is_not_served(self):
+        """Then heals all links and starts the servers that saw the change, which must serve their write."""
+        assert_no_stale_read(self, timeout_s=25)
+        self.network.load_firewall_rules("flush ruleset\n")
+        for name in self.lost_servers:
+            index = int(name.rpartition("-")[2])
+            if name not in self.processes:
+                self.start_monitor(index) if name in MONITORS else self.start_node(index, rack=f"r{index}")
+        assert_value_is_served(self)
+
+
+@pytest.mark.parametrize("restarts_monitor", [True, False])
+def test_a_get_after_the_loss_of_a_voter_change_returns_no_replaced_value(network, restarts_monitor):
+    with RestorableDeployment(network) as deployment:
+        deployment.lose_a_voter_change()
+        if restarts_monitor:
+            deployment.stop_processes(MONITORS[2])
+            deployment.start_monitor(2)
+        deployment.assert_replaced_value_is_not_served()
+
+
+class DeploymentWithReplacedMonitors(RestorableDeployment):
+    """Starts the monitors `replaced_indexes` without their backups once etcd has been restored."""
+
+    def __init__(self, network, replaced_indexes):
+        super().__init__(network)
+        self.replaced_indexes = replaced_indexes
+
+    def start_etcd(self, *options):
+        is_restored = (self.directory / "etcd/data").exists()
+        super().start_etcd(*options)
+        if not is_restored:
+            return
+        # Only the TCP connections of the killed processes stay cut, since their machines would retransmit nothing.
+        self.network.load_firewall_rules(
+            "flush chain inet fault output\ninsert rule inet fault input meta l4proto udp accept\n"
+        )
+        for index in self.replaced_indexes:
+            (self.directory / f"{MONITORS[index]}.map").unlink()
+            self.start_monitor(index)
+        wait_until(
+            lambda: all(self.read_log(MONITORS[index]).count("loaded the map") > 1 for index in self.replaced_indexes),
+            "each new monitor has loaded the map",
+        )
+        time.sleep(WARM_UP_TIME_S)
+
+
+@pytest.mark.parametrize("replaced_indexes", [(), (0, 1)], ids=["absent", "replaced"])
+def test_a_get_beside_replaced_monitors_returns_no_replaced_value(network, replaced_indexes):
+    with DeploymentWithReplacedMonitors(network, replaced_indexes) as deployment:
+        deployment.lose_a_voter_change()
+        deployment.assert_replaced_value_is_not_served()
 
 
 class DeploymentWithIsolableEtcdMember(RestorableDeployment, DeploymentWithThreeEtcdMembers):
@@ -60,28 +187,21 @@ def test_a_restore_beside_an_isolated_etcd_member_loses_no_write(network, keeps_
             deployment.processes["etcd-2"].send_signal(signal.SIGSTOP)
         deployment.delay_voter_change()
         deployment.finish_voter_change()
-        time.sleep(2 * SESSION_TIMEOUT_S)
+        time.sleep(2 * OUTAGE_TIME_S)
         deployment.restore_etcd()
         network.load_firewall_rules("flush chain inet etcd client\n")
         deployment.assert_replaced_value_is_not_served()
 
 
-@pytest.mark.parametrize(
-    ("delay_s", "is_copy_current"),
-    [
-        (SESSION_TIMEOUT_S, True),
-        (0, False),
-        pytest.param(0, True, marks=mark_known_issue("no revision decreases", is_certain=False)),
-    ],
-)
-def test_a_restore_within_the_session_timeout_loses_no_write(network, delay_s, is_copy_current):
+@pytest.mark.parametrize("delay_s, is_copy_current", [(OUTAGE_TIME_S, True), (0, False), (0, True)])
+def test_a_restore_shortly_after_the_cut_loses_no_write(network, delay_s, is_copy_current):
     with RestorableDeployment(network) as deployment:
         deployment.start_voter_change()
         deployment.clear_sync_delays()
         deployment.cut_only(([NODES[deployment.row["primary"]]], [MONITORS[2]]))
         time.sleep(SYNC_DELAY_S * 0.45)
         deployment.signal_processes(signal.SIGSTOP, *MONITORS[:2])  # Their sockets buffer the primary's request.
-        time.sleep(SYNC_DELAY_S * 0.35)  # The followers acknowledge the mark, and no session expires.
+        time.sleep(SYNC_DELAY_S * 0.35)  # The followers acknowledge the mark.
         deployment.signal_processes(signal.SIGSTOP, MONITORS[2])
         if is_copy_current:  # It has every revision that monitor 2 has seen.
             deployment.copy_etcd_data()
@@ -175,7 +295,7 @@ def test_an_append_that_is_delayed_past_a_restore_loses_no_write(network, is_del
             command.kill()
         deployment.delay_voter_change()
         deployment.finish_voter_change()
-        time.sleep(SESSION_TIMEOUT_S)
+        time.sleep(OUTAGE_TIME_S)
         deployment.restore_etcd()
         deployment.is_buffering = False
         if not is_delivered:
