@@ -72,6 +72,7 @@ Problem FindGroupProblem(const Cluster& cluster, GroupId group, const CommittedL
 std::optional<std::string> FindUncleanState(const Cluster& cluster, const Invariants& invariants) {
   const ClusterMap& map = cluster.GetMap();
   if (map.groups.empty()) return "no groups:";
+  if (!map.HasVersion(ClusterVersion::kUpgradedServers)) return "unfinished upgrade:";
   for (const NodeProcess& node : cluster.nodes) {
     const NodeRecord& record = map.GetNode(node.GetNodeId());
     const bool is_serving = node.IsRunning() && node.GetNode()->GetDataService() != nullptr;

@@ -118,6 +118,8 @@ void Fabric::Connect(Process& sender, PeerId peer) {
 void Fabric::Send(Process& sender, PeerId peer, Message message) {
   if (const char* violation = FindViolation(message)) throw Failure("{}: {}", Describe(message), violation);
   Process* receiver = FindProcess(peer);
+  const bool is_new_type = message.index() >= kFirstUpgradedMessageType;
+  if (is_new_type && receiver != nullptr && !(sender.IsUpgraded() && receiver->IsUpgraded())) return;
   std::optional<TimePoint> arrival_time;
   if (receiver != nullptr && OpenLink(sender, *receiver)) {
     arrival_time = DrawArrivalTime(GetLink(sender, *receiver), message);

@@ -75,7 +75,18 @@ void Invariants::HandleMessage(PeerId sender, PeerId receiver, const Message& me
     relayed_requests_[{sender, relay->write->header.tag}] = relay->write->request;
   } else if (const auto* reply = std::get_if<WriteReply>(&message)) {
     HandleWriteReply(cluster_.nodes.at(sender.id), receiver, *reply);
+  } else if (const auto* vote = std::get_if<WitnessReply>(&message); vote != nullptr && sender.role == Role::kNode) {
+    CheckPromise(cluster_.nodes.at(sender.id), *vote);
   }
+}
+
+void Invariants::CheckPromise(const NodeProcess& node, const WitnessReply& reply) const {
+  if (reply.kind != WitnessRequest::Kind::kPrepare || !reply.is_granted) return;
+  MemoryWitnessStorage storage(node.GetWitnessImage());
+  const WitnessReply durable = Acceptor(/*process_nonce=*/0, &storage).HandleRequest({});
+  if (std::tie(durable.status.epoch, durable.promised_ballot) >= std::tie(reply.base_epoch, reply.ballot)) return;
+  throw Failure("unsynced promise: n{} grants round {} on base {}", node.GetNodeId(), reply.ballot.round,
+                reply.base_epoch);
 }
 
 void Invariants::HandleWriteReply(const NodeProcess& primary, PeerId client, const WriteReply& reply) {

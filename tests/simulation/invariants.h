@@ -51,6 +51,8 @@ class Invariants final : public StoreObserver {
 
   void HandleMessage(PeerId sender, PeerId receiver, const Message& message);
   void HandleWriteReply(const NodeProcess& primary, PeerId client, const WriteReply& reply);
+  // Rule E2: the witness file of `node` durably holds the promise of `reply`, or a later base.
+  void CheckPromise(const NodeProcess& node, const WitnessReply& reply) const;
   void HandleEpoch(const ClusterMap& previous, const MapDelta& delta);
   // Checks that no rack holds two voters or two targets of a row in `delta`, while the cluster has had 3 racks.
   void CheckRacks(const MapDelta& delta);

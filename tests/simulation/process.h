@@ -24,6 +24,9 @@ class Process : public Network {
   bool IsRunning() const { return actor_ != nullptr; }
   bool IsPaused() const { return environment_.GetTime() < paused_until_; }
   bool HasPower() const { return has_power_; }
+  // See RollingUpgrade.
+  bool IsUpgraded() const { return is_upgraded_; }
+  void SetUpgraded(bool is_upgraded) { is_upgraded_ = is_upgraded; }
 
   // Does nothing if it is running.
   void Start();
@@ -85,6 +88,7 @@ class Process : public Network {
   Actor* actor_ = nullptr;
   uint32_t instance_ = 0;
   bool has_power_ = true;
+  bool is_upgraded_ = true;
   TimePoint paused_until_;
   std::deque<Task> deferred_tasks_;
   std::vector<std::pair<TimePoint, Datagram>> datagrams_;

@@ -371,6 +371,7 @@ Scenario DrawScenario(uint32_t seed) {
   if (KeyedRandom fork = random.Fork("releases"); !scenario.restores_etcd && fork.DrawFlag(0.05))
     FocusOnReleases(fork, scenario);
   if (!scenario.restores_etcd && random.Fork("site restore").DrawFlag(0.04)) FocusOnSiteRestore(scenario);
+  scenario.upgrades_nodes = !scenario.restores_etcd && !scenario.restores_site && random.Fork("upgrade").DrawFlag(0.1);
   return scenario;
 }
 

@@ -95,6 +95,7 @@ struct Scenario {
   NodeId forgetful_witness = kNoNode;
   double ballot_interruption_probability = 0;  // For each request to a witness.
   bool restores_site = false;
+  bool upgrades_nodes = false;
   bool unmounts_disks = false;
 };
 

@@ -9,6 +9,7 @@
 #include "simulation/describe.h"
 #include "simulation/fault_injector.h"
 #include "simulation/read_prober.h"
+#include "simulation/rolling_upgrade.h"
 
 namespace kaskade::simulation {
 namespace {
@@ -52,6 +53,7 @@ class Simulation {
     for (uint32_t index = 0; index < scenario.monitor.monitor_count; ++index) {
       cluster_.monitors.emplace_back(environment_, cluster_.fabric, cluster_.etcd, cluster_.history, index);
     }
+    if (scenario.upgrades_nodes) upgrade_.emplace(cluster_);
     for (Process* process : cluster_.fabric.GetProcesses()) {
       environment_.Schedule(environment_.random.DrawDuration(10us, 10ms), [process] { process->Start(); });
     }
@@ -64,6 +66,7 @@ class Simulation {
       clients_.emplace_back(cluster_, history_, index, false).Start();
     }
     injector_.emplace(cluster_, invariants_);
+    if (upgrade_) upgrade_->ScheduleRestarts();
     environment_.RunUntil(environment_.fault_end_time);
   }
 
@@ -150,6 +153,7 @@ class Simulation {
   ReadProber prober_;
   std::deque<ClientProcess> clients_;
   std::optional<FaultInjector> injector_;
+  std::optional<RollingUpgrade> upgrade_;
 };
 
 }  // namespace
