@@ -23,6 +23,8 @@ struct FaultSwitches {
   std::atomic<uint32_t> network_delay_us;  // One way. Replaces the configured delay if it is longer.
   std::atomic<uint32_t> link_kbit_per_s;   // If not 0, limits the traffic in each direction.
   std::atomic<bool> block_syncs;           // A node's syncs wait until this is cleared.
+  // Not a fault. A node sets it from before it listens until its store is open, so that the test bed can await both.
+  std::atomic<bool> is_opening_store;
 };
 
 // Maps `path`, creating it with zeros if it does not exist.

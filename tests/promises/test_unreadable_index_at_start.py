@@ -88,10 +88,7 @@ def leave_writes_on_two_stopped_nodes(cluster):
     with BulkClient(cluster) as client:
         assert all(client.put_object(key.encode(), data) == OK for key, data in objects.items())
     apply_faults(cluster, "kill", 0, 1)
-    for node in range(3):
-        cluster.wait_for_node(node, up=False)
-    apply_faults(cluster, "restart", 2)
-    cluster.wait_for_node(2, up=True)
+    apply_faults(cluster, "restart", 2)  # It boots once another node answers as a witness.
     return objects
 
 
@@ -130,7 +127,6 @@ def test_nodes_with_bad_index_sectors_start_beside_a_current_voter(start_cluster
 
 
 @requires_rounds
-@mark_known_issue("the third voter answers no inspection until the monitors have booted it", is_certain=False)
 def test_nodes_with_bad_index_sectors_start_after_a_power_cut(start_cluster, monkeypatch, tmp_path):
     cluster = start_cluster_with_index(start_cluster)
     objects = put_objects(cluster, 20, 100)
@@ -149,7 +145,6 @@ def test_nodes_with_different_damaged_groups_start_beside_a_stale_voter(start_cl
 
 
 @requires_rounds
-@mark_known_issue("monitors without a backup boot no node until all have registered", is_certain=False)
 def test_node_with_bad_index_sectors_starts_beside_monitors_without_backups(start_cluster, monkeypatch, tmp_path):
     cluster = start_cluster_with_index(start_cluster)
     objects = put_objects(cluster, 20, 100)

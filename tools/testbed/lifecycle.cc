@@ -23,14 +23,17 @@ Result<Process> SpawnComponent(const ClusterLayout& layout, Component component)
   return Process::Spawn(layout.BuildArguments(component), layout.GetDirectory(component));
 }
 
-Status ProbePort(const ClusterLayout& layout, Component component) {
+Status CheckReadiness(const ClusterLayout& layout, Component component) {
   const Result<SocketAddress> address = ResolveAddress(layout.GetAddress(component));
   if (!address.ok()) return address.status();
   const FileDescriptor connection(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (::connect(connection.get(), &address->generic, address->GetSize()) != 0) {
     return MakeErrnoError("{} does not listen on {}", component.GetName(), layout.GetAddress(component));
   }
-  return {};
+  if (component.kind != Component::Kind::kNode) return {};
+  const auto switches = MapFaultSwitches(layout.GetFaultFile(component));
+  if (!switches.ok() || !(*switches)->is_opening_store) return switches.status();
+  return MakeError(StatusCode::kUnavailable, "{} is still opening its store", component.GetName());
 }
 
 }  // namespace
@@ -71,6 +74,7 @@ Status ClearFaultSwitches(const ClusterLayout& layout, Component component) {
   (*switches)->network_delay_us = 0;
   (*switches)->link_kbit_per_s = 0;
   (*switches)->block_syncs = false;
+  (*switches)->is_opening_store = false;
   return {};
 }
 
@@ -116,7 +120,7 @@ Status WaitUntilListening(const ClusterLayout& layout, std::span<const StartedPr
   size_t listening_count = 0;
   return WaitWhileRunning(layout, started, 120s, [&]() -> Status {
     for (; listening_count < started.size(); ++listening_count) {
-      KASKADE_RETURN_IF_ERROR(ProbePort(layout, started[listening_count].component));
+      KASKADE_RETURN_IF_ERROR(CheckReadiness(layout, started[listening_count].component));
     }
     return {};
   });

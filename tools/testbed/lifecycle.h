@@ -37,7 +37,7 @@ Status ClearFaultSwitches(const ClusterLayout& layout, Component component);
 Status WaitWhileRunning(const ClusterLayout& layout, std::span<const StartedProcess> started, Duration timeout,
                         const std::function<Status()>& poll);
 
-// Waits until each of `started` accepts connections.
+// Waits until each of `started` accepts connections, and each node has opened its store.
 Status WaitUntilListening(const ClusterLayout& layout, std::span<const StartedProcess> started);
 
 // Returns the result of `function`, or the std::filesystem error that it throws.

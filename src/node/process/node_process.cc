@@ -53,6 +53,7 @@ class NodeProcess final : private Actor {
     // The test bed, which injects the reboots and rollbacks, keeps the file in the node's directory on any file system.
     if (!options_.proof_file.empty() && !fault_switches_)
       KASKADE_RETURN_IF_ERROR(CheckProofFilePath(options_.proof_file, options_.data_directory));
+    if (fault_switches_) fault_switches_->is_opening_store = true;
     KASKADE_RETURN_IF_ERROR(OpenWitnessFile());
     const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
                                                 .listen_address = options_.node.address,
@@ -173,6 +174,7 @@ class NodeProcess final : private Actor {
                            options_.node.monitor_count);
     spdlog::info("listening on {}; registering with the monitors", EscapeText(options_.node.address));
     NotifyServiceReady();
+    if (fault_switches_) fault_switches_->is_opening_store = false;
     if (is_stop_requested_) node_->RequestStop();
     return {};
   }
