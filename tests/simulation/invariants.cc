@@ -120,7 +120,9 @@ void Invariants::HandleEpoch(const ClusterMap& previous, const MapDelta& delta) 
     const Member before = previous.GetMember(change.node);
     if (before.generation == 0 || change.record.generation == before.generation) continue;
     if (cluster_.destroyed_disks.contains(before)) continue;
-    if (!cluster_.rolled_back_disk || cluster_.rolled_back_disk->first != before) {
+    // The late node of a site restore may report the sequences that the other stores have lost.
+    const bool is_restored = cluster_.late_node != kNoNode && cluster_.late_node != change.node;
+    if (!is_restored && (!cluster_.rolled_back_disk || cluster_.rolled_back_disk->first != before)) {
       throw Failure("false rollback: the intact store of n{} gets a new generation", change.node);
     }
     cluster_.destroyed_disks.emplace(before, cluster_.nodes[change.node].GetImage());
