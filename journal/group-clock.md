@@ -42,7 +42,17 @@ Exact answers need a set of all deleted keys, so any bounded rule is a floor for
 | **The highest time of the purged tombstones, in a local record** | Chosen |
 
 Three things keep it from misdating keys. It counts only purged tombstones, which are normally 65,536 entries old. A tombstone has the time of the deleted put, so the clock of a delete no longer matters. And a floor that leads by over 15 minutes is
-ignored and replaced. It stands in for a previous version in the same rule, so there is no second rule. Catch-up sends it in a message of its own, because a page's format is fixed; a connection that fails between the two loses it.
+ignored and replaced. It stands in for a previous version in the same rule, so there is no second rule. Catch-up sends it in a message of its own, because a page's format is fixed.
+
+At first that message was sent only for a floor above 0, and nothing noticed its loss. A connection that failed just before the last page left a voter without the floor for good.
+
+| Option | Result |
+|---|---|
+| A new type of page with the floor in it | Every place that queues, prefetches or counts pages would need a third type |
+| Repeat the floor with each page, or each append | Only makes the loss rarer, or costs every write |
+| **Always send it, with the page's tag; ask again for a last page that lacks it** | Chosen. One small message for each catch-up, and one round trip after a loss |
+
+A source of 0.2.0 sends none, so the receiver insists only from cluster version 2.
 
 ## Results
 

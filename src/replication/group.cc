@@ -9,7 +9,6 @@
 #include "base/prefetch.h"
 #include "objects/records/read.h"
 #include "replication/membership/copy_release.h"
-#include "store/time_floor.h"
 
 namespace kaskade {
 namespace {
@@ -109,10 +108,7 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                         },
                         [&](CatchUpRequest& request) { ServeCatchUp(replica_, request); },
                         [&](CatchUpSeriesRequest& request) { ServeCatchUpSeries(replica_, request); },
-                        [&](TimeFloorNotice& notice) {
-                          NodeContext& context = replica_.context;
-                          RaiseTimeFloor(context.store, replica_.group, notice.unix_us, context.clock.unix_us);
-                        },
+                        [&](TimeFloorNotice& notice) { HandleTimeFloor(replica_, notice); },
                         [&](RefillRequest& request) { ServeRefill(replica_, request); },
                         [&](RefillReply& reply) {
                           if (follower_) follower_->HandleCatchUpReply(reply.page, reply.payloads);

@@ -119,6 +119,7 @@ struct CatchUpReply {
 // Rule M. Precedes the last page of a catch-up, whose receiver never sees the tombstones that the source has purged.
 struct TimeFloorNotice {
   GroupHeader header;
+  uint64_t tag = 0;  // Of that page.
   uint64_t unix_us = 0;
 };
 

@@ -20,9 +20,15 @@ constexpr int kMaxTimeoutFactor = 8;
 constexpr size_t kMaxUnlistedRecords = 1024;
 constexpr Duration kMaxQueueingTime = 60s;  // The largest pages of 12 groups take 20 s at 10 Mbit/s.
 
-void SendTimeFloor(Replica& replica, Member receiver, const GroupHeader& header) {
+void SendTimeFloor(Replica& replica, Member receiver, const CatchUpReply& page) {
   const uint64_t unix_us = LoadTimeFloor(replica.context.store, replica.group, replica.context.clock.unix_us);
-  if (unix_us != 0) replica.Send(receiver, TimeFloorNotice{header, unix_us});
+  replica.Send(receiver, TimeFloorNotice{page.header, page.tag, unix_us});
+}
+
+// Rule M: whether `page` is a last page whose TimeFloorNotice was lost, as when the connection failed between the two.
+bool LacksTimeFloor(const Replica& replica, const CatchUpReply& page) {
+  return page.is_last && replica.time_floor_tag < page.tag &&
+         replica.context.map.HasVersion(ClusterVersion::kUpgradedServers);
 }
 
 // Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
@@ -52,7 +58,7 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
   if (is_first_page && !reply.is_last) reply.snapshot.results = replica.log.ListTermEnds();
   if (reply.is_last) {
     replica.log.ExtendRetention();
-    SendTimeFloor(replica, request.header.sender, reply.header);
+    SendTimeFloor(replica, request.header.sender, reply);
   }
   return reply;
 }
@@ -118,7 +124,7 @@ void CatchUp::HandleReply(const CatchUpReply& reply, const PackedPayloads& paylo
     expected_payload_bytes_ = payloads.chunk.size();
     lease->HandleReply(expected_payload_bytes_);
   }
-  const bool continues_pass = InstallPage(reply, payloads);
+  const bool continues_pass = !LacksTimeFloor(replica_, reply) && InstallPage(reply, payloads);
   is_awaiting_space_ = continues_pass && reply.is_last;
   if (!continues_pass) {
     window_ = {};
@@ -538,6 +544,11 @@ void CatchUp::Finish(GroupSnapshot snapshot) {
 
 void CatchUp::StopRunning() {
   if (std::exchange(running_, false)) --replica_.context.running_catch_ups;
+}
+
+void HandleTimeFloor(Replica& replica, const TimeFloorNotice& notice) {
+  RaiseTimeFloor(replica.context.store, replica.group, notice.unix_us, replica.context.clock.unix_us);
+  replica.time_floor_tag = std::max(replica.time_floor_tag, notice.tag);
 }
 
 void ServeCatchUp(Replica& replica, const CatchUpRequest& request) {

@@ -118,6 +118,9 @@ class CatchUp {
   std::vector<LogEntry> dropped_tail_;  // After rule X it may hold the last copy of a payload.
 };
 
+// Stores the floor of `notice`, which lets a CatchUp install the page with its tag.
+void HandleTimeFloor(Replica& replica, const TimeFloorNotice& notice);
+
 // Each answers `request` from the applied state of `replica`. Requires: Replica::IsRequiredSyncComplete.
 void ServeCatchUp(Replica& replica, const CatchUpRequest& request);
 void ServeCatchUpSeries(Replica& replica, const CatchUpSeriesRequest& request);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "store/time_floor.h"
 #include "support/node/scripted_cluster.h"
 
 namespace kaskade {
@@ -73,6 +74,20 @@ TEST_F(RefillTest, PayloadDamagedAtTheSourceComesFromAnotherVoter) {
   cluster_.Restart(2);
   ExpectClean();
   EXPECT_EQ(pulled_count_, 1);
+}
+
+TEST_F(RefillTest, LastPageIsRequestedAgainIfItsTimeFloorWasLost) {
+  constexpr uint64_t kFloorUnixUs = 1'000'000;
+  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.SetVersion(ClusterVersion::kUpgradedServers); });
+  for (const NodeId node : {0, 1}) RaiseTimeFloor(cluster_.GetStore(node), 0, kFloorUnixUs, kFloorUnixUs);
+  int notice_count = 0;
+  cluster_.SetFilter([&](NodeId /*sender*/, NodeId /*receiver*/, const Message& message) {
+    return std::holds_alternative<TimeFloorNotice>(message) && ++notice_count <= 2;
+  });
+  cluster_.Restart(2);
+  ExpectClean();
+  EXPECT_EQ(LoadTimeFloor(cluster_.GetStore(2), 0, kFloorUnixUs), kFloorUnixUs);
+  EXPECT_EQ(notice_count, 3);
 }
 
 // A voter swap with an uncommitted entry makes the primary require a sync.
