@@ -99,6 +99,9 @@ again, but there a page ends at its limit.
 
 A complete index now answers alone, which saves two listings of every group. Only an incomplete one, before the first sweep or after a loss, needs them.
 
+The listings had hidden a gap in the sweeper. It marked replicas as complete with only the buckets whose *primary* record it had listed. After a loss of that record and of 4 replicas, ListBuckets could omit
+a bucket until a later step or pass. The sweeper now also adds the buckets of surviving copies and of the other replicas, in the write that sets the mark.
+
 ## At 1,500 nodes
 
 `workloads/listings-large-cluster.json` offers 20 pages a second to 1,500 nodes with 50,000 groups on one 32-core machine, through a

@@ -54,7 +54,7 @@ Task<> RepairIndex(Storage& storage, BucketRecords& records, BucketIndex::Conten
   BucketIndex::Change change{std::move(listed)};
   const auto check_entry = [&](size_t index) -> Task<> {
     const bool deleted = co_await records.IsDeleted(unlisted[index]);
-    if (deleted) change.removed.insert(unlisted[index]);
+    (deleted ? change.removed : change.added.buckets).insert(unlisted[index]);
     if (!deleted) co_await records.ReadPrimary(unlisted[index].name);  // Restores a bucket that has lost every record.
   };
   co_await RunConcurrently(storage.GetExecutor(), unlisted.size(), check_entry);
@@ -75,7 +75,11 @@ Task<> RepairBuckets(Storage& storage, BucketRecords& records) {
   }
   for (const ObjectInfo& info : copies) {
     const std::string name = ExtractBucketName(info.key);
-    by_name.try_emplace(name, ListedBucket{name}).first->second.copies.push_back(info);
+    ListedBucket& listed = by_name.try_emplace(name, ListedBucket{name}).first->second;
+    listed.copies.push_back(info);
+    // A complete index answers ListBuckets alone, so it must not wait for the repair of a lost primary record.
+    const std::optional<Bucket> copy = listed.primary ? std::nullopt : BucketRecords::DecodeBucket(name, info);
+    if (copy) contents.buckets.insert(*copy);
   }
   std::vector<ListedBucket> damaged;
   for (auto& item : by_name) {

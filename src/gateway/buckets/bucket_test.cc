@@ -266,6 +266,27 @@ TEST(BucketTest, CompleteIndexAnswersWithoutANativeListing) {
   EXPECT_EQ(client.list_count, list_count);
 }
 
+TEST(BucketTest, IndexThatASweepCompletesHasABucketWhosePrimaryRecordWasLost) {
+  for (const bool has_copies : {true, false}) {
+    TestCluster cluster;
+    FakeClient& client = cluster.client;
+    client.LoseKey(GetBucketKey("bucket"));
+    if (!has_copies) client.Run(cluster.first.buckets.GetRecords().RevokeCopies("bucket"));
+    const size_t lost_count = has_copies ? BucketIndex::kReplicaCount : BucketIndex::kReadQuorum;
+    for (size_t replica = 0; replica < lost_count; ++replica) client.LoseKey(fmt::format(".s3/i/{}", replica));
+    size_t complete_count = 0;
+    client.after_write = [&] {
+      for (const std::string& key : cluster.GetKeys(kBucketIndexPrefix)) {
+        const auto record = Decode<BucketIndexRecord>(client.objects.at(key).data.view());
+        complete_count += record->complete ? 1 : 0;
+        EXPECT_TRUE(!record->complete || record->buckets.size() == 1) << key << ", has_copies " << has_copies;
+      }
+    };
+    client.Run(cluster.second.Sweep(1));
+    EXPECT_GT(complete_count, 0);
+  }
+}
+
 TEST(BucketTest, IncompleteIndexDoesNotAnswerForBuckets) {
   TestCluster cluster;
   cluster.client.is_unavailable = [](const std::string& key) { return key.empty(); };
