@@ -9,8 +9,11 @@ checksums. `FormUpload` instead builds the request of a put from the fields, bef
 table and the same `AuthorizeRequest`. Field values can hold line breaks, which headers cannot, so each is validated on the way.
 
 The fields are read before anyone is authenticated. Reserving memory for them would let unsigned connections starve
-real uploads, and an ordinary body read takes a 256 KiB buffer. So they are read through the header's 8 KiB buffer, within the header's timeout, up to 20 KiB. That
-text is outside the memory budget; the limit on connections bounds it.
+real uploads, and an ordinary body read takes a 256 KiB buffer. So they are read through the header's 8 KiB buffer, within the header's timeout, up to 20 KiB.
+
+At first that text was outside the memory budget, and so was the reader's copy of each 256 KiB read of the file: by the code, up to 0.5 MiB for each connection. Now the reader copies 8 KiB
+at a time into one buffer of 28 KiB, and the connection reserves 96 KiB for that and the fields, as it does for a large header. The request's own reservation cannot serve, since
+a request holds nothing while it waits for its upload's memory. Unsigned forms can fill only the connections' share, as idle connections can.
 
 The size of the file is unknown, which would reserve 7.25 MiB for a thumbnail. The form's `Content-Length` serves as an upper bound.
 `content-length-range` is enforced as the bytes arrive, and the end of the file is reported only after the form's last boundary.

@@ -76,6 +76,23 @@ def test_request_that_gets_no_memory_is_refused_at_its_timeout(s3_cluster, targe
         assert status == 503 and b"SlowDown" in body and b"memory budget" in body
 
 
+def test_fields_of_forms_count_against_the_budget(s3_cluster, bucket):
+    """The connections' share is 4 MiB, and a form that stalls before its file reserves 120 KiB of it."""
+    part = '--a\r\nContent-Disposition: form-data; name="key"\r\n\r\n' + "a" * 19_000
+    headers = {"Host": "localhost", "Content-Type": "multipart/form-data; boundary=a", "Content-Length": "30000"}
+    with start_gateway(s3_cluster, "--memory-budget-mib=16") as (endpoint, _, read_metric, connections):
+        connections.enter_context(endpoint.connect())  # Leaves room for a further connection, but not for its form.
+        form_count = (4096 - 24) // 120
+        for _ in range(form_count):
+            connection = connections.enter_context(endpoint.connect())
+            connection.sendall(format_header("POST", f"/{bucket}", headers) + part.encode())
+        wait_until(lambda: read_metric("memory_reserved_bytes") == (24 + form_count * 120) * 1024, "the reservations")
+        status, body = endpoint.send_request("POST", f"/{bucket}", headers, part.encode())
+        assert status == 503 and b"no room for a form" in body
+        connections.close()
+        wait_until(lambda: read_metric("memory_reserved_bytes") == 0, "all memory to be released")
+
+
 def test_slow_readers_do_not_exhaust_the_address_space(s3_cluster, targets):
     clip, thumbnail = targets
     with start_gateway(s3_cluster) as (endpoint, pid, read_metric, connections):

@@ -10,6 +10,7 @@ namespace kaskade::gateway {
 namespace {
 
 constexpr size_t kMaxBoundarySize = 70;
+constexpr size_t kMaxAppendSize = size_t{8} * 1024;
 
 // Returns the parameter `name` of a header whose value is `type`; or nothing, also for another type.
 std::string FindHeaderParameter(std::string_view header, std::string_view type, std::string_view name) {
@@ -74,13 +75,22 @@ Task<std::string> FormReader::ReadUntil(std::string_view marker) {
   while (index == std::string::npos) {
     CheckFieldsSize(buffer_.size());
     const size_t search_start = std::max(consumed_size_, buffer_.size() - std::min(buffer_.size(), marker.size()));
-    const std::string_view data = co_await body_.ReadPreamble();
-    if (data.empty()) ThrowNotOneFile();
-    index = buffer_.append(data).find(marker, search_start);
+    if (input_.empty()) input_ = co_await body_.ReadPreamble();
+    if (!AppendInput()) ThrowNotOneFile();
+    index = buffer_.find(marker, search_start);
   }
   CheckFieldsSize(index);
   const size_t start = std::exchange(consumed_size_, index + marker.size());
   co_return buffer_.substr(start, index - start);
+}
+
+bool FormReader::AppendInput() {
+  if (input_.empty()) return false;
+  buffer_.reserve(kMaxFieldsSize + kMaxAppendSize);  // So that it never doubles.
+  const std::string_view data = input_.substr(0, kMaxAppendSize);
+  input_.remove_prefix(data.size());
+  buffer_ += data;
+  return true;
 }
 
 Task<std::string_view> FormReader::Read() {
@@ -95,19 +105,18 @@ Task<std::string_view> FormReader::Read() {
     // The last bytes may be the start of the delimiter.
     consumed_size_ = index != std::string::npos ? index : buffer_.size() - std::min(buffer_.size(), delimiter_.size());
     if (consumed_size_ != 0) co_return std::string_view(buffer_).substr(0, consumed_size_);
-    const std::string_view data = co_await body_.Read();
-    if (data.empty()) throw S3Error(kMalformedPostRequest, "The form ends within its file.");
-    buffer_ += data;
+    if (input_.empty()) input_ = co_await body_.Read();
+    if (!AppendInput()) throw S3Error(kMalformedPostRequest, "The form ends within its file.");
   }
   co_return std::string_view();
 }
 
 // Requires: `buffer_` starts with the delimiter.
 Task<> FormReader::SkipLaterFields() {
-  for (std::string_view data = "-"; !data.empty(); buffer_ += data) {
+  do {
     CheckFieldsSize(buffer_.size());
-    data = co_await body_.Read();
-  }
+    if (input_.empty()) input_ = co_await body_.Read();
+  } while (AppendInput());
   consumed_size_ = delimiter_.size();
   while (!std::string_view(buffer_).substr(consumed_size_).starts_with("--")) {
     // Otherwise the boundary occurs within the file, which must not be cut there.

@@ -17,7 +17,7 @@ class FormReader final : public ByteSource {
 
   FormReader(const HttpRequest& request, ByteSource& body);
 
-  // Yields the fields before the file, with lowercase and unique names. Needs no memory reservation.
+  // Yields the fields before the file, with lowercase and unique names.
   Task<std::vector<Field>> ReadFields();
   // These two require that ReadFields has returned. Read reports the end only if the whole form has arrived.
   const std::string& GetFileName() const { return file_name_; }
@@ -28,9 +28,12 @@ class FormReader final : public ByteSource {
   // Yields the text before the next `marker`, and consumes both.
   Task<std::string> ReadUntil(std::string_view marker);
   Task<> SkipLaterFields();
+  // Moves a bounded part of `input_` to `buffer_`. Returns false if `input_` is empty.
+  bool AppendInput();
 
   ByteSource& body_;
   std::string delimiter_;
+  std::string_view input_;       // What `body_` has yielded and `buffer_` has not received.
   std::string buffer_ = "\r\n";  // The first delimiter needs no line break.
   size_t consumed_size_ = 0;     // Of `buffer_`.
   std::string file_name_;

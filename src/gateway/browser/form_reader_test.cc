@@ -38,7 +38,10 @@ std::string ReadForm(std::string_view body, size_t piece_size) {
   try {
     for (const Field& field : client.Run(reader.ReadFields())) text += field.name + "=" + field.value + "|";
     text += reader.GetFileName() + "|";
-    for (std::string_view data = "-"; !data.empty(); text += data) data = client.Run(reader.Read());
+    for (std::string_view data = "-"; !data.empty(); text += data) {
+      data = client.Run(reader.Read());
+      EXPECT_LE(data.size(), kPreambleMemorySize / 3);
+    }
   } catch (const S3Error& error) {
     return std::string(error.code().name);
   }
@@ -53,6 +56,14 @@ TEST(FormReaderTest, ReadsAFormInPiecesOfAnySize) {
     for (size_t size = 1; size <= body.size(); ++size) {
       ASSERT_EQ(ReadForm(body, size), "key=k|empty=|é; name=x|" + content) << size;
     }
+  }
+}
+
+TEST(FormReaderTest, CopiesALargeReadInBoundedPieces) {
+  const std::string content(300'000, 'a');
+  const std::string body = FormatPart("name=key", "k") + FormatPart("name=file", content) + "--a-b--";
+  for (const size_t size : {size_t{8191}, size_t{8192}, size_t{100'000}, body.size()}) {
+    EXPECT_TRUE(ReadForm(body, size) == "key=k||" + content) << size;
   }
 }
 

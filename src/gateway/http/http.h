@@ -25,13 +25,16 @@ inline std::optional<std::string_view> FindField(const std::vector<Field>& field
   return std::nullopt;
 }
 
+// For a form: the 28 KiB buffer of its reader, and two copies of its fields.
+inline constexpr size_t kPreambleMemorySize = size_t{96} * 1024;
+
 class ByteSource {
  public:
   virtual ~ByteSource() = default;
   // Yields the next bytes, valid until the next call, and an empty view at the end. Throws S3Error.
   virtual Task<std::string_view> Read() = 0;
   // Like Read, for the start of a body that is not authenticated yet: a connection uses neither a larger buffer nor
-  // more time than for the request's header.
+  // more time than for the request's header, and reserves kPreambleMemorySize for the reader.
   virtual Task<std::string_view> ReadPreamble() { return Read(); }
   // Returns when the last bytes that were read reached this machine, if they came from a connection.
   virtual TimePoint GetArrivalTime() const { return {}; }

@@ -162,6 +162,7 @@ class HttpConnection final : public ByteSource {
   }
 
   Task<std::string_view> ReadBody(bool is_preamble) {
+    if (is_preamble && !parser_->IsDone()) ReserveOnce(has_preamble_memory_, kPreambleMemorySize, "a form's fields");
     // Also for an empty body: after a final response in its place, botocore misreads the next response.
     if (std::exchange(expects_continue_, false)) co_await Send("HTTP/1.1 100 Continue\r\n\r\n", "");
     while (!parser_->IsDone()) {
@@ -181,10 +182,14 @@ class HttpConnection final : public ByteSource {
   }
 
   void GrowHeaderBuffer() {
-    if (!memory_.TryReserve(MemoryClass::kConnection, GetMemorySize(has_tls_) + 2 * kHeaderBufferSize, {})) {
-      throw S3Error(kSlowDown, "The gateway's memory budget has no room for a header of over {} bytes.", buffer_size_);
-    }
+    ReserveOnce(has_header_memory_, 2 * kHeaderBufferSize, "a header of over 8 KiB");
     ResizeBuffer(kHeaderBufferSize);
+  }
+
+  // Adds `size` to the connection's memory unless `is_reserved`. After a failure the connection must close.
+  void ReserveOnce(bool& is_reserved, size_t size, std::string_view purpose) {
+    if (!is_reserved) is_reserved = memory_.TryReserve(MemoryClass::kConnection, memory_.GetSize() + size, {});
+    if (!is_reserved) throw S3Error(kSlowDown, "The gateway's memory budget has no room for {}.", purpose);
   }
 
   Task<bool> SendResponse(HttpResponse& response, bool keep_alive) {
@@ -279,6 +284,8 @@ class HttpConnection final : public ByteSource {
   std::optional<RequestWatchdog> watchdog_;  // Of the current or the awaited request.
   TimePoint deadline_;
   uint64_t acknowledged_size_ = 0;
+  bool has_header_memory_ = false;
+  bool has_preamble_memory_ = false;
   bool is_sending_ = false;
   bool idle_ = false;  // Between requests.
   bool timed_out_ = false;
