@@ -7,6 +7,7 @@ import os
 import random
 import signal
 import subprocess
+import threading
 import time
 
 import pytest
@@ -15,6 +16,7 @@ from cluster import harness
 from cluster.processes import kill_child, pause_process
 from promises.blob_load import KIB, MIB, draw_size
 from promises.clients import Reply, S3Client, create_payload
+from promises.faults import apply_faults
 from promises.history import ABSENT, Operation, Outcome
 from promises.markers import requires_rounds
 from promises.preload import compile_library
@@ -41,11 +43,11 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 class Gateway:
     """A gateway process with a shifted wall clock and an eager sweeper, and a client of it."""
 
-    def __init__(self, cluster, index, clock_library, options):
+    def __init__(self, cluster, index, clock_library, options, thread_count=1):
         self.address = (cluster.get_host(), 10_000 + index)
         listen_address = "%s:%d" % self.address
-        self.command = [harness.BINARY, "-c", cluster.config_path, "gateway", "--listen", listen_address, "--threads=1"]
-        self.command += ["--sweep-interval-s=1", "--reader-grace-period-s=1", *options]
+        self.command = [harness.BINARY, "-c", cluster.config_path, "gateway", "--listen", listen_address]
+        self.command += [f"--threads={thread_count}", "--sweep-interval-s=1", "--reader-grace-period-s=1", *options]
         self.environment = {"LD_PRELOAD": str(clock_library), "CLOCK_OFFSET_S": str(CLOCK_OFFSETS_S[index])}
         self.client = S3Client(cluster.read_s3_environment() | {"AWS_ENDPOINT_URL": f"http://{listen_address}"})
         self.start()
@@ -266,4 +268,40 @@ def test_s3_races(start_cluster, generator, clock_library, deletes_bucket, memor
         client = RacingClient(gateways, recorder, "final")
         for key in KEYS:
             assert client.get(key)[0].outcome in (Outcome.OK, Outcome.NOT_FOUND)
+        recorder.assert_no_violations()
+
+
+def test_overtaken_puts_are_linearizable(start_cluster, generator, clock_library, monkeypatch, request):
+    """Puts of one key overlap on the threads of one gateway, which is killed, and whose commits time out."""
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    cluster = start_cluster(nodes=3, groups=4, s3=True, sync_delay_ms=20)
+    gateway = Gateway(cluster, 0, clock_library, ["--request-timeout-s=1"], thread_count=4)
+    with contextlib.ExitStack() as stack:
+        stack.callback(gateway.kill)
+        recorder, has_ended = Recorder(request.node.name, gateway.client, {}), threading.Event()
+        owner = RacingClient([gateway], recorder, "owner")
+        harness.wait_until(lambda: owner.send("create_bucket").outcome is Outcome.OK, "the bucket")
+
+        def run_client(index):
+            client = RacingClient([gateway], recorder, f"{request.node.name}/{index}")
+            while not has_ended.wait(0.02):
+                client.generator.choice([client.put] * 6 + [client.get] * 3 + [client.delete])("a")
+
+        with concurrent.futures.ThreadPoolExecutor(8) as pool:
+            results = [pool.submit(run_client, index) for index in range(8)]
+            try:
+                for _ in range(3):
+                    time.sleep(generator.uniform(0.5, 1.5))
+                    gateway.kill()
+                    gateway.start()
+                    time.sleep(1)
+                    apply_faults(cluster, "pause", 0, 1)
+                    time.sleep(1.5)
+                    apply_faults(cluster, "resume", 0, 1)
+            finally:
+                has_ended.set()
+            for result in results:
+                result.result()
+        harness.wait_until(lambda: owner.get("a")[0].outcome in (Outcome.OK, Outcome.NOT_FOUND), "the final read")
+        assert any(operation.kind == "put" and operation.outcome is Outcome.OK for operation in recorder.operations)
         recorder.assert_no_violations()

@@ -38,6 +38,27 @@ def test_put_whose_body_ends_last_wins(s3_cluster, s3, bucket, tmp_path, has_tls
             assert s3.get_object(Bucket=bucket, Key="playlist")["Body"].read() == b"%02d-7" % round_index
 
 
+@pytest.mark.parametrize("later_headers, expected_status", [
+    ({"Content-MD5": "1B2M2Y8AsgTpgAmY7PhCfg=="}, 400),
+    ({"If-None-Match": "*"}, 412),
+    ({"x-amz-meta-a": "a" * 3000}, 400),
+])
+def test_refused_put_overtakes_nothing(s3_cluster, s3, bucket, later_headers, expected_status):
+    target = f"/{bucket}/playlist"
+    s3.put_object(Bucket=bucket, Key="playlist", Body=b"none")
+    with run_gateway(s3_cluster, thread_count=4) as (gateway, _):
+        for round_index in range(10):
+            with contextlib.ExitStack() as stack:
+                connections = [stack.enter_context(gateway.connect()) for _ in range(5)]
+                for index, connection in enumerate(connections):
+                    headers = {"Content-Length": "4", **(later_headers if index == 4 else {})}
+                    connection.sendall(format_header("PUT", target, gateway.sign_request("PUT", target, headers)[0]))
+                for index, connection in enumerate(connections):
+                    connection.sendall(b"%02d-%d" % (round_index, index))
+                assert [int(connection.recv(12)[9:]) for connection in connections] == [200] * 4 + [expected_status]
+            assert s3.get_object(Bucket=bucket, Key="playlist")["Body"].read()[:3] == b"%02d-" % round_index
+
+
 def test_ffmpeg_leaves_its_last_playlist(s3_cluster, s3, bucket, tmp_path):
     """ffmpeg rewrites the playlist after each segment, on a new connection, and does not wait for the response."""
     def run_ffmpeg(*arguments):

@@ -243,6 +243,51 @@ TEST_F(DeletedKeyScanTest, ReturnsEveryPutAmongDeletedKeys) {
   }
 }
 
+TEST_F(DeletedKeyScanTest, ReturnsAPutThatAnyMutationWritesIntoADeletedRange) {
+  const std::string key = MakeKey(250);
+  const auto make_put = [&] { return MakePut(++last_index_, key, MakePayload(1, 100)); };
+  const auto apply_entry = [&](const LogEntry& entry) {
+    store_->AppendEntry(0, entry);
+    store_->ApplyEntry(0, entry);
+  };
+  const std::map<std::string, std::function<void()>> mutations = {
+      {"apply", [&] { apply_entry(make_put()); }},
+      {"apply after a truncation",
+       [&] {
+         LogEntry entry = make_put();
+         store_->AppendEntry(0, MakePut(last_index_, MakeKey(100), {}));
+         EXPECT_TRUE(ListKeys("key", "", 10).empty());
+         ++entry.record.position.term;
+         apply_entry(entry);
+       }},
+      {"catch-up without the payload", [&] { store_->InstallRecord(0, make_put().record, false); }},
+      {"refill", [&] { store_->InstallObject(0, make_put().record, false, MakePayload(1, 100)); }},
+      {"rebuild with an older record",
+       [&] {
+         store_->EraseRecord(0, MakeKey(0));
+         store_->InstallRecord(0, MakePut(1, key, {}).record, true);
+       }},
+      {"return of the group",
+       [&] {
+         store_->DeleteGroup(0);
+         InstallKey(key, EntryKind::kPut);
+       }},
+  };
+  for (const auto& [name, mutate] : mutations) {
+    SCOPED_TRACE(name);
+    store_->DeleteGroup(0);
+    for (last_index_ = 0; last_index_ < 500;) InstallKey(MakeKey(last_index_), EntryKind::kDelete);
+    store_->InstallSnapshot(0, {.applied = {1, last_index_}});
+    ASSERT_TRUE(ListKeys("key", "", 10).empty());
+    visit_count_ = 0;
+    ASSERT_TRUE(ListKeys("key", "", 10).empty());
+    ASSERT_LT(visit_count_, 5) << "the range must be remembered";
+    mutate();
+    EXPECT_EQ(ListKeys("key", "", 10), std::vector{key});
+    EXPECT_EQ(ListKeys(key, MakeKey(249), 10), std::vector{key});
+  }
+}
+
 // Restarts interrupt merges, some of which drop deletions that hide entries of a partly merged file.
 TEST_F(IndexCompactionTest, KeepsRecordsAndBoundsSize) {
   constexpr uint64_t kKeyCount = 2000;
