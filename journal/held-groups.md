@@ -1,5 +1,7 @@
 # Restoring etcd together with the monitors' backups
 
+[Witnesses](map-witnesses.md) have replaced the mechanisms of this entry, which describes release 0.2.0.
+
 ## Problem
 
 Monitors that had all restarted continued from the stored map once a majority of the nodes had claimed nothing newer. After such a restore, a group with voters

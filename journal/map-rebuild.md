@@ -1,5 +1,7 @@
 # Surviving the loss of etcd
 
+[Witnesses](map-witnesses.md) have replaced the mechanisms of this entry, which describes release 0.2.0.
+
 ## Problem
 
 Safety rests on the map: terms must never repeat, and the voters must hold every committed entry. An etcd that is empty or

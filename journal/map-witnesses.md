@@ -73,4 +73,4 @@ A repeated boot request gets the same reply, and the certified history no longer
 | Write stall p99, rack | 51, 45, 39 | 40, 268, 60 |
 
 The round trip and the sync account for 10 ms. Takeovers need no epoch, so the stalls should not differ; the run with 268 ms also stalled at both restarts, and its cause was not examined.
-A unit test checks that an epoch without row changes sends a witness under 100 bytes and causes one write. `src/monitor` shrank from 12,094 lines to about 9,600.
+A unit test checks that an epoch without row changes sends a witness under 100 bytes and causes one write. `src/monitor` shrank from 12,094 lines to about 9,700.

@@ -102,7 +102,7 @@ struct StatusRequest {
   Epoch map_epoch = 0;  // Of the monitor.
 };
 
-// The answer to a StatusRequest from a node that has not booted yet.
+// Only release 34df209 sends it, and it is ignored.
 struct KnownNodes {
   uint64_t boot_nonce = 0;
   bool is_store_intact = false;  // The store has served under its current ID.
@@ -133,7 +133,7 @@ struct RelayedStatus {
   NodeStatus status;
 };
 
-// From a monitor that has connected to etcd, which may have been restored, to each other monitor.
+// Only release 34df209 sends it, and it is ignored.
 struct BootHistoryRequest {
   uint64_t tag = 0;
 };
@@ -144,7 +144,7 @@ struct BootHistoryReply {
   std::vector<NodeId> forgotten_nodes;  // A monitor that has lost its backup may have committed their latest boots.
 };
 
-// A monitor's answer to another monitor's MapRequest, for a rebuild. Each is an encoded snapshot.
+// Only release 34df209 sends it, and it is ignored.
 struct KnownStates {
   std::string current;
   std::string backup;
