@@ -14,8 +14,11 @@ TARGET = {"Bucket": "clips", "Key": "playlist"}
 
 
 @pytest.mark.parametrize("deletes_first_version", [False, True])
-def test_replacement_is_modified(start_cluster, monkeypatch, deletes_first_version):
-    cluster = start_cluster(nodes=3, s3=True)
+def test_replacement_is_modified(start_cluster, select_release, monkeypatch, deletes_first_version):
+    cluster = start_cluster(nodes=3, s3=True)  # A cluster that the new release creates refuses old gateways.
+    cluster.stop()
+    select_release("new")
+    cluster.start()
     new = Endpoint.from_cluster(cluster).create_client()
     new.create_bucket(Bucket="clips")
     monkeypatch.setattr("s3.endpoint.BINARY", BINARIES["old"])
