@@ -19,6 +19,8 @@ void AddHolder(QuarantineItem& item, QuarantinedVersion version, NodeId node, bo
   if (item.holders.size() == 1 || item.version.lacks_payload) item.version = std::move(version);
 }
 
+Status MakeMissingPayloadError() { return {StatusCode::kCorrupted, "no node that answers holds its payload"}; }
+
 }  // namespace
 
 QuarantineListing QuarantineClient::ListVersions(const ClusterMap& map, const std::string& prefix,
@@ -83,7 +85,8 @@ Status QuarantineClient::DiscardVersions(std::span<const QuarantineItem> items) 
   return {};
 }
 
-Status QuarantineClient::ReadPayload(const ObjectRecord& record, const QuarantineItem::Holder& holder, Upload& upload) {
+Status QuarantineClient::ReadPayload(const ObjectRecord& record, const QuarantineItem::Holder& holder,
+                                     const std::function<Status(const Bytes&)>& write_chunk) {
   QuarantineRequest request{
       .action = Action::kRead, .is_truncated = holder.is_truncated, .versions = {{record.key, record.position}}};
   uint32_t crc32c = 0;
@@ -94,22 +97,38 @@ Status QuarantineClient::ReadPayload(const ObjectRecord& record, const Quarantin
     if (data.empty()) break;
     crc32c = ComputeCrc32c(data.view(), crc32c);
     request.offset += data.size();
-    KASKADE_RETURN_IF_ERROR(WaitForCallback<Status>([&](auto done) { upload.Write(data, done); }));
+    KASKADE_RETURN_IF_ERROR(write_chunk(data));
   }
   if (request.offset == record.size && crc32c == record.crc32c) return {};
   return MakeError(StatusCode::kCorrupted, "the copy on node {} does not match size {} and crc32c {:08x}", holder.node,
                    record.size, record.crc32c);
 }
 
+Result<std::string> QuarantineClient::ReadVersion(const QuarantineItem& item) {
+  Status status = MakeMissingPayloadError();
+  for (const QuarantineItem::Holder& holder : item.holders) {
+    if (holder.lacks_payload) continue;
+    std::string payload;
+    status = ReadPayload(item.version.record, holder, [&](const Bytes& data) {
+      payload += data.view();
+      return Status();
+    });
+    if (status.ok()) return payload;
+  }
+  return status;
+}
+
 Status QuarantineClient::CopyVersion(const QuarantineItem& item, Client& client, const std::string& key,
                                      const Condition& condition) {
   const Result<ObjectInfo> info = MakeObjectInfo(key, item.version.record);
   KASKADE_RETURN_IF_ERROR(info.status());
-  Status status = MakeError(StatusCode::kCorrupted, "no node that answers holds its payload");
+  Status status = MakeMissingPayloadError();
   for (const QuarantineItem::Holder& holder : item.holders) {
     if (holder.lacks_payload) continue;
     const std::shared_ptr<Upload> upload = client.StartUpload(key);
-    status = ReadPayload(item.version.record, holder, *upload);
+    status = ReadPayload(item.version.record, holder, [&](const Bytes& data) {
+      return WaitForCallback<Status>([&](auto done) { upload->Write(data, done); });
+    });
     if (!status.ok()) continue;
     return WaitForCallback<Result<Version>>([&](auto done) { upload->Finish({info->metadata, condition}, done); })
         .status();

@@ -2,6 +2,7 @@
 
 // Rule Q: reads and changes the quarantines of all nodes.
 
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -40,10 +41,13 @@ class QuarantineClient {
   Status DiscardVersions(std::span<const QuarantineItem> items);
   // Writes the put `item` to `key` under `condition`. It tries each holder until one has intact bytes.
   Status CopyVersion(const QuarantineItem& item, Client& client, const std::string& key, const Condition& condition);
+  // Returns the verified payload of `item`, which must fit in memory.
+  Result<std::string> ReadVersion(const QuarantineItem& item);
 
  private:
   Result<QuarantineReply> CallNode(NodeId node, const QuarantineRequest& request);
-  Status ReadPayload(const ObjectRecord& record, const QuarantineItem::Holder& holder, Upload& upload);
+  Status ReadPayload(const ObjectRecord& record, const QuarantineItem::Holder& holder,
+                     const std::function<Status(const Bytes&)>& write_chunk);
 
   AdminClient& admin_;
   const Duration timeout_;

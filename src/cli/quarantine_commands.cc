@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <ranges>
+#include <set>
 
 #include "admin/quarantine_client.h"
 #include "base/log.h"
@@ -9,6 +10,7 @@
 #include "cli/admin_command.h"
 #include "cli/object_format.h"
 #include "cli/restore_command.h"
+#include "cli/s3_restore.h"
 #include "client/object_codec.h"
 #include "kaskade/blocking.h"
 #include "wire/admin_json.h"
@@ -32,9 +34,9 @@ struct QuarantineOptions {
   bool is_confirmed = false;
 };
 
-enum class Outcome : uint8_t { kRestored, kCurrent, kSuperseded, kConflict, kUnverified, kFailed };
+enum class Outcome : uint8_t { kRestored, kCurrent, kSuperseded, kConflict, kUnverified, kInternal, kFailed };
 constexpr auto kOutcomeNames =
-    std::to_array<const char*>({"restored", "current", "superseded", "conflict", "unverified", "failed"});
+    std::to_array<const char*>({"restored", "current", "superseded", "conflict", "unverified", "internal", "failed"});
 
 const char* GetCauseName(QuarantineCause cause) {
   return static_cast<size_t>(cause) < kCauseNames.size() ? kCauseNames[static_cast<size_t>(cause)] : "unknown";
@@ -143,8 +145,24 @@ bool HasContentOfRecord(const ObjectInfo& current, const ObjectRecord& record) {
          metadata.ok() && *metadata == record.metadata;
 }
 
+// Fails if `item` is a multipart object of which a part is neither stored nor in `restored_keys`.
+Status CheckS3Parts(QuarantineClient& quarantine, Client& client, const QuarantineItem& item,
+                    const std::set<std::string>& restored_keys) {
+  const Result<std::vector<std::string>> part_keys = ListS3PartKeys(quarantine, item);
+  KASKADE_RETURN_IF_ERROR(part_keys.status());
+  for (const std::string& key : *part_keys) {
+    if (restored_keys.contains(key)) continue;
+    const auto part = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client.Head(key, done); });
+    if (part.code() == StatusCode::kNotFound)
+      return MakeError(StatusCode::kCorrupted, "its part {} is absent, so it would be unreadable", EscapeText(key));
+    KASKADE_RETURN_IF_ERROR(part.status());
+  }
+  return {};
+}
+
+// The parts of a multipart object precede it in key order, and so are in `restored_keys` even in a dry run.
 Result<Outcome> RestoreVersion(QuarantineClient& quarantine, Client& client, const QuarantineItem& item,
-                               const QuarantineOptions& options) {
+                               const QuarantineOptions& options, const std::set<std::string>& restored_keys) {
   const ObjectRecord& record = item.version.record;
   const bool is_delete = record.kind == EntryKind::kDelete;
   if (is_delete && options.target_key) return MakeError(StatusCode::kInvalidArgument, "a delete has no value to copy");
@@ -157,9 +175,11 @@ Result<Outcome> RestoreVersion(QuarantineClient& quarantine, Client& client, con
   // The current version may lack its payload, and then this is the last copy.
   if (current.ok() && HasContentOfRecord(*current, record) && ReadWholeObject(client, key).ok())
     return Outcome::kCurrent;
+  if (!options.key && MayRemoveS3Data(record, current.ok())) return Outcome::kInternal;
   const bool may_replace =
       current.ok() && !options.target_key && (PrecedesRecord(*current, record) || HasContentOfRecord(*current, record));
   if (current.ok() && !may_replace && !options.overwrites) return Outcome::kConflict;
+  if (!options.target_key) KASKADE_RETURN_IF_ERROR(CheckS3Parts(quarantine, client, item, restored_keys));
   if (options.is_dry_run) return Outcome::kRestored;
   const Condition condition =
       current.ok() ? Condition{Condition::Kind::kVersionEquals, current->version} : Condition{Condition::Kind::kAbsent};
@@ -180,15 +200,21 @@ Status RestoreVersions(const CommandLine& command_line, const AdminSession& sess
   KASKADE_RETURN_IF_ERROR(client.status());
   QuarantineClient quarantine(session.client, session.timeout);
   json result = {{"versions", json::array()}, {"silent_nodes", listing->silent_nodes}};
-  std::vector<QuarantineItem> restored_items;
+  std::set<std::string> restored_keys;
+  std::vector<QuarantineItem> discarded_items;
   Status error;
   for (auto item = listing->items.begin(); item != listing->items.end(); ++item) {
     const ObjectRecord& record = item->version.record;
     const bool is_newest = item + 1 == listing->items.end() || item[1].version.record.key != record.key;
     const Result<Outcome> attempt =
-        is_newest ? RestoreVersion(quarantine, **client, *item, options) : Outcome::kSuperseded;
+        is_newest ? RestoreVersion(quarantine, **client, *item, options, restored_keys) : Outcome::kSuperseded;
     const Outcome outcome = attempt.ok() ? *attempt : Outcome::kFailed;
-    if (outcome <= Outcome::kCurrent) restored_items.push_back(*item);
+    if (outcome <= Outcome::kCurrent) {
+      restored_keys.insert(record.key);
+      // The next command would otherwise take a superseded version for the newest one.
+      const bool is_oldest = item == listing->items.begin() || item[-1].version.record.key != record.key;
+      if (is_oldest) discarded_items.push_back(*item);
+    }
     if (outcome == Outcome::kFailed) error = attempt.status().AddContext(EscapeText(record.key));
     if (outcome == Outcome::kConflict && error.ok()) {
       error = MakeError(StatusCode::kConditionFailed, "{} has a later value; see --as and --overwrite",
@@ -202,9 +228,9 @@ Status RestoreVersions(const CommandLine& command_line, const AdminSession& sess
     }
   }
   // A copy under another key is for an inspection, so the version stays.
-  if (!options.is_dry_run && !options.target_key) KASKADE_RETURN_IF_ERROR(quarantine.DiscardVersions(restored_items));
+  if (!options.is_dry_run && !options.target_key) KASKADE_RETURN_IF_ERROR(quarantine.DiscardVersions(discarded_items));
   if (!error.ok()) result["error"] = error.message();
-  session.PrintResult(result, fmt::format("{} of {} versions {} restored", restored_items.size(), listing->items.size(),
+  session.PrintResult(result, fmt::format("{} of {} versions {} restored", restored_keys.size(), listing->items.size(),
                                           options.is_dry_run ? "would be" : "are"));
   return error;
 }
