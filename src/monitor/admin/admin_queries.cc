@@ -177,6 +177,16 @@ bool IsAnyNodeSilent(const ClusterView& view) {
   return false;
 }
 
+Status CheckWitnessMajority(const MonitorState& state, const std::set<NodeId>& stopped_nodes) {
+  const std::vector<Witness>& witnesses = state.witnesses.nodes;
+  const size_t remaining_count = std::ranges::count_if(witnesses, [&](const Witness& witness) {
+    return state.map.GetNode(witness.node).up && !stopped_nodes.contains(witness.node);
+  });
+  if (witnesses.empty() || remaining_count >= GetWitnessMajority(witnesses.size())) return {};
+  return MakeError(StatusCode::kConditionFailed, "only {} of the {} witnesses would run, so the map could not change",
+                   remaining_count, witnesses.size());
+}
+
 }  // namespace
 
 std::string DescribeMissingQuorum(const ClusterView& view) {
@@ -351,7 +361,7 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
     });
     if (remaining_count < 2) blocking_groups.push_back(group);
   }
-  if (blocking_groups.empty()) return {};
+  if (blocking_groups.empty()) return is_any_up ? CheckWitnessMajority(view.log.GetState(), stopped) : Status();
   return MakeError(StatusCode::kConditionFailed,
                    "{} groups would keep fewer than 2 complete live voters whose disks are neither full nor slow: {}",
                    blocking_groups.size(), FormatFirstIds(blocking_groups));
