@@ -67,3 +67,22 @@ The observations alone end the lead; the floor alone ends the decrease. An obser
 its primary one more lookup. A checkpoint that purges writes one record for each group whose floor rises. Full stores now free all their tombstones.
 
 The client's timestamps for duplicate detection are a separate mechanism, so `test_failover_after_clock_error.py` is unaffected.
+
+## An independent test
+
+**Found: a deleted key could get the second of its old version again.** All absent keys shared one entry among the observations, which expire. With the clock behind a floor in second S, every new key
+got S + 1, and made that entry anew after each expiry. If a purge then raised the floor to S + 1, a key that had been in that second minutes earlier got it again, for up to a second, and `If-Modified-Since` missed the replacement. This came from reading the code; no cluster run hit it.
+
+| Option | Result |
+|---|---|
+| An absent key never shares the floor's second | A full store may purge several times a second, and each purge would add a second to the lead |
+| Give the floor the deadlines of the purged keys | Exact, but the store would have to know the clock |
+| **Each member keeps its group's highest second, and when it first saw that** | Chosen. It never expires, so it cannot be made anew. Followers have it too, so a failover adds no second |
+
+It costs 24 bytes for each group with S3 objects. A member that has restarted knows only the seconds that it has seen since.
+
+| Check | Result |
+|---|---|
+| `test_times_and_listings.py`: pauses, kills and wipes of the primary, purges, and steps of 10 minutes in both directions | No time decreased or stayed for over a second, in 8 seeds of 12 rounds |
+| `test_clock_step_after_purge.py` against that of 0.2.0 | Stricter: `>` for `>=`, no expected failure, and a case with wiped members. All 5 cases fail if the floor is ignored, so each does purge |
+| The lost notice (`LastPageIsRequestedAgainIfItsTimeFloorWasLost`) | Fails without the receiver's check |

@@ -83,6 +83,39 @@ TEST_F(ModificationClockTest, LateRecordFromAClockThatIsFarAheadDoesNotShareItsS
   EXPECT_EQ(PutKey(1), ToMicroseconds(1001s));
 }
 
+// The clock is behind the floor, so all new keys get one second, until the tombstone of one of them is purged.
+TEST_F(ModificationClockTest, AbsentKeyDoesNotShareTheSecondOfAnOldPurgedVersion) {
+  for (int count = 11; count < 60; ++count) {
+    ModificationClock member(clocks_[0]);
+    for (int index = 0; index < count; ++index) {
+      ASSERT_EQ(member.AssignTimeAboveFloor(0, ToMicroseconds(1600s)), ToMicroseconds(1601s));
+      member.AssignTime(0, std::to_string(index), 0);
+      AdvanceClocks(100ms);
+    }
+    ASSERT_EQ(member.AssignTimeAboveFloor(0, ToMicroseconds(1601s)), ToMicroseconds(1602s)) << count;
+  }
+}
+
+TEST_F(ModificationClockTest, FastPurgesAndFailoversCreateNoLead) {
+  PutKey(0);
+  AdvanceClocks(1s);
+  for (size_t index = 0; index < 1000; ++index) {
+    record_.modified_unix_us = members_.at(index / 7 % 2).AssignTimeAboveFloor(0, record_.modified_unix_us);
+    ASSERT_EQ(record_.modified_unix_us, clocks_[0].unix_us);
+    for (ModificationClock& member : members_) member.ObserveRecord(0, record_);
+    AdvanceClocks(30ms);
+  }
+}
+
+TEST_F(ModificationClockTest, FastPurgesDoNotIncreaseTheLeadOfAFloor) {
+  uint64_t floor_unix_us = ToMicroseconds(1060s);
+  for (int index = 0; index < 1000; ++index) {
+    floor_unix_us = members_[0].AssignTimeAboveFloor(0, floor_unix_us);
+    ASSERT_LE(floor_unix_us, clocks_[0].unix_us + ToMicroseconds(62s));
+    AdvanceClocks(30ms);
+  }
+}
+
 TEST_F(ModificationClockTest, ForgottenKeyAdvancesToItsNextSecond) {
   PutKey(1);
   for (int index = 0; index < 8; ++index) members_[1].AssignTime(0, std::to_string(index), 0);

@@ -235,7 +235,7 @@ uint64_t Writer::AssignModificationTime(const WriteRequest& request) {
     return context.modification_clock.AssignTime(replica_.group, request.key, previous->modified_unix_us);
   }
   const uint64_t floor_unix_us = LoadTimeFloor(context.store, replica_.group, context.clock.unix_us);
-  return context.modification_clock.AssignTime(replica_.group, ModificationClock::kAbsentKey, floor_unix_us);
+  return context.modification_clock.AssignTimeAboveFloor(replica_.group, floor_unix_us);
 }
 
 bool Writer::IsBlobReleased(RequestId blob) const {
