@@ -95,6 +95,9 @@ Scans add the ranges that they find, 64 at most for each group, and a put splits
 A loop that lists and deletes is now linear. The first listing after a mass delete, a restart or a change of primary still pays once. Deleted keys that alternate with live ones in over 64 runs are passed
 again, but there a page ends at its limit.
 
+An independent test found no omitted key. Every record enters a table through `RecordTable::Set`, and a deleted group loses its ranges with its table. A unit test writes into a remembered range by
+each mutation of the store; without the split, all its cases fail but the group's return. The store's model test also passes with ranges of a single key, and `test_times_and_listings.py` compares listings through failovers and refills.
+
 ## ListBuckets (cause 6)
 
 A complete index now answers alone, which saves two listings of every group. Only an incomplete one, before the first sweep or after a loss, needs them.

@@ -34,3 +34,20 @@ its removal.
 
 `--bucket` is not bound to a vector, because CLI11 converts the argument `{}` to an empty one. A template that was left
 unexpanded would have created a key for all buckets.
+
+## An independent test
+
+`test_access_by_raw_requests.py` was written apart from the checks, and found no way past them. A key for one prefix tried:
+
+| Area | Attempts |
+|---|---|
+| Names | `%2F`, double encoding, dot segments, backslashes, zero bytes, a leading slash, another case, and virtual hosts |
+| Copies and part copies | The source in a header, in the query, in both, with a version, and in another bucket |
+| Listings | 150 combinations of listing, marker and delimiter; a repeated or capitalized `prefix` |
+| Uploads and batches | The IDs of other keys and buckets on all five operations; 207 keys in one delete; two keys in one element |
+| Presigned URLs and forms | Another key, host or copy source; file names with directories; use after the key's revocation |
+| Reloads | A BOM, CRLF and CR; UTF-16, a wrapped line, a trailing comment, a repeated key, and a missing file |
+| Access log | Quotes, line breaks, escape sequences and invalid UTF-8 in each field that a client controls |
+
+Two traps remain by design. A space in a hand-written prefix starts a further scope, so `clips/my videos` also reaches the bucket `videos`; `gateway-key` encodes it. And a key for a whole bucket
+can remove its policy and CORS rules by deleting the bucket once it is empty.

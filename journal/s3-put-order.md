@@ -39,3 +39,10 @@ one: 10 of 12 puts of one key failed on a slow link. Counting every waiter as se
 each of its puts. A waiter now has the state of the put that it waits for.
 
 With the change, 0 of 10 playlists were stale in the same setup, on a loaded machine. The rate of one contended key was not measured.
+
+## An independent test
+
+No acknowledged put was lost. A put registers only if it is unconditional, takes its turn only after its body is verified, and supersedes others only after its commit and the check of its bucket.
+`test_put_order.py` has a later put with a wrong digest, a failed condition, too much metadata, and a commit that times out. `test_overtaken_puts_are_linearizable` checks a history of one key on 4 threads while the gateway is killed.
+
+That history did *not* catch a mutant that supersedes before the commit: the committing put's outcome is unknown, so the checker may apply it. The test of the timeout catches it.

@@ -7,7 +7,8 @@ import subprocess
 import pytest
 
 from cluster.harness import fetch_metrics, wait_until
-from s3.endpoint import create_certificate, find_free_port, format_header, run_gateway
+from promises.faults import apply_faults
+from s3.endpoint import Endpoint, create_certificate, find_free_port, format_header, run_gateway
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +37,22 @@ def test_put_whose_body_ends_last_wins(s3_cluster, s3, bucket, tmp_path, has_tls
                     connection.sendall(b"%02d-%d" % (round_index, index))
                 assert {connection.recv(12) for connection in connections} == {b"HTTP/1.1 200"}
             assert s3.get_object(Bucket=bucket, Key="playlist")["Body"].read() == b"%02d-7" % round_index
+
+
+def test_put_whose_commit_fails_overtakes_nothing(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, s3=True)
+    Endpoint.from_cluster(cluster).create_client().create_bucket(Bucket="live")
+    with run_gateway(cluster, "--request-timeout-s=2", thread_count=4) as (gateway, _):
+        with contextlib.ExitStack() as stack:
+            connections = [stack.enter_context(gateway.connect()) for _ in range(8)]
+            headers, _ = gateway.sign_request("PUT", "/live/a", {"Content-Length": "4", "Expect": "100-continue"})
+            for connection in connections:
+                connection.sendall(format_header("PUT", "/live/a", headers))
+                assert connection.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+            apply_faults(cluster, "pause", 0, 1, 2)
+            for connection in connections:
+                connection.sendall(b"data")
+            assert {int(connection.recv(12)[9:]) for connection in connections} <= {500, 503}
 
 
 @pytest.mark.parametrize("later_headers, expected_status", [
