@@ -14,6 +14,7 @@ real uploads, and an ordinary body read takes a 256 KiB buffer. So they are read
 At first that text was outside the memory budget, and so was the reader's copy of each 256 KiB read of the file: by the code, up to 0.5 MiB for each connection. Now the reader copies 8 KiB
 at a time into one buffer of 28 KiB, and the connection reserves 96 KiB for that and the fields, as it does for a large header. The request's own reservation cannot serve, since
 a request holds nothing while it waits for its upload's memory. Unsigned forms can fill only the connections' share, as idle connections can.
+On a loaded machine, a form with 128 MiB then cost the gateway 360 to 390 ms of CPU in 3 runs, and a put 330 ms.
 
 The size of the file is unknown, which would reserve 7.25 MiB for a thumbnail. The form's `Content-Length` serves as an upper bound.
 `content-length-range` is enforced as the bytes arrive, and the end of the file is reported only after the form's last boundary.
