@@ -50,4 +50,4 @@ It found no fork, and three ways to stop all epochs. The model has none of these
 | 3 of 30,000 | A new leader named a witness whose file ID it had not heard yet. That one counted as empty, and one real wipe then exceeded f. |
 | 2 of 30,000 | A `rebuild-map` that arrived just before the quorum timed out was queued as an ordinary change, and each repetition renewed it there. |
 
-The simulator ran 55 seeds per core-second before and 42 after, on a loaded machine.
+The simulator ran 55 seeds per core-second before, and 42 to 63 after, depending on the machine's other load.

@@ -46,7 +46,10 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
   } else {
     overriding_operator_.emplace(cluster);
   }
-  if (environment_.scenario.restores_site) site_restore_.emplace(cluster);
+  if (environment_.scenario.restores_site) {
+    site_restore_.emplace(cluster);
+    DeclareLostPeriodically({});  // The monitors may detect the rollback of several voters of a group.
+  }
   if (environment_.scenario.trusts_disks) trusting_operator_.emplace(cluster);
   if (environment_.scenario.unmounts_disks) unmounted_disks_.emplace(cluster, damage_);
 }

@@ -14,8 +14,8 @@ Invariants::Invariants(Cluster& cluster) : cluster_(cluster), logs_(cluster.envi
 }
 
 void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const LogEntry& entry) {
-  if (node == cluster_.late_node) return;  // It may still apply entries of the abandoned history.
   last_copies_.HandleApply(node, group, entry);
+  if (node == cluster_.late_node) return;  // It may still apply entries of the abandoned history.
   if (IsLost(group)) return unchecked_entries_.push_back({node, group, lineage, entry.record});
   CommittedLog& log = logs_[group];
   if (entry.index() <= log.GetLastPosition().index) {

@@ -21,7 +21,7 @@ OverridingOperator::OverridingOperator(Cluster& cluster) : cluster_(cluster) {
 
 void OverridingOperator::OverridePeriodically() {
   Environment& environment = cluster_.environment;
-  is_needed_ |= cluster_.HasExcessWitnessLoss();
+  is_needed_ |= cluster_.HasExcessWitnessLoss() || cluster_.late_node != kNoNode;
   const auto lacks_quorum = [](const MonitorProcess& process) {
     return process.IsRunning() && process.GetMonitor()->GetMapStoreHealth().state == MapStoreState::kNoQuorum;
   };

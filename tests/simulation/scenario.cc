@@ -300,7 +300,7 @@ void FocusOnBallots(KeyedRandom& random, Scenario& scenario) {
   scenario.monitor.store_read_interval = random.DrawDuration(20ms, 200ms);
 }
 
-// No other disk is damaged, so that no operator must declare a loss.
+// The map forks, and no other disk is damaged.
 void FocusOnSiteRestore(Scenario& scenario) {
   scenario.restores_site = true;
   scenario.unmounts_disks = scenario.trusts_disks = false;
