@@ -68,7 +68,7 @@ The files are in `tests/cluster`, and share `restores.py`. Names lack the prefix
 | `late_nodes_after_rebuild`: `…stop_the_monitors` | `late_nodes_of_an_abandoned_history_quarantine_its_write` | Quarantine. By design they stop nothing. |
 | `rebuild_after_two_etcd_losses` (6, 15) | `an_override_after_a_second_loss…`, `a_second_loss_of_etcd_keeps_the_write…` | Wait, and `rebuild-map` serves the write. No order of the epochs is skipped. |
 
-`holds_after_etcd_election` is now `etcd_election`, and `put_timeout_in_held_group` is `put_timeout_in_waiting_group`. Both are unchanged. `undetected_divergence` overrides the quorum of its two restarted nodes.
+`holds_after_etcd_election` is now `etcd_election`, and `put_timeout_in_held_group` is `put_timeout_in_waiting_group`. Both are unchanged. `promises/unreadable_index_at_start` has lost the mark of issue 50. `undetected_divergence` overrides the quorum of its two restarted nodes.
 
 ## What the new forms found
 

@@ -163,6 +163,24 @@ def test_old_servers_are_refused_at_version_2_and_old_clients_at_version_3(selec
         assert deployment.run_json("finish-upgrade") == {"cluster_version": 3, "refused_clients": []}
 
 
+def test_a_cluster_without_takeovers_reaches_version_2(select_release):
+    """Its epochs have never jumped to the range of ballots."""
+    with Deployment() as deployment:
+        deployment.create(GROUP_COUNT)
+        deployment.config_path.write_text("takeover = false\n" + deployment.config_path.read_text())
+        deployment.start_etcd()
+        deployment.start_servers()
+        assert deployment.run_json("wait-clean")["epoch"] < 1 << 48
+        with deployment.run_verified_load():
+            select_release("new")
+            upgrade_monitors(deployment)
+            for rack in range(3):
+                upgrade_rack(deployment, rack)
+            wait_until(lambda: get_cluster_version(deployment) == 2, "cluster version 2")
+            assert deployment.run_json("wait-clean")["epoch"] >= FIRST_WIDE_EPOCH
+            kill_node(deployment, 0)
+
+
 def test_a_new_cluster_starts_at_version_3(deployment, select_release):
     assert b"cluster version 3 needs 0.3.0" in deployment.run("ls", check=False).stderr
     select_release("new")

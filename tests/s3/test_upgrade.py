@@ -1,7 +1,10 @@
 """Data that the gateway of KASKADE_RELEASED_BINARY stored, and both gateways side by side."""
 
+import pytest
+from botocore.exceptions import ClientError
+
 from cluster.harness import wait_until
-from cluster.releases import requires_release
+from cluster.releases import requires_release, upgrade_monitors
 from s3.endpoint import Endpoint, expect_error, run_gateway, start_upload
 
 pytestmark = requires_release
@@ -51,3 +54,27 @@ def test_buckets_objects_and_uploads_of_the_release(select_release, start_cluste
                 s3.put_object(Bucket="idle", Key="key", Body=b"")
         wait_until(lambda: len(cluster.run("ls", ".s3/c/").stdout.split()) == 3 * 8, "the copies of all buckets")
         assert read_bucket(new) == expected
+
+
+def test_an_old_gateway_serves_at_version_2_and_names_the_cause_at_version_3(select_release, start_cluster):
+    cluster = start_cluster(nodes=3, s3=True)
+    old = Endpoint.from_cluster(cluster).create_client()
+    old.create_bucket(Bucket="clips")
+    completion = prepare_completion(old, "multi")
+    upgrade_monitors(cluster, select_release)
+    for node in range(3):
+        for action in ("stop", "restart"):
+            cluster.apply_fault(action, f"node:{node}")
+        cluster.wait_until_clean()
+    wait_until(lambda: cluster.run_json("status")["cluster_version"] == 2, "cluster version 2")
+    old.complete_multipart_upload(**completion)
+    old.put_object(Bucket="clips", Key="single", Body=b"single")
+    expected = {key: key.encode() for key in ("single", "multi")}
+    assert read_bucket(old) == expected
+
+    assert len(cluster.run_json("finish-upgrade", "--yes")["refused_clients"]) == 1
+    cluster.wait_until_clean()
+    with pytest.raises(ClientError, match="cluster version 3 needs 0.3.0 or later"):
+        old.put_object(Bucket="clips", Key="single", Body=b"refused")
+    with run_gateway(cluster) as (endpoint, _):
+        assert read_bucket(endpoint.create_client()) == expected
