@@ -75,3 +75,6 @@ The files are in `tests/cluster`, and share `restores.py`. Names lack the prefix
 - Issue 15 was not ended by the witnesses alone. After the override had chosen the second history, the monitor still held the durable sequences of the first, and gave both intact stores new generations. It now forgets them.
 - The design expected `rebuild-map` to keep the history that two of three witnesses hold. A witness learns that an epoch is certified only with the next request, up to 200 ms later. If the second history had one epoch, and ended within that time,
   its witnesses still have the common ancestor as their base, and accept the first history without an override. That follows a false confirmation, so it is within the limits, and a test expects the write in quarantine.
+- That test then failed in one run of four. If one of those two nodes counted as rolled back and the other only as diverged, the group could not peer, and `declare-lost` found nothing to restart. A copy without a lineage is inspected as an empty log of
+  lineage 0, which is the lineage of most groups. The reply now marks it with a gauge; another value in the field would make the programs of 0.2.0 rank that copy highest.
+  Its unit test showed that a diverged copy could also outrank the intact voter by its records. It now yields to a whole log, as a damaged copy does.

@@ -25,7 +25,7 @@ constexpr Duration kRetryInterval = 100ms;
 bool IsDamaged(const GroupInspection& copy) { return copy.lineage == kDamagedLineage; }
 
 // Whether too few voters have a history for `row` ever to peer, although their stores exist (rule O).
-bool LacksHistory(const ClusterMap& remaining, const GroupRow& row, const Copies& copies) {
+bool LacksHistory(const ClusterMap& remaining, const GroupRow& row, const Copies& copies, const Replies& replies) {
   size_t reporter_count = 0;
   bool is_any_unknown = false;
   LogPosition best_intact;
@@ -37,7 +37,8 @@ bool LacksHistory(const ClusterMap& remaining, const GroupRow& row, const Copies
     if (found == copies.end() || found->second.row_version.value() < row.lineage) {
       ++reporter_count;
       is_any_unknown = true;
-    } else if (const GroupInspection& copy = found->second; copy.lineage == row.lineage) {
+    } else if (const GroupInspection& copy = found->second;
+               copy.lineage == row.lineage && !HasGroupGauge(replies.at(voter.node), copy.group, kNoLineageGauge)) {
       ++reporter_count;
       best_intact = std::max(best_intact, copy.last);
     } else if (!IsDamaged(copy)) {
@@ -67,13 +68,13 @@ std::optional<LostGroup> RankSurvivors(GroupId group, const GroupRow& row, const
     if (survivor.last.index > 0) lost.survivors.push_back(survivor);
   }
   if (IsBlockingSet(reporter_count, row)) return std::nullopt;
-  // A damaged copy may lack any record, so it yields to a whole log of its lineage, but not to a fragment. Terms
-  // order the earlier lineages, and a copy that is being rebuilt no longer knows its own.
+  // A damaged or forked copy may lack any record, so it yields to a whole log of its lineage, but not to a fragment.
+  // Terms order the earlier lineages, and a copy that is being rebuilt no longer knows its own.
   std::ranges::stable_sort(lost.survivors, std::greater(), [&](const GroupInspection& copy) {
     const bool is_current =
         IsDamaged(copy) ? copy.last.term + 1 >= row.lineage || copy.last.term == 0 : copy.lineage >= row.lineage;
-    return std::tuple(!IsDamaged(copy) || !has_complete_copy, is_current, copy.last, !IsDamaged(copy),
-                      ~copy.missing_count);
+    const bool is_suspect = IsDamaged(copy) || HasGroupGauge(replies.at(copy.member.node), group, kForkedCopyGauge);
+    return std::tuple(!is_suspect || !has_complete_copy, is_current, copy.last, !IsDamaged(copy), ~copy.missing_count);
   });
   if (lost.survivors.empty()) return lost;
   const GroupInspection& best = lost.survivors[0];
@@ -256,7 +257,7 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
     const Copies& copies = copies_by_group[group];
     const std::vector<NodeId> members = ListMemberNodes(row);
     const bool has_stores = remaining.CanEverPeer(row) && !remaining.HasLostLineageSource(row);
-    if (!has_stores || LacksHistory(remaining, row, copies)) {
+    if (!has_stores || LacksHistory(remaining, row, copies, replies)) {
       KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, members, lost_nodes, group));
       stopped_groups[group] = has_stores;
     } else if (!lost_nodes.empty()) {  // A node that the row omits may hold payloads as a former member.

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "replication/quarantine/drop_guard.h"
 #include "support/node/scripted_cluster.h"
 #include "wire/copy_progress.h"
 
@@ -92,18 +93,22 @@ INSTANTIATE_TEST_SUITE_P(Learners, UnfinishedCatchUpTest, testing::Values(2, 3))
 // Node 1 is destroyed, and node 0 returns with a damaged copy.
 class DamagedSurvivorTest : public testing::Test {
  protected:
-  void RestartWithDamage(NodeId node) {
+  void RestartWithDamage(NodeId node, Epoch lineage = kDamagedLineage) {
+    if (lineage == kNoLineage) {
+      WriteForkMark(cluster_.GetStore(node), 0);
+      cluster_.RunFor(2s);
+    }
     MemoryImage image = cluster_.GetStore(node).GetImage();
-    image.groups.at(0).snapshot.lineage = kDamagedLineage;
+    image.groups.at(0).snapshot.lineage = lineage;
     ++image.identity.boot_count;
     cluster_.Crash(node);
     cluster_.RollBack(node, std::move(image));
     cluster_.Restart(node);
   }
 
-  std::vector<LostGroup> AssessLossOfNode1() {
+  std::vector<LostGroup> AssessLossOfNode1(Epoch lineage_of_node_0 = kDamagedLineage) {
     cluster_.Crash(1);
-    RestartWithDamage(0);
+    RestartWithDamage(0, lineage_of_node_0);
     const Result<LossAssessment> assessment = AssessLoss(client_, cluster_.map(), {1}, 1s);
     EXPECT_TRUE(assessment.ok()) << assessment.status().message();
     return assessment->groups;
@@ -116,6 +121,14 @@ class DamagedSurvivorTest : public testing::Test {
 TEST_F(DamagedSurvivorTest, NeedsNoRestartBesideACopyThatIsAsNew) {
   Put(cluster_, "key", "value");
   EXPECT_TRUE(AssessLossOfNode1().empty());
+}
+
+TEST_F(DamagedSurvivorTest, DivergedCopyIsNoVoterOfTheFirstLineage) {
+  Put(cluster_, "key", "value");
+  cluster_.Isolate(2);
+  const LostGroup lost = AssessLossOfNode1(kNoLineage).at(0);
+  EXPECT_EQ(lost.survivors.at(0).member.node, 2);
+  EXPECT_TRUE(lost.lacks_history);
 }
 
 TEST_F(DamagedSurvivorTest, YieldsToAnOlderIntactCopy) {

@@ -17,6 +17,16 @@ namespace kaskade {
 inline constexpr const char* kNewestRecordGauges = "newest_record";
 // The last durable entry of a log with the lineage of its row. Only a reply that has an unsynced group carries them.
 inline constexpr const char* kDurableEntryGauges = "durable_entry";
+// Occurs once for each requested group whose copy has diverged or is being rebuilt. Its value is the group. The
+// GroupInspection shows such a copy as an empty log of lineage 0.
+inline constexpr const char* kNoLineageGauge = "group_without_lineage";
+// Likewise, if the copy may hold records of another history than its group's.
+inline constexpr const char* kForkedCopyGauge = "group_with_forked_copy";
+
+inline bool HasGroupGauge(const InspectReply& reply, GroupId group, const char* name) {
+  return std::ranges::any_of(reply.gauges,
+                             [&](const Counter& gauge) { return gauge.value == group && gauge.name == name; });
+}
 
 inline std::string MakePositionGaugeName(GroupId group, const char* name, const char* field) {
   return "group_" + std::to_string(group) + "_" + name + "_" + field;

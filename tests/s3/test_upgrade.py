@@ -56,6 +56,7 @@ def test_buckets_objects_and_uploads_of_the_release(select_release, start_cluste
         assert read_bucket(new) == expected
 
 
+@pytest.mark.long  # The refused request waits for the gateway's timeout.
 def test_an_old_gateway_serves_at_version_2_and_names_the_cause_at_version_3(select_release, start_cluster):
     cluster = start_cluster(nodes=3, s3=True)
     old = Endpoint.from_cluster(cluster).create_client()

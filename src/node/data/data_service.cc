@@ -23,6 +23,7 @@
 #include "replication/group_table.h"
 #include "replication/log/term_ends.h"
 #include "replication/membership/copy_release.h"
+#include "replication/quarantine/drop_guard.h"
 #include "replication/quarantine/quarantine_server.h"
 #include "store/time_floor.h"
 #include "wire/copy_progress.h"
@@ -273,6 +274,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
       if (group == nullptr || !inspected_groups.insert(group_id).second) continue;
       reply.groups.push_back(group->Inspect());
       if (group->replica().log.FindDamagedAfter(0) != nullptr) reply.gauges.push_back({kDamagedTailGauge, group_id});
+      if (group->replica().log.lineage() == kNoLineage) reply.gauges.push_back({kNoLineageGauge, group_id});
+      if (MayHoldForkedWrites(group->replica())) reply.gauges.push_back({kForkedCopyGauge, group_id});
       const std::optional<LogPosition> newest = FindRecordPastLog(group->replica());
       if (newest && !KASKADE_PLANTED_BUG("ignore_unfinished_catch_up")) {
         AddPositionGauges(reply, group_id, kNewestRecordGauges, *newest);
