@@ -50,16 +50,17 @@ The monitor needs no flag in etcd for "certified": only a certified epoch is ext
 - **Status can rely on the map.** Without a quorum no epoch marks a node down, so idle groups with one live voter counted as serving. The leader now applies its own verdicts to its reports.
 - **A witness that sends heartbeats can vote.** An override named one whose disk hung, and the map stopped again at once. Silent and slow witnesses no longer count as running.
 
-## Not done: a start that ends before its registration
+## A start that ends before its registration
 
-A repeated boot request gets the same reply, and the certified history no longer forgets a boot. But a start that has raised the boot count and then ends still voids the proof of its intact disk, which remains a known issue.
+A start that had raised the boot count and then ended voided the proof of its intact disk. That becomes likelier if nodes wait for a quorum. The certified history never forgets a boot, which makes a repetition safe.
 
 | Option | Problem |
 |---|---|
 | Carry the proof to the next count | An image of an earlier stop, started twice, passes the monitors' check with a proof |
 | Raise the count only after the reply | A start that ends between the two looks like a rollback, and loses its generation, which is worse |
 | Let the monitors compare the proof's boot with their ledger | Damage voids a proof by raising the count by 2, and monitors of 0.2.0 would ignore the comparison |
-| Mark the count as unused until the first mutation, reuse it, and raise it if the monitors refuse it | Looks sound, and needs no new message. It costs three more syncs in each start, and changes rule O, so it needs the model first. |
+| Mark the count as unused, and clear the mark before the first mutation | Three more syncs in each start |
+| **Store the sequence with the count; if it is unchanged, ask with the same count** | Chosen. If the monitors accept it, no earlier process has served, so it equals one long start. If they refuse, the node raises the count and has no proof, as before. No message changes. The simulator runs it; the models treat a boot as one step. |
 
 ## Cost
 

@@ -54,6 +54,7 @@ class NodeImpl final : public Node, private ControlPlane {
             options_, clock, network, [this](const MapDelta& delta) { HandleMapDelta(delta); },
             [this](GroupId group) { return data_service_ && data_service_->HoldsGroup(group); },
             [this](const MapDelta& delta) { return data_service_ && data_service_->SkipsKnownRow(delta); }),
+        has_reused_boot_count_(store.ReuseBootCount()),
         disk_trust_(store, proof_memory),
         recovered_groups_(store.TakeRecoveredGroups()),
         epoch_mark_(clock, store),
@@ -235,6 +236,13 @@ class NodeImpl final : public Node, private ControlPlane {
         if (GetMap().GetNode(options_.id).incarnation == incarnation_) HandleMapDelta({});
         return;
       case BootReply::Outcome::kRolledBack:
+        if (std::exchange(has_reused_boot_count_, false)) {
+          // That start has registered, and a copy of this store may have served since.
+          KASKADE_COVER("node.reused_boot_count_refused");
+          if (!KASKADE_PLANTED_BUG("keep_proof_of_registered_boot")) disk_trust_.DiscardProof();
+          store_.RaiseBootCount();
+          return RestartBoot();
+        }
         KASKADE_COVER("node.boot_rolled_back");
         store_.RenewStoreId();
         return RestartBoot();
@@ -326,6 +334,7 @@ class NodeImpl final : public Node, private ControlPlane {
   std::set<PeerId> disconnected_monitors_;  // Those not heard from since a disconnect.
   MapFollower map_follower_;
 
+  bool has_reused_boot_count_;  // Rule O: it repeats the boot of a start that may not have registered.
   DiskTrust disk_trust_;
   std::vector<StoredGroup> recovered_groups_;  // Until the data service takes them.
   EpochMark epoch_mark_;

@@ -273,6 +273,24 @@ TEST_F(NodeTest, RestartsAfterAnAbandonedEpochAndRegistersWithoutItsLogs) {
   node_.reset();
 }
 
+TEST_F(NodeTest, RepeatsAnAbortedBootWithItsProofUnlessThatHasRegistered) {
+  Boot();
+  node_.reset();
+  MemoryStore aborted_store(store_.GetImage(), {});
+  MemoryStore store(aborted_store.GetImage(), {});
+  node_ = Node::Create(options_, clock_, store, proof_memory_, witness_, *this);
+  node_->Poll();
+  const BootRequest repeated_request = TakeSent<BootRequest>(MakeMonitorPeer(1)).at(0);
+  EXPECT_EQ(repeated_request.boot_count, aborted_store.GetIdentity().boot_count);
+  EXPECT_NE(GetDiskProofScope(repeated_request), DiskProofScope::kNone);
+  ReplyToBoot(BootReply::Outcome::kRolledBack);
+  const BootRequest request = TakeSent<BootRequest>(MakeMonitorPeer(1)).at(0);
+  EXPECT_EQ(request.boot_count, repeated_request.boot_count + 1);
+  EXPECT_EQ(request.store_id, repeated_request.store_id);
+  EXPECT_EQ(GetDiskProofScope(request), DiskProofScope::kNone);
+  node_.reset();
+}
+
 TEST_F(NodeTest, ConfirmsBootAtOnce) {
   ReplyToBoot(BootReply::Outcome::kConfirm);
   EXPECT_THAT(TakeSent<BootRequest>(), ElementsAre(testing::Field(&BootRequest::confirmed_incarnation, kIncarnation)));

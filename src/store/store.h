@@ -113,6 +113,11 @@ class Store {
   virtual StoreIdentity GetIdentity() const = 0;
   // Chooses a new store ID, durably before it returns. The data stays.
   virtual void RenewStoreId() = 0;
+  // If the previous open took its boot count only to ask for registration, and nothing has changed the store since,
+  // this one takes the same count, and the result is true. Call it before any mutation.
+  virtual bool ReuseBootCount() = 0;
+  // Takes the next boot count after all, durably before it returns.
+  virtual void RaiseBootCount() = 0;
   // Returns the groups found at open. Call it once.
   virtual std::vector<StoredGroup> TakeRecoveredGroups() = 0;
 

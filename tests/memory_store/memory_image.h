@@ -44,6 +44,7 @@ struct MemoryImage {
   StoreIdentity identity;
   Sequence sequence = 0;
   std::map<GroupId, MemoryGroup> groups;
+  std::pair<uint64_t, Sequence> opened_state = {0, 1};  // The boot count and the sequence at the latest open.
 
   const MemoryGroup* FindGroup(GroupId group) const;
 };

@@ -17,7 +17,8 @@ double MapToUnitInterval(uint64_t bits) { return static_cast<double>(bits >> 11)
 MemoryStore::MemoryStore(MemoryImage image, const MemoryStoreOptions& options)
     : options_(options), random_(options.seed), image_(std::move(image)), requested_sequence_(image_.sequence) {
   if (image_.identity.store_id == 0) RenewStoreId();
-  ++image_.identity.boot_count;
+  may_reuse_boot_count_ = image_.opened_state == std::pair(image_.identity.boot_count, image_.sequence);
+  image_.opened_state = {++image_.identity.boot_count, image_.sequence};
   durable_image_ = image_;
   for (const auto& [id, group] : image_.groups) {
     recovered_groups_.push_back({id, group.snapshot, {group.tail.begin(), group.tail.end()}});
@@ -25,6 +26,12 @@ MemoryStore::MemoryStore(MemoryImage image, const MemoryStoreOptions& options)
 }
 
 void MemoryStore::RenewStoreId() { image_.identity.store_id = durable_image_.identity.store_id = random_() | 1; }
+
+bool MemoryStore::ReuseBootCount() {
+  if (!std::exchange(may_reuse_boot_count_, false)) return false;
+  for (MemoryImage* image : {&image_, &durable_image_}) image->opened_state.first = --image->identity.boot_count;
+  return true;
+}
 
 bool MemoryStore::DrawFlag(double probability) { return MapToUnitInterval(random_()) < probability; }
 

@@ -59,6 +59,8 @@ class MemoryStore : public Store {
 
   StoreIdentity GetIdentity() const override { return image_.identity; }
   void RenewStoreId() override;
+  bool ReuseBootCount() override;
+  void RaiseBootCount() override { durable_image_.identity.boot_count = ++image_.identity.boot_count; }
   std::vector<StoredGroup> TakeRecoveredGroups() override { return std::exchange(recovered_groups_, {}); }
 
   void AppendEntry(GroupId group, const LogEntry& entry) override;
@@ -149,6 +151,7 @@ class MemoryStore : public Store {
   std::mt19937_64 random_;
   MemoryImage image_;
   MemoryImage durable_image_;
+  bool may_reuse_boot_count_ = false;
   std::deque<PendingChange> pending_changes_;
   Sequence requested_sequence_ = 0;
   std::vector<StoredGroup> recovered_groups_;

@@ -7,10 +7,8 @@ import time
 import pytest
 
 from cluster.harness import run_kaskade, wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.faults import apply_faults, apply_monitor_faults, override_witness_quorum
-
-REASON = "a node counts its boot before its first request to register, and renews its proof only after the reply"
 
 
 def stop_before_registration(cluster, delay_s=0):
@@ -42,7 +40,7 @@ def start_with_address_in_use(cluster, node=0, start_count=1):
         None,
         stop_before_registration,
         start_with_address_in_use,
-        pytest.param(stop_during_registration, marks=mark_known_issue(REASON, is_certain=False)),
+        stop_during_registration,
     ],
 )
 def test_two_voters_serve_after_an_aborted_start(start_cluster, abort_start):
@@ -61,3 +59,27 @@ def test_two_voters_serve_after_an_aborted_start(start_cluster, abort_start):
         cluster.wait_for_node(node, up=is_up)
     result = cluster.run("get", "key", "-", "--timeout-s", 10, check=False)
     assert_promise(result.stdout == b"value", cluster.run("explain", 0, check=False).stdout)
+
+
+def test_copy_from_an_aborted_start_has_no_proof_once_its_boot_has_registered(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1)
+    cluster.put_object("key", b"old")
+    cluster.wait_until_clean()
+    apply_monitor_faults(cluster, "stop")
+    apply_faults(cluster, "stop", 0, 1, 2)
+    stop_during_registration(cluster)
+    apply_faults(cluster, "snapshot", 0)
+    apply_monitor_faults(cluster, "restart")
+    apply_faults(cluster, "restart", 0, 1)
+    override_witness_quorum(cluster)
+    cluster.put_object("key", b"new")
+    apply_monitor_faults(cluster, "kill")
+    apply_faults(cluster, "power-loss", 0, 1)
+    apply_faults(cluster, "rollback", 0)
+    apply_monitor_faults(cluster, "restart")
+    apply_faults(cluster, "restart", 0, 2)
+    override_witness_quorum(cluster)
+    result = cluster.run("get", "key", "-", "--timeout-s", 10, check=False)
+    assert_promise(result.returncode != 0, result.stdout)
+    apply_faults(cluster, "restart", 1)
+    assert cluster.get_object("key") == b"new"

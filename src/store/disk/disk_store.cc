@@ -85,7 +85,25 @@ class JournaledStore final : public DiskStore {
 
   StoreIdentity GetIdentity() const override { return identity_; }
 
-  void CountBoot() override { context_.RequireOk(state_.CountBootOnce()); }
+  void CountBoot() override {
+    if (!std::exchange(state_.is_boot_counted, true)) context_.RequireOk(context_.identity->CountBoot(state_.sequence));
+  }
+
+  bool ReuseBootCount() override {
+    const IdentityRecord record = context_.identity->GetRecord();
+    if (state_.is_boot_counted || record.request_sequence != state_.sequence) return false;
+    // A copy of this store may have served with that count. Its proof must not fit once this one has as many mutations.
+    context_.RequireOk(context_.identity->RenewBootNonce());
+    state_.is_boot_counted = true;
+    previous_boot_nonce_ = record.previous_boot_nonce;
+    CopyIdentity();
+    return true;
+  }
+
+  void RaiseBootCount() override {
+    context_.RequireOk(context_.identity->CountBoot());
+    CopyIdentity();
+  }
 
   uint64_t GetPreviousBootNonce() const override { return previous_boot_nonce_; }
   uint64_t GetBootNonce() const override { return context_.identity->GetRecord().boot_nonce; }

@@ -26,6 +26,22 @@ TEST_F(OpenTest, RepeatsAnUncountedBootOnlyWithoutAMutation) {
   EXPECT_EQ(open_and_get_boot_count(), 2);
 }
 
+TEST_F(OpenTest, ReusesTheCountOfABootRequestOnlyWithoutAMutation) {
+  Reopen();
+  const uint64_t first_nonce = store_->GetBootNonce();
+  Reopen();
+  const uint64_t aborted_nonce = store_->GetBootNonce();
+  ASSERT_TRUE(store_.Open(options_, /*counts_boot=*/false).ok());
+  ASSERT_TRUE(store_->ReuseBootCount());
+  EXPECT_EQ(store_->GetIdentity().boot_count, 2);
+  EXPECT_EQ(store_->GetPreviousBootNonce(), first_nonce);
+  EXPECT_NE(store_->GetBootNonce(), aborted_nonce);
+  store_.AppendAndApply(0, MakeDelete(1, "key"));
+  ASSERT_TRUE(store_.Open(options_, /*counts_boot=*/false).ok());
+  EXPECT_FALSE(store_->ReuseBootCount());
+  EXPECT_EQ(store_->GetIdentity().boot_count, 3);
+}
+
 TEST_F(OpenTest, CopiesWithEqualBootCountsHaveDifferentNonces) {
   Reopen();
   const uint64_t first_nonce = store_->GetBootNonce();

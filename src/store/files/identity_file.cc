@@ -150,9 +150,16 @@ Status IdentityFile::WriteUnchangedRecord() {
   return WriteRecord();
 }
 
-Status IdentityFile::CountBoot() {
+Status IdentityFile::CountBoot(std::optional<Sequence> request_sequence) {
   const std::lock_guard lock(mutex_);
   ++record_.boot_count;
+  record_.previous_boot_nonce = std::exchange(record_.boot_nonce, GenerateRandomId());
+  record_.request_sequence = request_sequence;
+  return WriteRecord();
+}
+
+Status IdentityFile::RenewBootNonce() {
+  const std::lock_guard lock(mutex_);
   record_.boot_nonce = GenerateRandomId();
   return WriteRecord();
 }

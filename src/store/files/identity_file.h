@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "store/files/file_system.h"
@@ -26,6 +27,9 @@ struct IdentityRecord {
   bool index_damaged = false;
   // Random for each `boot_count`, which copies of a store can reach independently. 0 if an older release wrote it.
   uint64_t boot_nonce = 0;
+  uint64_t previous_boot_nonce = 0;  // Of the count before `boot_count`.
+  // The store's sequence when `boot_count` was taken, if that was for a boot request and not for a mutation.
+  std::optional<Sequence> request_sequence;
 };
 
 // Holds the directory's lock and its identity. Thread-safe.
@@ -41,7 +45,8 @@ class IdentityFile {
   // Each change is durable on return.
   Status RaiseFormatVersion(uint32_t version);
   Status WriteUnchangedRecord();
-  Status CountBoot();
+  Status CountBoot(std::optional<Sequence> request_sequence = std::nullopt);
+  Status RenewBootNonce();
   Status RenewStoreId();
   Status SetIndexDamaged(bool damaged);
   // Writes all copies again, to new files if the old ones are gone.
