@@ -96,7 +96,7 @@ std::string FormatClusterVersion(const json& status) {
       servers[kMaxListedServers - 1] = fmt::format("{} more", servers.size() - kMaxListedServers + 1);
       servers.resize(kMaxListedServers);
     }
-    text += servers.empty() ? "; it rises to 2 once most nodes run"
+    text += servers.empty() ? "; it rises to 2 once most nodes, and at least 3, run on disks that are not full"
                             : fmt::format("; it rises to 2 once these run release 0.3.0: {}", fmt::join(servers, ", "));
   }
   return EscapeText(text);

@@ -51,7 +51,9 @@ struct MonitorOptions {
   // Rule E.
   Duration witness_retry_interval = 200ms;   // Of unanswered requests. Idle witnesses also learn an epoch after it.
   Duration witness_timeout = 1s;             // A witness that takes longer is reported as missing.
-  Duration witness_replacement_delay = 30s;  // After this time down, a witness is replaced and a monitor dropped.
+  Duration witness_replacement_delay = 30s;  // After this time down, a witness is replaced.
+  // No monitor quorum forms beside a silent named monitor, so a leader that hears most drops it after this time.
+  Duration monitor_drop_delay = 2s;
 
   // Start. While no group serves, boots are collected into one epoch until all nodes have asked, or for this time.
   Duration cold_start_timeout = 1s;

@@ -95,7 +95,7 @@ void DrawMonitorOptions(KeyedRandom& random, MonitorOptions& monitor) {
   monitor.sequence_save_interval = random.DrawDuration(50ms, 500ms);
   monitor.witness_retry_interval = random.DrawDuration(30ms, 200ms);
   monitor.witness_timeout = random.DrawDuration(200ms, 1s);
-  monitor.witness_replacement_delay = random.DrawDuration(100ms, 5s);
+  monitor.witness_replacement_delay = monitor.monitor_drop_delay = random.DrawDuration(100ms, 5s);
   monitor.cold_start_timeout = random.DrawDuration(10ms, 500ms);
   monitor.eviction_delay = random.DrawDuration(5ms, 2s);
   monitor.retarget_delay = monitor.eviction_delay + random.DrawDuration(10ms, 5s);

@@ -137,7 +137,7 @@ TEST_F(CertificationTest, RestartedNodeBesideAnAbsentOneNeedsAllNamedMonitors) {
 
 TEST_F(CertificationTest, SilentMonitorIsDroppedAndThenNeedsARestartQuorum) {
   cluster_.StopMonitor(0);
-  cluster_.RunFor(cluster_.options.witness_replacement_delay + 2s);
+  cluster_.RunFor(cluster_.options.monitor_drop_delay + 2s);
   EXPECT_EQ(cluster_.GetMonitor(1).GetState().witnesses.monitors.size(), 2);
   cluster_.KillNode(2);
   cluster_.RunFor(3s);

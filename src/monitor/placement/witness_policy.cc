@@ -73,7 +73,12 @@ std::vector<NodeId> SelectWitnesses(const std::vector<WitnessCandidate>& candida
 bool WitnessPolicy::MayNameWitnesses() const {
   const MonitorState& state = log_.GetState();
   if (state.HasWitnesses() || state.map.epoch == 0) return true;
-  return ListOutdatedServers(options_, log_, arbiter_).empty() && !ChooseNodes(EpochBuilder(state)).empty();
+  if (!ListOutdatedServers(options_, log_, arbiter_).empty()) return false;
+  // A full disk may have no room for its first witness file, and no node could then boot after a restart of the site.
+  const std::vector<NodeId> nodes = ChooseNodes(EpochBuilder(state));
+  const size_t writable_count =
+      std::ranges::count_if(nodes, [&](NodeId node) { return !state.map.GetNode(node).full; });
+  return writable_count >= GetRestartQuorum(nodes.size());
 }
 
 void WitnessPolicy::UpdateWitnesses(EpochBuilder& builder) const {
@@ -145,13 +150,18 @@ std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) cons
 }
 
 std::vector<NamedMonitor> WitnessPolicy::ListMonitors() const {
+  const size_t heard_count = 1 + std::ranges::count_if(MakeMonitorPeers(options_.monitor_count),
+                                                       [&](PeerId peer) { return acceptors_.IsAnswering(peer); });
+  // Leaders that are cut off from each other would drop each other in turn.
+  const Duration drop_delay =
+      2 * heard_count > options_.monitor_count ? options_.monitor_drop_delay : options_.witness_replacement_delay;
   std::vector<NamedMonitor> monitors;
   for (uint32_t index = 0; index < options_.monitor_count; ++index) {
     const WitnessStatus* status = acceptors_.FindStatus(MakeMonitorPeer(index));
     const NamedMonitor* named = log_.GetState().FindMonitor(index);
     if (index == options_.index) {
       monitors.push_back({index, log_.GetCertifier().GetStatus().process_nonce});
-    } else if (acceptors_.GetSilence(MakeMonitorPeer(index)) >= options_.witness_replacement_delay) {
+    } else if (acceptors_.GetSilence(MakeMonitorPeer(index)) >= drop_delay) {
       continue;
     } else if (status != nullptr && acceptors_.IsAnswering(MakeMonitorPeer(index))) {
       monitors.push_back({index, status->process_nonce});
