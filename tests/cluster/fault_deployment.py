@@ -8,6 +8,7 @@ import subprocess
 from cluster import harness
 from cluster.deployment import MONITORS, Deployment
 from cluster.processes import pause_process
+from cluster.status_codes import PERMISSION_DENIED
 
 # Byte offsets in FaultSwitches (src/base/fault_switches.h), and the value that each fault writes there.
 FAULT_SWITCHES = {
@@ -94,7 +95,9 @@ class FaultDeployment(Deployment):
 
     def assert_no_exits(self, *names):
         for name in names:
-            assert self.processes[name].poll() is None, f"{name} has exited: {self.read_log(name)[-1500:]}"
+            code = self.processes[name].poll()
+            is_refused_release = code == PERMISSION_DENIED and name in self.binaries
+            assert code is None or is_refused_release, f"{name} has exited: {self.read_log(name)[-1500:]}"
 
     def get_data_directory(self, name):
         return self.directory / name.replace("node", "data")

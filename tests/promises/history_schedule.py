@@ -7,12 +7,14 @@ import time
 
 from cluster.deployment import MONITORS
 from cluster.fault_deployment import CRASH_FAULTS, FAULT_SWITCHES
+from cluster.harness import wait_until
 from promises.clients import NativeClient
 from promises.faults import damage_file
 from promises.recorder import Recorder
 
 NODE_FAULTS = (*CRASH_FAULTS, "pause", *FAULT_SWITCHES)
 MONITOR_FAULTS = ("kill", "stop", "pause", "isolate", "drop-incoming", "drop-outgoing", "slow-network")
+WITNESS_REPLACEMENT_DELAY_S = 30
 SIZE_WEIGHTS = {0: 3, 100: 80, 4096: 15, 140_000: 1}
 
 
@@ -59,6 +61,7 @@ class HistorySchedule:
             self.end_fault: 14,
             self.save_control_plane: 2,
             self.restore_etcd: 5,
+            self.delete_etcd_keys: 1,
             self.save_disk: 2,
             self.damage_node: 2,
             self.change_map: 4,
@@ -120,6 +123,34 @@ class HistorySchedule:
         self.deployment.restore_etcd(label)
         self.end_faults("etcd", *monitors)
 
+    def delete_etcd_keys(self):
+        if "etcd" not in self.faults:
+            with contextlib.suppress(subprocess.CalledProcessError, IndexError):  # etcd may be starting, or empty.
+                keys = self.deployment.run_etcdctl("get /kaskade/ --prefix --keys-only").stdout.decode().split()
+                for key in {self.generator.choice(keys[-7:]), self.generator.choice(keys)}:
+                    self.log_step("delete", key)
+                    self.deployment.run_etcdctl(f"del {key}")
+
+    def wait_for_witness_replacement(self):
+        self.log_step("wait for the replacement of the failed witnesses")
+        time.sleep(WITNESS_REPLACEMENT_DELAY_S + 2)
+
+    def recycle_node(self):
+        """Removes a node as the manual says, and starts an empty one with its ID. Requires a clean cluster."""
+        node = self.generator.choice(self.deployment.node_ids)
+        self.log_step("recycle", node)
+        self.deployment.run("add", *(f"node:{other}" for other in self.deployment.node_ids))
+        self.deployment.run("drain", f"node:{node}")
+        self.deployment.wait_until_clean()
+        self.deployment.run("safe-to-destroy", f"node:{node}", "--timeout-s", 60)
+        self.start_fault("stop", f"node-{node}")
+        self.deployment.wait_for_node(node, up=False)
+        self.deployment.run("remove", f"node:{node}")
+        shutil.rmtree(self.deployment.get_data_directory(f"node-{node}"))
+        self.end_faults(f"node-{node}")
+        wait_until(lambda: self.deployment.run("add", f"node:{node}", check=False).returncode == 0, "the node joins")
+        self.drained_nodes = []
+
     def save_disk(self):
         name = self.generator.choice(self.deployment.list_nodes())
         if name not in self.faults and self.deployment.get_data_directory(name).exists():
@@ -161,13 +192,16 @@ class HistorySchedule:
         options = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
         self.commands.append(self.deployment.start_command(*arguments, "--timeout-s", 3, **options))
 
-    def run_round(self, step_count):
+    def run_steps(self, step_count):
+        """Ends with no active fault."""
         for _ in range(step_count):
             self.generator.choices(list(self.step_weights), list(self.step_weights.values()))[0]()
             time.sleep(self.generator.choice((0, 0, 0.02, 0.1, 0.3, 0.6, 1.5)))
         self.end_faults(*self.faults)
         while self.commands:
             self.commands.pop().wait()
+
+    def finish_round(self):
         start_s = time.monotonic()
         self.deployment.assert_recovery()
         versions = self.deployment.run_json("quarantine", "list", "--timeout-s", 2)["versions"]
