@@ -50,4 +50,7 @@ It found no fork, and three ways to stop all epochs. The model has none of these
 | 3 of 30,000 | A new leader named a witness whose file ID it had not heard yet. That one counted as empty, and one real wipe then exceeded f. |
 | 2 of 30,000 | A `rebuild-map` that arrived just before the quorum timed out was queued as an ordinary change, and each repetition renewed it there. |
 
+One more seed of 240,000 stalled within the rules. A delayed message of a dead process made a monitor name a file that had already been wiped, and a second wipe then exceeded f. Process nonces have no order,
+so a monitor cannot tell which is the newer. It stays: it costs only `rebuild-map`, and needs a message that arrives after those of its sender's next process.
+
 The simulator ran 55 seeds per core-second before, and 42 to 63 after, depending on the machine's other load.

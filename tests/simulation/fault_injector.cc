@@ -38,14 +38,11 @@ FaultInjector::FaultInjector(Cluster& cluster, const Invariants& invariants)
       environment_(cluster.environment),
       random_(environment_.random),
       damage_(cluster, invariants),
-      editor_(cluster) {
+      editor_(cluster),
+      overriding_operator_(cluster) {
   cluster.fabric.AddObserver(std::bind_front(&FaultInjector::HandleMessage, this));
   ScheduleRandomFault();
-  if (environment_.scenario.restores_etcd) {
-    history_faults_.emplace(cluster);
-  } else {
-    overriding_operator_.emplace(cluster);
-  }
+  if (environment_.scenario.restores_etcd) history_faults_.emplace(cluster);
   if (environment_.scenario.restores_site) {
     site_restore_.emplace(cluster);
     DeclareLostPeriodically({});  // The monitors may detect the rollback of several voters of a group.

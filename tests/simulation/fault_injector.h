@@ -51,10 +51,10 @@ class FaultInjector {
   Random& random_;
   DiskDamage damage_;
   MapEditor editor_;
+  OverridingOperator overriding_operator_;
   std::optional<FollowerCut> planned_cut_;
   uint32_t triggered_fault_count_ = 0;
   std::optional<HistoryFaults> history_faults_;
-  std::optional<OverridingOperator> overriding_operator_;
   std::optional<SiteRestore> site_restore_;
   std::optional<TrustingOperator> trusting_operator_;
   std::optional<UnmountedDisks> unmounted_disks_;

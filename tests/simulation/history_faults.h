@@ -8,7 +8,7 @@
 namespace kaskade::simulation {
 
 // Tries to fork the map within the fault model of rule E. It restores etcd at random times, and while a ballot is in
-// flight, together with restarts, partitions and rollbacks of a witness file. No operator repairs anything.
+// flight, together with restarts, partitions and rollbacks of a witness file.
 class HistoryFaults {
  public:
   explicit HistoryFaults(Cluster& cluster);

@@ -25,11 +25,11 @@ void OverridingOperator::OverridePeriodically() {
   const auto lacks_quorum = [](const MonitorProcess& process) {
     return process.IsRunning() && process.GetMonitor()->GetMapStoreHealth().state == MapStoreState::kNoQuorum;
   };
-  // Beside a fork, an override continues the history that more of the answering witnesses hold.
-  const bool may_switch_history =
-      cluster_.late_node != kNoNode &&
+  // After a restore, an override may abandon epochs that only a silent witness holds.
+  const bool may_abandon_epochs =
+      (cluster_.late_node != kNoNode || environment.scenario.restores_etcd) &&
       (environment.AreFaultsActive() || !std::ranges::all_of(cluster_.nodes, &Process::IsRunning));
-  if (is_needed_ && !may_switch_history && std::ranges::any_of(cluster_.monitors, lacks_quorum))
+  if (is_needed_ && !may_abandon_epochs && std::ranges::any_of(cluster_.monitors, lacks_quorum))
     cluster_.SendCommand({kTag, R"({"command": "rebuild-map", "dry_run": true})"});
   environment.Schedule(environment.random.DrawDuration(200ms, 1s), [this] { OverridePeriodically(); });
 }

@@ -5,8 +5,7 @@
 namespace kaskade::simulation {
 
 // Runs `kaskade rebuild-map` (rule E5), but only once more witnesses have lost their files than a quorum tolerates,
-// or the map has forked.
-// Requires: etcd is never older than the witnesses that answer, so that the override must lose nothing.
+// or the map has forked. The override must lose nothing.
 class OverridingOperator {
  public:
   explicit OverridingOperator(Cluster& cluster);
