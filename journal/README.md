@@ -11,6 +11,7 @@ bug, named after its symptom.
 - [When a takeover starts](takeover-trigger.md)
 - [The range of ballots](ballot-range.md)
 - [One rule for modification times](group-clock.md)
+- [Quarantine, and a salvage that needs proof](quarantine.md)
 - [Two copies at the acknowledgement](acknowledgement.md)
 - [Reads: pairs, confirmations and leases](reads.md)
 - [Duplicate detection: timestamps instead of a commit index](duplicates.md)

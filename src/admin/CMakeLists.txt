@@ -1,1 +1,1 @@
-kaskade_add_module(admin kaskade_client kaskade_net nlohmann_json::nlohmann_json TEST_DEPENDS kaskade_data kaskade_memory_store)
+kaskade_add_module(admin kaskade_net nlohmann_json::nlohmann_json TEST_DEPENDS kaskade_data kaskade_memory_store)

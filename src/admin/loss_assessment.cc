@@ -22,6 +22,14 @@ using Copies = GroupCopies;
 
 constexpr Duration kRetryInterval = 100ms;
 
+// Returns the members of `row` whose node runs on a later store. They may be disks that are not mounted.
+std::vector<Member> ListEndedStores(const ClusterMap& map, const GroupRow& row) {
+  std::vector<Member> stores = row.past_members;
+  stores.insert(stores.end(), row.voters.begin(), row.voters.end());
+  std::erase_if(stores, [&](Member store) { return !map.GetNode(store.node).up || map.IsLive(store); });
+  return stores;
+}
+
 bool IsDamaged(const GroupInspection& copy) { return copy.lineage == kDamagedLineage; }
 
 // Whether too few voters have a history for `row` ever to peer, although their stores exist (rule O).
@@ -260,7 +268,8 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
     if (!has_stores || LacksHistory(remaining, row, copies, replies)) {
       KASKADE_RETURN_IF_ERROR(CheckNodesAreUp(map, members, lost_nodes, group));
       stopped_groups[group] = has_stores;
-    } else if (!lost_nodes.empty()) {  // A node that the row omits may hold payloads as a former member.
+    } else if (!lost_nodes.empty() || !ListEndedStores(map, row).empty()) {
+      // A node that the row omits may hold payloads as a former member.
       Copies voters = copies;
       std::erase_if(voters, [&](const auto& copy) { return !Contains(row.voters, copy.second.member); });
       if (FindIncompleteCopy(voters, voters)) {
@@ -271,6 +280,11 @@ Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, co
     }
   }
   if (!suspect_groups.empty()) KASKADE_RETURN_IF_ERROR(AssessPayloads(client, suspect_groups, timeout, assessment));
+  for (const IncompleteGroup& incomplete : assessment.incomplete_groups) {
+    for (const Member store : ListEndedStores(map, map.groups[incomplete.group])) {
+      if (lost_nodes.empty() && !Contains(assessment.lost_members, store)) assessment.lost_members.push_back(store);
+    }
+  }
   if (!stopped_groups.empty()) {
     KASKADE_RETURN_IF_ERROR(AssessRestarts(client, map, lost_nodes, stopped_groups, timeout, assessment));
   }

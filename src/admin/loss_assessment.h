@@ -36,6 +36,7 @@ struct LossAssessment {
 
 // Finds the groups that have no blocking set once `lost_nodes` are given up, and asks every node that is up for copies
 // of them. Fails if one of `lost_nodes` is up, or if another node that may hold the best copy does not answer.
+// Without `lost_nodes`, it gives up the earlier stores of running nodes that incomplete groups still name.
 Result<LossAssessment> AssessLoss(AdminClient& client, const ClusterMap& map, const std::vector<NodeId>& lost_nodes,
                                   Duration timeout);
 

@@ -4,8 +4,6 @@
 
 #include "base/checksum.h"
 #include "base/status.h"
-#include "client/object_codec.h"
-#include "kaskade/blocking.h"
 
 namespace kaskade {
 namespace {
@@ -19,20 +17,17 @@ void AddHolder(QuarantineItem& item, QuarantinedVersion version, NodeId node, bo
   if (item.holders.size() == 1 || item.version.lacks_payload) item.version = std::move(version);
 }
 
-Status MakeMissingPayloadError() { return {StatusCode::kCorrupted, "no node that answers holds its payload"}; }
-
 }  // namespace
 
-QuarantineListing QuarantineClient::ListVersions(const ClusterMap& map, const std::string& prefix,
-                                                 bool includes_truncated) {
+QuarantineListing QuarantineClient::ListVersions(const std::string& prefix, bool includes_truncated) {
   std::map<std::pair<std::string, LogPosition>, QuarantineItem> items;
   std::set<NodeId> silent_nodes;
   for (const bool is_truncated : {false, true}) {
     if (is_truncated && !includes_truncated) break;
     std::map<NodeId, QuarantineRequest> requests;
-    for (NodeId node = 0; node < map.nodes.size(); ++node) {
-      if (map.nodes[node].address.empty() || silent_nodes.contains(node)) continue;
-      if (map.nodes[node].up) {
+    for (NodeId node = 0; node < map_.nodes.size(); ++node) {
+      if (map_.nodes[node].address.empty() || silent_nodes.contains(node)) continue;
+      if (map_.nodes[node].up) {
         requests[node] = {.action = Action::kList, .is_truncated = is_truncated, .prefix = prefix};
       } else {
         silent_nodes.insert(node);
@@ -85,55 +80,42 @@ Status QuarantineClient::DiscardVersions(std::span<const QuarantineItem> items) 
   return {};
 }
 
-Status QuarantineClient::ReadPayload(const ObjectRecord& record, const QuarantineItem::Holder& holder,
-                                     const std::function<Status(const Bytes&)>& write_chunk) {
-  QuarantineRequest request{
-      .action = Action::kRead, .is_truncated = holder.is_truncated, .versions = {{record.key, record.position}}};
+Status QuarantineClient::ReadPayload(const QuarantineItem& item, const std::function<Status(const Bytes&)>& consume) {
+  const ObjectRecord& record = item.version.record;
+  QuarantineRequest request{.action = Action::kRead, .versions = {{record.key, record.position}}};
   uint32_t crc32c = 0;
-  while (request.offset < record.size) {
-    const Result<QuarantineReply> reply = CallNode(holder.node, request);
-    KASKADE_RETURN_IF_ERROR(reply.status());
+  for (auto holder = item.holders.begin(); request.offset < record.size;) {
+    request.is_truncated = holder->is_truncated;
+    const Result<QuarantineReply> reply = CallNode(holder->node, request);
+    if (!reply.ok()) {
+      if (++holder == item.holders.end()) return reply.status();
+      continue;
+    }
     const Bytes& data = reply->chunk.data;
     if (data.empty()) break;
     crc32c = ComputeCrc32c(data.view(), crc32c);
     request.offset += data.size();
-    KASKADE_RETURN_IF_ERROR(write_chunk(data));
+    KASKADE_RETURN_IF_ERROR(consume(data));
   }
   if (request.offset == record.size && crc32c == record.crc32c) return {};
-  return MakeError(StatusCode::kCorrupted, "the copy on node {} does not match size {} and crc32c {:08x}", holder.node,
-                   record.size, record.crc32c);
+  return MakeError(StatusCode::kCorrupted, "the quarantined copy does not match size {} and crc32c {:08x}", record.size,
+                   record.crc32c);
 }
 
-Result<std::string> QuarantineClient::ReadVersion(const QuarantineItem& item) {
-  Status status = MakeMissingPayloadError();
-  for (const QuarantineItem::Holder& holder : item.holders) {
-    if (holder.lacks_payload) continue;
-    std::string payload;
-    status = ReadPayload(item.version.record, holder, [&](const Bytes& data) {
-      payload += data.view();
-      return Status();
-    });
-    if (status.ok()) return payload;
+Result<std::optional<ObjectRecord>> QuarantineClient::FindAppliedRecord(const std::string& key) {
+  std::map<NodeId, QuarantineRequest> requests;
+  for (const Member voter : map_.groups.at(map_.GetGroupOfKey(key)).voters) {
+    if (map_.IsLive(voter)) requests[voter.node] = {.action = Action::kLookUp, .versions = {{key}}};
   }
-  return status;
-}
-
-Status QuarantineClient::CopyVersion(const QuarantineItem& item, Client& client, const std::string& key,
-                                     const Condition& condition) {
-  const Result<ObjectInfo> info = MakeObjectInfo(key, item.version.record);
-  KASKADE_RETURN_IF_ERROR(info.status());
-  Status status = MakeMissingPayloadError();
-  for (const QuarantineItem::Holder& holder : item.holders) {
-    if (holder.lacks_payload) continue;
-    const std::shared_ptr<Upload> upload = client.StartUpload(key);
-    status = ReadPayload(item.version.record, holder, [&](const Bytes& data) {
-      return WaitForCallback<Status>([&](auto done) { upload->Write(data, done); });
-    });
-    if (!status.ok()) continue;
-    return WaitForCallback<Result<Version>>([&](auto done) { upload->Finish({info->metadata, condition}, done); })
-        .status();
+  const std::map<NodeId, QuarantineReply> replies = admin_.CallQuarantines(requests, timeout_);
+  if (replies.empty()) return MakeError(StatusCode::kUnavailable, "no voter of its group answers");
+  std::optional<ObjectRecord> newest;
+  for (const auto& [node, reply] : replies) {
+    for (const QuarantinedVersion& version : reply.versions) {
+      if (!newest || newest->position < version.record.position) newest = version.record;
+    }
   }
-  return status;
+  return newest;
 }
 
 }  // namespace kaskade

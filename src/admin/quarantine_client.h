@@ -3,13 +3,12 @@
 // Rule Q: reads and changes the quarantines of all nodes.
 
 #include <functional>
-#include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "admin/admin_client.h"
-#include "kaskade/client.h"
 
 namespace kaskade {
 
@@ -32,24 +31,25 @@ struct QuarantineListing {
 
 class QuarantineClient {
  public:
-  // Each request to a node is repeated for at most `timeout`.
-  QuarantineClient(AdminClient& admin, Duration timeout) : admin_(admin), timeout_(timeout) {}
+  // It asks the nodes of `map`, and repeats each request for at most `timeout`.
+  QuarantineClient(AdminClient& admin, ClusterMap map, Duration timeout)
+      : admin_(admin), map_(std::move(map)), timeout_(timeout) {}
 
-  // Returns the versions whose key has `prefix`, on all nodes of `map`.
-  QuarantineListing ListVersions(const ClusterMap& map, const std::string& prefix, bool includes_truncated);
+  // Returns the versions whose key has `prefix`.
+  QuarantineListing ListVersions(const std::string& prefix, bool includes_truncated);
   // Erases `items` durably on all their holders.
   Status DiscardVersions(std::span<const QuarantineItem> items);
-  // Writes the put `item` to `key` under `condition`. It tries each holder until one has intact bytes.
-  Status CopyVersion(const QuarantineItem& item, Client& client, const std::string& key, const Condition& condition);
-  // Returns the verified payload of `item`, which must fit in memory.
-  Result<std::string> ReadVersion(const QuarantineItem& item);
+  // Passes the payload of the put `item` to `consume`, each chunk from the first holder that can read it. The bytes are
+  // right only if it succeeds.
+  Status ReadPayload(const QuarantineItem& item, const std::function<Status(const Bytes&)>& consume);
+  // Returns the newest put or tombstone of `key` that a live voter has applied. A client cannot read a tombstone.
+  Result<std::optional<ObjectRecord>> FindAppliedRecord(const std::string& key);
 
  private:
   Result<QuarantineReply> CallNode(NodeId node, const QuarantineRequest& request);
-  Status ReadPayload(const ObjectRecord& record, const QuarantineItem::Holder& holder,
-                     const std::function<Status(const Bytes&)>& write_chunk);
 
   AdminClient& admin_;
+  const ClusterMap map_;
   const Duration timeout_;
 };
 

@@ -2,17 +2,14 @@
 
 #include <memory>
 #include <ranges>
-#include <set>
 
 #include "admin/quarantine_client.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
 #include "cli/object_format.h"
-#include "cli/restore_command.h"
-#include "cli/s3_restore.h"
+#include "cli/version_restorer.h"
 #include "client/object_codec.h"
-#include "kaskade/blocking.h"
 #include "wire/admin_json.h"
 
 namespace kaskade {
@@ -34,9 +31,12 @@ struct QuarantineOptions {
   bool is_confirmed = false;
 };
 
-enum class Outcome : uint8_t { kRestored, kCurrent, kSuperseded, kConflict, kUnverified, kInternal, kFailed };
 constexpr auto kOutcomeNames =
     std::to_array<const char*>({"restored", "current", "superseded", "conflict", "unverified", "internal", "failed"});
+
+struct Selection : QuarantineListing {
+  QuarantineClient client;
+};
 
 const char* GetCauseName(QuarantineCause cause) {
   return static_cast<size_t>(cause) < kCauseNames.size() ? kCauseNames[static_cast<size_t>(cause)] : "unknown";
@@ -69,16 +69,16 @@ std::string FormatItem(const QuarantineItem& item) {
                      fmt::join(ListHolderNodes(item), " and "));
 }
 
-Result<QuarantineListing> SelectVersions(const AdminSession& session, const QuarantineOptions& options) {
+Result<Selection> SelectVersions(const AdminSession& session, const QuarantineOptions& options) {
   if (options.key) KASKADE_RETURN_IF_ERROR(ValidateKey(*options.key));
   if (options.prefix && !options.prefix->empty()) KASKADE_RETURN_IF_ERROR(ValidateKey(*options.prefix));
   const Result<Version> version = options.version.empty() ? Version() : ParseVersion(options.version);
   KASKADE_RETURN_IF_ERROR(version.status());
   const Result<ClusterMap> map = session.GetMap(/*allows_outdated_map=*/true);
   KASKADE_RETURN_IF_ERROR(map.status());
+  QuarantineClient client(session.client, *map, session.timeout);
   QuarantineListing listing =
-      QuarantineClient(session.client, session.timeout)
-          .ListVersions(*map, options.key.value_or(options.prefix.value_or("")), options.includes_truncated);
+      client.ListVersions(options.key.value_or(options.prefix.value_or("")), options.includes_truncated);
   std::erase_if(listing.items, [&](const QuarantineItem& item) {
     const ObjectRecord& record = item.version.record;
     return (options.key && record.key != *options.key) || (!options.version.empty() && record.position != *version);
@@ -87,14 +87,14 @@ Result<QuarantineListing> SelectVersions(const AdminSession& session, const Quar
     fmt::print(stderr, "The nodes {} do not answer, and may hold other versions.\n",
                fmt::join(listing.silent_nodes, ", "));
   }
-  return listing;
+  return Selection{std::move(listing), std::move(client)};
 }
 
 // Like SelectVersions, for a command that changes something.
-Result<QuarantineListing> SelectVersionsToChange(const AdminSession& session, const QuarantineOptions& options) {
+Result<Selection> SelectVersionsToChange(const AdminSession& session, const QuarantineOptions& options) {
   if (!options.key && !options.prefix && !options.selects_all)
     return MakeError(StatusCode::kInvalidArgument, "give a KEY, --prefix or --all");
-  Result<QuarantineListing> listing = SelectVersions(session, options);
+  Result<Selection> listing = SelectVersions(session, options);
   if (!listing.ok() || !options.key || !listing->items.empty()) return listing;
   return MakeError(StatusCode::kNotFound, "no such version of {} is quarantined", EscapeText(*options.key));
 }
@@ -113,111 +113,53 @@ void PrintListing(const AdminSession& session, const QuarantineListing& listing,
 }
 
 Status ListVersions(const AdminSession& session, const QuarantineOptions& options) {
-  const Result<QuarantineListing> listing = SelectVersions(session, options);
+  Result<Selection> listing = SelectVersions(session, options);
   if (listing.ok()) PrintListing(session, *listing, "are quarantined");
   return listing.status();
 }
 
 Status DiscardVersions(const AdminSession& session, const QuarantineOptions& options) {
-  const Result<QuarantineListing> listing = SelectVersionsToChange(session, options);
+  Result<Selection> listing = SelectVersionsToChange(session, options);
   KASKADE_RETURN_IF_ERROR(listing.status());
   if (!options.is_dry_run && !listing->items.empty()) {
     if (!options.is_confirmed) {
       fmt::print(stderr, "{} versions will be erased, and these may be their last copies. ", listing->items.size());
       KASKADE_RETURN_IF_ERROR(AskForConfirmation("lose data"));
     }
-    KASKADE_RETURN_IF_ERROR(QuarantineClient(session.client, session.timeout).DiscardVersions(listing->items));
+    KASKADE_RETURN_IF_ERROR(listing->client.DiscardVersions(listing->items));
   }
   PrintListing(session, *listing, options.is_dry_run ? "would be discarded" : "were discarded");
   return {};
 }
 
-// Whether `current` is from before the fork. Neither the terms nor the times of two histories suffice alone.
-bool PrecedesRecord(const ObjectInfo& current, const ObjectRecord& record) {
-  const bool has_term = record.position.term != 0;
-  return current.version.index < record.position.index &&
-         (!has_term || (current.version < record.position && current.modified_unix_us <= record.modified_unix_us));
-}
-
-bool HasContentOfRecord(const ObjectInfo& current, const ObjectRecord& record) {
-  const Result<std::string> metadata = EncodeMetadata(current.metadata);
-  return record.kind == EntryKind::kPut && current.size == record.size && current.crc32c == record.crc32c &&
-         metadata.ok() && *metadata == record.metadata;
-}
-
-// Fails if `item` is a multipart object of which a part is neither stored nor in `restored_keys`.
-Status CheckS3Parts(QuarantineClient& quarantine, Client& client, const QuarantineItem& item,
-                    const std::set<std::string>& restored_keys) {
-  const Result<std::vector<std::string>> part_keys = ListS3PartKeys(quarantine, item);
-  KASKADE_RETURN_IF_ERROR(part_keys.status());
-  for (const std::string& key : *part_keys) {
-    if (restored_keys.contains(key)) continue;
-    const auto part = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client.Head(key, done); });
-    if (part.code() == StatusCode::kNotFound)
-      return MakeError(StatusCode::kCorrupted, "its part {} is absent, so it would be unreadable", EscapeText(key));
-    KASKADE_RETURN_IF_ERROR(part.status());
-  }
-  return {};
-}
-
-// The parts of a multipart object precede it in key order, and so are in `restored_keys` even in a dry run.
-Result<Outcome> RestoreVersion(QuarantineClient& quarantine, Client& client, const QuarantineItem& item,
-                               const QuarantineOptions& options, const std::set<std::string>& restored_keys) {
-  const ObjectRecord& record = item.version.record;
-  const bool is_delete = record.kind == EntryKind::kDelete;
-  if (is_delete && options.target_key) return MakeError(StatusCode::kInvalidArgument, "a delete has no value to copy");
-  // Its bytes may be damaged, so they are never published without being named.
-  if (item.version.cause == QuarantineCause::kUnverified && !options.key) return Outcome::kUnverified;
-  const std::string key = options.target_key.value_or(record.key);
-  const auto current = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client.Head(key, done); });
-  if (current.code() != StatusCode::kNotFound) KASKADE_RETURN_IF_ERROR(current.status());
-  if (!current.ok() && is_delete) return Outcome::kCurrent;
-  // The current version may lack its payload, and then this is the last copy.
-  if (current.ok() && HasContentOfRecord(*current, record) && ReadWholeObject(client, key).ok())
-    return Outcome::kCurrent;
-  if (!options.key && MayRemoveS3Data(record, current.ok())) return Outcome::kInternal;
-  const bool may_replace =
-      current.ok() && !options.target_key && (PrecedesRecord(*current, record) || HasContentOfRecord(*current, record));
-  if (current.ok() && !may_replace && !options.overwrites) return Outcome::kConflict;
-  if (!options.target_key) KASKADE_RETURN_IF_ERROR(CheckS3Parts(quarantine, client, item, restored_keys));
-  if (options.is_dry_run) return Outcome::kRestored;
-  const Condition condition =
-      current.ok() ? Condition{Condition::Kind::kVersionEquals, current->version} : Condition{Condition::Kind::kAbsent};
-  const Status status =
-      is_delete ? WaitForCallback<Result<Version>>([&](auto done) { client.Delete(key, condition, done); }).status()
-                : quarantine.CopyVersion(item, client, key, condition);
-  if (status.code() == StatusCode::kConditionFailed) return Outcome::kConflict;
-  KASKADE_RETURN_IF_ERROR(status);
-  return Outcome::kRestored;
-}
-
 Status RestoreVersions(const CommandLine& command_line, const AdminSession& session, const QuarantineOptions& options) {
   if (options.target_key) KASKADE_RETURN_IF_ERROR(ValidateKey(*options.target_key));
-  const Result<QuarantineListing> listing = SelectVersionsToChange(session, options);
+  Result<Selection> listing = SelectVersionsToChange(session, options);
   KASKADE_RETURN_IF_ERROR(listing.status());
   const Result<std::unique_ptr<Client>> client = Client::Open(
       *command_line.GetConfigPath(), {.timeout = std::chrono::ceil<std::chrono::milliseconds>(session.timeout)});
   KASKADE_RETURN_IF_ERROR(client.status());
-  QuarantineClient quarantine(session.client, session.timeout);
+  VersionRestorer restorer(listing->client, **client,
+                           {options.target_key, options.key.has_value(), options.overwrites, options.is_dry_run});
+  using Outcome = RestoreOutcome;
   json result = {{"versions", json::array()}, {"silent_nodes", listing->silent_nodes}};
-  std::set<std::string> restored_keys;
+  size_t restored_count = 0;
   std::vector<QuarantineItem> discarded_items;
   Status error;
   for (auto item = listing->items.begin(); item != listing->items.end(); ++item) {
     const ObjectRecord& record = item->version.record;
     const bool is_newest = item + 1 == listing->items.end() || item[1].version.record.key != record.key;
-    const Result<Outcome> attempt =
-        is_newest ? RestoreVersion(quarantine, **client, *item, options, restored_keys) : Outcome::kSuperseded;
+    const Result<Outcome> attempt = is_newest ? restorer.RestoreVersion(*item) : Outcome::kSuperseded;
     const Outcome outcome = attempt.ok() ? *attempt : Outcome::kFailed;
     if (outcome <= Outcome::kCurrent) {
-      restored_keys.insert(record.key);
+      ++restored_count;
       // The next command would otherwise take a superseded version for the newest one.
       const bool is_oldest = item == listing->items.begin() || item[-1].version.record.key != record.key;
       if (is_oldest) discarded_items.push_back(*item);
     }
     if (outcome == Outcome::kFailed) error = attempt.status().AddContext(EscapeText(record.key));
     if (outcome == Outcome::kConflict && error.ok()) {
-      error = MakeError(StatusCode::kConditionFailed, "{} has a later value; see --as and --overwrite",
+      error = MakeError(StatusCode::kConditionFailed, "{} was written or deleted later; see --as and --overwrite",
                         EscapeText(options.target_key.value_or(record.key)));
     }
     const char* name = kOutcomeNames.at(static_cast<size_t>(outcome));
@@ -228,9 +170,10 @@ Status RestoreVersions(const CommandLine& command_line, const AdminSession& sess
     }
   }
   // A copy under another key is for an inspection, so the version stays.
-  if (!options.is_dry_run && !options.target_key) KASKADE_RETURN_IF_ERROR(quarantine.DiscardVersions(discarded_items));
+  if (!options.is_dry_run && !options.target_key)
+    KASKADE_RETURN_IF_ERROR(listing->client.DiscardVersions(discarded_items));
   if (!error.ok()) result["error"] = error.message();
-  session.PrintResult(result, fmt::format("{} of {} versions {} restored", restored_keys.size(), listing->items.size(),
+  session.PrintResult(result, fmt::format("{} of {} versions {} restored", restored_count, listing->items.size(),
                                           options.is_dry_run ? "would be" : "are"));
   return error;
 }

@@ -71,10 +71,11 @@ std::string FormatGroupLoss(const LostGroup& lost) {
   if (lost.is_partial) text += "; it was catching up, so it may lack older objects or hold outdated versions";
   if (lost.is_damaged) {
     text +=
-        "; THAT COPY IS DAMAGED, so it may lack objects, show deleted keys, outdated versions or writes that never "
-        "committed, or hold objects without their metadata and with term 0 in their version";
+        "; THAT COPY IS DAMAGED, so it may lack objects, show deleted keys or outdated versions, or hold objects "
+        "without their metadata and with term 0 in their version; its versions without a checksum or proof of commit "
+        "are not served, and `kaskade quarantine list` will name them";
   }
-  if (lost.has_newer_damaged_copy) text += "; the later writes on a damaged copy will be erased";
+  if (lost.has_newer_damaged_copy) text += "; the later writes on a damaged copy will be quarantined";
   if (best.missing_count > 0) text += "; it " + FormatMissingObjects(best);
   return text;
 }
@@ -225,7 +226,7 @@ Status DeclareLost(const AdminSession& session, const LossOptions& options) {
   const Result<LossAssessment> assessment = AssessLossOnCurrentMap(session, *nodes, *map);
   KASKADE_RETURN_IF_ERROR(assessment.status());
   json result = DescribeLoss(*assessment);
-  if (options.is_dry_run || (nodes->empty() && assessment->groups.empty())) {
+  if (options.is_dry_run || (assessment->lost_members.empty() && assessment->groups.empty())) {
     session.PrintResult(result, FormatLoss(*assessment));
     return {};
   }

@@ -36,12 +36,13 @@ Result<ObjectInfo> FindRetainedValue(Client& client, const ObjectInfo& current) 
 
 }  // namespace
 
-Status ReadWholeObject(Client& client, const std::string& key) {
+Status ReadWholeObject(Client& client, const std::string& key, const std::function<Status(const Bytes&)>& consume) {
   const auto download =
       WaitForCallback<Result<std::shared_ptr<Download>>>([&](auto done) { client.StartDownload(key, {}, done); });
   while (download.ok()) {
     const auto data = WaitForCallback<Result<Bytes>>([&](auto done) { (*download)->Read(done); });
     if (!data.ok() || data->empty()) return data.status();
+    if (consume) KASKADE_RETURN_IF_ERROR(consume(*data));
   }
   return download.status();
 }

@@ -6,8 +6,8 @@
 
 namespace kaskade {
 
-// Returns the error of a download of `key`, whose bytes it drops.
-Status ReadWholeObject(Client& client, const std::string& key);
+// Returns the error of a download of `key`, or of `consume`, which gets its bytes unless it is empty.
+Status ReadWholeObject(Client& client, const std::string& key, const std::function<Status(const Bytes&)>& consume = {});
 
 // Rule O: writes the value that its group has retained for the unreadable `key` as a new version, unless `is_dry_run`.
 // Returns that value's description. Fails with kConditionFailed if none is retained, or if `key` changes meanwhile.

@@ -61,4 +61,22 @@ void ReinstateReturnedStores(EpochBuilder& builder) {
   }
 }
 
+void ForgetDeclaredStores(EpochBuilder& builder) {
+  const auto is_declared = [&](Member past) {
+    return builder.GetNode(past.node).up && !builder.IsCurrent(past) &&
+           std::ranges::count(builder.GetLedger(past.node).former_stores, past.generation, &FormerStore::generation) ==
+               0;
+  };
+  for (GroupId group = 0; group < builder.GetGroupCount(); ++group) {
+    if (std::ranges::none_of(builder.GetRow(group).past_members, is_declared)) continue;
+    GroupRow& row = builder.EditRow(group);
+    for (const Member past : std::vector(row.past_members)) {
+      if (!is_declared(past)) continue;
+      std::erase(row.past_members, past);
+      // The node may have returned with its data after all.
+      if (!NamesNode(row, past.node)) row.past_members.push_back(builder.GetMember(past.node));
+    }
+  }
+}
+
 }  // namespace kaskade

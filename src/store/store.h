@@ -121,6 +121,9 @@ class Store {
   // Returns the groups found at open. Call it once.
   virtual std::vector<StoredGroup> TakeRecoveredGroups() = 0;
 
+  // Rule S: makes the store record proofs of commits from soon on. Release 34df209 can then no longer open it.
+  virtual void EnableCommitProofs() {}
+
   // Mutations.
 
   // Appends `entry` to the tail, after dropping the entries at or after its index.

@@ -250,7 +250,7 @@ class Validator {
   void CheckRules(const QuarantineRequest& request) {
     using enum QuarantineRequest::Action;
     RequireKeySize(request.prefix);
-    Require(request.action <= kDiscard, "the quarantine action is unknown");
+    Require(request.action <= kLookUp, "the quarantine action is unknown");
     Require(request.action == kList || !request.versions.empty(), "a quarantine request names no version");
     Require(request.versions.size() <= (request.action == kDiscard ? kMaxQuarantinePageSize : 1),
             "a quarantine request names too many versions");

@@ -32,6 +32,7 @@ struct QuarantineRequest {
     kList,     // The next page of the versions whose key has `prefix`, after `versions.front()` if there is one.
     kRead,     // The next chunk of the payload of `versions.front()`, from `offset`.
     kDiscard,  // Erases `versions`. The reply follows the sync.
+    kLookUp,   // The applied put or tombstone of the key of `versions.front()` in its placement group, if any.
   };
 
   uint64_t tag = 0;

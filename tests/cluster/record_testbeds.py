@@ -21,11 +21,13 @@ from cluster.stored_testbeds import (
     CAPACITY_BYTES,
     EXT4_SIZES_MIB,
     FORKED_KEYS,
+    MOVED_VALUE,
     SURVIVOR_TMPFS_MIB,
     archive_testbed,
     make_value,
 )
-from promises.stores import read_format_version
+from promises.stores import CAPACITY_BYTES as SEGMENT_LIMITING_CAPACITY_BYTES
+from promises.stores import collect_segments, read_format_version
 from s3.endpoint import Endpoint, start_upload
 
 SETTLE_TIME_S = 5  # For the next checkpoint, map backup and notice of a commit.
@@ -69,6 +71,17 @@ def record_survivors(name: str, payload_size: int) -> None:
             )
         assert set(results) == {OK}
         time.sleep(SETTLE_TIME_S)
+        cluster.stop()
+        archive_testbed(cluster, name)
+
+
+def record_moved_payload(name: str) -> None:
+    """Node 0 has the payload of "key" only in a survivor segment, and its record only in the index."""
+    with Cluster() as cluster:
+        cluster.start(nodes=3, groups=1, capacity_bytes=SEGMENT_LIMITING_CAPACITY_BYTES)
+        cluster.put_object("key", MOVED_VALUE)
+        cluster.wait_until_clean()
+        collect_segments(cluster, 0, MOVED_VALUE)
         cluster.stop()
         archive_testbed(cluster, name)
 
@@ -149,6 +162,7 @@ RECORDERS: dict[str, Callable[[str], None]] = {
     "full-stores": record_full_stores,
     "survivors-0": functools.partial(record_survivors, payload_size=0),
     "survivors-16": functools.partial(record_survivors, payload_size=16),
+    "moved-payload": record_moved_payload,
     "power-cut": record_power_cut,
     "s3-deletions": record_s3_deletions,
     "fork-5000": functools.partial(record_fork, filler_count=5000),

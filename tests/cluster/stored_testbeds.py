@@ -13,6 +13,7 @@ from cluster.stored_clusters import get_archive_path
 CAPACITY_BYTES = 32_000_000  # Of each node in "full-stores".
 EXT4_SIZES_MIB = {node: 48 for node in range(3)}  # Of "full-file-systems".
 FORKED_KEYS = [f"key-{index}" for index in range(8)]
+MOVED_VALUE = bytes(range(256)) * 16  # Of "key" in "moved-payload".
 SURVIVOR_TMPFS_MIB = 128  # Of each node in "survivors-*".
 
 

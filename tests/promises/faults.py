@@ -1,5 +1,6 @@
 """Faults that several tests inject, and the checks that follow them."""
 
+import json
 import os
 import shutil
 import signal
@@ -35,6 +36,16 @@ def copy_etcd_directories(cluster, source_name, destination_name):
 def override_witness_quorum(cluster):
     """Lets the map change without the absent witnesses, if it cannot otherwise. No group's state changes by that."""
     cluster.run("rebuild-map", "--yes")
+
+
+def give_up_wiped_disks(cluster):
+    """Until then a wiped disk may be one that is not mounted, so a get of a lost payload waits for it."""
+
+    def is_declared():
+        result = cluster.run("declare-lost", "--yes", "--json", check=False)
+        return result.returncode == 0 and json.loads(result.stdout)["nodes"]
+
+    wait_until(is_declared, "declare-lost gives up the wiped disks")
 
 
 def wait_for_awaited_nodes(cluster, nodes):

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import os
+import re
 import tempfile
 import threading
 from pathlib import Path
@@ -23,13 +24,13 @@ def read_segments(cluster, node):
     return b"".join(path.read_bytes() for path in list_segments(cluster, node))
 
 
+def find_last_log_entry(content, key_prefix):
+    """Returns the offset of the last `key_prefix` in a segment's `content`, apart from the keys in the quarantine."""
+    return [match.start() for match in re.finditer(re.escape(key_prefix) + rb"(?!\d*\0[0-9a-f]{32})", content)][-1]
+
+
 def list_manifests(cluster, node):
     return set(cluster.directory.glob(f"node-{node}/data/index/*.manifest"))
-
-
-def remove_truncated_entries(cluster, node):
-    """Leaves the journal as the only evidence of truncations, as in a store that release 0244dab wrote."""
-    (cluster.directory / f"node-{node}/data/truncated-entries").unlink(missing_ok=True)
 
 
 def collect_segments(cluster, node, *payloads):

@@ -2,7 +2,7 @@
 
 from cluster.known_issues import assert_promise
 from cluster.status_codes import CORRUPTED
-from promises.faults import apply_faults
+from promises.faults import apply_faults, give_up_wiped_disks
 from promises.test_former_members import leave_payloads_on_former_member, put_objects
 
 
@@ -25,5 +25,6 @@ def test_get_reports_the_loss_once_the_former_member_is_declared_lost(start_clus
     result = cluster.run("get", key, "-", "--timeout-s", 2, check=False)
     assert_promise(f"node {former_voter} is down".encode() in result.stderr, result.stderr)
     cluster.run("declare-lost", f"node:{former_voter}", "--yes")
+    give_up_wiped_disks(cluster)
     result = cluster.run("get", key, "-", "--timeout-s", 30, check=False)
     assert_promise(result.returncode == CORRUPTED, result.stderr)

@@ -14,7 +14,7 @@ from promises.markers import requires_rounds
 from promises.stores import CAPACITY_BYTES, list_segments, read_segments
 from promises.test_salvaged_duplicate_indexes import move_primary
 from promises.test_salvaged_journal_gap import BATCH_MAGIC, HOLDER, OTHERS, declare_others_lost, zero_range
-from promises.test_truncated_entries_limits import read_value
+from promises.test_truncated_entries_limits import read_restored_value, read_value
 
 
 @pytest.mark.parametrize("is_expired", [False, pytest.param(True, marks=requires_rounds)])
@@ -44,5 +44,5 @@ def test_salvage_keeps_an_acknowledged_put_whose_result_expired(start_cluster, i
     zero_range(path, content.index(BATCH_MAGIC, content.index(b"acknowledged-1")), len(content))
     declare_others_lost(cluster)
     assert read_value(cluster, "first") == b"value"
-    value = read_value(cluster, "key")
+    value = read_restored_value(cluster, "key")
     assert_promise(value.startswith(b"acknowledged"), value)

@@ -3,16 +3,15 @@
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
-from cluster.status_codes import CORRUPTED
+from cluster.known_issues import assert_promise
+from cluster.status_codes import CORRUPTED, UNAVAILABLE
 from promises.faults import apply_faults
 from promises.test_lost_write import LOST_VALUE, find_segments, get_voters
 
-REASON = "a node that runs on an empty directory cannot be told from one whose disk was replaced"
 
-
-@pytest.mark.parametrize("is_node_up", [False, pytest.param(True, marks=mark_known_issue(REASON))])
-def test_get_reports_no_loss_while_the_disk_is_not_mounted(start_cluster, is_node_up):
+@pytest.mark.parametrize("outcome", ["node_is_down", "node_is_up", "disk_is_declared_lost"])
+def test_get_reports_no_loss_while_the_disk_is_not_mounted(start_cluster, outcome):
+    is_node_up = outcome != "node_is_down"
     cluster = start_cluster(nodes=4, racks=4, groups=1)
     cluster.put_object("key", LOST_VALUE)
     cluster.wait_until_clean()
@@ -34,6 +33,11 @@ def test_get_reports_no_loss_while_the_disk_is_not_mounted(start_cluster, is_nod
         apply_faults(cluster, "kill", holder)
         cluster.wait_for_node(holder, up=False)
     result = cluster.run("get", "key", "-", "--timeout-s", 15, check=False)
+    assert_promise(result.returncode == UNAVAILABLE, result.stderr)
+    if outcome == "disk_is_declared_lost":
+        assert b"declare-lost" in result.stderr
+        assert cluster.run_json("declare-lost", "--yes")["nodes"] == [holder]
+        assert cluster.run("get", "key", "-", check=False).returncode == CORRUPTED
 
     if is_node_up:
         apply_faults(cluster, "kill", holder)
@@ -42,4 +46,3 @@ def test_get_reports_no_loss_while_the_disk_is_not_mounted(start_cluster, is_nod
     apply_faults(cluster, "restart", holder)
     cluster.wait_for_node(holder, up=True, generation=3)
     assert cluster.get_object("key") == LOST_VALUE
-    assert_promise(result.returncode != CORRUPTED, result.stderr)

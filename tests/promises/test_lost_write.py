@@ -9,7 +9,7 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise, mark_known_issue
 from cluster.status_codes import CONDITION_FAILED, UNAVAILABLE
 from promises.clients import NativeClient, create_payload
-from promises.faults import apply_faults, apply_monitor_faults
+from promises.faults import apply_faults, apply_monitor_faults, give_up_wiped_disks
 from promises.history import Outcome
 from promises.stores import list_segments
 
@@ -87,6 +87,7 @@ def test_operator_restores_the_value_before_a_write_of_unknown_outcome(start_clu
     apply_faults(cluster, "pause", intact_node)
     cluster.apply_fault("slow-disk", f"node:{primary}", sync_delay_ms=60000)
     lose_write(cluster, damaged_node=holder, wiped_node=primary)
+    give_up_wiped_disks(cluster)
     assert cluster.run_json("restore-previous", "key", "--dry-run")["size"] == size
     failed_get = cluster.run("get", "key", "-", "--timeout-s", 0.5, check=False)
     assert failed_get.returncode == UNAVAILABLE

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from cluster.known_issues import assert_promise
-from promises.faults import apply_faults
+from promises.faults import apply_faults, give_up_wiped_disks
 from promises.test_lost_write import PREVIOUS_VALUE, get_voters, lose_write
 from promises.test_relayed_read_error import preload_failing_read
 
@@ -28,6 +28,7 @@ def test_previous_value_outlives_read_errors(start_cluster, monkeypatch, tmp_pat
     lose_write(cluster, damaged_node=holder, wiped_node=primary)
     time.sleep(8)
     trigger_path.unlink()
+    give_up_wiped_disks(cluster)
     result = cluster.run("restore-previous", "key", check=False)
     assert_promise(result.returncode == 0, result.stderr)
     assert cluster.get_object("key") == PREVIOUS_VALUE[:size]

@@ -284,7 +284,7 @@ def test_blobs_through_a_rolling_upgrade(record_load, generator, select_release)
             schedule.end_all_faults()
         read_all_keys_without_each_node(cluster, recorder)
         load.assert_no_failures()
-        assert {read_format_version(cluster, node) for node in range(node_count)} == {4}
+        assert {read_format_version(cluster, node) for node in range(node_count)} == {5}
         assert_no_new_members(cluster)
         assert_no_damage_reports(cluster)
         for path in cluster.directory.glob("*/log"):

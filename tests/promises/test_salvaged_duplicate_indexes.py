@@ -12,7 +12,7 @@ from cluster.bulk_client import BulkClient, run_requests
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from promises.faults import apply_faults, apply_monitor_faults
-from promises.stores import list_segments, read_segments, remove_truncated_entries
+from promises.stores import list_segments, read_segments
 
 MARKER = b"payload-of-the-damaged-batch"
 
@@ -71,7 +71,6 @@ def test_a_rebuild_erases_every_truncated_entry(start_cluster, check):
     cluster, node, others, expected_keys = create_truncated_entries(start_cluster, 2000)
     apply_faults(cluster, "kill", node)
     zero_batch_header(cluster, node)
-    remove_truncated_entries(cluster, node)
     apply_faults(cluster, "restart", node)
     cluster.wait_for_node(node, up=True, generation=2)
     cluster.wait_until_clean()
@@ -93,7 +92,6 @@ def test_declare_lost_restarts_a_group_from_a_salvaged_copy(start_cluster):
     cluster, node, others, _ = create_truncated_entries(start_cluster, 4)
     apply_faults(cluster, "kill", node, *others)
     zero_batch_header(cluster, node)
-    remove_truncated_entries(cluster, node)
     apply_faults(cluster, "wipe", *others)
     apply_faults(cluster, "restart", node, *others)
     for member in range(3):

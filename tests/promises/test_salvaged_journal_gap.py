@@ -7,9 +7,9 @@ import signal
 import pytest
 
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
+from cluster.known_issues import assert_promise
 from promises.faults import apply_faults, send_signal
-from promises.stores import CAPACITY_BYTES, collect_segments, list_segments, read_segments, remove_truncated_entries
+from promises.stores import CAPACITY_BYTES, collect_segments, find_last_log_entry, list_segments, read_segments
 from promises.test_salvaged_duplicate_indexes import MARKER, list_keys, move_primary, zero_batch_header
 from promises.test_salvaged_last_copy import assert_values_are_readable, truncate_puts, wait_until_voter
 
@@ -74,10 +74,8 @@ def retry_truncated_put(cluster, path):
     raise AssertionError("in each attempt the entry reached a follower before the kill")
 
 
-@pytest.mark.parametrize("is_full, keeps_truncated_entries", [(False, False), (True, False), (True, True)])
-def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(
-    start_cluster, tmp_path, is_full, keeps_truncated_entries
-):
+@pytest.mark.parametrize("is_full", [False, True])
+def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(start_cluster, tmp_path, is_full):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     for index in range(4):  # The throttled pulls do not get past these.
         cluster.put_object(f"backlog-{index}", os.urandom(BLOB_BYTES))
@@ -100,8 +98,6 @@ def test_rebuild_keeps_the_blob_of_a_truncated_put_for_its_retry(
 
     apply_faults(cluster, "kill", HOLDER)
     zero_range(segment_path, gap_start, segment_path.read_bytes().index(MARKER))
-    if not keeps_truncated_entries:
-        remove_truncated_entries(cluster, HOLDER)
     cluster.start(capacity_bytes=5 * BLOB_BYTES if is_full else CAPACITY_BYTES)  # Applies only to the stopped node.
     wait_until_voter(cluster, HOLDER)
     cluster.run("throttle", 0)
@@ -124,17 +120,14 @@ def assert_declare_lost_omits_truncated_puts(cluster):
     assert_promise(b"first" in keys, keys)
 
 
-@pytest.mark.parametrize(
-    "keeps_truncated_entries",
-    [True, pytest.param(False, marks=mark_known_issue("no remaining byte shows the truncation", is_certain=False))],
-)
-def test_declare_lost_omits_puts_whose_truncation_was_collected(start_cluster, keeps_truncated_entries):
+def test_declare_lost_omits_puts_whose_truncation_was_collected(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     cluster.put_object("live", os.urandom(100_000))  # Keeps the first segment from being collected.
     cluster.wait_until_clean()
     move_primary(cluster, HOLDER)
     keys = [f"truncated/{index}" for index in range(16)]
     truncate_puts(cluster, HOLDER, OTHERS, keys, padding_count=3)
+    cluster.run("quarantine", "discard", "--all", "--truncated", "--yes")  # They would keep the next segment too.
     cluster.put_object("marker", MARKER)
     cluster.wait_until_clean()
     collect_segments(cluster, HOLDER, MARKER)
@@ -142,8 +135,6 @@ def test_declare_lost_omits_puts_whose_truncation_was_collected(start_cluster, k
     apply_faults(cluster, "kill", HOLDER, *OTHERS)
     assert b"never committed" in read_segments(cluster, HOLDER)
     shutil.rmtree(cluster.directory / f"node-{HOLDER}/data/index")
-    if not keeps_truncated_entries:
-        remove_truncated_entries(cluster, HOLDER)
     assert_declare_lost_omits_truncated_puts(cluster)
 
 
@@ -158,7 +149,7 @@ def test_declare_lost_omits_puts_whose_truncation_is_in_a_lost_batch(start_clust
     apply_faults(cluster, "kill", HOLDER, *OTHERS)
     (path,) = list_segments(cluster, HOLDER)
     content = path.read_bytes()
-    gap_start = content.index(BATCH_MAGIC, content.rindex(b"truncated/"))
+    gap_start = content.index(BATCH_MAGIC, find_last_log_entry(content, b"truncated/"))
     zero_range(path, gap_start, content.index(MARKER) if keeps_later_batches else len(content))
     assert_declare_lost_omits_truncated_puts(cluster)
 
@@ -172,7 +163,7 @@ def test_second_salvage_omits_puts_that_the_first_rebuild_erased(start_cluster):
     zero_batch_header(cluster, HOLDER)  # The restart in truncate_puts finds it.
     truncate_puts(cluster, HOLDER, OTHERS, [f"truncated/{index}" for index in range(16)])
     wait_until_voter(cluster, HOLDER)
-    wait_until((cluster.directory / f"node-{HOLDER}/data/truncated-entries").exists, "the truncation is saved", 20)
+    cluster.wait_until_clean()
     apply_faults(cluster, "kill", HOLDER, *OTHERS)
     shutil.rmtree(cluster.directory / f"node-{HOLDER}/data/index")
     for path in list_segments(cluster, HOLDER)[1:]:

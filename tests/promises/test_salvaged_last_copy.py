@@ -13,7 +13,7 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults
-from promises.stores import CAPACITY_BYTES, collect_segments, read_segments, remove_truncated_entries
+from promises.stores import CAPACITY_BYTES, collect_segments, read_segments
 from promises.test_salvaged_duplicate_indexes import MARKER, move_primary, zero_batch_header
 
 SIZES = {"file": 2_000_000, "packed": 200_000, "inline": 4096}
@@ -75,11 +75,8 @@ def store_values(cluster):
     return values
 
 
-@pytest.mark.parametrize(
-    "damage, has_truncated_puts, keeps_truncated_entries",
-    [("index", False, False)] + [(damage, True, keeps) for damage in ("index", "batch") for keeps in (False, True)],
-)
-def test_rebuild_keeps_the_last_payloads(start_cluster, damage, has_truncated_puts, keeps_truncated_entries):
+@pytest.mark.parametrize("damage, has_truncated_puts", [("index", False), ("index", True), ("batch", True)])
+def test_rebuild_keeps_the_last_payloads(start_cluster, damage, has_truncated_puts):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     values = store_values(cluster)
     holder, others = 0, [1, 2]
@@ -99,8 +96,6 @@ def test_rebuild_keeps_the_last_payloads(start_cluster, damage, has_truncated_pu
         shutil.rmtree(cluster.directory / f"node-{holder}/data/index")
     else:
         zero_batch_header(cluster, holder)
-    if not keeps_truncated_entries:
-        remove_truncated_entries(cluster, holder)
     apply_faults(cluster, "restart", holder)
     wait_until_voter(cluster, holder)
     cluster.run("throttle", 0)
@@ -167,8 +162,7 @@ def test_unclaimed_blobs_do_not_block_a_rebuild(start_cluster):
     assert_promise(result.returncode == 0, cluster.run("explain", 0).stdout)
 
 
-@pytest.mark.parametrize("keeps_truncated_entries", [False, True])
-def test_declare_lost_prefers_a_survivor_to_a_truncated_entry_with_its_index(start_cluster, keeps_truncated_entries):
+def test_declare_lost_prefers_a_survivor_to_a_truncated_entry_with_its_index(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     cluster.put_object("live", os.urandom(100_000))  # Keeps the first segment from being collected.
     cluster.wait_until_clean()
@@ -185,8 +179,6 @@ def test_declare_lost_prefers_a_survivor_to_a_truncated_entry_with_its_index(sta
     apply_faults(cluster, "kill", holder, *others)
     assert b"never committed" in read_segments(cluster, holder)
     shutil.rmtree(cluster.directory / f"node-{holder}/data/index")
-    if not keeps_truncated_entries:
-        remove_truncated_entries(cluster, holder)
     apply_faults(cluster, "wipe", *others)
     apply_faults(cluster, "restart", holder, *others)
     wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")

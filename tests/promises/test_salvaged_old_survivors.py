@@ -1,46 +1,44 @@
-"""P1, P53: a salvage has lost the record of an intact payload that the garbage collection of 0244dab has moved."""
+"""P1, P53, rule S: a salvage has lost the record of a payload that the garbage collection of 0244dab has moved."""
 
-import os
-import re
 import shutil
 
-import pytest
-
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
-from cluster.releases import requires_release, upgrade_monitors
+from cluster.status_codes import NOT_FOUND
+from cluster.stored_testbeds import MOVED_VALUE, restore_testbed
 from promises.faults import apply_faults
-from promises.stores import CAPACITY_BYTES, collect_segments, read_segments
+from promises.test_salvaged_journal_gap import HOLDER, OTHERS, declare_others_lost
 from promises.test_truncated_entries_limits import read_survivors
 
-pytestmark = requires_release
-
-SURVIVOR_OPERATION = re.compile(rb"\x0d\x00[\x00-\x7f]\x03key")  # Kind 13, group 0, the index and the key.
+COMMITTED_SURVIVOR = b"\x0f\x00\x02\x03key"  # Kind 15, group 0, index 2 and the key.
 
 
-@pytest.mark.parametrize(
-    "has_index_at_upgrade",
-    [True, pytest.param(False, marks=mark_known_issue("only the lost index had the checksum of the survivor"))],
-)
-def test_declare_lost_serves_an_intact_old_survivor(select_release, start_cluster, has_index_at_upgrade):
-    cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
-    value = os.urandom(4096)
-    cluster.put_object("key", value)
-    cluster.wait_until_clean()
-    collect_segments(cluster, 0, value)
-    upgrade_monitors(cluster, select_release)
-    for node in range(3) if has_index_at_upgrade else (1, 2):
-        apply_faults(cluster, "stop", node)
-        apply_faults(cluster, "restart", node)
-        cluster.wait_until_clean()
-    if has_index_at_upgrade:
-        wait_until(lambda: SURVIVOR_OPERATION.search(read_survivors(cluster)), "node 0 rewrites the survivor", 30)
-    apply_faults(cluster, "kill", 0, 1, 2)
-    shutil.rmtree(cluster.directory / "node-0/data/index")
-    apply_faults(cluster, "wipe", 1, 2)
-    apply_faults(cluster, "restart", 0, 1, 2)
-    wait_until(lambda: b"1 groups restart" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
-    result = cluster.run("get", "key", "-", "--timeout-s", 15, check=False)
-    assert value in read_segments(cluster, 0)
-    assert result.stdout in (value, b"")
-    assert_promise(result.stdout == value, result)
+def lose_index_and_other_copies(cluster):
+    apply_faults(cluster, "kill", HOLDER, *OTHERS)
+    shutil.rmtree(cluster.directory / f"node-{HOLDER}/data/index", ignore_errors=True)
+    declare_others_lost(cluster)
+
+
+def test_declare_lost_serves_an_old_survivor_that_its_node_has_rewritten(unstarted_cluster):
+    cluster = unstarted_cluster
+    with restore_testbed(cluster, "moved-payload"):
+        cluster.start()
+        wait_until(lambda: COMMITTED_SURVIVOR in read_survivors(cluster), "the node rewrites the survivor", 30)
+        lose_index_and_other_copies(cluster)
+        assert cluster.get_object("key") == MOVED_VALUE
+
+
+def test_declare_lost_quarantines_an_old_survivor_without_a_checksum(unstarted_cluster):
+    cluster = unstarted_cluster
+    with restore_testbed(cluster, "moved-payload"):
+        shutil.rmtree(cluster.directory / f"node-{HOLDER}/data/index")
+        for node in OTHERS:
+            shutil.rmtree(cluster.directory / f"node-{node}/data")
+        with cluster.start_command("cluster", "start", cluster.directory) as start:
+            wait_until(lambda: b"1 groups" in cluster.run("declare-lost", "--yes", check=False).stdout, "a new lineage")
+            assert start.wait() == 0
+        assert cluster.run("get", "key", "-", check=False).returncode == NOT_FOUND
+        (version,) = cluster.run_json("quarantine", "list", "key")["versions"]
+        assert (version["cause"], version["has_payload"]) == ("unverified", True)
+        assert cluster.run_json("quarantine", "restore", "--prefix", "key")["versions"][0]["outcome"] == "unverified"
+        cluster.run("quarantine", "restore", "key")
+        assert cluster.get_object("key") == MOVED_VALUE

@@ -5,6 +5,7 @@ import pytest
 from cluster.known_issues import assert_promise
 from promises.faults import apply_faults
 from promises.stores import list_segments
+from promises.test_truncated_entries_limits import read_restored_value
 
 KEY, OLD_VALUE, NEW_VALUE = "clip", b"old-value", b"new-value"
 
@@ -78,4 +79,4 @@ def test_declare_lost_keeps_the_writes_before_a_lost_batch(start_cluster):
     cluster.wait_for_node(2, up=True)
     cluster.wait_for_node(1, up=False)
     cluster.run("declare-lost", "node:1", "--yes", "--timeout-s", 60)
-    assert_promise(cluster.get_object("earlier") == OLD_VALUE, "the only copy was on the salvaged store")
+    assert_promise(read_restored_value(cluster, "earlier") == OLD_VALUE, "the only copy was on the salvaged store")

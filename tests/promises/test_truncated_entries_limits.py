@@ -1,4 +1,4 @@
-"""`declare-lost` restarts a group from a damaged copy whose file `truncated-entries` is intact."""
+"""`declare-lost` restarts a group from a damaged copy that holds entries which a failover has dropped."""
 
 import shutil
 import signal
@@ -11,7 +11,7 @@ from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults, send_signal
-from promises.stores import CAPACITY_BYTES, list_segments, read_segments
+from promises.stores import CAPACITY_BYTES, find_last_log_entry, list_segments, read_segments
 from promises.test_salvaged_duplicate_indexes import move_primary
 from promises.test_salvaged_journal_gap import BATCH_MAGIC, HOLDER, OTHERS, declare_others_lost, zero_range
 
@@ -19,6 +19,13 @@ from promises.test_salvaged_journal_gap import BATCH_MAGIC, HOLDER, OTHERS, decl
 def read_value(cluster, key):
     result = cluster.run("get", key, "-", "--timeout-s", 10, check=False)
     return result.stdout if result.returncode == 0 else result.stderr
+
+
+def read_restored_value(cluster, key):
+    """Rule S: a put whose proof of commit is lost must be served, or else be named and restorable."""
+    read_value(cluster, key)  # The group serves once its unproven versions are quarantined.
+    cluster.run("quarantine", "restore", "--all")
+    return read_value(cluster, key)
 
 
 def read_survivors(cluster):
@@ -62,7 +69,7 @@ def test_salvage_keeps_an_acknowledged_put_that_a_catch_up_replaced(start_cluste
     zero_range(path, content.index(BATCH_MAGIC, content.index(b"acknowledged-1")), len(content))
     declare_others_lost(cluster)
     assert read_value(cluster, "first") == b"value"
-    value = read_value(cluster, "key")
+    value = read_restored_value(cluster, "key")
     assert_promise(value.startswith(b"acknowledged"), value)
 
 
@@ -89,7 +96,6 @@ def test_salvage_omits_a_truncated_put_that_garbage_collection_moved(start_clust
         cluster.put_object("marker", b"value")
     apply_faults(cluster, "restart", HOLDER)
     cluster.wait_until_clean()
-    wait_until((cluster.directory / f"node-{HOLDER}/data/truncated-entries").exists, "the truncation is saved")
     assert all(read_value(cluster, key) == b"acknowledged" for key in keys)
 
     apply_faults(cluster, "kill", HOLDER, *OTHERS)
@@ -129,7 +135,7 @@ def test_salvage_omits_a_truncated_delete(start_cluster, is_evicted):
     apply_faults(cluster, "kill", HOLDER, *OTHERS)
     (path,) = list_segments(cluster, HOLDER)
     content = path.read_bytes()
-    zero_range(path, content.index(BATCH_MAGIC, content.rindex(b"victim")), len(content))
+    zero_range(path, content.index(BATCH_MAGIC, find_last_log_entry(content, b"victim")), len(content))
     declare_others_lost(cluster)
     value = read_value(cluster, "victim")
     assert_promise(value == b"acknowledged", (value, read_value(cluster, "truncated")))

@@ -7,15 +7,14 @@ import pytest
 
 from cluster.bulk_client import BulkClient
 from cluster.harness import wait_until
-from cluster.known_issues import assert_promise, mark_known_issue
-from cluster.releases import requires_release
+from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
 from promises.faults import apply_faults, apply_monitor_faults, send_signal
 from promises.markers import requires_rounds
-from promises.stores import CAPACITY_BYTES, list_segments, read_segments
+from promises.stores import CAPACITY_BYTES, find_last_log_entry, list_segments, read_segments
 from promises.test_salvaged_duplicate_indexes import move_primary
 from promises.test_salvaged_journal_gap import BATCH_MAGIC, HOLDER, OTHERS, declare_others_lost, zero_range
-from promises.test_truncated_entries_limits import read_value
+from promises.test_truncated_entries_limits import read_restored_value, read_value
 
 
 def write_other_key(cluster, is_expired):
@@ -27,7 +26,7 @@ def write_other_key(cluster, is_expired):
 def catch_up_and_salvage(cluster):
     """HOLDER installs a snapshot, and then loses all batches after its last entry for "victim"."""
     (path,) = list_segments(cluster, HOLDER)
-    entry_offset = path.read_bytes().rindex(b"victim")
+    entry_offset = find_last_log_entry(path.read_bytes(), b"victim")
     apply_faults(cluster, "stop", *OTHERS)  # A restart trims their logs, so HOLDER needs a snapshot.
     apply_faults(cluster, "restart", *OTHERS)
     cluster.put_object("last", b"value")
@@ -67,21 +66,13 @@ def test_salvage_omits_a_truncated_write_of_a_replaced_key(start_cluster, kind, 
     assert_promise(value.startswith(b"acknowledged"), value)
 
 
-@requires_rounds
-@requires_release
-@mark_known_issue("release 0244dab keeps no term ends", is_certain=False)
-def test_salvage_omits_a_truncated_put_whose_term_expired_before_the_upgrade(start_cluster, select_release):
+def test_salvage_quarantines_a_put_when_no_trace_of_its_truncation_remains(start_cluster):
     cluster = start_cluster(nodes=3, groups=1, capacity_bytes=CAPACITY_BYTES)
     truncate_write_of_replaced_key(cluster, "put")
-    write_other_key(cluster, is_expired=True)
-    time.sleep(15)  # A node trims its results once the oldest is 135 s old.
-    select_release("new")
-    for monitor in range(3):
-        cluster.apply_fault("stop", f"monitor:{monitor}")
-        cluster.apply_fault("restart", f"monitor:{monitor}")
     catch_up_and_salvage(cluster)
-    value = read_value(cluster, "victim")
-    assert_promise(value.startswith(b"acknowledged"), value)
+    assert read_value(cluster, "victim") == b"acknowledged-1"
+    cluster.run("quarantine", "restore", "victim", "--as", "copy")
+    assert cluster.get_object("copy") == b"never committed"
 
 
 @pytest.mark.parametrize("is_expired", [False, pytest.param(True, marks=requires_rounds)])
@@ -102,4 +93,4 @@ def test_salvage_keeps_an_acknowledged_put_whose_tombstone_was_purged(start_clus
     time.sleep(4)
     apply_faults(cluster, "heal", *OTHERS)
     catch_up_and_salvage(cluster)
-    assert_promise(read_value(cluster, "victim") != b"acknowledged-1", "the copy holds an intact newer value")
+    assert_promise(read_restored_value(cluster, "victim") != b"acknowledged-1", "the copy holds an intact newer value")

@@ -92,6 +92,11 @@ void DownloadOperation::Fail(const Status& cause) {
     error_ = MakeError(cause.code(), "{}; no holder sent the data, and {}", error_.message(), kRestoreHint);
     if (const NodeId node = FindDownNodeWithStore(context_.map); node != kNoNode) {
       error_ = MakeError(cause.code(), "{}; node {} is down and may hold a copy", error_.message(), node);
+    } else if (const NodeId changed_node = FindNodeWithEndedStore(); changed_node != kNoNode) {
+      error_ = MakeError(cause.code(),
+                         "{}; an earlier disk of node {} may hold a copy, so start the node on it, or give it up with "
+                         "`kaskade declare-lost`",
+                         error_.message(), changed_node);
     }
   }
   pieces_.clear();
@@ -344,13 +349,25 @@ void DownloadOperation::HandleReplacement() {
   Fail(MakeReplacementError());
 }
 
+NodeId DownloadOperation::FindNodeWithEndedStore() const {
+  for (const Member holder : ListHolders()) {
+    const NodeRecord& node = context_.map.GetNode(holder.node);
+    if (node.up && node.generation > holder.generation) return holder.node;
+  }
+  return kNoNode;
+}
+
 // Requires: a read has just found the version to be current, and so has updated the row.
 void DownloadOperation::CheckForLostPayload() {
-  const bool is_denied = std::ranges::all_of(ListHolders(), [&](const Member& holder) {
-    // A member that was declared lost stays in the row while the group is incomplete.
-    const NodeRecord& node = context_.map.GetNode(holder.node);
-    return node.up ? Contains(lacking_nodes_, holder.node) : node.generation > holder.generation;
-  });
+  const bool is_denied = std::ranges::all_of(ListHolders(),
+                                             [&](const Member& holder) {
+                                               // A member that was declared lost stays in the row while the group is
+                                               // incomplete.
+                                               const NodeRecord& node = context_.map.GetNode(holder.node);
+                                               return node.up ? Contains(lacking_nodes_, holder.node)
+                                                              : node.generation > holder.generation;
+                                             }) &&
+                         FindNodeWithEndedStore() == kNoNode;
   const bool is_lost = is_denied && FindDownNodeWithStore(context_.map) == kNoNode;
   loss_time_ = is_lost ? std::min(loss_time_, context_.clock.now) : kNever;
   if (!is_lost || context_.clock.now < loss_time_ + kLossDelay) return;

@@ -58,6 +58,8 @@ class DownloadOperation final : public TransferOperation, public std::enable_sha
   bool ChooseSource();
   void CheckVersion();
   void HandleReplacement();
+  // Returns a holder's node that runs on a later store, or kNoNode. The earlier one may be a disk that is not mounted.
+  NodeId FindNodeWithEndedStore() const;
   void CheckForLostPayload();
   void SendRequests();
   void KeepBlobAlive();

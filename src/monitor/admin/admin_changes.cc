@@ -77,7 +77,11 @@ void GiveUpStore(EpochBuilder& builder, NodeId node) {
 Status DeclareLost(EpochBuilder& builder, const std::vector<Member>& lost,
                    const std::map<GroupId, LineagePlan>& plans) {
   for (const Member member : lost) {
-    if (!builder.IsCurrent(member)) continue;
+    if (!builder.IsCurrent(member)) {
+      std::erase_if(builder.EditLedger(member.node).former_stores,
+                    [&](const FormerStore& store) { return store.generation == member.generation; });
+      continue;
+    }
     if (builder.IsLive(member)) return MakeError(StatusCode::kConditionFailed, "node {} is up", member.node);
     GiveUpStore(builder, member.node);
   }

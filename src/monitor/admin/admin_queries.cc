@@ -369,6 +369,13 @@ Status CheckOkToStop(const ClusterView& view, const std::vector<NodeId>& nodes) 
 
 Status CheckSafeToDestroy(const ClusterView& view, const std::vector<NodeId>& nodes) {
   KASKADE_RETURN_IF_ERROR(CheckSafeToDestroy(view.log.GetState(), nodes));
+  for (const NodeId node : nodes) {
+    const uint64_t count = view.reports.GetObservation(node).quarantined_count;
+    if (count == 0 || view.GetMap().GetNode(node).weight == 0) continue;  // Weight 0: its store was declared lost.
+    return MakeError(StatusCode::kConditionFailed,
+                     "node {} holds {} quarantined versions; restore or discard them with `kaskade quarantine`", node,
+                     count);
+  }
   std::vector<GroupId> groups;
   for (GroupId group = 0; group < view.GetMap().groups.size(); ++group) {
     if (MayNeedFormerMember(view.reports, group)) groups.push_back(group);

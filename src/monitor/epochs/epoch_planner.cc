@@ -150,6 +150,7 @@ std::optional<EpochBuilder> EpochPlanner::PlanEpoch() {
   AppointPrimaries(*builder, reports_, options_);
   term_requests_.ApplyRequests(*builder, reports_);
   if (runs_background || is_request_urgent) row_changes_.ApplyRequests(*builder);
+  if (runs_background) ForgetDeclaredStores(*builder);
   if (runs_policy) PlanBackgroundChanges(*builder);
   if (builder->GetNodes().empty()) return std::nullopt;
   witness_policy_.UpdateWitnesses(*builder);
@@ -164,6 +165,7 @@ EpochBuilder EpochPlanner::StartEpoch() const {
 
 void EpochPlanner::FinishEpoch(EpochBuilder& builder) {
   ReinstateReturnedStores(builder);
+  ForgetDeclaredStores(builder);
   AppointPrimaries(builder, reports_, options_);
   witness_policy_.UpdateWitnesses(builder);
 }

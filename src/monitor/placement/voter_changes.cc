@@ -22,9 +22,15 @@ bool IsValidVoterSet(const EpochBuilder& builder, const GroupRow& row, const Vot
          });
 }
 
-// Keeps one past member for each node, so that the list is bounded however often a node is wiped.
+// Keeps a node's oldest store and its newest, so that the list is bounded however often a node is wiped.
 void AddPastMember(GroupRow& row, Member member) {
-  std::erase_if(row.past_members, [&](Member past) { return past.node == member.node; });
+  uint32_t oldest_generation = member.generation;
+  for (const Member past : row.past_members) {
+    if (past.node == member.node) oldest_generation = std::min(oldest_generation, past.generation);
+  }
+  std::erase_if(row.past_members, [&](Member past) {
+    return past == member || (past.node == member.node && past.generation != oldest_generation);
+  });
   row.past_members.push_back(member);
 }
 
@@ -35,10 +41,8 @@ void SetVoters(GroupRow& row, const VoterSet& voters) {
     if (!Contains(voters, voter)) AddPastMember(row, voter);
   }
   row.voters = voters;
-  for (const Member voter : voters) {
-    std::erase_if(row.past_members,
-                  [&](Member past) { return past.node == voter.node && past.generation <= voter.generation; });
-  }
+  // An earlier store of a voter's node stays, since it may be a disk that is not mounted (rule O).
+  std::erase_if(row.past_members, [&](Member past) { return Contains(voters, past); });
 }
 
 void KeepFormerLearners(EpochBuilder& builder) {

@@ -72,6 +72,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
       : context_{options, self, incarnation, clock, map, store, disk_trust, network, *this},
         control_plane_(control_plane),
         next_sweep_time_(clock.now) {
+    if (map.HasVersion(ClusterVersion::kUpgradedServers)) store.EnableCommitProofs();
     context_.quarantine.Load(recovered_groups);
     MarkLostGroups(map, self.node, store, recovered_groups);
     // A group that this node leads starts its peering in its constructor, which reads `disk_trust`.
@@ -93,6 +94,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     const bool skips_epochs =
         delta.epoch > GetFollowingEpoch(delta.base_epoch) && !KASKADE_PLANTED_BUG("admit_across_skip");
     if (delta.base_epoch == 0 || skips_epochs) context_.snapshot_epoch = delta.epoch;
+    if (context_.map.HasVersion(ClusterVersion::kUpgradedServers)) context_.store.EnableCommitProofs();
     for (const RowChange& change : delta.rows) ApplyMapRow(change.group);
     for (const NodeChange& change : delta.nodes) {
       // After a partition its connections are in TCP's backoff.

@@ -10,6 +10,7 @@
 #include "replication/log/divergence.h"
 #include "store/salvaged_position.h"
 #include "store/time_floor.h"
+#include "store/unproven_versions.h"
 
 namespace kaskade {
 namespace {
@@ -447,6 +448,10 @@ bool CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
   Store& store = replica_.context.store;
   const size_t limit = replica_.options().catch_up_page_records;
   const LogIndex page_end = page.records.empty() ? page.after_index : page.records.back().position.index;
+  if (!drop_guard_->SecureUnprovenVersions(page.after_index, page.is_last ? UINT64_MAX : page_end, page.records)) {
+    is_awaiting_quarantine_ = true;
+    return false;
+  }
   size_t unsecured_count = 0;
   for (LogIndex cursor = page.after_index; unsecured_count < limit;) {
     const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, cursor, limit);
@@ -497,11 +502,13 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
     log.CommitThrough(record.position.index);
     return true;
   }
+  const std::optional<ObjectRecord> unproven =
+      log.lineage() == kDamagedLineage ? FindUnprovenVersion(store, replica_.group, record) : std::nullopt;
   if (!HasSpaceForRecords()) {
     const std::optional<StoredObject> stored = store.Lookup(replica_.group, record.key);
     const bool is_present = stored && stored->record.position == record.position;
     if (!is_present && store.GetWriteLimit() == WriteLimit::kPaused) return false;
-    if (!is_present && !FreesSpace(record, stored) && !ClaimsPayload(record, stored)) {
+    if (!is_present && !unproven && !FreesSpace(record, stored) && !ClaimsPayload(record, stored)) {
       SkipRecord(record);
       return true;
     }
@@ -513,6 +520,7 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
     KASKADE_COVER("catch-up: install a record with its payload");
     store.InstallObject(replica_.group, record, IsRebuilding(), payload);
   }
+  if (unproven) EraseUnprovenVersion(store, replica_.group, *unproven);
   if (IsRebuilding()) store.DropUnclaimedPayloads(replica_.group, record.position.index - 1, record.position.index);
   for (const LogEntry& entry : dropped_tail_) {
     if (entry.record == record && entry.payload && IsInlinePayloadOf(record, *entry.payload)) {

@@ -100,7 +100,7 @@ bool LineageAdopter::Poll(bool is_known_unstarted) {
         replica_, [this](LogEntry copy) { InstallRetainedValue(replica_, std::move(copy)); });
   }
   pending_lineage_ = lineage;
-  if (!retainer_->Poll(BlobRisk::kAll)) return false;
+  if (!QuarantineUnprovenVersions(replica_) || !retainer_->Poll(BlobRisk::kAll)) return false;
   retainer_.reset();
   AdoptLineage(replica_);
   return true;

@@ -257,6 +257,11 @@ void Membership::TrackStandIn() {
 // A missing count says nothing about payloads that nobody has read. Damage that this finds joins the missing set, which
 // delays the release until it is repaired, if necessary from a past member.
 bool Membership::HasVerifiedPayloads() {
+  // The release of an earlier store of a voter's node deletes no copy.
+  const GroupRow& row = replica_.row();
+  if (std::ranges::all_of(row.past_members,
+                          [&](Member past) { return std::ranges::count(row.voters, past.node, &Member::node) != 0; }))
+    return true;
   const bool has_expired = verification_ && verification_->IsDone() &&
                            replica_.now() > verification_->finish_time + replica_.options().verification_lifetime;
   if (!verification_ || has_expired) {

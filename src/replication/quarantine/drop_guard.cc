@@ -1,9 +1,11 @@
 #include "replication/quarantine/drop_guard.h"
 
+#include "map/retained_key.h"
 #include "replication/election/lineage.h"
-#include "replication/log/divergence.h"
 #include "replication/log/term_ends.h"
 #include "store/local_record.h"
+#include "store/salvaged_position.h"
+#include "store/unproven_versions.h"
 
 namespace kaskade {
 namespace {
@@ -26,12 +28,41 @@ GroupSnapshot GetSourceHistory(const CatchUpReply& page) {
   return history;
 }
 
+QuarantineCause GetUnprovenCause(const ObjectRecord& version) {
+  return LacksChecksum(version) ? QuarantineCause::kUnverified : QuarantineCause::kUnproven;
+}
+
+enum class Resolution : uint8_t { kPending, kSecured, kListed };
+
+// Takes each version of one page that `resolve` has secured off the list. Returns whether none in the range is pending.
+bool ResolveUnprovenVersions(Replica& replica, LogIndex after_index, LogIndex through_index,
+                             const std::function<Resolution(const ObjectRecord&)>& resolve) {
+  constexpr size_t kPageSize = 2048;  // Above the size of a catch-up's page, which is requested again for each.
+  Store& store = replica.context.store;
+  const std::vector<ObjectRecord> versions = ScanUnprovenVersions(store, replica.group, after_index, kPageSize);
+  bool is_resolved = true;
+  for (const ObjectRecord& version : versions) {
+    if (version.position.index > through_index) return is_resolved;
+    const Resolution resolution = resolve(version);
+    if (resolution == Resolution::kSecured) EraseUnprovenVersion(store, replica.group, version);
+    is_resolved &= resolution != Resolution::kPending;
+  }
+  return is_resolved && versions.size() < kPageSize;
+}
+
 }  // namespace
+
+bool QuarantineUnprovenVersions(Replica& replica) {
+  Quarantine& quarantine = replica.context.quarantine;
+  return !quarantine.IsCopying() && ResolveUnprovenVersions(replica, 0, UINT64_MAX, [&](const ObjectRecord& version) {
+    return quarantine.SecureVersion(replica.group, version, GetUnprovenCause(version)) ? Resolution::kSecured
+                                                                                       : Resolution::kPending;
+  });
+}
 
 bool MayHoldForkedWrites(const Replica& replica) {
   const GroupLog& log = replica.log;
-  if (replica.HasHistory()) return false;
-  if (log.lineage() != kNoLineage && log.lineage() != kDamagedLineage) return true;
+  if (!replica.HasHistory() && log.lineage() != kNoLineage && log.lineage() != kDamagedLineage) return true;
   // A lineage starts with a snapshot in the term below it.
   if (log.lineage() == kDamagedLineage && log.last().term + 1 < replica.row().lineage) return true;
   return ReadLocalRecord(replica.context.store, MakeMarkKey(replica.group)).has_value();
@@ -76,14 +107,38 @@ DropGuard::DropGuard(Replica& replica, const CatchUpReply& first_page)
   }
 }
 
+RequestPresence DropGuard::FindVersion(LogPosition position) const {
+  const RequestPresence presence = FindVersionInHistory(source_, position);
+  return presence == RequestPresence::kUnknown && position.index <= matched_index_ ? RequestPresence::kPresent
+                                                                                   : presence;
+}
+
+bool DropGuard::SecureUnprovenVersions(LogIndex after_index, LogIndex through_index,
+                                       std::span<const ObjectRecord> records) {
+  return ResolveUnprovenVersions(replica_, after_index, through_index, [&](const ObjectRecord& version) {
+    const auto listed = std::ranges::lower_bound(records, version.position.index, {},
+                                                 [](const ObjectRecord& record) { return record.position.index; });
+    const bool is_listed =
+        listed != records.end() && listed->key == version.key &&
+        (listed->position == version.position || IsSalvagedPosition(version.position, listed->position));
+    if (is_listed) return Resolution::kListed;
+    if (FindVersion(version.position) == RequestPresence::kPresent) return Resolution::kSecured;
+    // Without a fork, the history contains every acknowledged write.
+    const QuarantineCause cause = may_hold_forked_writes_ ? GetUnprovenCause(version) : QuarantineCause::kTruncated;
+    return replica_.context.quarantine.SecureVersion(replica_.group, version, cause) ? Resolution::kSecured
+                                                                                     : Resolution::kPending;
+  });
+}
+
 bool DropGuard::SecureRecord(const ObjectRecord& record) {
-  const RequestPresence presence = FindVersionInHistory(source_, record.position);
+  const RequestPresence presence = FindVersion(record.position);
   if (are_records_contained_ || presence == RequestPresence::kPresent) return true;
-  if (presence == RequestPresence::kUnknown && record.position.index <= matched_index_) return true;
-  // An applied record was committed, so its absence proves a fork.
-  const bool is_forked = presence == RequestPresence::kAbsent || may_hold_forked_writes_;
-  return replica_.context.quarantine.SecureVersion(replica_.group, record,
-                                                   is_forked ? QuarantineCause::kForked : QuarantineCause::kTruncated);
+  // An applied request was committed, so its absence proves a fork, which the tail then belongs to as well.
+  if (presence == RequestPresence::kAbsent && !IsRetainedKey(record.key) &&
+      !std::exchange(may_hold_forked_writes_, true))
+    WriteForkMark(replica_.context.store, replica_.group);
+  return replica_.context.quarantine.SecureVersion(
+      replica_.group, record, may_hold_forked_writes_ ? QuarantineCause::kForked : QuarantineCause::kTruncated);
 }
 
 bool SecureTail(Replica& replica, const GroupSnapshot& source) {

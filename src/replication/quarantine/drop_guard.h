@@ -2,6 +2,9 @@
 
 // Rule Q: decides which versions a copy must quarantine before it drops them.
 
+#include <span>
+
+#include "replication/log/divergence.h"
 #include "replication/replica.h"
 
 namespace kaskade {
@@ -15,6 +18,9 @@ void EraseForkMark(Store& store, GroupId group);
 // Quarantines the unapplied entries of `replica`, which must drop them now, as forked.
 void QuarantineForkedTail(Replica& replica);
 
+// Rule S, before a lineage starts from `replica`. Returns false until all its unproven versions are quarantined.
+bool QuarantineUnprovenVersions(Replica& replica);
+
 // Compares one copy with the history of a source. Each `Secure` method returns whether the copy may drop those versions
 // now. If not, call it again once the Quarantine is no longer busy.
 class DropGuard {
@@ -24,13 +30,19 @@ class DropGuard {
 
   // For an applied record.
   bool SecureRecord(const ObjectRecord& record);
+  // Rule S: for the unproven versions with an index above `after_index`, through `through_index`. Those among the
+  // source's `records` stay unproven until they are installed.
+  bool SecureUnprovenVersions(LogIndex after_index, LogIndex through_index, std::span<const ObjectRecord> records);
   // Whether no applied record needs SecureRecord.
   bool AreRecordsContained() const { return are_records_contained_; }
 
  private:
+  // kPresent also for a position that `matched_index_` proves.
+  RequestPresence FindVersion(LogPosition position) const;
+
   Replica& replica_;
   const GroupSnapshot source_;
-  const bool may_hold_forked_writes_;
+  bool may_hold_forked_writes_;
   // Two logs agree before a position that both hold. That proves the records that are older than all term ends.
   LogIndex matched_index_ = 0;
   bool are_records_contained_ = false;

@@ -37,6 +37,7 @@ TimePoint FormerCopyCheck::Poll() {
       return replica_.now() + 1ms;
     }
   }
+  if (!guard_->SecureUnprovenVersions(0, UINT64_MAX, {})) return retry_time;
   // The deletion takes the unused blobs too, which the quarantine may still be copying.
   if (!SecureTail(replica_, source_) || replica_.context.quarantine.IsCopying()) return retry_time;
   is_done_ = true;

@@ -62,12 +62,17 @@ QuarantinedVersion ParseQuarantinedVersion(const StoredObject& stored) {
           .lacks_payload = stored.missing};
 }
 
-void QuarantineArea::Load(std::vector<StoredGroup>& recovered_groups) {
-  const auto stored = std::ranges::find(recovered_groups, group_, &StoredGroup::group);
-  if (stored == recovered_groups.end()) return;
+bool TakeReservedGroup(Store& store, GroupId group, std::vector<StoredGroup>& recovered_groups) {
+  const auto stored = std::ranges::find(recovered_groups, group, &StoredGroup::group);
+  if (stored == recovered_groups.end()) return false;
   // No peer has this group, so what a salvage has found is all that remains of it.
-  if (stored->snapshot.lineage == kDamagedLineage) store_.InstallSnapshot(group_, {});
+  if (stored->snapshot.lineage == kDamagedLineage) store.InstallSnapshot(group, {});
   recovered_groups.erase(stored);
+  return true;
+}
+
+void QuarantineArea::Load(std::vector<StoredGroup>& recovered_groups) {
+  if (!TakeReservedGroup(store_, group_, recovered_groups)) return;
   has_unscanned_records_ = true;
   next_poll_time_ = {};
 }

@@ -18,6 +18,9 @@ std::string MakeQuarantineKey(const ObjectReference& version);
 // Returns the version that the record `stored` of a quarantine group holds.
 QuarantinedVersion ParseQuarantinedVersion(const StoredObject& stored);
 
+// Removes `group` from `recovered_groups`, and returns whether it was there.
+bool TakeReservedGroup(Store& store, GroupId group, std::vector<StoredGroup>& recovered_groups);
+
 // One reserved group of the store, with a record for each quarantined version (docs/formats.md). A crash keeps a prefix
 // of the store's mutations, so a version that is secured here before its group drops it needs no sync of its own.
 //
@@ -87,7 +90,8 @@ class QuarantineArea {
 class Quarantine {
  public:
   Quarantine(Store& store, const Clock& clock)
-      : reported_(store, clock, kQuarantineGroup, /*expires=*/false),
+      : store_(store),
+        reported_(store, clock, kQuarantineGroup, /*expires=*/false),
         truncated_(store, clock, kExpiringQuarantineGroup, /*expires=*/true) {}
 
   QuarantineArea& GetArea(bool is_truncated) { return is_truncated ? truncated_ : reported_; }
@@ -95,6 +99,7 @@ class Quarantine {
   void Load(std::vector<StoredGroup>& recovered_groups) {
     reported_.Load(recovered_groups);
     truncated_.Load(recovered_groups);
+    TakeReservedGroup(store_, kUnprovenGroup, recovered_groups);
   }
   // See QuarantineArea::SecureVersion.
   bool SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
@@ -105,6 +110,7 @@ class Quarantine {
   uint64_t GetReportedCount() const { return reported_.version_count(); }
 
  private:
+  Store& store_;
   QuarantineArea reported_;
   QuarantineArea truncated_;
 };

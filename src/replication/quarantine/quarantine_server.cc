@@ -12,6 +12,7 @@ constexpr size_t kMaxUnsyncedReplyCount = 64;
 void QuarantineServer::HandleRequest(PeerId sender, QuarantineRequest request) {
   QuarantineArea& area = context_.quarantine.GetArea(request.is_truncated);
   if (request.action == QuarantineRequest::Action::kList) return ListVersions(sender, request, area.group());
+  if (request.action == QuarantineRequest::Action::kLookUp) return LookUpRecord(sender, request);
   // The lookups that follow must not wait for the disk.
   const auto shared = std::make_shared<QuarantineRequest>(std::move(request));
   const auto pending_count = std::make_shared<size_t>(shared->versions.size());
@@ -44,6 +45,18 @@ void QuarantineServer::ListVersions(PeerId sender, const QuarantineRequest& requ
     for (const ObjectRecord& record : context_.store.ScanByKey(group, query.prefix, query.start_after, query.limit)) {
       reply.versions.push_back(ParseQuarantinedVersion(context_.store.Lookup(group, record.key).value()));
     }
+    context_.network.Send(sender, std::move(reply));
+  });
+}
+
+void QuarantineServer::LookUpRecord(PeerId sender, const QuarantineRequest& request) {
+  if (context_.map.groups.empty()) return;
+  const std::string& key = request.versions.front().key;
+  const GroupId group = context_.map.GetGroupOfKey(key);
+  context_.store.Prefetch(group, key, [this, sender, group, key, tag = request.tag] {
+    QuarantineReply reply{tag};
+    if (const std::optional<StoredObject> stored = context_.store.Lookup(group, key))
+      reply.versions.push_back({stored->record, group});
     context_.network.Send(sender, std::move(reply));
   });
 }

@@ -23,6 +23,7 @@ class QuarantineServer {
   };
 
   void ListVersions(PeerId sender, const QuarantineRequest& request, GroupId group);
+  void LookUpRecord(PeerId sender, const QuarantineRequest& request);
   void ReadPayload(PeerId sender, const QuarantineRequest& request, QuarantineArea& area);
 
   NodeContext& context_;

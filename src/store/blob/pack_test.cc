@@ -520,7 +520,7 @@ TEST_F(PackTest, SurvivesADamagedInode) {
 
 TEST_F(PackTest, BlobsOutliveTheLossOfTheIndexAndOfTheirGroupsFirstOperation) {
   options_.checkpoint_records = 1000;
-  Reopen();
+  CreateWithCommitProofs();
   store_->PurgeTombstones(0, 0);
   store_.Sync();
   Put(2);

@@ -94,7 +94,7 @@ TEST_F(DamageTest, DestroyedLastSyncedBatchIsReportedAsLoss) {
 }
 
 TEST_F(DamageTest, LaterBatchesProveDamageWhenSyncMarkIsLost) {
-  Reopen();
+  CreateWithCommitProofs();
   WriteSyncedPuts(1, 5);
   DamageBytes(MakePayload(2, 500).view());
   fs::resize_file(GetLayout().sync_mark(), 0);

@@ -121,6 +121,17 @@ class JournaledStore final : public DiskStore {
 
   std::vector<StoredGroup> TakeRecoveredGroups() override { return std::exchange(recovered_groups_, {}); }
 
+  void EnableCommitProofs() override {
+    if (context_.writes_commit_proofs || std::exchange(is_raising_format_, true)) return;
+    context_.RunInBackground(
+        context_.maintenance, [this] { return context_.identity->RaiseFormatVersion(kCommitProofFormatVersion); },
+        [this](const Status& status) {
+          is_raising_format_ = false;
+          context_.writes_commit_proofs = status.ok();
+          if (status.code() != StatusCode::kNoSpace) context_.RequireOk(status);
+        });
+  }
+
   void AppendEntry(GroupId group, const LogEntry& entry) override {
     const ObjectRecord& record = entry.record;
     KASKADE_CHECK(!entry.payload || (record.HasInlinePayload() && entry.payload->size() == record.size));
@@ -149,7 +160,12 @@ class JournaledStore final : public DiskStore {
     }
     const bool has_payload = !record.blob && !group->tail.front().record->missing;
     const bool missing = replaces && !has_payload && IsMissingWithoutPayload(group_id, record);
-    Commit({.kind = OperationKind::kApply, .group = group_id, .missing = missing, .replaces = replaces});
+    Commit({.kind = context_.writes_commit_proofs ? OperationKind::kApplyAtPosition : OperationKind::kApply,
+            .group = group_id,
+            .index = entry.index(),
+            .term = record.position.term,
+            .missing = missing,
+            .replaces = replaces});
   }
 
   void InstallObject(GroupId group_id, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override {
@@ -381,11 +397,11 @@ class JournaledStore final : public DiskStore {
   void PollBackgroundWork(TimePoint now) {
     context_.has_background_event = false;
     space_.Poll(now);
-    flush_.background_deadline = std::min(
-        {blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now), scrubber_.Poll(now),
-         index_scrubber_.Poll(now), header_scrubber_.Poll(now), segment_scrubber_.Poll(now),
-         survivor_converter_.Poll(now), auditor_.Poll(now), restorer_.Poll(now, space_.state()), PollCheckpointer(now),
-         state_.truncated_entries.Poll(now, *state_.journal)});
+    flush_.background_deadline =
+        std::min({blobs_.Poll(now), reclaimer_.Poll(now), compactor_.Poll(now), collector_.Poll(now),
+                  scrubber_.Poll(now), index_scrubber_.Poll(now), header_scrubber_.Poll(now),
+                  segment_scrubber_.Poll(now), survivor_converter_.Poll(now), auditor_.Poll(now),
+                  restorer_.Poll(now, space_.state()), PollCheckpointer(now)});
     const bool is_idle = checkpointer_.IsIdle() && compactor_.IsIdle() && collector_.IsIdle();
     flush_.background_deadline = std::min(flush_.background_deadline, space_.ReportBackgroundWork(now, is_idle));
     ThrottleWrites();
@@ -446,6 +462,7 @@ class JournaledStore final : public DiskStore {
 
   FlushSchedule flush_;
   bool has_sync_request_ = false;
+  bool is_raising_format_ = false;
   StoreIdentity identity_;
   uint64_t previous_boot_nonce_ = 0;
   StoreContext context_;

@@ -164,7 +164,7 @@ void ExpectSample(StoreDriver& store) {
 // With KASKADE_SAMPLE_DIRECTORY set, this test saves the sample of the current format there.
 TEST_F(OpenTest, ReadsSampleOfCurrentFormat) {
   options_.compresses_index = true;
-  Reopen();
+  CreateWithCommitProofs();
   WriteSample(store_, 1);
   store_.SkipTime(options_.scrub_interval);  // A scrub pass starts with a checkpoint.
   ASSERT_TRUE(store_.WaitUntil([&] {
@@ -259,7 +259,7 @@ TEST_P(StoredFormatTest, SurvivesInterruptedFirstStart) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, StoredFormatTest, testing::Values("format-2", "format-3", "format-4"));
+INSTANTIATE_TEST_SUITE_P(Formats, StoredFormatTest, testing::Values("format-2", "format-3", "format-4", "format-5"));
 
 }  // namespace
 }  // namespace kaskade

@@ -35,7 +35,7 @@ class Recovery {
     if (!rebuilt_blobs.ok()) return rebuilt_blobs.status();
     LimitIndexSize();
     KASKADE_RETURN_IF_ERROR(LoadCheckpoint());
-    state_.truncated_entries.Load();
+    KASKADE_RETURN_IF_ERROR(file_system_.Remove(layout_.directory / "truncated-entries"));  // Of release 34df209.
     KASKADE_RETURN_IF_ERROR(context_.identity->WriteUnchangedRecord());  // Creates or repairs its copies.
     for (const auto& directory : {layout_.segments(), layout_.staging(), layout_.blobs()}) {
       KASKADE_RETURN_IF_ERROR(file_system_.CreateDirectory(directory));
@@ -56,7 +56,6 @@ class Recovery {
     KASKADE_RETURN_IF_ERROR(state_.unknown_blobs.Load());
     const bool needs_salvage = index_.is_salvaged || journal->has_lost_batches;
     KASKADE_RETURN_IF_ERROR(needs_salvage ? SalvageRecords(*journal, mark) : RemoveUnusedIndexFiles());
-    state_.truncated_entries.FinishReplay(state_.sequence);
     KASKADE_RETURN_IF_ERROR(TrimSegments());
     KASKADE_RETURN_IF_ERROR(RewriteJournal(file_system_, layout_, std::max(mark.end, start), journal->end));
     KASKADE_RETURN_IF_ERROR(WriteSyncMark(file_system_, **mark_file, {state_.sequence, end_}));
@@ -188,6 +187,7 @@ class Recovery {
 
   // Until this checkpoint is committed, the next start would find the same damage and repeat the salvage.
   Status CommitSalvage() {
+    salvage_.CommitUnprovenVersions();
     if (has_lost_state_) state_.Commit({.kind = OperationKind::kPurgeTombstones, .group = kLossMarkGroup});
     state_.index_file_bytes = UINT64_MAX;
     KASKADE_RETURN_IF_ERROR(TruncateUnusableRuns());

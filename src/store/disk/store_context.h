@@ -68,6 +68,7 @@ class StoreContext {
   const bool is_in_memory;  // No read waits for a disk, so none needs the read pool.
 
   std::atomic<bool> closing = false;
+  std::atomic<bool> writes_commit_proofs{identity->GetRecord().format_version >= kCommitProofFormatVersion};
   std::atomic<uint64_t> reserve_file_bytes = 0;
   // The segment whose file the JournalWriter has open. A checkpoint that deletes this file sets 0.
   std::atomic<SegmentId> open_journal_segment = 0;

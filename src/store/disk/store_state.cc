@@ -44,66 +44,6 @@ bool MayMissingRecordUseBlob(GroupStorage& group, std::string_view key, RequestI
   return is_used;
 }
 
-void AddTruncatedEntries(StoreState& state, const GroupStorage& group, LogIndex first_index) {
-  for (LogIndex index = first_index; index <= group.last_index(); ++index) {
-    state.truncated_entries.AddEntry(state.sequence, group.header.id, *group.FindTailRecord(index));
-  }
-}
-
-// Returns whether the entry of a request at `position` is committed in the history of `snapshot`, or nothing if its
-// term precedes all of `snapshot.results`. From their first term on, those include the last request of each term.
-std::optional<bool> IsRequestCommitted(const GroupSnapshot& snapshot, LogPosition position) {
-  if (position.term == snapshot.applied.term) return position.index <= snapshot.applied.index;
-  const auto later = std::ranges::partition_point(
-      snapshot.results, [&](const RequestResult& result) { return result.position.term <= position.term; });
-  if (later == snapshot.results.begin()) return std::nullopt;
-  const LogPosition term_end = std::prev(later)->position;
-  return term_end.term == position.term && term_end.index >= position.index;
-}
-
-// The same for the tail that `snapshot` drops, except the entries that may be committed and replaced. The catch-up has
-// installed the newest record of each key.
-void AddUncommittedEntries(StoreState& state, GroupStorage& group, const GroupSnapshot& snapshot) {
-  bool is_truncated = false;  // Then all later entries are too.
-  for (const TailEntry& entry : group.tail) {
-    const RecordView record = entry.record->Parse();
-    const LogIndex index = record.position.index;
-    if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) continue;
-    const std::optional<bool> is_committed = IsRequestCommitted(snapshot, record.position);
-    if (is_committed == true) continue;
-    const CachedRecord* current = group.records.Find(record.key);
-    is_truncated |= current != nullptr ? current->index < index : index > snapshot.purge_horizon;
-    is_truncated |= entry.request != RequestId() &&
-                    (is_committed == false || entry.issued_unix_us > snapshot.result_horizon_unix_us);
-    // A put without a record is either truncated or deleted.
-    if (!is_truncated && (current != nullptr || record.kind != EntryKind::kPut)) continue;
-    state.truncated_entries.AddEntry(state.sequence, group.header.id, *entry.record);
-    // The record may be that entry or its retry.
-    if (current != nullptr) state.truncated_entries.RemoveEntry(state.sequence, group.header.id, *current);
-  }
-}
-
-// The same for the records that the rebuild of a damaged group has erased or replaced, since its salvage may have made
-// them of uncommitted entries.
-void AddUncommittedRecords(StoreState& state, GroupStorage& group, const GroupSnapshot& snapshot) {
-  for (const auto& [key, term] : std::exchange(group.displaced_records, {})) {
-    if (IsRequestCommitted(snapshot, {term, key.index}) != false) continue;
-    bool is_current = false;  // A retry with the same index has the same key.
-    const ScanQuery query{.kind = ScanQuery::Kind::kByIndex, .after_index = key.index - 1, .limit = 1};
-    group.records.Scan(query, [&](const RecordView& record) {
-      is_current = TruncatedEntries::MakeEntryKey(group.header.id, record) == key;
-      return false;
-    });
-    if (!is_current) state.truncated_entries.AddEntry(state.sequence, key);
-  }
-}
-
-void AddDisplacedRecord(GroupStorage& group, const RecordView& record) {
-  if (record.position.term == 0) return;  // A survivor, of which no snapshot can tell.
-  if (group.displaced_records.size() == TruncatedEntries::kMaxEntryCount) group.displaced_records.pop_front();
-  group.displaced_records.push_back({TruncatedEntries::MakeEntryKey(group.header.id, record), record.position.term});
-}
-
 }  // namespace
 
 CachedRecord* GroupStorage::FindTailRecord(LogIndex index) const {
@@ -174,14 +114,13 @@ void StoreState::Execute(const JournalOperation& operation) {
     case OperationKind::kAppend: {
       RecordPointer record = create_record();
       KASKADE_CHECK(record->index > snapshot.applied.index);
-      AddTruncatedEntries(*this, group, record->index);
-      truncated_entries.RemoveEntry(sequence, operation.group, *record);
       TruncateTail(group, record->index);
       KASKADE_CHECK(record->index == group.last_index() + 1);
       group.tail.push_back({std::move(record), operation.request, operation.unix_us, operation.result});
       return;
     }
     case OperationKind::kApply:
+    case OperationKind::kApplyAtPosition:
       return ApplyFirstEntry(group, operation.replaces, operation.missing);
     case OperationKind::kSetRecord:
       return SetRecord(group, create_record());
@@ -217,6 +156,7 @@ void StoreState::Execute(const JournalOperation& operation) {
       return ReleaseBlob(group, operation.request, operation.blob_size);
     case OperationKind::kSurvivorWithoutChecksum:
     case OperationKind::kSurvivor:
+    case OperationKind::kCommittedSurvivor:
       break;
   }
   FailCheck("the operation belongs in the journal", __FILE__, __LINE__);
@@ -304,7 +244,6 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missin
 
 void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   const CachedRecord& current = *record;
-  truncated_entries.RemoveEntry(sequence, group.header.id, current);
   const RecordPointer previous = group.records.Set(std::move(record));
   has_unknown_predecessors |= current.predecessor == CachedRecord::Predecessor::kUnknown;
   if (current.kind == EntryKind::kDelete) {
@@ -327,7 +266,6 @@ void StoreState::SetRecord(GroupStorage& group, RecordPointer record) {
   has_kept_payloads |= current.missing && current.location != 0;
   if (!previous) return;
   RemoveLiveBytes(*previous);
-  if (group.IsDamaged() && !current.equals_predecessor) AddDisplacedRecord(group, previous->Parse());
   if (!previous->has_blob) return;
   const RecordView old = previous->Parse();
   const bool payload_lost = current.missing && !previous->missing;
@@ -345,10 +283,6 @@ void StoreState::TruncateTail(GroupStorage& group, LogIndex first_dropped_index)
 }
 
 void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
-  if (snapshot.lineage != kNoLineage && snapshot.lineage != kDamagedLineage) {
-    AddUncommittedEntries(*this, group, snapshot);
-    AddUncommittedRecords(*this, group, snapshot);
-  }
   if (!snapshot.KeepsTailOf(group.header.snapshot)) TruncateTail(group, 0);
   TrimResults(group, std::numeric_limits<LogIndex>::max());
   const std::vector<RequestResult> results = std::exchange(snapshot.results, {});
@@ -360,8 +294,6 @@ void StoreState::InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot) {
 void StoreState::DeleteGroup(GroupStorage& group) {
   const GroupInstance instance = group.header.instance;
   context.has_background_event = true;
-  // If the group returns, its catch-up restores the committed ones.
-  AddTruncatedEntries(*this, group, group.header.snapshot.applied.index + 1);
   TruncateTail(group, 0);
   DropUnclaimedPayloads(group);
   deleted_groups.push_back({instance, group.records.FreezeChanges()});

@@ -13,7 +13,6 @@
 #include "store/index/record_table.h"
 #include "store/journal/journal_writer.h"
 #include "store/journal/segment_table.h"
-#include "store/salvage/truncated_entries.h"
 
 namespace kaskade {
 
@@ -33,12 +32,6 @@ struct UnclaimedPayload {
   uint32_t crc32c = 0;
 };
 
-// A record that another has replaced, or that was erased, while its group was damaged.
-struct DisplacedRecord {
-  TruncatedEntries::EntryKey key;
-  Epoch term = 0;
-};
-
 struct GroupStorage {
   GroupStorage(const RecordIndex& index, CacheTotals& totals, CheckpointedGroup group_header, RecordCounts counts,
                bool is_new)
@@ -56,7 +49,6 @@ struct GroupStorage {
   std::map<RequestId, uint64_t> unused_blobs;                    // Their sizes.
   std::multimap<LogIndex, UnclaimedPayload> unclaimed_payloads;  // Empty unless the group is damaged.
   Sequence first_unclaimed_release = 0;                          // A blob that was released before it is not unclaimed.
-  std::deque<DisplacedRecord> displaced_records;                 // The newest, until a snapshot ends the rebuild.
 
   // Since the last checkpoint started.
   std::deque<RequestResult> new_results;
@@ -134,7 +126,6 @@ class StoreState {
   bool is_boot_counted = false;
   // The unclaimed part of each segment's live bytes. A checkpoint omits it, since each start counts it again.
   std::map<SegmentId, uint64_t> unclaimed_bytes;
-  TruncatedEntries truncated_entries{context};
 
   UnknownBlobs unknown_blobs{context};
   // The sizes of all those that a group has registered, and of the part that has been moved to it.

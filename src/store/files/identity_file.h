@@ -15,7 +15,8 @@ inline constexpr uint32_t kBaseFormatVersion = 2;
 inline constexpr uint32_t kCompressedIndexFormatVersion = 3;
 inline constexpr uint32_t kPackFormatVersion = 4;
 inline constexpr uint32_t kSurvivorChecksumFormatVersion = 4;
-inline constexpr uint32_t kStoreFormatVersion = kPackFormatVersion;  // The newest.
+inline constexpr uint32_t kCommitProofFormatVersion = 5;
+inline constexpr uint32_t kStoreFormatVersion = kCommitProofFormatVersion;  // The newest.
 
 struct IdentityRecord {
   uint32_t format_version = 0;

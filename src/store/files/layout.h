@@ -43,7 +43,6 @@ struct Layout {
   std::filesystem::path identity_backup() const { return directory / "identity-backup"; }
   std::filesystem::path scrub_cursor() const { return directory / "scrub-cursor"; }
   std::filesystem::path sync_mark() const { return directory / "sync-mark"; }
-  std::filesystem::path truncated_entries() const { return directory / "truncated-entries"; }
   std::filesystem::path reserve() const { return directory / "reserve"; }
   std::filesystem::path segments() const { return directory / "segments"; }
   std::filesystem::path index() const { return directory / "index"; }

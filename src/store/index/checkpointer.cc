@@ -72,7 +72,6 @@ std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob() {
   start_time_ = std::chrono::steady_clock::now();
   deadline_ = kNever;
   state_.journal->SealBatch();
-  state_.truncated_entries.StartSave(*state_.journal);  // The job may delete the segments that show the truncations.
 
   auto job = std::make_shared<CheckpointJob>();
   Checkpoint& checkpoint = job->checkpoint;

@@ -26,6 +26,8 @@ bool VisitStoredFields(JournalOperation& operation, const Visitor& visit) {
                        operation.payload_size);
     case OperationKind::kApply:
       return visit_all(operation.replaces, operation.missing);
+    case OperationKind::kApplyAtPosition:
+      return visit_all(operation.replaces, operation.missing, operation.term, operation.index);
     case OperationKind::kSetRecord:
     case OperationKind::kSetTailRecord:
       return visit_all(operation.data, operation.missing, operation.payload_size);
@@ -44,6 +46,7 @@ bool VisitStoredFields(JournalOperation& operation, const Visitor& visit) {
     case OperationKind::kSurvivorWithoutChecksum:
       return visit_all(operation.index, operation.data, operation.payload_size);
     case OperationKind::kSurvivor:
+    case OperationKind::kCommittedSurvivor:
       return visit_all(operation.index, operation.data, operation.payload_size, operation.payload_crc32c);
   }
   return false;

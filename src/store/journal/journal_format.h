@@ -20,7 +20,7 @@ static_assert(std::endian::native == std::endian::little, "Fixed-width fields ar
 // Operations record outcomes, not requests: replaying one takes no decision that depends on files or on the cache.
 enum class OperationKind : uint8_t {
   kAppend = 1,
-  kApply = 2,
+  kApply = 2,      // Written only before format 5.
   kSetRecord = 3,  // A record of kind kNoop erases its key.
   kInstallSnapshot = 4,
   kTrimResults = 5,
@@ -32,6 +32,9 @@ enum class OperationKind : uint8_t {
   kSurvivorWithoutChecksum = 11,  // Never written. Survivor segments of commit 0244dab hold it.
   kSetTailRecord = 12,
   kSurvivor = 13,  // Only in survivor segments.
+  // Rule S: these two prove a commit to a salvage. They need kCommitProofFormatVersion.
+  kApplyAtPosition = 14,
+  kCommittedSurvivor = 15,
 };
 
 // The union of the fields of all kinds. journal_format.cc lists those that each kind stores.
@@ -41,6 +44,7 @@ struct JournalOperation {
   std::string_view data;  // An encoded record or snapshot, or a key.
   RequestId request;      // Or a blob ID.
   LogIndex index = 0;
+  Epoch term = 0;
   uint64_t unix_us = 0;
   uint64_t blob_size = 0;
   StatusCode result = StatusCode::kOk;
@@ -55,7 +59,8 @@ struct JournalOperation {
     return kind == OperationKind::kAppend || kind == OperationKind::kSetRecord || kind == OperationKind::kSetTailRecord;
   }
   bool IsSurvivor() const {
-    return kind == OperationKind::kSurvivor || kind == OperationKind::kSurvivorWithoutChecksum;
+    return kind == OperationKind::kSurvivor || kind == OperationKind::kSurvivorWithoutChecksum ||
+           kind == OperationKind::kCommittedSurvivor;
   }
   // The record of its payload; of a survivor only the key and the index. Requires: it has a payload.
   RecordView GetPayloadRecord() const {

@@ -137,14 +137,14 @@ class JournalReplay {
     result_.first_lost_sequence = std::min(result_.first_lost_sequence, state_.sequence + 1);
     state_.sequence = last;
     result_.has_lost_batches = is_after_gap_ = true;
-    continued_groups_.clear();
+    result_.continued_logs.clear();
   }
 
   bool CanRunAfterGap(const JournalOperation& operation) {
     const GroupId id = operation.group;
     if (operation.kind == OperationKind::kDeleteGroup) {
       result_.broken_logs.erase(id);
-      continued_groups_.erase(id);
+      result_.continued_logs.erase(id);
       return true;
     }
     const GroupStorage* group = state_.FindGroup(id);
@@ -159,8 +159,8 @@ class JournalReplay {
     } else if (operation.kind == OperationKind::kAppend) {
       // Two entries of one term are from one log.
       const LogPosition position = RecordView::ParseTrusted(operation.data).position;
-      if (position == LogPosition{last.term, last.index + 1}) continued_groups_.insert(id);
-      if (continued_groups_.contains(id) && !result_.broken_logs.contains(id)) return true;
+      if (position == LogPosition{last.term, last.index + 1}) result_.continued_logs.insert(id);
+      if (result_.continued_logs.contains(id) && !result_.broken_logs.contains(id)) return true;
       result_.broken_logs[id] = position;
     }
     return operation.kind == OperationKind::kRegisterBlob;
@@ -180,7 +180,6 @@ class JournalReplay {
   Sequence known_durable_;
   bool has_read_all_headers_ = false;
   bool is_after_gap_ = false;
-  std::set<GroupId> continued_groups_;  // Since the latest gap.
   ReplayedJournal result_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "store/disk/store_state.h"
 #include "store/journal/sync_mark.h"
@@ -14,6 +15,8 @@ struct ReplayedJournal {
   Sequence first_lost_sequence = UINT64_MAX;
   // The groups whose log does not continue across the lost batches, with their last known positions.
   std::map<GroupId, LogPosition> broken_logs;
+  // Those whose log is known to continue after the last lost batch. Such a batch may have truncated any other tail.
+  std::set<GroupId> continued_logs;
 };
 
 // Runs the operations from `start` on, up to the first batch that is invalid and was not synced.

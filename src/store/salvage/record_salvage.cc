@@ -9,7 +9,9 @@
 #include "base/codec.h"
 #include "base/status.h"
 #include "store/blob/pack_store.h"
+#include "store/reserved_groups.h"
 #include "store/salvage/unclaimed_payloads.h"
+#include "store/unproven_versions.h"
 
 namespace kaskade {
 namespace {
@@ -17,6 +19,8 @@ namespace {
 bool HasPayload(const RecordView& record) {
   return record.kind == EntryKind::kPut && (record.blob || record.size != 0);
 }
+
+bool ChangesKey(EntryKind kind) { return kind == EntryKind::kPut || kind == EntryKind::kDelete; }
 
 bool WasSkipped(const ReplayedJournal& journal, const JournalOperation& operation, Sequence sequence) {
   return sequence >= journal.first_lost_sequence && journal.broken_logs.contains(operation.group);
@@ -145,29 +149,24 @@ std::map<GroupId, LogPosition> RecordSalvage::ListDamagedLogEnds() const {
 
 Status RecordSalvage::Finish(const ReplayedJournal& journal, bool has_lost_index) {
   if (journal.has_lost_batches) KASKADE_RETURN_IF_ERROR(MoveUnknownBlobs());
-  if (journal.has_lost_batches || has_damaged_groups()) KASKADE_RETURN_IF_ERROR(CollectTruncations(journal));
+  if (journal.has_lost_batches || has_damaged_groups()) KASKADE_RETURN_IF_ERROR(CollectProofs());
   for (const auto& [id, group] : state_.groups) {
     const auto last = journal.broken_logs.find(id);
     if (has_lost_index) damaged_instances_.insert(group->header.instance);
     if (last != journal.broken_logs.end()) {
       ReplaceLog(*group, last->second);
-    } else if (journal.has_lost_batches && HasTruncatedTail(*group)) {
+    } else if (journal.has_lost_batches && !journal.continued_logs.contains(id) && HasUnprovenTail(*group)) {
       ReplaceLog(*group, group->tail.back().record->Parse().position);
     }
   }
-  // A truncated entry hides the earlier versions of its key, which only another scan finds.
-  for (bool needs_scan = journal.has_lost_batches || has_unlocated_payloads_; std::exchange(needs_scan, false);) {
+  if (journal.has_lost_batches || has_unlocated_payloads_)
     KASKADE_RETURN_IF_ERROR(ScanSegments(journal, has_lost_index));
-    for (const auto& [id, group] : state_.groups) {
-      if (damaged_instances_.contains(group->header.instance)) needs_scan |= EraseTruncatedRecords(*group);
-    }
-  }
   for (const auto& [id, group] : state_.groups) {
     if (journal.has_lost_batches) UnregisterUsedBlobs(*group);
     if (!damaged_instances_.contains(group->header.instance)) continue;
+    EraseDuplicateIndexes(*group);
     spdlog::error("store: group {} may lack records, and counts again once it has been compared with a peer", id);
     group->header.snapshot.lineage = kDamagedLineage;
-    group->displaced_records.clear();  // Rule X would judge them by this copy's own results, which are incomplete.
   }
   return {};
 }
@@ -178,18 +177,35 @@ std::set<SegmentId> RecordSalvage::ListSegments() const {
   return segments;
 }
 
-bool RecordSalvage::HasTruncatedTail(const GroupStorage& group) const {
+void RecordSalvage::CommitUnprovenVersions() {
+  for (auto next = unproven_versions_.begin(); next != unproven_versions_.end(); ++next) {
+    const auto& [id, key, index, term] = next->first;
+    GroupStorage& group = *state_.FindGroup(id);
+    const CachedRecord* current = group.records.Find(key);
+    if (current != nullptr && current->index >= index) continue;
+    // A survivor is the moved payload of the entry with its key and index, which sorts after it.
+    const auto entry = std::next(next);
+    if (term == 0 && entry != unproven_versions_.end() && entry->first < std::tuple(id, key, index + 1, Epoch{0}))
+      continue;
+    const GroupStorage* list = state_.FindGroup(kUnprovenGroup);
+    const LogIndex list_index = (list != nullptr ? list->records.counts().max_index : 0) + 1;
+    state_.Commit({.kind = OperationKind::kSetRecord,
+                   .group = kUnprovenGroup,
+                   .data = Encode(MakeUnprovenRecord(id, next->second->Parse().ToRecord(), list_index))});
+  }
+}
+
+bool RecordSalvage::HasUnprovenTail(const GroupStorage& group) const {
   return std::ranges::any_of(group.tail, [&](const TailEntry& entry) {
-    return state_.truncated_entries.Contains(group.header.id, entry.record->Parse());
+    return ChangesKey(entry.record->kind) &&
+           proofs_.JudgeEntry(group.header.id, entry.record->Parse().position) != CommitProofs::Verdict::kCommitted;
   });
 }
 
-Status RecordSalvage::CollectTruncations(const ReplayedJournal& journal) {
-  const auto add_operation = [&](const JournalOperation& operation, Sequence sequence) {
-    truncations_.AddOperation(operation, sequence);
-    if (!operation.HasRecord() || !WasSkipped(journal, operation, sequence)) return;
-    const RecordPointer record = CachedRecord::Create(RecordView::ParseTrusted(operation.data), /*missing=*/false, 0);
-    state_.truncated_entries.RemoveEntry(sequence, operation.group, *record);
+Status RecordSalvage::CollectProofs() {
+  for (const auto& [id, group] : state_.groups) proofs_.AddSnapshot(id, group->header.snapshot);
+  const auto add_operation = [this](const JournalOperation& operation, Sequence /*sequence*/) {
+    proofs_.AddOperation(operation);
   };
   for (const SegmentId id : ListSegments()) {
     if (id >= kFirstSurvivorSegment) break;
@@ -206,32 +222,28 @@ Status RecordSalvage::ScanSegments(const ReplayedJournal& journal, bool has_lost
   return {};
 }
 
-bool RecordSalvage::EraseTruncatedRecords(GroupStorage& group) {
-  const GroupId id = group.header.id;
-  // A survivor was live when it was moved, so it is more likely committed than an entry whose term has an unknown end.
-  const auto is_preferred = [&](LogPosition left, LogPosition right) {
-    if (left.term == 0) return truncations_.IsEndUnknown(id, right.term);
-    return right.term == 0 ? !truncations_.IsEndUnknown(id, left.term) : left.term > right.term;
-  };
-  std::vector<ObjectReference> truncated_records;
-  ObjectReference preferred;  // Of the records with the latest index.
+void RecordSalvage::EraseDuplicateIndexes(GroupStorage& group) {
+  std::vector<RecordPointer> duplicates;
+  RecordPointer preferred;  // Of the records with the latest index.
   group.records.Scan({.kind = ScanQuery::Kind::kByIndex, .limit = SIZE_MAX}, [&](const RecordView& view) {
-    ObjectReference record{std::string(view.key), view.position};
-    const bool is_duplicate = record.position.index == preferred.position.index;
-    if (!is_duplicate || is_preferred(record.position, preferred.position)) std::swap(record, preferred);
-    if (!is_duplicate) return true;
-    truncations_.MarkTruncated(id, record.position,
-                               /*is_proven=*/record.position.term != 0 && preferred.position.term != 0);
-    truncated_records.push_back(std::move(record));
+    RecordPointer record = CachedRecord::Create(view, /*missing=*/false, 0);
+    const bool is_duplicate = preferred && preferred->index == record->index;
+    if (!is_duplicate || view.position.term > preferred->Parse().position.term) std::swap(record, preferred);
+    if (is_duplicate) duplicates.push_back(std::move(record));
     return true;
   });
-  for (const auto& [key, position] : truncated_records) {
-    SetRecord(id, CachedRecord::CreateAbsent(key)->encoded(), /*missing=*/false, 0);
-    if (const auto replaced = replaced_records_.find({id, key}); replaced != replaced_records_.end()) {
-      SalvageRecord(group, replaced->second->Parse(), replaced->second->location, /*may_be_newest=*/true);
-    }
+  for (const RecordPointer& record : duplicates) {
+    SetRecord(group.header.id, CachedRecord::CreateAbsent(record->key())->encoded(), /*missing=*/false, 0);
+    AddUnprovenVersion(group, record->Parse());
   }
-  return !truncated_records.empty();
+}
+
+void RecordSalvage::AddUnprovenVersion(GroupStorage& group, const RecordView& record) {
+  if (record.blob) FindBlob(group, *record.blob);
+  RecordPointer& version =
+      unproven_versions_[{group.header.id, std::string(record.key), record.position.index, record.position.term}];
+  // Of two copies of a survivor, the older may lack the checksum.
+  if (!version || record.crc32c != 0) version = CachedRecord::Create(record, /*missing=*/false, 0);
 }
 
 void RecordSalvage::ReplaceLog(GroupStorage& group, LogPosition last) {
@@ -300,23 +312,20 @@ bool RecordSalvage::IsRecordLost(const GroupStorage& group, std::string_view key
 void RecordSalvage::SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest) {
   const CachedRecord* current = group.records.Find(operation.data);
   if (current != nullptr && current->index > operation.index) return;
-  const bool has_record = current != nullptr && current->index == operation.index;
-  const bool has_checksum = operation.kind == OperationKind::kSurvivor;
-  // A record with term 0 may come from an older copy of this survivor, which lacked the checksum.
-  if (has_record && (current->Parse().position.term != 0 || !has_checksum)) {
+  if (current != nullptr && current->index == operation.index)
     return SalvageRecord(group, current->Parse(), operation.location, /*may_be_newest=*/false);
-  }
   const std::string record = Encode(ObjectRecord{.position = {0, operation.index},
                                                  .kind = EntryKind::kPut,
                                                  .key = std::string(operation.data),
                                                  .size = operation.payload_size,
                                                  .crc32c = operation.payload_crc32c});
-  SalvageRecord(group, RecordView::ParseTrusted(record), operation.location, may_be_newest);
+  SalvageRecord(group, RecordView::ParseTrusted(record), operation.location, may_be_newest,
+                operation.kind == OperationKind::kCommittedSurvivor);
 }
 
-void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record, Location location,
-                                  bool may_be_newest) {
-  if (record.kind != EntryKind::kPut && record.kind != EntryKind::kDelete) return;
+void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record, Location location, bool may_be_newest,
+                                  bool is_committed_survivor) {
+  if (!ChangesKey(record.kind)) return;
   const CachedRecord* current = group.records.Find(record.key);
   const LogPosition position = current != nullptr ? current->Parse().position : LogPosition();
   const bool is_current = position == record.position;
@@ -325,11 +334,12 @@ void RecordSalvage::SalvageRecord(GroupStorage& group, const RecordView& record,
   if (is_current ? current == nullptr || !current->missing : !is_newer || is_in_tail || !may_be_newest) {
     return;
   }
-  if (!is_current && truncations_.IsTruncated(group.header.id, record.position)) return;
-  if (!is_current && state_.truncated_entries.Contains(group.header.id, record)) return;
-  if (!is_current && current != nullptr) {
-    replaced_records_.try_emplace({group.header.id, std::string(record.key)},
-                                  CachedRecord::Create(current->Parse(), current->missing, current->location));
+  // The node's own records are in no log.
+  if (!is_current && !is_committed_survivor && IsPlacementGroup(group.header.id)) {
+    using enum CommitProofs::Verdict;
+    const auto verdict = record.position.term == 0 ? kUnproven : proofs_.JudgeEntry(group.header.id, record.position);
+    if (verdict == kUnproven) AddUnprovenVersion(group, record);
+    if (verdict != kCommitted) return;
   }
   const bool has_payload = record.blob ? FindBlob(group, *record.blob)
                                        : location != 0 && ReadInlinePayload(context_.layout, location, record).ok();

@@ -3,17 +3,18 @@
 #include <map>
 #include <set>
 #include <string>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "store/index/index_loader.h"
 #include "store/journal/journal_replay.h"
-#include "store/salvage/truncation_evidence.h"
+#include "store/salvage/commit_proofs.h"
 
 namespace kaskade {
 
 // Rebuilds the records that damage has cost a store from their other copies: the second key space of the index, and the
-// operations in the segments. A group that may still lack some gets kDamagedLineage, and keeps all that was found.
+// operations in the segments. A group that may still lack some gets kDamagedLineage. By rule S, only a version with
+// proof of its commit becomes a record; see unproven_versions.h for the others.
 // The changes are in no journal, so a checkpoint must commit them before the store is used. For the start only.
 class RecordSalvage {
  public:
@@ -23,6 +24,8 @@ class RecordSalvage {
   Status LoadCheckpoint(LoadedIndex& loaded);
   // Call it after the replay. `has_lost_index` says that neither a checkpoint nor the journal holds the older state.
   Status Finish(const ReplayedJournal& journal, bool has_lost_index);
+  // Lists the unproven versions in kUnprovenGroup. Call it once the journal takes operations.
+  void CommitUnprovenVersions();
 
   bool has_damaged_groups() const { return !damaged_instances_.empty(); }
   bool has_unlocated_payloads() const { return has_unlocated_payloads_; }
@@ -33,24 +36,25 @@ class RecordSalvage {
   std::vector<RecordPointer> CollectRecords(GroupInstance instance) const;
   Status CountLiveBytes();
 
-  // Moves the records of the tail into the applied state, and makes the group a damaged one at `last`.
+  // Salvages the entries of the tail into the applied state, and makes the group a damaged one at `last`.
   void ReplaceLog(GroupStorage& group, LogPosition last);
   Status MoveUnknownBlobs();
   // Journal segments come first, since only they hold whole records.
   std::set<SegmentId> ListSegments() const;
-  // Whether a lost batch has dropped entries that the tail still holds.
-  bool HasTruncatedTail(const GroupStorage& group) const;
-  Status CollectTruncations(const ReplayedJournal& journal);
+  // Whether the tail has a put or a delete without proof, which a lost batch may have dropped.
+  bool HasUnprovenTail(const GroupStorage& group) const;
+  Status CollectProofs();
   Status ScanSegments(const ReplayedJournal& journal, bool has_lost_index);
-  // Leaves one record for each index: the others come from entries that a later term truncated, so their keys return
-  // to the versions from before the salvage. Returns whether it erased any.
-  bool EraseTruncatedRecords(GroupStorage& group);
+  // Leaves one record for each index. Two are of different histories, so the lower term counts as unproven.
+  void EraseDuplicateIndexes(GroupStorage& group);
+  void AddUnprovenVersion(GroupStorage& group, const RecordView& record);
   void SalvageOperation(const JournalOperation& operation, Sequence sequence, const ReplayedJournal& journal,
                         bool has_lost_index);
   void SalvageSurvivor(GroupStorage& group, const JournalOperation& operation, bool may_be_newest);
   // Uses the inline payload at `location` or the blob of `record` if the group lacks it. If `may_be_newest`, also uses
-  // `record` unless the group has a newer version of its key.
-  void SalvageRecord(GroupStorage& group, const RecordView& record, Location location, bool may_be_newest);
+  // `record` unless the group has a newer version of its key. Only a survivor needs `is_committed_survivor`.
+  void SalvageRecord(GroupStorage& group, const RecordView& record, Location location, bool may_be_newest,
+                     bool is_committed_survivor = false);
   // Whether both key spaces of the index may have lost the newest version of `key`.
   bool IsRecordLost(const GroupStorage& group, std::string_view key) const;
   // Whether the group has the blob, or could take it from those of unknown groups.
@@ -63,8 +67,9 @@ class RecordSalvage {
   StoreContext& context_;
   std::set<GroupInstance> damaged_instances_;
   LostKeys lost_keys_;
-  std::map<std::pair<GroupId, std::string>, RecordPointer> replaced_records_;  // The first that each key lost.
-  TruncationEvidence truncations_;
+  CommitProofs proofs_;
+  std::map<std::tuple<GroupId, std::string, LogIndex, Epoch>, RecordPointer>
+      unproven_versions_;  // By key and position.
   bool has_unlocated_payloads_ = false;
 };
 

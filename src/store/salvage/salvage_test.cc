@@ -16,6 +16,7 @@
 #include "store/index/index_manifest.h"
 #include "store/journal/sync_mark.h"
 #include "store/reserved_groups.h"
+#include "store/unproven_versions.h"
 #include "support/store/random_workload.h"
 
 namespace kaskade {
@@ -91,6 +92,10 @@ class SalvageTest : public StoreFixture {
  protected:
   struct IndexDamage {};
 
+  void Reopen() {
+    writes_commit_proofs_ && !fs::exists(options_.directory) ? CreateWithCommitProofs() : StoreFixture::Reopen();
+  }
+
   // Closes the store, and makes its directory the one that RestoreOriginal copies.
   void SaveOriginal() {
     identity_ = store_->GetIdentity();
@@ -141,6 +146,7 @@ class SalvageTest : public StoreFixture {
     return SelectGroup(state, group).find(fmt::format("lineage {}", kDamagedLineage)) != std::string::npos;
   }
 
+  bool writes_commit_proofs_ = true;
   StoreIdentity identity_;
 };
 
@@ -585,7 +591,8 @@ TEST_F(SalvageTest, FullStoreKeepsUnclaimedBlobsUntilTheyAreDropped) {
 // Garbage collection has moved the payloads of the first keys, and removed the segment with their records.
 class SurvivorSalvageTest : public SalvageTest {
  protected:
-  SurvivorSalvageTest() {
+  explicit SurvivorSalvageTest(bool writes_commit_proofs = true) {
+    writes_commit_proofs_ = writes_commit_proofs;
     Reopen();
     for (LogIndex index = 1; index < 200; index += 2) {
       store_.AppendAndApply(0, MakePut(index, std::to_string(index), MakePayload(index, 50)));
@@ -609,8 +616,23 @@ TEST_F(SurvivorSalvageTest, PayloadsThatGarbageCollectionMovedOutliveTheLossOfTh
   ExpectPayloadsFrom(1);
 }
 
-TEST_F(SurvivorSalvageTest, SurvivorsRaiseTheFormatVersion) {
-  EXPECT_EQ(ReadIdentity(**File::Open(GetLayout().identity()))->format_version, kSurvivorChecksumFormatVersion);
+class SurvivorWithoutProofTest : public SurvivorSalvageTest {
+ protected:
+  SurvivorWithoutProofTest() : SurvivorSalvageTest(/*writes_commit_proofs=*/false) {}
+};
+
+TEST_F(SurvivorWithoutProofTest, SurvivorsRaiseTheFormatVersion) {
+  EXPECT_EQ(ReadFormatVersion(), kSurvivorChecksumFormatVersion);
+}
+
+TEST_F(SurvivorWithoutProofTest, IsListedAndKeepsItsPayloadForARebuild) {
+  Reopen();
+  EXPECT_FALSE(store_->Lookup(0, "1"));
+  const ObjectRecord record = MakePut(1, "1", MakePayload(1, 50)).record;
+  const ObjectRecord listed = ScanUnprovenVersions(*store_, 0, 0, 1).at(0);
+  EXPECT_EQ(std::tie(listed.key, listed.crc32c), std::tie(record.key, record.crc32c));
+  store_->InstallRecord(0, record, /*replace_newer=*/true);
+  EXPECT_EQ(store_.Read(0, "1")->data, MakePayload(1, 50));
 }
 
 TEST_F(SurvivorSalvageTest, DamagedPayloadWithoutItsRecordIsMissing) {
@@ -699,7 +721,6 @@ TEST_F(SalvageTest, TruncatedEntryReplacesNoCommittedVersion) {
   SaveOriginal();
   const fs::path segment = GetLayout().GetSegmentPath(1);
   OverwriteBytes(segment, ReadContent(segment).find("later-4"), 7);
-  fs::remove(GetLayout().truncated_entries());
   fs::create_directories(GetLayout().index());
   std::ofstream(GetLayout().index() / "00000000000000ff.manifest") << "damaged";
   EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
@@ -723,15 +744,14 @@ TEST_F(SalvageTest, EntryThatACatchUpDroppedReplacesNoLaterWrite) {
   SaveOriginal();
   const fs::path segment = GetLayout().GetSegmentPath(1);
   OverwriteBytes(segment, ReadContent(segment).find("lost"), 4);
-  fs::remove(GetLayout().truncated_entries());
   EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
   EXPECT_EQ(store_.Read(0, "key")->data, MakePayload(9, 100));
 }
 
 // The first segment holds a committed put of "key", and a tail of term 1: a put, a delete of "key", and another put.
-class TruncatedTailSalvageTest : public SalvageTest {
+class UnprovenTailSalvageTest : public SalvageTest {
  protected:
-  TruncatedTailSalvageTest() {
+  UnprovenTailSalvageTest() {
     options_.tolerated_garbage_bytes = 1 << 30;
     Reopen();
     store_.AppendAndApply(0, MakePut(1, "key", MakePayload(1, 100)));
@@ -745,7 +765,12 @@ class TruncatedTailSalvageTest : public SalvageTest {
 
   void AppendNoop(LogPosition position) { store_->AppendEntry(0, {.record = {.position = position}}); }
 
-  // Returns the keys that remain if the index and the operations after the tail are lost.
+  void FillLostSegment() {
+    store_.AppendAndApply(2, MakePut(1, "filler", MakePayload(1, options_.segment_bytes)));
+    store_.Sync();
+  }
+
+  // Returns the keys that remain if the index and the second segment, which follows the tail, are lost.
   std::vector<std::string> SalvageKeys() {
     for (LogIndex index = 1; index <= options_.checkpoint_records; ++index) {
       store_.AppendAndApply(1, MakeDelete(index, std::to_string(index)));
@@ -764,90 +789,40 @@ class TruncatedTailSalvageTest : public SalvageTest {
                                        MakePut(4, "fourth", MakePayload(4, options_.segment_bytes))};
 };
 
-TEST_F(TruncatedTailSalvageTest, OmitsEntriesThatAnAppendDropped) {
+TEST_F(UnprovenTailSalvageTest, ListsTheEntriesWhoseOutcomeIsLost) {
   AppendNoop({2, 2});
   EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+  for (int start = 0; start < 2; ++start, Reopen()) {
+    EXPECT_THAT(ScanUnprovenVersions(*store_, 0, 0, 10),
+                testing::ElementsAre(tail_[0].record, tail_[1].record, tail_[2].record));
+    const auto packed = store_.Await<PackedPayloads>(
+        [&](auto done) { store_->ReadPackedPayloads(0, {{"second", tail_[0].record.position}}, done); });
+    EXPECT_EQ(packed.chunk.data, *tail_[0].payload);
+  }
 }
 
-TEST_F(TruncatedTailSalvageTest, ReplayRestoresADamagedFile) {
-  AppendNoop({2, 2});
-  ASSERT_TRUE(store_.WaitUntil([&] { return fs::exists(GetLayout().truncated_entries()); }));
-  store_.Close();
-  FlipBit(GetLayout().truncated_entries(), 7);
-  Reopen();
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
-}
-
-TEST_F(TruncatedTailSalvageTest, KeepsAnEntryThatALaterTermRestored) {
-  AppendNoop({2, 2});
-  ASSERT_TRUE(store_.WaitUntil([&] { return fs::exists(GetLayout().truncated_entries()); }));
-  Reopen();
-  store_.AppendAndApply(0, tail_[0]);
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
-}
-
-TEST_F(TruncatedTailSalvageTest, KeepsOnlyTheEntriesThatARebuildInstalled) {
-  store_->InstallSnapshot(0, {.applied = {1, 1}, .lineage = kNoLineage});
-  store_->InstallRecord(0, tail_[0].record, /*replace_newer=*/true);
-  store_->InstallSnapshot(0, {.applied = {2, 9}});
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
-}
-
-TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryThatHasAResult) {
-  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
-  store_->InstallSnapshot(0, {.applied = {2, 9}, .results = {{.position = {1, 2}}}});
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
-}
-
-TEST_F(TruncatedTailSalvageTest, OmitsAReplacedEntryWithoutAResult) {
-  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
-  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8});
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
-}
-
-TEST_F(TruncatedTailSalvageTest, KeepsAReplacedEntryWhoseResultMayHaveExpired) {
-  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
-  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1});
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
-}
-
-TEST_F(TruncatedTailSalvageTest, OmitsAReplacedEntryAfterTheEndOfItsTerm) {
-  store_->InstallRecord(0, {.position = {2, 8}, .kind = EntryKind::kPut, .key = "second"}, /*replace_newer=*/false);
-  store_->InstallSnapshot(
-      0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1, .results = {{.position = {1, 1}}}});
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
-}
-
-TEST_F(TruncatedTailSalvageTest, KeepsAPutOfAnAbsentKeyBeforeTheEndOfItsTerm) {
-  store_->InstallSnapshot(
-      0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1, .results = {{.position = {1, 3}}}});
+// The segment of the proof outlasts the lost one.
+TEST_F(UnprovenTailSalvageTest, ServesTheEntriesThatALaterApplyProves) {
+  FillLostSegment();
+  store_->ApplyEntry(0, tail_[0]);
+  store_->ApplyEntry(0, tail_[1]);
   EXPECT_THAT(SalvageKeys(), testing::ElementsAre("second"));
+  EXPECT_THAT(ScanUnprovenVersions(*store_, 0, 0, 10), testing::ElementsAre(tail_[2].record));
 }
 
-TEST_F(TruncatedTailSalvageTest, OmitsOnlyTheUncommittedRecordsThatARebuildDisplaced) {
-  store_->InstallSnapshot(0, {.applied = {1, 4}, .lineage = kDamagedLineage});
-  for (const LogEntry& entry : tail_) store_->InstallRecord(0, entry.record, /*replace_newer=*/false);
-  store_->EraseRecord(0, "second");
-  store_->InstallRecord(0, MakePut(1, "key", MakePayload(1, 100)).record, /*replace_newer=*/true);
-  ObjectRecord retry = tail_[2].record;
-  retry.position.term = 2;
-  store_->InstallRecord(0, retry, /*replace_newer=*/true);
-  store_->InstallSnapshot(0, {.applied = {2, 9}, .results = {{.position = {1, 2}}}});
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("fourth", "key", "second"));
+TEST_F(UnprovenTailSalvageTest, FollowsTheTermEndsOfASnapshot) {
+  FillLostSegment();
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .results = {{.position = {1, 2}}, {.position = {2, 4}}}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key", "second"));
+  EXPECT_THAT(ScanUnprovenVersions(*store_, 0, 0, 10), testing::ElementsAre(tail_[1].record));
 }
 
-TEST_F(TruncatedTailSalvageTest, KeepsAPutWhoseRetryHasTheSameIndex) {
-  ObjectRecord retry = tail_[2].record;
-  retry.position.term = 2;
-  store_->InstallRecord(0, retry, /*replace_newer=*/false);
-  store_->InstallSnapshot(0, {.applied = {2, 9}});
-  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("fourth", "key"));
-}
-
-TEST_F(TruncatedTailSalvageTest, KeepsADeleteWhoseTombstoneMayBePurged) {
-  store_->EraseRecord(0, "key");
-  store_->InstallSnapshot(0, {.applied = {2, 9}, .purge_horizon = 8, .result_horizon_unix_us = 1});
-  EXPECT_THAT(SalvageKeys(), testing::IsEmpty());
+TEST_F(UnprovenTailSalvageTest, ServesNoEntryOfAnAbandonedHistory) {
+  FillLostSegment();
+  store_->ApplyEntry(0, tail_[0]);
+  store_->InstallSnapshot(0, {.applied = {2, 9}, .results = {{.position = {2, 2}}}});
+  EXPECT_THAT(SalvageKeys(), testing::ElementsAre("key"));
+  EXPECT_THAT(ScanUnprovenVersions(*store_, 0, 0, 10), testing::ElementsAre(tail_[0].record));
 }
 
 // The lost batch holds an entry of group 1 only.

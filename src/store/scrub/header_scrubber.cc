@@ -21,7 +21,6 @@ TimePoint HeaderScrubber::Poll(TimePoint now) {
   next_pass_time_ = now + context.options.scrub_interval;
   context.RunInBackground(context.maintenance, [&context] { return context.identity->Rewrite(); }, LogFailure);
   state_.journal->RunAfterSync([&journal = *state_.journal] { LogFailure(journal.RewriteSyncMark()); });
-  state_.truncated_entries.RequestRewrite();
   return next_pass_time_;
 }
 

@@ -28,6 +28,7 @@ struct Candidate {
   Location location = 0;
 
   GroupInstance instance = 0;
+  bool is_applied = true;  // Otherwise it is of a tail entry, or unclaimed.
   bool is_cached = false;  // Otherwise the index says whether it is live.
   RecordPointer indexed_record;
   uint32_t crc32c = 0;        // From its record, once it is known to be live.
@@ -70,7 +71,8 @@ Status CopySurvivors(StoreContext& context, const RecordIndex& index, const Resu
     candidate.is_unreadable = IsDamage(payload.status());
     if (candidate.is_unreadable) continue;
     if (!payload.ok()) return payload.status();
-    JournalOperation operation{.kind = OperationKind::kSurvivor,
+    const bool proves_commit = candidate.is_applied && context.writes_commit_proofs;
+    JournalOperation operation{.kind = proves_commit ? OperationKind::kCommittedSurvivor : OperationKind::kSurvivor,
                                .group = candidate.group,
                                .data = candidate.key,
                                .index = candidate.index,
@@ -403,11 +405,13 @@ void GarbageCollector::FilterCandidates(Step& step) const {
     candidate.instance = group->header.instance;
     if (const UnclaimedPayload* payload = group->FindUnclaimedPayload(candidate.index, candidate.location)) {
       candidate.is_cached = true;
+      candidate.is_applied = false;
       candidate.crc32c = payload->crc32c;
       return false;
     }
     const CachedRecord* record = group->FindTailRecord(candidate.index);
-    if (record == nullptr || record->location != candidate.location) {
+    candidate.is_applied = record == nullptr || record->location != candidate.location;
+    if (candidate.is_applied) {
       if (!group->records.IsCached(candidate.key)) return false;
       record = group->records.Find(candidate.key);
       if (record == nullptr || record->location != candidate.location) return true;

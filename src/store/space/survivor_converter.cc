@@ -28,6 +28,7 @@ Result<bool> HasSurvivorChecksums(const StoreContext& context, SegmentId id) {
 
 TimePoint SurvivorConverter::Poll(TimePoint now) {
   if (!pending_segments_) pending_segments_ = ListSurvivorSegments();
+  if (!state_.context.writes_commit_proofs) return kNever;  // A salvage could not serve the copies either (rule S).
   if (is_running_ || pending_segments_->empty()) return kNever;
   if (now < next_step_time_) return next_step_time_;
   const auto& segments = state_.segments.segments();

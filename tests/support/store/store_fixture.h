@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "store/files/file_system.h"
+#include "store/files/identity_file.h"
 #include "store/files/layout.h"
 #include "support/store/store_driver.h"
 
@@ -96,6 +97,20 @@ class StoreFixture : public testing::Test {
   void Reopen() {
     const Status status = store_.Open(options_);
     if (!status.ok()) throw std::runtime_error(status.message());
+  }
+
+  uint32_t ReadFormatVersion() const {
+    const auto file = File::Open(Layout{options_.directory}.identity());
+    const Result<IdentityRecord> identity = file.ok() ? ReadIdentity(**file) : file.status();
+    return identity.ok() ? identity->format_version : 0;
+  }
+
+  // Opens a new store in the format that the nodes of an upgraded cluster write.
+  void CreateWithCommitProofs() {
+    Reopen();
+    store_->EnableCommitProofs();
+    KASKADE_CHECK(store_.WaitUntil([&] { return ReadFormatVersion() == kCommitProofFormatVersion; }));
+    Reopen();
   }
 
   // Completes the blobs of `entries`, which are from MakeBlobPut, all at once in group 0. Returns one of the errors.

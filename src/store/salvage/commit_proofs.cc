@@ -1,0 +1,42 @@
+#include "store/salvage/commit_proofs.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace kaskade {
+
+void CommitProofs::AddOperation(const JournalOperation& operation) {
+  if (operation.kind == OperationKind::kApplyAtPosition) {
+    AddPosition(operation.group, {operation.term, operation.index});
+  } else if (operation.kind == OperationKind::kSetRecord) {
+    AddPosition(operation.group, RecordView::ParseTrusted(operation.data).position);
+  } else if (operation.kind == OperationKind::kInstallSnapshot) {
+    AddSnapshot(operation.group, Decode<GroupSnapshot>(operation.data).value_or(GroupSnapshot()));
+  }
+}
+
+void CommitProofs::AddSnapshot(GroupId group, const GroupSnapshot& snapshot) {
+  // The position of a damaged group may be that of an uncommitted entry.
+  if (snapshot.lineage != kDamagedLineage) AddPosition(group, snapshot.applied);
+  for (const RequestResult& result : snapshot.results) AddPosition(group, result.position);
+}
+
+void CommitProofs::AddPosition(GroupId group, LogPosition position) {
+  if (position.term == 0) return;
+  IndexRange& range = committed_ranges_[{group, position.term}];
+  range = {std::min(range.first, position.index), std::max(range.last, position.index)};
+}
+
+CommitProofs::Verdict CommitProofs::JudgeEntry(GroupId group, LogPosition position) const {
+  const auto own = committed_ranges_.find({group, position.term});
+  const bool is_committed = own != committed_ranges_.end() && own->second.last >= position.index;
+  const bool is_replaced = std::any_of(committed_ranges_.upper_bound({group, position.term}),
+                                       committed_ranges_.upper_bound({group, UINT64_MAX}),
+                                       [&](const auto& later) { return later.second.first <= position.index; });
+  // Both hold for an entry of a history that the group has abandoned.
+  if (is_committed == is_replaced) return Verdict::kUnproven;
+  return is_committed ? Verdict::kCommitted : Verdict::kDiscarded;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,52 @@
+#include "store/unproven_versions.h"
+
+#include <fmt/format.h>
+
+#include "base/codec.h"
+#include "store/reserved_groups.h"
+
+namespace kaskade {
+namespace {
+
+std::string MakeGroupPrefix(GroupId group) { return fmt::format("{:08x}", group); }
+
+std::string MakeIndexPrefix(GroupId group, LogIndex index) {
+  return fmt::format("{}{:016x}", MakeGroupPrefix(group), index);
+}
+
+std::string MakeRecordKey(GroupId group, const ObjectRecord& version) {
+  return fmt::format("{}{:016x}{}", MakeIndexPrefix(group, version.position.index), version.position.term, version.key);
+}
+
+}  // namespace
+
+ObjectRecord MakeUnprovenRecord(GroupId group, const ObjectRecord& version, LogIndex index) {
+  return {.position = {1, index},
+          .kind = EntryKind::kPut,
+          .key = MakeRecordKey(group, version),
+          .metadata = Encode(version)};
+}
+
+std::vector<ObjectRecord> ScanUnprovenVersions(Store& store, GroupId group, LogIndex after_index, size_t limit) {
+  std::vector<ObjectRecord> versions;
+  for (const ObjectRecord& record :
+       store.ScanByKey(kUnprovenGroup, MakeGroupPrefix(group), MakeIndexPrefix(group, after_index + 1), limit)) {
+    versions.push_back(Decode<ObjectRecord>(record.metadata).value());
+  }
+  return versions;
+}
+
+std::optional<ObjectRecord> FindUnprovenVersion(Store& store, GroupId group, const ObjectRecord& record) {
+  for (const uint64_t term : {record.position.term, uint64_t{0}}) {
+    const std::string key = MakeRecordKey(group, {.position = {term, record.position.index}, .key = record.key});
+    if (const std::optional<StoredObject> stored = store.Lookup(kUnprovenGroup, key))
+      return Decode<ObjectRecord>(stored->record.metadata);
+  }
+  return std::nullopt;
+}
+
+void EraseUnprovenVersion(Store& store, GroupId group, const ObjectRecord& version) {
+  store.EraseRecord(kUnprovenGroup, MakeRecordKey(group, version));
+}
+
+}  // namespace kaskade
