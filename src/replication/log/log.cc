@@ -144,7 +144,10 @@ std::vector<RequestResult> GroupLog::ListTermEnds() const {
   std::vector<LogPosition> positions;
   if (!results.empty()) positions = LoadTermEnds(context_.store, group_, results.front().position);
   const LogIndex first_index = results.empty() ? commit_index_ + 1 : results.front().position.index;
-  if (results_.horizon_unix_us() == 0 && first_index > kHistoryStart.index) positions = {kHistoryStart};
+  if (KASKADE_PLANTED_BUG("forget_term_ends_of_releases") && results_.horizon_unix_us() == 0) positions.clear();
+  // The release of a blob has no timestamp, so its result may have expired although the horizon is 0.
+  if (positions.empty() && results_.horizon_unix_us() == 0 && first_index > kHistoryStart.index)
+    positions = {kHistoryStart};
   for (auto next = results.begin(); next != results.end();) {
     const uint64_t term = next->position.term;
     next = std::partition_point(next, results.end(),

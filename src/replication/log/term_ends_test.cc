@@ -28,6 +28,28 @@ TEST(TermEndsTest, SnapshotHasTheLastRequestOfEachExpiredTerm) {
   EXPECT_EQ(LoadTermEnds(cluster.GetStore(2), 0, kMaxPosition), expected_ends);
 }
 
+// Node 1 gets the first term's requests without a timestamp, like releases of blobs, so its result horizon stays 0.
+TEST(TermEndsTest, FirstPageHasTheTermEndOfExpiredResultsWithoutATimestamp) {
+  ScriptedCluster cluster({.catch_up_page_records = 1, .max_results = 2, .min_result_retention = {}});
+  std::vector<RequestResult> term_ends;
+  cluster.SetEditor([&](Message& message) {
+    if (auto* append = std::get_if<Append>(&message)) {
+      for (LogEntry& entry : append->entries) entry.issued_unix_us = 0;
+    } else if (const auto* page = std::get_if<CatchUpReply>(&message); page != nullptr && term_ends.empty()) {
+      term_ends = page->snapshot.results;
+    }
+  });
+  cluster.Crash(2);
+  const LogPosition term_end = cluster.Write(0, cluster.MakePut("first", "value")).position;
+  cluster.Appoint(1);
+  for (const char* key : {"second", "third"}) Put(cluster, key, "value");
+  cluster.RunFor(1s);
+  cluster.Restart(2);
+  cluster.RunFor(1s);
+  ASSERT_EQ(term_ends.size(), 3);
+  EXPECT_EQ(term_ends[1].position, term_end);
+}
+
 TEST(SavedTermEndsTest, KeepsTheNewestThatPrecedeTheResults) {
   ScriptedCluster cluster;
   std::vector<LogPosition> term_ends;
