@@ -50,6 +50,9 @@ It found no fork, and three ways to stop all epochs. The model has none of these
 | 3 of 30,000 | A new leader named a witness whose file ID it had not heard yet. That one counted as empty, and one real wipe then exceeded f. |
 | 2 of 30,000 | A `rebuild-map` that arrived just before the quorum timed out was queued as an ordinary change, and each repetition renewed it there. |
 
+It also found a bug in rule Q, in 1 seed of 440,000. A result horizon of 0 was taken to mean that no result had expired, but the release of a blob has no timestamp. The first page of a catch-up then
+omitted saved term ends, and an intact voter took its copy for diverged.
+
 One more seed of 240,000 stalled within the rules. A delayed message of a dead process made a monitor name a file that had already been wiped, and a second wipe then exceeded f. Process nonces have no order,
 so a monitor cannot tell which is the newer. It stays: it costs only `rebuild-map`, and needs a message that arrives after those of its sender's next process.
 

@@ -1,5 +1,8 @@
 #include "simulation/cluster.h"
 
+#include "base/codec.h"
+#include "monitor/sequence_table.h"
+
 namespace kaskade::simulation {
 namespace {
 
@@ -15,6 +18,25 @@ const MemoryGroup* Cluster::FindDurableGroup(Member member, GroupId group) const
     return destroyed->second.FindGroup(group);
   }
   return GetMap().GetMember(member.node) == member ? nodes[member.node].GetDurableImage().FindGroup(group) : nullptr;
+}
+
+Sequence Cluster::GetSavedSequence(NodeId node) const {
+  const std::map<uint32_t, std::string>& saved_values = etcd.GetContents().sequences;
+  if (saved_values.size() < monitors.size()) return 0;
+  Sequence lowest = UINT64_MAX;
+  const auto add_value = [&](const std::string& value) {
+    const auto entries = Decode<std::vector<SequenceTable::Entry>>(value).value();
+    const bool is_saved = node < entries.size() && entries[node].generation == GetMap().GetNode(node).generation;
+    lowest = std::min(lowest, is_saved ? entries[node].sequence : 0);
+  };
+  for (const auto& [index, value] : saved_values) add_value(value);
+  // The write of a monitor's previous process may arrive after its next one has read.
+  for (const MonitorProcess& monitor : monitors) {
+    if (!monitor.IsRunning()) continue;
+    if (monitor.GetKnownSequences().empty()) return 0;
+    std::ranges::for_each(monitor.GetKnownSequences(), add_value);
+  }
+  return lowest;
 }
 
 bool Cluster::HasExcessWitnessLoss(NodeId lost_node) const {

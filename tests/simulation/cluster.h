@@ -38,6 +38,8 @@ struct Cluster {
   bool IsIntact(Member member) const {
     return GetMap().GetMember(member.node) == member && !destroyed_disks.contains(member);
   }
+  // Returns a durable sequence of the store of `node` that every monitor knows, or will load from etcd.
+  Sequence GetSavedSequence(NodeId node) const;
   // Whether over f witnesses of the newest epoch or of its base have lost state, if `lost_node` counts as one.
   bool HasExcessWitnessLoss(NodeId lost_node = kNoNode) const;
   // Whether the fault model lets `node` lose its witness file now.

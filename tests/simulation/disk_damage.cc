@@ -91,9 +91,7 @@ bool DiskDamage::RollBack(NodeProcess& node) {
   const MemoryImage& snapshot = disk.store;
   // The loss of only those writes that the monitors have not yet heard of is left to RollBackUndetectably.
   const bool is_same_store = snapshot.identity.store_id == node.GetImage().identity.store_id;
-  if (is_same_store &&
-      snapshot.sequence >= cluster_.etcd.GetSavedSequence(cluster_.GetMap().GetMember(node.GetNodeId())))
-    return false;
+  if (is_same_store && snapshot.sequence >= cluster_.GetSavedSequence(node.GetNodeId())) return false;
   for (const FormerStore& former : cluster_.history.GetState().GetLedger(node.GetNodeId()).former_stores) {
     if (former.store_id == snapshot.identity.store_id && snapshot.sequence >= former.sequence) return false;
   }
@@ -106,7 +104,7 @@ bool DiskDamage::RollBackUndetectably(NodeProcess& node, const DiskImage& disk) 
   const MemoryImage& image = node.GetDurableImage();
   if (snapshot.identity.store_id != image.identity.store_id ||
       snapshot.identity.boot_count != image.identity.boot_count || snapshot.sequence == image.sequence ||
-      snapshot.sequence < cluster_.etcd.GetSavedSequence(cluster_.GetMap().GetMember(node.GetNodeId()))) {
+      snapshot.sequence < cluster_.GetSavedSequence(node.GetNodeId())) {
     return false;
   }
   node.Kill(cluster_.environment.random.DrawFlag(0.3));

@@ -1,21 +1,8 @@
 #include "simulation/etcd.h"
 
-#include "base/codec.h"
-#include "monitor/sequence_table.h"
 #include "simulation/describe.h"
 
 namespace kaskade::simulation {
-
-Sequence Etcd::GetSavedSequence(Member member) const {
-  if (contents_.sequences.size() < environment_.scenario.monitor.monitor_count) return 0;
-  Sequence lowest = UINT64_MAX;
-  for (const auto& [index, value] : contents_.sequences) {
-    const auto entries = Decode<std::vector<SequenceTable::Entry>>(value).value();
-    const bool is_saved = member.node < entries.size() && entries[member.node].generation == member.generation;
-    lowest = std::min(lowest, is_saved ? entries[member.node].sequence : 0);
-  }
-  return lowest;
-}
 
 Status Etcd::Append(Epoch expected_head, StoredEpoch record) {
   if (expected_head != contents_.head) return {StatusCode::kConditionFailed, "the head has moved"};

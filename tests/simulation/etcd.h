@@ -21,9 +21,6 @@ class Etcd {
 
   explicit Etcd(Environment& environment) : environment_(environment) {}
 
-  // Returns the lowest durable sequence that the monitors have saved for the store of `member`.
-  Sequence GetSavedSequence(Member member) const;
-
   Status Append(Epoch expected_head, StoredEpoch record);
   EpochRange Read(Epoch known_epoch) const;
   void Compact(StoredEpoch snapshot);

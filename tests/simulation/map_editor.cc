@@ -82,6 +82,15 @@ std::vector<NodeId> MapEditor::RankSurvivors(GroupId group) const {
   return survivors;
 }
 
+bool MapEditor::LacksHistory(GroupId group) const {
+  const GroupRow& row = cluster_.GetMap().groups[group];
+  const auto lacks_history = [&](Member voter) {
+    const MemoryGroup* copy = cluster_.nodes[voter.node].GetImage().FindGroup(group);
+    return !cluster_.IsIntact(voter) || (copy != nullptr && copy->snapshot.lineage >= kDamagedLineage);
+  };
+  return std::ranges::count_if(row.voters, lacks_history) >= 2;
+}
+
 void MapEditor::DeclareLost(const std::vector<Member>& lost) {
   std::map<GroupId, LineagePlan> plans;
   for (const GroupId group : cluster_.lost_groups) {
@@ -93,7 +102,8 @@ void MapEditor::DeclareLost(const std::vector<Member>& lost) {
     }
     plans[group] = {.epoch = cluster_.GetMap().epoch,
                     .row_version = cluster_.GetMap().groups[group].version,
-                    .survivors = survivors};
+                    .survivors = survivors,
+                    .lacks_history = cluster_.late_node != kNoNode && LacksHistory(group)};
   }
   SubmitEdit([lost, plans](EpochBuilder& builder) { return kaskade::DeclareLost(builder, lost, plans); });
 }

@@ -25,6 +25,8 @@ class MapEditor {
 
  private:
   std::vector<NodeId> RankSurvivors(GroupId group) const;
+  // Whether no blocking set of the voters has the history of `group`.
+  bool LacksHistory(GroupId group) const;
   void AddNodePeriodically(NodeId node);
   void SubmitEdit(const std::function<Status(EpochBuilder&)>& edit);
   // Like SubmitEdit, but `edit` runs only while the faults last.

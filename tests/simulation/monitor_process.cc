@@ -42,7 +42,14 @@ void MonitorProcess::CallEtcd(const Call& call, Done done) {
 }
 
 void MonitorProcess::Append(Epoch expected_head, StoredEpoch record, DoneCallback done) {
-  CallEtcd([=, this] { return etcd_.Append(expected_head, record); }, std::move(done));
+  // No witness guards a first epoch, so a delayed one would start another history in an emptied etcd.
+  const bool is_first_epoch = monitor_->GetMap().epoch == 0 && !etcd_.WasRestored();
+  CallEtcd(
+      [=, this] {
+        if (is_first_epoch && etcd_.WasRestored()) return Status(StatusCode::kUnavailable, "timeout");
+        return etcd_.Append(expected_head, record);
+      },
+      std::move(done));
 }
 
 void MonitorProcess::Read(Epoch known_epoch, ReadCallback done) {

@@ -17,6 +17,8 @@ class MonitorProcess final : public Process, private EpochStore {
 
   // Returns null unless it is running.
   const Monitor* GetMonitor() const { return monitor_.get(); }
+  // Returns the values of the latest ExchangeSequences of the running process.
+  const std::vector<std::string>& GetKnownSequences() const { return known_sequences_; }
   void DeleteBackup() { backup_ = {}; }
   void SubmitEdit(const std::function<Status(EpochBuilder&)>& edit) {
     Run([this, edit] { monitor_->SubmitEdit(edit); });
