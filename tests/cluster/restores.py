@@ -47,7 +47,9 @@ def start_with_objects(deployment, group_count=3):
 
 def start_on_another_machine(deployment, node):
     """The node's former machine keeps its proof file."""
+    start_count = deployment.read_log(f"node-{node}").count("registering")
     deployment.start_node(node, "--proof-file", deployment.directory / "proof")
+    wait_until(lambda: deployment.read_log(f"node-{node}").count("registering") > start_count, f"node {node} starts")
 
 
 def restart_monitors(deployment):
@@ -233,10 +235,13 @@ def override_quorum(deployment, *absent_nodes):
     deployment.run("rebuild-map", "--yes")
 
 
-def put_with_trusted_disks(deployment, value):
-    """Puts "key" beside an absent node, for which the witnesses or the group may wait. etcd must be intact."""
+def put_with_trusted_disks(deployment, value, absent_node):
+    """Puts "key" beside `absent_node`, for which the witnesses or the group may wait. etcd must be intact."""
 
     def release_and_put():
+        # An override before the other nodes answer would leave a single witness, which never forms a restart quorum.
+        if get_status(deployment).get("missing_witnesses") not in ([], [absent_node]):
+            return False
         deployment.run("trust-disks", "--yes", check=False)
         return deployment.run("put", "key", "-", "--timeout-s", 2, stdin=value, check=False).returncode == OK
 

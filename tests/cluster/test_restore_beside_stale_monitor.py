@@ -29,7 +29,7 @@ RESULT_EXPIRY_S = 140
 def write_and_restore(deployment, network, other_monitors="replaced", backups=None, restores_snapshot=True):
     """Puts "new" on nodes 0 and 1, destroys them and monitors 0 and 1, and heals the cut. Starts no node."""
     restores.start_on_another_machine(deployment, 0)
-    restores.put_with_trusted_disks(deployment, b"new")
+    restores.put_with_trusted_disks(deployment, b"new", absent_node=2)
     deployment.stop_processes(*MONITORS[:2], "node-0", "node-1", signal_number=signal.SIGKILL)
     restores.restore_store(deployment, 0)
     deployment.replace_etcd(restores_snapshot)

@@ -73,7 +73,7 @@ def roll_back_to_a_former_machine(deployment):
     copy_store(deployment, 0)
     save_snapshot(deployment)
     restores.start_on_another_machine(deployment, 0)
-    restores.put_with_trusted_disks(deployment, b"new")
+    restores.put_with_trusted_disks(deployment, b"new", absent_node=2)
     deployment.stop_processes(*MONITORS, "node-0", signal_number=signal.SIGKILL)
     restore_store(deployment, 0)
     restores.replace_backups(deployment, {})
