@@ -78,3 +78,5 @@ The files are in `tests/cluster`, and share `restores.py`. Names lack the prefix
 - That test then failed in one run of four. If one of those two nodes counted as rolled back and the other only as diverged, the group could not peer, and `declare-lost` found nothing to restart. A copy without a lineage is inspected as an empty log of
   lineage 0, which is the lineage of most groups. The reply now marks it with a gauge; another value in the field would make the programs of 0.2.0 rank that copy highest.
   Its unit test showed that a diverged copy could also outrank the intact voter by its records. It now yields to a whole log, as a damaged copy does.
+- In about one run of eight, `trust-disks` waited for its whole timeout of 30 s and gave an unknown outcome. Its monitor had completed a rival's epoch, heard at most half of the nodes, and yielded, which suspended the override. An override now continues.
+- An override while only one node answers leaves one witness. The restart quorum of one is two, so that node's next restart needs another override even if all nodes run. The setups therefore wait for the node that they start.

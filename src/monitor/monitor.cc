@@ -102,7 +102,8 @@ class MonitorImpl final : public Monitor {
     deadline = std::min(deadline, leadership_.SendBeacon(beacon, status_relay_.LacksDirectReports()));
     if (is_ready) planner_.EvaluateBoots(is_leader_ && log_.CanCommit());
     UpdateLeadership(is_ready);
-    const bool is_acting = is_leader_ && !leadership_.IsYielding();
+    // A monitor yields if it hears few nodes, as it does during an override. That would suspend the override.
+    const bool is_acting = is_leader_ && (!leadership_.IsYielding() || log_.IsOverriding());
     if (is_acting) deadline = std::min(deadline, log_.Lead());
     reports_.SetUnrecordedFailures(log_.LacksQuorum() ? ListUnheardNodes() : std::vector<NodeId>());
     arbiter_->SetEchoing(is_acting && is_ready && sequences_.IsSaving() && probe_.GetStatus().ok() &&
