@@ -196,6 +196,8 @@ std::string DescribeMissingQuorum(const ClusterView& view) {
   std::string text = fmt::format("the {} witnesses form no quorum", state.witnesses.nodes.size());
   if (const std::vector<NodeId> nodes = view.log.GetCertifier().ListMissingWitnesses(); !nodes.empty()) {
     text += fmt::format(" without the nodes {}", fmt::join(nodes, ", "));
+  } else if (state.witnesses.nodes.size() == 1) {
+    text = "the only witness that an override has left counts no more after a restart of the site";
   } else {
     text += ", since too many have lost their data, or a process has seen an epoch that none of them holds";
   }

@@ -360,6 +360,16 @@ TEST_F(LargeCertificationTest, SiteRestartsWithoutOneRack) {
   for (const NodeId node : nodes) EXPECT_NE(cluster_.nodes[node].status.incarnation.value(), 0);
 }
 
+TEST_F(LargeCertificationTest, SoleWitnessOfAnOverrideIsJoinedByAMinority) {
+  RestartSite({0});
+  ASSERT_EQ(cluster_.OverrideQuorum(), StatusCode::kOk);
+  for (const NodeId node : {1, 2}) cluster_.StartNode(node);
+  cluster_.RunFor(3s);
+  EXPECT_THAT(ListWitnesses(), ElementsAre(0, 1, 2));
+  RestartSite({0, 1, 2});
+  EXPECT_TRUE(SetRate(1));
+}
+
 TEST_F(LargeCertificationTest, FailedAndDrainedWitnessesAreReplacedInTheirRacks) {
   ASSERT_EQ(ListWitnesses().size(), kMaxWitnessCount);
   cluster_.KillNode(0);

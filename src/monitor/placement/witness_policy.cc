@@ -140,7 +140,10 @@ std::vector<NodeId> WitnessPolicy::ChooseNodes(const EpochBuilder& builder) cons
       std::ranges::count_if(nodes, [&](NodeId node) { return std::ranges::binary_search(running_nodes, node); });
   if (nodes.size() >= kMinWitnessCount && running_count >= GetWitnessMajority(nodes.size())) return nodes;
   // Rule E5: an override ends with witnesses that can certify, however few and in whichever racks.
-  if (is_override && !running_nodes.empty()) {
+  // Too few then grow with each node that starts.
+  const size_t base_count = base.witnesses.nodes.size();
+  const bool may_grow = base.HasWitnesses() && base_count < kMinWitnessCount && running_nodes.size() > base_count;
+  if ((is_override && !running_nodes.empty()) || may_grow) {
     running_nodes.resize(std::min(running_nodes.size(), kMaxWitnessCount));
     return running_nodes;
   }
