@@ -78,7 +78,10 @@ Result<bool> VersionRestorer::IsNewerThanCurrent(const ObjectRecord& record, con
   if (current.ok()) return PrecedesRecord(current->version, current->modified_unix_us, record);
   const Result<std::optional<ObjectRecord>> tombstone = quarantine_.FindAppliedRecord(record.key);
   KASKADE_RETURN_IF_ERROR(tombstone.status());
-  return !*tombstone || PrecedesRecord((*tombstone)->position, (*tombstone)->modified_unix_us, record);
+  if (!*tombstone) return true;
+  // A tombstone has the time of the put that it deleted (rule M), so only a common term proves the order.
+  const LogPosition deletion = (*tombstone)->position;
+  return deletion.index < record.position.index && (record.position.term == 0 || deletion.term == record.position.term);
 }
 
 Status VersionRestorer::WriteVersion(const QuarantineItem& item, const ObjectInfo& info, const Condition& condition) {
