@@ -24,7 +24,7 @@ class ForkScenario:
         self.restored_nodes = [name for name in deployment.list_nodes() if name not in self.late_nodes]
         self.client = NativeClient(deployment.config_path, timeout_ms=20_000)
         self.serial_numbers = itertools.count()
-        self.values = dict.fromkeys((f"key-{index}" for index in range(key_count)), ABSENT)
+        self.values = dict.fromkeys((f"key-{index:03}" for index in range(key_count)), ABSENT)
         self.written_keys = set()  # Since the snapshot, in the current history.
         self.common_values = {}
         self.displaced_values = {}  # Those of the abandoned history that a late node holds.
@@ -87,6 +87,24 @@ class ForkScenario:
 
         wait_until(is_serving, "every group serves", timeout_s=60)
 
+    def declare_late_nodes_lost(self):
+        self.deployment.start_fault("kill", *self.late_nodes)
+        command = ("declare-lost", *(name.replace("-", ":") for name in self.late_nodes), "--yes")
+        wait_until(lambda: self.deployment.run(*command, check=False).returncode == OK, "declare-lost", timeout_s=40)
+
+    def start_late_nodes(self):
+        """Waits until the cluster is clean with them, and checks that they have changed no value."""
+
+        def are_up():
+            up_nodes = {f"node-{node['id']}" for node in self.deployment.get_status().get("nodes", ()) if node["up"]}
+            return up_nodes >= set(self.late_nodes)
+
+        self.deployment.end_faults(*self.late_nodes)
+        wait_until(are_up, "the late nodes are up", timeout_s=60)
+        self.deployment.assert_recovery()
+        self.assert_values()
+        self.wait_for_former_copies()
+
     def assert_values(self):
         replies = {key: self.client.get(key) for key in self.values}
         assert_promise(all(reply.outcome in ANSWERS for reply in replies.values()), replies)
@@ -97,7 +115,7 @@ class ForkScenario:
         """Returns the keys whose displaced value `quarantine list` lacks."""
         versions = self.deployment.run_json("quarantine", "list", *options)["versions"]
         kept_values = {
-            (version["key"], version["metadata"]["value"] if version["kind"] == "put" else ABSENT)
+            (version["key"], version["metadata"].get("value") if version["kind"] == "put" else ABSENT)
             for version in versions
             if version["has_payload"] or version["kind"] != "put"
         }
@@ -117,17 +135,18 @@ class ForkScenario:
         assert_promise(not lost_keys, f"of {len(self.displaced_values)} displaced writes, unlisted are {lost_keys}")
 
     def restore_displaced_writes(self, *options):
-        """A key that the continued history has overwritten keeps that value, unless it is restored by name."""
+        """A key that the continued history has written or deleted stays so, and its displaced value can be copied."""
         result = self.deployment.run("quarantine", "restore", "--all", "--json", *options, check=False)
         assert_promise(result.returncode in (OK, CONDITION_FAILED), result)
         outcomes = {version["key"]: version["outcome"] for version in json.loads(result.stdout)["versions"]}
-        for key in outcomes.keys() - self.displaced_values.keys():  # A late node may hold an earlier displaced write.
-            self.values[key] = self.client.get(key).value
+        for key in outcomes.keys() - self.displaced_values.keys() - self.written_keys:
+            self.values[key] = self.client.get(key).value  # A late node may hold an earlier displaced write.
         for key, value in self.displaced_values.items():
-            if key not in self.written_keys or self.values[key] == ABSENT:
+            if key not in self.written_keys:
+                if outcomes.get(key) == "conflict" and self.values[key] == ABSENT:  # Its tombstone is of another term.
+                    self.deployment.run("quarantine", "restore", key, "--overwrite", *options)
                 self.values[key] = value
             elif value != ABSENT:
                 self.deployment.run("quarantine", "restore", key, "--as", "copy", "--overwrite", *options)
                 assert_promise(self.deployment.get_object("copy") == create_payload(value), (key, value))
-        print("outcomes:", outcomes)
         self.assert_values()

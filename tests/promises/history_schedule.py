@@ -1,6 +1,7 @@
 """Random faults of etcd, the monitors and the witnesses, all within the fault model of rule E."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 import time
@@ -164,7 +165,7 @@ class HistorySchedule:
             return
         name = self.damaged_node = self.generator.choice([*self.deployment.list_nodes(), *sorted(self.saved_disks) * 3])
         self.start_fault(self.generator.choice(CRASH_FAULTS), name)
-        damage = self.generator.choice(("wipe", "witness", *["rollback"] * 3 * (name in self.saved_disks)))
+        damage = self.generator.choice(("wipe", "witness", "segments", *["rollback"] * 3 * (name in self.saved_disks)))
         self.log_step(damage, name)
         directory = self.deployment.get_data_directory(name)
         if damage == "rollback":
@@ -172,10 +173,13 @@ class HistorySchedule:
         elif damage == "wipe":
             shutil.rmtree(directory, ignore_errors=True)
         else:
-            for path in directory.glob("witness-*"):
-                if data := path.read_bytes().rstrip(b"\0"):
+            for path in directory.glob("witness-*" if damage == "witness" else "segments/*"):
+                size = path.stat().st_size
+                if data := path.read_bytes().rstrip(b"\0"):  # The damage must not hit preallocated space.
                     path.write_bytes(data)
                     damage_file(path, self.generator)
+                    if path.exists() and path.stat().st_size == len(data):
+                        os.truncate(path, size)
         if self.generator.random() < 0.7:
             self.end_faults(name)
 

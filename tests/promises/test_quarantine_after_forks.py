@@ -5,10 +5,12 @@ import contextlib
 import botocore.exceptions
 import pytest
 
+from cluster.deployment import MONITORS
 from cluster.fault_deployment import FaultDeployment
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from promises.fork_scenario import ForkScenario
+from promises.history import ABSENT
 from s3.endpoint import MIB, generate_bytes, run_gateway, start_upload
 
 
@@ -30,24 +32,18 @@ def start_scenario(generator):
         yield start
 
 
-def start_late_nodes(scenario):
-    scenario.deployment.end_faults(*scenario.late_nodes)
-    scenario.deployment.assert_recovery()
-    scenario.assert_values()
-
-
 def test_second_restore_does_not_bring_back_a_superseded_version(start_scenario):
     """The late node holds one version as its record, and the next in its log."""
     deployment, scenario = start_scenario(3, [2], group_count=1)
-    scenario.write_key("key-0", 100)
+    scenario.write_key("key-000", 100)
     deployment.wait_until_clean()
     deployment.start_fault("kill", "node-2")
     deployment.end_faults("node-2")
     deployment.wait_until_clean()
-    scenario.write_key("key-0", 100)
+    scenario.write_key("key-000", 100)
     scenario.restore_site("power-loss")
     scenario.release_groups()
-    start_late_nodes(scenario)
+    scenario.start_late_nodes()
     assert len(deployment.run_json("quarantine", "list")["versions"]) == 2
     scenario.restore_displaced_writes()
     deployment.run("quarantine", "restore", "--all", "--overwrite")
@@ -66,10 +62,7 @@ def test_writes_on_nodes_that_joined_after_the_snapshot(start_scenario):
     scenario.restore_site("power-loss")
     scenario.release_groups()
     scenario.write_random_keys(10)
-    deployment.end_faults(*scenario.late_nodes)
-    wait_until(lambda: len(deployment.get_nodes()) == 6, "the late nodes have booted", timeout_s=30)
-    start_late_nodes(scenario)
-    scenario.wait_for_former_copies()
+    scenario.start_late_nodes()
     scenario.assert_displaced_writes_are_listed()
     scenario.restore_displaced_writes()
 
@@ -79,12 +72,12 @@ def test_quarantine_survives_a_second_fork(start_scenario):
     scenario.write_random_keys(30)
     scenario.restore_site("power-loss")
     scenario.release_groups()
-    start_late_nodes(scenario)
+    scenario.start_late_nodes()
     first_values = scenario.displaced_values
     scenario.write_random_keys(10)
     scenario.restore_site("power-loss")
     scenario.release_groups()
-    start_late_nodes(scenario)
+    scenario.start_late_nodes()
     scenario.assert_displaced_writes_are_listed()
     scenario.displaced_values = first_values
     scenario.assert_displaced_writes_are_listed()
@@ -120,7 +113,7 @@ def test_restore_leaves_each_multipart_object_readable(start_scenario, node_coun
         new_values = {key: put_multipart_object(s3, key, seed) for seed, key in enumerate(keys, start=100)}
     scenario.restore_site("power-loss")
     scenario.release_groups()
-    start_late_nodes(scenario)
+    scenario.start_late_nodes()
     with run_gateway(deployment) as (endpoint, _):
         s3 = endpoint.create_client()
         assert {key: read_s3_object(s3, key) for key in keys} == old_values
@@ -141,10 +134,61 @@ def test_restore_of_a_deleted_bucket_keeps_its_later_objects(start_scenario):
         endpoint.create_client().delete_bucket(Bucket="clips")
     scenario.restore_site("power-loss")
     scenario.release_groups()
-    start_late_nodes(scenario)
+    scenario.start_late_nodes()
     with run_gateway(deployment) as (endpoint, _):
         endpoint.create_client().put_object(Bucket="clips", Key="key", Body=b"later")
     deployment.run("quarantine", "restore", "--all", check=False)
     with run_gateway(deployment) as (endpoint, _):
         value = read_s3_object(endpoint.create_client(), "key")
     assert_promise(value == b"later", value)
+
+
+def test_node_with_quarantined_versions_is_not_safe_to_destroy(start_scenario):
+    deployment, scenario = start_scenario(4, [3], group_count=6)
+    scenario.write_random_keys(30)
+    scenario.restore_site("power-loss")
+    scenario.release_groups()
+    deployment.run("drain", "node:3")
+    deployment.wait_until_clean()
+    deployment.end_faults("node-3")
+    deployment.wait_for_node(3, up=True)
+    wait_until(lambda: not scenario.list_lost_keys(), "the former copies are quarantined", timeout_s=30)
+    assert scenario.displaced_values
+    wait_until(lambda: deployment.get_status()["quarantined_count"], "the monitors know of the versions", timeout_s=10)
+    result = deployment.run("safe-to-destroy", "node:3", check=False)
+    assert_promise(result.returncode != 0, result)
+
+
+@pytest.mark.parametrize("removes_node", [False, True])
+def test_writes_on_a_late_node_that_was_declared_lost(start_scenario, removes_node):
+    deployment, scenario = start_scenario(4, [3], group_count=6)
+    scenario.write_random_keys(30)
+    scenario.restore_site("power-loss")
+    scenario.declare_late_nodes_lost()
+    scenario.release_groups()
+    scenario.write_random_keys(10)
+    if removes_node:
+        deployment.run("drain", "node:3")
+        deployment.wait_until_clean()
+        deployment.run("remove", "node:3")
+    scenario.start_late_nodes()
+    scenario.assert_displaced_writes_are_listed()
+    scenario.restore_displaced_writes()
+
+
+def test_restore_keeps_a_later_delete(start_scenario):
+    """Three new leaders make the abandoned term very likely the higher one. Its indexes are higher too."""
+    deployment, scenario = start_scenario(3, [2], group_count=1)
+    key = next(key for key, value in scenario.values.items() if value != ABSENT)
+    for _ in range(3):
+        deployment.start_fault("kill", *MONITORS, *deployment.list_nodes())
+        deployment.end_faults(*deployment.list_servers())
+        deployment.wait_until_clean()
+    for _ in range(20):
+        scenario.write_key(key, 100)
+    scenario.restore_site("power-loss")
+    scenario.release_groups()
+    scenario.write_key(key, None)
+    scenario.start_late_nodes()
+    scenario.assert_displaced_writes_are_listed("--truncated")
+    scenario.restore_displaced_writes("--truncated")
