@@ -19,7 +19,7 @@ The first two were compared on paper only. With reserved groups the simulator ru
 
 - **A lost index.** The quarantine is salvaged like any group. The key holds the object's key and position, so a payload that garbage collection has moved stays restorable, but without its metadata.
 - **Blobs are copied, not linked.** A large version needs its size in free space until its group drops it.
-- **Older programs.** Format 5 refuses them. At cluster version 1 the groups are in the old format, and 0.2.0 keeps a group that its map lacks.
+- **Older programs.** Format 5 refuses them. At cluster version 1 the groups are in the old format, and 0.2.0 keeps a group that its map lacks (from its source; there is no downgrade to test).
 
 ## What counts as proof
 
@@ -59,6 +59,17 @@ An independent tester broke the first version within minutes, never by a lost co
 
 A node on an empty directory cannot be told from one with a new disk, so nobody guesses: the earlier store stays a past member, and clients report no loss while a row names one. `declare-lost` without a target gives it up.
 The primary skips its verification of all payloads for such a member, whose release deletes nothing; otherwise every disk replacement would read the whole group once more.
+
+## Cost
+
+One run each on a loaded machine, 3 nodes on tmpfs, 2 groups, objects of 1,000 bytes, so the times are rough:
+
+| Forked versions | Restart of their holder until clean | `list` | `restore --all` |
+|---|---|---|---|
+| 1,000 | 0.6 s | 0.02 s | 0.6 s |
+| 50,000 | 3.9 s | 0.3 s | 21 s |
+
+`restore` writes one key at a time, so it pays a sync for each on real disks, and the command holds the whole listing in memory. A failover adds the truncated entries' bytes to a write that happens anyway; its stall was not measured separately.
 
 ## Checks
 

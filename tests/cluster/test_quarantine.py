@@ -8,7 +8,7 @@ import pytest
 
 from cluster.harness import wait_until
 from cluster.status_codes import CONDITION_FAILED
-from promises.faults import apply_faults, override_witness_quorum
+from promises.faults import apply_faults, apply_monitor_faults, override_witness_quorum
 
 HOLDER = 2
 VALUES = {"created": b"new", "empty": b"", "replaced": b"second", "large": os.urandom(3_500_000)}
@@ -108,6 +108,21 @@ def test_versions_outlive_a_power_loss_and_the_index_until_they_are_discarded(fo
     apply_faults(cluster, "restart", HOLDER)
     cluster.wait_until_clean()
     assert cluster.run_json("quarantine", "list") == {"versions": [], "silent_nodes": []}
+
+
+def test_a_full_node_erases_no_forked_write_until_it_can_quarantine_it(start_cluster):
+    cluster = start_cluster(nodes=3, groups=2)
+    create_fork(cluster)
+    apply_monitor_faults(cluster, "pause")  # The node registers only once its disk is full.
+    for action in ("restart", "fill-disk"):
+        cluster.apply_fault(action, f"node:{HOLDER}")
+    apply_monitor_faults(cluster, "resume")
+    cluster.wait_for_node(HOLDER, up=True)
+    cluster.run("add", f"node:{HOLDER}")
+    assert cluster.run("wait-clean", "--timeout-s", 3, check=False).returncode != 0
+    cluster.apply_fault("heal", f"node:{HOLDER}")
+    wait_for_versions(cluster, [*VALUES, "conflict", "deleted"])
+    cluster.wait_until_clean()
 
 
 def test_a_former_member_quarantines_its_forked_writes_before_it_deletes_its_copy(start_cluster):

@@ -78,7 +78,8 @@ void QuarantineArea::Load(std::vector<StoredGroup>& recovered_groups) {
 }
 
 bool QuarantineArea::HasSpace() const {
-  return store_.GetSpaceState() == SpaceState::kNormal && store_.GetWriteLimit() == WriteLimit::kNone &&
+  // A full store may use its reserve, since the group waits for this, and then frees as much.
+  return store_.GetSpaceState() != SpaceState::kExhausted && store_.GetWriteLimit() == WriteLimit::kNone &&
          !(expires_ && store_.NeedsTombstonePurge());
 }
 
@@ -221,7 +222,7 @@ void QuarantineArea::CopyBlob(uint64_t offset) {
                                [this](const Status& status) { FinishBlobCopy(status); });
   }
   const Status no_space(StatusCode::kNoSpace, {});
-  if (!HasSpace()) return FinishBlobCopy(no_space);
+  if (store_.GetSpaceState() != SpaceState::kNormal) return FinishBlobCopy(no_space);  // It may exceed the reserve.
   const QuarantinedVersion version = ParseQuarantinedVersion({stored});
   offset = store_.GetStagedSize(group_, blob);
   store_.ReadBlob(

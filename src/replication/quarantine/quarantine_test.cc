@@ -81,11 +81,11 @@ TEST_F(QuarantineTest, SecuresAVersionOnlyWithItsPayloadAndResumesAfterARestart)
 
 TEST_F(QuarantineTest, WaitsWithoutSpace) {
   const ObjectRecord record = StoreObject(1, "value");
-  store_->SetSpaceState(SpaceState::kFull);
+  store_->SetSpaceState(SpaceState::kExhausted);
   EXPECT_FALSE(Secure(record));
   RunFor(1s);
   EXPECT_TRUE(quarantine_->IsBusy());
-  store_->SetSpaceState(SpaceState::kNormal);
+  store_->SetSpaceState(SpaceState::kFull);
   EXPECT_FALSE(quarantine_->IsBusy());
   EXPECT_FALSE(Secure(record));
   RunFor(1s);
