@@ -56,4 +56,9 @@ omitted saved term ends, and an intact voter took its copy for diverged.
 One more seed of 240,000 stalled within the rules. A delayed message of a dead process made a monitor name a file that had already been wiped, and a second wipe then exceeded f. Process nonces have no order,
 so a monitor cannot tell which is the newer. It stays: it costs only `rebuild-map`, and needs a message that arrives after those of its sender's next process.
 
+Two more failures are open, each seen once in about 850,000 seeds:
+
+- After a fork, a diverged node that lacks a blob quarantines that version without its payload. If its pull of the blob completes before the rebuild replaces the record, the quarantine does not copy it again (seed 8039040 at commit 1fd3074).
+- A streamed upload times out, unapplied, if its only holder leaves the row with an incomplete blob and then answers each request for a chunk with an error.
+
 The simulator ran 55 seeds per core-second before, and 42 to 63 after, depending on the machine's other load.
