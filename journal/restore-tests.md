@@ -80,3 +80,22 @@ The files are in `tests/cluster`, and share `restores.py`. Names lack the prefix
   Its unit test showed that a diverged copy could also outrank the intact voter by its records. It now yields to a whole log, as a damaged copy does.
 - In about one run of eight, `trust-disks` waited for its whole timeout of 30 s and gave an unknown outcome. Its monitor had completed a rival's epoch, heard at most half of the nodes, and yielded, which suspended the override. An override now continues.
 - An override while only one node answers leaves one witness. The restart quorum of one is two, so that node's next restart needs another override even if all nodes run. The setups therefore wait for the node that they start.
+
+## Independent review
+
+A reviewer who wrote none of these changes compared the removed and changed pytest cases with those of 34df209. The tables above hold: each trigger survives, and each added override is one that the design requires. These did not hold:
+
+| Finding | Now |
+|---|---|
+| The known issue of 5 epochs a second in a blocked drain was blamed on 0244dab and deleted. With 1,024 groups, new, mixed and 34df209 clusters all commit 39 or 40 epochs in each 8 s. | A known issue again, tested on a new cluster |
+| `wait_for_awaited_nodes` overrode the quorum in any cluster. That would hide an outage of 8 nodes without one rack, which must need no override. | It overrides only with 3 nodes |
+| `BootTest.KeepsOneLeaderBesideARefusedNode…` could not fail. A duplicate is refused only if it repeats one nonce, so nothing was refused. `IsLeader` also no longer shows a standby that acts for a stalled leader. | It asserts a refusal, and that no standby sends one. It fails without its fix. |
+| `lost_node_before_placement` vanished without a replacement | Both commands are refused before the first epoch, and the cluster forms |
+| No test refused a downgrade of a store | Restored for format 5 |
+| Eleven files were deleted as tests of 0244dab, but their faults apply to any rolling upgrade: drains, rollbacks, salvage, power cuts, `declare-lost`, `trust-disks`, partitions of monitors, S3 listings | Restored as long tests beside 34df209. Four former known issues pass there. |
+
+Accepted: the archives of `test_stored_testbeds.py` keep their assertions, and `CatchUpTest.NoRequestIsLostDuringAVoterSwap` still asserts that the swap precedes the end of the catch-up.
+The salvage tests that now call `quarantine restore` expect less than before, as rule S says. Tests of eras, holds, read leases and `.s3/upgrade` went with their mechanisms.
+
+Left open: `CutLinkTest.OneMonitorLeadsIfEachLacksTheReportsOfANode` also uses `IsLeader`, so it now counts only elected leaders. `partly_isolated_monitor_in_upgrade` has no form beside 34df209.
+The deleted unit tests of `src/monitor` were checked only by name.

@@ -197,12 +197,24 @@ TEST_F(BootTest, RefusesASecondProcessWhileTheFirstIsUp) {
 }
 
 TEST_F(BootTest, KeepsOneLeaderBesideARefusedNodeThatRestartsInALoop) {
-  BootRequest request = boot_;
-  request.address = "host:6";  // Node 0 is running at another address.
+  const NodeId node = cluster_.AddNode("0");
+  ScriptedNode& scripted = cluster_.nodes[node];
   for (int attempt = 0; attempt < 20; ++attempt) {
-    ++request.boot_nonce;
-    cluster_.SendToMonitors(MakeNodePeer(request.node), request);
+    cluster_.StartNode(node);
+    scripted.has_acceptor = false;  // Its only WitnessStatus is the following, with another history ID.
+    scripted.last_reply.reset();
+    cluster_.SendToMonitors(MakeNodePeer(node), WitnessStatus{.file_id = 1, .history_id = 1, .epoch = 1});
+    cluster_.SendToMonitors(MakeNodePeer(node), scripted.boot);
     cluster_.RunFor(300ms);
+    if (attempt == 0) {
+      ASSERT_TRUE(scripted.last_reply && scripted.last_reply->outcome == BootReply::Outcome::kRefused);
+      // IsLeader does not show a standby that acts in place of a stalled leader, but its refusal does.
+      cluster_.is_reachable = [&](PeerId from, PeerId to) {
+        return from != MakeMonitorPeer(0) || to != MakeNodePeer(node);
+      };
+    } else {
+      ASSERT_FALSE(scripted.last_reply);
+    }
     for (uint32_t index = 0; index < 3; ++index) ASSERT_EQ(cluster_.GetMonitor(index).IsLeader(), index == 0);
   }
 }

@@ -51,7 +51,8 @@ def give_up_wiped_disks(cluster):
 def wait_for_awaited_nodes(cluster, nodes):
     """Waits until `status` names exactly `nodes`, and they explain every unavailable group.
 
-    Groups can wait only once their other voters have booted, so it first overrides a missing quorum of witnesses.
+    Groups can wait only once their other voters have booted. Three witnesses form no restart quorum without one of
+    them, so it first overrides theirs. A larger cluster must need no override.
     """
 
     def is_reported():
@@ -60,7 +61,8 @@ def wait_for_awaited_nodes(cluster, nodes):
         named_nodes = {awaited["node"] for awaited in status["awaited_nodes"]}
         return named_nodes == set(nodes) and waiting_count >= status["unavailable_group_count"]
 
-    override_witness_quorum(cluster)
+    if len(cluster.get_nodes()) == 3:
+        override_witness_quorum(cluster)
     wait_until(is_reported, f"the nodes {nodes} are awaited")
 
 
