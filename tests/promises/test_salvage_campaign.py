@@ -15,25 +15,22 @@ from promises.history import Outcome
 pytestmark = pytest.mark.long
 
 DAMAGED_BYTE_COUNT = 3
-MAX_BATCH_DISTANCE = 4096  # A batch of these sequential writes, without its payloads, is smaller.
+BATCH_MAGIC = (0x424B53E9).to_bytes(4, "little")
 
 
 def damage_journal(directory, generator):
-    """Flips a bit in some records, and returns the keys whose records may share a batch with them."""
+    """Inverts a byte of some records, since one flipped bit is corrected. Returns the keys in their batches."""
     path = max((directory / "segments").iterdir(), key=lambda path: path.read_bytes().count(b"key-"))
     data = bytearray(path.read_bytes())
     keys_by_offset = {match.start(): match[0].decode() for match in re.finditer(rb"key-\d{3}", data)}
     offsets = [*generator.sample(list(keys_by_offset), DAMAGED_BYTE_COUNT), max(keys_by_offset)]
     offsets = offsets[:-1] if generator.random() < 0.5 else offsets
     for offset in offsets:
-        data[offset] ^= 1
+        data[offset] ^= 0xFF
     path.write_bytes(data)
     shutil.rmtree(directory / "index", ignore_errors=True)
-    return {
-        key
-        for key_offset, key in keys_by_offset.items()
-        if any(abs(key_offset - offset) < MAX_BATCH_DISTANCE for offset in offsets)
-    }
+    batch_offsets = {data.rfind(BATCH_MAGIC, 0, offset) for offset in offsets}
+    return {key for offset, key in keys_by_offset.items() if data.rfind(BATCH_MAGIC, 0, offset) in batch_offsets}
 
 
 def test_each_intact_write_is_served_or_quarantined(generator):
@@ -64,7 +61,7 @@ def test_each_intact_write_is_served_or_quarantined(generator):
             replies = {key: scenario.client.get(key) for key in scenario.values}
             assert_promise(all(reply.outcome is not Outcome.WRONG_ANSWER for reply in replies.values()), replies)
             scenario.values = {key: replies[key].value for key in scenario.displaced_values}
+            assert "lost synced mutations" in deployment.read_log("node-0")
             scenario.assert_displaced_writes_are_listed()
-            deployment.run("quarantine", "restore", "--all", check=False)
-            scenario.values = scenario.displaced_values
-            scenario.assert_values()
+            scenario.written_keys = set()
+            scenario.restore_displaced_writes()
