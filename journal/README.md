@@ -35,6 +35,7 @@ bug, named after its symptom.
 ## The map and its history
 
 - [One map history, certified by witnesses](map-witnesses.md)
+- [An independent check of witnesses and quarantine](history-check.md)
 - [One cluster version](cluster-version.md)
 - [Ending live operation beside release 0244dab](dropping-an-old-release.md)
 - [The return after a site-wide power cut](site-restart.md)
