@@ -73,5 +73,7 @@ One run each on a loaded machine, 3 nodes on tmpfs, 2 groups, objects of 1,000 b
 
 ## Checks
 
+One of 200,000 seeds (8039040) found that a version stayed without its payload if its group pulled that between the attempt to copy it and the drop. The drop now repeats the attempt.
+
 The simulator checks each drop of an intact, acknowledged put. In 94 of 20,000 seeds only a quarantine held such a write. The mutant `erase_other_lineage` fails at seed 539.
 `erase_truncated_entries` survived 14,454 seeds, since it needs a fork whose only remaining holder has not applied the write and has seen no abandoned epoch; a unit test and the model catch it.

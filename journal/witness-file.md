@@ -58,7 +58,6 @@ so a monitor cannot tell which is the newer. It stays: it costs only `rebuild-ma
 
 Two more failures are open, each seen once in about 850,000 seeds:
 
-- After a fork, a diverged node that lacks a blob quarantines that version without its payload. If its pull of the blob completes before the rebuild replaces the record, the quarantine does not copy it again (seed 8039040 at commit 1fd3074).
 - A streamed upload times out, unapplied, if its only holder leaves the row with an incomplete blob and then answers each request for a chunk with an error.
 
 The simulator ran 55 seeds per core-second before, and 42 to 63 after, depending on the machine's other load.

@@ -36,6 +36,12 @@ uint64_t ParseHexNumber(std::string_view text) {
   return number;
 }
 
+bool HoldsPayload(Store& store, GroupId group, const ObjectRecord& record) {
+  if (record.blob) return store.HasCompleteBlob(group, *record.blob);
+  const std::optional<StoredObject> object = store.Lookup(group, record.key);
+  return object && object->record.position == record.position && !object->missing;
+}
+
 }  // namespace
 
 std::string MakeQuarantineKey(const ObjectReference& version) {
@@ -87,6 +93,12 @@ bool QuarantineArea::SecureVersion(GroupId group, const ObjectRecord& record, Qu
                                    const std::optional<Bytes>& payload, bool ignores_space) {
   if (expires_ && !HasSpace()) return true;
   std::optional<StoredObject> stored = FindVersion({record.key, record.position});
+  // The group may have recovered the payload since the attempt to copy it.
+  if (stored && stored->missing && stored->record.position.index <= secured_index_ &&
+      (payload || HoldsPayload(store_, group, record))) {
+    EraseRecord(stored->record);
+    stored.reset();
+  }
   if (!stored) {
     is_awaiting_space_ = !ignores_space && !HasSpace();
     if (is_awaiting_space_) return false;

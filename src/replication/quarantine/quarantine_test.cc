@@ -93,13 +93,20 @@ TEST_F(QuarantineTest, WaitsWithoutSpace) {
   EXPECT_EQ(ReadValue(record), "value");
 }
 
-TEST_F(QuarantineTest, NamesAVersionWhosePayloadIsDamaged) {
+TEST_F(QuarantineTest, NamesAVersionWithoutItsPayloadAndCopiesThatOnceItIsRepaired) {
   const ObjectRecord record = StoreObject(1, "value");
   store_->CorruptPayload(kGroup, record.key);
   Secure(record);
   RunFor(1s);
   EXPECT_TRUE(Secure(record));
   EXPECT_EQ(ReadValue(record), "missing");
+
+  store_->RepairPayload(kGroup, record.key, record.position, Bytes::Copy("value"));
+  EXPECT_FALSE(Secure(record));
+  RunFor(1s);
+  EXPECT_TRUE(Secure(record));
+  EXPECT_EQ(ReadValue(record), "value");
+  EXPECT_EQ(quarantine_->GetReportedCount(), 1);
 }
 
 TEST_F(QuarantineTest, OnlyTruncatedVersionsExpire) {
