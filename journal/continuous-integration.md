@@ -55,7 +55,23 @@ A change to a header in `base/`, `map/` or `wire/` still invalidates most lint r
 | A paused follower stayed full of replaced blobs | [A product bug](bugs/late-blobs-fill-paused-voter.md): a dropped request was repeated only after 37.5 s | Fixed. Running 12 copies of the test on 4 cores with `taskset` reproduced it; 24 runs on the whole machine had not. |
 | Two S3 tests killed a gateway 0.5 s into a sync of 1 s | Under load the kill could precede the write or follow its commit, and the test then checked nothing. | The fault `block-disk` holds the syncs, and the test waits for the append. |
 
-Most of the other sleeps wait for one of the product's timers, or space random faults. They order no race, and stay.
+Most of the other sleeps wait for one of the product's timers, or space random faults. A few still give a client time to reach some state that no output shows.
+
+Two failures, each seen once, are not explained:
+
+- `test_overtaken_uploads_keep_their_memory_on_slow_links[0]`, a long case, hit its client's timeout of 120 s. In 4 runs each it took 57 to 121 s, and 50 to 85 s with 34df209,
+  although its 3 MiB need 25 s on one such link. The timeout is unchanged.
+- In `test_declare_lost_omits_a_refused_put_of_a_released_member`, a follower that was killed a second after its first boot returned without the proof of its disk. I suspect the
+  monitors' boot history, which witnesses have since replaced. It did not recur in 84 runs before that change.
+
+## Whole runs
+
+| Run | Wall time | Core-seconds |
+|---|---|---|
+| The gate in a fresh clone, with no cached lint result, at a load average of 130 | 1,070 s | Lint 7,649, simulation 2,413, builds 1,470, cluster tests 2,313, Spin 351, unit tests 134 |
+| The 149 long cases | 692 s | 1,713 |
+
+Those 14,300 core-seconds are 7.5 minutes of 32 idle cores. The cluster cases add about 3 minutes of waiting.
 
 ## Earlier findings
 
