@@ -82,7 +82,7 @@ void MapCache::ApplyDelta(MapDelta& delta, bool is_correction) {
   map_.nodes.resize(std::max(node_count, map_.nodes.size()));
   changed_ = true;
   for (const NodeChange& change : delta.nodes) {
-    if (!change.record.up) health_.RecordDownMark(change.node);
+    if (!change.record.up) health_.EndSuspicion(change.node);
     if (change.record.address.empty()) continue;
     network_.SetAddress(MakeNodePeer(change.node), change.record.address);
     if (options_.client.connect_eagerly && change.record.up) network_.Connect(MakeNodePeer(change.node));
@@ -102,12 +102,21 @@ void MapCache::RecordRenewedGroups(const MapDelta& delta) {
     if (previous.up && previous.incarnation == change.record.incarnation) continue;
     has_come_up.resize(map_.nodes.size());
     has_come_up[change.node] = true;
+    health_.EndSuspicion(change.node);
   }
   if (has_come_up.empty()) return;
   const auto is_renewed = [&](Member voter) { return voter.node < has_come_up.size() && has_come_up[voter.node]; };
   for (GroupId group = 0; group < map_.groups.size(); ++group) {
     if (std::ranges::any_of(map_.groups[group].voters, is_renewed)) renewed_groups_.push_back(group);
   }
+}
+
+std::vector<GroupId> MapCache::TakeRenewedGroups() {
+  const auto is_suspect = [&](Member voter) { return health_.IsSuspect(voter.node); };
+  std::erase_if(renewed_groups_, [&](GroupId group) {
+    return group >= map_.groups.size() || std::ranges::any_of(map_.groups[group].voters, is_suspect);
+  });
+  return std::exchange(renewed_groups_, {});
 }
 
 void MapCache::HandleDisconnect(PeerId peer, const Status& cause) {

@@ -50,8 +50,9 @@ class MapCache {
 
   // Returns whether anything changed since the last call.
   bool TakeChanged() { return std::exchange(changed_, false); }
-  // Returns the groups that have got a newer row from a map, or a voter that has come up, since the last call.
-  std::vector<GroupId> TakeRenewedGroups() { return std::exchange(renewed_groups_, {}); }
+  // Returns the groups that have got a newer row from a map, or a voter that has come up, since the last call. It omits
+  // those with a suspect voter: after a power cut they wait for it, and far outnumber the others.
+  std::vector<GroupId> TakeRenewedGroups();
 
   // Asks the monitors until there is a map. Returns when to call it again.
   TimePoint Poll();

@@ -253,7 +253,7 @@ void NodeHealth::RecordMissingPayload(NodeId node) {
   if (NodeState* state = FindState(node)) state->recovering_until = clock_.now + options_.recovering_node_time;
 }
 
-void NodeHealth::RecordDownMark(NodeId node) {
+void NodeHealth::EndSuspicion(NodeId node) {
   if (NodeState* state = FindState(node)) EndCheck(*state);
 }
 

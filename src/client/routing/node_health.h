@@ -56,8 +56,8 @@ class NodeHealth {
   void UpdateLoad(bool is_congested);
   void RecordMessage(NodeId node, const Message& message);
   void RecordDisconnect(NodeId node);
-  // A node that the map marks down is avoided anyway, and no longer counts among the suspects.
-  void RecordDownMark(NodeId node);
+  // For a node that the map marks down, which is avoided anyway, or shows as having come up.
+  void EndSuspicion(NodeId node);
   // Records that a request sent to `node` at `send_time` is overdue.
   void RecordOverdue(NodeId node, TimePoint send_time);
   // Call after sending a write. Reads show a failure within a round trip, and a write only after its sync. So a client
