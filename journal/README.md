@@ -11,7 +11,6 @@ bug, named after its symptom.
 - [When a takeover starts](takeover-trigger.md)
 - [The range of ballots](ballot-range.md)
 - [One rule for modification times](group-clock.md)
-- [Quarantine, and a salvage that needs proof](quarantine.md)
 - [Two copies at the acknowledgement](acknowledgement.md)
 - [Reads: pairs, confirmations and leases](reads.md)
 - [Duplicate detection: timestamps instead of a commit index](duplicates.md)
@@ -35,9 +34,11 @@ bug, named after its symptom.
 ## The map and its history
 
 - [One map history, certified by witnesses](map-witnesses.md)
-- [An independent check of witnesses and quarantine](history-check.md)
+- [The witness file, and witnesses in the simulator](witness-file.md)
+- [Quarantine, and a salvage that needs proof](quarantine.md)
 - [One cluster version](cluster-version.md)
 - [Ending live operation beside release 0244dab](dropping-an-old-release.md)
+- [Tests of restores, before and after the witnesses](restore-tests.md)
 - [The return after a site-wide power cut](site-restart.md)
 - [Committing the map: compare-and-swap, no lease](map-commit.md)
 - [Publishing an epoch to 1,000 nodes](map-publication.md)
@@ -140,6 +141,7 @@ bug, named after its symptom.
 - [Making the Spin model small enough for CI](model-checking.md)
 - [Checking linearizability on hot keys](history-checker.md)
 - [The promise check](promise-check.md)
+- [An independent check of witnesses and quarantine](history-check.md)
 - [The fault campaign on real processes](fault-campaign.md)
 - [Measuring stalls](measuring-stalls.md)
 - [Probes, controls and slow links](probes.md)

@@ -42,3 +42,39 @@ were measured only together.
 | Resume p99 of the last rack, ms | 1,630, 1,532, 1,098 | 1,028, 1,319, 905 |
 | Resume p99 of the third rack, s | 18.6, 19.3, 18.8 | 17.3, 17.5, 17.3 |
 | False takeovers | 15, 6, 7 | 3, 0, 3 |
+
+## With witnesses
+
+The eighth rack completes their quorum, 6 s before the monitors used to start. The groups of the first six racks then served within 0.7 s. But those
+of the next three took 2.2 to 5.2 s at p99. The guess was a slow boot or peering. At 1,500 requests a second all of them served within 0.7 s,
+and the monitors' logs were alike at both rates, so it was the client again: the first epoch changes 4,000 rows, most of whose
+groups still wait for an absent voter, and their prioritized probes came first. The map cannot tell them apart, since nobody has marked the absent nodes down. The client's
+own suspicions can. A group with a suspect voter now gets no priority, and a node's boot ends its suspicion.
+
+| Resume time from the quorum or the last voter, ms | Every changed group first | Only those without a suspect |
+|---|---|---|
+| p99 of the rack that completes the quorum | 3,228, 3,801, 3,392 | 606, 913, 786 |
+| p99 of the next rack | 2,196, 2,900, 2,589 | 512, 455, 729 |
+| Slowest group of the run | 3,337, 4,453, 4,131 | 1,442, 937, 1,278 |
+
+The two columns are separate series of three runs. The generator still lags by 57 to 95 ms; its cause is not found.
+
+## What witnesses cost other faults
+
+`workloads/stall-rack.json` at 1,000 nodes, alternately on 34df209 and on commit bc35802. Write stall p99 in ms; no run is void.
+
+| Fault of a rack | 34df209 | With witnesses |
+|---|---|---|
+| None (control) | 32, 23, 29 | 49, 32, 24 |
+| Killed | 93, 74, 69 | 79, 70, 84 |
+| It restarts | 74, 38, 39 | 43, 37, 38 |
+| Paused | 67, 39, 38 | 38, 37, 39 |
+| It resumes | 46, 38, 35 | 48, 47, 35 |
+| Isolated | 89, 44, 38 | 40, 38, 42 |
+| Healed | 47, 34, 33 | 40, 36, 39 |
+| Loses power | 42, 46, 61 | 42, 41, 47 |
+| It restarts | 48, 58, 42 | 51, 57, 111 |
+| From the kill to the map | 309, 303, 318 | 317, 316, 332 |
+
+A first series of `stall-node` and `stall-no-monitors` is useless: the host withheld 45 to 226 CPU-seconds from each pair of runs, 9 of the 12 are void, and the
+controls reached 1,101 ms on 34df209 and 424 ms with witnesses.
