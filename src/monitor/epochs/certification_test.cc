@@ -160,6 +160,23 @@ TEST_F(CertificationTest, TwoEmptyFilesAreNoRestartQuorum) {
   EXPECT_TRUE(SetRate(3));
 }
 
+TEST_F(CertificationTest, NodeWithAnUnknownFileIdIsNotNamed) {
+  const auto add_node_beside = [&](NodeId rack_mate) {
+    cluster_.StartNode(cluster_.AddNode(std::string(cluster_.nodes[rack_mate].boot.rack)));
+    cluster_.RunFor(20s);
+  };
+  add_node_beside(0);  // The rack limit allows 3 or 5 witnesses, but not 4.
+  cluster_.nodes[3].has_acceptor = false;
+  RestartMonitors();
+  add_node_beside(1);
+  ASSERT_TRUE(GetState().map.GetNode(3).in && GetState().map.GetNode(4).in);
+  EXPECT_THAT(ListWitnesses(), ElementsAre(0, 1, 2));
+  cluster_.nodes[3].has_acceptor = true;
+  cluster_.StartNode(3);
+  cluster_.RunFor(20s);
+  EXPECT_THAT(ListWitnesses(), ElementsAre(0, 1, 2, 3, 4));
+}
+
 TEST_F(CertificationTest, ReportedEpochThatNoWitnessSuppliesVoidsARestartQuorum) {
   const Epoch epoch = cluster_.store.head;
   cluster_.nodes[0].boot.logs = {{.group = kEpochMarkGroup, .last = {.term = GetFollowingEpoch(epoch)}}};
