@@ -69,9 +69,10 @@ Two failures, each seen once, are not explained:
 | Run | Wall time | Core-seconds |
 |---|---|---|
 | The gate in a fresh clone, with no cached lint result, at a load average of 130 | 1,070 s | Lint 7,649, simulation 2,413, builds 1,470, cluster tests 2,313, Spin 351, unit tests 134 |
+| The same with 269 of 570 lint results cached, 1,037 cluster cases, at a load average of 55 | 898 s | Lint 5,597, simulation 2,665, builds 542, cluster tests 2,323, Spin 462, unit tests 136 |
 | The 149 long cases | 692 s | 1,713 |
 
-Those 14,300 core-seconds are 7.5 minutes of 32 idle cores. The cluster cases add about 3 minutes of waiting.
+The first run's 14,300 core-seconds would be 7.5 minutes of 32 idle cores, to which the cluster cases add about 3 minutes of waiting. No idle machine has run the gate yet.
 
 ## Earlier findings
 

@@ -18,13 +18,13 @@ def compute_crc32c(data):
 
 
 def remove_boot_nonce(data_directory: Path, proof_path: Path) -> None:
-    """The nonce is the last varint of both files, and has no zero byte."""
-    record, separator, nonce = (data_directory / "identity").read_bytes()[:4092].rstrip(b"\0").rpartition(b"\0")
-    block = (record + separator).ljust(4092, b"\0")
+    """The nonce is the proof's last varint, and has no zero byte. The identity also loses the fields that follow it."""
+    proof = proof_path.read_bytes()
+    nonce = proof.rpartition(b"\0")[2]
+    record, _ = (data_directory / "identity").read_bytes()[:4092].split(nonce)
+    block = record.ljust(4092, b"\0")
     (data_directory / "identity").write_bytes((block + compute_crc32c(block).to_bytes(4, "little")) * 2)
     (data_directory / "identity-backup").unlink()
-    proof = proof_path.read_bytes()
-    assert proof.endswith(nonce)
     proof_path.write_bytes(proof.removesuffix(nonce))
 
 
