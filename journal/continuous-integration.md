@@ -72,7 +72,15 @@ Two failures, each seen once, are not explained:
 | The same with 269 of 570 lint results cached, 1,037 cluster cases, at a load average of 55 | 898 s | Lint 5,597, simulation 2,665, builds 542, cluster tests 2,323, Spin 462, unit tests 136 |
 | The 149 long cases | 692 s | 1,713 |
 
-The first run's 14,300 core-seconds would be 7.5 minutes of 32 idle cores, to which the cluster cases add about 3 minutes of waiting. No idle machine has run the gate yet.
+The first run's 14,300 core-seconds would be 7.5 minutes of 32 idle cores, to which the cluster cases add about 3 minutes of waiting. With warm caches on a nearly idle machine the gate took 410 s.
+
+That run failed one new case, in which `rm` timed out on file systems that another program had filled. It failed in 4 of 40 repetitions, and in none of 40 on 34df209, which looked
+like a regression. But every failure had at least two nodes without their reserve file: the case filled the disks before a new store had allocated it, or took the space once it was released. A delete then
+fits only while the journal's last page has room. 34df209 had used up to 3,882 of those 4,096 bytes, and wide epochs probably make the same entries longer. The case now waits for the reserve,
+and has two variants: deletes must work on the full disks if the reserve is left alone, and once space is freed otherwise.
+
+`scripts/test all` has run once, in 3,424 s with 20 jobs beside other work, on a commit in the middle of the change to witnesses. The sanitizers and fuzzers passed. It found 10 cluster cases that
+were not yet adapted, two errors of the simulator's checks, a stall of the map after a restore of the site, and the slow long case above.
 
 ## Earlier findings
 

@@ -78,3 +78,20 @@ The two columns are separate series of three runs. The generator still lags by 5
 
 A first series of `stall-node` and `stall-no-monitors` is useless: the host withheld 45 to 226 CPU-seconds from each pair of runs, 9 of the 12 are void, and the
 controls reached 1,101 ms on 34df209 and 424 ms with witnesses.
+A second series compared 34df209 with commit d9f4018. The host withheld 296 CPU-seconds from the first pair of runs of 34df209, whose `stall-node` is void,
+89 from the first pair with witnesses, and at most 7 from the others.
+
+| Fault | 34df209 | With witnesses |
+|---|---|---|
+| None, on a node's groups | 147, 25, 23 | 23, 23, 22 |
+| A node is killed | 232, 33, 28 | 33, 29, 33 |
+| It restarts | 156, 26, 24 | 24, 23, 23 |
+| A node is paused | 165, 40, 37 | 40, 36, 36 |
+| A node is isolated | 65, 41, 34 | 40, 40, 39 |
+| A node loses power | 113, 39, 37 | 35, 34, 39 |
+| It restarts | 32, 78, 23 | 29, 27, 22 |
+| None, on a rack's groups, in the runs without monitors | 31, 25, 23 | 49, 23, 23 |
+| A node is paused while all monitors are down | 47, 37, 35 | 41, 40, 37 |
+| A rack loses power while all monitors are down | 194, 41, 40 | 76, 43, 34 |
+
+No difference exceeds the spread between runs, apart from about 10 ms more from a kill to the map, for which no write waits.

@@ -56,7 +56,7 @@ omitted saved term ends, and an intact voter took its copy for diverged.
 One more seed of 240,000 stalled within the rules. A delayed message of a dead process made a monitor name a file that had already been wiped, and a second wipe then exceeded f. Process nonces have no order,
 so a monitor cannot tell which is the newer. It stays: it costs only `rebuild-map`, and needs a message that arrives after those of its sender's next process.
 
-Two more failures are open, each seen once in about 850,000 seeds:
+After these fixes and [one in rule Q](quarantine.md), the 200,000 new seeds from 5,000,000 on passed with full coverage. One failure is open, seen once in about 850,000 seeds:
 
 - A streamed upload times out, unapplied, if its only holder leaves the row with an incomplete blob and then answers each request for a chunk with an error.
 
