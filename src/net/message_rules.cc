@@ -43,6 +43,8 @@ template <typename T>
 constexpr Routes GetRoutes() {
   if (kIsOneOf<T, ReadRequest, StageRequest, ListRequest, RelayRequest>) return kClientToNode;
   if (kIsOneOf<T, ReadReply, StageReply>) return kNodeToClient;
+  if (kIsOneOf<T, FeedPollRequest, FeedPageRequest>) return kClientToNode;
+  if (kIsOneOf<T, FeedPollReply, FeedPageReply>) return kNodeToClient;
   // Between nodes only for a RelayRequest.
   if (kIsOneOf<T, WriteRequest, DelimitedListRequest>) return kClientToNode | kNodeToNode;
   if (kIsOneOf<T, WriteReply, ListReply>) return kNodeToClient | kNodeToNode;

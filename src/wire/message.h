@@ -8,6 +8,7 @@
 #include "wire/admin_messages.h"
 #include "wire/client_messages.h"
 #include "wire/control_messages.h"
+#include "wire/feed_messages.h"
 #include "wire/group_messages.h"
 #include "wire/liveness_messages.h"
 #include "wire/monitor_messages.h"
@@ -78,7 +79,9 @@ using MessageVariant = std::variant<
     // upgrade_messages.h
     OutdatedClientRequest, OutdatedClientReply,
     // quarantine_messages.h
-    QuarantineRequest, QuarantineReply, QuarantineReport>;
+    QuarantineRequest, QuarantineReply, QuarantineReport,
+    // feed_messages.h
+    FeedPollRequest, FeedPollReply, FeedPageRequest, FeedPageReply>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

@@ -149,6 +149,23 @@ class Validator {
             "a relay request must hold one write or one listing");
   }
 
+  void CheckRules(const FeedQuery& query) { RequireCounters(query.after_index); }
+
+  void CheckRules(const FeedFilter& filter) {
+    const auto overlaps = [](const std::string& prefix, const std::string& next) {
+      return next < prefix || next.starts_with(prefix);
+    };
+    for (const std::string& prefix : filter.prefixes) RequireKeySize(prefix);
+    Require(filter.prefixes.size() <= kMaxFeedPrefixCount, "a feed filter exceeds 1024 prefixes");
+    Require(std::ranges::adjacent_find(filter.prefixes, overlaps) == filter.prefixes.end(),
+            "the prefixes of a feed filter are not sorted, or one contains another");
+  }
+
+  void CheckRules(const FeedPageRequest& request) {
+    Require(request.queries.size() <= kMaxFeedQueryCount, "a feed request exceeds 1024 queries");
+    Require(request.limit <= kMaxFeedPageRecordCount, "the limit of a feed page exceeds 4096");
+  }
+
   // Messages between nodes.
 
   void CheckRules(const PayloadReply& reply) { RequireChunkSize(reply.chunk.size()); }
@@ -318,6 +335,8 @@ std::optional<Message> MakeRefusal(const Message& request, ReplyCode code) {
             if (relay.write) return WriteReply{make_header(relay.write->header.tag)};
             return relay.list ? ListReply{make_header(relay.list->list.tag)} : Refusal();
           },
+          [&](const FeedPollRequest& poll) -> Refusal { return FeedPollReply{make_header(poll.tag)}; },
+          [&](const FeedPageRequest& pages) -> Refusal { return FeedPageReply{make_header(pages.tag)}; },
           [](const InspectRequest& inspect) -> Refusal { return InspectReply{.tag = inspect.tag}; },
           [](const auto&) -> Refusal { return std::nullopt; },
       },

@@ -1,0 +1,42 @@
+#include "client/feed/feed_cursor.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace kaskade {
+
+FeedStep FeedCursor::HandlePage(const FeedPage& page) {
+  if (page.range != range || page.lineage < lineage) return {};
+  const FeedCursor previous = *this;
+  FeedStep step;
+  // In one history, a later term has higher indexes. Otherwise an override of the map has abandoned committed entries.
+  const bool has_forked = page.applied.term > source.term && page.applied.index <= source.index;
+  if (page.lineage > lineage || has_forked) {
+    if (source.index != 0 || lineage != 0) step.reset = FeedReset::kLoss;
+    *this = {.range = range, .lineage = page.lineage};
+  }
+  if (page.after_index <= position && page.applied >= source) {
+    source = page.applied;
+    if (position == 0) start_index = page.applied.index;
+    if (page.purge_horizon > std::max(position, start_index)) {
+      step.reset = FeedReset::kPurge;
+      position = start_index = 0;
+    } else {
+      const auto is_known = [&](const ObjectRecord& record) { return record.position.index <= position; };
+      step.records = {std::ranges::partition_point(page.records, is_known), page.records.end()};
+      position = std::max(position, page.through_index);
+    }
+  }
+  step.has_changed = *this != previous;
+  return step;
+}
+
+FeedCursor FeedCursor::MakeChild(HashRange child_range) const {
+  KASKADE_CHECK(range.Contains(child_range));
+  FeedCursor child = *this;
+  child.range = child_range;
+  return child;
+}
+
+}  // namespace kaskade

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+
+#include "wire/feed_messages.h"
+
+namespace kaskade {
+
+// Why a cursor starts again from index 0. The records that follow are then all that the group holds.
+enum class FeedReset : uint8_t {
+  kNone,
+  kPurge,  // Rule F3: deletes were missed. A key that the cursor does not meet again before it is complete was deleted.
+  kLoss,   // Rule F4: the group has lost writes. Such a key was deleted or lost.
+};
+
+// What one page means to the consumer, which handles `reset` first. It stores the effects and the cursor atomically, or
+// else the cursor last.
+struct FeedStep {
+  FeedReset reset = FeedReset::kNone;
+  std::span<const ObjectRecord> records;  // Points into the page.
+  bool has_changed = false;               // Whether the cursor has.
+};
+
+// A consumer's position in the feed of one group (rules F2 to F5). It does no I/O, and base/codec.h encodes it. A new
+// one is `FeedCursor{GetGroupRange(map, group)}`.
+struct FeedCursor {
+  // Takes any page of any voter, in any order, also twice. All must have been made with the same filter.
+  FeedStep HandlePage(const FeedPage& page);
+
+  // If true, the records so far give the group's exact state after the entry at `position`.
+  bool IsComplete() const { return position >= source.index; }
+  // Whether that state includes all that the eligible voter of `status` holds, apart from its tail keys with an index
+  // above `position`. If it stays false, a page of that voter helps, unless its lineage is lower.
+  bool Covers(const FeedStatus& status) const {
+    return IsComplete() && lineage == status.lineage && position >= status.required_index;
+  }
+  // Rule F5. Requires: `range` contains `child_range`.
+  FeedCursor MakeChild(HashRange child_range) const;
+
+  bool operator==(const FeedCursor&) const = default;
+
+  HashRange range;
+  Epoch lineage = 0;
+  LogIndex position = 0;     // The `after_index` of the next query.
+  LogIndex start_index = 0;  // The applied index of the page that it took at position 0.
+  LogPosition source;        // The highest applied position of a page that it took.
+};
+
+}  // namespace kaskade

@@ -1,0 +1,41 @@
+#include "client/feed/feed_watch.h"
+
+namespace kaskade {
+
+std::vector<GroupId> FeedWatch::HandleReply(FeedPollReply& reply) {
+  std::vector<GroupId> changed_groups;
+  if (reply.token <= token_) return changed_groups;
+  token_ = reply.token;
+  member_ = reply.member;
+  if (reply.is_snapshot) {
+    for (const auto& [group, status] : statuses_) changed_groups.push_back(group);
+    statuses_.clear();
+  }
+  for (FeedStatus& status : reply.statuses) {
+    const GroupId group = status.group;
+    changed_groups.push_back(group);
+    statuses_.insert_or_assign(group, std::move(status));
+  }
+  if (reply.is_snapshot) {
+    std::ranges::sort(changed_groups);
+    changed_groups.erase(std::unique(changed_groups.begin(), changed_groups.end()), changed_groups.end());
+  }
+  return changed_groups;
+}
+
+const FeedStatus* FeedWatch::FindStatus(GroupId group) const {
+  const auto found = statuses_.find(group);
+  return found != statuses_.end() && found->second.is_eligible ? &found->second : nullptr;
+}
+
+bool IsFeedPair(Member first_member, const FeedStatus& first, Member second_member, const FeedStatus& second) {
+  const auto allows_pair = [&](const FeedStatus& status) {
+    const VoterSet& pending = status.pending_voters;
+    return status.is_eligible &&
+           (pending.empty() || (Contains(pending, first_member) && Contains(pending, second_member)));
+  };
+  return first_member.node != second_member.node && first.row_version == second.row_version && allows_pair(first) &&
+         allows_pair(second);
+}
+
+}  // namespace kaskade
