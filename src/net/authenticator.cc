@@ -125,7 +125,8 @@ Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) 
   Decoder decoder(bytes.content);
   decoder.Read(hello);
   const Role role = hello.initiator.role;
-  if (!decoder.ok() || hello.magic != kMagic || role > Role::kAdmin || hello.channel > Channel::kBulk) {
+  if (!decoder.ok() || hello.magic != kMagic || static_cast<size_t>(role) >= kRoleCount ||
+      hello.channel > Channel::kBulk) {
     return MakeError(StatusCode::kCorrupted, "the first frame is not a Kaskade handshake");
   }
   if (hello.min_version > kMaxVersion || hello.max_version < kMinVersion) {

@@ -391,7 +391,7 @@ Result<Session*> LinkTable::OpenSession(FileDescriptor socket) {
 // A receiver applies the injected delay, and wakes twice for it. To spare the many nodes that, their clients and
 // monitors apply it in both directions.
 void LinkTable::AssignInjectedDelay(Session& session) const {
-  const auto get_rank = [](Role role) { return role == Role::kNode ? 0 : (role == Role::kMonitor ? 1 : 2); };
+  const auto get_rank = [](Role role) { return role == Role::kNode ? 0 : (IsServerRole(role) ? 1 : 2); };
   const int own_rank = get_rank(self_.role);
   const int peer_rank = get_rank(session.handshake.peer.role);
   session.GetPolicy().delays_input = own_rank >= peer_rank;

@@ -124,7 +124,7 @@ class LinkTable {
   };
 
   struct PeerIdHash {
-    size_t operator()(PeerId peer) const { return (peer.id * 4) + static_cast<size_t>(peer.role); }
+    size_t operator()(PeerId peer) const { return (peer.id * kRoleCount) + static_cast<size_t>(peer.role); }
   };
 
   Peer* FindPeer(PeerId id) const;

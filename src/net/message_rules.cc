@@ -15,10 +15,10 @@ using boost::mp11::mp_list;
 constexpr size_t kTypeCount = std::variant_size_v<Message>;
 
 // A set of (sender, receiver) pairs.
-using Routes = uint32_t;
+using Routes = uint64_t;
 
 constexpr Routes MakeRoute(Role sender, Role receiver) {
-  return 1U << ((4 * static_cast<unsigned>(sender)) + static_cast<unsigned>(receiver));
+  return Routes{1} << ((kRoleCount * static_cast<unsigned>(sender)) + static_cast<unsigned>(receiver));
 }
 
 constexpr Routes kNodeToNode = MakeRoute(Role::kNode, Role::kNode);
@@ -34,6 +34,12 @@ constexpr Routes kClientToNode = MakeRoute(Role::kClient, Role::kNode) | kAdminT
 constexpr Routes kNodeToClient = MakeRoute(Role::kNode, Role::kClient) | kNodeToAdmin;
 constexpr Routes kClientToMonitor = MakeRoute(Role::kClient, Role::kMonitor) | kAdminToMonitor;
 constexpr Routes kMonitorToClient = MakeRoute(Role::kMonitor, Role::kClient) | kMonitorToAdmin;
+constexpr Routes kClientToIndex = MakeRoute(Role::kClient, Role::kIndex) | MakeRoute(Role::kAdmin, Role::kIndex);
+constexpr Routes kIndexToClient = MakeRoute(Role::kIndex, Role::kClient) | MakeRoute(Role::kIndex, Role::kAdmin);
+constexpr Routes kIndexToNode = MakeRoute(Role::kIndex, Role::kNode);
+constexpr Routes kNodeToIndex = MakeRoute(Role::kNode, Role::kIndex);
+constexpr Routes kIndexToServer = kIndexToNode | MakeRoute(Role::kIndex, Role::kMonitor);
+constexpr Routes kServerToIndex = kNodeToIndex | MakeRoute(Role::kMonitor, Role::kIndex);
 constexpr Routes kServerToServer = kNodeToNode | kNodeToMonitor | kMonitorToNode | kMonitorToMonitor;
 
 template <typename T, typename... Types>
@@ -43,8 +49,12 @@ template <typename T>
 constexpr Routes GetRoutes() {
   if (kIsOneOf<T, ReadRequest, StageRequest, ListRequest, RelayRequest>) return kClientToNode;
   if (kIsOneOf<T, ReadReply, StageReply>) return kNodeToClient;
-  if (kIsOneOf<T, FeedPollRequest, FeedPageRequest>) return kClientToNode;
-  if (kIsOneOf<T, FeedPollReply, FeedPageReply>) return kNodeToClient;
+  if (kIsOneOf<T, FeedPollRequest, FeedPageRequest>) return kClientToNode | kIndexToNode;
+  if (kIsOneOf<T, FeedPollReply, FeedPageReply>) return kNodeToClient | kNodeToIndex;
+  if (kIsOneOf<T, IndexListRequest>) return kClientToIndex;
+  if (kIsOneOf<T, IndexListReply>) return kIndexToClient;
+  if (kIsOneOf<T, IndexStatusRequest>) return MakeRoute(Role::kAdmin, Role::kIndex);
+  if (kIsOneOf<T, IndexStatusReply>) return MakeRoute(Role::kIndex, Role::kAdmin);
   // Between nodes only for a RelayRequest.
   if (kIsOneOf<T, WriteRequest, DelimitedListRequest>) return kClientToNode | kNodeToNode;
   if (kIsOneOf<T, WriteReply, ListReply>) return kNodeToClient | kNodeToNode;
@@ -52,8 +62,8 @@ constexpr Routes GetRoutes() {
   if (kIsOneOf<T, ForwardedStageRequest>) return MakeRoute(Role::kClient, Role::kNode) | kNodeToNode;
   if (kIsOneOf<T, PayloadReply>) return kNodeToClient | kNodeToNode;
   if (kIsOneOf<T, SuspicionHint>) return kClientToNode | kNodeToNode | kMonitorToNode;
-  if (kIsOneOf<T, MapRequest>) return kClientToNode | kClientToMonitor | kServerToServer;
-  if (kIsOneOf<T, MapUpdate>) return kNodeToClient | kMonitorToClient | kServerToServer;
+  if (kIsOneOf<T, MapRequest>) return kClientToNode | kClientToMonitor | kServerToServer | kIndexToServer;
+  if (kIsOneOf<T, MapUpdate>) return kNodeToClient | kMonitorToClient | kServerToServer | kServerToIndex;
   if (kIsOneOf<T, MapSubscription>) return kClientToMonitor | kNodeToMonitor | kMonitorToMonitor;
   if (kIsOneOf<T, RowNotice, Append, AppendReply, Report, PartnerReport, ReportRequest, CatchUpRequest, CatchUpReply,
                BlobRequest, BlobReply, BlobExpiry, CopyRequest, CopyReply, RecoveryRequest, RecoveryReply,

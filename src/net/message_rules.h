@@ -18,7 +18,7 @@ enum class Channel : uint8_t { kControl, kBulk };
 Channel GetChannel(const Message& message);
 
 // Whether processes of `role` listen for connections and have stable IDs.
-inline bool IsServerRole(Role role) { return role == Role::kNode || role == Role::kMonitor; }
+inline bool IsServerRole(Role role) { return role == Role::kNode || role == Role::kMonitor || role == Role::kIndex; }
 
 // Returns the largest encoded message that a process of `sender` may send.
 size_t GetMaxMessageSize(Role sender);

@@ -157,6 +157,10 @@ Result<std::unique_ptr<Transport>> Transport::Create(EventLoop& loop, const Conf
   for (uint32_t index = 0; index < config.monitors.size(); ++index) {
     transport->SetAddress(MakeMonitorPeer(index), config.monitors[index]);
   }
+  for (uint32_t index = 0; index < config.index_servers.size(); ++index) {
+    // An index server dials no other one, and a node must not dial one to deliver a late reply.
+    if (!IsServerRole(options.self.role)) transport->SetAddress(MakeIndexPeer(index), config.index_servers[index]);
+  }
   return std::unique_ptr<Transport>(std::move(transport));
 }
 

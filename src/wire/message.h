@@ -10,6 +10,7 @@
 #include "wire/control_messages.h"
 #include "wire/feed_messages.h"
 #include "wire/group_messages.h"
+#include "wire/index_messages.h"
 #include "wire/liveness_messages.h"
 #include "wire/monitor_messages.h"
 #include "wire/quarantine_messages.h"
@@ -81,7 +82,9 @@ using MessageVariant = std::variant<
     // quarantine_messages.h
     QuarantineRequest, QuarantineReply, QuarantineReport,
     // feed_messages.h
-    FeedPollRequest, FeedPollReply, FeedPageRequest, FeedPageReply>;
+    FeedPollRequest, FeedPollReply, FeedPageRequest, FeedPageReply,
+    // index_messages.h
+    IndexListRequest, IndexListReply, IndexStatusRequest, IndexStatusReply>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

@@ -166,6 +166,14 @@ class Validator {
     Require(request.limit <= kMaxFeedPageRecordCount, "the limit of a feed page exceeds 4096");
   }
 
+  void CheckRules(const IndexListRequest& request) {
+    RequireKeySize(request.prefix);
+    RequireKeySize(request.delimiter);
+    Require(request.start_key.size() <= kMaxKeySize + 1, "the start key of a listing exceeds 2049 bytes");
+    Require(request.share != 0 && request.share <= request.limit && request.limit <= kMaxListLimit,
+            "a listing needs 1 <= share <= limit <= 10000");
+  }
+
   // Messages between nodes.
 
   void CheckRules(const PayloadReply& reply) { RequireChunkSize(reply.chunk.size()); }
@@ -337,6 +345,8 @@ std::optional<Message> MakeRefusal(const Message& request, ReplyCode code) {
           },
           [&](const FeedPollRequest& poll) -> Refusal { return FeedPollReply{make_header(poll.tag)}; },
           [&](const FeedPageRequest& pages) -> Refusal { return FeedPageReply{make_header(pages.tag)}; },
+          [&](const IndexListRequest& list) -> Refusal { return IndexListReply{make_header(list.tag)}; },
+          [&](const IndexStatusRequest& status) -> Refusal { return IndexStatusReply{status.tag, code}; },
           [](const InspectRequest& inspect) -> Refusal { return InspectReply{.tag = inspect.tag}; },
           [](const auto&) -> Refusal { return std::nullopt; },
       },

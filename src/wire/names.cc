@@ -9,12 +9,12 @@
 namespace kaskade {
 
 const char* GetRoleName(Role role) {
-  constexpr std::array kNames{"node", "monitor", "client", "admin"};
-  return role <= Role::kAdmin ? kNames[static_cast<size_t>(role)] : "unknown role";
+  constexpr std::array kNames{"node", "monitor", "client", "admin", "index server"};
+  return static_cast<size_t>(role) < kRoleCount ? kNames[static_cast<size_t>(role)] : "unknown role";
 }
 
 std::string DescribePeer(PeerId peer) {
-  const bool has_stable_id = peer.role == Role::kNode || peer.role == Role::kMonitor;
+  const bool has_stable_id = peer.role == Role::kNode || peer.role == Role::kMonitor || peer.role == Role::kIndex;
   return has_stable_id ? fmt::format("{} {}", GetRoleName(peer.role), peer.id) : GetRoleName(peer.role);
 }
 

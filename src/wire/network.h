@@ -14,17 +14,19 @@
 namespace kaskade {
 
 // What a peer has authenticated as. The driver delivers only the message types that a role may send.
-enum class Role : uint8_t { kNode, kMonitor, kClient, kAdmin };
+enum class Role : uint8_t { kNode, kMonitor, kClient, kAdmin, kIndex };
+inline constexpr size_t kRoleCount = 5;
 
 struct PeerId {
   Role role = Role::kNode;
-  uint64_t id = 0;  // A node ID, a monitor's index, or for clients and admins a number that the driver assigns.
+  uint64_t id = 0;  // A node ID, the index of a monitor or an index server, or else a number that the driver assigns.
 
   auto operator<=>(const PeerId&) const = default;
 };
 
 inline PeerId MakeNodePeer(NodeId node) { return {Role::kNode, node}; }
 inline PeerId MakeMonitorPeer(uint32_t index) { return {Role::kMonitor, index}; }
+inline PeerId MakeIndexPeer(uint32_t index) { return {Role::kIndex, index}; }
 
 inline std::vector<PeerId> MakeMonitorPeers(size_t monitor_count) {
   std::vector<PeerId> peers(monitor_count);
@@ -56,7 +58,7 @@ class Network {
  public:
   virtual ~Network() = default;
 
-  // Sets the "host:port" of a node. The driver knows the monitors' addresses.
+  // Sets the "host:port" of a node. The driver knows those of the monitors and the index servers.
   virtual void SetAddress(PeerId peer, const std::string& address) = 0;
 
   // A server calls this with each map. It disconnects and refuses the peers whose release `version` excludes.

@@ -142,6 +142,7 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
   TableReader root(table, "", path, error);
   root.ReadString("cluster_id", config.cluster_id);
   root.ReadStrings("monitors", config.monitors, ValidateAddress);
+  root.ReadStrings("index_servers", config.index_servers, ValidateAddress);
   root.ReadPath("client_key_file", config.client_key_file);
   root.ReadPath("admin_key_file", config.admin_key_file);
   root.ReadPath("cluster_key_file", config.cluster_key_file);
@@ -236,6 +237,7 @@ Status SaveConfig(const Config& config, const fs::path& path) {
                    {"group_count", config.group_count},
                    {"initial_node_count", config.initial_node_count},
                    {"stand_in_voters", config.stand_in_voters}};
+  if (!config.index_servers.empty()) root.insert("index_servers", MakeArray(config.index_servers));
   if (config.rack_recovery_mb_per_s != 0) root.insert("rack_recovery_mb_per_s", config.rack_recovery_mb_per_s);
   if (!config.forward_uploads) root.insert("forward_uploads", false);
   if (!config.takeover) root.insert("takeover", false);

@@ -17,7 +17,8 @@ using SecretKey = std::array<uint8_t, 32>;
 // to the file; here they are absolute.
 struct Config {
   std::string cluster_id;
-  std::vector<std::string> monitors;  // "host:port"; a monitor's index is its position here.
+  std::vector<std::string> monitors;       // "host:port"; a monitor's index is its position here.
+  std::vector<std::string> index_servers;  // Likewise. See map/index_slices.h.
 
   // Files that hold a key in hexadecimal. A process reads only those that it needs.
   std::filesystem::path client_key_file;
