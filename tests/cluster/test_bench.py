@@ -115,6 +115,17 @@ def test_listings_are_measured_apart_and_outlive_a_silent_primary_without_monito
     assert report["listings"] > 0 and report["list_ms"]["p50"] >= 4 and report["restarted_transfers"] == 0
 
 
+@pytest.mark.parametrize("interface", ["native", "s3"])
+@pytest.mark.parametrize("range_bytes", [1000, 2 << 20])
+def test_range_reads_and_multipart_uploads_are_verified(unstarted_cluster, interface, range_bytes):
+    sizes = [{"bytes": 0}, {"bytes": 5000}, {"bytes": 11 << 20}]
+    mix = {"get_range": 20, "create_multipart": 2, "overwrite": 1}
+    workload = make_workload(3, mix=mix, sizes=sizes, range_bytes=range_bytes, ops_per_s=60, preload_objects=9)
+    report = unstarted_cluster.run_bench(workload, f"--interface={interface}")
+    assert_no_errors(report)
+    assert 0 < report["read_bytes_per_s"] <= report["completed_ops_per_s"] * range_bytes
+
+
 def test_s3_probes_reach_their_groups_and_tampering_is_a_violation(start_cluster, tmp_path):
     cluster = start_cluster(s3=True)
     workload = make_workload(600, [(0, "none", "node:1")], mix={"create": 1}, ops_per_s=0.001, preload_objects=4)

@@ -21,6 +21,7 @@ LoadGenerator::LoadGenerator(const Load& load, RunRecord& record)
     : record_(record),
       context_{.load = load,
                .keys = KeySpace(record.run_id, record.native_key_prefix),
+               .size_hints = SizeHints(load),
                .population = Population(load.preload_objects, record.generator_index, record.generator_count)} {}
 
 Status LoadGenerator::OpenClients(const std::string& config_path, const ClientOptions& options,
@@ -29,7 +30,7 @@ Status LoadGenerator::OpenClients(const std::string& config_path, const ClientOp
     const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForClient(layout, index);
     Result<std::unique_ptr<Client>> client = Client::Open(config_path, options);
     if (!client.ok()) return client.status();
-    const RequestRunner::Options runner_options{context_.keys, context_.load.sizes,
+    const RequestRunner::Options runner_options{context_.keys, context_.load,
                                                 record_.generator_index * kMaxClientCount + index, options.timeout};
     std::unique_ptr<RequestRunner> runner;
     if (s3) {

@@ -116,6 +116,15 @@ std::optional<uint32_t> LoadWorker::ChooseReadKey() {
   return key ? key : population.ChoosePopular(zipf_, random_);
 }
 
+void LoadWorker::SubmitRangeRead(uint64_t scheduled_ns) {
+  const std::optional<uint32_t> chosen_key = ChooseReadKey();
+  const uint32_t key = chosen_key ? *chosen_key : context_.population.AllocateKey();
+  const uint64_t size = context_.load.sizes[context_.size_hints.GetSizeClass(key)];
+  const uint64_t max_offset = std::min<uint64_t>(size - std::min(size, context_.load.range_bytes), UINT32_MAX);
+  runner_->Submit(Purpose::kRangeRead, Type::kGet, key, 0, scheduled_ns,
+                  std::uniform_int_distribution<uint32_t>(0, max_offset)(random_));
+}
+
 // While there is no object to choose, a request goes to a new key.
 void LoadWorker::SubmitLoadRequest(uint64_t scheduled_ns) {
   Population& population = context_.population;
@@ -123,6 +132,11 @@ void LoadWorker::SubmitLoadRequest(uint64_t scheduled_ns) {
   if (entry == MixEntry::kList) {
     const uint32_t start_key = population.ChoosePopular(zipf_, random_).value_or(0);
     return runner_->Submit(Purpose::kListing, Type::kHead, start_key, 0, scheduled_ns);
+  }
+  if (entry == MixEntry::kGetRange) return SubmitRangeRead(scheduled_ns);
+  if (entry == MixEntry::kCreateMultipart) {
+    return runner_->Submit(Purpose::kMultipartCreate, Type::kPut, population.AllocateKey(), size_classes_(random_),
+                           scheduled_ns);
   }
   Type type = Type::kPut;
   std::optional<uint32_t> key;
@@ -143,9 +157,12 @@ void LoadWorker::SubmitLoadRequest(uint64_t scheduled_ns) {
 
 void LoadWorker::HandleCompletion(const Sample& sample) {
   const Operation& operation = sample.operation;
+  if (operation.value != kNoValue && operation.value != kDamagedValue && sample.purpose != Purpose::kProbe) {
+    context_.size_hints.SetSizeClass(operation.key, GetSizeClass(operation.value));
+  }
   if (sample.IsLoad() || sample.IsListing()) {
     if (operation.outcome == Operation::Outcome::kOk) {
-      if (sample.purpose == Purpose::kCreate) context_.population.AddCreated(operation.key, operation.end_ns);
+      if (sample.IsCreation()) context_.population.AddCreated(operation.key, operation.end_ns);
       if (operation.type == Type::kDelete) context_.population.AddDeleted(operation.key);
     }
     if (context_.load.concurrency != 0 && operation.end_ns < context_.end_ns) SubmitLoadRequest(kNeverNs);

@@ -10,6 +10,7 @@
 #include "bench/key_space.h"
 #include "bench/population.h"
 #include "bench/request_runner.h"
+#include "bench/size_hints.h"
 #include "bench/workload.h"
 #include "kaskade/client.h"
 
@@ -19,6 +20,7 @@ namespace kaskade {
 struct LoadContext {
   const Load& load;
   const KeySpace keys;
+  SizeHints size_hints;
   std::atomic<uint64_t> start_ns = 0;
   std::atomic<uint64_t> end_ns = 0;   // May be lowered to end the load early.
   alignas(64) Population population;  // Its writes must not evict the fields above, which every request reads.
@@ -59,6 +61,7 @@ class LoadWorker {
   void DrawNextArrival();
   void SubmitLoadRequest(uint64_t scheduled_ns);
   std::optional<uint32_t> ChooseReadKey();
+  void SubmitRangeRead(uint64_t scheduled_ns);
   void SubmitProbe(GroupId group);
 
   LoadContext& context_;

@@ -28,7 +28,7 @@ Bytes MakePayload(ValueId value, uint64_t offset, size_t size) {
 }  // namespace
 
 NativeRequestRunner::NativeRequestRunner(const Options& options, Client& client)
-    : RequestRunner(options), client_(client), stream_gets_(std::ranges::max(options.sizes) > kMaxChunkSize) {}
+    : RequestRunner(options), client_(client), stream_gets_(std::ranges::max(options.load.sizes) > kMaxChunkSize) {}
 
 void NativeRequestRunner::Start(Sample& sample) {
   if (sample.IsListing()) return StartListing(sample);
@@ -37,7 +37,7 @@ void NativeRequestRunner::Start(Sample& sample) {
       StartPut(sample);
       break;
     case Operation::Type::kGet:
-      stream_gets_&& sample.purpose != Sample::Purpose::kProbe ? StartDownload(sample) : StartGet(sample);
+      IsStreamed(sample) ? StartDownload(sample) : StartGet(sample);
       break;
     case Operation::Type::kHead:
       client_.Head(GetKeyName(sample), [this, &sample](const Result<ObjectInfo>& info) {
@@ -52,10 +52,14 @@ void NativeRequestRunner::Start(Sample& sample) {
   }
 }
 
+bool NativeRequestRunner::IsStreamed(const Sample& get) const {
+  return stream_gets_ && get.purpose != Sample::Purpose::kProbe && GetRange(get).length > kMaxChunkSize;
+}
+
 void NativeRequestRunner::StartPut(Sample& sample) {
   const ValueId value = sample.operation.value;
   const uint64_t size = GetValueSize(value);
-  if (size > kMaxChunkSize) {
+  if (size > kMaxChunkSize || sample.purpose == Sample::Purpose::kMultipartCreate) {
     ContinueUpload(sample, client_.StartUpload(GetKeyName(sample)), 0);
     return;
   }
@@ -98,10 +102,12 @@ void NativeRequestRunner::StartListing(Sample& sample) {
 }
 
 void NativeRequestRunner::StartGet(Sample& sample) {
-  client_.Get(GetKeyName(sample), {}, [this, &sample](const Result<Object>& object) {
+  client_.Get(GetKeyName(sample), GetRange(sample), [this, &sample](const Result<Object>& object) {
     if (object.ok()) {
       const ValueId value = IdentifyValue(object->info);
-      const bool intact = object->data.size() == object->info.size && VerifyPayload(value, 0, object->data.view());
+      const ByteRange range = GetRange(sample);
+      const bool intact = object->data.size() == ClipRangeLength(range, object->info.size) &&
+                          VerifyPayload(value, range.offset, object->data.view());
       sample.operation.value = intact ? value : kDamagedValue;
     }
     Complete(sample, object.status());
@@ -109,14 +115,15 @@ void NativeRequestRunner::StartGet(Sample& sample) {
 }
 
 void NativeRequestRunner::StartDownload(Sample& sample) {
-  client_.StartDownload(GetKeyName(sample), {}, [this, &sample](const Result<std::shared_ptr<Download>>& download) {
-    if (!download.ok()) {
-      HandleDownloadError(sample, download.status());
-      return;
-    }
-    sample.operation.value = IdentifyValue((*download)->GetInfo());
-    ContinueDownload(sample, *download, 0);
-  });
+  client_.StartDownload(GetKeyName(sample), GetRange(sample),
+                        [this, &sample](const Result<std::shared_ptr<Download>>& download) {
+                          if (!download.ok()) {
+                            HandleDownloadError(sample, download.status());
+                            return;
+                          }
+                          sample.operation.value = IdentifyValue((*download)->GetInfo());
+                          ContinueDownload(sample, *download, 0);
+                        });
 }
 
 void NativeRequestRunner::ContinueDownload(Sample& sample, const std::shared_ptr<Download>& download, uint64_t offset) {
@@ -125,8 +132,9 @@ void NativeRequestRunner::ContinueDownload(Sample& sample, const std::shared_ptr
       HandleDownloadError(sample, data.status());
       return;
     }
-    const bool intact = data->empty() ? offset == download->GetInfo().size
-                                      : VerifyPayload(sample.operation.value, offset, data->view());
+    const ByteRange range = GetRange(sample);
+    const bool intact = data->empty() ? offset == ClipRangeLength(range, download->GetInfo().size)
+                                      : VerifyPayload(sample.operation.value, range.offset + offset, data->view());
     if (!intact) sample.operation.value = kDamagedValue;
     intact && !data->empty() ? ContinueDownload(sample, download, offset + data->size()) : Complete(sample, {});
   });

@@ -15,6 +15,7 @@ class NativeRequestRunner final : public RequestRunner {
 
  private:
   void Start(Sample& sample) override;
+  bool IsStreamed(const Sample& get) const;
   void StartPut(Sample& sample);
   void ContinueUpload(Sample& sample, const std::shared_ptr<Upload>& upload, uint64_t offset);
   void HandleUploadError(Sample& sample, const Status& error);

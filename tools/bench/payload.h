@@ -2,12 +2,14 @@
 
 // The bytes of an object are a function of its ValueId, so a reader can verify all of them without a stored copy.
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <string_view>
 
 #include "history/operation.h"
+#include "kaskade/client.h"
 
 namespace kaskade {
 
@@ -24,6 +26,11 @@ inline ValueId MakeValueId(uint32_t writer, uint64_t sequence, size_t size_class
 }
 
 inline size_t GetSizeClass(ValueId value) { return value % kMaxSizeClassCount; }
+
+// Returns how many bytes of an object of `object_size` are in `range`.
+inline uint64_t ClipRangeLength(const ByteRange& range, uint64_t object_size) {
+  return std::min(range.length, object_size - std::min(range.offset, object_size));
+}
 
 // Writes the bytes of `value` that start at `offset`.
 void FillPayload(ValueId value, uint64_t offset, std::span<char> output);

@@ -8,7 +8,7 @@
 namespace kaskade {
 namespace {
 
-constexpr std::string_view kRecordMagic = "kaskade bench record 2\n";
+constexpr std::string_view kRecordMagic = "kaskade bench record 3\n";
 
 }  // namespace
 

@@ -49,8 +49,11 @@ struct IntervalSummary {
       }
       if (operation.end_ns < start_ns || operation.end_ns >= end_ns || sample.HasFailed()) continue;
       ++completed_count;
-      if (has_payload)
-        (operation.IsWrite() ? written_bytes : read_bytes) += static_cast<double>(load.sizes[size_class]);
+      if (!has_payload) continue;
+      const bool is_range = sample.purpose == Sample::Purpose::kRangeRead;
+      const ByteRange range = is_range ? ByteRange{sample.range_offset, load.range_bytes} : ByteRange{};
+      (operation.IsWrite() ? written_bytes : read_bytes) +=
+          static_cast<double>(ClipRangeLength(range, load.sizes[size_class]));
     }
   }
 

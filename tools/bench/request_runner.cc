@@ -19,11 +19,12 @@ Operation::Outcome GetOutcome(const Operation& operation, StatusCode code) {
 }  // namespace
 
 void RequestRunner::Submit(Sample::Purpose purpose, Operation::Type type, uint32_t key, size_t size_class,
-                           uint64_t scheduled_ns) {
+                           uint64_t scheduled_ns, uint32_t range_offset) {
   const uint64_t now_ns = ReadClockNs();
   Sample& sample = samples_.emplace_back(Sample{
       .operation = {.start_ns = now_ns, .key = key, .type = type},
       .lag_us = static_cast<uint32_t>((now_ns - std::min(scheduled_ns, now_ns)) / 1000),
+      .range_offset = range_offset,
       .purpose = purpose,
   });
   ++pending_count_;
@@ -31,8 +32,13 @@ void RequestRunner::Submit(Sample::Purpose purpose, Operation::Type type, uint32
   Start(sample);
 }
 
+ByteRange RequestRunner::GetRange(const Sample& sample) const {
+  if (sample.purpose != Sample::Purpose::kRangeRead) return {};
+  return {sample.range_offset, options_.load.range_bytes};
+}
+
 ValueId RequestRunner::CheckValueSize(ValueId value, uint64_t size) const {
-  const bool is_known = value != kNoValue && GetSizeClass(value) < options_.sizes.size();
+  const bool is_known = value != kNoValue && GetSizeClass(value) < options_.load.sizes.size();
   return is_known && GetValueSize(value) == size ? value : kDamagedValue;
 }
 

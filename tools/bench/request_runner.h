@@ -8,6 +8,8 @@
 #include "bench/key_space.h"
 #include "bench/payload.h"
 #include "bench/run_record.h"
+#include "bench/workload.h"
+#include "kaskade/client.h"
 
 namespace kaskade {
 
@@ -17,8 +19,8 @@ class RequestRunner {
   // The references must outlive the runner.
   struct Options {
     const KeySpace& keys;
-    const std::vector<uint64_t>& sizes;  // Load::sizes.
-    uint32_t writer = 0;                 // Unique in the run.
+    const Load& load;
+    uint32_t writer = 0;  // Unique in the run.
     Duration timeout{};
   };
 
@@ -29,7 +31,8 @@ class RequestRunner {
   void SetCompletionHandler(std::function<void(const Sample&)> handler) { on_complete_ = std::move(handler); }
 
   // `size_class` is for a put. `scheduled_ns` is kNeverNs if the request is due whenever it is submitted.
-  void Submit(Sample::Purpose purpose, Operation::Type type, uint32_t key, size_t size_class, uint64_t scheduled_ns);
+  void Submit(Sample::Purpose purpose, Operation::Type type, uint32_t key, size_t size_class, uint64_t scheduled_ns,
+              uint32_t range_offset = 0);
 
   size_t GetPendingCount() const { return pending_count_; }
 
@@ -43,7 +46,10 @@ class RequestRunner {
 
   std::string GetKeyName(const Sample& sample) const { return options_.keys.GetName(sample.operation.key); }
   const std::string& GetKeyPrefix() const { return options_.keys.GetPrefix(); }
-  uint64_t GetValueSize(ValueId value) const { return options_.sizes[GetSizeClass(value)]; }
+  uint64_t GetValueSize(ValueId value) const { return options_.load.sizes[GetSizeClass(value)]; }
+  uint64_t GetPartSize() const { return options_.load.part_bytes; }
+  // Returns the bytes that the get `sample` asks for.
+  ByteRange GetRange(const Sample& sample) const;
   // Returns `value` if its objects have `size` bytes, and otherwise kDamagedValue.
   ValueId CheckValueSize(ValueId value, uint64_t size) const;
   TimePoint GetDeadline(const Sample& sample) const {

@@ -23,12 +23,24 @@ inline uint64_t ToNanoseconds(double seconds) { return static_cast<uint64_t>(sec
 
 // One request.
 struct Sample {
-  // kCreate is part of the load. kRepeatedWrite is an attempt with an unknown outcome, which only the history needs.
+  // kCreate, kMultipartCreate and kRangeRead are part of the load.
+  // kRepeatedWrite is an attempt with an unknown outcome, which only the history needs.
   // kListing asks for the page after the key. It is measured apart from the load, and is not in the history.
-  enum class Purpose : uint8_t { kPreload, kLoad, kCreate, kProbe, kFinalRead, kRepeatedWrite, kListing };
+  enum class Purpose : uint8_t {
+    kPreload,
+    kLoad,
+    kCreate,
+    kProbe,
+    kFinalRead,
+    kRepeatedWrite,
+    kListing,
+    kRangeRead,
+    kMultipartCreate
+  };
 
   uint64_t GetScheduledNs() const { return operation.start_ns - uint64_t{lag_us} * 1000; }
-  bool IsLoad() const { return purpose == Purpose::kLoad || purpose == Purpose::kCreate; }
+  bool IsCreation() const { return purpose == Purpose::kCreate || purpose == Purpose::kMultipartCreate; }
+  bool IsLoad() const { return purpose == Purpose::kLoad || purpose == Purpose::kRangeRead || IsCreation(); }
   bool IsListing() const { return purpose == Purpose::kListing; }
   bool IsMeasured() const { return IsLoad() || purpose == Purpose::kProbe; }
   bool HasFailed() const {
@@ -37,9 +49,10 @@ struct Sample {
   }
 
   Operation operation;
-  uint32_t lag_us = 0;  // From its scheduled start to its submission.
-  Term term = 0;        // In which an acknowledged write was applied; 0 through S3.
-  GroupId group = 0;    // Filled in after the run.
+  uint32_t lag_us = 0;        // From its scheduled start to its submission.
+  uint32_t range_offset = 0;  // For kRangeRead.
+  Term term = 0;              // In which an acknowledged write was applied; 0 through S3.
+  GroupId group = 0;          // Filled in after the run.
   Purpose purpose = Purpose::kLoad;
   StatusCode code = StatusCode::kOk;
   uint16_t generator = 0;  // Filled in by the merge.

@@ -17,16 +17,16 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr size_t kMaxResponseHeaderSize = 16'384;
-constexpr size_t kMaxErrorTextSize = 400;
+constexpr size_t kMaxTextSize = 1000;
 constexpr const char* kValueHeader = "x-amz-meta-id";
 
 }  // namespace
 
 bool S3Response::HasErrorCode(std::string_view code) const {
-  return error_text.find(fmt::format("<Code>{}</Code>", code)) != std::string::npos;
+  return text.find(fmt::format("<Code>{}</Code>", code)) != std::string::npos;
 }
 
-std::string S3Response::Describe() const { return fmt::format("HTTP status {}: {:?}", status, error_text); }
+std::string S3Response::Describe() const { return fmt::format("HTTP status {}: {:?}", status, text); }
 
 std::string S3Session::FormatHeader(const S3Call& call) {
   const uint64_t unix_us = loop_.GetClock().unix_us;
@@ -37,28 +37,32 @@ std::string S3Session::FormatHeader(const S3Call& call) {
     signing_key_ = gateway::DeriveSigningKey(endpoint_.secret_key, scope_);
   }
   std::string names = "host;x-amz-content-sha256;x-amz-date";
-  if (call.value != kNoValue) names += fmt::format(";{}", kValueHeader);
+  const bool has_metadata = call.value != kNoValue && !call.is_part;
+  if (has_metadata) names += fmt::format(";{}", kValueHeader);
   const auto format_fields = [&](std::string_view end) {
     std::string fields = fmt::format("host:{1}{0}x-amz-content-sha256:{2}{0}x-amz-date:{3}{0}", end,
                                      endpoint_.host_and_port, gateway::kUnsignedPayload, timestamp_);
-    if (call.value != kNoValue) fields += fmt::format("{}:{}{}", kValueHeader, call.value, end);
+    if (has_metadata) fields += fmt::format("{}:{}{}", kValueHeader, call.value, end);
     return fields;
   };
   const std::string path = fmt::format("/{}{}{}", kBenchBucket, call.key.empty() ? "" : "/", call.key);
   gateway::SignatureChain chain(signing_key_, timestamp_, scope_);
   const std::string& signature = chain.SignRequest(fmt::format("{}\n{}\n{}\n{}\n{}\n{}", call.method, path, call.query,
                                                                format_fields("\n"), names, gateway::kUnsignedPayload));
+  std::string fields = format_fields("\r\n");
+  if (call.range)
+    fields += fmt::format("Range: bytes={}-{}\r\n", call.range->offset, call.range->offset + call.range->length - 1);
   return fmt::format(
       "{} {}{}{} HTTP/1.1\r\n{}Content-Length: {}\r\n"
       "Authorization: AWS4-HMAC-SHA256 Credential={}/{}, SignedHeaders={}, Signature={}\r\n\r\n",
-      call.method, path, call.query.empty() ? "" : "?", call.query, format_fields("\r\n"), call.size,
+      call.method, path, call.query.empty() ? "" : "?", call.query, fields, call.size + call.document.size(),
       endpoint_.access_key, scope_, names, signature);
 }
 
 void S3Connection::Send(const S3Call& call, Callback done) {
   done_ = std::move(done);
   call_ = call;
-  request_header_ = session_.FormatHeader(call);
+  request_header_ = session_.FormatHeader(call) + call.document;
   sent_size_ = received_size_ = 0;
   response_header_.clear();
   response_.reset();
@@ -127,7 +131,7 @@ Status S3Connection::WriteRequest() {
   const size_t header_size = request_header_.copy(buffer.data(), buffer.size(), header_offset);
   const uint64_t offset = sent_size_ - header_offset;
   const size_t payload_size = std::min<uint64_t>(call_.size - offset, buffer.size() - header_size);
-  FillPayload(call_.value, offset, buffer.subspan(header_size, payload_size));
+  FillPayload(call_.value, call_.offset + offset, buffer.subspan(header_size, payload_size));
   const ssize_t size = ::send(socket_.get(), buffer.data(), header_size + payload_size, MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) return MakeErrnoError("cannot send to {}", session_.endpoint_.host_and_port);
   writable_ = size >= 0;
@@ -146,13 +150,17 @@ Status S3Connection::ReadResponse() {
   if (!response_) KASKADE_RETURN_IF_ERROR(ParseHeader(input));
   if (!response_) return {};
   if (input.size() > body_size_ - received_size_) return {StatusCode::kCorrupted, "a body exceeds its Content-Length"};
-  if (response_->status != 200) {
-    response_->error_text += input.substr(0, kMaxErrorTextSize - response_->error_text.size());
-  } else if (!VerifyPayload(response_->value, received_size_, input)) {
+  if (!HasPayload()) {
+    response_->text += input.substr(0, kMaxTextSize - response_->text.size());
+  } else if (!VerifyPayload(response_->value, call_.range.value_or(ByteRange{}).offset + received_size_, input)) {
     response_->value = kDamagedValue;
   }
   received_size_ += input.size();
   return {};
+}
+
+bool S3Connection::HasPayload() const {
+  return call_.method == "GET" && call_.query.empty() && response_->status == (call_.range ? 206 : 200);
 }
 
 Status S3Connection::ParseHeader(std::string_view& input) {
@@ -168,13 +176,22 @@ Status S3Connection::ParseHeader(std::string_view& input) {
   boost::beast::error_code error;
   parser.put(boost::asio::buffer(response_header_), error);
   if (error || parser.chunked())
-    return MakeError(StatusCode::kCorrupted, "malformed response {:?}", response_header_.substr(0, kMaxErrorTextSize));
+    return MakeError(StatusCode::kCorrupted, "malformed response {:?}", response_header_.substr(0, kMaxTextSize));
   input.remove_prefix(end + kHeaderEnd.size() - previous_size);
   const auto& message = parser.get();
   response_ = {.status = message.result_int(),
                .size = ParseUnsigned(message[http::field::content_length]).value_or(0),
-               .value = ParseUnsigned(message[kValueHeader]).value_or(kDamagedValue)};
+               .value = ParseUnsigned(message[kValueHeader]).value_or(kDamagedValue),
+               .etag = std::string(message[http::field::etag])};
   body_size_ = call_.method == "HEAD" ? 0 : response_->size;
+  if (call_.range && HasPayload()) {
+    const std::string_view content_range = message[http::field::content_range];
+    response_->size = ParseUnsigned(content_range.substr(content_range.find('/') + 1)).value_or(0);
+    const uint64_t length = ClipRangeLength(*call_.range, response_->size);
+    const std::string expected_range =
+        fmt::format("bytes {}-{}/{}", call_.range->offset, call_.range->offset + length - 1, response_->size);
+    if (content_range != expected_range || body_size_ != length) response_->value = kDamagedValue;
+  }
   keep_alive_ = message.keep_alive();
   return {};
 }

@@ -9,16 +9,21 @@
 
 #include "bench/s3_endpoint.h"
 #include "history/operation.h"
+#include "kaskade/client.h"
 #include "net/event_loop.h"
 
 namespace kaskade {
 
 struct S3Call {
   std::string_view method;
-  std::string key;           // In kBenchBucket; empty for the bucket itself. It needs no URI encoding.
-  ValueId value = kNoValue;  // For a put of an object.
-  uint64_t size = 0;
-  std::string query;  // In canonical form.
+  std::string key;                 // In kBenchBucket; empty for the bucket itself. It needs no URI encoding.
+  ValueId value = kNoValue;        // For the metadata of a new object, and for the payload.
+  uint64_t offset = 0;             // Of the payload in its object.
+  uint64_t size = 0;               // Of the payload.
+  std::string query;               // In canonical form.
+  std::string document;            // A body in place of a payload.
+  std::optional<ByteRange> range;  // For a get.
+  bool is_part = false;            // A part has no metadata.
 };
 
 struct S3Response {
@@ -26,9 +31,10 @@ struct S3Response {
   std::string Describe() const;
 
   unsigned status = 0;
-  uint64_t size = 0;         // Content-Length.
+  uint64_t size = 0;         // Of the object.
   ValueId value = kNoValue;  // From the metadata; kDamagedValue if the body differs from it.
-  std::string error_text;    // The start of the body, unless the status is 200.
+  std::string etag;
+  std::string text;  // The start of the body, unless that is a payload.
 };
 
 // What the connections of one loop share.
@@ -79,6 +85,7 @@ class S3Connection final : private DescriptorHandler {
   Status ParseHeader(std::string_view& input);
   void Close();
   bool IsRequestSent() const { return sent_size_ == request_header_.size() + call_.size; }
+  bool HasPayload() const;
 
   S3Session& session_;
   FileDescriptor socket_;
@@ -89,7 +96,7 @@ class S3Connection final : private DescriptorHandler {
 
   Callback done_;  // Set during a request.
   S3Call call_;
-  std::string request_header_;
+  std::string request_header_;  // And the document.
   uint64_t sent_size_ = 0;
   std::string response_header_;
   std::optional<S3Response> response_;  // Set once its header is complete.

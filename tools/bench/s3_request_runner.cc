@@ -21,10 +21,19 @@ constexpr auto kMethods = std::to_array<std::string_view>({"PUT", "GET", "HEAD",
 
 std::string EncodeParameter(std::string_view text) { return gateway::EncodeUri(text, gateway::UriComponent::kQuery); }
 
+// Returns an empty ID unless `document` is the result of CreateMultipartUpload.
+std::string FindUploadId(std::string_view document) {
+  constexpr std::string_view kTag = "<UploadId>";
+  const size_t start = document.find(kTag);
+  if (start == std::string_view::npos) return "";
+  document.remove_prefix(start + kTag.size());
+  return std::string(TakeToken(document, '<'));
+}
+
 // kUnavailable and kOutcomeUnknown are worth another attempt.
 Status ConvertResponse(Type type, const Result<S3Response>& response) {
   if (!response.ok()) return response.status();
-  if (response->status == (type == Type::kDelete ? 204 : 200)) return {};
+  if (response->status == 206 || response->status == (type == Type::kDelete ? 204 : 200)) return {};
   if (response->status == 404 && (type == Type::kHead || response->HasErrorCode("NoSuchKey"))) {
     return {StatusCode::kNotFound, ""};
   }
@@ -66,18 +75,8 @@ void S3RequestRunner::SendWaitingRequests() {
     Sample& sample = *waiting_samples_.front();
     waiting_samples_.pop_front();
 
-    const Operation& operation = sample.operation;
-    S3Call call{kMethods[static_cast<size_t>(operation.type)], GetKeyName(sample)};
-    if (operation.type == Type::kPut) {
-      call.value = operation.value;
-      call.size = GetValueSize(operation.value);
-    } else if (sample.IsListing()) {
-      call = {.method = "GET",
-              .query = fmt::format("list-type=2&prefix={}&start-after={}", EncodeParameter(GetKeyPrefix()),
-                                   EncodeParameter(call.key))};
-    }
     slot.deadline = GetDeadline(sample);
-    slot.connection.Send(call, [this, &slot, &sample](const Result<S3Response>& response) {
+    slot.connection.Send(MakeCall(sample), [this, &slot, &sample](const Result<S3Response>& response) {
       slot.deadline = kNever;
       idle_slots_.push_back(&slot);
       SendWaitingRequests();
@@ -86,16 +85,81 @@ void S3RequestRunner::SendWaitingRequests() {
   }
 }
 
+S3Call S3RequestRunner::MakeCall(const Sample& sample) {
+  if (sample.purpose == Sample::Purpose::kMultipartCreate) return MakeMultipartCall(sample);
+  if (sample.IsListing()) {
+    return {.method = "GET",
+            .query = fmt::format("list-type=2&prefix={}&start-after={}", EncodeParameter(GetKeyPrefix()),
+                                 EncodeParameter(GetKeyName(sample)))};
+  }
+  const Operation& operation = sample.operation;
+  S3Call call{kMethods[static_cast<size_t>(operation.type)], GetKeyName(sample)};
+  if (operation.type == Type::kPut) {
+    call.value = operation.value;
+    call.size = GetValueSize(operation.value);
+  } else if (sample.purpose == Sample::Purpose::kRangeRead && !unsatisfiable_ranges_.contains(&sample)) {
+    call.range = GetRange(sample);
+  }
+  return call;
+}
+
+bool S3RequestRunner::HasAllParts(const Sample& sample, const MultipartUpload& upload) const {
+  return !upload.etags.empty() && upload.etags.size() * GetPartSize() >= GetValueSize(sample.operation.value);
+}
+
+S3Call S3RequestRunner::MakeMultipartCall(const Sample& sample) {
+  const MultipartUpload& upload = uploads_[&sample];
+  const ValueId value = sample.operation.value;
+  if (upload.id.empty()) return {.method = "POST", .key = GetKeyName(sample), .value = value, .query = "uploads="};
+  const std::string query = "uploadId=" + EncodeParameter(upload.id);
+  if (!HasAllParts(sample, upload)) {
+    const ByteRange part{upload.etags.size() * GetPartSize(), GetPartSize()};
+    return {.method = "PUT",
+            .key = GetKeyName(sample),
+            .value = value,
+            .offset = part.offset,
+            .size = ClipRangeLength(part, GetValueSize(value)),
+            .query = fmt::format("partNumber={}&{}", upload.etags.size() + 1, query),
+            .is_part = true};
+  }
+  std::string document = "<CompleteMultipartUpload>";
+  for (size_t index = 0; index < upload.etags.size(); ++index) {
+    document += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", index + 1, upload.etags[index]);
+  }
+  return {
+      .method = "POST", .key = GetKeyName(sample), .query = query, .document = document + "</CompleteMultipartUpload>"};
+}
+
+void S3RequestRunner::FinishRequest(Sample& sample, const Status& status) {
+  unsatisfiable_ranges_.erase(&sample);
+  const auto upload = uploads_.extract(&sample);
+  const bool is_unknown = !status.ok() && upload && upload.mapped().may_be_completed;
+  Complete(sample, is_unknown ? Status(StatusCode::kOutcomeUnknown, status.message()) : status);
+}
+
 void S3RequestRunner::HandleResponse(Sample& sample, const Result<S3Response>& response) {
   Operation& operation = sample.operation;
+  // The object is empty, or has become shorter.
+  if (response.ok() && response->status == 416 && unsatisfiable_ranges_.insert(&sample).second) return Start(sample);
   const Status status = ConvertResponse(sample.IsListing() ? Type::kGet : operation.type, response);
   if (status.ok() && !operation.IsWrite() && !sample.IsListing()) {
     operation.value = CheckValueSize(response->value, response->size);
   }
   const bool is_unknown = status.code() == StatusCode::kOutcomeUnknown;
+  const auto entry = uploads_.find(&sample);
+  MultipartUpload* upload = entry == uploads_.end() ? nullptr : &entry->second;
+  if (upload != nullptr && HasAllParts(sample, *upload)) {
+    upload->may_be_completed |= is_unknown;
+  } else if (upload != nullptr && status.ok()) {
+    if (!upload->id.empty()) upload->etags.push_back(response->etag);
+    if (upload->id.empty()) upload->id = FindUploadId(response->text);
+    if (upload->id.empty()) return FinishRequest(sample, {StatusCode::kCorrupted, response->Describe()});
+    return Start(sample);
+  }
   if ((!is_unknown && status.code() != StatusCode::kUnavailable) || !BeginRestart(sample))
-    return Complete(sample, status);
-  if (is_unknown && operation.IsWrite()) RecordUnknownAttempt(sample);
+    return FinishRequest(sample, status);
+  // A repeated completion is applied once.
+  if (is_unknown && operation.IsWrite() && upload == nullptr) RecordUnknownAttempt(sample);
   const TimePoint now = std::chrono::steady_clock::now();
   const Duration pause =
       std::clamp<Duration>((now - ToTimePoint(operation.start_ns)) / 4, kMinRetryDelay, kMaxRetryDelay);
@@ -107,7 +171,7 @@ void S3RequestRunner::AbortOverdueRequests() {
   while (!waiting_samples_.empty() && GetDeadline(*waiting_samples_.front()) <= now) {
     Sample& sample = *waiting_samples_.front();
     waiting_samples_.pop_front();
-    Complete(sample, {StatusCode::kUnavailable, "no connection was free before the timeout"});
+    FinishRequest(sample, {StatusCode::kUnavailable, "no connection was free before the timeout"});
   }
   // An abort may add slots.
   for (size_t index = 0, count = slots_.size(); index < count; ++index) {

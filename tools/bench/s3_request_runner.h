@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "bench/request_runner.h"
@@ -23,18 +25,31 @@ class S3RequestRunner final : public RequestRunner {
     TimePoint deadline = kNever;  // Of its request.
   };
 
+  // The steps of a multipart upload that have succeeded. Its parts are sent one after the other.
+  struct MultipartUpload {
+    std::string id;
+    std::vector<std::string> etags;
+    bool may_be_completed = false;
+  };
+
   void Start(Sample& sample) override;
   // Runs `task` after the injected network delay.
   void Delay(std::function<void()> task);
   void SendWaitingRequests();
+  S3Call MakeCall(const Sample& sample);
+  S3Call MakeMultipartCall(const Sample& sample);
+  bool HasAllParts(const Sample& sample, const MultipartUpload& upload) const;
   void HandleResponse(Sample& sample, const Result<S3Response>& response);
+  void FinishRequest(Sample& sample, const Status& status);
   void AbortOverdueRequests();
 
   S3Session session_;
   const size_t max_slot_count_;
   std::deque<Slot> slots_;
   std::vector<Slot*> idle_slots_;
-  std::deque<Sample*> waiting_samples_;  // For an idle slot. Their time counts.
+  std::unordered_map<const Sample*, MultipartUpload> uploads_;
+  std::set<const Sample*> unsatisfiable_ranges_;  // They are repeated without a range.
+  std::deque<Sample*> waiting_samples_;           // For an idle slot. Their time counts.
 };
 
 }  // namespace kaskade

@@ -23,7 +23,8 @@ constexpr uint64_t kMaxRepeatCount = 100'000;
 constexpr uint64_t kDefaultObjectSize = 4096;
 
 // In the order of MixEntry.
-constexpr auto kMixNames = std::to_array<const char*>({"get", "head", "create", "overwrite", "delete", "list"});
+constexpr auto kMixNames = std::to_array<const char*>(
+    {"get", "head", "create", "overwrite", "delete", "list", "get_range", "create_multipart"});
 
 std::optional<uint32_t> ReadDelay(JsonReader& reader, const std::string& name) {
   const std::optional<double> delay_ms = reader.ReadNumber(name, 0, kMaxDelayMs);
@@ -78,6 +79,8 @@ void ReadLoad(JsonReader& reader, Load& load) {
     }
   });
   ReadSizes(reader, load);
+  load.range_bytes = reader.ReadInteger("range_bytes", 1, kMaxObjectSize).value_or(load.range_bytes);
+  load.part_bytes = reader.ReadInteger("part_bytes", kMinPartSize, kMaxObjectSize).value_or(load.part_bytes);
   reader.ReadObject("popularity", [&](JsonReader& popularity) {
     load.zipf_exponent = popularity.ReadNumber("zipf", 0, 10).value_or(0);
     load.recent_fraction = popularity.ReadNumber("recent_fraction", 0, 1).value_or(0);

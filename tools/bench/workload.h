@@ -14,7 +14,10 @@
 namespace kaskade {
 
 // The kinds of request in `load.mix`.
-enum class MixEntry : uint8_t { kGet, kHead, kCreate, kOverwrite, kDelete, kList };
+enum class MixEntry : uint8_t { kGet, kHead, kCreate, kOverwrite, kDelete, kList, kGetRange, kCreateMultipart };
+
+// S3 refuses a smaller part, unless it is the last.
+inline constexpr uint64_t kMinPartSize = uint64_t{5} << 20;
 
 // An interval with another rate than the load's.
 struct LoadPhase {
@@ -32,10 +35,12 @@ struct Load {
   uint32_t concurrency = 0;  // 0 for an open loop.
   uint32_t preload_objects = 0;
   uint64_t seed = 0;
-  std::array<double, 6> mix_weights{};  // By MixEntry.
+  std::array<double, 8> mix_weights{};  // By MixEntry.
   // One entry longer than `size_weights`: the last is the size of probe writes.
   std::vector<uint64_t> sizes;
   std::vector<double> size_weights;
+  uint64_t range_bytes = uint64_t{64} << 10;  // Of kGetRange.
+  uint64_t part_bytes = kMinPartSize;         // Of kCreateMultipart.
   double zipf_exponent = 0;
   double recent_fraction = 0;
   std::vector<LoadPhase> phases;  // In time order, and disjoint.

@@ -49,6 +49,8 @@ TEST(WorkloadTest, ErrorNamesTheField) {
       {R"({"load": {"duration_s": null}})", "missing field load.duration_s"},
       {R"({"load": {"ops_per_s": "10"}})", "load.ops_per_s is \"10\""},
       {R"({"load": {"concurrency": 4}})", "exactly one of ops_per_s and concurrency"},
+      {R"({"load": {"range_bytes": 0}})", "load.range_bytes is 0"},
+      {R"({"load": {"part_bytes": 4096}})", "load.part_bytes is 4096"},
       {R"({"load": {"sizes": []}})", "sizes needs"},
       {R"({"load": {"sizes": [{"bytes": 1e12}]}})", "load.sizes[0].bytes"},
       {R"({"faults": [{"at_s": 1, "action": "crash", "target": "all"}]})", "faults[0]: unknown action"},
