@@ -7,8 +7,10 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "kaskade/batch.h"
 #include "kaskade/bytes.h"
 #include "kaskade/object.h"
 #include "kaskade/status.h"
@@ -35,6 +37,7 @@ struct ClientOptions {
 struct PutOptions {
   Metadata metadata;
   Condition condition;
+  Batch batch;
 };
 
 // Clipped to the object's size; an offset at or past the end yields no bytes.
@@ -52,6 +55,8 @@ struct ListOptions {
   std::string prefix;
   std::string start_after;  // Exclusive lower bound.
   uint32_t limit = 1000;    // 1 to 10,000.
+  // Lists only the group that has the keys of this hash (GetKeyHash), with one request. It has other hashes too.
+  std::optional<uint64_t> hash;
 };
 
 struct ListPage {
@@ -65,6 +70,8 @@ struct KeyLocation {
   // 0 unless an operator has accepted the loss of the group's copies. Then writes whose version has a lower term may be
   // missing, and all later writes have this term or a higher one.
   uint64_t lineage = 0;
+  uint64_t last_hash = 0;         // The group has a range of hashes, which ends with this one.
+  bool supports_batches = false;  // The cluster version is 3 or more.
 };
 
 // A put of unknown size with bounded memory. Make one call at a time. Destruction before Finish abandons the put.
@@ -102,7 +109,10 @@ class Client {
   virtual void Get(std::string key, ByteRange range, Callback<Result<Object>> done) = 0;
   virtual void Head(std::string key, Callback<Result<ObjectInfo>> done) = 0;
   // Fails with kNotFound if `key` does not exist.
-  virtual void Delete(std::string key, Condition condition, Callback<Result<Version>> done) = 0;
+  virtual void Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) = 0;
+  void Delete(std::string key, Condition condition, Callback<Result<Version>> done) {
+    Delete(std::move(key), condition, Batch(), std::move(done));
+  }
   // Each key is read linearizably, but a page is not a snapshot. Fails rather than omit a group.
   virtual void List(ListOptions options, Callback<Result<ListPage>> done) = 0;
 

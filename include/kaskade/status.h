@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <utility>
 #include <variant>
@@ -32,18 +33,23 @@ class [[nodiscard]] Status {
  public:
   Status() = default;
   Status(StatusCode code, std::string message) : code_(code), message_(std::move(message)) {}
+  Status(StatusCode code, std::string message, std::optional<uint8_t> failed_condition)
+      : code_(code), failed_condition_(failed_condition), message_(std::move(message)) {}
 
   bool ok() const { return code_ == StatusCode::kOk; }
   StatusCode code() const { return code_; }
   const std::string& message() const { return message_; }
+  // With kConditionFailed, the index into Batch::conditions; nothing if the write's own Condition has failed.
+  std::optional<uint8_t> failed_condition() const { return failed_condition_; }
 
   // Returns this status with "`context`: " before its message.
   Status AddContext(const std::string& context) const {
-    return ok() ? *this : Status(code_, context + ": " + message_);
+    return ok() ? *this : Status(code_, context + ": " + message_, failed_condition_);
   }
 
  private:
   StatusCode code_ = StatusCode::kOk;
+  std::optional<uint8_t> failed_condition_;
   std::string message_;
 };
 

@@ -35,6 +35,9 @@ struct TrailingBytes {
   Bytes bytes;
 };
 
+// Precedes the value of an Extension. No other value starts with it, since it is an overlong encoding of 0.
+inline constexpr std::string_view kExtensionMark("\x80\x00", 2);
+
 // Appends encoded values to a string.
 class Encoder {
  public:
@@ -122,6 +125,16 @@ class Encoder {
   char* Buffer(char* end, const T& value) {
     end = Buffer(end, value.has_value());
     return value ? Buffer(end, *value) : end;
+  }
+
+  template <typename T>
+  char* Buffer(char* end, const Extension<T>& value) {
+    return value ? BufferExtension(end, *value) : end;
+  }
+
+  template <typename T>
+  [[gnu::noinline]] char* BufferExtension(char* end, const T& value) {
+    return Buffer(BufferBytes(end, kExtensionMark), value);
   }
 
   template <EncodedAsSequence T>
@@ -215,6 +228,12 @@ class Decoder {
     if (present) Read(value.emplace());
   }
 
+  template <typename T>
+  void Read(Extension<T>& value) {
+    value.reset();
+    if (input_.starts_with(kExtensionMark)) ReadExtension(value.emplace());
+  }
+
   template <EncodedAsSequence T>
   void Read(T& values) {
     size_t count = 0;
@@ -246,6 +265,12 @@ class Decoder {
 
  private:
   static constexpr size_t kMinSharedSize = size_t{16} * 1024;
+
+  template <typename T>
+  [[gnu::noinline]] void ReadExtension(T& value) {
+    input_.remove_prefix(kExtensionMark.size());
+    Read(value);
+  }
 
   [[gnu::noinline]] Bytes ShareOrCopy(std::string_view view) const {
     const bool share = owner_ != nullptr && view.size() >= kMinSharedSize;

@@ -25,6 +25,7 @@ class HeapOptional {
   explicit operator bool() const { return has_value(); }
   T& operator*() { return *value_; }
   const T& operator*() const { return *value_; }
+  T* operator->() { return value_.get(); }
   const T* operator->() const { return value_.get(); }
 
   T& emplace() { return *(value_ = std::make_unique<T>()); }
@@ -32,6 +33,14 @@ class HeapOptional {
 
  private:
   std::unique_ptr<T> value_;
+};
+
+// A field that was added to an encoded struct. It has no bytes while it is absent, so older programs decode the struct
+// as long as the cluster version keeps it so. The next field must be neither an Extension nor TrailingBytes.
+template <typename T>
+class Extension : public HeapOptional<T> {
+ public:
+  using HeapOptional<T>::HeapOptional;
 };
 
 }  // namespace kaskade

@@ -5,9 +5,12 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/heap_optional.h"
 #include "base/types.h"
 #include "kaskade/bytes.h"
 #include "kaskade/status.h"
@@ -45,7 +48,25 @@ struct LogEntry {
   // Set only if `record.HasInlinePayload()`. An entry lacks its inline payload only if it is committed, or if the
   // payload was damaged on disk (rule O).
   std::optional<Bytes> payload;
+  // Rule G: deletes, and puts without a payload, with the position of `record`. No two of the records have one key.
+  Extension<std::vector<ObjectRecord>> side_records;
 
+  std::span<const ObjectRecord> GetSideRecords() const {
+    return side_records ? std::span(*side_records) : std::span<const ObjectRecord>();
+  }
+  // Calls `visit` with each put and delete, `record` first.
+  template <typename Visitor>
+  void VisitChanges(const Visitor& visit) const {
+    if (record.ChangesKey()) visit(record);
+    for (const ObjectRecord& side_record : GetSideRecords()) visit(side_record);
+  }
+  // Returns the put or delete of `key`, or null.
+  const ObjectRecord* FindChange(std::string_view key) const {
+    for (const ObjectRecord& side_record : GetSideRecords()) {
+      if (side_record.key == key) return &side_record;
+    }
+    return record.ChangesKey() && record.key == key ? &record : nullptr;
+  }
   bool LacksPayload() const { return !payload && record.HasInlinePayload() && record.size != 0; }
   LogIndex index() const { return record.position.index; }
   Term term() const { return GetTerm(record.position); }

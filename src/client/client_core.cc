@@ -15,6 +15,7 @@
 #include "client/operations/write_operation.h"
 #include "client/transfer_handles.h"
 #include "map/ballot.h"
+#include "map/hash_range.h"
 
 namespace kaskade {
 namespace {
@@ -60,7 +61,7 @@ class ClientCoreImpl final : public ClientCore {
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override {
     const TimePoint deadline = context_->ComputeDeadline();
 
-    Result<WriteRequest> request = MakePutRequest(std::move(key), options);
+    Result<WriteRequest> request = MakeWriteRequest(EntryKind::kPut, std::move(key), options);
     if (!request.ok()) return context_->DeferCallback(std::move(done), request.status());
     if (!context_->map_cache.HasMap() || data.size() > context_->map.settings.inline_limit) {
       return PutAsUpload(RestartLimit(deadline), std::move(request->key), std::move(data), std::move(options),
@@ -82,14 +83,13 @@ class ClientCoreImpl final : public ClientCore {
               });
   }
 
-  void Delete(std::string key, Condition condition, Callback<Result<Version>> done) override {
-    if (!AcceptKey(key, done)) return;
-    WriteRequest request{.request = context_->CreateRequestId(),
-                         .kind = EntryKind::kDelete,
-                         .key = std::move(key),
-                         .condition = condition};
+  void Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) override {
+    Result<WriteRequest> request =
+        MakeWriteRequest(EntryKind::kDelete, std::move(key), {{}, condition, std::move(batch)});
+    if (!request.ok()) return context_->DeferCallback(std::move(done), request.status());
+    request->request = context_->CreateRequestId();
     context_->StartOperation(
-        std::make_shared<WriteOperation>(*context_, context_->ComputeDeadline(), std::move(request), std::move(done)));
+        std::make_shared<WriteOperation>(*context_, context_->ComputeDeadline(), *std::move(request), std::move(done)));
   }
 
   void ListDelimited(ListOptions options, std::string delimiter, Callback<Result<ListPage>> done) override {
@@ -108,8 +108,12 @@ class ClientCoreImpl final : public ClientCore {
   void Locate(std::string key, Callback<Result<KeyLocation>> done) override {
     WaitForMap(context_->options.client.timeout, [this, key = std::move(key), done = std::move(done)](Status status) {
       if (!status.ok()) return done(status);
-      const GroupId group = context_->map.GetGroupOfKey(key);
-      done(KeyLocation{group, context_->map.groups[group].lineage});
+      const ClusterMap& map = context_->map;
+      const GroupId group = map.GetGroupOfKey(key);
+      done(KeyLocation{.group = group,
+                       .lineage = map.groups[group].lineage,
+                       .last_hash = (uint64_t{GetGroupRange(map, group).last} << 32) | UINT32_MAX,
+                       .supports_batches = map.HasVersion(ClusterVersion::kUpgradedClients)});
     });
   }
 

@@ -27,7 +27,7 @@ class ClientCore : public Actor {
   virtual void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) = 0;
   virtual void Get(std::string key, ByteRange range, Callback<Result<Object>> done) = 0;
   virtual void Head(std::string key, Callback<Result<ObjectInfo>> done) = 0;
-  virtual void Delete(std::string key, Condition condition, Callback<Result<Version>> done) = 0;
+  virtual void Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) = 0;
   virtual void ListDelimited(ListOptions options, std::string delimiter, Callback<Result<ListPage>> done) = 0;
   virtual std::shared_ptr<Upload> StartUpload(std::string key) = 0;
   virtual void StartDownload(std::string key, ByteRange range, Callback<Result<std::shared_ptr<Download>>> done) = 0;

@@ -1,6 +1,7 @@
 #include "map/cluster_map.h"
 
 #include "base/checksum.h"
+#include "kaskade/batch.h"
 #include "map/map_limits.h"
 #include "map/quorum.h"
 
@@ -46,8 +47,12 @@ bool ClusterMap::HasLostLineageSource(const GroupRow& row) const {
   return Contains(row.voters, row.lineage_source) && !IsCurrent(row.lineage_source);
 }
 
+GroupId ClusterMap::GetGroupOfHash(uint64_t hash) const {
+  return static_cast<GroupId>(((hash >> 32) * groups.size()) >> 32);
+}
+
 GroupId ClusterMap::GetGroupOfKey(std::string_view key) const {
-  return static_cast<GroupId>(((HashKey(key) >> 32) * groups.size()) >> 32);
+  return GetGroupOfHash(HasVersion(ClusterVersion::kUpgradedClients) ? GetKeyHash(key) : HashKey(key));
 }
 
 bool ClusterMap::ApplyDelta(const MapDelta& delta) {

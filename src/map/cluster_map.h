@@ -145,7 +145,9 @@ struct ClusterMap {
   // never have received the history.
   bool HasLostLineageSource(const GroupRow& row) const;
 
-  // Group g owns the g-th of `groups.size()` equal ranges of HashKey. Requires: `groups` is not empty.
+  // Group g owns the g-th of `groups.size()` equal ranges of hashes. These require that `groups` is not empty.
+  GroupId GetGroupOfHash(uint64_t hash) const;
+  // Uses GetKeyHash from cluster version 3, and HashKey before.
   GroupId GetGroupOfKey(std::string_view key) const;
 
   // Applies `delta` and returns true, unless it is not newer, does not follow `epoch` or fails IsValidDelta.

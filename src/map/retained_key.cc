@@ -4,12 +4,12 @@
 
 #include <charconv>
 
-#include "base/checksum.h"
+#include "kaskade/batch.h"
 
 namespace kaskade {
 
 std::string MakeRetainedKeyPrefix(std::string_view key, LogPosition position) {
-  return fmt::format("{}{}/{}/{:016x}/", kRetainedKeyPrefix, position.index, position.term, HashKey(key));
+  return fmt::format("{}{}/{}/{:016x}/", kRetainedKeyPrefix, position.index, position.term, GetKeyHash(key));
 }
 
 std::string MakeRetainedKey(const ClusterMap& map, std::string_view key, LogPosition position) {
@@ -31,6 +31,16 @@ std::optional<LogIndex> ParseRetainedKeyIndex(std::string_view retained_key) {
   const auto [end, error] = std::from_chars(retained_key.data() + kRetainedKeyPrefix.size(),
                                             retained_key.data() + retained_key.size(), index);
   return error == std::errc() && index != 0 ? std::optional(index) : std::nullopt;
+}
+
+std::optional<uint64_t> ParseRetainedKeyHash(std::string_view key) {
+  constexpr size_t kDigitCount = 16;
+  if (!ParseRetainedKeyIndex(key)) return std::nullopt;
+  const size_t end = key.rfind('/');
+  if (end < kRetainedKeyPrefix.size() + kDigitCount) return std::nullopt;
+  uint64_t hash = 0;
+  const auto [parsed_end, error] = std::from_chars(&key[end - kDigitCount], &key[end], hash, 16);
+  return error == std::errc() && parsed_end == &key[end] ? std::optional(hash) : std::nullopt;
 }
 
 }  // namespace kaskade

@@ -131,9 +131,9 @@ class Store {
   virtual void AppendEntry(GroupId group, const LogEntry& entry) = 0;
 
   // Moves the first entry of the tail, which must be `entry`, into the applied state: advances `applied`, adds a result
-  // if the entry has a request ID, and replaces the key's record unless that has a higher or equal index. A put is
-  // missing if it lacks its inline payload or if its blob is not complete here. A refusal deletes the blob staged under
-  // its request ID, unless a record uses it; so does a put that replaces no record.
+  // if the entry has a request ID, and replaces the record of each of its keys unless that has a higher or equal index.
+  // A put is missing if it lacks its inline payload or if its blob is not complete here. A refusal deletes the blob
+  // staged under its request ID, unless a record uses it; so does a put that replaces no record.
   virtual void ApplyEntry(GroupId group, const LogEntry& entry) = 0;
 
   // Sets the record of `record.key`, which was committed elsewhere. Does nothing if the key's record has the same
@@ -213,7 +213,7 @@ class Store {
   virtual std::optional<StoredObject> Lookup(GroupId group, std::string_view key) = 0;
 
   // Each scan returns fewer than `limit` records only if no more match.
-  // Puts and tombstones with an index above `after_index`, in index order.
+  // Puts and tombstones with an index above `after_index`, in index order. It passes `limit` to finish an index.
   virtual std::vector<ObjectRecord> ScanByIndex(GroupId group, LogIndex after_index, size_t limit) = 0;
   // Puts whose key starts with `prefix` and is above `start_after`, in key order.
   virtual std::vector<ObjectRecord> ScanByKey(GroupId group, std::string_view prefix, std::string_view start_after,

@@ -8,6 +8,7 @@
 
 #include "base/heap_optional.h"
 #include "base/records.h"
+#include "kaskade/batch.h"
 #include "map/cluster_map.h"
 #include "wire/map_update.h"
 
@@ -145,6 +146,21 @@ struct StageReply {
   uint64_t staged_size = 0;  // Where an upload resumes.
 };
 
+// A SideRecord with encoded metadata.
+struct SideWrite {
+  EntryKind kind = EntryKind::kPut;  // kPut or kDelete.
+  std::string key;
+  std::string metadata;
+  RecordOptions options;
+};
+
+// Rule G. See Batch.
+struct WriteBatch {
+  std::vector<KeyCondition> conditions;
+  std::vector<SideWrite> side_writes;
+  RecordOptions options;
+};
+
 struct WriteRequest {
   RequestHeader header;
   RequestId request;
@@ -166,12 +182,14 @@ struct WriteRequest {
   // Unless an earlier attempt is in the log, commits the result kUnavailable instead of the write. That settles the
   // outcome of a write whose blob is lost, or for which the disks have no space.
   bool abandon = false;
+  Extension<WriteBatch> batch;  // From cluster version 3.
 };
 
 struct WriteReply {
   ReplyHeader header;
   // With code kOk, the committed outcome: kOk, kNotFound, kConditionFailed, kUnavailable if abandoned, kCancelled if
-  // the staged blob expired, or kOutcomeUnknown if the write is in the log but may never have been on 2 voters.
+  // the staged blob expired, or kOutcomeUnknown if the write is in the log but may never have been on 2 voters. Or the
+  // MakeFailedConditionResult of a batch.
   StatusCode result = StatusCode::kOk;
   LogPosition position;
   uint64_t suggested_unix_us = 0;  // With kStaleRequest.

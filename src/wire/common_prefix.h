@@ -2,19 +2,25 @@
 
 // The common prefixes of a listing with a delimiter.
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
-#include "kaskade/object.h"
+#include "kaskade/batch.h"
 
 namespace kaskade {
 
 // Refers to its strings. With an empty `delimiter` no key has a common prefix.
 struct CommonPrefixRule {
+  // Returns the start of `key` in which a delimiter can match.
+  static std::string_view GetDelimitedPart(std::string_view key) {
+    return IsRoutedKey(key) ? key.substr(0, std::min(key.find('\0'), key.size() - kKeyHashSize)) : key;
+  }
+
   // Returns `key` through the first delimiter after `prefix`, or an empty view if it has none.
   std::string_view FindCommonPrefix(std::string_view key) const {
     if (delimiter.empty() || !key.starts_with(prefix)) return {};
-    const size_t position = key.find(delimiter, prefix.size());
+    const size_t position = GetDelimitedPart(key).find(delimiter, prefix.size());
     return position == std::string_view::npos ? std::string_view() : key.substr(0, position + delimiter.size());
   }
 

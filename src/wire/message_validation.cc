@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/rate_limiter.h"
 #include "map/map_limits.h"
+#include "wire/batch_rules.h"
 #include "wire/names.h"
 
 namespace kaskade {
@@ -85,6 +86,7 @@ class Validator {
     Require(entry.record.key.empty() != entry.record.ChangesKey(), "exactly the puts and deletes must have a key");
     Require(!entry.payload || (entry.record.HasInlinePayload() && entry.payload->size() == entry.record.size),
             "an entry's payload does not match its record");
+    Require(!entry.side_records || HasValidSideRecords(entry), "an entry has invalid side records");
   }
 
   void CheckRules(const GroupSnapshot& snapshot) {
@@ -132,7 +134,12 @@ class Validator {
     Require(request.kind == EntryKind::kPut || (request.kind == EntryKind::kDelete && !request.payload),
             "a write must be a put, or a delete without a payload");
     Require(request.condition.kind <= Condition::Kind::kVersionEquals, "the condition is unknown");
+    if (!request.batch) return;
+    const char* violation = FindBatchViolation(request);
+    Require(violation == nullptr, violation);
   }
+
+  void CheckRules(const SideWrite& write) { RequireMetadataSize(write.metadata); }
 
   void CheckRules(const ListRequest& request) {
     RequireKeySize(request.prefix);

@@ -152,7 +152,7 @@ void ClientProcess::FinishTransfer(Transfer& transfer, const Status& status) {
 void ClientProcess::StartDelete(uint32_t key, DoneCallback done) {
   Operation operation = history_.StartOperation({.key = key, .type = Operation::Type::kDelete});
   const Condition condition = DrawCondition(operation);
-  core_->Delete(history_.GetKeys()[key], condition,
+  core_->Delete(history_.GetKeys()[key], condition, {},
                 [this, operation, done = std::move(done)](const Result<Version>& result) {
                   history_.FinishWrite(operation, result);
                   done(result.status());

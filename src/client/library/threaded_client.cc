@@ -141,8 +141,8 @@ class ThreadedClient final : public Client {
     Call(&ClientCore::Get, done, key, range);
   }
   void Head(std::string key, Callback<Result<ObjectInfo>> done) override { Call(&ClientCore::Head, done, key); }
-  void Delete(std::string key, Condition condition, Callback<Result<Version>> done) override {
-    Call(&ClientCore::Delete, done, key, condition);
+  void Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) override {
+    Call(&ClientCore::Delete, done, key, condition, batch);
   }
   void List(ListOptions options, Callback<Result<ListPage>> done) override {
     ListDelimited(std::move(options), {}, std::move(done));

@@ -52,13 +52,14 @@ void ListOperation::Stream::HandleAdmission() {
 
 void ListOperation::Advance() {
   if (phase_ == Phase::kNew) {
-    phase_ = Phase::kQueued;
-    context_.list_scheduler.SubmitListing(*this);
+    // A listing of one group costs no more than a read, and must not wait behind those of all groups.
+    phase_ = options_.hash ? Phase::kAdmitted : Phase::kQueued;
+    if (!options_.hash) context_.list_scheduler.SubmitListing(*this);
   }
   if (phase_ == Phase::kQueued) return;
   if (std::exchange(phase_, Phase::kRunning) == Phase::kAdmitted) {
-    Range all{.groups = std::vector<GroupId>(context_.map.groups.size()), .cursor = options_.start_after};
-    std::iota(all.groups.begin(), all.groups.end(), 0);
+    Range all{.groups = std::vector<GroupId>(GetGroupCount()), .cursor = options_.start_after};
+    std::iota(all.groups.begin(), all.groups.end(), options_.hash ? context_.map.GetGroupOfHash(*options_.hash) : 0);
     AddStreamsByPrimary(all, {});
     progress_time_ = context_.clock.now;
     map_epoch_ = context_.map.epoch;
@@ -110,8 +111,7 @@ void ListOperation::AddStreamsByPrimary(const Range& range, const Attempts& atte
   for (const GroupId group : range.groups) groups_by_node[context_.map.groups[group].primary.node].push_back(group);
   for (auto& [node, groups] : groups_by_node) {
     // The stream's share of a page is about Poisson-distributed; three standard deviations make a second request rare.
-    const double mean =
-        static_cast<double>(options_.limit * groups.size()) / static_cast<double>(context_.map.groups.size());
+    const double mean = static_cast<double>(options_.limit * groups.size()) / static_cast<double>(GetGroupCount());
     auto limit = static_cast<uint32_t>(mean + 3 * std::sqrt(mean)) + 3;
     // A large common prefix has keys in every stream.
     if (!delimiter_.empty()) limit = std::max(limit, kMinDelimitedCount);

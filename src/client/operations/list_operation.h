@@ -76,6 +76,7 @@ class ListOperation final : public ClientOperation, private ListScheduler::Ticke
 
   void HandleAdmission() override;
   CommonPrefixRule GetRule() const { return {options_.prefix, delimiter_}; }
+  size_t GetGroupCount() const { return options_.hash ? 1 : context_.map.groups.size(); }
 
   Stream& AddStream(Range&& range);
   void RemoveStream(Stream& stream);

@@ -6,14 +6,27 @@
 #include "base/status.h"
 #include "client/object_codec.h"
 #include "client/operations/write_operation.h"
+#include "wire/batch_rules.h"
 
 namespace kaskade {
 
-Result<WriteRequest> MakePutRequest(std::string key, const PutOptions& options) {
+Result<WriteRequest> MakeWriteRequest(EntryKind kind, std::string key, const PutOptions& options) {
   KASKADE_RETURN_IF_ERROR(ValidateKey(key));
   Result<std::string> metadata = EncodeMetadata(options.metadata);
   if (!metadata.ok()) return metadata.status();
-  return WriteRequest{.key = std::move(key), .condition = options.condition, .metadata = *std::move(metadata)};
+  WriteRequest request{
+      .kind = kind, .key = std::move(key), .condition = options.condition, .metadata = *std::move(metadata)};
+  if (options.batch.IsEmpty()) return request;
+  WriteBatch& batch = request.batch.emplace();
+  batch = {.conditions = options.batch.conditions, .options = options.batch.options};
+  for (const SideRecord& record : options.batch.side_records) {
+    metadata = EncodeMetadata(record.metadata);
+    if (!metadata.ok()) return metadata.status();
+    batch.side_writes.push_back(
+        {record.is_delete ? EntryKind::kDelete : EntryKind::kPut, record.key, *std::move(metadata), record.options});
+  }
+  if (const char* violation = FindBatchViolation(request)) return Status(StatusCode::kInvalidArgument, violation);
+  return request;
 }
 
 void StartInlinePut(ClientContext& context, TimePoint deadline, WriteRequest&& request, Bytes payload,

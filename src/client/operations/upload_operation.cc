@@ -46,7 +46,7 @@ void UploadOperation::Finish(const PutOptions& options, Callback<Result<Version>
     return context_.DeferCallback(std::move(done), Status(StatusCode::kInvalidArgument, "Finish was already called"));
   }
   finish_done_ = std::move(done);
-  Result<WriteRequest> request = MakePutRequest(key_, options);
+  Result<WriteRequest> request = MakeWriteRequest(EntryKind::kPut, key_, options);
   if (!error_.ok() || !request.ok()) return ReportError(error_.ok() ? request.status() : error_);
   request_ = *std::move(request);
   progress_time_ = context_.clock.now;

@@ -5,6 +5,7 @@
 
 #include "base/instrumentation.h"
 #include "base/status.h"
+#include "wire/batch_rules.h"
 #include "wire/stage_requests.h"
 
 namespace kaskade {
@@ -28,6 +29,17 @@ std::vector<Member> ListMemberStores(const ClusterMap& map, const GroupRow& row)
   return members;
 }
 
+Status CheckBatchSupport(const ClusterMap& map, const WriteRequest& request) {
+  if (map.HasVersion(ClusterVersion::kUpgradedClients)) {
+    const char* violation = FindReservedNameViolation(request);
+    return violation == nullptr ? Status() : Status(StatusCode::kInvalidArgument, violation);
+  }
+  // An operator must be able to delete the keys with these prefixes that release 0.2.0 has written.
+  if (!request.batch && (request.kind == EntryKind::kDelete || !UsesReservedNames(request))) return {};
+  return {StatusCode::kInvalidArgument,
+          "batches, routed keys and garbage keys need cluster version 3; run `kaskade finish-upgrade`"};
+}
+
 }  // namespace
 
 WriteOperation::WriteOperation(ClientContext& context, TimePoint deadline, WriteRequest&& request,
@@ -36,6 +48,7 @@ WriteOperation::WriteOperation(ClientContext& context, TimePoint deadline, Write
 
 void WriteOperation::Advance() {
   if (term_ == 0) {
+    if (const Status status = CheckBatchSupport(context_.map, request_); !status.ok()) return Fail(status);
     request_.header.group = context_.map.GetGroupOfKey(request_.key);
     request_.issued_unix_us = context_.group_clocks.GetUnixMicroseconds(request_.header.group);
     query_time_ = start_time_ = context_.clock.now;
@@ -332,6 +345,10 @@ void WriteOperation::Finish(const WriteReply& reply) {
     return Fail({StatusCode::kUnavailable, "the uploaded payload expired before the write"});
   }
   Stop();
+  if (const std::optional<uint8_t> index = ParseFailedCondition(reply.result)) {
+    return done_(
+        Status(StatusCode::kConditionFailed, fmt::format("condition {} of the batch does not hold", *index), index));
+  }
   switch (reply.result) {
     case StatusCode::kOk:
       return done_(reply.position);

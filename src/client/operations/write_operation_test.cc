@@ -281,7 +281,7 @@ TEST_F(WriteTest, CancellationOfSentWriteLeavesOutcomeUnknown) {
   client_->CancelAll();
   EXPECT_EQ(result_.value().code(), StatusCode::kOutcomeUnknown);
   result_.reset();
-  client_->Delete("key", {}, StoreIn(result_));
+  client_->Delete("key", {}, {}, StoreIn(result_));
   EXPECT_THAT(TakeRequests<WriteRequest>(), IsEmpty());
   EXPECT_EQ(result_.value().code(), StatusCode::kCancelled);
 }

@@ -16,6 +16,7 @@ ReplyCode CheckRequest(const ReadRequest& request, const NodeContext& context) {
 
 ReplyCode CheckRequest(const WriteRequest& request, const NodeContext& context) {
   if (context.map.GetGroupOfKey(request.key) != request.header.group) return ReplyCode::kInvalid;
+  if (request.batch) return ReplyCode::kInvalid;
   if (!request.payload) return ReplyCode::kOk;
   const BlobDigest digest{request.payload->size(), ComputeCrc32c(request.payload->view())};
   return digest == request.digest ? ReplyCode::kOk : ReplyCode::kBadChecksum;

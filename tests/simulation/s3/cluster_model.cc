@@ -116,7 +116,7 @@ void ClusterModel::StartWrite(uint32_t caller, Write write, Callback<Result<Vers
 
 bool ClusterModel::HasSpace(const Write& write, const Object* current) const {
   if (!write.data || !IsFull()) return true;
-  const auto& [metadata, condition] = write.options;
+  const auto& [metadata, condition, batch] = write.options;
   if (condition.kind == Condition::Kind::kNone || metadata.empty() || metadata.begin()->first != kReclaimMetadataName) {
     return false;
   }

@@ -146,8 +146,8 @@ void GatewayProcess::Put(std::string key, Bytes data, PutOptions options, Callba
   StartWrite({std::move(key), std::move(data), std::move(options)}, std::move(done));
 }
 
-void GatewayProcess::Delete(std::string key, Condition condition, Callback<Result<Version>> done) {
-  StartWrite({std::move(key), std::nullopt, {.condition = condition}}, std::move(done));
+void GatewayProcess::Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) {
+  StartWrite({std::move(key), std::nullopt, {.condition = condition, .batch = std::move(batch)}}, std::move(done));
 }
 
 void GatewayProcess::Get(std::string key, ByteRange range, Callback<Result<Object>> done) {

@@ -37,7 +37,7 @@ class GatewayProcess final : public Client, public gateway::Executor {
   void Put(std::string key, Bytes data, PutOptions options, Callback<Result<Version>> done) override;
   void Get(std::string key, ByteRange range, Callback<Result<Object>> done) override;
   void Head(std::string key, Callback<Result<ObjectInfo>> done) override;
-  void Delete(std::string key, Condition condition, Callback<Result<Version>> done) override;
+  void Delete(std::string key, Condition condition, Batch batch, Callback<Result<Version>> done) override;
   void List(ListOptions options, Callback<Result<ListPage>> done) override;
   void ListDelimited(ListOptions options, std::string delimiter, Callback<Result<ListPage>> done) override;
   std::shared_ptr<Upload> StartUpload(std::string key) override;

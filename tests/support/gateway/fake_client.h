@@ -85,7 +85,7 @@ class FakeClient final : public Client, public Executor {
     });
   }
 
-  void Delete(std::string key, Condition condition, Callback<Result<Version>> done) override {
+  void Delete(std::string key, Condition condition, Batch /*batch*/, Callback<Result<Version>> done) override {
     Write(key, done, [=, this]() -> Result<Version> {
       if (!Holds(key, condition)) return Status(StatusCode::kConditionFailed, key);
       if (objects.erase(key) == 0) return Status(StatusCode::kNotFound, key);
