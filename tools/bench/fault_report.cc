@@ -19,6 +19,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr uint64_t kUnaffectedIntervalNs = 3'000'000'000;
 constexpr uint64_t kSettleTimeNs = 1'000'000'000;
+constexpr size_t kMaxSlowestGroupCount = 30;
 // A down mark this soon after a node's fault has ended still rests on evidence from during the fault.
 constexpr uint64_t kLateMarkMarginNs = 1'000'000'000;
 
@@ -80,6 +81,7 @@ class FaultAnalysis {
     bool peered = false;
     bool had_waiting_write = false;      // At the time of the fault.
     uint64_t first_write_ns = kNeverNs;  // The end of the first successful write after the fault.
+    const Sample* slowest_write = nullptr;
     LongestWaits waits;
     LongestWaits probe_waits;
     std::vector<LongestWaits> generator_waits;
@@ -94,6 +96,7 @@ class FaultAnalysis {
   Json FormatStall(LongestWaits Group::* waits, Histogram WaitHistograms::* kind,
                    std::optional<uint32_t> generator = {}) const;
   Json FormatGeneratorStalls() const;
+  Json FormatSlowestGroups() const;
   Json FormatMapToWrite() const;
   Json FormatResumeTimes() const;
   std::optional<uint64_t> FindMapTime() const;
@@ -168,6 +171,7 @@ void FaultAnalysis::AddSample(const Sample& sample) {
   // What a request waits after the window belongs to the next fault, and while its group was excused to none.
   const uint64_t start_ns = group.was_excused ? std::max(scheduled_ns, fault_.injected_ns) : scheduled_ns;
   const uint64_t wait_ns = sample.HasFailed() ? kNeverNs : std::min(operation.end_ns, end_ns_) - start_ns;
+  if (operation.IsWrite() && wait_ns >= group.waits.write_ns.value_or(0)) group.slowest_write = &sample;
   group.waits.Add(operation.IsWrite(), wait_ns);
   group.generator_waits[sample.generator].Add(operation.IsWrite(), wait_ns);
   if (!group.excused && scheduled_ns >= fault_.injected_ns + kSettleTimeNs) {
@@ -213,6 +217,26 @@ Json FaultAnalysis::FormatGeneratorStalls() const {
                       {"read_stall_ms", FormatStall(&Group::waits, &WaitHistograms::reads, generator)}});
   }
   return stalls;
+}
+
+Json FaultAnalysis::FormatSlowestGroups() const {
+  std::vector<const Group*> groups;
+  for (const Group& group : groups_) {
+    if (group.slowest_write != nullptr && !group.excused) groups.push_back(&group);
+  }
+  std::ranges::stable_sort(groups, std::greater(), [](const Group* group) { return group->waits.write_ns; });
+  groups.resize(std::min(groups.size(), kMaxSlowestGroupCount));
+  Json reports = Json::array();
+  for (const Group* group : groups) {
+    const uint64_t scheduled_ns = std::max(group->slowest_write->GetScheduledNs(), record_.load_start_ns);
+    reports.push_back({{"group", group->affected->group},
+                       {"primary", group->affected->primary},
+                       {"voters", group->affected->voters},
+                       {"write_stall_ms", ToMilliseconds(group->waits.write_ns.value_or(0))},
+                       {"at_s", ToMilliseconds(scheduled_ns - record_.load_start_ns) / 1000},
+                       {"generator", group->slowest_write->generator}});
+  }
+  return reports;
 }
 
 Json FaultAnalysis::FormatMapToWrite() const {
@@ -347,6 +371,7 @@ Json FaultAnalysis::BuildReport() {
       {"probe_write_stall_ms", FormatStall(&Group::probe_waits, &WaitHistograms::writes)},
       {"probe_read_stall_ms", FormatStall(&Group::probe_waits, &WaitHistograms::reads)},
       {"generators", FormatGeneratorStalls()},
+      {"slowest_groups", FormatSlowestGroups()},
       {"injection_delay_ms", ToMilliseconds(fault_.injected_ns - std::min(fault_.planned_ns, fault_.injected_ns))},
       {"epochs", std::ranges::count_if(cluster_.epoch_times_ns, [&](uint64_t time_ns) { return IsInWindow(time_ns); })},
       {"time_to_current_metadata_s", FormatElapsed(fault_.metadata_current_ns, 1000)},

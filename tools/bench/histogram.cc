@@ -54,7 +54,10 @@ nlohmann::ordered_json Histogram::FormatQuantileMs(double quantile) const {
 
 nlohmann::ordered_json Histogram::FormatSummary() const {
   if (count_ == 0) return nullptr;
-  return {{"p50", FormatQuantileMs(0.5)}, {"p99", FormatQuantileMs(0.99)}, {"max", FormatQuantileMs(1)}};
+  return {{"p50", FormatQuantileMs(0.5)},
+          {"p90", FormatQuantileMs(0.9)},
+          {"p99", FormatQuantileMs(0.99)},
+          {"max", FormatQuantileMs(1)}};
 }
 
 }  // namespace kaskade

@@ -31,7 +31,7 @@ class Histogram {
 
   // These return null if the histogram is empty.
   nlohmann::ordered_json FormatQuantileMs(double quantile) const;
-  nlohmann::ordered_json FormatSummary() const;  // {"p50": ms, "p99": ms, "max": ms}
+  nlohmann::ordered_json FormatSummary() const;  // {"p50": ms, "p90": ms, "p99": ms, "max": ms}
 
  private:
   std::vector<uint32_t> bucket_counts_;  // Without infinite durations.

@@ -66,6 +66,21 @@ TEST_F(ReportTest, StallIsEachAffectedGroupsLongestWaitInTheWindow) {
   EXPECT_TRUE(faults[1]["read_stall_ms"].is_null());
 }
 
+TEST_F(ReportTest, SlowestGroupsNameTheirLongestWrite) {
+  AddFault(1000, kKill, 0);
+  AddRequest(Type::kPut, 0, 1100, 1110);
+  AddRequest(Type::kGet, 0, 1100, 1900);
+  AddRequest(Type::kPut, 1, 2000, 2070);
+  AddRequest(Type::kPut, 1, 3000, 3020);
+  AddRequest(Type::kPut, 2, 1000, 1500);  // Unaffected.
+  const Json groups = Build()["faults"][0]["slowest_groups"];
+  ASSERT_EQ(groups.size(), 2);
+  EXPECT_EQ(groups[0]["group"], 1);
+  EXPECT_EQ(groups[0]["write_stall_ms"], 70);
+  EXPECT_EQ(groups[0]["at_s"], 2);
+  EXPECT_EQ(groups[1]["write_stall_ms"], 10);
+}
+
 TEST_F(ReportTest, ExcusedGroupsAreCountedApart) {
   AddFault(1000, kKill, 0);
   AddFault(1000, kPause, 1);
