@@ -11,6 +11,19 @@
 
 namespace kaskade {
 
+enum class DeviceKind : uint8_t { kNone, kFlash, kHardDisk };
+
+// What a modeled device has done (store/files/modeled_device.h).
+struct DeviceCounters {
+  std::atomic<uint64_t> read_count;
+  std::atomic<uint64_t> read_bytes;
+  std::atomic<uint64_t> write_count;
+  std::atomic<uint64_t> written_bytes;
+  std::atomic<uint64_t> flush_count;
+  std::atomic<uint64_t> busy_ns;
+  std::atomic<bool> is_suspended;  // Requests are counted, but take no time. A start of the model clears it.
+};
+
 // Faults that the test bed switches in a running process, through a small shared file. A process maps that file only if
 // it was started with --fault-file. All zeros means no fault.
 struct FaultSwitches {
@@ -25,6 +38,10 @@ struct FaultSwitches {
   std::atomic<bool> block_syncs;           // A node's syncs wait until this is cleared.
   // Not a fault. A node sets it from before it listens until its store is open, so that the test bed can await both.
   std::atomic<bool> is_opening_store;
+  // A node reads these two at its start. They and the counters outlast restarts.
+  std::atomic<DeviceKind> device_kind;
+  std::atomic<uint32_t> page_cache_mb;
+  DeviceCounters device_counters;
 };
 
 // Maps `path`, creating it with zeros if it does not exist.

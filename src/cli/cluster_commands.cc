@@ -1,8 +1,10 @@
 #include <memory>
+#include <nlohmann/json.hpp>
 #include <random>
 
 #include "base/status.h"
 #include "cli/command.h"
+#include "testbed/cold_start.h"
 #include "testbed/local_cluster.h"
 
 namespace kaskade {
@@ -114,6 +116,41 @@ void AddFaultCommand(CommandLine& command_line, CLI::App& parent) {
   command.add_option("--seed", arguments->seed, "For corrupt and power-loss: selects the damage (default: random)");
 }
 
+void AddColdStartCommand(CommandLine& command_line, CLI::App& parent) {
+  struct Arguments {
+    std::string directory;
+    std::string device;
+    uint32_t page_cache_mb = DeviceOptions().page_cache_mb;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = command_line.AddCommand(
+      parent, "cold-start", "Restart the nodes in DIR on modeled devices, with empty caches", [arguments] {
+        const Result<DeviceKind> kind = ParseDeviceKind(arguments->device);
+        if (!kind.ok()) return kind.status();
+        const Result<ClusterLayout> layout = ClusterLayout::Load(arguments->directory);
+        return layout.ok() ? RestartWithColdCaches(*layout, {*kind, arguments->page_cache_mb}) : layout.status();
+      });
+  command.add_option("DIR", arguments->directory, "The cluster's directory")->required();
+  command.add_option("DEVICE", arguments->device, "flash, hard-disk or none")->required();
+  command.add_option("--page-cache-mb", arguments->page_cache_mb, "The modeled page cache of each node, in MiB")
+      ->check(CLI::Range(1U, kMaxPageCacheMb))
+      ->capture_default_str();
+}
+
+void AddDeviceCountersCommand(CommandLine& command_line, CLI::App& parent) {
+  const auto directory = std::make_shared<std::string>();
+  CLI::App& command =
+      command_line.AddCommand(parent, "device-counters",
+                              "Print the reads, writes and flushes of each node's modeled device as JSON", [directory] {
+                                const Result<ClusterLayout> layout = ClusterLayout::Load(*directory);
+                                if (!layout.ok()) return layout.status();
+                                const Result<std::vector<DeviceUsage>> usage = ReadDeviceUsage(*layout);
+                                if (usage.ok()) fmt::print("{}\n", FormatDeviceUsage(*usage).dump(1));
+                                return usage.status();
+                              });
+  command.add_option("DIR", *directory, "The cluster's directory")->required();
+}
+
 void AddStopCommand(CommandLine& command_line, CLI::App& parent) {
   struct Arguments {
     std::string directory;
@@ -136,6 +173,8 @@ void AddClusterCommands(CommandLine& command_line) {
   parent.require_subcommand(1);
   AddStartCommand(command_line, parent);
   AddFaultCommand(command_line, parent);
+  AddColdStartCommand(command_line, parent);
+  AddDeviceCountersCommand(command_line, parent);
   AddStopCommand(command_line, parent);
 }
 

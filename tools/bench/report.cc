@@ -237,6 +237,7 @@ Json BuildReport(const Workload& workload, const RunRecord& record, const CheckR
       {"etcd_cores", FormatUsage(usage.etcd_cpu_us, all.seconds * 1e6)},
       {"node_rss_mean_mb", FormatUsage(usage.mean_node_resident_bytes, 1e6)},
       {"node_rss_max_mb", FormatUsage(usage.max_node_resident_bytes, 1e6)},
+      {"devices", FormatDeviceUsage(usage.devices)},
       {"epochs", cluster.epoch_times_ns.size()},
       {"duration_s", all.seconds},
       {"nodes", cluster.node_count},

@@ -9,9 +9,15 @@ namespace {
 static_assert(CLOCKS_PER_SEC == 1'000'000);
 uint64_t ReadOwnCpuMicroseconds() { return std::clock(); }
 
+std::vector<DeviceUsage> ReadDevices(const ClusterLayout* layout) {
+  const Result<std::vector<DeviceUsage>> devices =
+      layout != nullptr ? ReadDeviceUsage(*layout) : std::vector<DeviceUsage>();
+  return devices.ok() ? *devices : std::vector<DeviceUsage>();
+}
+
 }  // namespace
 
-ResourceMeter::ResourceMeter(const ClusterLayout* layout) : layout_(layout) {
+ResourceMeter::ResourceMeter(const ClusterLayout* layout) : layout_(layout), start_devices_(ReadDevices(layout)) {
   if (layout_ != nullptr) {
     for (const Component component : layout_->ListComponents()) entries_.push_back({component});
   }
@@ -46,6 +52,10 @@ ResourceUsage ResourceMeter::Finish() {
     ++node_count;
   }
   usage_.mean_node_resident_bytes = total_bytes / std::max<uint64_t>(node_count, 1);
+  const std::vector<DeviceUsage> devices = ReadDevices(layout_);
+  for (size_t index = 0; index < std::min(devices.size(), start_devices_.size()); ++index) {
+    usage_.devices.push_back(devices[index] - start_devices_[index]);
+  }
   return usage_;
 }
 

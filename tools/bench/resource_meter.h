@@ -28,6 +28,7 @@ class ResourceMeter {
   const ClusterLayout* layout_;
   std::vector<Entry> entries_;
   ResourceUsage usage_;
+  std::vector<DeviceUsage> start_devices_;
   uint64_t own_start_cpu_us_;
 };
 

@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "base/types.h"
 #include "history/operation.h"
+#include "testbed/cold_start.h"
 #include "testbed/fault.h"
 
 namespace kaskade {
@@ -123,6 +124,7 @@ struct ResourceUsage {
   uint64_t gateway_cpu_us = 0;
   uint64_t mean_node_resident_bytes = 0;  // At the end.
   uint64_t max_node_resident_bytes = 0;
+  std::vector<DeviceUsage> devices;  // Of each node, if they have modeled ones.
 };
 
 // Generator `peer` read `peer_ns` from its clock before this generator read `own_ns` from its own.

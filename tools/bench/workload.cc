@@ -41,6 +41,14 @@ void ReadCluster(JsonReader& reader, ClusterOptions& cluster) {
   cluster.eviction_delay_ms = reader.ReadInteger("eviction_delay_ms", 1, 60'000).value_or(0);
 }
 
+void ReadColdStart(JsonReader& reader, DeviceOptions& device) {
+  reader.Require({"device"});
+  const Result<DeviceKind> kind = ParseDeviceKind(reader.ReadString("device").value_or(""));
+  if (!kind.ok()) reader.Fail(kind.status().message());
+  device.kind = *kind;
+  device.page_cache_mb = reader.ReadInteger("page_cache_mb", 1, kMaxPageCacheMb).value_or(device.page_cache_mb);
+}
+
 void ReadSizes(JsonReader& reader, Load& load) {
   const bool present = reader.ReadObjectArray("sizes", [&](JsonReader& size) {
     size.Require({"bytes"});
@@ -149,6 +157,7 @@ Result<Workload> ParseWorkload(std::string_view text) {
     workload.name = reader.ReadString("name").value_or("workload");
     reader.ReadString("description");
     reader.ReadObject("cluster", [&](JsonReader& cluster) { ReadCluster(cluster, workload.cluster); });
+    reader.ReadObject("cold_start", [&](JsonReader& start) { ReadColdStart(start, workload.cold_start.emplace()); });
     reader.ReadObject("load", [&](JsonReader& load) { ReadLoad(load, workload.load); });
     reader.ReadObject("probes", [&](JsonReader& probes) { ReadProbes(probes, workload.probes); });
     reader.ReadObjectArray("faults", [&](JsonReader& fault) { ReadFault(fault, workload); });

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "testbed/cold_start.h"
 #include "testbed/fault.h"
 #include "testbed/local_cluster.h"
 
@@ -62,6 +63,7 @@ struct ScheduledFault {
 struct Workload {
   std::string name;
   ClusterOptions cluster;
+  std::optional<DeviceOptions> cold_start;  // Between the preload and the load.
   Load load;
   ProbeSettings probes;
   std::vector<ScheduledFault> faults;  // Repeats are expanded. In time order, and then in file order.

@@ -214,7 +214,10 @@ Status WorkloadRun::WaitForOtherGenerators(Rendezvous::Stage stage) {
 
 Status WorkloadRun::RunStages(RunRecord& record, LoadGenerator& generator) {
   if (options_.generator_count > 1) KASKADE_RETURN_IF_ERROR(rendezvous_.emplace().Join(config_path_, record));
-  if (options_.generator_index == 0) KASKADE_RETURN_IF_ERROR(ObserveCluster(generator));
+  if (workload_.cold_start && (!layout_ || rendezvous_)) {
+    return {StatusCode::kInvalidArgument, "cold_start needs a local cluster and one generator"};
+  }
+  if (options_.generator_index == 0 && !workload_.cold_start) KASKADE_RETURN_IF_ERROR(ObserveCluster(generator));
   ClientOptions client_options = options_.client;
   client_options.connect_eagerly &= !s3_endpoint_;
   KASKADE_RETURN_IF_ERROR(
@@ -222,6 +225,10 @@ Status WorkloadRun::RunStages(RunRecord& record, LoadGenerator& generator) {
   const uint32_t batch_concurrency =
       layout_ ? std::max(256U, 2 * layout_->node_count) : kRemoteBatchWindow * record.client_count;
   KASKADE_RETURN_IF_ERROR(generator.Preload(batch_concurrency));
+  if (workload_.cold_start) {
+    KASKADE_RETURN_IF_ERROR(RestartWithColdCaches(*layout_, *workload_.cold_start));
+    KASKADE_RETURN_IF_ERROR(ObserveCluster(generator));
+  }
 
   const Result<uint64_t> start_ns = ChooseLoadStart();
   if (!start_ns.ok()) return start_ns.status();
@@ -230,6 +237,8 @@ Status WorkloadRun::RunStages(RunRecord& record, LoadGenerator& generator) {
   if (observer_) KASKADE_RETURN_IF_ERROR(SettleCluster());
   KASKADE_RETURN_IF_ERROR(WaitForOtherGenerators(Rendezvous::Stage::kClusterSettled));
 
+  // On a modeled hard disk, each key would take a seek.
+  if (workload_.cold_start) KASKADE_RETURN_IF_ERROR(SuspendDeviceModel(*layout_));
   PrintProgress("reading every key");
   generator.ReadEveryKey(batch_concurrency);
   KASKADE_RETURN_IF_ERROR(WaitForOtherGenerators(Rendezvous::Stage::kKeysRead));

@@ -27,6 +27,7 @@
 #include "node/starting_node.h"
 #include "store/disk/disk_store.h"
 #include "store/files/identity_file.h"
+#include "store/files/modeled_device.h"
 #include "wire/connection_failures.h"
 
 namespace kaskade {
@@ -54,6 +55,10 @@ class NodeProcess final : private Actor {
     if (!options_.proof_file.empty() && !fault_switches_)
       KASKADE_RETURN_IF_ERROR(CheckProofFilePath(options_.proof_file, options_.data_directory));
     if (fault_switches_) fault_switches_->is_opening_store = true;
+    if (fault_switches_ && fault_switches_->device_kind != DeviceKind::kNone) {
+      device_.emplace(fault_switches_->device_kind, uint64_t{fault_switches_->page_cache_mb} << 20,
+                      fault_switches_->device_counters);
+    }
     KASKADE_RETURN_IF_ERROR(OpenWitnessFile());
     const TransportOptions transport_options = {.self = MakeNodePeer(options_.node.id),
                                                 .listen_address = options_.node.address,
@@ -265,6 +270,7 @@ class NodeProcess final : private Actor {
   // The transport is destroyed before the store, so that peers see the disconnect without waiting for the last sync.
   std::unique_ptr<EventLoop> loop_;
   std::shared_ptr<FaultSwitches> fault_switches_;
+  std::optional<ModeledDevice> device_;
   std::unique_ptr<WitnessFile> witness_file_;
   std::unique_ptr<DiskStore> store_;
   std::optional<ProofFile> proof_file_;

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "store/chunk.h"
 #include "store/disk/arithmetic.h"
+#include "store/files/modeled_device.h"
 
 namespace kaskade {
 namespace {
@@ -164,6 +165,8 @@ Result<Chunk> BlobFileReader::ReadUnverified(uint64_t offset, uint32_t length) c
 std::optional<Chunk> BlobFileReader::FindCachedExtent(uint64_t offset, uint32_t length) const {
   const size_t size = GetExtentSize(offset, length);
   if (size == 0 || mapping_ == MAP_FAILED) return std::nullopt;
+  ModeledDevice* const device = ModeledDevice::GetInstance();
+  if (device != nullptr && !device->IsCached(file_->descriptor(), start_ + offset, size)) return std::nullopt;
   const uint64_t first = RoundDownToMemoryPage(start_ + offset);
   const uint64_t mapped_size = start_ + offset + size - first;
   std::vector<unsigned char> pages(DivideRoundingUp(mapped_size, ::getpagesize()));

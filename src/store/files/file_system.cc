@@ -16,6 +16,7 @@
 #include "base/check.h"
 #include "base/status.h"
 #include "store/files/injected_file_error.h"
+#include "store/files/modeled_device.h"
 #include "store/files/substitute_paths.h"
 #include "store/salvage/read_error_guard.h"
 
@@ -96,6 +97,7 @@ Status TryReadRange(const File& file, uint64_t offset, size_t size, const System
 
 template <typename SystemCall>
 Status ReadRange(const File& file, uint64_t offset, size_t size, const SystemCall& read_part) {
+  if (ModeledDevice* device = ModeledDevice::GetInstance()) device->Read(file.descriptor(), offset, size);
   const auto read = [&] { return TryReadRange(file, offset, size, read_part); };
   Status status = read();
   if (status.code() != StatusCode::kUnavailable) return status;
@@ -106,7 +108,10 @@ Status ReadRange(const File& file, uint64_t offset, size_t size, const SystemCal
 int VisitNames(const fs::path& actual_directory, const std::function<void(const std::string&)>& visit) {
   return CallWithPath(actual_directory, [&](const char* path) {
     std::error_code error;
+    uint64_t entry_index = 0;
     for (fs::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
+      if (ModeledDevice* device = ModeledDevice::GetInstance())
+        device->ReadDirectoryEntry(actual_directory, entry_index++);
       visit(entry->path().filename().native());
     }
     errno = error.value();
@@ -138,6 +143,7 @@ Result<std::shared_ptr<File>> File::Open(const std::filesystem::path& path) {
   const int error = CallWithExistingPath(path, MakeOpenCall(descriptor, O_RDWR));
   if (error == EIO) ReadErrorGuard::RecordFailedOpen(path);
   if (error != 0) return MakeLookupError("open", path, error);
+  if (ModeledDevice::GetInstance() != nullptr) std::ignore = GetFileSize(path);  // Waits for the inode.
   return MakeFile(path, std::move(descriptor));
 }
 
@@ -172,8 +178,11 @@ Result<Bytes> File::ReadBytes(uint64_t offset, size_t size) const {
 }
 
 bool File::ReadIfCached(uint64_t offset, std::span<char> output) const {
+  ModeledDevice* const device = ModeledDevice::GetInstance();
+  if (device != nullptr && !device->IsCached(descriptor(), offset, output.size())) return false;
   const iovec vector{output.data(), output.size()};
-  const auto read = [&] { return ::preadv2(descriptor(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT); };
+  const int flags = device != nullptr ? 0 : RWF_NOWAIT;
+  const auto read = [&] { return ::preadv2(descriptor(), &vector, 1, static_cast<off_t>(offset), flags); };
   return RunSystemCall(FileAccess::kRead, path_, read) == std::ssize(output);
 }
 
@@ -185,16 +194,19 @@ Status File::LoadIntoCache(uint64_t offset, size_t size) const {
 }
 
 void File::StartWriteback(uint64_t offset, uint64_t size) const {
+  if (ModeledDevice* device = ModeledDevice::GetInstance()) device->StartWriteback(descriptor(), offset, size);
   ::sync_file_range(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size), SYNC_FILE_RANGE_WRITE);
 }
 
 void File::StartReadahead(uint64_t offset, uint64_t size) const {
+  if (ModeledDevice* device = ModeledDevice::GetInstance()) device->StartReadahead(descriptor(), offset, size);
   ::posix_fadvise(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
 }
 
 void File::DisableReadahead() const { ::posix_fadvise(descriptor(), 0, 0, POSIX_FADV_RANDOM); }
 
 void File::EvictFromCache(uint64_t offset, uint64_t size) const {
+  if (ModeledDevice* device = ModeledDevice::GetInstance()) device->Evict(descriptor(), offset, size);
   ::posix_fadvise(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
 }
 
@@ -249,6 +261,7 @@ Status FileSystem::Write(const File& file, uint64_t offset, std::span<const std:
     if (result < 0 && errno == EINTR) continue;
     if (result < 0) return MakeFileError("write", file.path());
     size_t written = result;
+    if (ModeledDevice* device = ModeledDevice::GetInstance()) device->Write(file.descriptor(), offset, written);
     offset += written;
     for (; !rest.empty() && written >= rest.front().iov_len; rest = rest.subspan(1)) written -= rest.front().iov_len;
     if (written > 0)
@@ -277,6 +290,7 @@ Status FileSystem::Deallocate(const File& file, uint64_t offset, uint64_t size) 
 }
 
 Status FileSystem::Sync(const File& file) {
+  if (ModeledDevice* device = ModeledDevice::GetInstance()) device->Sync(file.descriptor());
   // Never kNoSpace: after a failed sync the kernel may have dropped the dirty pages, so a retry proves nothing.
   if (::fdatasync(file.descriptor()) == 0) return {};
   Status status = MakeErrnoError("cannot sync {}", file.path().string());
@@ -288,6 +302,7 @@ Status FileSystem::SyncDirectory(const std::filesystem::path& path) {
   FileDescriptor descriptor;
   const int error = CallWithPath(ResolvePath(path), MakeOpenCall(descriptor, O_RDONLY | O_DIRECTORY));
   if (error != 0) return MakeLookupError("open", path, error);
+  if (ModeledDevice* device = ModeledDevice::GetInstance()) device->SyncDirectory();
   return ::fsync(descriptor.get()) == 0 ? Status() : MakeErrnoError("cannot sync {}", path.string());
 }
 
@@ -352,6 +367,7 @@ Result<uint64_t> GetFileSize(const std::filesystem::path& path) {
   const int error =
       CallWithExistingPath(path, [&](const char* actual_path) { return ::stat(actual_path, &attributes); });
   if (error != 0) return MakeLookupError("look up", path, error);
+  if (ModeledDevice* device = ModeledDevice::GetInstance()) device->ReadInode(attributes.st_ino);
   return static_cast<uint64_t>(attributes.st_size);
 }
 
@@ -374,6 +390,7 @@ Result<std::vector<std::filesystem::path>> ListDirectory(const std::filesystem::
 }
 
 bool IsInMemory(const std::filesystem::path& path) {
+  if (ModeledDevice::GetInstance() != nullptr) return false;
   struct statfs attributes{};
   return ::statfs(path.c_str(), &attributes) == 0 && attributes.f_type == TMPFS_MAGIC;
 }
