@@ -54,6 +54,10 @@ class Group {
   // Whether Poll must be called when the store's durable sequence advances.
   bool IsAwaitingSync() const { return replica_.IsAwaitingSync(); }
 
+  bool IsPrimary() const { return primary_ != nullptr; }
+  // Rule R: whether it would answer its half of a pair read at once.
+  bool MayAnswerReads() const { return Classify(ReadRequest()) == Disposition::kRun; }
+  bool IsCatchingUp() const { return follower_ && follower_->IsCatchingUp(); }
   // Returns nothing unless this member is the primary.
   std::optional<GroupHealth> GetHealth() const;
   // See Replicator::GetCoveredTime.

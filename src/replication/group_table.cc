@@ -24,6 +24,8 @@ void GroupTable::Remove(GroupId group) {
   UpdateHealth(group, *FindSlot(group), std::nullopt);
   slots_.erase(group);
   std::erase(ids_, group);
+  std::erase(changes_.polled_groups, group);
+  changes_.has_removal = true;
 }
 
 const Group* GroupTable::PrefetchGroup(GroupId group) const {
@@ -74,6 +76,11 @@ TimePoint GroupTable::Poll() {
   return kNever;
 }
 
+GroupTable::Changes GroupTable::TakeChanges() {
+  for (const GroupId group : changes_.polled_groups) FindSlot(group)->is_in_changes = false;
+  return std::exchange(changes_, {});
+}
+
 GroupTable::Slot* GroupTable::FindSlot(GroupId group) const {
   const auto found = slots_.find(group);
   return found == slots_.end() ? nullptr : found->second.get();
@@ -81,6 +88,7 @@ GroupTable::Slot* GroupTable::FindSlot(GroupId group) const {
 
 void GroupTable::PollSlot(GroupId group, Slot& slot) {
   slot.woken = false;
+  if (!std::exchange(slot.is_in_changes, true)) changes_.polled_groups.push_back(group);
   // Checked before the poll as well, since the sync thread may complete in between.
   const bool was_awaiting_sync = slot.group.IsAwaitingSync();
   const TimePoint deadline = slot.group.Poll();

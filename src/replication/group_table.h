@@ -14,6 +14,11 @@ namespace kaskade {
 // Owns a node's groups, and polls each one when it was woken, its deadline passed or a sync that it awaits completed.
 class GroupTable {
  public:
+  struct Changes {
+    std::vector<GroupId> polled_groups;  // No other group has changed.
+    bool has_removal = false;
+  };
+
   explicit GroupTable(NodeContext& context) : context_(context) {}
 
   Group& Add(StoredGroup stored, const GroupRow& row);
@@ -36,6 +41,8 @@ class GroupTable {
   void Wake(GroupId group);
   bool HasWokenGroups() const { return !woken_.empty(); }
   TimePoint Poll();
+  // Returns what has happened since the previous call.
+  Changes TakeChanges();
 
  private:
   struct Slot {
@@ -44,6 +51,7 @@ class GroupTable {
     Group group;
     bool woken = false;
     bool awaiting_sync = false;
+    bool is_in_changes = false;
     std::optional<GroupHealth> health;
     TimePoint timer = kNever;  // The earliest of its entries in `timers_`.
   };
@@ -61,6 +69,7 @@ class GroupTable {
   std::vector<GroupId> awaiting_sync_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Sequence durable_sequence_ = 0;
+  Changes changes_;
 };
 
 }  // namespace kaskade

@@ -90,6 +90,8 @@ struct DataCounters {
   uint64_t recovery_bytes = 0;
   uint64_t recovered_payload_bytes = 0;
   uint64_t verified_payload_bytes = 0;
+  uint64_t feed_polls = 0;
+  uint64_t feed_records = 0;
 };
 
 // Spreads the incarnations over 63 bits by Fibonacci hashing, so that their ranges of tags lie far apart and never

@@ -3,6 +3,7 @@
 // Rule F1: how a consumer reads the groups' compacted logs from any voter, from cluster version 2 on. Nodes keep no
 // state for a consumer. No request causes a sync or a takeover, or counts as client traffic.
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,7 @@ struct FeedPage {
   // In index order; several may share an index. They include the keys of map/retained_key.h.
   std::vector<ObjectRecord> records;
   bool is_truncated = false;  // It ends at a limit of size or work, before `applied` and the query's `through`.
+  uint64_t unix_us = 0;       // The wall clock of the node, in a FeedPageReply.
 };
 
 // A key of an entry that a voter holds and has not applied.
@@ -47,6 +49,7 @@ struct FeedStatus {
   VoterSet pending_voters;
   Epoch lineage = 0;
   LogIndex applied_index = 0;
+  LogIndex last_index = 0;
   // Each change in this voter's log is at or below this index, or in `tail`. It exceeds `applied_index` only if the
   // tail is too long to be sent whole.
   LogIndex required_index = 0;
@@ -91,6 +94,12 @@ struct FeedQuery {
 
 // Which records the pages contain. A page's `through_index` advances past the others too.
 struct FeedFilter {
+  bool Matches(const ObjectRecord& record) const {
+    if (omits_tombstones && record.kind != EntryKind::kPut) return false;
+    const auto next = std::ranges::upper_bound(prefixes, record.key);
+    return prefixes.empty() || (next != prefixes.begin() && record.key.starts_with(*std::prev(next)));
+  }
+
   std::vector<std::string> prefixes;  // Sorted, and none is a prefix of another. Empty for all keys.
   bool omits_tombstones = false;
 };
@@ -100,7 +109,9 @@ struct FeedFilter {
 struct FeedPageRequest {
   uint64_t tag = 0;
   std::vector<FeedQuery> queries;
-  uint32_t limit = 0;  // Of the records in each page, plus the rest of the last index. 0 asks for `applied` alone.
+  // Of the records that it scans for each page, unless one index has more. The node lowers it to 256 by default. 0 asks
+  // for `applied` alone.
+  uint32_t limit = 0;
   FeedFilter filter;
 };
 

@@ -158,6 +158,7 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
   uint32_t unused_time_us = 0;
   root.ReadMilliseconds("read_lease_ms", unused_time_us);
   root.ReadInteger<uint32_t>("rack_recovery_mb_per_s", config.rack_recovery_mb_per_s, UINT32_MAX);
+  root.ReadInteger<uint32_t>("tombstone_retention_entries", config.tombstone_retention_entries, UINT32_MAX);
   if (auto etcd = root.OpenTable("etcd")) {
     etcd->ReadStrings("endpoints", config.etcd.endpoints, ValidateUrl);
     // Request paths are appended to these URLs, and etcd does not serve a path that starts with "//".
@@ -239,6 +240,9 @@ Status SaveConfig(const Config& config, const fs::path& path) {
                    {"stand_in_voters", config.stand_in_voters}};
   if (!config.index_servers.empty()) root.insert("index_servers", MakeArray(config.index_servers));
   if (config.rack_recovery_mb_per_s != 0) root.insert("rack_recovery_mb_per_s", config.rack_recovery_mb_per_s);
+  if (config.tombstone_retention_entries != 0) {
+    root.insert("tombstone_retention_entries", config.tombstone_retention_entries);
+  }
   if (!config.forward_uploads) root.insert("forward_uploads", false);
   if (!config.takeover) root.insert("takeover", false);
   if (config.busy_poll_us != 0) root.insert("busy_poll_ms", config.busy_poll_us / 1000.0);

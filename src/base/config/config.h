@@ -36,6 +36,8 @@ struct Config {
   bool forward_uploads = true;
   // GroupOptions::rack_recovery_bytes_per_s, in MB. 0 keeps its default.
   uint32_t rack_recovery_mb_per_s = 0;
+  // GroupOptions::tombstone_retention. 0 keeps its default.
+  uint32_t tombstone_retention_entries = 0;
   // Nodes and clients poll their sockets for this time after a message, instead of sleeping. That spares a request
   // three wake-ups. Off by default, since each such process then uses a whole core; turn it on where cores are reserved
   // and latency at low load matters (journal/busy-polling.md).

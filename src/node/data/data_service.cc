@@ -9,6 +9,8 @@
 #include "node/data/message_origin.h"
 #include "node/data/message_prefetch.h"
 #include "node/data/peer_index.h"
+#include "objects/feed/feed_page_server.h"
+#include "objects/feed/feed_poll_server.h"
 #include "objects/listing/listing.h"
 #include "objects/records/request_relay.h"
 #include "objects/records/request_router.h"
@@ -139,6 +141,8 @@ class DataServiceImpl final : public DataService, private GroupHost {
             [&](DelimitedListRequest& request) {
               listing_server_.HandleRequest(sender, std::move(request.list), std::move(request.delimiter));
             },
+            [&](FeedPollRequest& request) { feed_poll_server_.HandleRequest(sender, request); },
+            [&](FeedPageRequest& request) { feed_page_server_.HandleRequest(sender, std::move(request)); },
             [&](RecoveryRequest& request) { payload_server_.HandleRecoveryRequest(sender, std::move(request)); },
             [&](RecoveryReply& reply) { recovery_.HandleReply(std::move(reply)); },
             [&](CatchUpRequest& request) { HandleCatchUpRequest(sender, request, /*with_payloads=*/false); },
@@ -177,9 +181,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
                            verifier_.Poll(), next_sweep_time_});
     } while (!loopback_.empty() || groups_.HasWokenGroups());
     context_.disk_trust.SaveChanges();
+    deadline = std::min(deadline, feed_poll_server_.Poll());
     deadline = std::min(deadline, context_.quarantine.Poll());
     quarantine_server_.Poll();
-    deadline = std::min(deadline, listing_server_.Poll());
+    deadline = std::min(deadline, PollScans());
     if (!term_requests_.requests.empty()) control_plane_.SendToMonitors(std::exchange(term_requests_, {}));
     if (!row_changes_.requests.empty()) control_plane_.SendToMonitors(std::exchange(row_changes_, {}));
     return background_messages_.empty() ? deadline : context_.clock.now;
@@ -261,7 +266,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
                                     {"forwarded_bytes", counters.forwarded_bytes},
                                     {"recovery_bytes", counters.recovery_bytes},
                                     {"recovered_payload_bytes", counters.recovered_payload_bytes},
-                                    {"verified_payload_bytes", counters.verified_payload_bytes}},
+                                    {"verified_payload_bytes", counters.verified_payload_bytes},
+                                    {"feed_polls", counters.feed_polls},
+                                    {"feed_records", counters.feed_records}},
                        .gauges = {{"groups", groups_.ids().size()},
                                   {"missing_payloads", missing_count},
                                   {"quarantined_versions", GetQuarantinedCount()},
@@ -404,9 +411,17 @@ class DataServiceImpl final : public DataService, private GroupHost {
     DispatchMessage(received.sender, received.message);
   }
 
+  // Whichever server runs first takes the budget that has accrued, so the order changes whenever that runs out.
+  TimePoint PollScans() {
+    const bool is_feed_first = scan_budget_.GetPauseCount() % 2 == 0;
+    const TimePoint deadline = is_feed_first ? feed_page_server_.Poll() : listing_server_.Poll();
+    return std::min(deadline, is_feed_first ? listing_server_.Poll() : feed_page_server_.Poll());
+  }
+
   void Sweep() {
     next_sweep_time_ = context_.clock.now + context_.options.sweep_interval;
     stage_server_.Sweep();
+    feed_poll_server_.Sweep();
     for (const GroupId group : groups_.ids()) {
       groups_.Find(group)->Sweep();
       groups_.Wake(group);
@@ -522,7 +537,10 @@ class DataServiceImpl final : public DataService, private GroupHost {
   RequestRelay request_relay_{context_};
   StageServer stage_server_{context_, groups_};
   BlobFetcher blob_fetcher_{context_, recovery_pacer_};
-  ListingServer listing_server_{context_, groups_, recovery_pacer_};
+  ScanBudget scan_budget_{context_.clock, recovery_pacer_};
+  ListingServer listing_server_{context_, groups_, scan_budget_};
+  FeedPageServer feed_page_server_{context_, groups_, scan_budget_};
+  FeedPollServer feed_poll_server_{context_, groups_};
   PayloadRecovery recovery_{context_, groups_, blob_fetcher_, recovery_pacer_};
   PayloadVerifier verifier_{context_, groups_, recovery_pacer_};
   PayloadServer payload_server_{context_, groups_, recovery_pacer_};

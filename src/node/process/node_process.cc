@@ -70,6 +70,9 @@ class NodeProcess final : private Actor {
       options_.node.group.ballot_increment =
           std::max(ReadEnvironmentNumber<uint32_t>("KASKADE_BALLOT_INCREMENT").value_or(1), 1U);
     }
+    if (config_.tombstone_retention_entries != 0) {
+      options_.node.group.tombstone_retention = config_.tombstone_retention_entries;
+    }
     if (config_.rack_recovery_mb_per_s != 0) {
       options_.node.group.rack_recovery_bytes_per_s = uint64_t{config_.rack_recovery_mb_per_s} * 1'000'000;
     }

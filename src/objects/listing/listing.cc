@@ -18,15 +18,9 @@ constexpr size_t kMaxPollBarrierCount = 64;
 // After this many keys of a listed common prefix, a seek is probably cheaper than passing the rest.
 constexpr size_t kMaxPassedCount = 16;
 
-// Estimates of CPU time, since the clock does not advance within a poll.
+// See ScanBudget.
 constexpr Duration kBarrierCost = 8us;
 constexpr Duration kPeerCost = 40us;  // Of exchanging the barriers' confirmations with one more node.
-constexpr Duration kSeekCost = 4us;
-constexpr Duration kVisitCost = 300ns;
-constexpr Duration kCopyCost = 600ns;
-constexpr Duration kMaxPollScanCost = 50us;
-// With other client traffic, listings get one part in this many of the node's time.
-constexpr int kBusyCostFactor = 8;
 
 }  // namespace
 
@@ -90,14 +84,13 @@ void ListingServer::HandleRequest(PeerId client, ListRequest&& request, std::str
 }
 
 TimePoint ListingServer::RunSteps() {
-  const bool is_paced = pacer_.HasClientTraffic();
   poll_scan_cost_ = {};
   poll_barrier_count_ = 0;
-  while (!steps_.empty() && prefetch_count_ < kMaxPrefetchCount && poll_scan_cost_ < kMaxPollScanCost &&
+  while (!steps_.empty() && prefetch_count_ < kMaxPrefetchCount && poll_scan_cost_ < ScanBudget::kMaxPollCost &&
          poll_barrier_count_ < kMaxPollBarrierCount) {
     // A series of barriers is not interrupted, since each part would wake the same peers again.
     const bool continues_barriers = poll_barrier_count_ != 0 && std::holds_alternative<GroupId>(steps_.front());
-    if (is_paced && !continues_barriers && context_.clock.now < busy_limiter_.GetAdmissionTime()) break;
+    if (!continues_barriers && context_.clock.now < budget_.GetAdmissionTime()) break;
     std::variant<GroupId, GroupScan> step = std::move(steps_.front());
     steps_.pop_front();
     if (auto* scan = std::get_if<GroupScan>(&step)) {
@@ -108,14 +101,14 @@ TimePoint ListingServer::RunSteps() {
   }
   if (poll_barrier_count_ != 0) return context_.clock.now;  // The groups' next poll sends the confirmations.
   if (steps_.empty() || prefetch_count_ >= kMaxPrefetchCount) return kNever;
-  return is_paced ? std::max(context_.clock.now, busy_limiter_.GetAdmissionTime()) : context_.clock.now;
+  return budget_.GetAdmissionTime();
 }
 
 // A barrier that starts later than its request arrived only reads a newer state.
 void ListingServer::StartBarriers(GroupId group_id) {
   const std::vector<std::shared_ptr<Listing>> listings = std::move(listings_before_barrier_.extract(group_id).mapped());
   if (listings.size() > 1) KASKADE_COVER("listing: barriers share a confirmation");
-  ChargeCost(kBarrierCost + (poll_barrier_count_++ < context_.map.nodes.size() ? kPeerCost : Duration()));
+  budget_.ChargeCost(kBarrierCost + (poll_barrier_count_++ < context_.map.nodes.size() ? kPeerCost : Duration()));
   Group* group = groups_.Find(group_id);
   for (const std::shared_ptr<Listing>& listing : listings) {
     GroupScan scan{.listing = listing, .group = group_id};
@@ -167,9 +160,10 @@ void ListingServer::RunScanStep(GroupScan scan, bool may_wait) {
     return is_copied ? KeyAction::kCopy : KeyAction::kSkip;
   };
   KeyScan step = context_.store.ScanKeys(scan.group, rule.prefix, std::string(scan.cursor), may_wait, select);
-  const Duration cost = kSeekCost + (kVisitCost * visit_count) + (kCopyCost * step.records.size());
+  const Duration cost =
+      ScanBudget::kSeekCost + (ScanBudget::kVisitCost * visit_count) + (ScanBudget::kCopyCost * step.records.size());
   poll_scan_cost_ += cost;
-  ChargeCost(cost);
+  budget_.ChargeCost(cost);
   for (ObjectRecord& record : step.records) listing.AddRecord(std::move(record));
   if (!has_more && !step.needs_prefetch) return FinishScan(scan, /*has_failed=*/false);
   if (!listed_prefix.empty()) {
@@ -191,10 +185,6 @@ void ListingServer::PrefetchStep(GroupScan scan) {
     --prefetch_count_;
     RunScanStep(std::move(scan), /*may_wait=*/true);
   });
-}
-
-void ListingServer::ChargeCost(Duration cost) {
-  if (pacer_.HasClientTraffic()) busy_limiter_.ChargeCost(context_.clock.now, kBusyCostFactor * cost);
 }
 
 void ListingServer::FinishScan(const GroupScan& scan, bool has_failed) {

@@ -8,8 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/rate_limiter.h"
-#include "replication/catch_up/recovery_pacer.h"
+#include "objects/listing/scan_budget.h"
 #include "replication/group_table.h"
 
 namespace kaskade {
@@ -21,8 +20,8 @@ namespace kaskade {
 // for one group start together and so share a confirmation of its term (journal/listing-cost.md).
 class ListingServer {
  public:
-  ListingServer(NodeContext& context, GroupTable& groups, RecoveryPacer& pacer)
-      : context_(context), groups_(groups), pacer_(pacer) {}
+  ListingServer(NodeContext& context, GroupTable& groups, ScanBudget& budget)
+      : context_(context), groups_(groups), budget_(budget) {}
 
   void HandleRequest(PeerId client, ListRequest&& request, std::string delimiter = {});
   // Call it after the groups' poll, in which barriers are reached.
@@ -39,19 +38,16 @@ class ListingServer {
     size_t step_size = 0;
   };
 
-  static constexpr Duration kMaxBurstTime = 20ms;
-
   TimePoint RunSteps();
   void StartBarriers(GroupId group_id);
   void RunScanStep(GroupScan scan, bool may_wait);
   void PrefetchStep(GroupScan scan);
-  void ChargeCost(Duration cost);
   void FinishScan(const GroupScan& scan, bool has_failed);
   void SendReply(Listing& listing);
 
   NodeContext& context_;
   GroupTable& groups_;
-  RecoveryPacer& pacer_;
+  ScanBudget& budget_;
   std::map<std::pair<PeerId, uint64_t>, std::weak_ptr<Listing>> running_;  // By client and tag.
   std::map<GroupId, std::vector<std::shared_ptr<Listing>>> listings_before_barrier_;
   // A GroupId stands for the barriers of its entry in `listings_before_barrier_`.
@@ -60,7 +56,6 @@ class ListingServer {
   // Since the start of the latest RunSteps.
   Duration poll_scan_cost_{};
   size_t poll_barrier_count_ = 0;
-  RateLimiter busy_limiter_{kMaxBurstTime};
 };
 
 }  // namespace kaskade

@@ -181,6 +181,7 @@ void GroupLog::CommitThrough(LogIndex index) {
   while (commit_index_ < index) {
     const LogEntry& entry = GetEntry(++commit_index_);
     context_.store.ApplyEntry(group_, entry);
+    if (recent_changes) recent_changes->AddEntry(entry);
     if (entry.request != RequestId{}) {
       results_.Add({entry.record.position, entry.request, entry.issued_unix_us, entry.result});
     }
@@ -225,6 +226,7 @@ void GroupLog::ReplaceLog(const GroupSnapshot& snapshot) {
   if (!extends_history) durable_commit_index_ = 0;
   durable_base_ = extends_history ? GetDurablePosition() : LogPosition();
   pending_syncs_.clear();
+  recent_changes.reset();
   LoadSnapshot(snapshot);
   needs_sync_ = true;
 }

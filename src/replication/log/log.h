@@ -3,10 +3,12 @@
 #include <boost/container/deque.hpp>
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "objects/feed/recent_changes.h"
 #include "objects/records/result_table.h"
 #include "replication/node_context.h"
 
@@ -103,6 +105,9 @@ class GroupLog {
   // Starts to load what appends and commits access into the CPU's cache.
   void PrefetchEnds() const;
   bool IsAwaitingSync() const { return !pending_syncs_.empty(); }
+
+  // Rule F1. If set, it gets each applied entry. A replacement of the log clears it.
+  std::unique_ptr<RecentChanges> recent_changes;
 
  private:
   struct PendingSync {

@@ -1,0 +1,25 @@
+#include "objects/feed/feed_page.h"
+
+namespace kaskade {
+
+bool IsFeedEligible(const Group& group) {
+  const Replica& replica = group.replica();
+  return group.MayAnswerReads() && replica.HasHistory() && replica.group < replica.context.map.groups.size();
+}
+
+FeedPage MakeEmptyPage(const Replica& replica) {
+  const GroupLog& log = replica.log;
+  return {.group = replica.group,
+          .range = GetGroupRange(replica.context.map, replica.group),
+          .lineage = log.lineage(),
+          .applied = log.GetPosition(log.commit_index()),
+          .purge_horizon = log.purge_horizon(),
+          .through_index = log.commit_index()};
+}
+
+ReplyHeader MakeFeedReplyHeader(NodeContext& context, PeerId consumer, uint64_t tag, bool is_queue_full) {
+  const bool is_overloaded = is_queue_full || context.network.IsCongested(consumer);
+  return {tag, is_overloaded ? ReplyCode::kOverloaded : ReplyCode::kOk, context.map.epoch};
+}
+
+}  // namespace kaskade

@@ -1,0 +1,106 @@
+#include "objects/feed/feed_page_server.h"
+
+#include <algorithm>
+
+#include "objects/feed/feed_page.h"
+#include "replication/log/divergence.h"
+
+namespace kaskade {
+namespace {
+
+constexpr size_t kMaxJobCount = 128;
+constexpr size_t kMaxPrefetchCount = 8;
+constexpr size_t kMaxReplyBytes = size_t{1} << 20;
+
+}  // namespace
+
+void FeedPageServer::HandleRequest(PeerId consumer, FeedPageRequest&& request) {
+  const bool is_queue_full = jobs_.size() + prefetch_count_ >= kMaxJobCount;
+  FeedPageReply reply{MakeFeedReplyHeader(context_, consumer, request.tag, is_queue_full)};
+  if (reply.header.code != ReplyCode::kOk || request.queries.empty()) {
+    return context_.network.Send(consumer, std::move(reply));
+  }
+  jobs_.push_back(std::make_shared<Job>(Job{consumer, std::move(request), 0, std::move(reply)}));
+}
+
+TimePoint FeedPageServer::RunSteps() {
+  poll_cost_ = {};
+  while (!jobs_.empty() && prefetch_count_ < kMaxPrefetchCount && poll_cost_ < ScanBudget::kMaxPollCost &&
+         budget_.GetAdmissionTime() <= context_.clock.now) {
+    std::shared_ptr<Job> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    const FeedQuery& query = job->request.queries[job->query_index];
+    const size_t limit = std::min<size_t>(job->request.limit, 2 * context_.options.catch_up_page_records);
+    if (limit == 0 || job->reply_bytes >= kMaxReplyBytes) {
+      RunStep(std::move(job), /*limit=*/0);
+      continue;
+    }
+    ++prefetch_count_;
+    context_.store.PrefetchScan(query.group, {.after_index = query.after_index, .limit = limit + 1},
+                                [this, job, limit] {
+                                  --prefetch_count_;
+                                  RunStep(job, limit);
+                                });
+  }
+  return jobs_.empty() || prefetch_count_ >= kMaxPrefetchCount ? kNever : budget_.GetAdmissionTime();
+}
+
+void FeedPageServer::RunStep(std::shared_ptr<Job> job, size_t limit) {
+  const FeedQuery& query = job->request.queries[job->query_index];
+  const Duration previous_cost = poll_cost_;
+  poll_cost_ += ScanBudget::kCopyCost;
+  if (std::optional<FeedPage> page = StartPage(query.group)) {
+    page->after_index = query.after_index;
+    page->unix_us = context_.clock.unix_us;
+    if (page->after_index < page->through_index) ScanRecords(*job, limit, *page);
+    job->reply.pages.push_back(*std::move(page));
+  }
+  budget_.ChargeCost(poll_cost_ - previous_cost);
+  if (++job->query_index < job->request.queries.size()) return jobs_.push_back(std::move(job));
+  context_.network.Send(job->consumer, std::move(job->reply));
+}
+
+std::optional<FeedPage> FeedPageServer::StartPage(GroupId group_id) const {
+  Group* group = groups_.Find(group_id);
+  if (group == nullptr || !IsFeedEligible(*group) || group->IsCatchingUp()) return std::nullopt;
+  // An interrupted catch-up has replaced records by some past the applied index. A page would omit their keys.
+  if (FindCopiedRecord(group->replica())) return std::nullopt;
+  return MakeEmptyPage(group->replica());
+}
+
+void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {
+  const std::optional<LogPosition>& through = job.request.queries[job.query_index].through;
+  if (limit == 0) {
+    page.through_index = page.after_index;
+    page.is_truncated = true;
+    return;
+  }
+  // The scan ends with a record that the page omits, which shows that the index before it is whole.
+  std::vector<ObjectRecord> records;
+  for (size_t scan_limit = limit + 1;; scan_limit *= 2) {
+    records = context_.store.ScanByIndex(page.group, page.after_index, scan_limit);
+    // PrefetchScan has visited the records too.
+    poll_cost_ +=
+        (2 * ScanBudget::kSeekCost) + (((2 * ScanBudget::kVisitCost) + ScanBudget::kCopyCost) * records.size());
+    page.is_truncated = records.size() == scan_limit;
+    if (!page.is_truncated || records.front().position.index != records.back().position.index) break;
+  }
+  if (page.is_truncated) page.through_index = records.back().position.index - 1;
+  LogIndex previous_index = page.after_index;
+  for (ObjectRecord& record : records) {
+    const LogIndex index = record.position.index;
+    const bool is_past_query = through && record.position > *through;
+    if (is_past_query || index > page.through_index || (job.reply_bytes >= kMaxReplyBytes && index != previous_index)) {
+      page.through_index = std::min(page.through_index, index - 1);
+      page.is_truncated = !is_past_query;
+      break;
+    }
+    previous_index = index;
+    if (!job.request.filter.Matches(record)) continue;
+    job.reply_bytes += EstimateSize(record);
+    page.records.push_back(std::move(record));
+  }
+  context_.counters.feed_records += page.records.size();
+}
+
+}  // namespace kaskade

@@ -1,0 +1,105 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "support/node/scripted_cluster.h"
+#include "wire/message_codec.h"
+
+namespace kaskade {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::vector<std::string> ListKeys(const FeedPage& page) {
+  std::vector<std::string> keys(page.records.size());
+  std::ranges::transform(page.records, keys.begin(), &ObjectRecord::key);
+  return keys;
+}
+
+class FeedTest : public testing::Test {
+ protected:
+  FeedPollReply Poll(NodeId node, FeedToken since = {}) {
+    cluster_.SendRequest(node, FeedPollRequest{.tag = 1, .since = since});
+    return cluster_.AwaitReply<FeedPollReply>(2 * ScriptedCluster::kNetworkDelay).value();
+  }
+
+  std::vector<FeedPage> ReadPages(NodeId node, FeedQuery query, uint32_t limit, FeedFilter filter = {}) {
+    cluster_.SendRequest(node, FeedPageRequest{1, {query}, limit, std::move(filter)});
+    return cluster_.AwaitReply<FeedPageReply>().value().pages;
+  }
+
+  ScriptedCluster cluster_;
+};
+
+TEST_F(FeedTest, PollOfAnUnchangedNodeIsSmallAndCausesNoSyncOrMessage) {
+  Put(cluster_, "a", "1");
+  cluster_.RunFor(10s);
+  const FeedPollReply first = Poll(0);
+  EXPECT_TRUE(first.is_snapshot);
+  EXPECT_TRUE(first.statuses.at(0).is_eligible);
+  const Sequence sequence = cluster_.GetStore(0).GetRequestedSequence();
+  size_t message_count = 0;
+  cluster_.SetEditor([&](const Message& /*message*/) { ++message_count; });
+  cluster_.RunFor(2s);
+  const FeedPollReply second = Poll(0, first.token);
+  EXPECT_THAT(second.statuses, IsEmpty());
+  EXPECT_LT(MeasureMessage(second), 32);
+  EXPECT_EQ(message_count, 1);
+  EXPECT_EQ(cluster_.GetStore(0).GetRequestedSequence(), sequence);
+}
+
+TEST_F(FeedTest, PrimaryPushesTheNewestRecordsAndAFollowerListsItsTail) {
+  const FeedPollReply primary = Poll(0);
+  const FeedPollReply follower = Poll(1);
+  for (const char* key : {"a", "b", "a"}) Put(cluster_, key, "1");
+  const FeedPage page = Poll(0, primary.token).pages.at(0);
+  EXPECT_THAT(ListKeys(page), ElementsAre("b", "a"));
+  EXPECT_EQ(page.after_index, primary.statuses.at(0).applied_index);
+  const FeedPollReply reply = Poll(1, follower.token);
+  EXPECT_THAT(reply.pages, IsEmpty());
+  EXPECT_THAT(reply.statuses.at(0).tail, ElementsAre(TailKey{page.through_index, "a"}));
+}
+
+TEST_F(FeedTest, LongTailRaisesTheRequiredIndex) {
+  cluster_.Crash(1);
+  cluster_.Isolate(2);
+  for (int index = 0; index < 300; ++index) cluster_.SendRequest(0, cluster_.MakePut(fmt::format("{}", index), "1"));
+  cluster_.RunFor(5ms);
+  const FeedStatus status = Poll(0).statuses.at(0);
+  EXPECT_EQ(status.last_index, status.applied_index + 300);
+  EXPECT_GT(status.required_index, status.applied_index);
+  EXPECT_EQ(status.required_index + status.tail.size(), status.last_index);
+}
+
+TEST_F(FeedTest, PageEndsAtTheLimitOrTheQueriedPositionAndOmitsFilteredRecords) {
+  for (const char* key : {"a/1", "b/1", "c/1", "a/2", "c/2"}) Put(cluster_, key, "1");
+  ASSERT_EQ(cluster_.Write(0, cluster_.MakeDelete("a/1")).result, StatusCode::kOk);
+  const FeedPage whole = ReadPages(0, {}, 100).at(0);
+  EXPECT_THAT(ListKeys(whole), ElementsAre("b/1", "c/1", "a/2", "c/2", "a/1"));
+  EXPECT_EQ(whole.through_index, whole.applied.index);
+  EXPECT_FALSE(whole.is_truncated);
+
+  const FeedPage truncated = ReadPages(0, {}, 2, {.prefixes = {"a/", "b/"}}).at(0);
+  EXPECT_THAT(ListKeys(truncated), ElementsAre("b/1"));
+  EXPECT_EQ(truncated.through_index, whole.records[1].position.index);
+  EXPECT_TRUE(truncated.is_truncated);
+
+  const FeedPage bounded = ReadPages(0, {.through = whole.records[2].position}, 100).at(0);
+  EXPECT_THAT(ListKeys(bounded), ElementsAre("b/1", "c/1", "a/2"));
+  EXPECT_FALSE(bounded.is_truncated);
+  EXPECT_THAT(ListKeys(ReadPages(0, {}, 100, {.prefixes = {"a/"}, .omits_tombstones = true}).at(0)),
+              ElementsAre("a/2"));
+}
+
+TEST_F(FeedTest, MemberWithoutAVoteOrWithRecordsPastItsLogGivesNoPage) {
+  Put(cluster_, "a", "1");
+  EXPECT_THAT(ReadPages(3, {}, 100), IsEmpty());
+  cluster_.GetStore(1).InstallRecord(0, {{cluster_.row().term.value(), 100}, EntryKind::kDelete, "a"}, false);
+  cluster_.StopGracefully(1);
+  cluster_.Restart(1);
+  cluster_.RunFor(1s);
+  EXPECT_THAT(ReadPages(1, {}, 100), IsEmpty());
+}
+
+}  // namespace
+}  // namespace kaskade
