@@ -17,6 +17,7 @@ bug, named after its symptom.
 - [A small first append](first-append.md)
 - [Client latency while groups move](membership-changes.md)
 - [A metadata-only third voter](third-voter.md)
+- [Who reads what before a past member is released](release-verification.md)
 - [A damaged payload in a log tail](damaged-tail.md)
 - [The baseline](baseline.md)
 - [The stall: what is in it, and what was taken out](stall.md)

@@ -71,6 +71,7 @@ constexpr Routes GetRoutes() {
                CatchUpSeriesRequest, TimeFloorNotice>) {
     return kNodeToNode;
   }
+  if (kIsOneOf<T, PayloadFloorNotice, VerificationRequest, VerificationReply>) return kNodeToNode;
   if (kIsOneOf<T, Offer, EpochRequest, EpochReply, HandoverRequest>) return kNodeToNode;
   if (kIsOneOf<T, TermRequestBatch>) return kNodeToMonitor;
   if (kIsOneOf<T, RowChangeBatch, BootRequest, NodeStatus, FailureReport, KnownNodes, WaitReport, CopyLagReport>)

@@ -31,6 +31,7 @@ void Group::HandleRow(const GroupRow& row) {
   const VoterSet old_voters = replica_.row().voters;
   replica_.MergeRow(row);
   former_copy_check_.reset();
+  AnnouncePayloadFloor(replica_);
   const bool is_new_term = replica_.row().term != old_term;
   if (primary_ && !is_new_term && replica_.row().voters != old_voters) primary_->replicator.HandleVoterSwap();
   if (primary_ && is_new_term && GetBallot(replica_.row().term) != 0) ++replica_.context.counters.depositions;
@@ -126,6 +127,13 @@ void Group::HandleMessage(const GroupHeader& header, Message& message) {
                         [&](BlobExpiry& expiry) {
                           if (primary_) primary_->writer.HandleBlobExpiry(expiry);
                         },
+                        [&](PayloadFloorNotice& notice) {
+                          if (primary_) primary_->membership.release_check().HandleNotice(notice);
+                        },
+                        [&](VerificationRequest& request) { copy_verifier_.HandleRequest(request); },
+                        [&](VerificationReply& reply) {
+                          if (primary_) primary_->membership.release_check().HandleReply(reply);
+                        },
                         [&](ReleaseRequest& request) {
                           if (primary_) AnswerCopyRelease(*primary_, request);
                           if (follower_) RecordFormerHolder(replica_, request);
@@ -171,6 +179,8 @@ bool Group::PrepareDeletion() {
 void Group::Sweep() {
   replica_.log.ExpireResults();
   fence_.Sweep(replica_);
+  copy_verifier_.Sweep();
+  AnnouncePayloadFloor(replica_);
   RequestCopyRelease(replica_);
   AnnounceFormerCopy(replica_);
   // Clients wait for a silent holder only once the map shows it as down, which needs the monitors and etcd.
@@ -193,6 +203,7 @@ TimePoint Group::Poll() {
     for (auto& [header, message] : std::exchange(deferred_messages_, {})) HandleMessage(header, message);
   }
   copy_reporter_.Poll();
+  copy_verifier_.Poll();
   TimePoint deadline = kNever;
   if (!replica_.HasHistory() && !adopter_.Poll(IsLineageKnownUnstarted(replica_))) deadline = replica_.now() + 1ms;
   if (former_copy_check_) deadline = std::min(deadline, former_copy_check_->Poll());

@@ -108,6 +108,7 @@ class Group {
   bool follower_may_answer_ = false;
   StagedBlobs staged_blobs_{replica_};
   CopyReporter copy_reporter_{replica_};
+  CopyVerifier copy_verifier_{replica_};
   LineageAdopter adopter_{replica_};
   std::vector<std::pair<GroupHeader, Message>> deferred_messages_;  // Catch-up requests; see Replica::RequireSync.
 };

@@ -32,13 +32,13 @@ struct BlobSource {
 
 // A read of the payloads of those records of `group` whose index is after `after_index`, through `through_index`.
 struct Verification {
-  bool IsDone() const { return finish_time != kNever; }
+  bool IsDone() const { return verified_index >= through_index; }
 
   GroupId group = 0;
   LogIndex after_index = 0;
   LogIndex through_index = 0;
-  bool is_urgent = false;          // A write waits for it, so it is not paced.
-  TimePoint finish_time = kNever;  // By then each payload was intact, missing or replaced.
+  bool is_urgent = false;                 // A write waits for it, so it is not paced.
+  LogIndex verified_index = after_index;  // Each payload through it was intact, missing or replaced.
 };
 
 // What a group needs from the node around it. No call re-enters the group.

@@ -53,8 +53,8 @@ struct GroupOptions {
   Duration request_hold_time = 1s;  // How long a request may wait for peering, a failover or a quorum.
   // Rule A: a voter's reply counts for an acknowledgement for this time. After it, the primary asks again.
   Duration confirmation_lifetime = 50ms;
-  // Past members are released at most this long after the primary has finished reading its payloads.
-  Duration verification_lifetime = 30s;
+  // Rule V: what a voter has read for the release of a past member counts until this long after its latest progress.
+  Duration verification_lifetime = 1h;
   bool starts_takeovers = true;      // Rule T. Without it, only the monitors replace a primary.
   Duration takeover_timeout = 50ms;  // A voter that expects a ballot asks the monitors for a term after this time.
   // The least distance from one ballot to the next. Tests raise it to reach high ballots in a few takeovers.

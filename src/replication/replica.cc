@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "replication/membership/release_check.h"
 
 namespace kaskade {
 
@@ -11,6 +12,7 @@ Replica::Replica(NodeContext& node_context, StoredGroup stored, GroupRow row)
     : context(node_context), group(stored.group), log(node_context, std::move(stored)), row_(std::move(row)) {
   const Term last_term = GetTerm(log.last());
   if (GetBallot(last_term) != 0 && !KASKADE_PLANTED_BUG("boot_ignores_log_term")) promised_term_ = last_term;
+  payload_floor = LoadPayloadFloor(context.store, group);
   // A write that began before the restart may still need such a blob.
   if (!context.store.ListUnusedBlobs(group).empty()) upload_time = now();
 }
@@ -79,6 +81,7 @@ void Replica::RepairTail(std::span<const LogEntry> entries) {
 }
 
 void Replica::RepairPayload(const ObjectRecord& record, const Bytes& payload) {
+  LowerPayloadFloor(*this, record.position.index);
   context.store.RepairPayload(group, record.key, record.position, payload);
   has_unsynced_repairs_ = true;
 }

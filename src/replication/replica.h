@@ -121,6 +121,7 @@ class Replica {
   TimePoint upload_time = TimePoint::min();    // Of the latest request for a blob that no write has used yet.
   bool may_have_copied_records = true;         // Rule C: past the commit index. See FindCopiedRecord.
   uint64_t time_floor_tag = 0;                 // Rule M: the highest tag of a TimeFloorNotice that was stored.
+  LogIndex payload_floor = 0;                  // See SetPayloadFloor.
   std::optional<Epoch> diverged_lineage;       // Set by MarkDiverged.
   // Rule C: the nodes that the row omits and that still hold a copy, with the time at which that knowledge expires.
   std::map<NodeId, TimePoint> former_holders;

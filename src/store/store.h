@@ -228,6 +228,8 @@ class Store {
   virtual uint64_t GetMissingCount(GroupId group) const = 0;
   // False until the store has checked, since it was opened, that the files of the group's payloads are whole.
   virtual bool IsAudited(GroupId /*group*/) const { return true; }
+  // Returns an index through which a recent pass of the scrub has read every payload of the group.
+  virtual LogIndex GetScrubbedIndex(GroupId /*group*/) const { return 0; }
 
   // Payloads. Ranges are clipped to the size, and bytes are verified. A payload that fails its checksum, here or in the
   // background scrub, yields kCorrupted, and one that cannot be read kUnavailable. Either becomes missing. The store

@@ -152,6 +152,26 @@ struct ReleaseReply {
   GroupHeader header;
 };
 
+// Rule V. A copy that is neither a voter nor a target holds no payload of a record through `index`.
+struct PayloadFloorNotice {
+  GroupHeader header;
+  LogIndex index = 0;
+};
+
+// Rule V. Asks a voter to read the payloads of its records after `after_index`, through the committed `through`.
+struct VerificationRequest {
+  GroupHeader header;
+  LogIndex after_index = 0;
+  LogPosition through;
+};
+
+// The sender has read the payloads of that range, and lacks none.
+struct VerificationReply {
+  GroupHeader header;
+  LogIndex after_index = 0;
+  LogIndex through_index = 0;
+};
+
 // Rule L. Asks a voter to reply once it holds the blob durably, and to copy it from `holders` if it does not.
 struct BlobRequest {
   GroupHeader header;

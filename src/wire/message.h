@@ -84,7 +84,9 @@ using MessageVariant = std::variant<
     // feed_messages.h
     FeedPollRequest, FeedPollReply, FeedPageRequest, FeedPageReply,
     // index_messages.h
-    IndexListRequest, IndexListReply, IndexStatusRequest, IndexStatusReply>;
+    IndexListRequest, IndexListReply, IndexStatusRequest, IndexStatusReply,
+    // group_messages.h
+    PayloadFloorNotice, VerificationRequest, VerificationReply>;
 
 // The types from this number on are unknown to release 0.2.0. The transport drops them for a peer that runs it, so a
 // sender that depends on their delivery waits for the cluster version that refuses such peers.

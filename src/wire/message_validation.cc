@@ -219,6 +219,8 @@ class Validator {
     }
   }
 
+  void CheckRules(const VerificationRequest& request) { RequireCounters(request.after_index, request.through.index); }
+
   void CheckRules(const CopyQuery& query) {
     RequireKeySize(query.key);
     RequireCounters(query.position.term, query.position.index);

@@ -41,6 +41,7 @@ class MemoryStore : public Store {
   void DropIncompleteBlobs();
 
   void SetBacklogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
+  void SetScrubbedIndex(LogIndex index) { scrubbed_index_ = index; }
   void SetSpaceState(SpaceState state) { space_state_ = state; }
   // `limit` applies once the store has taken `mutation_count` further mutations.
   void SetWriteLimit(WriteLimit limit, uint64_t mutation_count = 0);
@@ -78,6 +79,7 @@ class MemoryStore : public Store {
   Sequence RequestSync() override { return requested_sequence_ = image_.sequence; }
   Sequence GetDurableSequence() const override { return durable_image_.sequence; }
   bool IsBacklogged() const override { return is_backlogged_; }
+  LogIndex GetScrubbedIndex(GroupId /*group*/) const override { return scrubbed_index_; }
   SpaceState GetSpaceState() const override { return space_state_; }
   WriteLimit GetWriteLimit() const override;
   bool NeedsTombstonePurge() const override { return space_state_ != SpaceState::kNormal; }
@@ -164,6 +166,7 @@ class MemoryStore : public Store {
   std::set<uint64_t> loaded_key_hashes_;
 
   bool is_backlogged_ = false;
+  LogIndex scrubbed_index_ = 0;
   SpaceState space_state_ = SpaceState::kNormal;
   WriteLimit write_limit_ = WriteLimit::kNone;
   Sequence write_limit_sequence_ = 0;

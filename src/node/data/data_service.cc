@@ -368,6 +368,7 @@ class DataServiceImpl final : public DataService, private GroupHost {
     KASKADE_COVER("data service: delete a group");
     group.Poll();  // Answers its held requests.
     ClearSkipMark(group.replica());
+    EraseReleaseMarks(group.replica());
     SaveTermEnds(context_.store, group_id, {});
     EraseTimeFloor(context_.store, group_id);
     groups_.Remove(group_id);

@@ -8,6 +8,7 @@
 #include "objects/records/read.h"
 #include "replication/catch_up/skip_mark.h"
 #include "replication/log/divergence.h"
+#include "replication/membership/release_check.h"
 #include "store/salvaged_position.h"
 #include "store/time_floor.h"
 #include "store/unproven_versions.h"
@@ -94,6 +95,8 @@ CatchUp::CatchUp(Replica& replica, Member source, Incarnation source_incarnation
       source_(source),
       source_incarnation_(source_incarnation),
       urgent_(urgent),
+      is_new_stand_in_(replica.row().stand_in == replica.context.self.node && replica.log.last().index == 0 &&
+                       replica.context.store.ScanByIndex(replica.group, 0, 1).empty()),
       cursor_(replica.log.commit_index()),
       previous_applied_(cursor_) {
   ++replica_.context.counters.catch_ups;
@@ -396,6 +399,7 @@ void CatchUp::StartRebuild() {
     log.GiveUpPosition();
     replica_.ClearAcknowledgement();
   }
+  EraseReleaseMarks(replica_);
   cursor_ = previous_applied_ = rebuild_start_index_ = verify_only_index_ = 0;
   needs_rebuild_ = has_skipped_records_ = false;
   unlisted_records_.clear();
@@ -544,6 +548,7 @@ void CatchUp::Finish(GroupSnapshot snapshot) {
     log.InstallSnapshot(snapshot);
     if (was_rebuilding) EraseForkMark(replica_.context.store, replica_.group);
   }
+  if (is_new_stand_in_) SetPayloadFloor(replica_, snapshot.applied.index);
   ClearSkipMark(replica_);
   done_ = true;
   StopRunning();

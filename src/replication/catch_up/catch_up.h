@@ -81,6 +81,7 @@ class CatchUp {
   const Member source_;
   const Incarnation source_incarnation_;
   const bool urgent_;
+  const bool is_new_stand_in_;  // It has no record yet, and copies no payload.
   bool running_ = false;
   bool done_ = false;
   bool has_timed_out_ = false;

@@ -32,8 +32,9 @@ TimePoint PayloadVerifier::PollJobs() {
       start_time = pacer_.next_serve_time();
     }
     if (job.is_waiting) continue;
-    if (job.records.empty() && verification.after_index >= verification.through_index) {
-      verification.finish_time = now;
+    verification.verified_index = job.records.empty() ? std::min(verification.after_index, verification.through_index)
+                                                      : job.records.front().position.index - 1;
+    if (verification.IsDone()) {
       groups_.Wake(verification.group);
     } else if (now >= start_time) {
       job.is_waiting = true;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/instrumentation.h"
+
 namespace kaskade {
 namespace {
 
@@ -48,6 +50,9 @@ void AnswerCopyRelease(Primary& primary, const ReleaseRequest& request) {
   };
   RecordFormerHolder(primary.replica, request);  // It ignores the confirmation while a relayed download reads its copy.
   if (!may_release()) return;
+  if (!KASKADE_PLANTED_BUG("release_former_copy_unread") &&
+      !primary.membership.release_check().VerifyPayloadsOf(request.header.sender.node))
+    return;
   primary.read_barriers.Add(0, /*confirm_term=*/true,
                             [&replica = primary.replica, may_release, sender = request.header.sender,
                              incarnation = request.header.sender_incarnation](bool is_confirmed) {

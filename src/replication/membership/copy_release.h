@@ -23,7 +23,8 @@ void AnnounceFormerCopy(const Replica& replica);
 // Makes the sender of `request` a source of payloads for some sweeps.
 void RecordFormerHolder(Replica& replica, const ReleaseRequest& request);
 
-// Confirms once a pair of voters has answered after `request`, if the row omits its sender and all voters are complete.
+// Confirms once a pair of voters has answered after `request`, if the row omits its sender, all voters are complete,
+// and the ReleaseCheck has passed.
 void AnswerCopyRelease(Primary& primary, const ReleaseRequest& request);
 
 }  // namespace kaskade

@@ -10,13 +10,10 @@
 namespace kaskade {
 
 Membership::Membership(Replica& replica, Replicator& replicator)
-    : replica_(replica), replicator_(replicator), adopted_commit_index_(replica.log.commit_index()) {
-  if (replica.row().stand_in != kNoNode) stand_in_ = {replica.row().stand_in, 0};
-}
+    : replica_(replica), replicator_(replicator), adopted_commit_index_(replica.log.commit_index()) {}
 
 void Membership::HandleRowChange() {
   added_voters_.clear();
-  verification_.reset();
   aborting_ = false;
   is_row_new_ = true;
   next_request_time_ = {};
@@ -38,7 +35,6 @@ TimePoint Membership::TrackCommits() {
 TimePoint Membership::PollVoters() {
   const GroupRow& row = replica_.row();
   const bool is_row_new = std::exchange(is_row_new_, false);
-  if (row.stand_in != kNoNode || stand_in_) TrackStandIn();
   // Rule T: the row of a ballot changes only once the monitors have appointed its primary.
   if (GetBallot(row.term) != 0 && !KASKADE_PLANTED_BUG("change_voters_in_ballot")) return kNever;
   if (replica_.pending_voters().empty()) {
@@ -46,7 +42,7 @@ TimePoint Membership::PollVoters() {
     if (voters == row.voters) {
       if (row.past_members.empty() || !AreVotersTheTargets()) return kNever;
       if (!AreVotersComplete() && !KASKADE_PLANTED_BUG("release_past_members_early")) return kNever;
-      if (!KASKADE_PLANTED_BUG("release_past_members_unread") && !HasVerifiedPayloads()) return kNever;
+      if (!KASKADE_PLANTED_BUG("release_past_members_unread") && !VerifyPayloadsOfPastMembers()) return kNever;
       KASKADE_COVER("membership: release past members");
       return SendRequest({.group = replica_.group, .row_version = row.version, .clear_past_members = true});
     }
@@ -238,41 +234,16 @@ bool Membership::AreVotersComplete() const {
   return replicator_.IsOwnCopyComplete() && std::ranges::all_of(replicator_.members(), is_complete);
 }
 
-// A stand-in pulls payloads only while fewer than 2 targets are live voters. Otherwise it holds only later writes.
-void Membership::TrackStandIn() {
+// A member that is down deletes nothing now. AnswerCopyRelease verifies its payloads if it returns.
+bool Membership::VerifyPayloadsOfPastMembers() {
   const GroupRow& row = replica_.row();
-  const ClusterMap& map = replica_.context.map;
-  const auto is_live_target = [&](Member voter) { return map.IsLive(voter) && Contains(row.targets, voter.node); };
-  if (row.stand_in != kNoNode && (!stand_in_ || stand_in_->node != row.stand_in)) {
-    const bool is_empty =
-        !map.IsVoter(row, row.stand_in) && std::ranges::count(row.past_members, row.stand_in, &Member::node) == 0;
-    stand_in_ = {row.stand_in, is_empty ? replica_.log.base().index : 0};
+  bool is_verified = true;
+  for (const Member past : row.past_members) {
+    // The release of an earlier store of a voter's node deletes no copy.
+    if (replica_.context.map.GetNode(past.node).up && std::ranges::count(row.voters, past.node, &Member::node) == 0)
+      is_verified &= release_check_.VerifyPayloadsOf(past.node);
   }
-  if (!IsQuorum(std::ranges::count_if(row.voters, is_live_target)) || Contains(row.targets, stand_in_->node)) {
-    stand_in_->absent_through_index = 0;
-  }
-  if (!NamesNode(row, stand_in_->node)) stand_in_.reset();
-}
-
-// A missing count says nothing about payloads that nobody has read. Damage that this finds joins the missing set, which
-// delays the release until it is repaired, if necessary from a past member.
-bool Membership::HasVerifiedPayloads() {
-  // The release of an earlier store of a voter's node deletes no copy.
-  const GroupRow& row = replica_.row();
-  if (std::ranges::all_of(row.past_members,
-                          [&](Member past) { return std::ranges::count(row.voters, past.node, &Member::node) != 0; }))
-    return true;
-  const bool has_expired = verification_ && verification_->IsDone() &&
-                           replica_.now() > verification_->finish_time + replica_.options().verification_lifetime;
-  if (!verification_ || has_expired) {
-    const std::vector<Member>& past_members = replica_.row().past_members;
-    const bool is_stand_in = stand_in_ && past_members.size() == 1 && past_members[0].node == stand_in_->node;
-    verification_ =
-        replica_.context.host.VerifyPayloads({.group = replica_.group,
-                                              .after_index = is_stand_in ? stand_in_->absent_through_index : 0,
-                                              .through_index = replica_.log.commit_index()});
-  }
-  return verification_->IsDone();
+  return is_verified;
 }
 
 TimePoint Membership::SendRequest(const RowChangeRequest& request) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/log/replicator.h"
+#include "replication/membership/release_check.h"
 #include "replication/replica.h"
 
 namespace kaskade {
@@ -21,16 +22,12 @@ class Membership {
   GroupHealth GetHealth() const;
   // Whether the voters are the targets, and each has a complete copy.
   bool AreTargetsComplete() const { return AreVotersTheTargets() && AreVotersComplete(); }
+  ReleaseCheck& release_check() { return release_check_; }
 
  private:
   struct AddedVoter {
     Member member;
     Incarnation incarnation = 0;
-  };
-
-  struct StandIn {
-    NodeId node = kNoNode;
-    LogIndex absent_through_index = 0;  // It holds no payload of a record through this index.
   };
 
   TimePoint PollVoters();
@@ -47,9 +44,7 @@ class Membership {
   bool IsReadyToSwap() const;
   bool AreVotersTheTargets() const;
   bool AreVotersComplete() const;
-  void TrackStandIn();
-  // Whether this member has just read its copies of all that past members may hold. Starts to read them if not.
-  bool HasVerifiedPayloads();
+  bool VerifyPayloadsOfPastMembers();
   TimePoint SendRequest(const RowChangeRequest& request);
 
   Replica& replica_;
@@ -57,8 +52,7 @@ class Membership {
   const LogIndex adopted_commit_index_;
   LogIndex barrier_index_ = 0;
   std::vector<AddedVoter> added_voters_;
-  std::shared_ptr<Verification> verification_;  // Before the release of past members.
-  std::optional<StandIn> stand_in_;             // The latest, as long as the row names it.
+  ReleaseCheck release_check_{replica_};
   bool aborting_ = false;
   bool is_row_new_ = false;  // The monitors have changed it since the last Poll.
   LogIndex tracked_commit_index_ = 0;

@@ -27,12 +27,23 @@ TEST(VoterChangeTest, KeepsAFollowingVoterWhileAnotherIsSilentButUp) {
   EXPECT_TRUE(Contains(cluster.row().voters, Member{3, 1}));
 }
 
-// The parameter says whether the payload is a blob.
-class PastMemberTest : public testing::TestWithParam<bool> {};
+void UpgradeServers(ScriptedCluster& cluster) {
+  cluster.CommitEpoch([](ClusterMap& map) { map.settings.SetVersion(ClusterVersion::kUpgradedServers); });
+}
+
+uint64_t CountVerifiedBytes(ScriptedCluster& cluster, std::initializer_list<NodeId> nodes = {0, 1, 2, 3}) {
+  uint64_t byte_count = 0;
+  for (const NodeId node : nodes) byte_count += cluster.GetCounter(node, "verified_payload_bytes");
+  return byte_count;
+}
+
+// The parameters say whether the payload is a blob, and whether the servers are upgraded.
+class PastMemberTest : public testing::TestWithParam<std::tuple<bool, bool>> {};
 
 TEST_P(PastMemberTest, SuppliesAPayloadThatIsDamagedOnEveryVoter) {
   ScriptedCluster cluster;
-  WriteObject(cluster, GetParam());
+  if (std::get<1>(GetParam())) UpgradeServers(cluster);
+  WriteObject(cluster, std::get<0>(GetParam()));
   // Node 3 copies the payload before it becomes a voter.
   cluster.SetExtraDelay(
       [](const Message& message) -> Duration { return std::holds_alternative<RowChangeBatch>(message) ? 100ms : 0ms; });
@@ -44,7 +55,76 @@ TEST_P(PastMemberTest, SuppliesAPayloadThatIsDamagedOnEveryVoter) {
   EXPECT_EQ(cluster.Read(0, "key"), kBlobValue);
 }
 
-INSTANTIATE_TEST_SUITE_P(Payloads, PastMemberTest, testing::Bool());
+TEST_P(PastMemberTest, SuppliesItOnItsReturnIfItWasDownAtItsRelease) {
+  ScriptedCluster cluster;
+  if (std::get<1>(GetParam())) UpgradeServers(cluster);
+  WriteObject(cluster, std::get<0>(GetParam()));
+  Put(cluster, "other", "value");
+  cluster.RunFor(100ms);
+  cluster.Crash(2);
+  cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].targets = {0, 1, 3}; });
+  cluster.RunFor(3s);
+  ASSERT_TRUE(cluster.row().past_members.empty());
+  EXPECT_EQ(CountVerifiedBytes(cluster, {0, 1, 3}), 0);
+  for (const NodeId node : {0, 1, 3}) ASSERT_TRUE(cluster.GetStore(node).CorruptPayload(0, "key"));
+  cluster.Restart(2);
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.Read(0, "key"), kBlobValue);
+  EXPECT_FALSE(cluster.GetStore(2).Lookup(0, "key"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Payloads, PastMemberTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+// Node 3 is a past member, and one read of the group takes 10 s.
+class VerificationProgressTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kObjectCount = 100;
+  static constexpr uint64_t kObjectSize = 100'000;
+
+  VerificationProgressTest() {
+    UpgradeServers(cluster_);
+    for (size_t index = 0; index < kObjectCount; ++index)
+      Put(cluster_, std::to_string(index), std::string(kObjectSize, 'x'));
+  }
+
+  void AddPastMember() {
+    cluster_.CommitEpoch([](ClusterMap& map) {
+      map.settings.recovery_bytes_per_s = 1'000'000;
+      map.groups[0].past_members = {map.GetMember(3)};
+    });
+  }
+
+  ScriptedCluster cluster_{{.recovery_batch_objects = 1}};
+};
+
+TEST_F(VerificationProgressTest, OutlivesTerms) {
+  AddPastMember();
+  for (NodeId round = 1; round <= 12; ++round) {
+    cluster_.RunFor(1s);
+    cluster_.Appoint(round % 3);
+  }
+  EXPECT_TRUE(cluster_.row().past_members.empty());
+  EXPECT_LE(CountVerifiedBytes(cluster_), kObjectCount * kObjectSize * 11 / 10);
+  EXPECT_GE(CountVerifiedBytes(cluster_), kObjectCount * kObjectSize);
+}
+
+TEST_F(VerificationProgressTest, OutlivesARestart) {
+  AddPastMember();
+  cluster_.RunFor(8s);
+  cluster_.Crash(2);
+  cluster_.Restart(2);
+  cluster_.RunFor(6s);
+  EXPECT_TRUE(cluster_.row().past_members.empty());
+  EXPECT_GE(CountVerifiedBytes(cluster_), kObjectCount * kObjectSize / 10);
+}
+
+TEST_F(VerificationProgressTest, StartsAfterTheScrubbedRecords) {
+  cluster_.GetStore(0).SetScrubbedIndex(cluster_.GetStore(0).Lookup(0, "89")->record.position.index);
+  AddPastMember();
+  cluster_.RunFor(3s);
+  EXPECT_TRUE(cluster_.row().past_members.empty());
+  EXPECT_EQ(CountVerifiedBytes(cluster_), 10 * kObjectSize);
+}
 
 TEST(PastMemberReadingTest, ObeysTheRecoveryLimitAndReadsEachPayloadOnce) {
   constexpr size_t kObjectCount = 20;
@@ -66,6 +146,7 @@ TEST(PastMemberReadingTest, ObeysTheRecoveryLimitAndReadsEachPayloadOnce) {
 
 TEST(PastMemberReadingTest, CoversOnlyTheWritesThatAStandInHasTaken) {
   ScriptedCluster cluster;
+  UpgradeServers(cluster);
   Put(cluster, "old", std::string(1000, 'x'));
   cluster.RunFor(1s);
   cluster.Crash(2);
@@ -77,12 +158,13 @@ TEST(PastMemberReadingTest, CoversOnlyTheWritesThatAStandInHasTaken) {
   Put(cluster, "new", "value");
   // The monitor does this when node 2 becomes a voter again.
   cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].past_members.clear(); });
+  cluster.Appoint(1);
   cluster.Restart(2);
   cluster.RunFor(1s);
   cluster.CommitEpoch([](ClusterMap& map) { map.groups[0].stand_in = kNoNode; });
   cluster.RunFor(1s);
   EXPECT_TRUE(cluster.row().past_members.empty());
-  EXPECT_EQ(cluster.GetCounter(0, "verified_payload_bytes"), 5);
+  EXPECT_EQ(CountVerifiedBytes(cluster), 5);
 }
 
 // The parameter says whether node 2 misses a put while it is evicted.

@@ -127,6 +127,20 @@ TEST_F(DamageTest, ScrubFindsEveryDamagedPayloadWithoutReads) {
   EXPECT_FALSE(ReopenReportsLoss());
 }
 
+TEST_F(DamageTest, FinishedScrubCoversTheRecordsOfItsStartAcrossARestart) {
+  Reopen();
+  WriteSyncedPuts(1, 8);
+  EXPECT_EQ(store_->GetScrubbedIndex(0), 0);
+  store_.SkipTime(options_.scrub_interval);
+  ASSERT_TRUE(store_.WaitUntil([&] { return store_->GetScrubbedIndex(0) != 0; }));
+  WriteSyncedPuts(9, 10);
+  Reopen();
+  EXPECT_EQ(store_->GetScrubbedIndex(0), 8);
+  options_.scrub_period = 1ms;
+  Reopen();
+  EXPECT_TRUE(store_.WaitUntil([&] { return store_->GetScrubbedIndex(0) == 0; }));
+}
+
 TEST_F(DamageTest, ScrubOfIdleStoreContinuesAfterRestarts) {
   options_.scrub_interval = 1s;
   options_.scrub_bytes_per_second = 1 << 20;  // A pass takes 40 s.

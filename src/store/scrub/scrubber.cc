@@ -88,6 +88,7 @@ TimePoint Scrubber::Poll(TimePoint now) {
     next_count_time_ = now;
     AdvanceToNextGroup(0);
     if (state_.scrub_cursor.instance == 0) return now + context.options.scrub_interval;
+    coverage_.StartPass(state_);
     required_generation_ = state_.totals.active_generation - 1;
     if (state_.totals.change_count != 0) {
       ++required_generation_;
@@ -111,14 +112,19 @@ TimePoint Scrubber::Poll(TimePoint now) {
 void Scrubber::LoadCursor() {
   const auto file = File::Open(state_.context.layout.scrub_cursor());
   if (!file.ok()) return;
-  if (const auto block = ReadSealedBlock(**file, 0, kCursorFileBytes); block.ok())
-    Decoder(*block).Read(state_.scrub_cursor);
+  const auto block = ReadSealedBlock(**file, 0, std::max<size_t>((*file)->GetSize(), kCursorFileBytes));
+  if (!block.ok()) return;
+  Decoder decoder(*block);
+  decoder.Read(state_.scrub_cursor);
+  decoder.Read(coverage_);
 }
 
 // An idle store writes no checkpoint. If this write fails, a start only repeats a part of the pass.
 void Scrubber::SaveCursor() {
   StoreContext& context = state_.context;
-  context.maintenance.Submit([&context, block = SealBlock(Encode(state_.scrub_cursor), kCursorFileBytes)] {
+  const std::string content = Encode(state_.scrub_cursor) + Encode(coverage_);
+  const size_t block_size = ((content.size() + sizeof(uint32_t)) / kCursorFileBytes + 1) * kCursorFileBytes;
+  context.maintenance.Submit([&context, block = SealBlock(content, block_size)] {
     const auto file = context.file_system.CreateFile(context.layout.scrub_cursor());
     if (file.ok()) std::ignore = context.file_system.WriteBytes(**file, 0, block);
   });
@@ -174,6 +180,7 @@ void Scrubber::FinishStep(TimePoint start_time, const StepResult& result) {
   state_.scrub_cursor = result.cursor;
   GroupStorage* group = state_.FindInstance(result.cursor.instance);
   if (group == nullptr || result.group_finished) AdvanceToNextGroup(result.cursor.instance);
+  if (state_.scrub_cursor.instance == 0) coverage_.FinishPass();
   SaveCursor();
   if (group == nullptr) return;
   // What this pass finds is no reason for another pass.

@@ -5,6 +5,7 @@
 #include "store/blob/blob_store.h"
 #include "store/disk/store_state.h"
 #include "store/index/checkpointer.h"
+#include "store/scrub/scrub_coverage.h"
 
 namespace kaskade {
 
@@ -26,6 +27,9 @@ class Scrubber {
   void LoadCursor();
   // Starts the next step if it is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
+  LogIndex GetScrubbedIndex(GroupId group) const {
+    return coverage_.GetScrubbedIndex(state_, group, ReadSystemClock().unix_us);
+  }
 
  private:
   struct StepResult;
@@ -42,6 +46,7 @@ class Scrubber {
   StoreState& state_;
   Checkpointer& checkpointer_;
   BlobStore& blobs_;
+  ScrubCoverage coverage_;
   bool running_ = false;
   bool follows_damage_ = false;  // The current pass.
   uint64_t total_bytes_ = 0;     // The most that the store has held during the current pass.
