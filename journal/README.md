@@ -14,6 +14,7 @@ bug, named after its symptom.
 - [Two copies at the acknowledgement](acknowledgement.md)
 - [Reads: pairs, confirmations and leases](reads.md)
 - [Duplicate detection: timestamps instead of a commit index](duplicates.md)
+- [Batch entries and routed keys](batch-entries.md)
 - [A small first append](first-append.md)
 - [Client latency while groups move](membership-changes.md)
 - [A metadata-only third voter](third-voter.md)

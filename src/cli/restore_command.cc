@@ -8,28 +8,12 @@
 namespace kaskade {
 namespace {
 
-// Like MakeRetainedKey, without the map. A listing of the prefix would need every group.
-Result<std::string> FindRetainedKey(Client& client, const ObjectInfo& current) {
-  const auto locate_key = [&](const std::string& key) {
-    return WaitForCallback<Result<KeyLocation>>([&](auto done) { client.Locate(key, done); });
-  };
-  const Result<KeyLocation> expected = locate_key(current.key);
-  KASKADE_RETURN_IF_ERROR(expected.status());
-  const std::string prefix = MakeRetainedKeyPrefix(current.key, current.version);
-  for (uint64_t suffix = 0;; ++suffix) {
-    std::string candidate = prefix + std::to_string(suffix);
-    const Result<KeyLocation> location = locate_key(candidate);
-    KASKADE_RETURN_IF_ERROR(location.status());
-    if (location->group == expected->group) return candidate;
-  }
-}
-
 Result<ObjectInfo> FindRetainedValue(Client& client, const ObjectInfo& current) {
-  const Result<std::string> key = FindRetainedKey(client, current);
-  KASKADE_RETURN_IF_ERROR(key.status());
-  auto retained = WaitForCallback<Result<ObjectInfo>>([&](auto done) { client.Head(*key, done); });
-  if (retained.ok()) retained->key = *key;
-  if (retained.code() != StatusCode::kNotFound) return retained;
+  const ListOptions options{
+      .prefix = MakeRetainedKeyPrefix(current.key, current.version), .limit = 1, .hash = GetKeyHash(current.key)};
+  const auto page = WaitForCallback<Result<ListPage>>([&](auto done) { client.List(options, done); });
+  KASKADE_RETURN_IF_ERROR(page.status());
+  if (!page->objects.empty()) return page->objects.front();
   return MakeError(StatusCode::kConditionFailed, "no value is retained for the current version, {}",
                    FormatVersion(current.version));
 }

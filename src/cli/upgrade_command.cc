@@ -7,6 +7,8 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "cli/admin_command.h"
+#include "kaskade/blocking.h"
+#include "kaskade/client.h"
 #include "wire/admin_json.h"
 #include "wire/names.h"
 
@@ -53,7 +55,25 @@ std::string FormatSurvey(const ClientSurvey& survey) {
   return text + "\nCluster version 3 refuses all programs of that release, also those that connect later.";
 }
 
-Status FinishUpgrade(const AdminSession& session, bool is_confirmed) {
+// Version 3 routes these keys by their last bytes, and so would look for them in other groups.
+Status CheckReservedPrefixes(const CommandLine& command_line, Duration timeout) {
+  const Result<std::unique_ptr<Client>> client =
+      Client::Open(*command_line.GetConfigPath(), {.timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)});
+  KASKADE_RETURN_IF_ERROR(client.status());
+  for (const std::string_view prefix : {kRoutedKeyPrefix, kGroupLocalKeyPrefix}) {
+    const auto page = WaitForCallback<Result<ListPage>>(
+        [&](auto done) { (*client)->List({.prefix = std::string(prefix), .limit = 1}, done); });
+    if (!page.ok()) return page.status().AddContext("checking that the reserved key prefixes are unused");
+    if (page->objects.empty()) continue;
+    return MakeError(
+        StatusCode::kConditionFailed,
+        "the key {} has the prefix {}, which cluster version 3 reserves; move all such objects to other keys",
+        EscapeText(page->objects.front().key), EscapeText(prefix));
+  }
+  return {};
+}
+
+Status FinishUpgrade(const CommandLine& command_line, const AdminSession& session, bool is_confirmed) {
   KASKADE_RETURN_IF_ERROR(session.GetMap().status());
   const Result<json> status = session.CallMonitor({{"command", "status"}});
   KASKADE_RETURN_IF_ERROR(status.status());
@@ -69,6 +89,7 @@ Status FinishUpgrade(const AdminSession& session, bool is_confirmed) {
       fmt::print(stderr, "This cannot be undone. ");
       KASKADE_RETURN_IF_ERROR(AskForConfirmation("finish"));
     }
+    KASKADE_RETURN_IF_ERROR(CheckReservedPrefixes(command_line, session.timeout));
     KASKADE_RETURN_IF_ERROR(session.CallMonitor({{"command", "finish-upgrade"}}).status());
     for (const auto& [host, instances] : survey.instances_by_host) {
       result["refused_clients"].push_back({{"host", host}, {"count", instances.size()}});
@@ -106,7 +127,9 @@ void AddUpgradeCommand(CommandLine& command_line) {
   auto is_confirmed = std::make_shared<bool>();
   AddAdminCommand(command_line, "finish-upgrade",
                   "Raise the cluster version to 3, which refuses the clients and gateways of release 0.2.0",
-                  [is_confirmed](const AdminSession& session) { return FinishUpgrade(session, *is_confirmed); })
+                  [&command_line, is_confirmed](const AdminSession& session) {
+                    return FinishUpgrade(command_line, session, *is_confirmed);
+                  })
       .add_flag("--yes", *is_confirmed, "Do not ask for confirmation");
 }
 

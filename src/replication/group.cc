@@ -163,10 +163,12 @@ void Group::AwaitReadBarrier(std::string_view prefix, ReadBarriers::Callback don
   // Full disks may never commit the writes of other keys.
   const GroupLog& log = replica_.log;
   LogIndex index = log.last().index;
-  const auto is_listed = [&](const ObjectRecord& record) {
-    return record.ChangesKey() && record.key.starts_with(prefix);
+  const auto is_listed = [&](const LogEntry& entry) {
+    bool has_prefix = false;
+    entry.VisitChanges([&](const ObjectRecord& record) { has_prefix |= record.key.starts_with(prefix); });
+    return has_prefix;
   };
-  while (index > log.commit_index() && !is_listed(log.GetEntry(index).record)) --index;
+  while (index > log.commit_index() && !is_listed(log.GetEntry(index))) --index;
   primary_->read_barriers.AddForListing(index, std::move(done));
 }
 

@@ -61,6 +61,12 @@ std::string_view FindGarbageKey(std::string_view key, std::string_view metadata)
   return is_valid ? garbage_key : std::string_view();
 }
 
+bool IsKeyHidden(const ClusterMap& map, std::string_view key, std::string_view prefix) {
+  if (IsRetainedKey(key)) return !IsRetainedKey(prefix);
+  return (IsGroupLocalKey(key) || (IsRoutedKey(key) && !prefix.starts_with(kRoutedKeyPrefix))) &&
+         map.HasVersion(ClusterVersion::kUpgradedClients);
+}
+
 bool UsesReservedNames(const WriteRequest& request) {
   return IsRoutedKey(request.key) || IsGroupLocalKey(request.key) ||
          IsRoutedKey(FindMetadataValue(request.metadata, kGarbageKeyMetadataName));

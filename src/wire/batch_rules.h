@@ -30,6 +30,9 @@ std::string_view FindMetadataValue(std::string_view metadata, std::string_view n
 // Returns the garbage key in the `metadata` of `key`. It is empty if there is no valid one.
 std::string_view FindGarbageKey(std::string_view key, std::string_view metadata);
 
+// Whether a listing of `prefix` omits `key`, which starts with it, because the key is of a reserved kind.
+bool IsKeyHidden(const ClusterMap& map, std::string_view key, std::string_view prefix);
+
 // Whether `request` has a routed, a group-local or a garbage key.
 bool UsesReservedNames(const WriteRequest& request);
 

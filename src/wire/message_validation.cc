@@ -13,7 +13,7 @@
 namespace kaskade {
 namespace {
 
-constexpr size_t kMaxPageRecordCount = 1024;
+constexpr size_t kMaxPageRecordCount = 1024 + kMaxEntrySideRecordCount;  // A page finishes its last index.
 
 // Collects the first violation. Each CheckRules covers one struct, without the structs that it contains.
 class Validator {
@@ -210,11 +210,11 @@ class Validator {
 
   void CheckRules(const CatchUpReply& page) {
     RequireCounters(page.after_index);
-    Require(page.records.size() <= kMaxPageRecordCount, "a page exceeds 1024 records");
-    LogIndex previous_index = page.after_index;
+    Require(page.records.size() <= kMaxPageRecordCount, "a page exceeds 1041 records");
+    LogIndex previous_index = page.after_index + 1;
     for (const ObjectRecord& record : page.records) {
       Require(record.ChangesKey() && !record.key.empty(), "a page has a record that is no put or delete of a key");
-      Require(record.position.index > std::exchange(previous_index, record.position.index),
+      Require(record.position.index >= std::exchange(previous_index, record.position.index),
               "a page is not in index order");
     }
   }
@@ -227,7 +227,7 @@ class Validator {
   }
 
   void CheckRules(const PackedPayloads& payloads) {
-    Require(payloads.sizes.size() <= kMaxPageRecordCount, "a page exceeds 1024 payloads");
+    Require(payloads.sizes.size() <= kMaxPageRecordCount, "a page exceeds 1041 payloads");
   }
 
   void CheckRules(const RecoveryRequest& request) {

@@ -1,5 +1,6 @@
 #include "memory_store/memory_image.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -14,21 +15,24 @@ void MemoryGroup::AppendEntry(const LogEntry& entry) {
 }
 
 void MemoryGroup::ApplyEntry(const LogEntry& entry, bool missing, uint64_t location) {
-  KASKADE_CHECK(!tail.empty() && tail.front().record == entry.record);
+  KASKADE_CHECK(!tail.empty() && tail.front().record == entry.record &&
+                std::ranges::equal(tail.front().GetSideRecords(), entry.GetSideRecords()));
   const ObjectRecord& record = entry.record;
   snapshot.applied = record.position;
   if (entry.request != RequestId()) {
     snapshot.results.push_back({record.position, entry.request, entry.issued_unix_us, entry.result});
   }
   if (record.kind == EntryKind::kRefusal) DeleteBlobIfUnused(entry.request);
-  if (record.ChangesKey()) {
-    const MemoryObject* current = FindObject(record.key);
-    if (current == nullptr || current->stored.record.position.index < entry.index()) {
-      SetObject({{record, missing, location}, {tail.front().payload.value_or(Bytes())}});
-    } else if (record.blob) {
-      DeleteBlobIfUnused(*record.blob);
+  tail.front().VisitChanges([&](const ObjectRecord& change) {
+    const MemoryObject* current = FindObject(change.key);
+    if (current != nullptr && current->stored.record.position.index >= entry.index()) {
+      if (change.blob) DeleteBlobIfUnused(*change.blob);
+    } else if (change.key == record.key) {
+      SetObject({{change, missing, location}, {tail.front().payload.value_or(Bytes())}});
+    } else {
+      SetObject({{change}});
     }
-  }
+  });
   tail.pop_front();
 }
 

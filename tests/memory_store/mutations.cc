@@ -54,7 +54,7 @@ void MemoryStore::ApplyEntry(GroupId group, const LogEntry& entry) {
   const bool has_payload =
       record.blob ? HasCompleteBlob(group, *record.blob) : tail.front().payload.has_value() || record.size == 0;
   const bool missing = record.kind == EntryKind::kPut && !has_payload;
-  if (record.ChangesKey()) RetainPayload(group, record.key);
+  entry.VisitChanges([&](const ObjectRecord& change) { RetainPayload(group, change.key); });
   Mutate(group, [entry, missing, location = image_.sequence + 1](MemoryGroup& state) {
     state.ApplyEntry(entry, missing, location);
   });

@@ -29,7 +29,10 @@ std::vector<ObjectRecord> MemoryStore::ScanInIndexOrder(GroupId group, LogIndex 
     }
   }
   std::ranges::stable_sort(records, {}, [](const ObjectRecord& record) { return record.position.index; });
-  records.resize(std::min(records.size(), limit));
+  size_t count = std::min(records.size(), limit);
+  while (count != 0 && count < records.size() && records[count].position.index == records[count - 1].position.index)
+    ++count;
+  records.resize(count);
   return records;
 }
 

@@ -6,7 +6,6 @@
 #include "client/object_codec.h"
 #include "history/checker.h"
 #include "history/history_file.h"
-#include "map/retained_key.h"
 #include "simulation/describe.h"
 #include "wire/common_prefix.h"
 
@@ -35,9 +34,16 @@ Outcome ToOutcome(StatusCode code) {
 }  // namespace
 
 ClientHistory::ClientHistory(Cluster& cluster)
-    : cluster_(cluster), seen_values_(cluster.environment.scenario.key_count) {
+    : cluster_(cluster),
+      key_prefix_(std::string(cluster.environment.scenario.uses_batches ? kRoutedKeyPrefix : "") + "k"),
+      seen_values_(cluster.environment.scenario.key_count) {
+  const Scenario& scenario = cluster.environment.scenario;
   const uint32_t first_number = cluster.environment.random.DrawInteger(10, 60);
-  for (uint32_t key = 0; key < seen_values_.size(); ++key) keys_.push_back(fmt::format("k{}", first_number + key));
+  for (uint32_t key = 0; key < seen_values_.size(); ++key) {
+    const std::string name = fmt::format("k{}", first_number + key);
+    const uint64_t hash = HashKey(std::to_string(key % scenario.monitor.group_count), first_number);
+    keys_.push_back(scenario.uses_batches ? MakeRoutedKey(name, hash) : name);
+  }
 }
 
 ValueId ClientHistory::CreateValue(size_t size) {
@@ -55,8 +61,7 @@ Operation ClientHistory::StartOperation(Operation operation) {
   return operation;
 }
 
-void ClientHistory::FinishOperation(Operation operation, StatusCode code, Version version) {
-  operation.end_ns = ++tick_count_;
+void ClientHistory::AddOperation(Operation operation, StatusCode code, Version version) {
   operation.outcome = ToOutcome(code);
   KASKADE_TRACE(cluster_.environment, "DONE {} [{}] {} {}", keys_[operation.key], FormatOperation(operation),
                 DescribeStatusCode(code), Describe(version));
@@ -68,19 +73,34 @@ void ClientHistory::FinishOperation(Operation operation, StatusCode code, Versio
   }
 }
 
-void ClientHistory::FinishWrite(Operation operation, const Result<Version>& result) {
-  FinishOperation(operation, result.code(), result.ok() ? *result : Version());
+void ClientHistory::FinishWrite(Operation operation, const Result<Version>& result,
+                                std::span<const Operation> side_operations) {
+  operation.end_ns = ++tick_count_;
+  const Version version = result.ok() ? *result : Version();
+  BatchOperations batch{.writes = {operations_.size()}};
+  // A failed condition of the batch says nothing about the write's own.
+  AddOperation(operation, result.status().failed_condition() ? StatusCode::kCancelled : result.code(), version);
+  if (side_operations.empty()) return;
+  const bool may_have_effect = result.ok() || result.code() == StatusCode::kOutcomeUnknown;
+  for (Operation side_operation : side_operations) {
+    batch.writes.push_back(operations_.size());
+    if (side_operation.type == Operation::Type::kDelete) batch.blind_deletes.push_back(operations_.size());
+    side_operation.end_ns = operation.end_ns;
+    AddOperation(side_operation, may_have_effect ? result.code() : StatusCode::kCancelled, version);
+  }
+  batches_.push_back(std::move(batch));
 }
 
 void ClientHistory::FinishRead(Operation operation, const Result<ObjectInfo>& info) {
-  if (!info.ok()) return FinishOperation(operation, info.code(), {});
+  operation.end_ns = ++tick_count_;
+  if (!info.ok()) return AddOperation(operation, info.code(), {});
   operation.value = GetValueId(*info);
   const Bytes& payload = GetPayload(operation.value);
   if (info->key != keys_[operation.key] || info->size != payload.size() ||
       info->crc32c != ComputeCrc32c(payload.view())) {
     throw Failure("wrong data: the description of value {} of {} differs from its put", operation.value, info->key);
   }
-  FinishOperation(operation, StatusCode::kOk, info->version);
+  AddOperation(operation, StatusCode::kOk, info->version);
 }
 
 void ClientHistory::CheckData(const ObjectInfo& info, ByteRange range, std::string_view data) const {
@@ -124,7 +144,15 @@ void ClientHistory::ForgetLostKeys() {
 }
 
 void ClientHistory::Check(const Invariants& invariants) const {
-  const CheckReport report = CheckHistory(operations_, 1);
+  std::vector<Operation> operations = operations_;
+  // Rule X may keep a part of a batch.
+  std::vector<BatchOperations> batches;
+  for (const BatchOperations& batch : batches_) {
+    batches.push_back(batch);
+    if (IsLost(operations[batch.writes.front()].key)) batches.back().writes.clear();
+  }
+  ReduceBatches(operations, batches);
+  const CheckReport report = CheckHistory(operations, 1);
   if (!report.violations.empty()) throw Failure("not linearizable: {}", report.violations[0].description);
   CheckOutcomes(invariants);
 }
@@ -134,13 +162,14 @@ void ClientHistory::CheckOutcomes(const Invariants& invariants) const {
   std::map<std::string, std::set<Version>> unclaimed_deletes;
   for (GroupId group = 0; group < cluster_.GetMap().groups.size(); ++group) {
     for (const LogEntry& entry : invariants.GetLog(group).GetEntries()) {
-      const ObjectRecord& record = entry.record;
-      if (record.kind == EntryKind::kDelete) unclaimed_deletes[record.key].insert(record.position);
-      if (record.kind != EntryKind::kPut || IsRetainedKey(record.key)) continue;
-      const ValueId value = GetValueId(*MakeObjectInfo(record.key, record));
-      if (std::exchange(committed_versions.at(value), record.position) != Version()) {
-        throw Failure("exactly once: value {} is committed again as {}", value, Describe(entry));
-      }
+      entry.VisitChanges([&](const ObjectRecord& record) {
+        if (record.kind == EntryKind::kDelete) unclaimed_deletes[record.key].insert(record.position);
+        if (record.kind != EntryKind::kPut || !record.key.starts_with(key_prefix_)) return;
+        const ValueId value = GetValueId(*MakeObjectInfo(record.key, record));
+        if (std::exchange(committed_versions.at(value), record.position) != Version()) {
+          throw Failure("exactly once: value {} is committed again as {}", value, Describe(entry));
+        }
+      });
     }
   }
   std::vector<size_t> unknown_delete_counts(keys_.size());

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "history/batch_reduction.h"
 #include "history/operation.h"
 #include "kaskade/client.h"
 #include "simulation/cluster.h"
@@ -22,6 +23,8 @@ class ClientHistory {
   explicit ClientHistory(Cluster& cluster);
 
   const std::vector<std::string>& GetKeys() const { return keys_; }
+  // What all keys start with, before their number.
+  const std::string& GetKeyPrefix() const { return key_prefix_; }
   // In the order in which clients first saw them.
   const std::vector<SeenValue>& GetSeenValues(uint32_t key) const { return seen_values_[key]; }
 
@@ -32,7 +35,8 @@ class ClientHistory {
 
   // Returns `operation` with its start time.
   Operation StartOperation(Operation operation);
-  void FinishWrite(Operation operation, const Result<Version>& result);
+  // `side_operations` are the other writes of its batch.
+  void FinishWrite(Operation operation, const Result<Version>& result, std::span<const Operation> side_operations);
   // Checks `info` against the put that wrote it.
   void FinishRead(Operation operation, const Result<ObjectInfo>& info);
   // Checks that `data` is `range` of the value that `info` describes.
@@ -46,15 +50,18 @@ class ClientHistory {
   void Check(const Invariants& invariants) const;
 
  private:
-  void FinishOperation(Operation operation, StatusCode code, Version version);
+  // Requires: `operation` has its end.
+  void AddOperation(Operation operation, StatusCode code, Version version);
   void CheckOutcomes(const Invariants& invariants) const;
   bool IsLost(uint32_t key) const;
 
   Cluster& cluster_;
+  const std::string key_prefix_;
   std::vector<std::string> keys_;
   std::vector<Bytes> payloads_ = {Bytes()};  // By value ID.
   std::vector<std::vector<SeenValue>> seen_values_;
   std::vector<Operation> operations_;
+  std::vector<BatchOperations> batches_;
   std::vector<Version> versions_;  // Of each of `operations_` with outcome kOk.
   // Orders starts and ends exactly, also within one instant of simulated time.
   uint64_t tick_count_ = 0;

@@ -1,5 +1,6 @@
 #include "simulation/client_process.h"
 
+#include "simulation/batch_workload.h"
 #include "simulation/describe.h"
 
 namespace kaskade::simulation {
@@ -100,6 +101,13 @@ Condition ClientProcess::DrawCondition(Operation& operation) {
   return {Condition::Kind::kVersionEquals, expected.version};
 }
 
+PutOptions ClientProcess::DrawWriteOptions(Operation& operation, std::vector<Operation>& side_operations) {
+  PutOptions options{ClientHistory::MakeMetadata(operation.value), DrawCondition(operation)};
+  if (environment_.scenario.uses_batches && !is_verifier_)
+    options.batch = DrawBatch(environment_.random, history_, operation, options.metadata, side_operations);
+  return options;
+}
+
 ByteRange ClientProcess::DrawRange() {
   Random& random = environment_.random;
   if (is_verifier_ || random.DrawFlag(0.7)) return {};
@@ -115,22 +123,26 @@ void ClientProcess::StartPut(uint32_t key, bool is_streamed, DoneCallback done) 
   const size_t size = is_large ? random.DrawInteger(inline_limit + 1, 400) : random.DrawInteger(0, inline_limit);
   Operation operation =
       history_.StartOperation({.value = history_.CreateValue(size), .key = key, .type = Operation::Type::kPut});
-  PutOptions options{ClientHistory::MakeMetadata(operation.value), DrawCondition(operation)};
+  std::vector<Operation> side_operations;
+  PutOptions options = DrawWriteOptions(operation, side_operations);
   const std::string& name = history_.GetKeys()[key];
   if (is_streamed) {
-    return ContinueUpload(
-        transfers_.emplace_back(Transfer{operation, std::move(done), std::move(options), core_->StartUpload(name)}));
+    return ContinueUpload(transfers_.emplace_back(Transfer{.operation = operation,
+                                                           .done = std::move(done),
+                                                           .put_options = std::move(options),
+                                                           .upload = core_->StartUpload(name),
+                                                           .side_operations = std::move(side_operations)}));
   }
   core_->Put(name, history_.GetPayload(operation.value), std::move(options),
-             [this, operation, done = std::move(done)](const Result<Version>& result) {
-               history_.FinishWrite(operation, result);
+             [this, operation, side_operations, done = std::move(done)](const Result<Version>& result) {
+               history_.FinishWrite(operation, result, side_operations);
                done(result.status());
              });
 }
 
 void ClientProcess::ContinueUpload(Transfer& transfer) {
   const auto finish = [this, &transfer](const Result<Version>& result) {
-    history_.FinishWrite(transfer.operation, result);
+    history_.FinishWrite(transfer.operation, result, transfer.side_operations);
     FinishTransfer(transfer, result.status());
   };
   if (environment_.random.DrawFlag(0.02)) return finish(Status(StatusCode::kCancelled, "abandoned"));
@@ -151,10 +163,11 @@ void ClientProcess::FinishTransfer(Transfer& transfer, const Status& status) {
 
 void ClientProcess::StartDelete(uint32_t key, DoneCallback done) {
   Operation operation = history_.StartOperation({.key = key, .type = Operation::Type::kDelete});
-  const Condition condition = DrawCondition(operation);
-  core_->Delete(history_.GetKeys()[key], condition, {},
-                [this, operation, done = std::move(done)](const Result<Version>& result) {
-                  history_.FinishWrite(operation, result);
+  std::vector<Operation> side_operations;
+  PutOptions options = DrawWriteOptions(operation, side_operations);
+  core_->Delete(history_.GetKeys()[key], options.condition, std::move(options.batch),
+                [this, operation, side_operations, done = std::move(done)](const Result<Version>& result) {
+                  history_.FinishWrite(operation, result, side_operations);
                   done(result.status());
                 });
 }
@@ -204,12 +217,16 @@ void ClientProcess::StartHead(uint32_t key, DoneCallback done) {
 void ClientProcess::StartList(uint32_t key, DoneCallback done) {
   Random& random = environment_.random;
   const std::string& name = history_.GetKeys()[key];
-  const ListOptions options{.prefix = name.substr(0, random.DrawIndex(3)),
+  const size_t number_offset = history_.GetKeyPrefix().size();
+  // Batches write further routed keys, which the history lacks.
+  const size_t prefix_size =
+      environment_.scenario.uses_batches ? number_offset + random.DrawIndex(2) : random.DrawIndex(3);
+  const ListOptions options{.prefix = name.substr(0, prefix_size),
                             .start_after = random.DrawFlag(0.3) ? name : "",
                             .limit = random.DrawOneOf({1U, 2U, 3U, 1000U})};
   const Operation operation = history_.StartOperation({.type = Operation::Type::kHead});
   // Keys are "k" and a number, so a digit rolls up some of them.
-  const std::string delimiter = key % 2 == 0 ? "" : name.substr(1, 1);
+  const std::string delimiter = key % 2 == 0 ? "" : name.substr(number_offset, 1);
   core_->ListDelimited(options, delimiter, [=, this, done = std::move(done)](const Result<ListPage>& page) {
     history_.FinishList(operation, options, delimiter, page);
     done(page.status());

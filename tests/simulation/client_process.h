@@ -32,6 +32,7 @@ class ClientProcess final : public Process {
     ByteRange range;
     std::shared_ptr<Download> download;
     std::string data;
+    std::vector<Operation> side_operations;
   };
 
   Actor& CreateActor() override;
@@ -39,6 +40,7 @@ class ClientProcess final : public Process {
 
   void ScheduleRandomRequest();
   Condition DrawCondition(Operation& operation);
+  PutOptions DrawWriteOptions(Operation& operation, std::vector<Operation>& side_operations);
   ByteRange DrawRange();
   void StartPut(uint32_t key, bool is_streamed, DoneCallback done);
   void StartDelete(uint32_t key, DoneCallback done);

@@ -2,11 +2,24 @@
 
 #include <algorithm>
 
+#include "client/object_codec.h"
 #include "map/retained_key.h"
 #include "simulation/describe.h"
 #include "simulation/environment.h"
+#include "wire/batch_rules.h"
 
 namespace kaskade::simulation {
+namespace {
+
+std::string GetStoredKey(const std::string& key) {
+  return IsGroupLocalKey(key) ? key.substr(0, key.size() - kKeyHashSize) + std::string(kKeyHashSize, '\0') : key;
+}
+
+std::string GetMetadataValue(const ObjectRecord& record, const char* name) {
+  return (*MakeObjectInfo(record.key, record)).metadata[name];
+}
+
+}  // namespace
 
 void CommittedLog::Append(const LogEntry& entry, const WriteRequest* request) {
   const LogPosition last = GetLastPosition();
@@ -15,32 +28,83 @@ void CommittedLog::Append(const LogEntry& entry, const WriteRequest* request) {
   }
   const bool is_client_write = entry.record.ChangesKey() && !IsRetainedKey(entry.record.key);
   if (entry.record.kind == EntryKind::kPut && !is_client_write) CheckRetainedValue(entry.record);
-  const bool is_decided_by_state =
-      is_client_write || entry.result == StatusCode::kNotFound || entry.result == StatusCode::kConditionFailed;
+  const bool is_decided_by_state = is_client_write || entry.result == StatusCode::kNotFound ||
+                                   entry.result == StatusCode::kConditionFailed || ParseFailedCondition(entry.result);
   if (is_decided_by_state && request == nullptr) throw Failure("phantom write: no client sent {}", Describe(entry));
   if (is_client_write && !effective_requests_.insert(entry.request).second) {
     throw Failure("exactly once: the request of {} was already applied", Describe(entry));
   }
-  if (is_decided_by_state && entry.result != GetExpectedResult(*request)) {
-    throw Failure("wrong result: {} has result {}, expected {}", Describe(entry), DescribeStatusCode(entry.result),
-                  DescribeStatusCode(GetExpectedResult(*request)));
+  const StatusCode expected_result = is_decided_by_state ? GetExpectedResult(*request, entry.result) : entry.result;
+  if (entry.result != expected_result) {
+    throw Failure("wrong result: {} has result {}, expected {}", Describe(entry), static_cast<int>(entry.result),
+                  static_cast<int>(expected_result));
   }
-  const ObjectRecord& record = entries_.emplace_back(entry).record;
-  if (record.ChangesKey()) records_[record.key] = &record;
-  if (record.kind == EntryKind::kDelete) last_delete_indexes_[record.key] = entry.index();
+  if (is_client_write) CheckSideRecords(entry, *request);
+  entries_.emplace_back(entry).VisitChanges([this](const ObjectRecord& record) {
+    records_[record.key] = &record;
+    if (record.kind == EntryKind::kDelete) last_delete_indexes_[record.key] = record.position.index;
+  });
+}
+
+void CommittedLog::CheckSideRecords(const LogEntry& entry, const WriteRequest& request) const {
+  std::map<std::string, std::pair<EntryKind, std::string>> expected{{request.key, {request.kind, request.metadata}}};
+  for (const SideWrite& write : request.batch ? request.batch->side_writes : std::vector<SideWrite>()) {
+    const bool appends_version = write.options.appends_version;
+    expected[appends_version ? AppendKeyVersion(write.key, entry.record.position) : GetStoredKey(write.key)] = {
+        write.kind, write.metadata};
+  }
+  std::set<std::string> garbage_keys;
+  const bool is_plain_put =
+      request.kind == EntryKind::kPut && request.condition.kind == Condition::Kind::kNone && !request.batch;
+  for (const auto& [key, record] : expected) {
+    const ObjectRecord* replaced = is_plain_put ? nullptr : FindRecord(key);
+    if (replaced != nullptr) garbage_keys.insert(GetMetadataValue(*replaced, kGarbageKeyMetadataName));
+  }
+  garbage_keys.erase("");
+  for (const auto& [key, record] : expected)
+    garbage_keys.erase(GetMetadataValue({.metadata = record.second}, kGarbageKeyMetadataName));
+  for (const std::string& key : garbage_keys) expected.try_emplace(key, EntryKind::kPut, "");
+
+  std::map<std::string, std::pair<EntryKind, std::string>> actual;
+  entry.VisitChanges([&](const ObjectRecord& record) { actual[record.key] = {record.kind, record.metadata}; });
+  if (actual != expected || actual.size() != 1 + entry.GetSideRecords().size())
+    throw Failure("wrong batch: {} should have {} records", Describe(entry), expected.size());
+}
+
+std::optional<bool> CommittedLog::EvaluateCondition(const KeyCondition& condition, const std::string& write_key) const {
+  using enum KeyCondition::Kind;
+  const ObjectRecord* record = FindRecord(GetStoredKey(condition.key.empty() ? write_key : condition.key));
+  const bool is_present = record != nullptr && record->kind == EntryKind::kPut;
+  if (!is_present && condition.or_absent) return true;
+  if (condition.kind == kUnchangedSince) {
+    if (record != nullptr && record->position > condition.version) return false;
+    return is_present ? std::optional(true) : std::nullopt;
+  }
+  if (!is_present) return condition.kind == kAbsent;
+  const std::string tag = GetMetadataValue(*record, kTagMetadataName);
+  return condition.kind == kPresent || (condition.kind == kVersionEquals && record->position == condition.version) ||
+         (condition.kind == kTagStartsWith && tag.starts_with(condition.tag)) ||
+         (condition.kind == kTagDoesNotStartWith && !tag.starts_with(condition.tag)) ||
+         (condition.kind == kTagAtMost && tag <= condition.tag);
 }
 
 void CommittedLog::CheckRetainedValue(const ObjectRecord& retained) const {
   const LogIndex lost_index = ParseRetainedKeyIndex(retained.key).value();
   const std::string& key = entries_.at(lost_index - 1).record.key;
   const bool is_earlier_value = std::ranges::any_of(entries_, [&](const LogEntry& entry) {
-    return entry.index() < lost_index && entry.record.key == key && entry.record.size == retained.size &&
-           entry.record.crc32c == retained.crc32c && entry.record.metadata == retained.metadata;
+    const ObjectRecord* record = entry.FindChange(key);
+    return entry.index() < lost_index && record != nullptr && record->size == retained.size &&
+           record->crc32c == retained.crc32c && record->metadata == retained.metadata;
   });
   if (!is_earlier_value) throw Failure("phantom write: {} retains no earlier value of {}", Describe(retained), key);
 }
 
-StatusCode CommittedLog::GetExpectedResult(const WriteRequest& request) const {
+StatusCode CommittedLog::GetExpectedResult(const WriteRequest& request, StatusCode actual_result) const {
+  for (size_t index = 0; request.batch && index < request.batch->conditions.size(); ++index) {
+    const StatusCode failure = MakeFailedConditionResult(index);
+    if (!EvaluateCondition(request.batch->conditions[index], request.key).value_or(actual_result != failure))
+      return failure;
+  }
   const ObjectRecord* current = FindRecord(request.key);
   const bool is_present = current != nullptr && current->kind == EntryKind::kPut;
   if (request.kind == EntryKind::kDelete && !is_present) return StatusCode::kNotFound;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -28,7 +29,10 @@ class CommittedLog {
 
  private:
   void CheckRetainedValue(const ObjectRecord& retained) const;
-  StatusCode GetExpectedResult(const WriteRequest& request) const;
+  StatusCode GetExpectedResult(const WriteRequest& request, StatusCode actual_result) const;
+  // Returns nothing if the outcome depends on which tombstones the primary has purged.
+  std::optional<bool> EvaluateCondition(const KeyCondition& condition, const std::string& write_key) const;
+  void CheckSideRecords(const LogEntry& entry, const WriteRequest& request) const;
 
   std::deque<LogEntry> entries_;
   std::map<std::string, const ObjectRecord*> records_;

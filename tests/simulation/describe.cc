@@ -7,6 +7,7 @@
 #include <boost/pfr/core.hpp>
 #include <ranges>
 
+#include "base/log.h"
 #include "simulation/scenario.h"
 
 namespace kaskade::simulation {
@@ -72,12 +73,14 @@ std::string Describe(LogPosition position) { return fmt::format("{}.{}", positio
 std::string Describe(const ObjectRecord& record) {
   constexpr std::array kKindNames = {"noop", "put", "delete", "refusal"};
   return fmt::format("{}:{}({}{})", Describe(record.position), kKindNames.at(static_cast<size_t>(record.kind)),
-                     record.key, record.blob ? ",blob " + DescribeValue(*record.blob) : "");
+                     EscapeText(record.key), record.blob ? ",blob " + DescribeValue(*record.blob) : "");
 }
 
 std::string Describe(const LogEntry& entry) {
-  if (entry.request == RequestId()) return Describe(entry.record);
-  return fmt::format("{}{}{}", Describe(entry.record), DescribeValue(entry.request),
+  std::string records = Describe(entry.record);
+  for (const ObjectRecord& record : entry.GetSideRecords()) records += "+" + Describe(record);
+  if (entry.request == RequestId()) return records;
+  return fmt::format("{}{}{}", records, DescribeValue(entry.request),
                      entry.record.HasInlinePayload() && !entry.payload ? "(no payload)" : "");
 }
 

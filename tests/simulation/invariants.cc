@@ -20,7 +20,8 @@ void Invariants::HandleApply(NodeId node, GroupId group, Epoch lineage, const Lo
   CommittedLog& log = logs_[group];
   if (entry.index() <= log.GetLastPosition().index) {
     const LogEntry& committed = log.GetEntries()[entry.index() - 1];
-    if (committed.record == entry.record && committed.request == entry.request && committed.result == entry.result)
+    if (committed.record == entry.record && std::ranges::equal(committed.GetSideRecords(), entry.GetSideRecords()) &&
+        committed.request == entry.request && committed.result == entry.result)
       return;
     throw Failure("divergence: n{} applies {} to G{}, but {} is committed", node, Describe(entry), group,
                   Describe(committed));
@@ -36,7 +37,8 @@ void Invariants::HandleInstallRecord(NodeId node, GroupId group, const ObjectRec
   if (group >= logs_.size()) return;  // A node's own record in a reserved group.
   KASKADE_TRACE(cluster_.environment, "n{} installs G{} {}", node, group, Describe(record));
   const LogEntry* committed = logs_[group].FindEntry(record.position);
-  if (IsLost(group) || (committed != nullptr && committed->record == record)) return;
+  const ObjectRecord* change = committed != nullptr ? committed->FindChange(record.key) : nullptr;
+  if (IsLost(group) || (change != nullptr && *change == record)) return;
   throw Failure("divergence: n{} installs {} in G{}, which is not committed", node, Describe(record), group);
 }
 
@@ -48,9 +50,23 @@ void Invariants::HandleInstallSnapshot(NodeId node, GroupId group, const GroupSn
     if (applied.node == node && applied.group == group && snapshot.applied.term + 1 == snapshot.lineage)
       applied.lineage = snapshot.lineage;
   }
-  if (IsLost(group) || snapshot.applied.index == 0 || logs_[group].FindEntry(snapshot.applied) != nullptr) return;
+  if (IsLost(group) || snapshot.applied.index == 0) return;
+  if (logs_[group].FindEntry(snapshot.applied) != nullptr) return CheckCopiedRecords(node, group, snapshot);
   throw Failure("divergence: n{} installs snapshot {} in G{}, which is not committed", node, Describe(snapshot.applied),
                 group);
+}
+
+void Invariants::CheckCopiedRecords(NodeId node, GroupId group, const GroupSnapshot& snapshot) const {
+  if (snapshot.lineage != 0 || node == cluster_.late_node) return;
+  const MemoryGroup* copy = cluster_.nodes[node].GetImage().FindGroup(group);
+  for (const auto& [key, record] : logs_[group].GetRecords()) {
+    if (record->position.index > snapshot.applied.index) continue;
+    const MemoryObject* object = copy != nullptr ? copy->FindObject(key) : nullptr;
+    const bool is_absent = object == nullptr || object->stored.record.kind == EntryKind::kDelete;
+    if (is_absent ? record->kind == EntryKind::kDelete : object->stored.record == *record) continue;
+    throw Failure("partial copy: n{} takes position {} of G{} without {}", node, Describe(snapshot.applied), group,
+                  Describe(*record));
+  }
 }
 
 void Invariants::HandleEventEnd() {
@@ -98,6 +114,9 @@ void Invariants::HandleWriteReply(const NodeProcess& primary, PeerId client, con
   const WriteRequest& request = requests_.at(requests_by_tag_.at({client, reply.header.tag}));
   if (client.role == Role::kNode) relay_acknowledgements_.emplace(request.request, reply.position);
   last_copies_.AddAcknowledgement(request.key, reply.position);
+  for (const SideWrite& write : request.batch ? request.batch->side_writes : std::vector<SideWrite>()) {
+    if (!IsGroupLocalKey(write.key)) last_copies_.AddAcknowledgement(write.key, reply.position);
+  }
   const GroupId group = request.header.group;
   const Epoch lineage = cluster_.GetMap().groups[group].lineage;
   if (reply.header.row_version.value() >= lineage && reply.position.term < lineage) {

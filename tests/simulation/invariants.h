@@ -56,6 +56,8 @@ class Invariants final : public StoreObserver {
   void HandleEpoch(const ClusterMap& previous, const MapDelta& delta);
   // Checks that no rack holds two voters or two targets of a row in `delta`, while the cluster has had 3 racks.
   void CheckRacks(const MapDelta& delta);
+  // Rules C and G: a copy that takes the position of `snapshot` has every record that is not replaced after it.
+  void CheckCopiedRecords(NodeId node, GroupId group, const GroupSnapshot& snapshot) const;
   void CheckEntryCopies(GroupId group, LogPosition position) const;
   void CheckPayloadCopies(GroupId group, const ObjectRecord& record) const;
   // Checks the payload of a put, and otherwise the entry. A destroyed disk counts only if `primary` has just received a

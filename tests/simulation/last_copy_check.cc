@@ -14,7 +14,10 @@ bool HoldsVersion(const MemoryImage& image, GroupId group, const ObjectRecord& r
   if (copy == nullptr) return false;
   const MemoryObject* object = copy->FindObject(record.key);
   return (object != nullptr && object->stored.record == record) ||
-         std::ranges::count(copy->tail, record, &LogEntry::record) != 0;
+         std::ranges::any_of(copy->tail, [&](const LogEntry& entry) {
+           const ObjectRecord* change = entry.FindChange(record.key);
+           return change != nullptr && *change == record;
+         });
 }
 
 // A blob that the quarantine has yet to copy must still be in its group.
@@ -33,9 +36,11 @@ bool HasQuarantined(const MemoryImage& image, GroupId group, const ObjectRecord&
 
 void LastCopyCheck::HandleApply(NodeId node, GroupId group, const LogEntry& entry) {
   const MemoryGroup* copy = cluster_.nodes[node].GetImage().FindGroup(group);
-  const MemoryObject* current = entry.record.ChangesKey() ? copy->FindObject(entry.record.key) : nullptr;
-  if (current != nullptr && current->stored.record.position.index < entry.index())
-    superseded_.emplace(entry.record.key, current->stored.record.position);
+  entry.VisitChanges([&](const ObjectRecord& record) {
+    const MemoryObject* current = copy->FindObject(record.key);
+    if (current != nullptr && current->stored.record.position.index < entry.index())
+      superseded_.emplace(record.key, current->stored.record.position);
+  });
 }
 
 void LastCopyCheck::HandleDrop(NodeId node, GroupId group, const ObjectRecord& record) const {

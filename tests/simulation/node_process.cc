@@ -57,7 +57,10 @@ class ObservedStore final : public MemoryStore {
       if (!object.stored.missing) add_put(object.stored.record, !object.payload.is_corrupt);
     }
     if (NeedsTombstonePurge() || GetWriteLimit() != WriteLimit::kNone) return puts;
-    for (const LogEntry& entry : stored->tail) add_put(entry.record, !entry.LacksPayload());
+    for (const LogEntry& entry : stored->tail) {
+      add_put(entry.record, !entry.LacksPayload());
+      for (const ObjectRecord& record : entry.GetSideRecords()) add_put(record, true);
+    }
     return puts;
   }
 

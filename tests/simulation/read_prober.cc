@@ -36,7 +36,11 @@ void ReadProber::HandleMessage(PeerId sender, PeerId receiver, const Message& me
   const auto* append = std::get_if<Append>(&message);
   if (append != nullptr && !append->entries.empty() && append->entries.back().record.ChangesKey() &&
       !IsRetainedKey(append->entries.back().record.key)) {
-    written_key_index_ = std::ranges::find(keys_, append->entries.back().record.key, &KeyState::key) - keys_.begin();
+    // That is a side record, if the entry has one that clients read.
+    append->entries.back().VisitChanges([this](const ObjectRecord& record) {
+      const auto state = std::ranges::find(keys_, record.key, &KeyState::key);
+      if (state != keys_.end()) written_key_index_ = state - keys_.begin();
+    });
   }
   const bool changes_answers = (append != nullptr && !append->entries.empty()) ||
                                std::holds_alternative<Report>(message) || std::holds_alternative<Offer>(message) ||

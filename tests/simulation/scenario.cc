@@ -372,6 +372,7 @@ Scenario DrawScenario(uint32_t seed) {
     FocusOnReleases(fork, scenario);
   if (!scenario.restores_etcd && random.Fork("site restore").DrawFlag(0.04)) FocusOnSiteRestore(scenario);
   scenario.upgrades_nodes = !scenario.restores_etcd && !scenario.restores_site && random.Fork("upgrade").DrawFlag(0.1);
+  scenario.uses_batches = !scenario.upgrades_nodes && random.Fork("batches").DrawFlag(0.25);
   return scenario;
 }
 

@@ -97,6 +97,7 @@ struct Scenario {
   bool restores_site = false;
   bool upgrades_nodes = false;
   bool unmounts_disks = false;
+  bool uses_batches = false;  // All keys are then routed, with few different hashes.
 };
 
 Scenario DrawScenario(uint32_t seed);

@@ -96,7 +96,7 @@ void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {
       break;
     }
     previous_index = index;
-    if (!job.request.filter.Matches(record)) continue;
+    if (IsGroupLocalKey(record.key) || !job.request.filter.Matches(record)) continue;
     job.reply_bytes += EstimateSize(record);
     page.records.push_back(std::move(record));
   }

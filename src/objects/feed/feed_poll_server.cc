@@ -19,10 +19,11 @@ void AddTail(const GroupLog& log, FeedStatus& status) {
   size_t byte_count = 0;
   LogIndex index = log.last().index;
   for (; index > log.commit_index() && byte_count < kMaxTailBytes; --index) {
-    const ObjectRecord& record = log.GetEntry(index).record;
-    if (!record.ChangesKey()) continue;
-    status.tail.push_back({index, record.key});
-    byte_count += kTailKeyOverhead + record.key.size();
+    log.GetEntry(index).VisitChanges([&](const ObjectRecord& record) {
+      if (IsGroupLocalKey(record.key)) return;
+      status.tail.push_back({index, record.key});
+      byte_count += kTailKeyOverhead + record.key.size();
+    });
   }
   status.required_index = index;
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "map/retained_key.h"
+#include "wire/batch_rules.h"
 #include "wire/common_prefix.h"
 
 namespace kaskade {
@@ -135,7 +135,6 @@ void ListingServer::RunScanStep(GroupScan scan, bool may_wait) {
     return FinishScan(scan, /*has_failed=*/true);
   }
   const CommonPrefixRule rule = listing.GetRule();
-  const bool hides_retained_keys = !IsRetainedKey(rule.prefix);
   size_t visit_count = 0;
   size_t passed_count = 0;
   bool has_more = false;
@@ -155,7 +154,7 @@ void ListingServer::RunScanStep(GroupScan scan, bool may_wait) {
     passed_count = 0;
     scan.cursor = key;
     const bool is_listed = !common_prefix.empty() && listing.entries.contains(common_prefix);
-    const bool is_copied = is_put && !is_listed && !(hides_retained_keys && IsRetainedKey(key));
+    const bool is_copied = is_put && !is_listed && !IsKeyHidden(context_.map, key, rule.prefix);
     listed_prefix = is_listed || is_copied ? common_prefix : std::string_view();
     return is_copied ? KeyAction::kCopy : KeyAction::kSkip;
   };

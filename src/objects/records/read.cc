@@ -25,6 +25,14 @@ Store::ReadCallback MakeReplySender(NodeContext& context, PeerId client, ReadRep
   };
 }
 
+// Returns nothing unless `entry` puts `key` and has its payload.
+std::optional<Chunk> SliceEntryPayload(const LogEntry& entry, std::string_view key, uint64_t offset, uint32_t length) {
+  const ObjectRecord* record = entry.FindChange(key);
+  if (record == nullptr || record->kind != EntryKind::kPut) return std::nullopt;
+  if (record != &entry.record) return Chunk();
+  return entry.payload ? std::optional(SliceChunk(*entry.payload, record->crc32c, offset, length)) : std::nullopt;
+}
+
 }  // namespace
 
 void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, bool from_primary,
@@ -43,9 +51,11 @@ void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, boo
   const LogEntry* entry = from_primary || KASKADE_PLANTED_BUG("read_only_applied_entries")
                               ? nullptr
                               : replica.log.FindDurableOrInherited(request.key, replica.row().term);
+  if (entry != nullptr && entry->record.key != request.key && KASKADE_PLANTED_BUG("read_misses_side_records"))
+    entry = nullptr;
   std::optional<StoredObject> stored;
   if (entry != nullptr) {
-    reply.record = entry->record;
+    reply.record = *entry->FindChange(request.key);
     reply.acknowledged = entry->term() == replica.row().term && GetTerm(replica.acknowledged()) == replica.row().term &&
                          entry->index() <= replica.acknowledged().index;
   } else {
@@ -84,10 +94,8 @@ void AnswerRead(Replica& replica, PeerId client, const ReadRequest& request, boo
     return context.store.ReadBlobUnverified(replica.group, *blob, is_stored ? &stored->record : nullptr, request.offset,
                                             request.length, MakeReplySender(context, client, std::move(reply)));
   }
-  if (entry != nullptr && entry->payload) {
-    ++context.counters.payload_reads;
-    reply.chunk = SliceChunk(*entry->payload, entry->record.crc32c, request.offset, request.length);
-  }
+  if (entry != nullptr) reply.chunk = SliceEntryPayload(*entry, request.key, request.offset, request.length);
+  if (reply.chunk) ++context.counters.payload_reads;
   context.network.Send(client, std::move(reply));
 }
 
@@ -103,8 +111,9 @@ bool IsInlinePayloadOf(const ObjectRecord& record, const Bytes& payload) {
 
 void ReadInlinePayload(Replica& replica, std::string_view key, LogPosition position, uint64_t offset, uint32_t length,
                        Store::ReadCallback done) {
-  if (const LogEntry* entry = FindEntryWithPayload(replica.log, key, position)) {
-    return done(SliceChunk(*entry->payload, entry->record.crc32c, offset, length));
+  if (position.index > replica.log.base().index && replica.log.Contains(position)) {
+    if (std::optional<Chunk> chunk = SliceEntryPayload(replica.log.GetEntry(position.index), key, offset, length))
+      return done(*std::move(chunk));
   }
   Store& store = replica.context.store;
   const std::optional<StoredObject> stored = store.Lookup(replica.group, key);

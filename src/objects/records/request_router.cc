@@ -1,10 +1,12 @@
 #include "objects/records/request_router.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
 #include "base/checksum.h"
-#include "objects/records/modification_clock.h"
+#include "objects/records/write_evaluator.h"
+#include "wire/batch_rules.h"
 
 namespace kaskade {
 namespace {
@@ -15,17 +17,47 @@ ReplyCode CheckRequest(const ReadRequest& request, const NodeContext& context) {
 }
 
 ReplyCode CheckRequest(const WriteRequest& request, const NodeContext& context) {
-  if (context.map.GetGroupOfKey(request.key) != request.header.group) return ReplyCode::kInvalid;
-  if (request.batch) return ReplyCode::kInvalid;
+  const bool is_in_group = context.map.GetGroupOfKey(request.key) == request.header.group;
+  if (!context.map.HasVersion(ClusterVersion::kUpgradedClients)) {
+    // The client's map is newer than this node's.
+    if (request.batch || (!is_in_group && UsesReservedNames(request))) return ReplyCode::kNotServing;
+  } else if (FindReservedNameViolation(request) != nullptr) {
+    return ReplyCode::kInvalid;
+  }
+  if (!is_in_group) return ReplyCode::kInvalid;
   if (!request.payload) return ReplyCode::kOk;
   const BlobDigest digest{request.payload->size(), ComputeCrc32c(request.payload->view())};
   return digest == request.digest ? ReplyCode::kOk : ReplyCode::kBadChecksum;
 }
 
-bool NeedsLookup(const ReadRequest& request) { return request.path != ReadPath::kConfirm; }
-bool NeedsLookup(const WriteRequest& request) {
-  return request.kind == EntryKind::kDelete || request.condition.kind != Condition::Kind::kNone ||
-         RequiresMonotonicTime(request.metadata);
+// The hash of a group-local key has selected the group, which stores the key with hash 0.
+void ClearGroupLocalHash(std::string& key) {
+  if (IsGroupLocalKey(key)) std::fill_n(key.rbegin(), kKeyHashSize, '\0');
+}
+
+void ClearGroupLocalHashes(ReadRequest& request) { ClearGroupLocalHash(request.key); }
+
+void ClearGroupLocalHashes(WriteRequest& request) {
+  ClearGroupLocalHash(request.key);
+  if (!request.batch) return;
+  for (KeyCondition& condition : request.batch->conditions) ClearGroupLocalHash(condition.key);
+  for (SideWrite& write : request.batch->side_writes) ClearGroupLocalHash(write.key);
+}
+
+// Returns the key number `index` of those whose records `request` needs, or null after the last. It may be empty.
+const std::string* FindNeededKey(const ReadRequest& request, size_t index) {
+  return index == 0 && request.path != ReadPath::kConfirm ? &request.key : nullptr;
+}
+
+const std::string* FindNeededKey(const WriteRequest& request, size_t index) {
+  if (request.batch) {
+    const WriteBatch& batch = *request.batch;
+    if (index < batch.conditions.size()) return &batch.conditions[index].key;
+    index -= batch.conditions.size();
+    if (index < batch.side_writes.size()) return &batch.side_writes[index].key;
+    index -= batch.side_writes.size();
+  }
+  return index == 0 && NeedsReplacedRecord(request) ? &request.key : nullptr;
 }
 
 }  // namespace
@@ -37,15 +69,23 @@ void RequestRouter::HandleRequest(PeerId client, Request& request) {
   if (const ReplyCode code = CheckRequest(request, context_); code != ReplyCode::kOk) {
     return Refuse<Reply>(client, request.header, code);
   }
-  if (!NeedsLookup(request) || groups_.Find(group) == nullptr || context_.store.IsCached(group, request.key)) {
-    return Deliver<Reply>(client, request);
-  }
+  if (context_.map.HasVersion(ClusterVersion::kUpgradedClients)) ClearGroupLocalHashes(request);
+  PrefetchAndDeliver<Reply>(client, request, 0);
+}
+
+template <typename Reply, typename Request>
+void RequestRouter::PrefetchAndDeliver(PeerId client, Request& request, size_t key_index) {
+  const GroupId group = request.header.group;
+  const std::string* key = groups_.Find(group) != nullptr ? FindNeededKey(request, key_index) : nullptr;
+  while (key != nullptr && (key->empty() || context_.store.IsCached(group, *key)))
+    key = FindNeededKey(request, ++key_index);
+  if (key == nullptr) return Deliver<Reply>(client, request);
   if (context_.HasTooManyPendingReads()) return Refuse<Reply>(client, request.header, ReplyCode::kOverloaded);
   ++context_.pending_reads;
-  const std::string key = request.key;
-  context_.store.Prefetch(group, key, [this, client, request = std::move(request)]() mutable {
+  const std::string key_copy = *key;
+  context_.store.Prefetch(group, key_copy, [this, client, key_index, request = std::move(request)]() mutable {
     --context_.pending_reads;
-    Deliver<Reply>(client, request);
+    PrefetchAndDeliver<Reply>(client, request, key_index + 1);
   });
 }
 

@@ -16,6 +16,9 @@ class RequestRouter {
  private:
   template <typename Reply, typename Request>
   void HandleRequest(PeerId client, Request& request);
+  // Loads the needed records from number `key_index` on.
+  template <typename Reply, typename Request>
+  void PrefetchAndDeliver(PeerId client, Request& request, size_t key_index);
   template <typename Reply, typename Request>
   void Deliver(PeerId client, Request& request);
   template <typename Reply>

@@ -43,16 +43,16 @@ std::deque<ObjectRecord> ValueRetainer::ListEarlierValues(const ObjectRecord& re
   std::deque<ObjectRecord> values;
   for (LogIndex index = record.position.index - 1; index > log.commit_index(); --index) {
     const LogEntry& entry = log.GetEntry(index);
-    if (entry.record.key != record.key || entry.LacksPayload()) continue;
-    if (entry.record.kind == EntryKind::kDelete) return values;
-    values.push_back(entry.record);
+    const ObjectRecord* change = entry.FindChange(record.key);
+    if (change == nullptr || (change == &entry.record && entry.LacksPayload())) continue;
+    if (change->kind == EntryKind::kDelete) return values;
+    values.push_back(*change);
   }
   if (!stored || stored->record.kind != EntryKind::kPut) return values;
   values.push_back(stored->record);
   // That version may itself be a lost write.
-  const std::string retained_key = MakeRetainedKey(replica_.context.map, record.key, stored->record.position);
-  const std::optional<StoredObject> retained = store.Lookup(replica_.group, retained_key);
-  if (retained && retained->record.kind == EntryKind::kPut) values.push_back(retained->record);
+  const std::string prefix = MakeRetainedKeyPrefix(record.key, stored->record.position);
+  for (ObjectRecord& retained : store.ScanByKey(replica_.group, prefix, {}, 1)) values.push_back(std::move(retained));
   return values;
 }
 
@@ -154,7 +154,8 @@ bool RetainedValueSweeper::IsReplacedOrIntact(LogIndex index) {
   const bool is_missing = starts_at_index(store.ScanMissing(replica_.group, index - 1, 1));
   // The store knows of damage to a blob only once it has read it.
   const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, index - 1, 1);
-  if (!is_missing && starts_at_index(records) && records.front().blob) {
+  const auto has_blob = [](const ObjectRecord& record) { return record.blob.has_value(); };
+  if (!is_missing && starts_at_index(records) && std::ranges::any_of(records, has_blob)) {
     std::shared_ptr<Verification>& verification = verifications_[index];
     if (!verification) {
       verification = replica_.context.host.VerifyPayloads(

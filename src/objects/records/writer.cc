@@ -7,7 +7,7 @@
 #include "base/instrumentation.h"
 #include "map/retained_key.h"
 #include "replication/log/damaged_entry.h"
-#include "store/time_floor.h"
+#include "wire/batch_rules.h"
 
 namespace kaskade {
 namespace {
@@ -18,7 +18,7 @@ size_t CountMembers(const VoterSet& voters, const Members& members) {
 }
 
 CopyQuery MakeCopyQuery(const WriteRequest& request, LogPosition position) {
-  return {request.key, position, request.payload ? std::nullopt : std::optional(request.request)};
+  return {GetWrittenKey(request, position), position, request.payload ? std::nullopt : std::optional(request.request)};
 }
 
 // A holder confirms a blob in one round trip, so the other voters are asked after this fraction of `suspicion_delay`.
@@ -33,7 +33,7 @@ const std::string& GetReclaimEntry() {
   return kEntry;
 }
 
-bool HasReclaimEntry(std::string_view metadata) { return metadata.starts_with(GetReclaimEntry()); }
+bool HasReclaimEntry(std::string_view metadata) { return metadata.find(GetReclaimEntry()) != std::string_view::npos; }
 
 // Returns the bytes that a put's growth is measured in: all but those of the entry kReclaimMetadataName.
 uint64_t CountRecordBytes(std::string_view key, std::string_view metadata, uint64_t payload_size) {
@@ -162,7 +162,7 @@ ReplyCode Writer::CheckAdmission(const WriteRequest& request) {
   if (request.kind != EntryKind::kPut || request.abandon) {
     // A refusal frees nothing until its result expires.
     const bool must_wait = limit == WriteLimit::kPaused ||
-                           (limit == WriteLimit::kDeletes && EvaluateCondition(request) != StatusCode::kOk);
+                           (limit == WriteLimit::kDeletes && evaluator_.EvaluateConditions(request) != StatusCode::kOk);
     return must_wait ? ReplyCode::kOverloaded : ReplyCode::kOk;
   }
   if (!request.payload) {
@@ -196,13 +196,24 @@ bool Writer::HasSpace(SpaceState worst_state) const {
 }
 
 bool Writer::AdmitToReserve(const WriteRequest& request) {
-  if (request.condition.kind == Condition::Kind::kNone || !HasReclaimEntry(request.metadata)) return false;
+  const bool is_conditional =
+      request.condition.kind != Condition::Kind::kNone || (request.batch && !request.batch->conditions.empty());
+  if (!is_conditional || !HasReclaimEntry(request.metadata)) return false;
   // The other voters' disks are probably as full, and a put that they refuse would block the deletes behind it.
   if (replica_.context.store.GetWriteLimit() == WriteLimit::kDeletes) return false;
-  if (EvaluateCondition(request) != StatusCode::kOk) return true;  // The refusal is no larger than a delete.
-  const std::optional<ObjectRecord> replaced = FindObject(request.key);
-  const uint64_t replaced_bytes = replaced ? CountRecordBytes(request.key, replaced->metadata, replaced->size) : 0;
-  const uint64_t bytes = CountRecordBytes(request.key, request.metadata, request.digest.size);
+  if (evaluator_.EvaluateConditions(request) != StatusCode::kOk)
+    return true;  // The refusal is no larger than a delete.
+  uint64_t replaced_bytes = 0;
+  uint64_t bytes = 0;
+  const auto count_record = [&](EntryKind kind, std::string_view key, std::string_view metadata, uint64_t size) {
+    const std::optional<ObjectRecord> replaced = evaluator_.FindObject(key);
+    if (replaced) replaced_bytes += CountRecordBytes(key, replaced->metadata, replaced->size);
+    if (kind == EntryKind::kPut) bytes += CountRecordBytes(key, metadata, size);
+  };
+  count_record(request.kind, request.key, request.metadata, request.digest.size);
+  if (request.batch) {
+    for (const SideWrite& write : request.batch->side_writes) count_record(write.kind, write.key, write.metadata, 0);
+  }
   const bool is_exhausted = !HasSpace(SpaceState::kFull);
   if (is_exhausted && request.digest.size != 0) return false;
   // The caller refuses a request for a backlogged store, which must not use the allowance.
@@ -213,45 +224,9 @@ bool Writer::AdmitToReserve(const WriteRequest& request) {
   return true;
 }
 
-std::optional<ObjectRecord> Writer::FindRecord(std::string_view key) const {
-  if (const LogEntry* entry = replica_.log.FindUncommitted(key)) return entry->record;
-  std::optional<StoredObject> stored = replica_.context.store.Lookup(replica_.group, key);
-  return stored ? std::optional(std::move(stored->record)) : std::nullopt;
-}
-
-std::optional<ObjectRecord> Writer::FindObject(std::string_view key) const {
-  std::optional<ObjectRecord> record = FindRecord(key);
-  if (record && record->kind != EntryKind::kPut) record.reset();
-  return record;
-}
-
-// Rule M.
-uint64_t Writer::AssignModificationTime(const WriteRequest& request) {
-  NodeContext& context = replica_.context;
-  if (request.kind == EntryKind::kPut && !RequiresMonotonicTime(request.metadata)) return context.clock.unix_us;
-  if (const std::optional<ObjectRecord> previous = FindRecord(request.key)) {
-    // A tombstone only passes the time of the deleted version on to the key's next put.
-    if (request.kind == EntryKind::kDelete) return previous->modified_unix_us;
-    return context.modification_clock.AssignTime(replica_.group, request.key, previous->modified_unix_us);
-  }
-  const uint64_t floor_unix_us = LoadTimeFloor(context.store, replica_.group, context.clock.unix_us);
-  return context.modification_clock.AssignTimeAboveFloor(replica_.group, floor_unix_us);
-}
-
 bool Writer::IsBlobReleased(RequestId blob) const {
   const std::string key = MakeReleasedBlobKey(blob);
   return replica_.log.FindUncommitted(key) != nullptr || replica_.context.store.Lookup(replica_.group, key);
-}
-
-StatusCode Writer::EvaluateCondition(const WriteRequest& request) const {
-  if (request.kind == EntryKind::kPut && request.condition.kind == Condition::Kind::kNone) return StatusCode::kOk;
-  std::optional<Version> version;
-  if (const std::optional<ObjectRecord> object = FindObject(request.key)) version = object->position;
-  if (request.kind == EntryKind::kDelete && !version) return StatusCode::kNotFound;
-  const bool holds =
-      request.condition.kind == Condition::Kind::kNone ||
-      (request.condition.kind == Condition::Kind::kAbsent ? !version : version == request.condition.version);
-  return holds ? StatusCode::kOk : StatusCode::kConditionFailed;
 }
 
 void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders) {
@@ -259,29 +234,19 @@ void Writer::AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Co
   const bool lacks_blob = request.kind == EntryKind::kPut && !request.payload && blob_holders.empty();
   const StatusCode result = request.abandon ? StatusCode::kUnavailable
                             : lacks_blob    ? StatusCode::kCancelled
-                                            : EvaluateCondition(request);
+                                            : evaluator_.EvaluateConditions(request);
   LogEntry entry{.record = {.kind = EntryKind::kRefusal},
                  .request = request.request,
                  .issued_unix_us = request.issued_unix_us,
                  .result = result};
+  const LogPosition position = replicator_.PrepareAppend(result == StatusCode::kOk && request.payload);
   std::unique_ptr<Acknowledger::PayloadCheck> check;
   if (!blob_holders.empty()) {
-    check = std::make_unique<Acknowledger::PayloadCheck>(MakeCopyQuery(request, {}), std::move(blob_holders));
+    check = std::make_unique<Acknowledger::PayloadCheck>(MakeCopyQuery(request, position), std::move(blob_holders));
   }
-  if (result == StatusCode::kOk) {
-    const uint64_t modified_unix_us = AssignModificationTime(request);
-    entry.record = {.kind = request.kind, .key = std::move(request.key), .modified_unix_us = modified_unix_us};
-    if (request.kind == EntryKind::kPut) {
-      entry.record.size = request.digest.size;
-      entry.record.crc32c = request.digest.crc32c;
-      entry.record.metadata = std::move(request.metadata);
-      if (!request.payload) entry.record.blob = request.request;
-      entry.payload = std::move(request.payload);
-    }
-  }
-  const LogPosition position = AppendRequest(std::move(entry));
+  if (result == StatusCode::kOk) evaluator_.FillEntry(request, position, entry);
+  AppendRequest(std::move(entry));
   if (DeferAbandonment(client, request, result, position.index)) return;
-  if (check) check->query.position = position;
   acknowledger_.AddWrite(client, request.header, position, result, std::move(check));
 }
 
@@ -306,13 +271,12 @@ bool Writer::DeferAbandonment(PeerId client, const WriteRequest& request, Status
   return true;
 }
 
-LogPosition Writer::AppendRequest(LogEntry entry) {
+void Writer::AppendRequest(LogEntry entry) {
   const RequestId request = entry.request;
   const StatusCode result = entry.result;
   const LogPosition position = replicator_.Append(std::move(entry));
   replica_.log.results().Register(request, position.index, result);
   SetCountedBytes(replica_.log.uncommitted_bytes());
-  return position;
 }
 
 void Writer::Refuse(PeerId client, const RequestHeader& header, ReplyCode code) const {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "objects/records/write_evaluator.h"
 #include "replication/log/acknowledger.h"
 #include "replication/log/replicator.h"
 #include "replication/replica.h"
@@ -49,20 +50,14 @@ class Writer {
   bool HasSpace(SpaceState worst_state) const;
   // Returns whether full disks take `request`, an inline put, and counts its growth if so.
   bool AdmitToReserve(const WriteRequest& request);
-  // Returns the key's newest put or tombstone, committed or not.
-  std::optional<ObjectRecord> FindRecord(std::string_view key) const;
-  // Like FindRecord, but only a put.
-  std::optional<ObjectRecord> FindObject(std::string_view key) const;
   bool IsBlobReleased(RequestId blob) const;
-  StatusCode EvaluateCondition(const WriteRequest& request) const;
-  uint64_t AssignModificationTime(const WriteRequest& request);
   void AppendWrite(PeerId client, WriteRequest&& request, Acknowledger::Confirmations blob_holders = {});
   // Updates this group's part of NodeContext::uncommitted_bytes.
   void SetCountedBytes(size_t bytes);
   bool AreAllMembersFollowing() const;
   // Has the client repeat an abandoned inline put until every member holds its refusal at `index`. Returns whether so.
   bool DeferAbandonment(PeerId client, const WriteRequest& request, StatusCode result, LogIndex index) const;
-  LogPosition AppendRequest(LogEntry entry);
+  void AppendRequest(LogEntry entry);
   void Refuse(PeerId client, const RequestHeader& header, ReplyCode code) const;
 
   void StartBlobWrite(PeerId client, WriteRequest&& request);
@@ -72,6 +67,7 @@ class Writer {
 
   Replica& replica_;
   Replicator& replicator_;
+  WriteEvaluator evaluator_{replica_};
   Acknowledger acknowledger_{replica_, replicator_};
   std::map<RequestId, BlobWrite> blob_writes_;
   size_t counted_bytes_ = 0;

@@ -43,7 +43,7 @@ void StagedBlobs::ExpireReplaced() {
     const auto blob = expiry_times_.find(result.request);
     if (blob == expiry_times_.end() || blob->second <= early_repeat_time || result.result != StatusCode::kOk) continue;
     const auto records = replica_.context.store.ScanByIndex(replica_.group, result.position.index - 1, 1);
-    if (!records.empty() && records[0].position.index == result.position.index) continue;
+    if (std::ranges::count(records, std::optional(result.request), &ObjectRecord::blob) != 0) continue;
     // Up to `repeat_time`, the release may already have been requested.
     blob->second = blob->second <= repeat_time ? early_repeat_time : replica_.now();
   }

@@ -1,6 +1,7 @@
 #include "replication/catch_up/catch_up.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/codec.h"
 #include "base/instrumentation.h"
@@ -33,7 +34,11 @@ bool LacksTimeFloor(const Replica& replica, const CatchUpReply& page) {
          replica.context.map.HasVersion(ClusterVersion::kUpgradedServers);
 }
 
-// Returns nothing if `replica` cannot be a source now. The first record always fits `max_payload_bytes`.
+bool IsLastOfIndex(const std::vector<ObjectRecord>& records, size_t index) {
+  return index + 1 == records.size() || records[index + 1].position.index != records[index].position.index;
+}
+
+// Returns nothing if `replica` cannot be a source now. The first index always fits `max_payload_bytes`.
 std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& request, size_t max_count,
                                      size_t max_record_bytes, size_t max_payload_bytes) {
   if (!replica.HasHistory()) return std::nullopt;
@@ -45,13 +50,22 @@ std::optional<CatchUpReply> MakePage(Replica& replica, const CatchUpRequest& req
       .tag = request.tag,
       .after_index = has_applied_more ? std::min(request.cursor, request.previous_applied) : request.cursor};
   reply.records = replica.context.store.ScanByIndex(replica.group, reply.after_index, max_count);
-  size_t count = 0;
+  // Rule G. A copy that ends inside an index, and starts a lineage, should lack a put rather than a delete. And the
+  // receiver keeps the unclaimed payloads of an index until its last record.
+  const auto get_order = [](const ObjectRecord& record) {
+    return std::tuple(record.position.index, record.kind == EntryKind::kPut, record.size != 0 || record.blob);
+  };
+  if (!std::ranges::is_sorted(reply.records, {}, get_order)) std::ranges::stable_sort(reply.records, {}, get_order);
+  size_t count = 0;  // Of the records of whole indexes.
   size_t payload_bytes = 0;
-  for (size_t size = 0; count < reply.records.size() && size < max_record_bytes; ++count) {
-    const ObjectRecord& record = reply.records[count];
+  for (size_t index = 0, size = 0; index < reply.records.size(); ++index) {
+    const ObjectRecord& record = reply.records[index];
     if (record.HasInlinePayload()) payload_bytes += record.size;
     if (count != 0 && payload_bytes > max_payload_bytes) break;
     size += EstimateSize(record);
+    if (!IsLastOfIndex(reply.records, index) && !KASKADE_PLANTED_BUG("page_ends_inside_index")) continue;
+    count = index + 1;
+    if (size >= max_record_bytes) break;
   }
   reply.is_last = count == reply.records.size() && count < max_count;
   reply.records.resize(count);
@@ -184,7 +198,7 @@ bool CatchUp::InstallPage(const CatchUpReply& reply, const PackedPayloads& paylo
     if (IsRebuilding())
       replica_.context.store.DropUnclaimedPayloads(replica_.group, previous_index,
                                                    reply.records[index].position.index - 1);
-    if (!InstallRecord(reply.records[index], received[index])) return false;
+    if (!InstallRecord(reply.records[index], received[index], IsLastOfIndex(reply.records, index))) return false;
     // Past its applied index, the source may itself have skipped a put.
     if (has_skipped_records_ && reply.records[index].position.index <= reply.snapshot.applied.index)
       ApplyBlobRelease(reply.records[index]);
@@ -462,11 +476,7 @@ bool CatchUp::EraseUnlistedRecords(const CatchUpReply& page) {
     for (const ObjectRecord& record : records) {
       cursor = record.position.index;
       if (!page.is_last && cursor > page_end) return unsecured_count == 0;
-      const auto listed =
-          std::partition_point(page.records.begin(), page.records.end(),
-                               [&](const ObjectRecord& other) { return other.position.index < cursor; });
-      if (listed != page.records.end() && (listed->position == record.position || IsSalvagedCopy(record, *listed)))
-        continue;
+      if (IsVersionListed(page.records, record)) continue;
       if (store.GetWriteLimit() == WriteLimit::kPaused) return false;
       if (!SecureRecord(record)) {
         ++unsecured_count;
@@ -497,7 +507,7 @@ bool CatchUp::SecureRecord(const ObjectRecord& record) {
   return is_secured;
 }
 
-bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
+bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload, bool is_last_of_index) {
   GroupLog& log = replica_.log;
   Store& store = replica_.context.store;
   if (!IsRebuilding() && record.position.index > log.commit_index() && log.Contains(record.position)) {
@@ -525,7 +535,8 @@ bool CatchUp::InstallRecord(const ObjectRecord& record, const Bytes& payload) {
     store.InstallObject(replica_.group, record, IsRebuilding(), payload);
   }
   if (unproven) EraseUnprovenVersion(store, replica_.group, *unproven);
-  if (IsRebuilding()) store.DropUnclaimedPayloads(replica_.group, record.position.index - 1, record.position.index);
+  if (IsRebuilding() && is_last_of_index)
+    store.DropUnclaimedPayloads(replica_.group, record.position.index - 1, record.position.index);
   for (const LogEntry& entry : dropped_tail_) {
     if (entry.record == record && entry.payload && IsInlinePayloadOf(record, *entry.payload)) {
       store.RepairPayload(replica_.group, record.key, record.position, *entry.payload);

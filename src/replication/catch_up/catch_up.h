@@ -61,7 +61,7 @@ class CatchUp {
   bool EraseUnlistedRecords(const CatchUpReply& page);
   bool SecureReplacedRecords(const CatchUpReply& page);
   bool SecureRecord(const ObjectRecord& record);
-  bool InstallRecord(const ObjectRecord& record, const Bytes& payload);
+  bool InstallRecord(const ObjectRecord& record, const Bytes& payload, bool is_last_of_index);
   bool HasSpaceForRecords() const;
   // Whether this store holds the payload of `record`, and would free it if the record were skipped.
   bool ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const;

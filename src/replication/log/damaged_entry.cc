@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "objects/records/read.h"
+#include "objects/records/write_evaluator.h"
 #include "replication/log/stall_mark.h"
 
 namespace kaskade {
@@ -123,12 +124,15 @@ void RepairFromRetry(Replica& replica, const WriteRequest& retry) {
     return replica.RepairTail({&repaired, 1});
   }
   if (replica.context.store.GetMissingCount(replica.group) == 0) return;
-  const std::optional<StoredObject> stored = replica.context.store.Lookup(replica.group, retry.key);
-  if (!stored || !stored->missing || !IsInlinePayloadOf(stored->record, *retry.payload)) return;
-  const bool is_record_of_retry = std::ranges::any_of(log.results().results(), [&](const RequestResult& result) {
-    return result.request == retry.request && result.position == stored->record.position;
-  });
-  if (!is_record_of_retry) return;
+  // The request may have a second result, which makes its outcome unknown.
+  const auto result = std::ranges::find(log.results().results(), retry.request, &RequestResult::request);
+  if (result == log.results().results().end()) return;
+  const std::optional<StoredObject> stored =
+      replica.context.store.Lookup(replica.group, GetWrittenKey(retry, result->position));
+  if (!stored || !stored->missing || stored->record.position != result->position ||
+      !IsInlinePayloadOf(stored->record, *retry.payload)) {
+    return;
+  }
   KASKADE_COVER("writer: repair a record from a retry");
   replica.RepairPayload(stored->record, *retry.payload);
 }

@@ -14,7 +14,9 @@ namespace kaskade {
 size_t EstimateSize(const ObjectRecord& record) { return sizeof(record) + record.key.size() + record.metadata.size(); }
 
 size_t EstimateSize(const LogEntry& entry) {
-  return EstimateSize(entry.record) + (entry.payload ? entry.payload->size() : 0);
+  size_t size = EstimateSize(entry.record) + (entry.payload ? entry.payload->size() : 0);
+  for (const ObjectRecord& record : entry.GetSideRecords()) size += EstimateSize(record);
+  return size;
 }
 
 bool AreConsecutive(LogPosition previous, std::span<const LogEntry> entries) {
@@ -65,14 +67,14 @@ const LogEntry* GroupLog::FindDurableOrInherited(std::string_view key, Term term
   for (LogIndex index = newest->index(); index > commit_index_; --index) {
     const LogEntry& entry = GetEntry(index);
     if (index > durable_index_ && entry.term() >= term) continue;
-    if (entry.record.key == key && entry.record.ChangesKey()) return &entry;
+    if (entry.FindChange(key) != nullptr) return &entry;
   }
   return nullptr;
 }
 
 LogIndex GroupLog::FindOldestUncommitted(std::string_view key) const {
   LogIndex index = commit_index_ + 1;
-  while (GetEntry(index).record.key != key) ++index;
+  while (GetEntry(index).FindChange(key) == nullptr) ++index;
   return index;
 }
 
@@ -162,7 +164,7 @@ std::vector<RequestResult> GroupLog::ListTermEnds() const {
 void GroupLog::Append(LogEntry entry) {
   ++context_.counters.appended_entries;
   context_.counters.appended_requests += entry.record.kind != EntryKind::kNoop;
-  context_.modification_clock.ObserveRecord(group_, entry.record);
+  entry.VisitChanges([this](const ObjectRecord& record) { context_.modification_clock.ObserveRecord(group_, record); });
   context_.store.AppendEntry(group_, entry);
   PushEntry(std::move(entry));
   needs_sync_ = true;
@@ -185,10 +187,10 @@ void GroupLog::CommitThrough(LogIndex index) {
     if (entry.request != RequestId{}) {
       results_.Add({entry.record.position, entry.request, entry.issued_unix_us, entry.result});
     }
-    if (entry.record.ChangesKey()) {
-      const auto found = uncommitted_keys_.find(entry.record.key);
+    entry.VisitChanges([this](const ObjectRecord& record) {
+      const auto found = uncommitted_keys_.find(record.key);
       if (found->second == commit_index_) uncommitted_keys_.erase(found);
-    }
+    });
     const size_t size = EstimateSize(entry);
     uncommitted_bytes_ -= size;
     retained_bytes_ += size;
@@ -292,11 +294,12 @@ void GroupLog::PushEntry(LogEntry entry) {
 void GroupLog::TrackUncommitted(const LogEntry& entry) {
   uncommitted_bytes_ += EstimateSize(entry);
   if (entry.LacksPayload()) damage_limit_ = std::max(damage_limit_, entry.index());
-  if (!entry.record.ChangesKey()) return;
-  const auto [found, inserted] = uncommitted_keys_.try_emplace(entry.record.key, entry.index());
-  if (inserted) return;
-  uncommitted_keys_.erase(found);  // Its view is of the older entry, which is freed first.
-  uncommitted_keys_.try_emplace(entry.record.key, entry.index());
+  entry.VisitChanges([this](const ObjectRecord& record) {
+    const auto [found, inserted] = uncommitted_keys_.try_emplace(record.key, record.position.index);
+    if (inserted) return;
+    uncommitted_keys_.erase(found);  // Its view is of the older entry, which is freed first.
+    uncommitted_keys_.try_emplace(record.key, record.position.index);
+  });
 }
 
 void GroupLog::TruncateAfter(LogIndex index) {
@@ -306,8 +309,7 @@ void GroupLog::TruncateAfter(LogIndex index) {
   uncommitted_bytes_ = 0;
   // Rule Q: this member cannot tell whether a history that was abandoned has acknowledged them.
   for (; base_.index + entries_.size() > index; entries_.pop_back()) {
-    context_.quarantine.SecureVersion(group_, entries_.back().record, QuarantineCause::kTruncated,
-                                      entries_.back().payload);
+    context_.quarantine.SecureEntry(group_, entries_.back(), QuarantineCause::kTruncated);
   }
   last_ = GetPosition(index);
   for (LogIndex kept = commit_index_ + 1; kept <= index; ++kept) TrackUncommitted(GetEntry(kept));

@@ -51,7 +51,7 @@ class GroupLog {
   bool Matches(LogPosition position) const { return position.index <= commit_index_ || Contains(position); }
   // Whether Merge of the consecutive `entries` would replace an entry at or below `index`.
   bool Contradicts(std::span<const LogEntry> entries, LogIndex index) const;
-  // Returns the newest uncommitted put or delete of `key`, or null.
+  // Returns the newest uncommitted entry that puts or deletes `key`, or null.
   const LogEntry* FindUncommitted(std::string_view key) const;
   // Like FindUncommitted, among the entries that are durable or older than `term`. An older entry may have been
   // committed with a copy on this disk that a rollback then removed.

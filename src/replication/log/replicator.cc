@@ -31,11 +31,15 @@ Replicator::Replicator(Replica& replica, const std::vector<Report>& reports)
   first_index_ = AppendBarrier();
 }
 
-LogPosition Replicator::Append(LogEntry entry) {
+LogPosition Replicator::PrepareAppend(bool has_payload) {
   KASKADE_CHECK(replica_.row().primary == replica_.context.self);
   // Peering may drop a damaged payload with all later entries, which must not make an outdated mark the last one.
-  if (entry.payload && stall_mark_.EndsLog()) Append({});
-  const LogPosition position = MakePosition(replica_.row().term, replica_.log.last().index + 1);
+  if (has_payload && stall_mark_.EndsLog()) Append({});
+  return MakePosition(replica_.row().term, replica_.log.last().index + 1);
+}
+
+LogPosition Replicator::Append(LogEntry entry) {
+  const LogPosition position = PrepareAppend(entry.payload.has_value());
   entry.record.position = position;
   replica_.log.Append(std::move(entry));
   return position;

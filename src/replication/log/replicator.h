@@ -59,6 +59,8 @@ class Replicator {
 
   // Gives `entry` the next position, which it returns. Poll sends it.
   LogPosition Append(LogEntry entry);
+  // Returns the position that the next Append will give its entry, which side records must have already.
+  LogPosition PrepareAppend(bool has_payload);
   // Appends a no-op, sends it at once, and tracks that every member applies it.
   LogIndex AppendBarrier();
   // Makes members count as current only once they have applied `index`, and so have reported its payload if missing.

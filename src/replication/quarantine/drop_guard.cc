@@ -1,5 +1,8 @@
 #include "replication/quarantine/drop_guard.h"
 
+#include <algorithm>
+
+#include "base/instrumentation.h"
 #include "map/retained_key.h"
 #include "replication/election/lineage.h"
 #include "replication/log/term_ends.h"
@@ -52,6 +55,15 @@ bool ResolveUnprovenVersions(Replica& replica, LogIndex after_index, LogIndex th
 
 }  // namespace
 
+bool IsVersionListed(std::span<const ObjectRecord> page, const ObjectRecord& version) {
+  const auto get_index = [](const ObjectRecord& record) { return record.position.index; };
+  return std::ranges::any_of(
+      std::ranges::equal_range(page, version.position.index, {}, get_index), [&](const ObjectRecord& listed) {
+        return (listed.key == version.key || KASKADE_PLANTED_BUG("rebuild_compares_only_positions")) &&
+               (listed.position == version.position || IsSalvagedPosition(version.position, listed.position));
+      });
+}
+
 bool QuarantineUnprovenVersions(Replica& replica) {
   Quarantine& quarantine = replica.context.quarantine;
   return !quarantine.IsCopying() && ResolveUnprovenVersions(replica, 0, UINT64_MAX, [&](const ObjectRecord& version) {
@@ -77,8 +89,8 @@ void EraseForkMark(Store& store, GroupId group) { EraseLocalRecord(store, MakeMa
 // The same mutations make the entries garbage, so they need no space.
 void QuarantineForkedTail(Replica& replica) {
   for (const LogEntry& entry : replica.log.CopyUnappliedEntries()) {
-    replica.context.quarantine.SecureVersion(replica.group, entry.record, QuarantineCause::kForked, entry.payload,
-                                             /*ignores_space=*/true);
+    replica.context.quarantine.SecureEntry(replica.group, entry, QuarantineCause::kForked,
+                                           /*ignores_space=*/true);
   }
 }
 
@@ -116,12 +128,7 @@ RequestPresence DropGuard::FindVersion(LogPosition position) const {
 bool DropGuard::SecureUnprovenVersions(LogIndex after_index, LogIndex through_index,
                                        std::span<const ObjectRecord> records) {
   return ResolveUnprovenVersions(replica_, after_index, through_index, [&](const ObjectRecord& version) {
-    const auto listed = std::ranges::lower_bound(records, version.position.index, {},
-                                                 [](const ObjectRecord& record) { return record.position.index; });
-    const bool is_listed =
-        listed != records.end() && listed->key == version.key &&
-        (listed->position == version.position || IsSalvagedPosition(version.position, listed->position));
-    if (is_listed) return Resolution::kListed;
+    if (IsVersionListed(records, version)) return Resolution::kListed;
     if (FindVersion(version.position) == RequestPresence::kPresent) return Resolution::kSecured;
     // Without a fork, the history contains every acknowledged write.
     const QuarantineCause cause = may_hold_forked_writes_ ? GetUnprovenCause(version) : QuarantineCause::kTruncated;
@@ -147,8 +154,8 @@ bool SecureTail(Replica& replica, const GroupSnapshot& source) {
   bool is_secured = true;
   for (const LogEntry& entry : tail) {
     if (FindVersionInHistory(source, entry.record.position) == RequestPresence::kPresent) continue;
-    is_secured &= replica.context.quarantine.SecureVersion(
-        replica.group, entry.record, is_forked ? QuarantineCause::kForked : QuarantineCause::kTruncated, entry.payload);
+    is_secured &= replica.context.quarantine.SecureEntry(
+        replica.group, entry, is_forked ? QuarantineCause::kForked : QuarantineCause::kTruncated);
   }
   // A truncated entry delays nothing. Its blob stays as an unused one while it is copied.
   return is_secured || !is_forked;

@@ -9,6 +9,9 @@
 
 namespace kaskade {
 
+// Whether `page`, which is in index order, has `version`, or the record of which a salvage has kept only the payload.
+bool IsVersionListed(std::span<const ObjectRecord> page, const ObjectRecord& version);
+
 // Whether the copy may hold acknowledged writes that the group's history lacks: it has diverged, or is of another
 // lineage. That stays known, also through restarts, until it has been rebuilt.
 bool MayHoldForkedWrites(const Replica& replica);

@@ -263,7 +263,8 @@ void QuarantineArea::FinishBlobCopy(const Status& status) {
 
 bool Quarantine::SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
                                const std::optional<Bytes>& payload, bool ignores_space) {
-  if (!record.ChangesKey()) return true;
+  // The record of a group-local key does not tell which hash addresses it, so nobody could restore it.
+  if (!record.ChangesKey() || IsGroupLocalKey(record.key)) return true;
   // No client has written these records, or can restore them.
   if (IsRetainedKey(record.key)) {
     if (record.kind == EntryKind::kDelete) return true;
@@ -273,6 +274,13 @@ bool Quarantine::SecureVersion(GroupId group, const ObjectRecord& record, Quaran
   if (is_truncated ? KASKADE_PLANTED_BUG("erase_truncated_entries") : KASKADE_PLANTED_BUG("erase_other_lineage"))
     return true;
   return GetArea(is_truncated).SecureVersion(group, record, cause, payload, ignores_space);
+}
+
+bool Quarantine::SecureEntry(GroupId group, const LogEntry& entry, QuarantineCause cause, bool ignores_space) {
+  bool is_secured = SecureVersion(group, entry.record, cause, entry.payload, ignores_space);
+  for (const ObjectRecord& record : entry.GetSideRecords())
+    is_secured &= SecureVersion(group, record, cause, std::nullopt, ignores_space);
+  return is_secured;
 }
 
 }  // namespace kaskade

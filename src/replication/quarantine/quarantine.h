@@ -104,6 +104,8 @@ class Quarantine {
   // See QuarantineArea::SecureVersion.
   bool SecureVersion(GroupId group, const ObjectRecord& record, QuarantineCause cause,
                      const std::optional<Bytes>& payload = std::nullopt, bool ignores_space = false);
+  // The same for each put and delete of `entry`.
+  bool SecureEntry(GroupId group, const LogEntry& entry, QuarantineCause cause, bool ignores_space = false);
   TimePoint Poll() { return std::min(reported_.Poll(), truncated_.Poll()); }
   bool IsBusy() const { return reported_.IsBusy() || truncated_.IsBusy(); }
   bool IsCopying() const { return reported_.IsCopying() || truncated_.IsCopying(); }

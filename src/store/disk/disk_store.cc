@@ -1,6 +1,7 @@
 #include "store/disk/disk_store.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -127,7 +128,7 @@ class JournaledStore final : public DiskStore {
         context_.maintenance, [this] { return context_.identity->RaiseFormatVersion(kCommitProofFormatVersion); },
         [this](const Status& status) {
           is_raising_format_ = false;
-          context_.writes_commit_proofs = status.ok();
+          if (status.ok()) context_.writes_commit_proofs = true;
           if (status.code() != StatusCode::kNoSpace) context_.RequireOk(status);
         });
   }
@@ -136,36 +137,48 @@ class JournaledStore final : public DiskStore {
     const ObjectRecord& record = entry.record;
     KASKADE_CHECK(!entry.payload || (record.HasInlinePayload() && entry.payload->size() == record.size));
     static const Bytes kNoPayload;
-    Commit({.kind = OperationKind::kAppend,
-            .group = group,
-            .data = EncodeRecord(record),
-            .request = entry.request,
-            .unix_us = entry.issued_unix_us,
-            .result = entry.result,
-            .missing = record.HasInlinePayload() && !entry.payload},
-           entry.payload ? *entry.payload : kNoPayload);
-    if (record.ChangesKey() && !state_.FindGroup(group)->records.CanSetWithoutIndex(record.key)) {
-      prefetcher_.LoadRecord(group, record.key, [] {});
+    JournalOperation operation{.kind = OperationKind::kAppend,
+                               .group = group,
+                               .data = EncodeRecord(record),
+                               .request = entry.request,
+                               .unix_us = entry.issued_unix_us,
+                               .result = entry.result,
+                               .missing = record.HasInlinePayload() && !entry.payload};
+    if (entry.side_records) {
+      RequireCommitProofs();
+      std::ranges::transform(*entry.side_records, std::back_inserter(operation.side_records.emplace()),
+                             Encode<ObjectRecord>);
     }
+    Commit(std::move(operation), entry.payload ? *entry.payload : kNoPayload);
+    entry.VisitChanges([&](const ObjectRecord& change) {
+      if (!state_.FindGroup(group)->records.CanSetWithoutIndex(change.key))
+        prefetcher_.LoadRecord(group, change.key, [] {});
+    });
   }
 
   void ApplyEntry(GroupId group_id, const LogEntry& entry) override {
     const ObjectRecord& record = entry.record;
     GroupStorage* group = state_.FindGroup(group_id);
     KASKADE_CHECK(group != nullptr && !group->tail.empty() && group->tail.front().record->index == entry.index());
-    bool replaces = record.ChangesKey();
-    if (replaces && entry.index() <= group->records.counts().max_index) {
-      const CachedRecord* current = group->records.Find(record.key);
-      replaces = current == nullptr || current->index < entry.index();
-    }
+    const auto is_outdated = [&](const ObjectRecord& change) {
+      if (entry.index() > group->records.counts().max_index) return false;
+      const CachedRecord* current = group->records.Find(change.key);
+      return current != nullptr && current->index >= entry.index();
+    };
+    const bool replaces = record.ChangesKey() && !is_outdated(record);
     const bool has_payload = !record.blob && !group->tail.front().record->missing;
-    const bool missing = replaces && !has_payload && IsMissingWithoutPayload(group_id, record);
-    Commit({.kind = context_.writes_commit_proofs ? OperationKind::kApplyAtPosition : OperationKind::kApply,
-            .group = group_id,
-            .index = entry.index(),
-            .term = record.position.term,
-            .missing = missing,
-            .replaces = replaces});
+    JournalOperation operation{
+        .kind = context_.writes_commit_proofs ? OperationKind::kApplyAtPosition : OperationKind::kApply,
+        .group = group_id,
+        .index = entry.index(),
+        .term = record.position.term,
+        .missing = replaces && !has_payload && IsMissingWithoutPayload(group_id, record),
+        .replaces = replaces};
+    uint32_t outdated_bits = 0;
+    for (const ObjectRecord& side_record : std::views::reverse(entry.GetSideRecords()))
+      outdated_bits = (outdated_bits << 1) | (is_outdated(side_record) ? 1 : 0);
+    if (outdated_bits != 0) operation.outdated_side_records = outdated_bits;
+    Commit(std::move(operation));
   }
 
   void InstallObject(GroupId group_id, const ObjectRecord& record, bool replace_newer, const Bytes& payload) override {
@@ -428,9 +441,16 @@ class JournaledStore final : public DiskStore {
     state_.journal->set_min_sync_interval(std::chrono::duration_cast<Duration>(kMaxSyncInterval * lag * lag));
   }
 
-  void Commit(const JournalOperation& operation, const Bytes& payload = {}) {
+  void Commit(JournalOperation operation, const Bytes& payload = {}) {
     flush_.has_new_calls = true;
-    state_.Commit(operation, payload);
+    state_.Commit(std::move(operation), payload);
+  }
+
+  // Side records need that format. Only a new store can get one before EnableCommitProofs has finished.
+  void RequireCommitProofs() {
+    if (context_.writes_commit_proofs) return;
+    context_.RequireOk(context_.identity->RaiseFormatVersion(kCommitProofFormatVersion));
+    context_.writes_commit_proofs = true;
   }
 
   void CopyIdentity() {

@@ -273,6 +273,9 @@ class Recovery {
     for (const TailEntry& tail_entry : group.tail) {
       const RecordView record = tail_entry.record->Parse();
       LogEntry entry{record.ToRecord(), tail_entry.request, tail_entry.issued_unix_us, tail_entry.result};
+      if (!tail_entry.side_records.empty()) entry.side_records.emplace();
+      for (const RecordPointer& side_record : tail_entry.side_records)
+        entry.side_records->push_back(side_record->Parse().ToRecord());
       const bool was_missing = tail_entry.record->missing;
       if (entry.record.HasInlinePayload() && (!was_missing || tail_entry.record->location != 0)) {
         const Result<Bytes> payload = ReadInlinePayload(layout_, tail_entry.record->location, record);

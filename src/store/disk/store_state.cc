@@ -15,6 +15,14 @@ namespace {
 constexpr uint64_t kMaxLoggedMissingCount = 100;     // A lost directory may hold millions of payloads.
 constexpr uint64_t kMaxSearchedMissingCount = 1024;  // Bounds one step of the node's thread.
 
+std::vector<RecordPointer> CreateSideRecords(const Extension<std::vector<std::string>>& encoded_records) {
+  std::vector<RecordPointer> records;
+  if (!encoded_records) return records;
+  for (const std::string& encoded : *encoded_records)
+    records.push_back(CachedRecord::Create(RecordView::ParseTrusted(encoded), /*missing=*/false, 0));
+  return records;
+}
+
 void TrimResults(GroupStorage& group, LogIndex through_index) {
   std::erase_if(group.header.result_chunks, [&](ResultChunk& chunk) {
     chunk.trimmed_through = std::max(chunk.trimmed_through, through_index);
@@ -80,7 +88,7 @@ void StoreState::LoadCheckpoint(const Checkpoint& checkpoint) {
     for (const SavedTailEntry& entry : saved.tail) {
       group->tail.push_back(
           {CachedRecord::Create(RecordView::ParseTrusted(entry.record), entry.missing, entry.location), entry.request,
-           entry.issued_unix_us, entry.result});
+           entry.issued_unix_us, entry.result, CreateSideRecords(entry.side_records)});
     }
     for (const SavedBlob& blob : saved.unused_blobs) group->unused_blobs[blob.id] = blob.size;
     groups[saved.header.id] = std::move(group);
@@ -116,12 +124,17 @@ void StoreState::Execute(const JournalOperation& operation) {
       KASKADE_CHECK(record->index > snapshot.applied.index);
       TruncateTail(group, record->index);
       KASKADE_CHECK(record->index == group.last_index() + 1);
-      group.tail.push_back({std::move(record), operation.request, operation.unix_us, operation.result});
+      group.tail.push_back({std::move(record), operation.request, operation.unix_us, operation.result,
+                            CreateSideRecords(operation.side_records)});
+      for (const RecordPointer& side_record : group.tail.back().side_records) {
+        accepted_index_bytes += side_record->GetIndexBytes();
+        payload_bytes_to_replay += side_record->encoded().size();
+      }
       return;
     }
     case OperationKind::kApply:
     case OperationKind::kApplyAtPosition:
-      return ApplyFirstEntry(group, operation.replaces, operation.missing);
+      return ApplyFirstEntry(group, operation);
     case OperationKind::kSetRecord:
       return SetRecord(group, create_record());
     case OperationKind::kSetTailRecord: {
@@ -220,7 +233,7 @@ RecordPointer StoreState::CreateRecord(GroupStorage& group, const JournalOperati
   return CachedRecord::Create(record, !is_intact, is_survivor ? previous->location : 0);
 }
 
-void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing) {
+void StoreState::ApplyFirstEntry(GroupStorage& group, const JournalOperation& operation) {
   KASKADE_CHECK(!group.tail.empty());
   TailEntry entry = std::move(group.tail.front());
   group.tail.pop_front();
@@ -229,8 +242,13 @@ void StoreState::ApplyFirstEntry(GroupStorage& group, bool replaces, bool missin
   if (entry.request != RequestId()) {
     group.new_results.push_back({record.position, entry.request, entry.issued_unix_us, entry.result});
   }
-  if (replaces) {
-    entry.record->missing = missing;
+  uint32_t outdated_bits = operation.outdated_side_records ? *operation.outdated_side_records : 0;
+  for (RecordPointer& side_record : entry.side_records) {
+    if ((outdated_bits & 1) == 0) SetRecord(group, std::move(side_record));
+    outdated_bits >>= 1;
+  }
+  if (operation.replaces) {
+    entry.record->missing = operation.missing;
     return SetRecord(group, std::move(entry.record));
   }
   RemoveLiveBytes(*entry.record);
@@ -404,7 +422,10 @@ void StoreState::RelocatePayload(GroupStorage& group, std::string_view key, LogI
 uint64_t StoreState::CountPendingIndexBytes() const {
   uint64_t bytes = totals.change_index_bytes + totals.frozen_index_bytes;
   for (const auto& [id, group] : groups) {
-    for (const TailEntry& entry : group->tail) bytes += entry.record->GetIndexBytes();
+    for (const TailEntry& entry : group->tail) {
+      bytes += entry.record->GetIndexBytes();
+      for (const RecordPointer& side_record : entry.side_records) bytes += side_record->GetIndexBytes();
+    }
   }
   return bytes;
 }

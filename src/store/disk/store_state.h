@@ -21,6 +21,7 @@ struct TailEntry {
   RequestId request;
   uint64_t issued_unix_us = 0;
   StatusCode result = StatusCode::kOk;
+  std::vector<RecordPointer> side_records;
 };
 
 // See unclaimed_payloads.h.
@@ -172,7 +173,7 @@ class StoreState {
   GroupStorage& GetOrCreateGroup(GroupId id);
   // Returns the record that `operation` stores. A missing one keeps the bytes that the same version has now.
   static RecordPointer CreateRecord(GroupStorage& group, const JournalOperation& operation);
-  void ApplyFirstEntry(GroupStorage& group, bool replaces, bool missing);
+  void ApplyFirstEntry(GroupStorage& group, const JournalOperation& operation);
   void SetRecord(GroupStorage& group, RecordPointer record);
   void TruncateTail(GroupStorage& group, LogIndex first_dropped_index);
   void InstallSnapshot(GroupStorage& group, GroupSnapshot snapshot);

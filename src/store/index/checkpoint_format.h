@@ -32,6 +32,7 @@ struct SavedTailEntry {
   StatusCode result = StatusCode::kOk;
   bool missing = false;
   Location location = 0;
+  Extension<std::vector<std::string>> side_records;
 };
 
 struct SavedBlob {

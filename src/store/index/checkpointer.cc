@@ -134,6 +134,9 @@ void Checkpointer::CaptureGroup(GroupStorage& group, CheckpointJob& job) {
   for (const TailEntry& entry : group.tail) {
     saved.tail.push_back({std::string(entry.record->encoded()), entry.request, entry.issued_unix_us, entry.result,
                           entry.record->missing, entry.record->location});
+    if (entry.side_records.empty()) continue;
+    std::vector<std::string>& side_records = saved.tail.back().side_records.emplace();
+    for (const RecordPointer& record : entry.side_records) side_records.emplace_back(record->encoded());
   }
   for (const auto& [id, size] : group.unused_blobs) saved.unused_blobs.push_back({header.instance, id, size});
 }

@@ -278,8 +278,14 @@ void RecordTable::Scan(const ScanQuery& query, const Visitor& visit, ScanTrial* 
   size_t count = 0;
   const Visitor visit_until_limit = [&](const RecordView& record) { return visit(record) && ++count < query.limit; };
   switch (query.kind) {
-    case ScanQuery::Kind::kByIndex:
-      return ScanByIndex(query.after_index, visit_until_limit, trial);
+    case ScanQuery::Kind::kByIndex: {
+      LogIndex last_index = 0;
+      const Visitor visit_whole_indexes = [&](const RecordView& record) {
+        const bool starts_index = std::exchange(last_index, record.position.index) != record.position.index;
+        return (count++ < query.limit || !starts_index) && visit(record);
+      };
+      return ScanByIndex(query.after_index, visit_whole_indexes, trial);
+    }
     case ScanQuery::Kind::kByKey:
       return ScanByKey(
           query.prefix, query.start_after,

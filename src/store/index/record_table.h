@@ -91,8 +91,8 @@ class RecordTable {
   // Makes `record` its key's newest version. Returns the previous one, or null if it is absent or unknown.
   RecordPointer Set(RecordPointer record);
 
-  // Visits at most `query.limit` records; for kKeys, erased keys count too. With a `trial`, it stops instead of waiting
-  // for the disk.
+  // Visits at most `query.limit` records, but kByIndex finishes an index; for kKeys, erased keys count too. With a
+  // `trial`, it stops instead of waiting for the disk.
   void Scan(const ScanQuery& query, const Visitor& visit, ScanTrial* trial = nullptr);
 
   // Store::ScanKeys.

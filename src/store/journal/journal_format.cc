@@ -23,11 +23,12 @@ bool VisitStoredFields(JournalOperation& operation, const Visitor& visit) {
   switch (operation.kind) {
     case OperationKind::kAppend:
       return visit_all(operation.data, operation.request, operation.unix_us, operation.result, operation.missing,
-                       operation.payload_size);
+                       operation.payload_size, operation.side_records);
     case OperationKind::kApply:
       return visit_all(operation.replaces, operation.missing);
     case OperationKind::kApplyAtPosition:
-      return visit_all(operation.replaces, operation.missing, operation.term, operation.index);
+      return visit_all(operation.replaces, operation.missing, operation.term, operation.index,
+                       operation.outdated_side_records);
     case OperationKind::kSetRecord:
     case OperationKind::kSetTailRecord:
       return visit_all(operation.data, operation.missing, operation.payload_size);
@@ -75,7 +76,11 @@ bool HasValidData(const JournalOperation& operation) {
   if (operation.kind == OperationKind::kInstallSnapshot) return Decode<GroupSnapshot>(operation.data).has_value();
   if (!operation.HasRecord()) return true;
   const auto record = RecordView::Parse(operation.data);
-  return record && (operation.payload_size == 0 || operation.payload_size == record->size);
+  if (!record || (operation.payload_size != 0 && operation.payload_size != record->size)) return false;
+  return !operation.side_records || std::ranges::all_of(*operation.side_records, [&](std::string_view encoded) {
+    const auto side_record = RecordView::Parse(encoded);
+    return side_record && side_record->position == record->position && side_record->size == 0 && !side_record->blob;
+  });
 }
 
 }  // namespace

@@ -53,6 +53,10 @@ struct JournalOperation {
   uint32_t payload_size = 0;
   uint32_t payload_crc32c = 0;  // Of a survivor: the checksum in its record, not one of the copied bytes.
   Location location = 0;  // Of the payload, if `payload_size` is not 0. Not stored: payloads are in operation order.
+  // Rule G, from kCommitProofFormatVersion: an appended entry's encoded side records, and a bit for each one of an
+  // applied entry that replaces no record.
+  Extension<std::vector<std::string>> side_records;
+  Extension<uint32_t> outdated_side_records;
 
   // Whether `data` is an encoded record.
   bool HasRecord() const {

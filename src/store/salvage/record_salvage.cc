@@ -224,14 +224,27 @@ Status RecordSalvage::ScanSegments(const ReplayedJournal& journal, bool has_lost
 
 void RecordSalvage::EraseDuplicateIndexes(GroupStorage& group) {
   std::vector<RecordPointer> duplicates;
-  RecordPointer preferred;  // Of the records with the latest index.
+  std::vector<RecordPointer> records;  // Of the latest index.
+  const auto finish_index = [&] {
+    std::ranges::stable_sort(records, std::greater(),
+                             [](const RecordPointer& record) { return record->Parse().position.term; });
+    const Epoch term = records.empty() ? 0 : records.front()->Parse().position.term;
+    bool has_payload = false;
+    for (RecordPointer& record : records) {
+      const RecordView view = record->Parse();
+      // A survivor without a term may be the ordinary record of the entry that the others are side records of.
+      const bool is_of_entry = view.position.term == term || view.position.term == 0;
+      if (!is_of_entry || (HasPayload(view) && std::exchange(has_payload, true)))
+        duplicates.push_back(std::move(record));
+    }
+    records.clear();
+  };
   group.records.Scan({.kind = ScanQuery::Kind::kByIndex, .limit = SIZE_MAX}, [&](const RecordView& view) {
-    RecordPointer record = CachedRecord::Create(view, /*missing=*/false, 0);
-    const bool is_duplicate = preferred && preferred->index == record->index;
-    if (!is_duplicate || view.position.term > preferred->Parse().position.term) std::swap(record, preferred);
-    if (is_duplicate) duplicates.push_back(std::move(record));
+    if (!records.empty() && records.front()->index != view.position.index) finish_index();
+    records.push_back(CachedRecord::Create(view, /*missing=*/false, 0));
     return true;
   });
+  finish_index();
   for (const RecordPointer& record : duplicates) {
     SetRecord(group.header.id, CachedRecord::CreateAbsent(record->key())->encoded(), /*missing=*/false, 0);
     AddUnprovenVersion(group, record->Parse());
@@ -253,8 +266,11 @@ void RecordSalvage::ReplaceLog(GroupStorage& group, LogPosition last) {
   snapshot.lineage = kDamagedLineage;
   damaged_instances_.insert(group.header.instance);
   Execute({.kind = OperationKind::kInstallSnapshot, .group = group.header.id, .data = Encode(snapshot)});
-  for (const TailEntry& entry : tail)
+  for (const TailEntry& entry : tail) {
     SalvageRecord(group, entry.record->Parse(), entry.record->location, /*may_be_newest=*/true);
+    for (const RecordPointer& record : entry.side_records)
+      SalvageRecord(group, record->Parse(), 0, /*may_be_newest=*/true);
+  }
 }
 
 // The operation that created their group may be lost, and with it the instance.
@@ -295,9 +311,14 @@ void RecordSalvage::SalvageOperation(const JournalOperation& operation, Sequence
   if (is_survivor) {
     SalvageSurvivor(*group, operation, has_lost_index || IsRecordLost(*group, operation.data));
   } else if (operation.HasRecord() && sequence >= group->header.instance) {
-    const RecordView record = RecordView::ParseTrusted(operation.data);
-    SalvageRecord(*group, record, operation.location,
-                  has_lost_index || WasSkipped(journal, operation, sequence) || IsRecordLost(*group, record.key));
+    const auto salvage_record = [&](std::string_view encoded, Location location) {
+      const RecordView record = RecordView::ParseTrusted(encoded);
+      SalvageRecord(*group, record, location,
+                    has_lost_index || WasSkipped(journal, operation, sequence) || IsRecordLost(*group, record.key));
+    };
+    salvage_record(operation.data, operation.location);
+    if (!operation.side_records) return;
+    for (const std::string& encoded : *operation.side_records) salvage_record(encoded, 0);
   }
 }
 

@@ -45,7 +45,8 @@ class RecordSalvage {
   bool HasUnprovenTail(const GroupStorage& group) const;
   Status CollectProofs();
   Status ScanSegments(const ReplayedJournal& journal, bool has_lost_index);
-  // Leaves one record for each index. Two are of different histories, so the lower term counts as unproven.
+  // Leaves the records of one entry for each index. Those of a lower term are of another history, and count as
+  // unproven.
   void EraseDuplicateIndexes(GroupStorage& group);
   void AddUnprovenVersion(GroupStorage& group, const RecordView& record);
   void SalvageOperation(const JournalOperation& operation, Sequence sequence, const ReplayedJournal& journal,

@@ -42,6 +42,17 @@ std::string SelectGroup(const std::string& state, GroupId group) {
   return selected;
 }
 
+// The records of an entry have one term, or none if only their payload is left, and at most one of them has a payload.
+bool HasOneEntryForEachIndex(const std::vector<ObjectRecord>& records) {
+  std::map<LogIndex, uint64_t> terms;
+  std::set<LogIndex> payload_indexes;
+  return std::ranges::all_of(records, [&](const ObjectRecord& record) {
+    const auto [term, index] = record.position;
+    return (term == 0 || terms.try_emplace(index, term).first->second == term) &&
+           ((record.size == 0 && !record.blob) || payload_indexes.insert(index).second);
+  });
+}
+
 // The exact states that a group may have after a loss of batches that leaves no gap in its log: one of its earlier
 // states, or the applied part of one with all later entries of the final log as its tail.
 class GroupHistory {
@@ -199,8 +210,7 @@ class RandomStoreSalvageTest : public SalvageTest, public testing::WithParamInte
     for (GroupId group = 0; group < kWorkloadGroupCount; ++group) {
       ASSERT_TRUE(IsDamagedGroup(state, group) ? has_reported_loss_ : is_right(state, group)) << state << expected_;
       std::vector<ObjectRecord> puts = store_->ScanByIndex(group, 0, SIZE_MAX);
-      const auto get_index = [](const ObjectRecord& record) { return record.position.index; };
-      ASSERT_TRUE(std::ranges::adjacent_find(puts, {}, get_index) == puts.end()) << state;
+      ASSERT_TRUE(HasOneEntryForEachIndex(puts)) << state;
       std::erase_if(puts, [](const ObjectRecord& record) { return record.kind != EntryKind::kPut; });
       std::ranges::sort(puts, {}, &ObjectRecord::key);
       ASSERT_EQ(puts, store_->ScanByKey(group, "", "", SIZE_MAX));
@@ -656,6 +666,25 @@ TEST_F(SurvivorSalvageTest, InstalledRecordKeepsThePayloadOfItsSurvivor) {
   EXPECT_EQ(store_->Lookup(0, "1").value().record, record);
   EXPECT_EQ(store_.Read(0, "1")->data, MakePayload(1, 50));
   EXPECT_TRUE(store_->Lookup(0, "3").value().missing);
+}
+
+TEST_F(SalvageTest, AllRecordsOfABatchOutliveTheLossOfTheIndex) {
+  Reopen();
+  for (LogIndex index = 1; index < 200; ++index) {
+    store_.AppendAndApply(0, MakePut(index, "overwritten", MakePayload(0, 6000)));
+  }
+  store_.Sync();
+  ASSERT_TRUE(store_.WaitUntil([&] { return !fs::exists(GetLayout().GetSegmentPath(1)); }));
+  LogEntry batch = MakePut(200, "object", MakePayload(1, 50));
+  batch.side_records = std::vector{MakePut(200, "side", {}).record, MakeDelete(200, "overwritten").record};
+  store_.AppendAndApply(0, batch);
+  store_.Sync();
+  SaveOriginal();
+  fs::remove_all(GetLayout().index());
+  EXPECT_TRUE(IsDamagedGroup(ReopenAndDescribe(), 0));
+  batch.VisitChanges(
+      [&](const ObjectRecord& record) { EXPECT_EQ(store_->Lookup(0, record.key).value().record, record); });
+  EXPECT_EQ(store_.Read(0, "object")->data, MakePayload(1, 50));
 }
 
 TEST_F(SalvageTest, UnclaimedPayloadOutlivesGarbageCollectionAndRestarts) {

@@ -26,6 +26,15 @@ inline std::string DescribeRecord(const ObjectRecord& record) {
                      record.modified_unix_us, record.metadata, record.blob.value_or(RequestId()).sequence);
 }
 
+// A store returns the records of one index in any order.
+inline std::vector<ObjectRecord> ScanInFixedOrder(Store& store, GroupId group, LogIndex after_index, size_t limit) {
+  std::vector<ObjectRecord> records = store.ScanByIndex(group, after_index, limit);
+  EXPECT_TRUE(std::ranges::is_sorted(records, {}, [](const ObjectRecord& record) { return record.position.index; }));
+  std::ranges::sort(records, {},
+                    [](const ObjectRecord& record) { return std::tie(record.position.index, record.key); });
+  return records;
+}
+
 // Describes a store that was just opened, apart from its payloads and the tombstones that it may purge.
 inline std::string DescribeStore(Store& store, bool with_missing_flags = true) {
   std::string text;
@@ -43,9 +52,10 @@ inline std::string DescribeStore(Store& store, bool with_missing_flags = true) {
       add_line(fmt::format("tail {} request {} {} {} payload {}", DescribeRecord(entry.record), entry.request.sequence,
                            entry.issued_unix_us, static_cast<int>(entry.result),
                            entry.payload ? std::to_string(HashKey(entry.payload->view())) : "none"));
+      for (const ObjectRecord& record : entry.GetSideRecords()) add_line("tail " + DescribeRecord(record));
     }
     std::vector<RequestId> unused_blobs = store.ListUnusedBlobs(group);
-    for (const ObjectRecord& record : store.ScanByIndex(group, 0, SIZE_MAX)) {
+    for (const ObjectRecord& record : ScanInFixedOrder(store, group, 0, SIZE_MAX)) {
       if (record.blob) std::erase(unused_blobs, *record.blob);  // Complete, and about to repair its record.
       if (record.kind == EntryKind::kDelete && record.position.index <= snapshot.purge_horizon) continue;
       const bool missing = store.Lookup(group, record.key).value().missing;
@@ -124,7 +134,7 @@ class RandomWorkload {
     const std::string key = DrawKey();
     const std::string prefix = DrawKey().substr(0, Draw(3));
     const std::string start_after = key.substr(0, Draw(5));
-    ASSERT_EQ(store_->ScanByIndex(group, index, limit), model_.ScanByIndex(group, index, limit));
+    ASSERT_EQ(ScanInFixedOrder(*store_, group, index, limit), ScanInFixedOrder(model_, group, index, limit));
     ASSERT_EQ(store_->ScanMissing(group, index, limit), model_.ScanMissing(group, index, limit));
     ASSERT_EQ(store_->ScanByKey(group, prefix, start_after, limit),
               model_.ScanByKey(group, prefix, start_after, limit));
@@ -233,7 +243,7 @@ class RandomWorkload {
     // As in the protocol, two entries of one term are from one log.
     if (kept_count < state.tail.size() || Draw(8) == 0) ++terms_[group];
     entry.record.position.term = terms_[group];
-    // Records of different keys never share an index.
+    // Only the records of one entry share an index.
     if (installed_indexes_[group].contains(index) || Draw(20) == 0) {
       entry = {.record = {.position = entry.record.position}};
     } else if (Draw(20) == 0) {
@@ -242,7 +252,18 @@ class RandomWorkload {
     } else if (entry.record.HasInlinePayload() && Draw(20) != 0) {
       entry.payload = MakeRecordPayload(entry.record);
     }
+    if (entry.record.ChangesKey() && Draw(5) == 0) AddSideRecords(entry);
     Call(&Store::AppendEntry, group, entry);
+  }
+
+  void AddSideRecords(LogEntry& entry) {
+    for (uint64_t count = 1 + Draw(3); count != 0; --count) {
+      ObjectRecord record{entry.record.position, Draw(3) == 0 ? EntryKind::kDelete : EntryKind::kPut, DrawKey()};
+      if (entry.FindChange(record.key) != nullptr) continue;
+      if (record.kind == EntryKind::kPut) record.modified_unix_us = ++next_number_;
+      if (!entry.side_records) entry.side_records.emplace();
+      entry.side_records->push_back(std::move(record));
+    }
   }
 
   void Apply(GroupId group, const MemoryGroup& state) {

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "replication/replica.h"
+
+namespace kaskade {
+
+// Whether the primary reads the record that `request` replaces.
+bool NeedsReplacedRecord(const WriteRequest& request);
+
+// Returns the key that the ordinary record of `request` has at `position`.
+std::string GetWrittenKey(const WriteRequest& request, LogPosition position);
+
+// Rules G and M: what a write does to the newest state of a primary's group, uncommitted entries included.
+class WriteEvaluator {
+ public:
+  explicit WriteEvaluator(Replica& replica) : replica_(replica) {}
+
+  // Returns the key's newest put or tombstone.
+  std::optional<ObjectRecord> FindRecord(std::string_view key) const;
+  // Like FindRecord, but only a put.
+  std::optional<ObjectRecord> FindObject(std::string_view key) const;
+
+  // Returns kOk, kNotFound, kConditionFailed or a MakeFailedConditionResult.
+  StatusCode EvaluateConditions(const WriteRequest& request) const;
+
+  // Sets the records and the payload of `entry`, which will have `position`. Moves those from `request`.
+  void FillEntry(WriteRequest& request, LogPosition position, LogEntry& entry);
+
+ private:
+  bool IsConditionTrue(const KeyCondition& condition, std::string_view key) const;
+  bool IsUnchangedSince(const std::optional<ObjectRecord>& record, Version version) const;
+  // `previous` is the newest record of the key. It is needed only by a delete and by kMonotonicTimeMetadataName.
+  uint64_t AssignModificationTime(const ObjectRecord& record, const std::optional<ObjectRecord>& previous);
+
+  Replica& replica_;
+};
+
+}  // namespace kaskade
