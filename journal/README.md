@@ -119,6 +119,7 @@ bug, named after its symptom.
 ## S3
 
 - [Keys limited to buckets and prefixes](s3-access-keys.md)
+- [The gateway's role, and the rotation of keys](gateway-role.md)
 - [Form uploads and CORS](s3-browsers.md)
 - [No group gates a bucket](s3-bucket-copies.md)
 - [S3 buckets without locks](s3-buckets.md)

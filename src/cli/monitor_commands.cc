@@ -30,7 +30,9 @@ Status CreateCluster(InitOptions options) {
   config.client_key_file = directory / "client.key";
   config.admin_key_file = directory / "admin.key";
   config.cluster_key_file = directory / "cluster.key";
-  const std::vector<fs::path> files = {path, config.client_key_file, config.admin_key_file, config.cluster_key_file};
+  config.gateway_key_file = GetDefaultGatewayKeyFile(config);
+  const std::vector<fs::path> files = {path, config.client_key_file, config.admin_key_file, config.cluster_key_file,
+                                       config.gateway_key_file};
   for (const fs::path& file : files) {
     if (fs::exists(file, error)) return MakeError(StatusCode::kInvalidArgument, "{} already exists", file.string());
   }
@@ -63,7 +65,7 @@ void AddInitCommand(CommandLine& command_line) {
   CLI::App& command = command_line.AddCommand(command_line.GetRoot(), "init",
                                               "Create the configuration, identity and keys of a new cluster",
                                               [options] { return CreateCluster(*options); });
-  command.add_option("DIRECTORY", options->directory, "Receives kaskade.toml and three key files")->required();
+  command.add_option("DIRECTORY", options->directory, "Receives kaskade.toml and four key files")->required();
   command.add_option("--monitors", config.monitors, "HOST:PORT of each monitor, separated by commas")
       ->required()
       ->delimiter(',');

@@ -17,6 +17,7 @@
 #include "cli/output_file.h"
 #include "cli/progress_meter.h"
 #include "cli/restore_command.h"
+#include "client/library/client_loop.h"
 #include "client/object_codec.h"
 #include "kaskade/blocking.h"
 #include "kaskade/client.h"
@@ -37,6 +38,7 @@ struct Arguments {
   std::string file;
   double timeout_s = ClientOptions().timeout / 1.0s;
   bool json = false;
+  bool is_admin = false;
   bool is_dry_run = false;
   bool if_absent = false;
   std::optional<std::string> if_version;
@@ -184,6 +186,8 @@ Status RunList(Client& client, const Arguments& arguments) {
 
 void AddObjectCommands(CommandLine& command_line) {
   const auto arguments = std::make_shared<Arguments>();
+  command_line.GetRoot().add_flag("--admin", arguments->is_admin,
+                                  "Object commands use the admin key, which also reaches the keys under .s3/");
   const auto add_command = [&](const std::string& name, const std::string& description,
                                Status (*run)(Client&, const Arguments&)) -> CLI::App& {
     const bool takes_key = run != RunList;
@@ -193,7 +197,8 @@ void AddObjectCommands(CommandLine& command_line) {
       const Result<std::string> config_path = command_line.GetConfigPath();
       if (!config_path.ok()) return config_path.status();
 
-      const Result<std::unique_ptr<Client>> client = Client::Open(*config_path, {.timeout = arguments->GetTimeout()});
+      const Result<std::unique_ptr<Client>> client = OpenClientAs({arguments->is_admin ? Role::kAdmin : Role::kClient},
+                                                                  *config_path, {.timeout = arguments->GetTimeout()});
       if (!client.ok()) return client.status();
       return run(**client, *arguments).AddContext(takes_key ? name + " " + EscapeText(arguments->key) : name);
     });

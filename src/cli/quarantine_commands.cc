@@ -9,6 +9,7 @@
 #include "cli/admin_command.h"
 #include "cli/object_format.h"
 #include "cli/version_restorer.h"
+#include "client/library/client_loop.h"
 #include "client/object_codec.h"
 #include "wire/admin_json.h"
 
@@ -136,8 +137,9 @@ Status RestoreVersions(const CommandLine& command_line, const AdminSession& sess
   if (options.target_key) KASKADE_RETURN_IF_ERROR(ValidateKey(*options.target_key));
   Result<Selection> listing = SelectVersionsToChange(session, options);
   KASKADE_RETURN_IF_ERROR(listing.status());
-  const Result<std::unique_ptr<Client>> client = Client::Open(
-      *command_line.GetConfigPath(), {.timeout = std::chrono::ceil<std::chrono::milliseconds>(session.timeout)});
+  const Result<std::unique_ptr<Client>> client =
+      OpenClientAs({Role::kAdmin}, *command_line.GetConfigPath(),
+                   {.timeout = std::chrono::ceil<std::chrono::milliseconds>(session.timeout)});
   KASKADE_RETURN_IF_ERROR(client.status());
   VersionRestorer restorer(listing->client, **client,
                            {options.target_key, options.key.has_value(), options.overwrites, options.is_dry_run});

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "base/text.h"
+#include "client/library/client_loop.h"
 #include "gateway/buckets/bucket_records.h"
 #include "gateway/s3_request.h"
 
@@ -32,7 +33,7 @@ Result<Bucket> FindBucket(const std::string& config_path, const std::string& nam
     if (pending_count == 0) result.set_value(bucket ? Result<Bucket>(*bucket) : failure);
   };
   const Result<std::unique_ptr<Client>> client =
-      Client::Open(config_path, {.timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)});
+      OpenClientAs({Role::kAdmin}, config_path, {.timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)});
   if (!client.ok()) return client.status();
   std::future<Result<Bucket>> future = result.get_future();
   (*client)->Head(gateway::GetBucketKey(name), handle_record);

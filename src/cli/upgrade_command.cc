@@ -43,8 +43,10 @@ ClientSurvey SurveyOutdatedClients(const AdminSession& session, const json& stat
 }
 
 std::string FormatSurvey(const ClientSurvey& survey) {
-  std::string text = survey.instances_by_host.empty() ? "No client or gateway of release 0.2.0 is connected."
-                                                      : "Clients or gateways of release 0.2.0 are still connected:";
+  std::string text =
+      survey.instances_by_host.empty()
+          ? "No client or gateway of release 0.2.0 is connected."
+          : "Programs of release 0.2.0, or gateways without the servers' gateway key, are still connected:";
   for (const auto& [host, instances] : survey.instances_by_host) {
     text += fmt::format("\n  {} from {}", instances.size(), EscapeText(host));
   }
@@ -52,7 +54,7 @@ std::string FormatSurvey(const ClientSurvey& survey) {
     text += fmt::format("\nThis omits the clients of servers that did not answer: {}",
                         fmt::join(survey.silent_servers, ", "));
   }
-  return text + "\nCluster version 3 refuses all programs of that release, also those that connect later.";
+  return text + "\nCluster version 3 refuses all such programs, also those that connect later.";
 }
 
 // Version 3 routes these keys by their last bytes, and so would look for them in other groups.

@@ -5,11 +5,10 @@
 #include "client/object_codec.h"
 #include "gateway/layout.h"
 #include "kaskade/blocking.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
-
-constexpr std::string_view kS3Prefix = ".s3/";
 
 std::optional<gateway::ObjectRecord> FindS3Object(const ObjectInfo& info) {
   if (!info.key.starts_with(gateway::kObjectPrefix) || !gateway::HasRecord(info)) return std::nullopt;
@@ -20,7 +19,7 @@ std::optional<gateway::ObjectRecord> FindS3Object(const ObjectInfo& info) {
 // gateways delete data that still serves.
 bool IsInternalS3Record(const ObjectInfo& info, bool is_delete, bool is_key_absent) {
   const std::string& key = info.key;
-  if (!key.starts_with(kS3Prefix)) return false;
+  if (!key.starts_with(kS3KeyPrefix)) return false;
   if (key.starts_with(gateway::kBucketPrefix) || key.starts_with(gateway::kBucketCopyPrefix))
     return is_delete || !is_key_absent || !gateway::HasRecord(info);
   if (is_delete) return !key.starts_with(gateway::kObjectPrefix);

@@ -14,6 +14,7 @@
 #include "net/event_loop.h"
 #include "net/metrics/metrics_endpoint.h"
 #include "net/socket.h"
+#include "wire/key_access.h"
 
 namespace kaskade::gateway {
 namespace {
@@ -70,8 +71,8 @@ Status RunGateway(const GatewayOptions& options) {
   std::vector<EventLoop*> client_loops;
   const size_t thread_count = options.thread_count.value_or(GetDefaultThreadCount());
   while (clients.size() < thread_count) {
-    Result<std::unique_ptr<Client>> client =
-        Client::Open(options.config_path, {.timeout = options.server.request_timeout, .connect_eagerly = true});
+    Result<std::unique_ptr<Client>> client = OpenClientAs(
+        kAnyGateway, options.config_path, {.timeout = options.server.request_timeout, .connect_eagerly = true});
     if (!client.ok()) return client.status();
     client_loops.push_back(&GetClientLoop(**client));
     clients.push_back(*std::move(client));

@@ -1,12 +1,11 @@
 #include "net/authenticator.h"
 
-#include <nettle/memops.h>
-
 #include <algorithm>
 
 #include "base/log.h"
 #include "base/random.h"
 #include "base/status.h"
+#include "wire/key_access.h"
 #include "wire/message_codec.h"
 
 namespace kaskade {
@@ -16,7 +15,7 @@ constexpr std::string_view kMagic = "KASKADE";
 constexpr uint32_t kMinVersion = 1;
 constexpr uint32_t kMaxVersion = 1;
 constexpr uint64_t kFeatures = kRequiredFeatures | kClusterVersionFeature;
-constexpr size_t kMacSize = 32;
+constexpr std::array kComparedKeyKinds{KeyKind::kClient, KeyKind::kAdmin, KeyKind::kGateway};
 constexpr size_t kNonceSize = 16;
 
 // Later versions may append fields to Hello and Challenge, and must keep these.
@@ -67,35 +66,51 @@ std::string GenerateNonce() {
   return nonce;
 }
 
-const char* GetKeyName(Role role) {
-  if (IsServerRole(role)) return "cluster";
-  return role == Role::kClient ? "client" : "admin";
-}
-
-Status MakeWrongKeyError(Role role) {
+Status MakeWrongKeyError(KeyKind kind) {
   return MakeError(StatusCode::kPermissionDenied, "authentication failed: the two sides have different {} keys",
-                   GetKeyName(role));
+                   GetKeyName(kind));
 }
 
 }  // namespace
 
 Result<Authenticator> Authenticator::Create(const Config& config, PeerId self) {
   Authenticator result;
-  result.cluster_id_ = config.cluster_id;
+  result.config_ = config;
   FillRandom(&result.instance_, sizeof(result.instance_));
-  const bool is_server = IsServerRole(self.role);
-  result.self_ = {self.role, is_server ? self.id : result.instance_};
-  if (is_server) KASKADE_RETURN_IF_ERROR(result.LoadRoleKey(self.role, "cluster_key_file", config.cluster_key_file));
-  if (self.role == Role::kClient || (is_server && !config.client_key_file.empty())) {
-    KASKADE_RETURN_IF_ERROR(result.LoadRoleKey(Role::kClient, "client_key_file", config.client_key_file));
-  }
-  if (self.role == Role::kAdmin || (is_server && !config.admin_key_file.empty())) {
-    KASKADE_RETURN_IF_ERROR(result.LoadRoleKey(Role::kAdmin, "admin_key_file", config.admin_key_file));
-  }
+  const uint64_t random_id = (result.instance_ & ~kGatewayIdBit) | (self.id & kGatewayIdBit);
+  result.self_ = {self.role, IsServerRole(self.role) ? self.id : random_id};
+  KASKADE_RETURN_IF_ERROR(result.ReloadKeys());
   return result;
 }
 
-Status Authenticator::CheckRelease(const Handshake& handshake) const {
+Status Authenticator::ReloadKeys() {
+  Result<KeyRing> keys = KeyRing::Load(config_, self_);
+  if (keys.ok()) keys_ = *std::move(keys);
+  return keys.status();
+}
+
+std::shared_ptr<MacKey> Authenticator::GetOwnGatewayKey() const {
+  return IsGateway(self_) ? keys_.GetSigningKey(KeyKind::kGateway) : nullptr;
+}
+
+bool Authenticator::HasNewKeys(const Handshake& handshake) const {
+  const auto is_new = [](const std::shared_ptr<MacKey>& key, const std::shared_ptr<MacKey>& used_key) {
+    return key && !(used_key && key->HasSameSecret(*used_key));
+  };
+  return is_new(keys_.GetSigningKey(GetKeyKind(self_.role)), handshake.key) ||
+         is_new(GetOwnGatewayKey(), handshake.gateway_key);
+}
+
+Status Authenticator::CheckPeer(const Handshake& handshake) const {
+  // A client may have read newer keys, while its peer still accepts these.
+  for (const MacKey* key : {handshake.key.get(), handshake.gateway_key.get()}) {
+    if (key == nullptr || !IsServerRole(self_.role) || keys_.Contains(*key)) continue;
+    return MakeError(StatusCode::kUnavailable, "the connection's {} key was removed", GetKeyName(key->kind()));
+  }
+  return CheckVersion(handshake, cluster_version_);
+}
+
+Status Authenticator::CheckVersion(const Handshake& handshake, ClusterVersion version) const {
   const bool is_server = IsServerRole(handshake.peer.role);
   const auto refuse = [&](std::string_view cause) {
     return MakeError(StatusCode::kPermissionDenied, "{} runs {}; upgrade it",
@@ -106,16 +121,27 @@ Status Authenticator::CheckRelease(const Handshake& handshake) const {
   }
   const ClusterVersion refusing_version =
       is_server ? ClusterVersion::kUpgradedServers : ClusterVersion::kUpgradedClients;
-  if (!handshake.IsOutdated() || cluster_version_ < refusing_version) return {};
-  return refuse(fmt::format("release 0.2.0, but cluster version {} needs 0.3.0 or later",
-                            static_cast<uint32_t>(cluster_version_)));
+  if (version < refusing_version) return {};
+  if (handshake.IsOutdated()) {
+    return refuse(
+        fmt::format("release 0.2.0, but cluster version {} needs 0.3.0 or later", static_cast<uint32_t>(version)));
+  }
+  if (!IsGateway(handshake.peer) || handshake.gateway_key) return {};
+  return MakeError(
+      StatusCode::kPermissionDenied,
+      "{} has no gateway key{}, which cluster version 3 needs; copy one gateway.key to all gateways and servers",
+      keys_.GetSigningKey(KeyKind::kGateway) ? "the gateway" : DescribePeer(self_),
+      keys_.GetSigningKey(KeyKind::kGateway) ? " that the server accepts" : "");
 }
 
 std::string Authenticator::MakeHello(Handshake& handshake) {
-  handshake.transcript = Encode(Hello{std::string(kMagic), kMinVersion, kMaxVersion, kFeatures, cluster_id_, self_,
-                                      handshake.peer, handshake.channel, instance_, GenerateNonce()}) +
+  handshake.transcript = Encode(Hello{std::string(kMagic), kMinVersion, kMaxVersion, kFeatures, config_.cluster_id,
+                                      self_, handshake.peer, handshake.channel, instance_, GenerateNonce()}) +
                          EncodeKeyDigests(handshake.peer.role);
-  handshake.transcript += ComputeMac(self_.role, {"H", handshake.transcript});
+  handshake.key = keys_.GetSigningKey(GetKeyKind(self_.role));
+  handshake.gateway_key = GetOwnGatewayKey();
+  if (handshake.gateway_key) handshake.transcript += handshake.gateway_key->ComputeMac({"G", handshake.transcript});
+  handshake.transcript += handshake.key->ComputeMac({"H", handshake.transcript});
   return handshake.transcript;
 }
 
@@ -134,14 +160,16 @@ Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) 
                      "no common wire version: the initiator supports {} to {}, and the acceptor {} to {}",
                      hello.min_version, hello.max_version, kMinVersion, kMaxVersion);
   }
-  if (hello.cluster_id != cluster_id_) {
+  if (hello.cluster_id != config_.cluster_id) {
     return MakeError(StatusCode::kPermissionDenied, "{} than cluster_id '{}'", kOtherClusterReason,
                      EscapeText(hello.cluster_id.substr(0, 128)));
   }
-  if (!GetContext(role)) {
-    return MakeError(StatusCode::kPermissionDenied, "the acceptor has no setting '{}_key_file'", GetKeyName(role));
+  const KeyKind kind = GetKeyKind(role);
+  if (!keys_.GetSigningKey(kind)) {
+    return MakeError(StatusCode::kPermissionDenied, "the acceptor has no setting '{}_key_file'", GetKeyName(kind));
   }
-  if (!VerifyMac(bytes.mac, role, {"H", bytes.content})) return MakeWrongKeyError(role);
+  const std::shared_ptr<MacKey> key = keys_.FindKey(kind, bytes.mac, {"H", bytes.content});
+  if (!key) return MakeWrongKeyError(kind);
   if (hello.acceptor != self_) {
     return MakeError(StatusCode::kUnavailable, "the address belongs to {}, not to {}", DescribePeer(self_),
                      DescribePeer(hello.acceptor));
@@ -152,19 +180,25 @@ Status Authenticator::VerifyHello(std::string_view frame, Handshake& handshake) 
                .version = std::min(hello.max_version, kMaxVersion),
                .features = hello.features & kFeatures,
                .different_key = CompareKeyDigests(decoder),
-               .transcript = std::string(frame)};
-  return CheckRelease(handshake);
+               .transcript = std::string(frame),
+               .key = key};
+  if (IsGateway(hello.initiator)) {
+    const SignedBytes inner(bytes.content);
+    handshake.gateway_key = keys_.FindKey(KeyKind::kGateway, inner.mac, {"G", inner.content});
+  }
+  return CheckPeer(handshake);
 }
 
 std::string Authenticator::MakeChallenge(Handshake& handshake) {
-  const std::string challenge = Encode(Challenge{.version = handshake.version,
-                                                 .features = handshake.features,
-                                                 .instance = instance_,
-                                                 .already_connected = handshake.already_connected,
-                                                 .nonce = GenerateNonce()}) +
-                                EncodeKeyDigests(handshake.peer.role);
+  const std::string challenge =
+      Encode(Challenge{.version = handshake.version,
+                       .features = handshake.features | (handshake.gateway_key ? kGatewayKeyFeature : 0),
+                       .instance = instance_,
+                       .already_connected = handshake.already_connected,
+                       .nonce = GenerateNonce()}) +
+      EncodeKeyDigests(handshake.peer.role);
   handshake.transcript += challenge;
-  return challenge + ComputeMac(handshake.peer.role, {"C", handshake.transcript});
+  return challenge + handshake.GetSessionKey().ComputeMac({"C", handshake.transcript});
 }
 
 Status Authenticator::VerifyChallenge(std::string_view frame, Handshake& handshake) {
@@ -178,7 +212,9 @@ Status Authenticator::VerifyChallenge(std::string_view frame, Handshake& handsha
     return {is_denied ? StatusCode::kPermissionDenied : StatusCode::kUnavailable, EscapeText(challenge.reason)};
   }
   handshake.transcript += bytes.content;
-  if (!VerifyMac(bytes.mac, self_.role, {"C", handshake.transcript})) return MakeWrongKeyError(self_.role);
+  if ((challenge.features & kGatewayKeyFeature) == 0) handshake.gateway_key = nullptr;
+  MacKey& key = handshake.GetSessionKey();
+  if (!key.VerifyMac(bytes.mac, {"C", handshake.transcript})) return MakeWrongKeyError(key.kind());
   if (challenge.version < kMinVersion || challenge.version > kMaxVersion) {
     return MakeError(StatusCode::kPermissionDenied, "the acceptor chose unsupported wire version {}",
                      challenge.version);
@@ -188,16 +224,16 @@ Status Authenticator::VerifyChallenge(std::string_view frame, Handshake& handsha
   handshake.features = challenge.features & kFeatures;
   handshake.already_connected = challenge.already_connected;
   handshake.different_key = CompareKeyDigests(decoder);
-  return CheckRelease(handshake);
+  return CheckPeer(handshake);
 }
 
 std::string Authenticator::MakeProof(const Handshake& handshake) {
-  return ComputeMac(self_.role, {"P", handshake.transcript});
+  return handshake.GetSessionKey().ComputeMac({"P", handshake.transcript});
 }
 
 Status Authenticator::VerifyProof(std::string_view frame, const Handshake& handshake) {
-  const Role role = handshake.peer.role;
-  return VerifyMac(frame, role, {"P", handshake.transcript}) ? CheckRelease(handshake) : MakeWrongKeyError(role);
+  MacKey& key = handshake.GetSessionKey();
+  return key.VerifyMac(frame, {"P", handshake.transcript}) ? CheckPeer(handshake) : MakeWrongKeyError(key.kind());
 }
 
 std::string Authenticator::MakeRefusal(const Status& cause) {
@@ -209,13 +245,13 @@ std::string Authenticator::SealDatagram(PeerId receiver, const Message& message)
   Encoder encoder(packet);
   encoder.Write(DatagramHeader{kMinVersion, self_, receiver});
   EncodeMessage(message, encoder);
-  packet += ComputeMac(self_.role, {"D", Encode(cluster_id_), packet});
+  packet += keys_.GetSigningKey(KeyKind::kCluster)->ComputeMac({"D", Encode(config_.cluster_id), packet});
   return packet;
 }
 
 Result<Datagram> Authenticator::OpenDatagram(std::string_view packet) {
   const SignedBytes bytes(packet);
-  if (!VerifyMac(bytes.mac, self_.role, {"D", Encode(cluster_id_), bytes.content})) {
+  if (!keys_.FindKey(KeyKind::kCluster, bytes.mac, {"D", Encode(config_.cluster_id), bytes.content})) {
     return MakeError(StatusCode::kPermissionDenied, "datagram is from another cluster, or has another cluster key");
   }
   DatagramHeader header;
@@ -231,49 +267,25 @@ Result<Datagram> Authenticator::OpenDatagram(std::string_view packet) {
   return datagram;
 }
 
-std::string Authenticator::EncodeKeyDigests(Role peer_role) {
+std::string Authenticator::EncodeKeyDigests(Role peer_role) const {
   if (!IsServerRole(self_.role) || !IsServerRole(peer_role)) return "";
-  return Encode(ComputeKeyDigest(Role::kClient)) + Encode(ComputeKeyDigest(Role::kAdmin));
+  std::string digests;
+  for (const KeyKind kind : kComparedKeyKinds) {
+    const std::shared_ptr<MacKey> key = keys_.GetSigningKey(kind);
+    digests += Encode(key ? key->ComputeMac({"K"}) : "");
+  }
+  return digests;
 }
 
-std::string Authenticator::ComputeKeyDigest(Role role) { return GetContext(role) ? ComputeMac(role, {"K"}) : ""; }
-
-std::string Authenticator::CompareKeyDigests(Decoder& decoder) {
-  for (const Role role : {Role::kClient, Role::kAdmin}) {
+std::string Authenticator::CompareKeyDigests(Decoder& decoder) const {
+  for (const KeyKind kind : kComparedKeyKinds) {
     std::string digest;
     decoder.Read(digest);
-    if (decoder.ok() && !digest.empty() && digest != ComputeKeyDigest(role)) {
-      return fmt::format("{}_key_file", GetKeyName(role));
+    if (decoder.ok() && !digest.empty() && !keys_.FindKey(kind, digest, {"K"})) {
+      return fmt::format("{}_key_file", GetKeyName(kind));
     }
   }
   return "";
-}
-
-Status Authenticator::LoadRoleKey(Role role, const char* setting, const std::filesystem::path& path) {
-  if (path.empty()) return MakeError(StatusCode::kInvalidArgument, "the configuration lacks setting '{}'", setting);
-  const Result<SecretKey> key = LoadKey(path);
-  KASKADE_RETURN_IF_ERROR(key.status().AddContext(setting));
-  hmac_sha256_set_key(&GetContext(role).emplace(), key->size(), key->data());
-  return {};
-}
-
-Authenticator::MacContext& Authenticator::GetContext(Role role) {
-  if (IsServerRole(role)) return contexts_[0];
-  return contexts_[role == Role::kClient ? 1 : 2];
-}
-
-std::string Authenticator::ComputeMac(Role role, std::initializer_list<std::string_view> parts) {
-  hmac_sha256_ctx& context = GetContext(role).value();
-  for (const std::string_view part : parts) {
-    hmac_sha256_update(&context, part.size(), reinterpret_cast<const uint8_t*>(part.data()));
-  }
-  std::string mac(kMacSize, '\0');
-  hmac_sha256_digest(&context, mac.size(), reinterpret_cast<uint8_t*>(mac.data()));  // Also resets `context`.
-  return mac;
-}
-
-bool Authenticator::VerifyMac(std::string_view mac, Role role, std::initializer_list<std::string_view> parts) {
-  return mac.size() == kMacSize && memeql_sec(mac.data(), ComputeMac(role, parts).data(), kMacSize) != 0;
 }
 
 }  // namespace kaskade

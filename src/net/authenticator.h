@@ -1,18 +1,15 @@
 #pragma once
 
-// Authentication of connections and datagrams (docs/wire.md). No I/O after Create.
+// Authentication of connections and datagrams (docs/wire.md). The only I/O is that of key files.
 
-#include <nettle/hmac.h>
-
-#include <array>
 #include <cstdint>
-#include <initializer_list>
-#include <optional>
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "base/codec.h"
 #include "base/config/config.h"
+#include "net/key_ring.h"
 #include "net/message_rules.h"
 #include "wire/network.h"
 
@@ -27,6 +24,8 @@ inline constexpr size_t kMaxHandshakeFrameSize = 1024;
 inline constexpr uint64_t kRequiredFeatures = 1 | 4 | 8 | 16;
 // Set from release 0.3.0 on: the process knows the cluster versions up to 3.
 inline constexpr uint64_t kClusterVersionFeature = 32;
+// Set in a Challenge: the acceptor has the initiator's gateway key, which signs the rest of the handshake.
+inline constexpr uint64_t kGatewayKeyFeature = 64;
 
 // The state of one connection's three-frame handshake, and its outcome.
 struct Handshake {
@@ -38,7 +37,10 @@ struct Handshake {
   bool already_connected = false;  // The acceptor has another connection to the initiator on this channel.
   std::string different_key;       // The setting of a key that the peer, a server, holds and this server does not.
   std::string transcript;
+  std::shared_ptr<MacKey> key;          // Of the Hello.
+  std::shared_ptr<MacKey> gateway_key;  // Null unless the initiator is a gateway, and both sides have it.
 
+  MacKey& GetSessionKey() const { return gateway_key ? *gateway_key : *key; }
   // Whether the peer runs release 0.2.0.
   bool IsOutdated() const { return (features & kClusterVersionFeature) == 0; }
 };
@@ -46,7 +48,7 @@ struct Handshake {
 // Holds the identity and keys of a process. Not thread-safe.
 class Authenticator {
  public:
-  // Reads the keys that `self.role` needs. A client or admin gets a random ID.
+  // Reads the keys that `self.role` needs. A client or admin gets a random ID, with the kGatewayIdBit of `self`.
   static Result<Authenticator> Create(const Config& config, PeerId self);
 
   PeerId GetSelf() const { return self_; }
@@ -54,8 +56,16 @@ class Authenticator {
 
   ClusterVersion GetClusterVersion() const { return cluster_version_; }
   void SetClusterVersion(ClusterVersion version) { cluster_version_ = version; }
-  // Fails with kPermissionDenied if the peer's release cannot run at the cluster version.
-  Status CheckRelease(const Handshake& handshake) const;
+  // Fails with kPermissionDenied if the cluster version `version` excludes the peer.
+  Status CheckVersion(const Handshake& handshake, ClusterVersion version) const;
+  // Also fails if the keys of `handshake` have been removed.
+  Status CheckPeer(const Handshake& handshake) const;
+
+  // Reads the key files again. After an error the previous keys stay in use.
+  Status ReloadKeys();
+  std::string DescribeKeys() const { return keys_.Describe(); }
+  // Whether a new Hello would have other keys than that of `handshake`.
+  bool HasNewKeys(const Handshake& handshake) const;
 
   // The steps of a handshake in order, alternating between initiator and acceptor. MakeHello needs `peer` and
   // `channel`, and MakeChallenge needs `already_connected`. A wrong key or another cluster gives kPermissionDenied.
@@ -74,24 +84,17 @@ class Authenticator {
   Result<Datagram> OpenDatagram(std::string_view packet);
 
  private:
-  using MacContext = std::optional<hmac_sha256_ctx>;
-
-  // Servers append this to Hello and Challenge for each other: a digest of the client key and of the admin key.
-  std::string EncodeKeyDigests(Role peer_role);
-  std::string ComputeKeyDigest(Role role);
+  // Servers append this to Hello and Challenge for each other: digests of their keys for the other roles.
+  std::string EncodeKeyDigests(Role peer_role) const;
   // Reads the peer's digests, if any follow, and returns Handshake::different_key.
-  std::string CompareKeyDigests(Decoder& decoder);
-  Status LoadRoleKey(Role role, const char* setting, const std::filesystem::path& path);
-  MacContext& GetContext(Role role);
-  // Returns the HMAC-SHA256 of `parts` under the key of `role`.
-  std::string ComputeMac(Role role, std::initializer_list<std::string_view> parts);
-  bool VerifyMac(std::string_view mac, Role role, std::initializer_list<std::string_view> parts);
+  std::string CompareKeyDigests(Decoder& decoder) const;
+  std::shared_ptr<MacKey> GetOwnGatewayKey() const;
 
-  std::string cluster_id_;
+  Config config_;
   PeerId self_;
   uint64_t instance_ = 0;
   ClusterVersion cluster_version_ = ClusterVersion::kMixedServers;
-  std::array<MacContext, 3> contexts_;  // For the cluster, client and admin keys.
+  KeyRing keys_;
 };
 
 }  // namespace kaskade

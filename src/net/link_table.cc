@@ -92,8 +92,20 @@ void LinkTable::SetAddress(PeerId id, const std::string& address) {
 void LinkTable::SetClusterVersion(ClusterVersion version) {
   if (authenticator_.GetClusterVersion() == version) return;
   authenticator_.SetClusterVersion(version);
+  CloseExcludedSessions();
+}
+
+void LinkTable::ReloadKeys() {
+  if (const Status status = authenticator_.ReloadKeys(); !status.ok()) {
+    return spdlog::error("{}; the previous keys stay in use", status.message());
+  }
+  spdlog::info("loaded the keys: {}", authenticator_.DescribeKeys());
+  CloseExcludedSessions();
+}
+
+void LinkTable::CloseExcludedSessions() {
   for (const std::shared_ptr<Session>& session : std::vector(established_.begin(), established_.end())) {
-    if (const Status status = authenticator_.CheckRelease(session->handshake); !status.ok()) {
+    if (const Status status = authenticator_.CheckPeer(session->handshake); !status.ok()) {
       FailSession(*session, status);
     }
   }
@@ -164,7 +176,10 @@ std::string LinkTable::FindDifferentKey(PeerId id) const {
 std::vector<OutdatedClient> LinkTable::ListOutdatedClients() const {
   std::vector<OutdatedClient> clients;
   for (const std::shared_ptr<Session>& session : established_) {
-    if (IsServerRole(session->handshake.peer.role) || !session->handshake.IsOutdated()) continue;
+    if (IsServerRole(session->handshake.peer.role) ||
+        authenticator_.CheckVersion(session->handshake, ClusterVersion::kUpgradedClients).ok()) {
+      continue;
+    }
     const std::string address = DescribeRemoteAddress(session->GetSocket());
     clients.push_back({session->handshake.peer_instance, address.substr(0, address.rfind(':'))});
     if (clients.size() == kMaxOutdatedClientCount) break;
@@ -421,7 +436,12 @@ Status LinkTable::HandleHello(Session& session, std::string_view frame) {
 
 Status LinkTable::HandleChallenge(Session& session, std::string_view frame) {
   Handshake& handshake = session.handshake;
-  KASKADE_RETURN_IF_ERROR(authenticator_.VerifyChallenge(frame, handshake));
+  if (const Status status = authenticator_.VerifyChallenge(frame, handshake); !status.ok()) {
+    // A library cannot use SIGHUP. It reads its key files again when it is refused, and retries if they have changed.
+    if (status.code() != StatusCode::kPermissionDenied || IsServerRole(self_.role)) return status;
+    if (!authenticator_.HasNewKeys(handshake)) std::ignore = authenticator_.ReloadKeys();
+    return authenticator_.HasNewKeys(handshake) ? Status(StatusCode::kUnavailable, "the key has changed") : status;
+  }
   if (session.identified) {
     session.identified(handshake.peer_instance);
     CloseSession(session);

@@ -87,6 +87,7 @@ class LinkTable {
   bool IsConnected(PeerId id) const;
 
   // As in Transport.
+  void ReloadKeys();
   std::string FindDifferentKey(PeerId id) const;
   std::vector<OutdatedClient> ListOutdatedClients() const;
   void IdentifyProcess(PeerId id, const std::string& address, IdentityCallback done);
@@ -132,6 +133,7 @@ class LinkTable {
   Peer& GetPeer(PeerId id);
   Link* PrepareLink(PeerId id, Channel channel);
   bool IsBudgeted(Role role) const { return self_.role == Role::kNode && role == Role::kClient; }
+  void CloseExcludedSessions();
   void CloseStalledClients();
   void QueueDial(PeerId id, Channel channel, Link& link);
   TimePoint DialQueuedLinks();

@@ -59,6 +59,8 @@ class SocketTransport final : public Transport {
     links_.IdentifyProcess(id, address, std::move(done));
   }
 
+  void ReloadKeys() override { links_.ReloadKeys(); }
+
   std::string FindDifferentKey(PeerId id) const override { return links_.FindDifferentKey(id); }
 
   void SetAddress(PeerId id, const std::string& address) override { links_.SetAddress(id, address); }

@@ -12,7 +12,7 @@
 namespace kaskade {
 
 struct TransportOptions {
-  PeerId self;                 // The ID is ignored for clients and admins.
+  PeerId self;                 // Of a client's or an admin's ID only kGatewayIdBit counts.
   std::string listen_address;  // "host:port" for TCP and UDP; empty for clients and admins.
   std::shared_ptr<FaultSwitches> fault_switches;
   // For nodes: what the buffers of all connections with clients may hold together. Other roles are not counted.
@@ -36,11 +36,13 @@ class Transport : public Network {
   // Random for each process.
   virtual uint64_t GetInstance() const = 0;
 
-  // Returns the setting of the client or admin key if the connected server `peer` holds another one than this server,
-  // and otherwise an empty string.
+  // For servers: reads the key files again, logs the outcome, and closes the connections whose keys are gone.
+  virtual void ReloadKeys() = 0;
+
+  // Returns the setting of a key that the connected server `peer` holds and this server does not, or an empty string.
   virtual std::string FindDifferentKey(PeerId peer) const = 0;
 
-  // Returns the connections of clients and admins that run release 0.2.0, up to kMaxOutdatedClientCount.
+  // Returns the connections of clients and admins that cluster version 3 would refuse, up to kMaxOutdatedClientCount.
   virtual std::vector<OutdatedClient> ListOutdatedClients() const = 0;
 
   // Answers `message` and returns true if it is an OutdatedClientRequest.

@@ -1,6 +1,7 @@
 // Authentication, roles and malformed input.
 
 #include "support/net/transport_fixture.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -35,6 +36,46 @@ TEST_F(TransportTest, ClientKeyDoesNotAuthenticateNodeOrAdmin) {
   }
   EXPECT_TRUE(node->messages.empty());
   EXPECT_TRUE(node->datagrams.empty());
+}
+
+TEST_F(TransportTest, GatewayNeedsItsKeyFromClusterVersion3) {
+  const auto node = Start(kNode0);
+  const auto gateway = Start(kAnyGateway);
+  config_.gateway_key_file = config_.client_key_file;
+  const auto impostor = Start(kAnyGateway);
+  Deliver(*gateway, kNode0, *node);
+  Deliver(*impostor, kNode0, *node);
+  EXPECT_EQ(node->transport->ListOutdatedClients().size(), 1);
+
+  node->transport->SetClusterVersion(ClusterVersion::kUpgradedClients);
+  EXPECT_FALSE(WaitForDisconnect(*impostor).ok());
+  impostor->transport->Send(kNode0, MapRequest{});
+  EXPECT_THAT(WaitForDisconnect(*impostor).message(), HasSubstr("the gateway has no gateway key"));
+  Deliver(*gateway, kNode0, *node);
+  EXPECT_TRUE(gateway->disconnects.empty());
+  EXPECT_TRUE(IsGateway(gateway->transport->GetSelf()));
+}
+
+TEST_F(TransportTest, RemovedKeyEndsItsConnections) {
+  const auto node = Start(kNode0);
+  const auto admin = Start({Role::kAdmin, 0});
+  std::filesystem::copy_file(config_.client_key_file, directory_ / "old.key");
+  const auto client = Start(kClient);
+  const std::filesystem::path key_file = std::exchange(config_.client_key_file, directory_ / "old.key");
+  const auto revoked_client = Start(kClient);
+  for (Endpoint* sender : {admin.get(), client.get(), revoked_client.get()}) Deliver(*sender, kNode0, *node);
+
+  std::filesystem::remove(key_file);
+  ASSERT_TRUE(GenerateKeyFile(key_file).ok());
+  node->transport->ReloadKeys();
+  for (Endpoint* sender : {client.get(), revoked_client.get()}) {
+    EXPECT_FALSE(WaitForDisconnect(*sender).ok());
+    sender->transport->Send(kNode0, MapRequest{});
+    EXPECT_EQ(WaitForDisconnect(*sender).code(),
+              sender == client.get() ? StatusCode::kUnavailable : StatusCode::kPermissionDenied);
+  }
+  Deliver(*client, kNode0, *node);
+  EXPECT_TRUE(admin->disconnects.empty());
 }
 
 TEST_F(TransportTest, RoleLimitsMessageTypes) {

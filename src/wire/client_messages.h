@@ -28,6 +28,7 @@ enum class ReplyCode : uint8_t {
   kPayloadMissing,  // This node lacks the payload; for a write, no voter holds the blob.
   kBadChecksum,
   kInvalid,  // Malformed, or past a limit.
+  kDenied,   // By MayAccessKeys.
 };
 
 // Starts every request about one group.

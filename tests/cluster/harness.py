@@ -20,7 +20,8 @@ from typing import Any, Callable, ClassVar, Iterator, Optional, TypeVar
 from cluster.processes import has_exited, kill_child, read_cpu_seconds
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-BINARY = Path(os.environ.get("KASKADE_BINARY", REPOSITORY / "build/release/bin/kaskade"))
+TESTED_BINARY = Path(os.environ.get("KASKADE_BINARY", REPOSITORY / "build/release/bin/kaskade"))
+BINARY = TESTED_BINARY  # The fixture `select_release` changes it.
 TIMEOUT_S = 120
 DEFAULT_LOAD = {
     "ops_per_s": 300,
@@ -147,7 +148,9 @@ class Cluster:
             self.apply_fault(action, f"node:{node}")
 
     def run(self, *arguments: object, stdin: bytes = b"", check: bool = True) -> Completed:
-        """Runs `kaskade -c CONFIG ARGUMENTS`."""
+        """Runs `kaskade -c CONFIG ARGUMENTS`, with `--admin` if they name an S3 key and the program has that flag."""
+        if BINARY == TESTED_BINARY and any(".s3/" in str(argument) for argument in arguments):
+            arguments = ("--admin", *arguments)
         return run_kaskade("-c", self.config_path, *arguments, stdin=stdin, check=check)
 
     def start_command(self, *arguments: object, **options: Any) -> subprocess.Popen[bytes]:

@@ -16,7 +16,8 @@ def test_result_code_of_a_read_by_an_open_client(deployment, restarts_servers, e
     with BulkClient(deployment, timeout_s=5) as client:
         deployment.stop_processes(*NODES, *MONITORS, signal_number=signal.SIGKILL)
         if restarts_servers:
-            (deployment.directory / "client.key").write_text("ab" * 32)
+            (deployment.directory / "other.key").write_text("ab" * 32)  # The client would read a new client.key.
+            deployment.config_path.write_text(deployment.config_path.read_text().replace("client.key", "other.key"))
             deployment.start_servers()
             deployment.wait_until_clean()
         info = ctypes.c_void_p()

@@ -13,7 +13,7 @@ def test_init_creates_private_keys_and_overwrites_nothing(tmp_path):
     assert list(tmp_path.iterdir()) == []
     assert json.loads(run_kaskade(*arguments, "127.0.0.1:7000").stdout)["group_count"] == 1700
     keys = {path: path.read_bytes() for path in tmp_path.glob("*.key")}
-    assert len(set(keys.values())) == 3 and all(path.stat().st_mode & 0o077 == 0 for path in keys)
+    assert len(set(keys.values())) == 4 and all(path.stat().st_mode & 0o077 == 0 for path in keys)
     assert b"already exists" in run_kaskade(*arguments, "127.0.0.1:7000", check=False).stderr
     assert keys == {path: path.read_bytes() for path in tmp_path.glob("*.key")}
     refusal = run_kaskade("-c", tmp_path / "kaskade.toml", "monitor", "--index", 1, check=False)

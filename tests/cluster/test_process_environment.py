@@ -103,13 +103,15 @@ def test_a_client_opens_while_the_lookups_of_other_monitors_hang(network, start_
             assert_promise(result.stdout == b"value", result.stderr)
 
 
-@pytest.mark.parametrize("setting", ["client_key_file", "admin_key_file"])
+@pytest.mark.parametrize("setting", ["client_key_file", "admin_key_file", "gateway_key_file"])
 @pytest.mark.parametrize("key", ["absent", "different"])
 def test_a_node_joins_only_with_the_keys_of_the_monitors(deployment, setting, key):
     (deployment.directory / "other.key").write_text("ab" * 32)
     lines = [line for line in deployment.config_path.read_text().splitlines() if not line.startswith(setting)]
     config_path = deployment.directory / "node.toml"
-    config_path.write_text("\n".join(([f'{setting} = "other.key"'] if key == "different" else []) + lines))
+    if key == "different" or setting == "gateway_key_file":  # That setting has a default.
+        lines.insert(0, f'{setting} = "{"other" if key == "different" else "absent"}.key"')
+    config_path.write_text("\n".join(lines))
     deployment.start_process(
         *("node-6", harness.BINARY, "-c", config_path, "node", "--id=6", f"--address={deployment.host}:9106"),
         *("--rack=r0", "--data=data-6"),
@@ -122,9 +124,9 @@ def test_a_node_joins_only_with_the_keys_of_the_monitors(deployment, setting, ke
 
 
 @pytest.mark.parametrize("name", ["node-0", "monitor-0"])
-def test_server_ignores_sighup(start_cluster, name):
+def test_server_survives_sighup(start_cluster, name):
     cluster = start_cluster(nodes=3)
     os.kill(cluster.get_pid(name), signal.SIGHUP)
-    wait_until(lambda: "ignored SIGHUP" in cluster.read_log(name) or not cluster.is_running(name), "SIGHUP arrives")
+    wait_until(lambda: "loaded the keys" in cluster.read_log(name) or not cluster.is_running(name), "SIGHUP arrives")
     assert cluster.is_running(name)
     cluster.wait_until_clean()

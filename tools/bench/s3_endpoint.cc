@@ -8,9 +8,11 @@
 #include "base/status.h"
 #include "base/text.h"
 #include "bench/s3_connection.h"
+#include "client/library/client_loop.h"
 #include "gateway/layout.h"
 #include "kaskade/blocking.h"
 #include "kaskade/client.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -80,7 +82,7 @@ Result<std::string> CreateBenchBucket(const S3Endpoint& endpoint, const std::str
     }
     std::this_thread::sleep_for(100ms);
   }
-  const Result<std::unique_ptr<Client>> client = Client::Open(config_path);
+  const Result<std::unique_ptr<Client>> client = OpenClientAs(kAnyGateway, config_path, {});
   if (!client.ok()) return client.status();
   const auto info = WaitForCallback<Result<ObjectInfo>>(
       [&](auto done) { (*client)->Head(gateway::GetBucketKey(kBenchBucket), done); });

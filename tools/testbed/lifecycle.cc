@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/config/config.h"
 #include "base/fault_switches.h"
 #include "base/status.h"
 #include "net/socket.h"
@@ -19,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<Process> SpawnComponent(const ClusterLayout& layout, Component component) {
+  KASKADE_RETURN_IF_ERROR(GenerateKeyFile(layout.directory / "gateway.key"));  // Release 0.2.0 created none.
   const ScopedCoreAffinity affinity = ScopedCoreAffinity::CreateForComponent(layout, component);
   return Process::Spawn(layout.BuildArguments(component), layout.GetDirectory(component));
 }

@@ -64,6 +64,7 @@ Status PlanCluster(const fs::path& directory, const ClusterOptions& options, Clu
             .client_key_file = directory / "client.key",
             .admin_key_file = directory / "admin.key",
             .cluster_key_file = directory / "cluster.key",
+            .gateway_key_file = directory / "gateway.key",
             .group_count = options.group_count.value_or(layout.node_count * kDefaultGroupsPerNode),
             .initial_node_count = layout.node_count,
             .stand_in_voters = options.stand_in_voters,
@@ -115,8 +116,9 @@ Status RemoveCluster(const ClusterLayout& layout) {
 
 // Fails if a new cluster would overwrite or share a file of another.
 Status CheckFilesAreAbsent(const ClusterLayout& layout, const Config& config) {
-  for (const fs::path& path : {layout.GetConfigPath(), config.client_key_file, config.admin_key_file,
-                               config.cluster_key_file, layout.directory / "s3.keys", layout.directory / "s3.env"}) {
+  for (const fs::path& path :
+       {layout.GetConfigPath(), config.client_key_file, config.admin_key_file, config.cluster_key_file,
+        config.gateway_key_file, layout.directory / "s3.keys", layout.directory / "s3.env"}) {
     if (fs::exists(fs::symlink_status(path))) return MakeForeignFileError(path);
   }
   return {};

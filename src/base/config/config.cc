@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr ptrdiff_t kMaxDotCount = 4096;
 constexpr size_t kMaxFileSize = size_t{1} << 20;
+constexpr size_t kMaxKeyCount = 8;
 constexpr size_t kMaxClusterIdSize = 128;
 constexpr uint32_t kMaxGroupCount = 1U << 24;
 constexpr uint32_t kMaxNodeCount = 1U << 20;
@@ -146,6 +147,8 @@ Result<Config> ReadSettings(const toml::table& table, const fs::path& path) {
   root.ReadPath("client_key_file", config.client_key_file);
   root.ReadPath("admin_key_file", config.admin_key_file);
   root.ReadPath("cluster_key_file", config.cluster_key_file);
+  config.gateway_key_file = GetDefaultGatewayKeyFile(config);
+  root.ReadPath("gateway_key_file", config.gateway_key_file);
   root.ReadInteger("group_count", config.group_count, kMaxGroupCount);
   root.ReadInteger("initial_node_count", config.initial_node_count, kMaxNodeCount);
   root.ReadMilliseconds("busy_poll_ms", config.busy_poll_us);
@@ -204,11 +207,16 @@ toml::array MakeArray(const std::vector<std::string>& values) {
   return array;
 }
 
-Status GenerateKeyFile(const fs::path& path) {
-  return ReplaceFile(path, GenerateRandomHex(sizeof(SecretKey)) + "\n", 0600);
+}  // namespace
+
+fs::path GetDefaultGatewayKeyFile(const Config& config) {
+  return config.client_key_file.empty() ? fs::path() : fs::path(config.client_key_file).replace_filename("gateway.key");
 }
 
-}  // namespace
+Status GenerateKeyFile(const fs::path& path) {
+  if (::access(path.c_str(), F_OK) == 0) return {};
+  return ReplaceFile(path, GenerateRandomHex(sizeof(SecretKey)) + "\n", 0600);
+}
 
 Result<Config> LoadConfig(const fs::path& path) {
   const Result<std::string> text = ReadFile(path, kMaxFileSize);
@@ -228,9 +236,9 @@ Result<Config> LoadConfig(const fs::path& path) {
 
 Status SaveConfig(const Config& config, const fs::path& path) {
   const fs::path directory = fs::absolute(path).lexically_normal().parent_path();
-  for (const fs::path& key_file : {config.client_key_file, config.admin_key_file, config.cluster_key_file}) {
-    if (key_file.empty() || ::access((directory / key_file).c_str(), F_OK) == 0) continue;
-    KASKADE_RETURN_IF_ERROR(GenerateKeyFile(directory / key_file));
+  for (const fs::path& key_file :
+       {config.client_key_file, config.admin_key_file, config.cluster_key_file, config.gateway_key_file}) {
+    if (!key_file.empty()) KASKADE_RETURN_IF_ERROR(GenerateKeyFile(directory / key_file));
   }
 
   toml::table root{{"cluster_id", config.cluster_id},
@@ -249,6 +257,9 @@ Status SaveConfig(const Config& config, const fs::path& path) {
   InsertPath(root, "client_key_file", config.client_key_file, directory);
   InsertPath(root, "admin_key_file", config.admin_key_file, directory);
   InsertPath(root, "cluster_key_file", config.cluster_key_file, directory);
+  if (config.gateway_key_file != GetDefaultGatewayKeyFile(config)) {
+    InsertPath(root, "gateway_key_file", config.gateway_key_file, directory);
+  }
   toml::table etcd{{"endpoints", MakeArray(config.etcd.endpoints)}};
   InsertPath(etcd, "ca_file", config.etcd.ca_file, directory);
   InsertPath(etcd, "certificate_file", config.etcd.certificate_file, directory);
@@ -265,17 +276,26 @@ Status SaveConfig(const Config& config, const fs::path& path) {
   return ReplaceFile(path, text.str(), 0644);
 }
 
-Result<SecretKey> LoadKey(const fs::path& path) {
-  Result<std::string> text = ReadFile(path, kMaxFileSize);
+Result<std::vector<SecretKey>> LoadKeys(const fs::path& path) {
+  const Result<std::string> text = ReadFile(path, kMaxFileSize);
   KASKADE_RETURN_IF_ERROR(text.status());
-  *text = boost::trim_copy(std::string(RemoveByteOrderMark(*text)));
-  SecretKey key;
-  if (text->size() != 2 * key.size() || !boost::all(*text, boost::is_xdigit())) {
-    return MakeError(StatusCode::kInvalidArgument, "key file {} must hold exactly {} hexadecimal digits", path.string(),
-                     2 * key.size());
+  std::vector<SecretKey> keys;
+  std::string_view rest = RemoveByteOrderMark(*text);
+  for (size_t line_number = 1; !rest.empty(); ++line_number) {
+    const std::string line = boost::trim_copy(std::string(TakeToken(rest, '\n')));
+    if (line.empty()) continue;
+    if (line.size() != 2 * sizeof(SecretKey) || !boost::all(line, boost::is_xdigit())) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "{}:{}: each line of a key file must hold exactly {} hexadecimal digits", path.string(),
+                       line_number, 2 * sizeof(SecretKey));
+    }
+    boost::algorithm::unhex(line, keys.emplace_back().begin());
   }
-  boost::algorithm::unhex(*text, key.begin());
-  return key;
+  if (keys.empty() || keys.size() > kMaxKeyCount) {
+    return MakeError(StatusCode::kInvalidArgument, "key file {} has {} keys; expected 1 to {}", path.string(),
+                     keys.size(), kMaxKeyCount);
+  }
+  return keys;
 }
 
 }  // namespace kaskade

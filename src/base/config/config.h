@@ -20,10 +20,11 @@ struct Config {
   std::vector<std::string> monitors;       // "host:port"; a monitor's index is its position here.
   std::vector<std::string> index_servers;  // Likewise. See map/index_slices.h.
 
-  // Files that hold a key in hexadecimal. A process reads only those that it needs.
+  // Files that hold keys in hexadecimal. A process reads only those that it needs.
   std::filesystem::path client_key_file;
   std::filesystem::path admin_key_file;
   std::filesystem::path cluster_key_file;  // For nodes and monitors.
+  std::filesystem::path gateway_key_file;  // GetDefaultGatewayKeyFile, unless the file names another.
 
   // The monitors place `group_count` groups once `initial_node_count` nodes have booted.
   uint32_t group_count = 0;
@@ -66,6 +67,13 @@ Result<Config> LoadConfig(const std::filesystem::path& path);
 // Writes `config` to `path`, and generates those of its key files that do not exist, readable by their owner only.
 Status SaveConfig(const Config& config, const std::filesystem::path& path);
 
-Result<SecretKey> LoadKey(const std::filesystem::path& path);
+// A default, since release 0.2.0 refuses a configuration with the setting.
+std::filesystem::path GetDefaultGatewayKeyFile(const Config& config);
+
+// Creates the key file `path`, readable by its owner only, unless it exists.
+Status GenerateKeyFile(const std::filesystem::path& path);
+
+// Returns the 1 to 8 keys of a file, which has one on each line.
+Result<std::vector<SecretKey>> LoadKeys(const std::filesystem::path& path);
 
 }  // namespace kaskade

@@ -61,10 +61,10 @@ TEST_F(ConfigTest, GeneratesPrivateKeysOnce) {
   const Config config{.client_key_file = directory_ / "client.key", .admin_key_file = directory_ / "admin.key"};
   ASSERT_TRUE(SaveConfig(config, directory_ / "kaskade.toml").ok());
   EXPECT_EQ(fs::status(config.client_key_file).permissions(), fs::perms::owner_read | fs::perms::owner_write);
-  const SecretKey key = *LoadKey(config.client_key_file);
-  EXPECT_NE(key, *LoadKey(config.admin_key_file));
+  const std::vector<SecretKey> key = *LoadKeys(config.client_key_file);
+  EXPECT_NE(key, *LoadKeys(config.admin_key_file));
   ASSERT_TRUE(SaveConfig(config, directory_ / "kaskade.toml").ok());
-  EXPECT_EQ(key, *LoadKey(config.client_key_file));
+  EXPECT_EQ(key, *LoadKeys(config.client_key_file));
 }
 
 TEST_F(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
@@ -72,7 +72,8 @@ TEST_F(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(config.cluster_id, "c");
   EXPECT_THAT(config.monitors, ElementsAre("a:1"));
   EXPECT_FALSE(config.injection);
-  EXPECT_EQ(LoadKey(WriteFile("\xEF\xBB\xBF" + std::string(64, 'A') + "\r\n"))->back(), 0xAA);
+  const auto keys = *LoadKeys(WriteFile("\xEF\xBB\xBF" + std::string(64, 'A') + "\r\n\r\n" + std::string(64, 'b')));
+  EXPECT_THAT(keys, ElementsAre(testing::Each(0xAA), testing::Each(0xBB)));
 }
 
 TEST_F(ConfigTest, RemovesTrailingSlashesOfEtcdEndpoints) {
@@ -119,7 +120,8 @@ TEST_F(ConfigTest, RefusesUnreadableAndOversizedFiles) {
   EXPECT_THAT(LoadConfig(directory_ / "absent").status().message(), HasSubstr("absent: No such file"));
   EXPECT_THAT(LoadConfig(directory_).status().message(), HasSubstr("Is a directory"));
   EXPECT_THAT(LoadConfig(WriteFile(std::string(2 << 20, ' '))).status().message(), HasSubstr("is larger than"));
-  EXPECT_THAT(LoadKey(WriteFile(std::string(64, 'g'))).status().message(), HasSubstr("64 hexadecimal digits"));
+  EXPECT_THAT(LoadKeys(WriteFile(std::string(64, 'g'))).status().message(), HasSubstr("64 hexadecimal digits"));
+  EXPECT_THAT(LoadKeys(WriteFile("\n")).status().message(), HasSubstr("has 0 keys"));
 }
 
 TEST(AddressTest, ParsesHostAndPort) {

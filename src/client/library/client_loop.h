@@ -2,8 +2,13 @@
 
 #include "kaskade/client.h"
 #include "net/event_loop.h"
+#include "wire/network.h"
 
 namespace kaskade {
+
+// Client::Open for another identity than a native client's: kAnyGateway or an admin.
+Result<std::unique_ptr<Client>> OpenClientAs(PeerId identity, const std::string& config_path,
+                                             const ClientOptions& options);
 
 // Returns the loop of the client's thread, which runs until `client` is destroyed. A server that puts its own sockets
 // on it needs no thread switch for a request. Requires: `client` came from Client::Open.

@@ -189,6 +189,11 @@ class ThreadedClient final : public Client {
 EventLoop& GetClientLoop(Client& client) { return dynamic_cast<ThreadedClient&>(client).GetLoop(); }
 
 Result<std::unique_ptr<Client>> Client::Open(const std::string& config_path, const ClientOptions& options) {
+  return OpenClientAs({Role::kClient}, config_path, options);
+}
+
+Result<std::unique_ptr<Client>> OpenClientAs(PeerId identity, const std::string& config_path,
+                                             const ClientOptions& options) {
   if (options.timeout <= 0ms || options.timeout > 24h) {
     return MakeError(StatusCode::kInvalidArgument, "timeout is {} ms; it must be positive and at most 24 hours",
                      options.timeout.count());
@@ -197,11 +202,11 @@ Result<std::unique_ptr<Client>> Client::Open(const std::string& config_path, con
   if (!config.ok()) return config.status();
   Result<std::unique_ptr<EventLoop>> loop = EventLoop::Create();
   if (!loop.ok()) return loop.status();
-  Result<std::unique_ptr<Transport>> transport = Transport::Create(**loop, *config, {.self = {.role = Role::kClient}});
+  Result<std::unique_ptr<Transport>> transport = Transport::Create(**loop, *config, {.self = identity});
   if (!transport.ok()) return transport.status();
   const ClientCoreOptions core_options{.client = options,
                                        .monitor_count = static_cast<uint32_t>(config->monitors.size()),
-                                       .forwards_uploads = config->forward_uploads};
+                                       .forwards_uploads = config->forward_uploads && identity.role == Role::kClient};
   auto thread = ClientThread::Start(*std::move(loop), *std::move(transport), core_options);
   if (!thread.ok()) return thread.status();
   auto client = std::make_unique<ThreadedClient>(*std::move(thread));

@@ -7,6 +7,7 @@
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "client/object_codec.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -241,6 +242,7 @@ void ListOperation::HandleReply(ListReply&& reply) {
   const auto entry = streams_by_tag_.find(reply.header.tag);
   if (entry == streams_by_tag_.end()) return;
   Stream& stream = *entry->second;
+  if (reply.header.code == ReplyCode::kDenied) return Fail(MakeKeyAccessError());
   if (reply.header.code == ReplyCode::kInvalid) {
     return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused the request as invalid", stream.primary));
   }

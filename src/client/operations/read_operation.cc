@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "client/object_codec.h"
 #include "client/operations/pair_read.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -206,6 +207,7 @@ void ReadOperation::HandleReply(ReadReply&& reply) {
   voter->tag = 0;
   if (reply.header.row) context_.map_cache.LearnRow(group_, *reply.header.row);
   const ReplyCode code = reply.header.code;
+  if (code == ReplyCode::kDenied) return Fail(MakeKeyAccessError());
   if (code == ReplyCode::kInvalid) {
     return Fail(MakeError(StatusCode::kInvalidArgument, "node {} refused the read as invalid", voter->member.node));
   }

@@ -6,6 +6,7 @@
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "wire/batch_rules.h"
+#include "wire/key_access.h"
 #include "wire/stage_requests.h"
 
 namespace kaskade {
@@ -318,6 +319,10 @@ void WriteOperation::HandleRefusal(const WriteReply& reply, NodeId node) {
       break;
     case ReplyCode::kBadChecksum:
       refusal_ = MakeError(StatusCode::kCorrupted, "the payload failed its checksum at node {}", node);
+      break;
+    case ReplyCode::kDenied:
+      refusal_ = MakeKeyAccessError();
+      retry_period = {};
       break;
     case ReplyCode::kInvalid:
       refusal_ = MakeError(StatusCode::kInvalidArgument, "node {} refused the write as invalid", node);

@@ -77,12 +77,12 @@ Status RunMonitorProcess(const Config& config, const MonitorProcessOptions& opti
   KASKADE_RETURN_IF_ERROR(created_loop.status());
   EventLoop& loop = **created_loop;
   for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&loop] { loop.Stop(); });
-  loop.WatchSignal(SIGHUP, [] { spdlog::info("ignored SIGHUP; a restart reads the configuration again"); });
   const Result<std::shared_ptr<FaultSwitches>> fault_switches = MapFaultFile(config, options.fault_file);
   KASKADE_RETURN_IF_ERROR(fault_switches.status());
   const std::string& address = config.monitors[options.index];
   const auto transport = Transport::Create(loop, config, {MakeMonitorPeer(options.index), address, *fault_switches});
   KASKADE_RETURN_IF_ERROR(transport.status());
+  loop.WatchSignal(SIGHUP, [&transport] { (*transport)->ReloadKeys(); });
 
   EtcdEpochStore store(config, options.index, *fault_switches,
                        [&loop](std::function<void()> task) { loop.Post(std::move(task)); });

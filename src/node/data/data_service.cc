@@ -29,6 +29,7 @@
 #include "replication/quarantine/quarantine_server.h"
 #include "store/time_floor.h"
 #include "wire/copy_progress.h"
+#include "wire/key_access.h"
 #include "wire/message_validation.h"
 
 namespace kaskade {
@@ -109,6 +110,9 @@ class DataServiceImpl final : public DataService, private GroupHost {
   }
 
   void HandleMessage(PeerId sender, Message&& message) override {
+    if (!MayAccessKeys(sender, context_.map, message)) {
+      return context_.network.Send(sender, MakeRefusal(message, ReplyCode::kDenied).value());
+    }
     if (IsBackgroundWork(message) && (IsBackgroundQueueFull() || recovery_pacer_.HasClientTraffic()))
       return QueueBackgroundMessage(sender, std::move(message));
     has_new_messages_ = true;

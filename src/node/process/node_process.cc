@@ -49,7 +49,7 @@ class NodeProcess final : private Actor {
     RaiseDescriptorLimit();
     KASKADE_RETURN_IF_ERROR(MoveValue(EventLoop::Create(EventLoop::Mode::kWithBlockingTasks), loop_));
     for (const int signal : {SIGTERM, SIGINT}) loop_->WatchSignal(signal, [this] { RequestStop(); });
-    loop_->WatchSignal(SIGHUP, [] { spdlog::info("ignored SIGHUP; a restart reads the configuration again"); });
+    loop_->WatchSignal(SIGHUP, [this] { transport_->ReloadKeys(); });
     KASKADE_RETURN_IF_ERROR(MoveValue(MapFaultFile(config_, options_.fault_file), fault_switches_));
     // The test bed, which injects the reboots and rollbacks, keeps the file in the node's directory on any file system.
     if (!options_.proof_file.empty() && !fault_switches_)

@@ -4,6 +4,7 @@
 
 #include "objects/feed/feed_page.h"
 #include "replication/log/divergence.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -97,6 +98,7 @@ void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {
     }
     previous_index = index;
     if (IsGroupLocalKey(record.key) || !job.request.filter.Matches(record)) continue;
+    if (!MayAccessKey(job.consumer, context_.map, record.key)) continue;
     job.reply_bytes += EstimateSize(record);
     page.records.push_back(std::move(record));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "objects/feed/feed_page.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -94,7 +95,7 @@ void FeedPollServer::UpdateGroup(GroupId group_id) {
   if (recent_changes) recent_changes->AssignSequence(sequence_);
 }
 
-FeedPollReply FeedPollServer::MakeReply(PeerId /*consumer*/, const FeedPollRequest& request) {
+FeedPollReply FeedPollServer::MakeReply(PeerId consumer, const FeedPollRequest& request) {
   ++context_.counters.feed_polls;
   FeedPollReply reply{.header = {request.tag, ReplyCode::kOk, context_.map.epoch},
                       .member = context_.self,
@@ -104,6 +105,7 @@ FeedPollReply FeedPollServer::MakeReply(PeerId /*consumer*/, const FeedPollReque
       request.since < FeedToken{context_.incarnation, min_delta_sequence_} || request.since > reply.token;
   const uint64_t known_sequence = reply.is_snapshot ? 0 : request.since.sequence;
   size_t pushed_bytes = 0;
+  const auto is_hidden = [&](const auto& item) { return !MayAccessKey(consumer, context_.map, item.key); };
   for (size_t index = 0; index < changes_.size(); ++index) {
     const auto [group, sequence] = changes_[index];
     if (sequence <= known_sequence || group >= context_.map.groups.size() ||
@@ -114,9 +116,11 @@ FeedPollReply FeedPollServer::MakeReply(PeerId /*consumer*/, const FeedPollReque
     if (!status.is_eligible) continue;
     const Replica& replica = groups_.Find(group)->replica();
     AddTail(replica.log, status);
+    std::erase_if(status.tail, is_hidden);
     if (reply.is_snapshot || !replica.log.recent_changes || pushed_bytes >= kMaxPushedBytes) continue;
     FeedPage& page = reply.pages.emplace_back(MakeEmptyPage(replica));
     replica.log.recent_changes->FillPage(known_sequence, page);
+    std::erase_if(page.records, is_hidden);
     for (const ObjectRecord& record : page.records) pushed_bytes += EstimateSize(record);
     context_.counters.feed_records += page.records.size();
     if (page.after_index == page.through_index) reply.pages.pop_back();

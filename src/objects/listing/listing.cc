@@ -5,6 +5,7 @@
 #include "base/instrumentation.h"
 #include "wire/batch_rules.h"
 #include "wire/common_prefix.h"
+#include "wire/key_access.h"
 
 namespace kaskade {
 namespace {
@@ -144,6 +145,14 @@ void ListingServer::RunScanStep(GroupScan scan, bool may_wait) {
       has_more = ++passed_count > kMaxPassedCount;
       ++visit_count;
       return has_more ? KeyAction::kStop : KeyAction::kSkip;
+    }
+    if (const std::string_view hidden_prefix = FindHiddenPrefix(context_.map, rule.prefix, key);
+        !hidden_prefix.empty()) {
+      scan.cursor = hidden_prefix;
+      scan.cursor.resize(kMaxKeySize, '\xFF');
+      listed_prefix.clear();
+      has_more = true;
+      return KeyAction::kStop;
     }
     const std::string_view common_prefix = rule.FindCommonPrefix(key);
     const std::string_view name = common_prefix.empty() ? key : common_prefix;

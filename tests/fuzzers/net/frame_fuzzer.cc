@@ -63,6 +63,7 @@ void CheckAuthentication(std::string_view input) {
   static Authenticator authenticator = CreateAuthenticator();
   Handshake handshake;
   KASKADE_CHECK(!authenticator.VerifyHello(input, handshake).ok());
+  authenticator.MakeHello(handshake);
   KASKADE_CHECK(!authenticator.VerifyChallenge(input, handshake).ok());
   KASKADE_CHECK(!authenticator.VerifyProof(input, handshake).ok());
   KASKADE_CHECK(!authenticator.OpenDatagram(input).ok());

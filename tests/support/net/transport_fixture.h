@@ -79,6 +79,7 @@ class TransportTest : public testing::Test {
                   .client_key_file = directory_ / (name + ".client"),
                   .admin_key_file = directory_ / (name + ".admin"),
                   .cluster_key_file = directory_ / (name + ".cluster"),
+                  .gateway_key_file = directory_ / (name + ".gateway"),
                   .injection = Config::Injection{}};
     EXPECT_TRUE(SaveConfig(config, directory_ / name).ok());
     return config;

@@ -1,0 +1,36 @@
+#pragma once
+
+// Which object keys a peer may use (journal/gateway-role.md).
+
+#include <string_view>
+
+#include "map/cluster_map.h"
+#include "wire/network.h"
+
+namespace kaskade {
+
+inline constexpr std::string_view kS3KeyPrefix = ".s3/";
+
+// A gateway is a client whose ID has this bit. From cluster version 3, servers admit it only with the gateway key.
+inline constexpr uint64_t kGatewayIdBit = uint64_t{1} << 63;
+inline constexpr PeerId kAnyGateway = {Role::kClient, kGatewayIdBit};
+
+inline bool IsGateway(PeerId peer) { return peer.role == Role::kClient && (peer.id & kGatewayIdBit) != 0; }
+
+// Returns the start of `key` through kS3KeyPrefix if that begins the key, or the name of a routed or group-local key.
+// Otherwise the result is empty.
+std::string_view FindS3Prefix(std::string_view key);
+
+// False only for a native client and an S3 key, from cluster version 3. `key` may also be the prefix of a listing.
+bool MayAccessKey(PeerId sender, const ClusterMap& map, std::string_view key);
+// The same for all keys that a request names.
+bool MayAccessKeys(PeerId sender, const ClusterMap& map, const Message& message);
+
+// Returns a prefix of `key` whose keys a listing of `listing_prefix` omits, or an empty view. This does not depend on
+// the caller, so that it also holds for a relayed listing.
+std::string_view FindHiddenPrefix(const ClusterMap& map, std::string_view listing_prefix, std::string_view key);
+
+// The error for ReplyCode::kDenied.
+Status MakeKeyAccessError();
+
+}  // namespace kaskade
