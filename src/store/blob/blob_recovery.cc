@@ -34,6 +34,47 @@ Status RemoveBlobsOfDeletedGroups(StoreState& state, BlobsByInstance& rebuilt_bl
   return {};
 }
 
+// Removes from `blobs` those that a record uses and has.
+void EraseUsedBlobs(GroupStorage& group, std::set<RequestId>& blobs) {
+  if (blobs.empty()) return;
+  std::vector<std::pair<std::string, RequestId>> users;
+  group.records.Scan({.limit = SIZE_MAX}, [&](const RecordView& record) {
+    if (record.blob && blobs.contains(*record.blob)) users.emplace_back(record.key, *record.blob);
+    return true;
+  });
+  for (const auto& [key, blob] : users) {
+    if (!group.records.Find(key)->missing) blobs.erase(blob);
+  }
+}
+
+// A crash may have torn a provisional blob, or lost its registration. A registration shows that it was whole.
+Status ResolveProvisionalBlobs(StoreState& state) {
+  StoreContext& context = state.context;
+  const std::set<BlobKey> registrations = std::exchange(state.replayed_registrations, {});
+  std::map<GroupId, std::set<RequestId>> unknown_blobs;
+  for (const BlobKey& key : context.packs->ListProvisionalBlobs()) {
+    const GroupStorage* group = state.FindInstance(key.instance);
+    if (group == nullptr || registrations.contains(key)) continue;
+    if (!group->unused_blobs.contains(key.id) && !state.released_blobs.contains(key))
+      unknown_blobs[group->header.id].insert(key.id);
+  }
+  std::vector<BlobKey> torn_blobs;
+  for (auto& [id, blobs] : unknown_blobs) {
+    GroupStorage* group = state.FindGroup(id);
+    EraseUsedBlobs(*group, blobs);
+    for (const RequestId blob : blobs) {
+      const BlobKey key{group->header.instance, blob};
+      const uint64_t size = context.packs->FindSize(key).value_or(0);
+      if (VerifyBlobRange(context, key, size, 0, UINT32_MAX).code() == StatusCode::kCorrupted) {
+        torn_blobs.push_back(key);
+      } else {
+        state.Commit({.kind = OperationKind::kRegisterBlob, .group = id, .request = blob, .blob_size = size});
+      }
+    }
+  }
+  return context.packs->Remove(torn_blobs);
+}
+
 // That happens if a pack was unreadable when one of its blobs was released.
 bool HasSurplusPackedBlobs(const StoreState& state, const GroupStorage& group) {
   const GroupInstance instance = group.header.instance;
@@ -98,6 +139,7 @@ void ForgetRemovedBlobs(StoreState& state, GroupStorage& group) {
        blob != state.released_blobs.end() && blob->first.instance == instance;) {
     const bool is_removed = !kept_blobs.contains(blob->first.id) &&
                             FindBlobSize(state.context, blob->first).code() == StatusCode::kNotFound;
+    if (is_removed) state.forgotten_blobs.Add(blob->first);
     blob = is_removed ? state.released_blobs.erase(blob) : std::next(blob);
   }
 }
@@ -112,6 +154,7 @@ Status RecoverBlobs(StoreState& state, bool has_lost_state, std::span<const Blob
   for (const BlobKey& key : rebuilt_blobs) rebuilt_by_instance[key.instance].push_back(key);
   state.damage_suspected |= !rebuilt_blobs.empty();
   KASKADE_RETURN_IF_ERROR(RemoveBlobsOfDeletedGroups(state, rebuilt_by_instance));
+  KASKADE_RETURN_IF_ERROR(ResolveProvisionalBlobs(state));
   for (const auto& [id, group] : state.groups) {
     const GroupInstance instance = group->header.instance;
     if (has_lost_state || group->IsDamaged() || rebuilt_by_instance.contains(instance) ||
@@ -122,6 +165,7 @@ Status RecoverBlobs(StoreState& state, bool has_lost_state, std::span<const Blob
     // A crash may have come between a blob's registration and its publication. Each start finds that again, so it is
     // not journaled, which a full disk would prevent.
     std::erase_if(group->unused_blobs, [&](const auto& blob) {
+      state.forgotten_blobs.Add({instance, blob.first});
       return FindBlobSize(context, {instance, blob.first}).code() == StatusCode::kNotFound;
     });
   }

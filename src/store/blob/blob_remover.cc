@@ -143,6 +143,7 @@ void BlobRemover::ForgetRemovedBlobs() {
   if (removed_keys_.empty()) return;
   for (size_t count = 0; count < kMaxStepCount && !removed_keys_.empty(); ++count, removed_keys_.pop_back()) {
     const auto blob = state_.released_blobs.find(removed_keys_.back());
+    state_.forgotten_blobs.Add(removed_keys_.back());
     if (blob != state_.released_blobs.end() && blob->second.removing) state_.released_blobs.erase(blob);
   }
   if (!removed_keys_.empty()) return;

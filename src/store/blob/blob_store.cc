@@ -50,6 +50,8 @@ Chunk ReadPieces(const std::vector<Bytes>& pieces, uint64_t offset, uint32_t len
 BlobStore::BlobStore(StoreState& state, SpaceMonitor& space) : state_(state), context_(state.context), space_(space) {
   state_.on_blob_released = [this](GroupId group, RequestId blob) {
     damaged_unused_blobs_.erase({group, blob});
+    const auto staged = staged_blobs_.find({group, blob});
+    if (staged != staged_blobs_.end()) staged->second.is_released = true;
     DropStagedBlob({group, blob});
   };
 }
@@ -365,13 +367,24 @@ void BlobStore::StartReplacement(const StagedKey& key, GroupInstance instance, c
   })();
 }
 
-// The blob and the journal are synced in parallel, and count as one injected sync delay.
-void BlobStore::StartCompletion(const StagedKey& key, const StagedBlob& staged) {
-  RegisterBlob(key, staged.size);
+// A start must find the blob's group, and must not take what the journal says about an earlier copy for this one.
+bool BlobStore::MayBeProvisional(const StagedKey& key) const {
+  const GroupStorage* group = state_.FindGroup(key.first);
+  if (!context_.writes_commit_proofs || group == nullptr) return false;
+  const BlobKey blob_key{group->header.instance, key.second};
+  return blob_key.instance <= state_.journal->durable_sequence() && !group->unused_blobs.contains(key.second) &&
+         !state_.released_blobs.contains(blob_key) && !state_.forgotten_blobs.MayContain(blob_key);
+}
+
+// Unless the blob is provisional, it and the journal are synced in parallel, and count as one injected sync delay.
+void BlobStore::StartCompletion(const StagedKey& key, StagedBlob& staged) {
+  staged.is_provisional = !staged.writer && MayBeProvisional(key);
+  if (!staged.is_provisional) RegisterBlob(key, staged.size);
   const GroupInstance instance = state_.FindGroup(key.first)->header.instance;
-  state_.journal->RunAfterSync(StoreBlob({instance, key.second}, staged, [this, key, instance](const Status& status) {
-    FinishCompletion(key, instance, status);
-  }));
+  std::function<void()> allow_publication =
+      StoreBlob({instance, key.second}, staged,
+                [this, key, instance](const Status& status) { FinishCompletion(key, instance, status); });
+  staged.is_provisional ? allow_publication() : state_.journal->RunAfterSync(std::move(allow_publication));
 }
 
 std::function<void()> BlobStore::StoreBlob(BlobKey key, const StagedBlob& staged, StatusCallback done) {
@@ -381,8 +394,8 @@ std::function<void()> BlobStore::StoreBlob(BlobKey key, const StagedBlob& staged
     done(status);
   };
   if (!staged.writer) {
-    const auto job =
-        std::make_shared<PackWriter::Job>(PackWriter::Job{{key, staged.pieces, staged.block_checksums}, finish});
+    const auto job = std::make_shared<PackWriter::Job>(
+        PackWriter::Job{{key, staged.pieces, staged.block_checksums, staged.is_provisional}, finish});
     pack_writer_.Submit(job);
     return [this, job] { pack_writer_.AllowPublication(job); };
   }
@@ -426,6 +439,11 @@ void BlobStore::FinishCompletion(const StagedKey& key, GroupInstance instance, S
   remover_.FinishUse(blob_key);
   HandleWriteError(status);
   const GroupStorage* group = state_.FindGroup(key.first, instance);
+  if (group != nullptr && status.ok() && staged.is_provisional) {
+    RegisterBlob(key, staged.size);
+    QueueConfirmation(blob_key);
+    if (staged.is_released) state_.ReleaseUnusedBlob(key.first, key.second);
+  }
   if (group == nullptr) {
     // Only this one: the group's other blobs must stay until its deletion is durable.
     context_.remover.Submit([this, blob_key] { RemoveBlobs(context_, {&blob_key, 1}); });
@@ -581,7 +599,40 @@ void BlobStore::AdoptUnknownBlob(GroupId group_id, const ObjectRecord& record) {
   });
 }
 
-TimePoint BlobStore::Poll(TimePoint now) { return std::min(ExpireStagedBlobs(now), remover_.Poll(now)); }
+TimePoint BlobStore::Poll(TimePoint now) {
+  return std::min({ConfirmProvisionalBlobs(now), ExpireStagedBlobs(now), remover_.Poll(now)});
+}
+
+void BlobStore::QueueProvisionalBlobs() {
+  for (const BlobKey& key : context_.packs->ListProvisionalBlobs()) QueueConfirmation(key);
+}
+
+// The blob stays meanwhile, since the confirmation must not apply to a later copy of it.
+void BlobStore::QueueConfirmation(BlobKey key) {
+  remover_.StartUse(key);
+  provisional_blobs_.emplace_back(state_.sequence, key);
+}
+
+TimePoint BlobStore::ConfirmProvisionalBlobs(TimePoint now) {
+  if (provisional_blobs_.empty() || is_confirming_) return kNever;
+  if (now < next_confirmation_time_) return next_confirmation_time_;
+  next_confirmation_time_ = now + kPollInterval;
+  std::vector<BlobKey> keys;
+  for (; !provisional_blobs_.empty() && provisional_blobs_.front().first <= state_.journal->durable_sequence();
+       provisional_blobs_.pop_front()) {
+    keys.push_back(provisional_blobs_.front().second);
+  }
+  if (keys.empty()) return next_confirmation_time_;
+  is_confirming_ = true;
+  context_.RunInBackground(
+      context_.remover, [this, keys] { return context_.packs->Confirm(keys); },
+      [this, keys](const Status& status) {
+        context_.RequireOk(status);
+        for (const BlobKey& key : keys) remover_.FinishUse(key);
+        is_confirming_ = false;
+      });
+  return kNever;
+}
 
 TimePoint BlobStore::ExpireStagedBlobs(TimePoint now) {
   if (staged_blobs_.empty() && open_files_.empty()) return kNever;

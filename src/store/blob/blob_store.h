@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -21,6 +22,9 @@ namespace kaskade {
 // gets its final name, only after its bytes and the journal operation that registers it are durable. So every stored
 // blob is whole, and is known as unused, used or released. An unreadable or damaged one is not complete, but it stays
 // readable until a new copy has replaced it.
+//
+// From format 5, a packed blob needs only one sync (journal/cold-paths.md): its entry is provisional until its
+// registration, which follows that sync, is durable. A start verifies and registers those that lack it.
 class BlobStore {
  public:
   using StatusCallback = std::function<void(Status)>;
@@ -58,6 +62,8 @@ class BlobStore {
   Status ResumeStagedBlobs();
   // Call at the start. Makes each unused blob whose file has another size incomplete, before a record can use it.
   void CheckUnusedBlobSizes();
+  // Call at the start, when the provisional blobs have been registered.
+  void QueueProvisionalBlobs();
 
   // Deletes expired blobs. Returns the next deadline.
   TimePoint Poll(TimePoint now);
@@ -90,6 +96,8 @@ class BlobStore {
     uint32_t crc32c = 0;
     TimePoint idle_time = kNever;                // Set by Poll after each use.
     std::vector<StatusCallback> waiters;         // Not empty while the blob is being completed.
+    bool is_provisional = false;                 // Of that completion.
+    bool is_released = false;                    // Since that completion started.
     std::shared_ptr<Verification> verification;  // Null unless it is running.
   };
   using StagedKey = std::pair<GroupId, RequestId>;
@@ -111,7 +119,8 @@ class BlobStore {
   void HandleWriteError(const Status& status);
   // Leaves a blob that is being completed to FinishCompletion.
   void DropStagedBlob(const StagedKey& key);
-  void StartCompletion(const StagedKey& key, const StagedBlob& staged);
+  bool MayBeProvisional(const StagedKey& key) const;
+  void StartCompletion(const StagedKey& key, StagedBlob& staged);
   // Completes a new copy of a damaged blob.
   void StartReplacement(const StagedKey& key, GroupInstance instance, const StagedBlob& staged);
   // Makes the bytes of `staged` durable. After that and a call of the result, on any thread, it publishes the blob as
@@ -123,7 +132,9 @@ class BlobStore {
   void FinishCompletion(const StagedKey& key, GroupInstance instance, Status status);
   // Gives the staged file its final name. Runs in `blob_writers`.
   Status PublishFile(const std::filesystem::path& staged_path, BlobKey key);
-  // Returns the next deadline.
+  void QueueConfirmation(BlobKey key);
+  // These two return the next deadline.
+  TimePoint ConfirmProvisionalBlobs(TimePoint now);
   TimePoint ExpireStagedBlobs(TimePoint now);
 
   StoreState& state_;
@@ -133,6 +144,9 @@ class BlobStore {
   BlobRemover remover_{state_, space_, [this](BlobKey key) { open_files_.erase(key); }};
   std::map<StagedKey, StagedBlob> staged_blobs_;
   std::set<StagedKey> damaged_unused_blobs_;  // A start forgets this, and a later read finds the damage again.
+  std::deque<std::pair<Sequence, BlobKey>> provisional_blobs_;  // With the sequences of their registrations.
+  bool is_confirming_ = false;
+  TimePoint next_confirmation_time_;
   uint64_t next_staging_number_ = 0;
   uint64_t unwritten_bytes_ = 0;
   uint64_t piece_bytes_ = 0;  // Charged for the `pieces` of the staged blobs that are not being completed.

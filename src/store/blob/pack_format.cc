@@ -8,6 +8,8 @@
 namespace kaskade {
 namespace {
 
+constexpr uint32_t kProvisionalFlag = uint32_t{1} << 31;  // In `size_and_page`.
+
 struct StoredEntry {
   BlobKey key;
   uint32_t size_and_page = 0;  // The size times kCellPageCount, plus the index of the last page in its cell.
@@ -30,6 +32,7 @@ uint32_t ComputeEntryCrc(uint64_t salt, PackId pack, uint32_t cell, const Stored
 void PackCodec::EncodeEntry(uint32_t cell, const PackExtent* extent, char* output) const {
   StoredEntry entry;
   if (extent != nullptr) entry = {extent->key, extent->size * kCellPageCount + extent->last_page % kCellPageCount};
+  if (extent != nullptr && extent->is_provisional) entry.size_and_page |= kProvisionalFlag;
   entry.crc32c = ComputeEntryCrc(salt_, pack_, cell, entry);
   std::memcpy(output, &entry, sizeof(entry));
 }
@@ -39,8 +42,11 @@ Result<std::optional<PackExtent>> PackCodec::DecodeEntry(uint32_t cell, const ch
   std::memcpy(&entry, input, sizeof(entry));
   if (entry.crc32c == ComputeEntryCrc(salt_, pack_, cell, entry)) {
     if (entry.size_and_page == 0) return std::optional<PackExtent>();
-    const PackExtent extent{entry.key, entry.size_and_page / kCellPageCount,
-                            static_cast<uint16_t>(cell * kCellPageCount + entry.size_and_page % kCellPageCount)};
+    const PackExtent extent{
+        .key = entry.key,
+        .size = (entry.size_and_page & ~kProvisionalFlag) / kCellPageCount,
+        .last_page = static_cast<uint16_t>(cell * kCellPageCount + entry.size_and_page % kCellPageCount),
+        .is_provisional = (entry.size_and_page & kProvisionalFlag) != 0};
     if (extent.size >= kMinPackedBlobSize && extent.size <= kMaxPackedBlobSize &&
         extent.GetEndPage() >= kTablePageCount + CountExtentPages(extent.size)) {
       return std::optional(extent);

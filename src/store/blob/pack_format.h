@@ -51,6 +51,8 @@ struct PackExtent {
   uint32_t size = 0;
   uint16_t last_page = 0;
   ExtentState state = ExtentState::kReserved;
+  // Its entry may have reached the disk before its bytes, or without its registration in the journal.
+  bool is_provisional = false;
 };
 static_assert(sizeof(PackExtent) == 32);
 

@@ -42,6 +42,17 @@ std::vector<BlobKey> PackStore::ListBlobs(GroupInstance instance, size_t limit) 
   return index_.ListBlobs(instance, limit);
 }
 
+std::vector<BlobKey> PackStore::ListProvisionalBlobs() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<BlobKey> keys;
+  for (const std::shared_ptr<PackFile>& pack : index_.ListPacks()) {
+    for (const PackExtent& extent : pack->extents()) {
+      if (extent.is_provisional && extent.state == ExtentState::kLive) keys.push_back(extent.key);
+    }
+  }
+  return keys;
+}
+
 BlobTotals PackStore::GetTotals(GroupInstance instance, std::span<const RequestId> excluded) const {
   std::unique_lock lock(mutex_);
   BlobTotals totals = index_.GetTotals(instance);
@@ -214,7 +225,8 @@ Status PackStore::WriteExtents(const PackFile& pack, const File& file, std::span
     }
     KASKADE_RETURN_IF_ERROR(file_system_.Write(file, offset, parts));
   }
-  return file_system_.Sync(file);
+  return std::ranges::all_of(writes.first(extents.size()), &PackWrite::is_provisional) ? Status()
+                                                                                       : file_system_.Sync(file);
 }
 
 void PackStore::Publish(std::span<PackWrite* const> writes) {
@@ -224,8 +236,11 @@ void PackStore::Publish(std::span<PackWrite* const> writes) {
   }
   for (const auto& [pack, pack_writes] : writes_by_pack) {
     std::unique_lock lock(mutex_);
-    for (const PackWrite* write : pack_writes)
-      pack->SetState(*pack->FindExtent(write->last_page), ExtentState::kListed);
+    for (const PackWrite* write : pack_writes) {
+      PackExtent& extent = *pack->FindExtent(write->last_page);
+      extent.is_provisional = write->is_provisional;
+      pack->SetState(extent, ExtentState::kListed);
+    }
     lock.unlock();
     Status status = CommitTable(*pack);
 
@@ -245,6 +260,31 @@ void PackStore::Publish(std::span<PackWrite* const> writes) {
     if (status.ok()) status = CommitTables(replaced_packs);
     for (PackWrite* write : pack_writes) write->status = status;
   }
+}
+
+// A write that fails or is lost leaves the entries provisional, which only slows the next start. An audit repairs that.
+Status PackStore::Confirm(std::span<const BlobKey> keys) {
+  std::map<std::pair<std::shared_ptr<PackFile>, uint32_t>, std::vector<BlobKey>> keys_by_table_page;
+  for (const BlobKey& key : keys) {
+    const std::lock_guard lock(mutex_);
+    const ExtentReference found = index_.FindBlob(key);
+    if (found) keys_by_table_page[{found.pack, found.extent->GetCell() / kEntriesPerPage}].push_back(key);
+  }
+  for (const auto& [table_page, page_keys] : keys_by_table_page) {
+    const auto& [pack, page] = table_page;
+    const std::lock_guard table_lock(pack->table_mutex);
+    const auto file = OpenForWrite(*pack);
+    std::unique_lock lock(mutex_);
+    for (const BlobKey& key : page_keys) {
+      if (const ExtentReference found = index_.FindBlob(key); found.pack == pack) found.extent->is_provisional = false;
+    }
+    if (!file.ok() || pack->unknown_cells.all()) continue;
+    const PageBuffer bytes = pack->EncodeTable(page, 1);
+    lock.unlock();
+    const Status status = file_system_.WriteBytes(**file, page * kPageSize, bytes.GetView());
+    if (status.code() == StatusCode::kIoError) return status;
+  }
+  return {};
 }
 
 Status PackStore::CommitTable(PackFile& pack) {

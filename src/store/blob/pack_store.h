@@ -21,6 +21,7 @@ struct PackWrite {
   BlobKey key;
   std::vector<Bytes> pieces;
   BlockChecksums checksums{RequestId()};
+  bool is_provisional = false;  // One sync covers its bytes and its entry, so a crash may leave only the entry.
 
   Status status;
   std::shared_ptr<PackFile> pack;  // With `last_page`, where it was written.
@@ -46,6 +47,7 @@ class PackStore {
   std::shared_ptr<BlobFileReader> OpenIfCached(BlobKey key);
   std::vector<GroupInstance> ListInstances() const;
   std::vector<BlobKey> ListBlobs(GroupInstance instance, size_t limit = SIZE_MAX) const;
+  std::vector<BlobKey> ListProvisionalBlobs() const;
   BlobTotals GetTotals(GroupInstance instance, std::span<const RequestId> excluded = {}) const;
   // The pages of removed blobs that the file system still counts as used.
   uint64_t GetSpareBytes() const;
@@ -54,10 +56,12 @@ class PackStore {
   // Yields kNotFound unless the blob is packed.
   Result<std::shared_ptr<BlobFileReader>> Open(BlobKey key);
 
-  // Makes the bytes of `writes` durable, or sets their `status`.
+  // Writes the bytes of `writes`, durably unless they are provisional, or sets their `status`.
   void Write(std::span<PackWrite* const> writes);
   // Makes the written blobs durable under their keys, in place of any earlier copies, or sets their `status`.
   void Publish(std::span<PackWrite* const> writes);
+  // Ends the provisional state of the blobs, without a sync. Requires: their registrations are durable.
+  Status Confirm(std::span<const BlobKey> keys);
   // These three are durable on return, except in a pack that cannot be written. They ignore blobs that are not packed.
   Status Remove(std::span<const BlobKey> keys);
   Status RemoveInstance(GroupInstance instance);

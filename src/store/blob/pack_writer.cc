@@ -1,5 +1,7 @@
 #include "store/blob/pack_writer.h"
 
+#include <algorithm>
+
 namespace kaskade {
 namespace {
 
@@ -68,6 +70,8 @@ void PackWriter::RunPublications() {
   while (!publishable_jobs_.empty() && !context_.closing) {
     Batch batch = std::exchange(publishable_jobs_, {});
     lock.unlock();
+    // The others have waited for a sync of the journal, which has this delay.
+    if (std::ranges::any_of(batch, &PackWrite::is_provisional)) context_.DelaySync();
     context_.packs->Publish(ListWrites(batch));
     context_.Post([batch = std::move(batch)] {
       for (const std::shared_ptr<Job>& job : batch) job->done(job->status);

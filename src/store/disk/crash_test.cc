@@ -341,6 +341,47 @@ TEST_F(PackCrashTest, KeepsEveryCompleteBlobWhilePagesAreReused) {
   EXPECT_TRUE(RecoverPackImages());
 }
 
+TEST_F(PackCrashTest, KeepsEveryCompleteBlobWithProvisionalEntries) {
+  CreateWithCommitProofs();
+  store_.Close();
+  UseCrashingFileSystem(GTEST_FLAG_GET(random_seed));
+  RunOverwrites();
+  EXPECT_TRUE(RecoverPackImages());
+}
+
+// The journal still lists the first copy as released. The surplus of packed blobs is hidden by one that has a file.
+TEST_F(PackCrashTest, KeepsABlobThatIsStoredAgainAfterItsRemoval) {
+  options_.blob_retention = 0s;
+  CreateWithCommitProofs();
+  store_.Close();
+  UseCrashingFileSystem(GTEST_FLAG_GET(random_seed));
+  Reopen();
+  const LogEntry file_entry = MakeBlobPut(1, "file", 1000);
+  const std::vector<LogEntry> entries = {MakeEntry(2), MakeEntry(3), MakeEntry(4)};
+  ASSERT_TRUE(StoreBlobs({file_entry}).ok());
+  store_.AppendAndApply(0, file_entry);
+  ASSERT_TRUE(StoreBlobs({entries[0]}).ok());
+  store_->ReleaseUnusedBlob(0, *entries[0].record.blob);
+  ASSERT_TRUE(store_.WaitUntil([&] { return ListPayloads(GetLayout())->size() == 1; }));
+  for (const LogEntry& entry : entries) {
+    ASSERT_TRUE(StoreBlobs({entry}).ok());
+    file_system_->durable_step = entry.index();
+  }
+  store_.Close();
+  options_.file_system = nullptr;
+  for (const CrashImage& image : file_system_->TakeImages()) {
+    SCOPED_TRACE(image.boundary);
+    options_.directory = image.directory;
+    Reopen();
+    const std::vector<RequestId> unused_blobs = store_->ListUnusedBlobs(0);
+    for (const LogEntry& entry : entries) {
+      const bool is_complete = store_->HasCompleteBlob(0, *entry.record.blob);
+      EXPECT_TRUE(is_complete ? IsBlobIntact(entry.record) : entry.index() > image.durable_step) << entry.index();
+      EXPECT_EQ(std::ranges::count(unused_blobs, *entry.record.blob), is_complete) << entry.index();
+    }
+  }
+}
+
 TEST_F(PackCrashTest, NoticesAnOmittedSync) {
   UseCrashingFileSystem(0);
   file_system_->omitted_sync_suffix = "/packs/00000001";

@@ -164,6 +164,7 @@ void StoreState::Execute(const JournalOperation& operation) {
     case OperationKind::kRegisterBlob:
       released_blobs.erase({group.header.instance, operation.request});
       group.unused_blobs[operation.request] = operation.blob_size;
+      if (!journal) replayed_registrations.insert({group.header.instance, operation.request});
       return;
     case OperationKind::kReleaseBlob:
       return ReleaseBlob(group, operation.request, operation.blob_size);

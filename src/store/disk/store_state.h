@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "store/blob/forgotten_blobs.h"
 #include "store/blob/unknown_blobs.h"
 #include "store/index/checkpoint_format.h"
 #include "store/index/record_table.h"
@@ -135,6 +136,8 @@ class StoreState {
 
   std::map<BlobKey, ReleasedBlob> released_blobs;
   std::deque<BlobKey> newly_released_blobs;  // The BlobRemover takes them.
+  std::set<BlobKey> replayed_registrations;  // RecoverBlobs takes them.
+  ForgottenBlobs forgotten_blobs;
   // Called when a blob, complete or not, is no longer needed. Empty during replay.
   std::function<void(GroupId, RequestId)> on_blob_released;
 

@@ -94,6 +94,7 @@ std::shared_ptr<CheckpointJob> Checkpointer::CaptureJob() {
   }
   job->removed_instances = std::exchange(state_.checkpointed_deleted_instances, checkpoint.deleted_instances);
 
+  state_.forgotten_blobs.StartCheckpoint();
   ++state_.totals.active_generation;
   unprocessed_change_count_ = std::exchange(state_.totals.change_count, 0);
   state_.totals.change_bytes = 0;
@@ -147,6 +148,7 @@ void Checkpointer::FinishJob(CheckpointJob& job) {
       std::max(state_.checkpoint_duration * 7 / 8, std::chrono::steady_clock::now() - start_time_);
   unprocessed_change_count_ = 0;
   state_.removing_segment_bytes = 0;
+  state_.forgotten_blobs.FinishCheckpoint();
   ++state_.totals.committed_generation;
   state_.totals.frozen_index_bytes = 0;
   state_.index_garbage.replaced_bytes += job.index_garbage.replaced_bytes;

@@ -131,23 +131,44 @@ Status IndexFile::Scrub(FileSystem& file_system, bool adds_parity) const {
   return {};
 }
 
-Result<bool> IndexFile::Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer,
-                             IndexValue& value) const {
+template <typename Visitor>
+void IndexFile::VisitMatchingSlots(uint64_t hash, const Visitor& visit) const {
   for (size_t offset = GetSlotOffset(hash); tables_[offset] != 0;
        offset = offset + 1 < tables_.size() ? offset + 1 : info_.block_count + 1) {
     const uint32_t block = (tables_[offset] & 0xFFFF) - 1;
-    if (tables_[offset] != MakeSlot(hash, block)) continue;
-    KASKADE_RETURN_IF_ERROR(ReadBlocks(block, block + 1, wait, buffer));
-    std::string_view entries = GetBlockEntries(buffer, buffer);
-    // `matched_size` is what the previous entry's key shares with `key`, so no key has to be assembled.
-    for (size_t matched_size = 0; !entries.empty();) {
-      const BlockEntry entry = TakeBlockEntry(entries);
-      if (entry.shared_size > matched_size) continue;
-      matched_size = entry.shared_size + CountSharedBytes(entry.key_suffix, key.substr(entry.shared_size));
-      if (matched_size != key.size() || matched_size != entry.shared_size + entry.key_suffix.size()) continue;
-      value = entry.value;
-      return true;
-    }
+    if (tables_[offset] == MakeSlot(hash, block) && !visit(offset, block)) return;
+  }
+}
+
+Result<bool> IndexFile::Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer,
+                             IndexValue& value) const {
+  Result<bool> found = false;
+  VisitMatchingSlots(hash, [&](size_t /*offset*/, uint32_t block) {
+    found = FindInBlock(block, key, wait, buffer, value);
+    return found.ok() && !*found;
+  });
+  return found;
+}
+
+void IndexFile::PlanLookup(uint64_t hash, ReadPlan& plan) const {
+  VisitMatchingSlots(hash, [&](size_t /*offset*/, uint32_t block) {
+    plan.AddRange(file_, tables_[block], tables_[block + 1] - tables_[block]);
+    return true;
+  });
+}
+
+Result<bool> IndexFile::FindInBlock(uint32_t block, std::string_view key, DiskWait wait, std::string& buffer,
+                                    IndexValue& value) const {
+  KASKADE_RETURN_IF_ERROR(ReadBlocks(block, block + 1, wait, buffer));
+  std::string_view entries = GetBlockEntries(buffer, buffer);
+  // `matched_size` is what the previous entry's key shares with `key`, so no key has to be assembled.
+  for (size_t matched_size = 0; !entries.empty();) {
+    const BlockEntry entry = TakeBlockEntry(entries);
+    if (entry.shared_size > matched_size) continue;
+    matched_size = entry.shared_size + CountSharedBytes(entry.key_suffix, key.substr(entry.shared_size));
+    if (matched_size != key.size() || matched_size != entry.shared_size + entry.key_suffix.size()) continue;
+    value = entry.value;
+    return true;
   }
   return false;
 }

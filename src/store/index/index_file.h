@@ -13,6 +13,7 @@
 #include "base/prefetch.h"
 #include "store/disk/arithmetic.h"
 #include "store/files/file_system.h"
+#include "store/files/read_plan.h"
 #include "store/index/index_block.h"
 #include "store/index/parity.h"
 
@@ -64,6 +65,8 @@ class IndexFile {
   void PrefetchSlot(uint64_t hash) const { PrefetchBytes(&tables_[GetSlotOffset(hash)], kTypicalProbeBytes); }
   // Returns whether the file has an entry for `key`, which was added with `hash`. `value` then refers to `buffer`.
   Result<bool> Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer, IndexValue& value) const;
+  // Adds the blocks that Find may read.
+  void PlanLookup(uint64_t hash, ReadPlan& plan) const;
 
   // Verifies the whole file, and replaces it at its path if it is damaged, or lacks its parity and `adds_parity`.
   Status Scrub(FileSystem& file_system, bool adds_parity = true) const;
@@ -85,6 +88,12 @@ class IndexFile {
   size_t GetSlotOffset(uint64_t hash) const {
     return info_.block_count + 1 + MapHashToSlot(hash >> 32, info_.slot_count);
   }
+  // Calls `visit` with the offset in `tables_` and the block of each slot that may be that of `hash`, until it returns
+  // false.
+  template <typename Visitor>
+  void VisitMatchingSlots(uint64_t hash, const Visitor& visit) const;
+  Result<bool> FindInBlock(uint32_t block, std::string_view key, DiskWait wait, std::string& buffer,
+                           IndexValue& value) const;
   // Replaces `buffer` with the verified blocks [`first`, `end`).
   Status ReadBlocks(uint32_t first, uint32_t end, DiskWait wait, std::string& buffer) const;
   // Returns the range of `block` in the `buffer` that starts with the block `first`.

@@ -1,7 +1,6 @@
 #include "store/index/index_version.h"
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 
 #include "base/status.h"
 
@@ -11,7 +10,8 @@ std::span<const std::shared_ptr<const IndexFile>>::iterator SortedRun::FindFile(
   return std::ranges::lower_bound(std::span(files), key, {}, &IndexFile::last_key);
 }
 
-Result<IndexValue> IndexVersion::Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer) const {
+boost::container::small_vector<const IndexFile*, 16> IndexVersion::ListCandidateFiles(std::string_view key,
+                                                                                      uint64_t hash) const {
   // Each hash table costs a cache miss. Loading all at once overlaps them.
   boost::container::small_vector<const IndexFile*, 16> candidates;
   for (const SortedRun& run : runs) {
@@ -19,8 +19,12 @@ Result<IndexValue> IndexVersion::Find(std::string_view key, uint64_t hash, DiskW
     const auto file = run.FindFile(key);
     if (file != std::span(run.files).end()) candidates.emplace_back(file->get())->PrefetchSlot(hash);
   }
+  return candidates;
+}
+
+Result<IndexValue> IndexVersion::Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer) const {
   IndexValue value;
-  for (const IndexFile* file : candidates) {
+  for (const IndexFile* file : ListCandidateFiles(key, hash)) {
     const Result<bool> found = file->Find(key, hash, wait, buffer, value);
     if (!found.ok()) return found.status();
     if (*found) break;

@@ -2,6 +2,7 @@
 
 // Which files form the index at one time, and how they are read together.
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <span>
 #include <string>
@@ -33,6 +34,8 @@ struct DroppedInstance {
 struct IndexVersion {
   // Returns the key's value, which refers to `buffer`. Requires: the key was added with `hash`.
   Result<IndexValue> Find(std::string_view key, uint64_t hash, DiskWait wait, std::string& buffer) const;
+  // Returns the files that may hold `key`, newest first.
+  boost::container::small_vector<const IndexFile*, 16> ListCandidateFiles(std::string_view key, uint64_t hash) const;
   std::vector<std::shared_ptr<const IndexFile>> ListFiles() const;
 
   uint64_t id = 0;

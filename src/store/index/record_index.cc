@@ -25,6 +25,12 @@ Result<IndexValue> RecordIndex::Get(std::string_view key, DiskWait wait, std::st
   return value;
 }
 
+void RecordIndex::PlanLookup(std::string_view key, ReadPlan& plan) const {
+  const std::shared_ptr<const IndexVersion> version = directory_.GetVersion();
+  const uint64_t hash = directory_.HashIndexKey(key);
+  for (const IndexFile* file : version->ListCandidateFiles(key, hash)) file->PlanLookup(hash, plan);
+}
+
 template <typename EntryVisitor>
 Status RecordIndex::ScanEntries(std::string_view begin, std::string_view end, DiskWait wait,
                                 const EntryVisitor& visit) const {

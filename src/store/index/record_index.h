@@ -27,6 +27,8 @@ class RecordIndex {
   Result<std::string> TryGet(std::string_view key) const;
   // The value refers to `buffer`. The only error is the kUnavailable of `wait`.
   Result<IndexValue> Get(std::string_view key, DiskWait wait, std::string& buffer) const;
+  // Adds the blocks that Get may read.
+  void PlanLookup(std::string_view key, ReadPlan& plan) const;
 
   // Visits the values of the keys in [`begin`, `end`) in order. Returns false if it stopped because of `wait`.
   bool Scan(std::string_view begin, std::string_view end, const Visitor& visit,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <deque>
 #include <set>
 
 #include "base/codec.h"
@@ -10,6 +11,76 @@
 
 namespace kaskade {
 namespace {
+
+constexpr uint64_t kReadaheadBytes = uint64_t{16} << 20;
+
+// Keeps the device's queue filled with the journal's next bytes.
+class JournalReadahead {
+ public:
+  JournalReadahead(const Layout& layout, const std::vector<SegmentId>& segment_ids)
+      : layout_(layout), segment_ids_(segment_ids) {}
+
+  // Call it before each read of the batch at `position`.
+  void Advance(Location position) {
+    while (!request_starts_.empty() && request_starts_.front() <= position) request_starts_.pop_front();
+    next_ = std::max(next_, position);
+    while (request_starts_.size() < kReadaheadBytes / ReadPlan::kMaxRequestBytes && OpenNextSegment()) {
+      file_->StartReadahead(GetOffset(next_), ReadPlan::kMaxRequestBytes);
+      request_starts_.push_back(std::exchange(next_, next_ + ReadPlan::kMaxRequestBytes));
+    }
+  }
+
+ private:
+  // Moves `next_` past the end of its segment if it is there. Returns false at the end of the journal.
+  bool OpenNextSegment() {
+    while (GetSegment(next_) != file_segment_ || GetOffset(next_) >= file_size_) {
+      if (GetSegment(next_) == file_segment_) next_ = MakeLocation(file_segment_ + 1, 0);
+      if (!std::ranges::binary_search(segment_ids_, GetSegment(next_))) return false;
+      file_segment_ = GetSegment(next_);
+      const auto file = File::Open(layout_.GetSegmentPath(file_segment_));
+      file_ = file.ok() ? *file : nullptr;
+      file_size_ = file.ok() ? file_->GetSize() : 0;
+    }
+    return true;
+  }
+
+  const Layout& layout_;
+  const std::vector<SegmentId>& segment_ids_;
+  std::deque<Location> request_starts_;  // Of the requests ahead of the reader.
+  Location next_ = 0;
+  std::shared_ptr<File> file_;
+  SegmentId file_segment_ = 0;
+  uint64_t file_size_ = 0;
+};
+
+// A group with blobs or missing records looks up the previous record of each change. One by one, those reads would take
+// most of a start, so this queues them all in the index's order.
+void PrefetchPredecessors(StoreState& state, Location start, const std::vector<SegmentId>& segment_ids) {
+  const auto needs_lookups = [](const GroupStorage& group) {
+    return group.records.counts().missing_or_blob_count != 0;
+  };
+  const StoreContext& context = state.context;
+  if (std::ranges::none_of(state.groups, [&](const auto& item) { return needs_lookups(*item.second); })) return;
+  ReadPlan plan;
+  JournalReadahead readahead(context.layout, segment_ids);
+  for (Location position = start;; position = MakeLocation(GetSegment(position) + 1, 0)) {
+    const auto file = File::Open(context.layout.GetSegmentPath(GetSegment(position)));
+    if (!file.ok()) break;
+    for (;;) {
+      readahead.Advance(position);
+      const Result<ParsedBatch> batch = ReadBatch(**file, context.journal_salt, position);
+      if (!batch.ok()) break;
+      position += batch->header.GetBatchSize();
+      for (const JournalOperation& operation : batch->operations) {
+        const GroupStorage* group = operation.HasRecord() ? state.FindGroup(operation.group) : nullptr;
+        if (group == nullptr || !needs_lookups(*group)) continue;
+        const std::string_view key = RecordView::ParseTrusted(operation.data).key;
+        state.index.PlanLookup(MakeIndexKey(group->header.instance, IndexKeySpace::kByKey, key), plan);
+      }
+    }
+  }
+  plan.StartLoading();
+}
 
 class JournalReplay {
  public:
@@ -35,6 +106,7 @@ class JournalReplay {
 
   // Yields kNotFound at the end of the journal.
   Status ReplayNextBatch() {
+    if (!context_.is_in_memory) readahead_.Advance(position_);
     Result<ParsedBatch> batch = ReadNextBatch();
     if (IsDamage(batch.status())) {
       result_.has_lost_batches |= batch.code() == StatusCode::kUnavailable;
@@ -173,6 +245,7 @@ class JournalReplay {
   StoreState& state_;
   StoreContext& context_;
   const std::vector<SegmentId>& segment_ids_;
+  JournalReadahead readahead_{context_.layout, segment_ids_};
   Location position_;
   std::shared_ptr<File> file_;
   SegmentId file_segment_ = 0;
@@ -187,6 +260,7 @@ class JournalReplay {
 
 Result<ReplayedJournal> ReplayJournal(StoreState& state, Location start, const SyncMark& mark,
                                       const std::vector<SegmentId>& segment_ids) {
+  if (!state.context.is_in_memory) PrefetchPredecessors(state, start, segment_ids);
   return JournalReplay(state, start, mark, segment_ids).Run();
 }
 

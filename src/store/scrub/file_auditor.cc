@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kMinPause = 1s;
 constexpr Duration kMaxPause = 1h;
 constexpr int kPausePerPassTime = 200;
+constexpr uint64_t kMaxFileCountAtStart = 4096;  // Their names take about 0.5 s on a hard disk.
 
 // Skips what it cannot read, and the hard links to files in `segments/`, which the segment table counts.
 uint64_t SumDamagedFileSizes(const Layout& layout) {
@@ -30,9 +31,14 @@ uint64_t SumDamagedFileSizes(const Layout& layout) {
 }  // namespace
 
 void FileAuditor::AuditAtStart() {
-  const Inventory inventory = TakeInventory();
+  Inventory inventory = TakeInventory();
+  uint64_t file_count = 0;
   for (const auto& [id, group] : state_.groups) {
-    if (inventory.blobs.contains(group->header.instance)) unaudited_groups_.insert(id);
+    const auto expected = inventory.blobs.find(group->header.instance);
+    if (expected == inventory.blobs.end()) continue;
+    unaudited_groups_.insert(id);
+    file_count += SubtractOrZero(expected->second.count, state_.context.packs->GetTotals(expected->first).count);
+    if (file_count > kMaxFileCountAtStart) inventory.blobs.erase(expected);
   }
   for (RecordCursor cursor = StartSearch(FindMismatches(inventory, /*reads_inodes=*/false)); !cursor.IsAtEnd();) {
     MarkMissing(FindLostPayloads(cursor.ReadPage()));

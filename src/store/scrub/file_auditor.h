@@ -18,7 +18,8 @@ class FileAuditor {
   FileAuditor(StoreState& state, Prefetcher& prefetcher, Checkpointer& checkpointer)
       : state_(state), prefetcher_(prefetcher), checkpointer_(checkpointer) {}
 
-  // Runs a pass to its end. It reads only the names of the blob files, since a start must be fast.
+  // Runs a pass to its end. A start must be fast, so it reads only the names of blob files, and leaves the groups
+  // with many of them to the first pass in the background.
   void AuditAtStart();
   // Starts a pass in the background if it is due. Returns the next deadline.
   TimePoint Poll(TimePoint now);
