@@ -53,7 +53,7 @@ class ProgramMeter:
             self.add_growth(directory, f"{name}.{counter}", int(ticks) / os.sysconf("SC_CLK_TCK"))
         for thread in (directory / "task").iterdir():
             running_ns, runnable_ns, run_count = map(int, (thread / "schedstat").read_text().split())
-            prefix = f"{name}.{'main' if thread.name == directory.name else 'other'}_thread"
+            prefix = f"{name}.thread.{(thread / 'comm').read_text().strip()}"
             self.add_growth(thread, f"{prefix}.running", running_ns / 1e9)
             self.add_growth(thread, f"{prefix}.waiting_for_cpu", runnable_ns / 1e9)
             self.add_growth(thread, f"{prefix}.wakeups", run_count)
