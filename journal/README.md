@@ -149,4 +149,5 @@ bug, named after its symptom.
 - [Measuring stalls](measuring-stalls.md)
 - [Probes, controls and slow links](probes.md)
 - [Separate machines: what broke](scale.md)
+- [Where the time goes at full size](where-time-goes.md)
 - [What the fixes of the `bug-` files cost in speed](cost-of-correctness-fixes.md)

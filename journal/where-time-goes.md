@@ -1,0 +1,48 @@
+# Where the time goes at full size
+
+**Question for many machines.** One machine runs 1,500 nodes only at 4% of the user's peak, so it cannot say what the nodes wait for at that peak. At 1,200 nodes and 1.08 million
+requests a second, and then at 2,400 nodes: how far is each phase of the main job from its limit, where does the time go, and why are the last groups last?
+
+## Method
+
+Commit 1fefcfe, one run of each column. A rack of 40 nodes is one virtual machine of 8 cores with one disk and real syncs. Three machines of 2 cores run the monitors and etcd, and 26 to 30 of 8 cores generate
+the load. All use [`packet_batcher`](../docs/testbed.md#networks-that-are-limited-by-packets), so a round trip takes about 10 ms. The load is `workloads/full-size.json`: objects of 1 KiB, 5 reads for each write, Zipf 0.8, for 50 s.
+A node is paused, and a rack loses power for 10 s. The stores are nearly empty, and all requests are native. `scripts/profile_machine.py` sampled every machine twice a second, and `slowest_groups` in the report names the last groups.
+
+The hosts withheld up to 5 of a machine's 8 cores ("steal"). The two runs at 1.08 million a second are void by `bench`'s rule, with a generator lag p99 of 19 and 22 ms. No run had a violation or a false down mark.
+
+## Before the feed and the index servers
+
+Cells are 50%, 90% and the last, for the first start interpolated between polls; for single requests, the median and the slowest 1%. The shares of time are in cores of the median rack's 8.
+
+| Phase, and what is counted | Nodes; requests a second | Measured | Limit, and how it is counted | Where the time goes | Why the last were last |
+|---|---|---|---|---|---|
+| First start, until a group serves | 1,200 | 6, 8, 9.3 s | 1.5 s: 1.2 to start 40 processes, and 40 maps into one machine at 270 MB/s | 7.2 idle, 0.4 computing, 0.3 sending: nodes wait for the map | Each node gets the whole map from a monitor; the busiest sent 176 MB/s |
+| | 2,400, with 80,000 groups | 25, 35, 59 s | 2 s, likewise | 5 to 7 idle. The monitors' machines had 0.2 to 0.4 of 2 cores idle, and sent 430 MB/s together | The same queue. The monitors also missed each other's heartbeats, and the lead changed dozens of times |
+| Read, before the first fault | 1,200; 270,000 | 16, 81 ms | 10 ms: one round trip | 1.5 in nodes, 1.0 sending, 1.0 waiting for the disk, 3.7 idle, 0.9 steal. A node waits for a core 16% of the time | Machines with 3 to 5 cores of steal |
+| | 1,200; 1,080,000 | 28, 1,220 ms | The same | 2.9 in nodes, 2.0 sending, 1.8 waiting for the disk, 0.4 idle, 0.4 steal. A node's threads wait for a core 80% of the time, and run 7% | Two generators that fell behind; the other 24 had a p99 of 108 to 483 ms over the whole run |
+| Write, before the first fault | 1,200; 270,000 | 27, 111 ms | 21 ms: two round trips and a sync | As for reads. The disk is busy 55% of the time | As for reads |
+| | 1,200; 1,080,000 | 52, 1,270 ms | The same | The disk is busy 96% of the time, with 1,600 flushes a second | As for reads |
+| Write stall of a group, rack without a fault (control) | 1,200; 270,000 | 60, 135, 377 ms | 21 ms | As above | 21 of the 30 slowest writes came from one generator |
+| Write stall of a group, silent node | 1,200; 270,000 | 133, 590, 733 ms | 42 ms: a write, a round trip of silence, and a ballot's round trip and sync | As above | Not established; the down mark took 1.4 s |
+| Write stall of a group, silent rack | 1,200; 270,000 | 148, 602, 1,562 ms | 42 ms | 1.6 in nodes, 1.1 sending, 1.1 waiting for the disk, 3.2 idle | All 30 slowest groups had one of their two remaining voters on the machine with 5.2 cores of steal |
+| | 1,200; 1,080,000 | 3.2, 7.8, 8.8 s | 42 ms | As without the fault | All 30 came from one generator with 3.2 cores of steal, which completed 92% of its rate. The median generator's longest write took 2.2 s |
+| The rack returns, until a node has what it missed | 1,200; 270,000 | 2.3, 2.5, 3.3 s | 1.3 s: the start, and 31 MB at 270 MB/s | On that machine 1.8 in nodes, 1.2 sending, 3.2 idle, presumably by pacing | No long tail |
+| | 1,200; 1,080,000 | 4.3, 5.5, 6.0 s | 1.7 s, for 120 MB | 3.0 in nodes, 1.9 sending, 0.8 idle | No long tail. But `status` said clean only after 18 s, when the load ended |
+| A page of a listing, 4 a second | 1,200; 270,000 | 1.25, 2.0 s | 20 ms: two round trips | The client asks 1,200 nodes, a window at a time | It waits for the slowest node |
+| All of it | 2,400; 1,080,000 | Reads 27 ms, 30 s; 454,063 of 63 million requests failed | | 2.2 in nodes, 1.5 sending, 1.9 waiting for the disk, 1.6 idle. The monitors' machines had 0.1 of 2 cores idle | 453,357 failures were on one generator with 4.1 cores of steal. The rack's down marks took over 4 s, and its return 18 s |
+
+At the peak a request costs the nodes 82 µs, three fifths of it in the kernel. Its messages alone would cost about 25 µs, at 10 µs for an unbatched message's two ends.
+
+## The hard cases, by what they cost
+
+1. **A noisy machine causes takeovers without end.** 17,401 false takeovers in 50 s at a quarter of the peak, 39,680 at the peak, and 52,735 at 2,400 nodes: each group about once or twice a minute, against a target of 1% a minute.
+   They cause 5 to 20 epochs a second, each sent to every node, and the hand-backs keep the cluster from ever being clean under load. Machines mostly wait here, so the coordination must change: a primary that was slow should not get its groups back at once.
+2. **With two voters left, the slower one sets the stall.** Only a third voter that votes quickly helps.
+3. **The monitors send every map to every node.** That is the whole of the first start, and at 2,400 nodes it starves their own heartbeats. Nodes should pass maps on. My monitors' machines were too small for that size, and
+   the tunnel took 40% of their cores, so that run overstates the problem; the bytes are the product's.
+4. **A client that is short of CPU collapses instead of shedding load.** One generator at 46% of its rate kept a queue of 25 s, and failed 453,357 requests by timeout.
+5. **Listings** are 60 times their limit, and one `kaskade ls` at 2,400 nodes takes 4.1 s, most of it presumably for its connections.
+6. **CPU per request** is 3 times the cost of its messages.
+
+Wrong guess: I expected the rack's silence to dominate the run at the peak. It was one generator's machine, and without `slowest_groups` the report's quantiles would have blamed the failover.
