@@ -34,3 +34,15 @@ One run each, on a machine with a load average above 100. The figures before are
 |---|---|---|
 | 8 nodes, 1 GB, one misses 100 MB (39 MB in its groups): what it reads from its restart until the cluster is clean, its start included | 117% of what it leads | 52 MB: 39% of what it leads, 1.3 times the missed bytes |
 | A drain of 150 MB at 10 MB/s beside a takeover every 8 s: from the complete copy to `safe-to-destroy` | Never (120 s) | 18 s; the limit allows 15 s |
+
+## Keeping the complete voter
+
+During a throttled drain, a learner replaced the leaving voter as soon as it had the records. The group then had two complete voters for the whole copy, so `ok-to-stop` refused every rack of a healthy cluster.
+
+| Option | Verdict |
+|---|---|
+| Let `ok-to-stop` count the past member | It holds no new write, and the redundancy would still be lower |
+| Promote only at a missing count of 0 | Never ends if a payload is lost everywhere, or if new blobs, which clients send only to voters, arrive faster than the throttle allows |
+| Promote once the learner lacks no more than the leaving voter, or its missing set has grown and reached no new minimum for 60 s | Chosen |
+
+A slow or full voter, and a stand-in, are replaced at once as before, since they are the reason for the move.

@@ -62,6 +62,8 @@ struct GroupOptions {
   // Without monitors, a primary hands its groups over once a sync or a read of its disk has run for this time.
   Duration hung_disk_timeout = 2s;
   Duration voter_change_timeout = 5s;
+  // A learner that lacks payloads replaces a complete voter only once new blobs have outrun its pulls for this time.
+  Duration payload_copy_timeout = 60s;
   Duration sweep_interval = 1s;  // Between checks of all groups for expiry, missing payloads and lost notices.
 };
 

@@ -38,6 +38,7 @@ TimePoint Membership::PollVoters() {
   // Rule T: the row of a ballot changes only once the monitors have appointed its primary.
   if (GetBallot(row.term) != 0 && !KASKADE_PLANTED_BUG("change_voters_in_ballot")) return kNever;
   if (replica_.pending_voters().empty()) {
+    if (replicator_.members().size() >= row.voters.size() || !payload_copies_.empty()) TrackPayloadCopies();
     const VoterSet voters = ChooseVoters();
     if (voters == row.voters) {
       if (row.past_members.empty() || !AreVotersTheTargets()) return kNever;
@@ -66,6 +67,18 @@ TimePoint Membership::PollVoters() {
   if (aborting_) return SendRequest({replica_.group, row.version});
   if (!IsReadyToSwap() && !KASKADE_PLANTED_BUG("skip_barrier")) return change_deadline_;
   return SendRequest({replica_.group, row.version, replica_.pending_voters()});
+}
+
+void Membership::TrackPayloadCopies() {
+  for (const Progress& progress : replicator_.members()) {
+    if (Contains(replica_.row().voters, progress.member) || !progress.live) {
+      payload_copies_.erase(progress.member.node);
+    } else if (IsPromotable(progress)) {
+      PayloadCopy& copy = payload_copies_[progress.member.node];
+      if (progress.missing_count < copy.min_missing_count)
+        copy = {progress.missing_count, replica_.now() + replica_.options().payload_copy_timeout};
+    }
+  }
 }
 
 GroupHealth Membership::GetHealth() const {
@@ -114,10 +127,14 @@ VoterSet Membership::ChooseVoters() const {
   const auto is_promotable = [&](const Progress& progress) {
     return !Contains(row.voters, progress.member) && IsPromotable(progress);
   };
+  const auto is_promotable_target = [&](const Progress& progress) {
+    return is_promotable(progress) && progress.member.node != row.stand_in;
+  };
+  choose([&](const Progress& progress) { return is_promotable_target(progress) && progress.missing_count == 0; });
+  choose([&](const Progress& progress) { return is_live_voter(progress) && AwaitsSuccessor(progress, chosen); });
   // A full disk pulls no payloads, so a learner that lacks some replaces no live voter.
   choose([&](const Progress& progress) {
-    const bool can_complete = progress.space == SpaceState::kNormal || progress.missing_count == 0;
-    return is_promotable(progress) && can_complete && progress.member.node != row.stand_in;
+    return is_promotable_target(progress) && progress.space == SpaceState::kNormal;
   });
   choose(is_live_voter);
   choose([&](const Progress& progress) { return is_promotable(progress) && progress.space == SpaceState::kNormal; });
@@ -155,6 +172,24 @@ bool Membership::IsPromotable(const Progress& progress) const {
   if (progress.space != SpaceState::kNormal && KASKADE_PLANTED_BUG("never_promote_full_learner")) return false;
   return replicator_.IsFollowing(progress) &&
          progress.commit_index >= std::max(adopted_commit_index_, replica_.log.purge_horizon());
+}
+
+// A planned move must not lower the redundancy, so a healthy voter stays while it lacks fewer payloads than the
+// learners. Clients send blobs only to voters, so a learner whose missing set grows instead must vote to complete.
+bool Membership::AwaitsSuccessor(const Progress& voter, const VoterSet& chosen) const {
+  const GroupRow& row = replica_.row();
+  if (voter.member.node == row.stand_in || voter.space != SpaceState::kNormal ||
+      replica_.context.map.GetNode(voter.member.node).slow || KASKADE_PLANTED_BUG("replace_complete_voter"))
+    return false;
+  return std::ranges::all_of(replicator_.members(), [&](const Progress& learner) {
+    const auto copy = payload_copies_.find(learner.member.node);
+    if (copy == payload_copies_.end() || Contains(chosen, learner.member) || learner.member.node == row.stand_in ||
+        !IsPromotable(learner))
+      return true;
+    const bool is_outrun =
+        replica_.now() >= copy->second.deadline && learner.missing_count > copy->second.min_missing_count;
+    return voter.missing_count < learner.missing_count && !is_outrun;
+  });
 }
 
 // The map shows a failed voter as up for a while, and a change that relies on it would make writes wait for the new

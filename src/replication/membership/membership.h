@@ -1,7 +1,6 @@
 #pragma once
 
-#include <memory>
-#include <optional>
+#include <map>
 #include <vector>
 
 #include "replication/log/replicator.h"
@@ -30,12 +29,20 @@ class Membership {
     Incarnation incarnation = 0;
   };
 
+  // The payload recovery of a learner that follows the log.
+  struct PayloadCopy {
+    uint64_t min_missing_count = UINT64_MAX;
+    TimePoint deadline;  // For a new minimum.
+  };
+
   TimePoint PollVoters();
+  void TrackPayloadCopies();
   // Returns when the group would become stalled.
   TimePoint TrackCommits();
   VoterSet ChooseVoters() const;
   bool ReplacesSlowTarget(const Progress& progress) const;
   bool IsPromotable(const Progress& progress) const;
+  bool AwaitsSuccessor(const Progress& voter, const VoterSet& chosen) const;
   bool WouldWeakenVoters(const VoterSet& voters) const;
   bool DropsLiveVoter(const VoterSet& voters) const;
   void StartChange(const VoterSet& voters);
@@ -52,6 +59,7 @@ class Membership {
   const LogIndex adopted_commit_index_;
   LogIndex barrier_index_ = 0;
   std::vector<AddedVoter> added_voters_;
+  std::map<NodeId, PayloadCopy> payload_copies_;
   ReleaseCheck release_check_{replica_};
   bool aborting_ = false;
   bool is_row_new_ = false;  // The monitors have changed it since the last Poll.

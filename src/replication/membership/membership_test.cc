@@ -189,6 +189,46 @@ TEST_P(FullLearnerTest, VotesAgainAfterAnEviction) {
 
 INSTANTIATE_TEST_SUITE_P(MissedPuts, FullLearnerTest, testing::Bool());
 
+// The group moves from node 2 to node 3, which needs 5 s for the payloads.
+class PlannedMoveTest : public testing::Test {
+ protected:
+  PlannedMoveTest() {
+    for (int index = 0; index < 50; ++index) Put(cluster_, std::to_string(index), std::string(100'000, 'x'));
+    cluster_.CommitEpoch([](ClusterMap& map) {
+      map.settings.recovery_bytes_per_s = 1'000'000;
+      map.groups[0].targets = {0, 1, 3};
+    });
+    cluster_.RunFor(1s);
+  }
+
+  bool IsPromoted() const { return cluster_.map().IsVoter(cluster_.row(), 3); }
+
+  ScriptedCluster cluster_{{.max_retained_bytes = 1, .recovery_batch_objects = 1, .payload_copy_timeout = 1s}};
+};
+
+TEST_F(PlannedMoveTest, KeepsTheCompleteVoterUntilItsSuccessorIsComplete) {
+  cluster_.Appoint(1);
+  ASSERT_NE(cluster_.GetStore(3).GetMissingCount(0), 0);
+  for (const TimePoint end = cluster_.now() + 10s; cluster_.now() < end; cluster_.RunFor(10ms))
+    ASSERT_TRUE(!IsPromoted() || cluster_.GetStore(3).GetMissingCount(0) == 0);
+  EXPECT_TRUE(IsPromoted());
+}
+
+TEST_F(PlannedMoveTest, PromotesTheSuccessorAtOnceWhenThatVoterFails) {
+  cluster_.Crash(2);
+  cluster_.RunFor(100ms);
+  EXPECT_TRUE(IsPromoted());
+  EXPECT_NE(cluster_.GetStore(3).GetMissingCount(0), 0);
+}
+
+TEST_F(PlannedMoveTest, PromotesASuccessorThatNewBlobsOutrun) {
+  cluster_.CommitEpoch([](ClusterMap& map) { map.settings.recovery_bytes_per_s = 1; });
+  cluster_.RunFor(5s);
+  ASSERT_FALSE(IsPromoted());
+  WriteObject(cluster_, /*is_blob=*/true);
+  EXPECT_TRUE(IsPromoted());
+}
+
 TEST(FullTargetTest, ReplacesNoLiveVoterWhileItLacksPayloads) {
   ScriptedCluster cluster;
   WriteObject(cluster, /*is_blob=*/false);
