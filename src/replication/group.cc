@@ -8,6 +8,7 @@
 #include "base/instrumentation.h"
 #include "base/prefetch.h"
 #include "objects/records/read.h"
+#include "replication/catch_up/page_server.h"
 #include "replication/membership/copy_release.h"
 
 namespace kaskade {

@@ -16,7 +16,7 @@
 #include "objects/records/request_router.h"
 #include "objects/uploads/stage_server.h"
 #include "replication/catch_up/blob_fetcher.h"
-#include "replication/catch_up/catch_up.h"
+#include "replication/catch_up/page_server.h"
 #include "replication/catch_up/payload_recovery.h"
 #include "replication/catch_up/payload_server.h"
 #include "replication/catch_up/payload_verifier.h"

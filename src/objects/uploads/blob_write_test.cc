@@ -126,6 +126,7 @@ TEST(BlobWriteTest, PastMemberRequestsNoExpiry) {
     return std::holds_alternative<RecoveryRequest>(message) || std::holds_alternative<RefillRequest>(message);
   });
   StageBlob(cluster, MakeBlobPut(cluster, {2}), {2});
+  cluster.CommitEpoch([](ClusterMap& map) { map.nodes[2].slow = true; });  // An incomplete learner then replaces it.
   SetTargets(cluster, {0, 1, 3});
   cluster.RunFor(5s);
   ASSERT_TRUE(Contains(cluster.row().past_members, Member{2, 1}));

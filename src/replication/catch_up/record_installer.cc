@@ -1,0 +1,173 @@
+#include "replication/catch_up/record_installer.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "map/retained_key.h"
+#include "objects/records/read.h"
+#include "replication/catch_up/page_server.h"
+#include "replication/catch_up/skip_mark.h"
+#include "store/salvaged_position.h"
+#include "store/unproven_versions.h"
+
+namespace kaskade {
+namespace {
+
+using Outcome = RecordInstaller::Outcome;
+
+// Whether the store needs no more space with `record` than with `stored`, the key's present record.
+bool FreesSpace(const ObjectRecord& record, const std::optional<StoredObject>& stored) {
+  if (!stored || stored->record.kind != EntryKind::kPut) return false;
+  // The index holds the record of a missing payload once more.
+  return record.kind == EntryKind::kDelete || (!stored->missing && stored->record.size >= 3 * EstimateSize(record));
+}
+
+// Whether `stored` stands in for the lost `record`. Installing `record` keeps its payload, which may be the last copy.
+bool IsSalvagedCopy(const ObjectRecord& stored, const ObjectRecord& record) {
+  return IsSalvagedPosition(stored.position, record.position) && stored.key == record.key;
+}
+
+}  // namespace
+
+Outcome RecordInstaller::InstallPage(const CatchUpReply& page, const PackedPayloads& payloads,
+                                     LogIndex verify_only_index) {
+  const bool is_rebuilding = IsRebuilding(replica_.log);
+  if (is_rebuilding) {
+    if (page.after_index == 0 || !drop_guard_) drop_guard_.emplace(replica_, page);
+    if (const Outcome outcome = EraseUnlistedRecords(page); outcome != Outcome::kInstalled) return outcome;
+    if (const Outcome outcome = SecureReplacedRecords(page); outcome != Outcome::kInstalled) return outcome;
+  }
+  std::vector<Bytes> received = payloads.SplitChunk();
+  received.resize(page.records.size());
+  for (size_t index = 0; index < received.size(); ++index) {
+    const ObjectRecord& record = page.records[index];
+    if (record.position.index <= verify_only_index) continue;
+    if (!IsInlinePayloadOf(record, received[index])) received[index] = {};
+    replica_.context.counters.recovered_payload_bytes += received[index].size();
+    const LogIndex previous_index = index == 0 ? page.after_index : page.records[index - 1].position.index;
+    // The records that do not fit yet may need that space.
+    if (is_rebuilding)
+      replica_.context.store.DropUnclaimedPayloads(replica_.group, previous_index, record.position.index - 1);
+    if (!InstallRecord(record, received[index], IsLastOfIndex(page.records, index))) return Outcome::kStorePaused;
+    // Past its applied index, the source may itself have skipped a put.
+    if (has_skipped_records_ && record.position.index <= page.snapshot.applied.index) ApplyBlobRelease(record);
+  }
+  if (!has_skipped_records_ && !page.records.empty() && page.records.back().position.index > verify_only_index)
+    AdvanceSkipMark(replica_, page.records.back().position);
+  return Outcome::kInstalled;
+}
+
+bool RecordInstaller::HasSpaceForRecords() const {
+  const bool is_needed = urgent_ || !IsQuorum(replica_.ListOtherLiveNodes(replica_.row().voters).size());
+  return replica_.context.store.GetWriteLimit() <= (is_needed ? WriteLimit::kUrgentPuts : WriteLimit::kNone);
+}
+
+bool RecordInstaller::ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const {
+  if (stored && (IsSalvagedCopy(stored->record, record) || (record.blob && stored->record.blob == record.blob)))
+    return true;
+  const Store& store = replica_.context.store;
+  return (record.blob && (store.HasUnclaimedBlob(replica_.group, *record.blob) ||
+                          store.HasCompleteBlob(replica_.group, *record.blob))) ||
+         std::ranges::count(dropped_tail_, record, &LogEntry::record) != 0;
+}
+
+void RecordInstaller::SkipRecord(const ObjectRecord& record) {
+  KASKADE_COVER("catch-up: skip a record for lack of space");
+  if (std::exchange(has_skipped_records_, true)) return;
+  MarkSkippedRecord(replica_, record.position);
+  releasable_blobs_.clear();
+  for (const RequestId blob : replica_.context.store.ListUnusedBlobs(replica_.group))
+    releasable_blobs_.emplace(MakeReleasedBlobKey(blob), blob);
+  // Rule X would commit these entries, and the versions that replace them may be skipped.
+  for (const LogEntry& entry : replica_.log.CopyUnappliedEntries()) {
+    if (entry.record.blob) releasable_blobs_.erase(MakeReleasedBlobKey(*entry.record.blob));
+  }
+}
+
+// A put that uses the blob precedes the tombstone, so the pass has installed its record unless that was replaced.
+void RecordInstaller::ApplyBlobRelease(const ObjectRecord& record) {
+  Store& store = replica_.context.store;
+  const auto blob = releasable_blobs_.find(record.key);
+  if (blob == releasable_blobs_.end() || store.GetWriteLimit() == WriteLimit::kPaused) return;
+  store.ReleaseUnusedBlob(replica_.group, blob->second);
+  store.RequestSync();
+}
+
+Outcome RecordInstaller::EraseUnlistedRecords(const CatchUpReply& page) {
+  Store& store = replica_.context.store;
+  const size_t limit = replica_.options().catch_up_page_records;
+  const LogIndex page_end = page.records.empty() ? page.after_index : page.records.back().position.index;
+  if (!drop_guard_->SecureUnprovenVersions(page.after_index, page.is_last ? UINT64_MAX : page_end, page.records))
+    return Outcome::kAwaitingQuarantine;
+  size_t unsecured_count = 0;
+  for (LogIndex cursor = page.after_index; unsecured_count < limit;) {
+    const std::vector<ObjectRecord> records = store.ScanByIndex(replica_.group, cursor, limit);
+    for (const ObjectRecord& record : records) {
+      cursor = record.position.index;
+      if (!page.is_last && cursor > page_end)
+        return unsecured_count == 0 ? Outcome::kInstalled : Outcome::kAwaitingQuarantine;
+      if (IsVersionListed(page.records, record)) continue;
+      if (store.GetWriteLimit() == WriteLimit::kPaused) return Outcome::kStorePaused;
+      if (!drop_guard_->SecureRecord(record)) {
+        ++unsecured_count;
+        continue;
+      }
+      KASKADE_COVER("catch-up: erase a record that the source does not list");
+      store.EraseRecord(replica_.group, record.key);
+    }
+    if (records.size() < limit) break;
+  }
+  return unsecured_count == 0 ? Outcome::kInstalled : Outcome::kAwaitingQuarantine;
+}
+
+Outcome RecordInstaller::SecureReplacedRecords(const CatchUpReply& page) {
+  bool is_secured = true;
+  for (const ObjectRecord& record : page.records) {
+    if (drop_guard_->AreRecordsContained()) break;
+    const std::optional<StoredObject> stored = replica_.context.store.Lookup(replica_.group, record.key);
+    // EraseUnlistedRecords has left no other record within the range of this page or an earlier one.
+    if (stored && stored->record.position.index > record.position.index)
+      is_secured &= drop_guard_->SecureRecord(stored->record);
+  }
+  return is_secured ? Outcome::kInstalled : Outcome::kAwaitingQuarantine;
+}
+
+bool RecordInstaller::InstallRecord(const ObjectRecord& record, const Bytes& payload, bool is_last_of_index) {
+  GroupLog& log = replica_.log;
+  Store& store = replica_.context.store;
+  if (!IsRebuilding(log) && record.position.index > log.commit_index() && log.Contains(record.position)) {
+    // The record proves these entries committed. Applying them keeps their payloads, which may be the last copies.
+    KASKADE_COVER("catch-up: commit own tail");
+    log.CommitThrough(record.position.index);
+    return true;
+  }
+  const std::optional<ObjectRecord> unproven =
+      log.lineage() == kDamagedLineage ? FindUnprovenVersion(store, replica_.group, record) : std::nullopt;
+  if (!HasSpaceForRecords()) {
+    const std::optional<StoredObject> stored = store.Lookup(replica_.group, record.key);
+    const bool is_present = stored && stored->record.position == record.position;
+    if (!is_present && store.GetWriteLimit() == WriteLimit::kPaused) return false;
+    if (!is_present && !unproven && !FreesSpace(record, stored) && !ClaimsPayload(record, stored)) {
+      SkipRecord(record);
+      return true;
+    }
+  }
+  replica_.may_have_copied_records = true;
+  if (payload.empty() || store.GetSpaceState() == SpaceState::kExhausted) {
+    store.InstallRecord(replica_.group, record, IsRebuilding(log));
+  } else {
+    KASKADE_COVER("catch-up: install a record with its payload");
+    store.InstallObject(replica_.group, record, IsRebuilding(log), payload);
+  }
+  if (unproven) EraseUnprovenVersion(store, replica_.group, *unproven);
+  if (IsRebuilding(log) && is_last_of_index)
+    store.DropUnclaimedPayloads(replica_.group, record.position.index - 1, record.position.index);
+  for (const LogEntry& entry : dropped_tail_) {
+    if (entry.record == record && entry.payload && IsInlinePayloadOf(record, *entry.payload)) {
+      store.RepairPayload(replica_.group, record.key, record.position, *entry.payload);
+    }
+  }
+  return true;
+}
+
+}  // namespace kaskade

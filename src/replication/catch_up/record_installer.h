@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/quarantine/drop_guard.h"
+#include "replication/replica.h"
+
+namespace kaskade {
+
+// Whether the copy has given up its position, and so replaces all its records by those of a source.
+inline bool IsRebuilding(const GroupLog& log) {
+  return log.lineage() == kNoLineage || log.lineage() == kDamagedLineage;
+}
+
+// Rule C: writes the pages of one catch-up to the store. It skips the records that do not fit, and in a rebuild erases
+// those that the source does not list.
+class RecordInstaller {
+ public:
+  // After any but the first, the page must be requested again.
+  enum class Outcome : uint8_t { kInstalled, kStorePaused, kAwaitingQuarantine };
+
+  // An `urgent` one also uses the space for urgent puts.
+  RecordInstaller(Replica& replica, bool urgent) : replica_(replica), urgent_(urgent) {}
+
+  // Leaves out the records through `verify_only_index`. `payloads` are those of a RefillReply, or none.
+  Outcome InstallPage(const CatchUpReply& page, const PackedPayloads& payloads, LogIndex verify_only_index);
+  // Call before the log gives up its position. After rule X, its tail may hold the last copy of a payload.
+  void KeepTailPayloads() { dropped_tail_ = replica_.log.CopyUnappliedEntries(); }
+  void StartPass() { has_skipped_records_ = false; }
+
+  // In this pass, which then goes on with the records that free space.
+  bool has_skipped_records() const { return has_skipped_records_; }
+  bool HasSpaceForRecords() const;
+
+ private:
+  Outcome EraseUnlistedRecords(const CatchUpReply& page);
+  Outcome SecureReplacedRecords(const CatchUpReply& page);
+  // Returns false if the store is paused.
+  bool InstallRecord(const ObjectRecord& record, const Bytes& payload, bool is_last_of_index);
+  // Whether this store holds the payload of `record`, and would free it if the record were skipped.
+  bool ClaimsPayload(const ObjectRecord& record, const std::optional<StoredObject>& stored) const;
+  void SkipRecord(const ObjectRecord& record);
+  // Rule L: frees the blob whose release the tombstone `record` shows, since this pass never reaches that entry.
+  void ApplyBlobRelease(const ObjectRecord& record);
+
+  Replica& replica_;
+  const bool urgent_;
+  bool has_skipped_records_ = false;
+  std::optional<DropGuard> drop_guard_;  // From the first page of a rebuild on.
+  // The unused blobs at the first skip of the pass, by their release key. No skipped record or entry uses one.
+  std::map<std::string, RequestId> releasable_blobs_;
+  std::vector<LogEntry> dropped_tail_;
+};
+
+}  // namespace kaskade
