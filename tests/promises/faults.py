@@ -22,6 +22,16 @@ def apply_faults(cluster, action, *nodes):
         cluster.apply_fault(action, f"node:{node}")
 
 
+def drain_before_payloads_move(cluster, *nodes):
+    """Makes `nodes` past members of group 0, under a low throttle. Only a failed voter yields to an incomplete one."""
+    cluster.run("drain", *(f"node:{node}" for node in nodes))
+    for node in nodes:
+        cluster.apply_fault("kill", f"node:{node}")
+        wait_until(lambda: node not in cluster.run_json("explain", 0)["voters"], f"node {node} is replaced")
+        cluster.apply_fault("restart", f"node:{node}")
+        cluster.wait_for_node(node, up=True)
+
+
 def apply_monitor_faults(cluster, action):
     for monitor in range(3):
         cluster.apply_fault(action, f"monitor:{monitor}")

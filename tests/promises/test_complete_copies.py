@@ -8,7 +8,7 @@ import pytest
 from cluster.full_stores import wait_for_promise
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
-from promises.faults import apply_faults
+from promises.faults import apply_faults, drain_before_payloads_move
 from promises.test_lost_write import LOST_VALUE, find_segments, get_voters
 
 
@@ -88,7 +88,7 @@ def test_declare_lost_and_status_name_a_group_whose_payloads_are_on_the_lost_nod
     old_nodes = cluster.run_json("locate", "key")["voters"]
     selectors = [f"node:{node}" for node in old_nodes]
     cluster.run("throttle", "10kB")
-    cluster.run("drain", *selectors)
+    drain_before_payloads_move(cluster, *old_nodes)
     wait_until(lambda: set(old_nodes).isdisjoint(cluster.run_json("locate", "key")["voters"]), "only new nodes vote")
     apply_faults(cluster, "kill", *old_nodes)
     for node in old_nodes:

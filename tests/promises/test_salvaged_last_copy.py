@@ -12,7 +12,7 @@ from cluster.bulk_client import BulkClient, make_keys, run_requests
 from cluster.harness import wait_until
 from cluster.known_issues import assert_promise
 from cluster.status_codes import OK
-from promises.faults import apply_faults, apply_monitor_faults
+from promises.faults import apply_faults, apply_monitor_faults, drain_before_payloads_move
 from promises.stores import CAPACITY_BYTES, collect_segments, read_segments
 from promises.test_salvaged_duplicate_indexes import MARKER, move_primary, zero_batch_header
 
@@ -109,8 +109,7 @@ def test_drained_node_serves_the_last_payloads(start_cluster):
     holder, *others = cluster.run_json("locate", "key")["voters"]
     collect_segments(cluster, holder, MARKER, values["inline"])
     cluster.run("throttle", 1000)
-    cluster.run("drain", f"node:{holder}")
-    wait_until(lambda: holder not in cluster.run_json("locate", "key")["voters"], "the group moves")
+    drain_before_payloads_move(cluster, holder)
     for node in others:
         cluster.replace_disk(node)
         wait_until_voter(cluster, node)
