@@ -6,6 +6,7 @@
 #include "base/instrumentation.h"
 #include "base/status.h"
 #include "client/client_context.h"
+#include "client/feed/feed_page_operation.h"
 #include "client/object_codec.h"
 #include "client/operations/download_collector.h"
 #include "client/operations/list_operation.h"
@@ -115,6 +116,22 @@ class ClientCoreImpl final : public ClientCore {
                        .last_hash = (uint64_t{GetGroupRange(map, group).last} << 32) | UINT32_MAX,
                        .supports_batches = map.HasVersion(ClusterVersion::kUpgradedClients)});
     });
+  }
+
+  void ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) override {
+    WaitForMap(context_->options.client.timeout, [this, range, done = std::move(done)](Status status) {
+      const ClusterMap& map = context_->map;
+      if (status.ok()) status = CheckFeedVersion(map);
+      if (!status.ok()) return done(status);
+      std::vector<FeedGroup> groups;
+      for (const GroupId group : ListGroupsInRange(map, range)) groups.push_back({group, GetGroupRange(map, group)});
+      done(std::move(groups));
+    });
+  }
+
+  void ReadFeedPage(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) override {
+    FeedPageRequest request{.queries = {query}, .limit = limit, .filter = std::move(filter)};
+    context_->StartOperation(std::make_shared<FeedPageOperation>(*context_, std::move(request), std::move(done)));
   }
 
   std::shared_ptr<Upload> StartUpload(std::string key) override {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/core_options.h"
+#include "client/feed/feed_source.h"
 #include "client/flow_control/client_memory.h"
 #include "kaskade/client.h"
 #include "wire/network.h"
@@ -15,7 +16,7 @@ namespace kaskade {
 // Callbacks run inside HandleMessage, HandleDisconnect, Poll or CancelAll, and may start requests. The driver must call
 // Poll once after construction and after every call of a request method, also of an Upload or a Download. Those two
 // may be destroyed, but not used, after the core. Destruction drops pending callbacks.
-class ClientCore : public Actor {
+class ClientCore : public Actor, public FeedSource {
  public:
   // `clock` and `network` must outlive the result. `seed` determines the request IDs, so it must be unique.
   static std::unique_ptr<ClientCore> Create(const Clock& clock, Network& network, const ClientCoreOptions& options,

@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "client/flow_control/client_memory.h"
 #include "client/library/client_loop.h"
-#include "gateway/multipart/sweep_scheduler.h"
+#include "gateway/lifecycle/background_service.h"
 #include "gateway/runtime/resource_limits.h"
 #include "gateway/s3_service.h"
 #include "net/event_loop.h"
@@ -56,7 +56,7 @@ Status RunGateway(const GatewayOptions& options) {
   const Result<std::unique_ptr<EventLoop>> created_loop = EventLoop::Create();
   if (!created_loop.ok()) return created_loop.status();
   EventLoop& loop = **created_loop;
-  std::unique_ptr<SweepScheduler> sweeps;
+  std::unique_ptr<BackgroundService> background;
   for (const int signal : {SIGTERM, SIGINT}) loop.WatchSignal(signal, [&loop] { loop.Stop(); });
   std::function<void()> reload_files;  // Set before the loop runs.
   loop.WatchSignal(SIGHUP, [&reload_files] { reload_files(); });
@@ -77,7 +77,11 @@ Status RunGateway(const GatewayOptions& options) {
     client_loops.push_back(&GetClientLoop(**client));
     clients.push_back(*std::move(client));
   }
-  sweeps = std::make_unique<SweepScheduler>(*clients.front(), options.sweep);
+  Result<std::unique_ptr<Client>> background_client =
+      OpenClientAs(kAnyGateway, options.config_path, {.timeout = options.server.request_timeout});
+  if (!background_client.ok()) return background_client.status();
+  clients.push_back(*std::move(background_client));
+  background = std::make_unique<BackgroundService>(*clients.back(), options.sweep, options.cursors);
 
   LimitStackSizeOfNewThreads();
   const BudgetSizer sizer(options.memory_budget_size);
@@ -124,13 +128,14 @@ Status RunGateway(const GatewayOptions& options) {
       writer.AddCounter("kaskade_s3_dropped_connections_total", "S3 connections closed at once, without a response",
                         static_cast<double>(counts.dropped_count));
       writer.AddCounter("kaskade_s3_swept_keys_total", "Native objects that this gateway's sweeper deleted",
-                        static_cast<double>(sweeps->GetSweeper().GetDeletedKeyCount()));
+                        static_cast<double>(background->GetSweeper().GetDeletedKeyCount()));
+      background->WriteMetrics(writer);
     });
     if (!endpoint.ok()) return endpoint.status();
     metrics_endpoint = *std::move(endpoint);
   }
 
-  sweeps->Start();
+  background->Start();
   NotifyServiceReady();
   spdlog::info("serving S3 on {}://{} with {} threads and a memory budget of {} MiB",
                options.server.certificate_file.empty() ? "http" : "https", options.server.address, thread_count,
@@ -139,7 +144,7 @@ Status RunGateway(const GatewayOptions& options) {
   spdlog::info("stopping");
   // The handlers' background tasks run on the clients' threads, so those end before the handlers are destroyed.
   (*server)->Stop();
-  sweeps->Stop();
+  background->Stop();
   clients.clear();
   return {};
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "gateway/http/http_server.h"
+#include "gateway/lifecycle/delayed_cursors.h"
 #include "gateway/multipart/sweeper.h"
 
 namespace kaskade::gateway {
@@ -16,6 +17,7 @@ struct GatewayOptions {
   std::optional<size_t> memory_budget_size;
   HttpServerOptions server;
   SweepOptions sweep;
+  DelayedCursorOptions cursors;  // Its interval is that of `sweep`.
   std::string credentials_file;
   std::string access_log_file;       // Empty for no log.
   std::vector<std::string> domains;  // For virtual-host addressing.

@@ -1,7 +1,7 @@
 #include "gateway/storage.h"
 
 #include "base/instrumentation.h"
-#include "gateway/runtime/request_scope.h"
+#include "gateway/runtime/completion.h"
 #include "gateway/s3_error.h"
 
 namespace kaskade::gateway {
@@ -9,30 +9,6 @@ namespace {
 
 constexpr int kMaxBackoffAttempts = 256;
 constexpr Duration kMaxBackoff = 400ms;
-
-// Awaiting it calls `start` with a callback, and yields the value that the callback receives on the client's thread.
-// The native requests that `start` makes belong to the scope of the awaiting task.
-template <typename T>
-class Completion : public std::suspend_always {
- public:
-  Completion(Executor& executor, std::function<void(Callback<T>)> start)
-      : executor_(executor), start_(std::move(start)) {}
-
-  template <typename Promise>
-  void await_suspend(std::coroutine_handle<Promise> coroutine) {
-    const CancellationScope::Activation activation(coroutine.promise().scope);
-    start_([this, coroutine](T value) {
-      value_.emplace(std::move(value));
-      executor_.Post(coroutine);
-    });
-  }
-  T await_resume() { return std::move(*value_); }
-
- private:
-  Executor& executor_;
-  std::function<void(Callback<T>)> start_;
-  std::optional<T> value_;
-};
 
 [[noreturn]] void ThrowError(const Status& status) {
   switch (status.code()) {

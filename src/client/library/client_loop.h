@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/feed/feed_source.h"
 #include "kaskade/client.h"
 #include "net/event_loop.h"
 #include "wire/network.h"
@@ -13,5 +14,7 @@ Result<std::unique_ptr<Client>> OpenClientAs(PeerId identity, const std::string&
 // Returns the loop of the client's thread, which runs until `client` is destroyed. A server that puts its own sockets
 // on it needs no thread switch for a request. Requires: `client` came from Client::Open.
 EventLoop& GetClientLoop(Client& client);
+// The same requirement holds.
+FeedSource& GetFeedSource(Client& client);
 
 }  // namespace kaskade

@@ -121,7 +121,7 @@ class ThreadedDownload final : public Download {
   TransferProxy<Download> proxy_;
 };
 
-class ThreadedClient final : public Client {
+class ThreadedClient final : public Client, public FeedSource {
  public:
   explicit ThreadedClient(std::shared_ptr<ClientThread> thread) : thread_(std::move(thread)) {}
   ~ThreadedClient() override {
@@ -151,6 +151,13 @@ class ThreadedClient final : public Client {
     Call(&ClientCore::ListDelimited, done, options, delimiter);
   }
   void Locate(std::string key, Callback<Result<KeyLocation>> done) override { Call(&ClientCore::Locate, done, key); }
+
+  void ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) override {
+    Call(&ClientCore::ListFeedGroups, done, range);
+  }
+  void ReadFeedPage(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) override {
+    Call(&ClientCore::ReadFeedPage, done, query, limit, filter);
+  }
 
   std::shared_ptr<Upload> StartUpload(std::string key) override {
     return std::make_shared<ThreadedUpload>(thread_, std::move(key));
@@ -187,6 +194,8 @@ class ThreadedClient final : public Client {
 }  // namespace
 
 EventLoop& GetClientLoop(Client& client) { return dynamic_cast<ThreadedClient&>(client).GetLoop(); }
+
+FeedSource& GetFeedSource(Client& client) { return dynamic_cast<ThreadedClient&>(client); }
 
 Result<std::unique_ptr<Client>> Client::Open(const std::string& config_path, const ClientOptions& options) {
   return OpenClientAs({Role::kClient}, config_path, options);

@@ -10,6 +10,7 @@
 #include "client/timer_wheel.h"
 #include "map/cluster_map.h"
 #include "wire/client_messages.h"
+#include "wire/feed_messages.h"
 
 namespace kaskade {
 
@@ -33,6 +34,8 @@ class ClientOperation : public Timer, public AdmissionTicket, private Cancellabl
   virtual void HandleReply(StageReply&& /*reply*/) {}
   virtual void HandleReply(WriteReply&& /*reply*/) {}
   virtual void HandleReply(ListReply&& /*reply*/) {}
+  virtual void HandleReply(FeedPollReply&& /*reply*/) {}
+  virtual void HandleReply(FeedPageReply&& /*reply*/) {}
   // Returns whether the operation was waiting for `node`.
   virtual bool HandleDisconnect(NodeId node) = 0;
 

@@ -43,6 +43,7 @@ Status ServeS3(const CommandLine& command_line, gateway::GatewayOptions options)
   if (!config_path.ok()) return config_path.status();
   options.credentials_file = *GetCredentialsPath(command_line, options.credentials_file);
   options.config_path = *config_path;
+  options.cursors.interval = options.sweep.interval;
   SetUpLogging("gateway");
   return gateway::RunGateway(options);
 }
@@ -82,7 +83,13 @@ void AddServeCommand(CommandLine& command_line) {
                    "Abort multipart uploads that are unfinished this long after their creation");
   AddSecondsOption(command, "--reader-grace-period-s", options->sweep.reader_grace_period,
                    "Keep the parts of a replaced or deleted object this long, for downloads in progress");
-  AddSecondsOption(command, "--sweep-interval-s", options->sweep.interval, "Time between passes that reclaim parts");
+  AddSecondsOption(command, "--sweep-interval-s", options->sweep.interval,
+                   "Time between passes of collection and expiry");
+  command
+      .add_option("--lifecycle-rate", options->cursors.max_cost_per_s,
+                  "The most objects and parts that this gateway expires or collects each second")
+      ->check(CLI::Range(1000, 10'000'000))
+      ->capture_default_str();
 }
 
 void AddKeyCommand(CommandLine& command_line) {

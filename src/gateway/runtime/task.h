@@ -144,13 +144,14 @@ class CurrentScope : public std::suspend_always {
 
 inline constexpr size_t kMaxConcurrency = 32;
 
-// Awaits `function(index)` for each index below `count`, kMaxConcurrency at a time. After an exception it starts no
+// Awaits `function(index)` for each index below `count`, `max_concurrency` at a time. After an exception it starts no
 // more calls, waits for the running ones and rethrows.
 template <typename Function>
-Task<> RunConcurrently(Executor& executor, size_t count, const Function& function) {
+Task<> RunConcurrently(Executor& executor, size_t count, const Function& function,
+                       size_t max_concurrency = kMaxConcurrency) {
   if (count == 0) co_return;
   size_t next_index = 0;
-  size_t running_count = std::min(count, kMaxConcurrency);
+  size_t running_count = std::min(count, max_concurrency);
   std::exception_ptr exception;
   const auto run_calls = [&](std::coroutine_handle<> caller) -> Task<> {
     try {

@@ -90,7 +90,9 @@ void FeedPageServer::ScanRecords(Job& job, size_t limit, FeedPage& page) {
   LogIndex previous_index = page.after_index;
   for (ObjectRecord& record : records) {
     const LogIndex index = record.position.index;
-    const bool is_past_query = through && record.position > *through;
+    // A salvage may have lost a record's term.
+    const bool is_past_query =
+        through && (record.position.term == 0 ? index > through->index : record.position > *through);
     if (is_past_query || index > page.through_index || (job.reply_bytes >= kMaxReplyBytes && index != previous_index)) {
       page.through_index = std::min(page.through_index, index - 1);
       page.is_truncated = !is_past_query;

@@ -11,11 +11,12 @@
 #include "gateway/http/http.h"
 #include "gateway/runtime/task.h"
 #include "kaskade/client.h"
+#include "support/gateway/feed_model.h"
 #include "wire/common_prefix.h"
 
 namespace kaskade::gateway {
 
-class FakeClient final : public Client, public Executor {
+class FakeClient final : public Client, public Executor, public FeedSource {
  public:
   static constexpr Duration kTimeout = 50s;
 
@@ -133,6 +134,19 @@ class FakeClient final : public Client, public Executor {
 
   void Locate(std::string key, Callback<Result<KeyLocation>> done) override {
     AddStep([=, this] { done(KeyLocation{0, lineages_[key]}); });
+  }
+
+  // One group has all keys.
+  void ListFeedGroups(HashRange range, Callback<Result<std::vector<FeedGroup>>> done) override {
+    AddStep([=] { done(std::vector<FeedGroup>(range.first == 0 ? 1 : 0)); });
+  }
+
+  void ReadFeedPage(FeedQuery query, uint32_t limit, FeedFilter filter, Callback<Result<FeedPage>> done) override {
+    AddStep([=, this] {
+      if (DrawFailure()) return done(Status(StatusCode::kUnavailable, "feed"));
+      const FeedPage page{.applied = {term_, last_index_}, .unix_us = ReadClock().unix_us};
+      done(FillModelPage(page, objects, query, limit, filter));
+    });
   }
 
   std::shared_ptr<Upload> StartUpload(std::string key) override { return std::make_shared<FakeUpload>(*this, key); }

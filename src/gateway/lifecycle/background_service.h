@@ -1,0 +1,44 @@
+#pragma once
+
+#include <future>
+
+#include "gateway/lifecycle/delayed_cursors.h"
+#include "gateway/multipart/sweeper.h"
+#include "gateway/runtime/loop_executor.h"
+#include "net/metrics/metrics.h"
+
+namespace kaskade::gateway {
+
+// Runs a gateway's delayed cursors and its sweeper on the thread of `client`, which must be destroyed first. That
+// client serves no requests, so that they never wait in its queues behind these jobs.
+class BackgroundService final {
+ public:
+  BackgroundService(Client& client, const SweepOptions& sweep_options, const DelayedCursorOptions& cursor_options);
+
+  void Start();
+  // Cancels the running passes, and waits for their end. Call it once, from another thread.
+  void Stop();
+
+  const Sweeper& GetSweeper() const { return sweeper_; }
+  // Thread-safe.
+  void WriteMetrics(MetricsWriter& writer) const;
+
+ private:
+  enum class Job : uint8_t { kSweeper, kCursors };
+
+  void SchedulePass(Job job, Duration delay);
+  Task<> RunPass(Job job);
+  Task<DelayedRules> LoadRules();
+
+  const SweepOptions sweep_options_;
+  const std::shared_ptr<RequestScope> scope_ = std::make_shared<RequestScope>();
+  LoopExecutor executor_;
+  Storage storage_;
+  Sweeper sweeper_;
+  DelayedCursors cursors_;
+  size_t running_count_ = 0;
+  std::promise<void> stopped_;
+  std::future<void> stopped_future_ = stopped_.get_future();
+};
+
+}  // namespace kaskade::gateway

@@ -1,0 +1,135 @@
+#include "gateway/lifecycle/range_state.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace kaskade::gateway {
+namespace {
+
+// Further new rules of an age wait, so that a series of changes cannot keep any cursor from its end.
+constexpr size_t kMaxCursorsPerAge = 3;
+
+// The most that thinning may delay an action at `age_us`: a quarter of that age up to a day, and at least 1/64 of it.
+uint64_t ComputeMaxSpacing(uint64_t age_us, Duration day_length) {
+  return std::max(std::min(age_us / 4, ToMicroseconds(day_length)), age_us / 64);
+}
+
+// Neighboring positions share their high bits, so the encoding of their XOR is short.
+void XorPosition(LogPosition& position, LogPosition other) {
+  position = {position.term ^ other.term, position.index ^ other.index};
+}
+
+template <typename T>
+void EraseAt(std::vector<T>& values, size_t index) {
+  values.erase(values.begin() + static_cast<ptrdiff_t>(index));
+}
+
+void EraseCursor(RangeState& state, size_t cursor_index) {
+  EraseAt(state.cursors, cursor_index);
+  for (RangeState::Group& group : state.groups) EraseAt(group.cursor_indexes, cursor_index);
+}
+
+// Merges `second` into `first` unless that would move `first` back. The records between them are then handled twice
+// for the rules of `second`, at most.
+bool TryMergeCursors(RangeState& state, size_t first, size_t second) {
+  RangeState::Cursor& cursor = state.cursors[first];
+  const auto has_caught_up = [&](const RangeState::Group& group) {
+    return group.cursor_indexes[second] >= group.cursor_indexes[first];
+  };
+  if (cursor.age_us != state.cursors[second].age_us || !std::ranges::all_of(state.groups, has_caught_up)) return false;
+  std::ranges::copy(state.cursors[second].fingerprints, std::back_inserter(cursor.fingerprints));
+  std::ranges::sort(cursor.fingerprints);
+  return true;
+}
+
+}  // namespace
+
+std::optional<RangeState> RangeState::Parse(std::string_view payload) {
+  std::optional<RangeState> state = Decode<RangeState>(payload);
+  if (!state) return std::nullopt;
+  for (Group& group : state->groups) {
+    if (group.positions.size() != state->checkpoint_times_us.size() ||
+        group.cursor_indexes.size() != state->cursors.size()) {
+      return std::nullopt;
+    }
+    for (size_t index = 1; index < group.positions.size(); ++index) {
+      XorPosition(group.positions[index], group.positions[index - 1]);
+    }
+  }
+  return state;
+}
+
+std::string RangeState::Serialize() const {
+  RangeState encoded = *this;
+  for (Group& group : encoded.groups) {
+    for (size_t count = group.positions.size(); count > 1; --count) {
+      XorPosition(group.positions[count - 1], group.positions[count - 2]);
+    }
+  }
+  return Encode(encoded);
+}
+
+void RangeState::SetGroups(std::span<const FeedGroup> current_groups) {
+  if (std::ranges::equal(groups, current_groups, {}, &Group::range, &FeedGroup::range)) return;
+  const std::vector<Group> previous_groups = std::exchange(groups, {});
+  for (const FeedGroup& current : current_groups) {
+    const auto parent =
+        std::ranges::find_if(previous_groups, [&](const Group& group) { return group.range.Contains(current.range); });
+    Group& group = parent != previous_groups.end() ? groups.emplace_back(*parent) : groups.emplace_back();
+    group.range = current.range;
+    group.positions.resize(checkpoint_times_us.size());
+    group.cursor_indexes.resize(cursors.size());
+  }
+}
+
+void RangeState::AddCheckpoint(std::span<const std::optional<LogPosition>> positions, Duration day_length) {
+  checkpoint_times_us.push_back(clock_us);
+  for (size_t index = 0; index < groups.size(); ++index) {
+    std::vector<LogPosition>& known = groups[index].positions;
+    known.push_back(positions[index].value_or(known.empty() ? LogPosition() : known.back()));
+  }
+  for (size_t next = 2; next < checkpoint_times_us.size();) {
+    const uint64_t spacing_us = checkpoint_times_us[next] - checkpoint_times_us[next - 2];
+    if (spacing_us > ComputeMaxSpacing(clock_us - checkpoint_times_us[next], day_length)) {
+      ++next;
+      continue;
+    }
+    EraseAt(checkpoint_times_us, next - 1);
+    for (Group& group : groups) EraseAt(group.positions, next - 1);
+  }
+}
+
+std::optional<size_t> RangeState::FindCheckpoint(uint64_t age_us) const {
+  if (age_us > clock_us) return std::nullopt;
+  const size_t count = std::ranges::upper_bound(checkpoint_times_us, clock_us - age_us) - checkpoint_times_us.begin();
+  return count == 0 ? std::nullopt : std::optional(count - 1);
+}
+
+void RangeState::SetRules(std::span<const RuleKey> rules, bool are_all_rules) {
+  for (size_t index = cursors.size(); index-- > 0;) {
+    Cursor& cursor = cursors[index];
+    std::erase_if(cursor.fingerprints, [&](uint64_t fingerprint) {
+      return are_all_rules && !std::ranges::binary_search(rules, RuleKey{cursor.age_us, fingerprint});
+    });
+    bool is_obsolete = cursor.fingerprints.empty();
+    for (size_t first = 0; first < index && !is_obsolete; ++first) is_obsolete = TryMergeCursors(*this, first, index);
+    if (is_obsolete) EraseCursor(*this, index);
+  }
+  const size_t old_count = cursors.size();
+  for (const RuleKey& rule : rules) {
+    const auto has_rule = [&](const Cursor& cursor) {
+      return cursor.age_us == rule.age_us && std::ranges::binary_search(cursor.fingerprints, rule.fingerprint);
+    };
+    if (std::ranges::any_of(cursors, has_rule)) continue;
+    if (cursors.size() == old_count || cursors.back().age_us != rule.age_us) {
+      if (std::cmp_greater_equal(std::ranges::count(cursors, rule.age_us, &Cursor::age_us), kMaxCursorsPerAge))
+        continue;
+      cursors.push_back({rule.age_us});
+    }
+    cursors.back().fingerprints.push_back(rule.fingerprint);
+  }
+  for (Group& group : groups) group.cursor_indexes.resize(cursors.size());
+}
+
+}  // namespace kaskade::gateway
