@@ -1,34 +1,17 @@
 """Searches the models of the map history exhaustively, and checks that each mutant yields its violation."""
 
-import argparse
 import subprocess
 import sys
-import tempfile
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Optional
 
 MODEL_DIRECTORY = Path(__file__).resolve().parent
+sys.path.insert(0, str(MODEL_DIRECTORY.parent))
+
+from model_search import Search, define_searches, run_searches  # noqa: E402
+
 FORK = "map_forked"
 NO_PROGRESS = "no_progress"
 STALE_READ = "stale_read"
-
-
-@dataclass(frozen=True)
-class Search:
-    command: str  # The model's name and its arguments, separated by spaces.
-    expected_violation: Optional[str] = None
-    is_long: bool = False  # It visits more than a million states.
-
-
-def define_searches(command: str, is_long: bool = False, **violation_by_mutant: str) -> Iterator[Search]:
-    """Yields `command`, which must have no violation, and its mutants."""
-    yield Search(command, is_long=is_long)
-    for mutant, violation in violation_by_mutant.items():
-        yield Search(f"{command} mutant={mutant}", violation)
-
 
 THREE_WITH_ROLLBACK = "witness nodes=3 rollback_nodes=1"
 ONE_REPLACED = "nodes=4 witnesses=7 next_witnesses=14 depth=2"
@@ -147,33 +130,6 @@ SEARCHES = [
 ]
 
 
-def compile_model(model: str, output_directory: Path) -> None:
-    source = MODEL_DIRECTORY / f"{model}_model.cc"
-    flags = ["-std=c++20", "-O2", "-Wall", "-Wno-format-security"]
-    subprocess.run(["c++", *flags, source, "-o", output_directory / model], check=True)
-
-
-def check_search(search: Search, program_directory: Path) -> bool:
-    """Prints the result of `search`, and returns whether it is the expected one."""
-    model, *arguments = search.command.split()
-    output = subprocess.run([program_directory / model, *arguments], stdout=subprocess.PIPE, text=True).stdout
-    passed = output.startswith(f"violation {search.expected_violation} " if search.expected_violation else "no viol")
-    print(f"{output.splitlines()[0]:46} {search.command}" if passed else f"FAILED: {search}\n{output}", flush=True)
-    return passed
-
-
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--long", action="store_true", help="run the searches of over a million states instead")
-    parser.add_argument("--jobs", type=int, default=3, help="parallel searches; a long one needs up to 3 GB")
-    arguments = parser.parse_args()
-    subprocess.run([sys.executable, MODEL_DIRECTORY / "check_quorums.py"], check=True)
-    searches = [search for search in SEARCHES if search.is_long == arguments.long]
-    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.jobs) as executor:
-        list(executor.map(lambda model: compile_model(model, Path(directory)), ["witness", "group"]))
-        results = list(executor.map(lambda search: check_search(search, Path(directory)), searches))
-    return 0 if all(results) else 1
-
-
 if __name__ == "__main__":
-    sys.exit(main())
+    subprocess.run([sys.executable, MODEL_DIRECTORY / "check_quorums.py"], check=True)
+    sys.exit(run_searches(MODEL_DIRECTORY, SEARCHES))

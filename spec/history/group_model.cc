@@ -3,7 +3,7 @@
 // It uses the result of witness_model.cc: within the fault model, only the newest certified epoch can be extended.
 // A `fork` extends an older one, as after a restore of the site or a false confirmation.
 
-#include "search.h"
+#include "../search.h"
 
 namespace {
 

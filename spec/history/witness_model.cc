@@ -1,6 +1,6 @@
 // Rules E2 to E5 of docs/protocol.md, message by message. See README.md.
 
-#include "search.h"
+#include "../search.h"
 
 namespace {
 
